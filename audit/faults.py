@@ -10,8 +10,8 @@ import time
 from client import in_background, now
 from machines import HTTP_PORT, is_alive
 
-SIGTERM_PATIENCE_SECONDS = 30
-ORPHAN_PATIENCE_SECONDS = 5
+SIGTERM_TIMEOUT_SECONDS = 30
+ORPHAN_TIMEOUT_SECONDS = 5
 
 
 def empty(folder):
@@ -68,7 +68,7 @@ def see_out(machines, random):
 
     def wait(machine):
         with contextlib.suppress(subprocess.TimeoutExpired):
-            machine.process.wait(SIGTERM_PATIENCE_SECONDS)
+            machine.process.wait(SIGTERM_TIMEOUT_SECONDS)
         exits[machine.name] = [machine.process.poll(), round(now() - began, 2)]
         machine.kill()
 
@@ -98,7 +98,7 @@ def freeze(dealer, what, names, random):
 def kill_worker_alone(dealer, aim, random):
     with dealer.fault("kill a worker but not its executor", aim.members[:1]) as fault:
         machine = dealer.cluster.machines[aim.members[0]]
-        executors, deadline = machine.children(), time.monotonic() + ORPHAN_PATIENCE_SECONDS
+        executors, deadline = machine.children(), time.monotonic() + ORPHAN_TIMEOUT_SECONDS
         machine.send(signal.SIGKILL, to_group=False)
         machine.process.wait()
         while any(map(is_alive, executors)) and time.monotonic() < deadline:
@@ -120,7 +120,7 @@ def give_the_leader_notice(dealer, aim, random):
         is_ready = health(standby, "/healthz") == health(aim.leader, "/healthz/leader") == 200
         fault["exits"] = see_out([cluster.machines[aim.leader]], random)
         gone = now()
-        while health(standby, "/healthz/leader") != 200 and now() < gone + SIGTERM_PATIENCE_SECONDS:
+        while health(standby, "/healthz/leader") != 200 and now() < gone + SIGTERM_TIMEOUT_SECONDS:
             time.sleep(0.02)
         fault["takeover_seconds"] = round(now() - gone, 2) if is_ready else None
         restart(dealer, [aim.leader], random)

@@ -184,15 +184,15 @@ def raise_the_peak(cluster):
     cluster.events[:] = [it for it in cluster.events if it["kind"] != "fault"]
 
 
-def blame_a_sleeper(excess=1, what="freeze", was_lost=True, woke_seconds_ago=0.2):
+def blame_a_zombie(excess=1, what="freeze", was_lost=True, woke_seconds_ago=0.2):
     """Transfers pass their bound after a fault to one worker. The defaults alone would excuse that."""
 
     def lie(cluster):
         view, bound = having(cluster, "cluster"), cluster.last("settings")["max_store_transfers"]
         at = cluster.events[-1]["at"] + 600
-        before = {**view, "asked": at - 0.5, "at": at - 0.5, "workers": [] if was_lost else ["sleeper"]}
+        before = {**view, "asked": at - 0.5, "at": at - 0.5, "workers": [] if was_lost else ["zombie"]}
         after = {**view, "asked": at, "at": at, "peak_store_transfers": bound + excess}
-        fault = {"at": at - 60, "until": at - woke_seconds_ago, "what": what, "workers": ["sleeper"]}
+        fault = {"at": at - 60, "until": at - woke_seconds_ago, "what": what, "workers": ["zombie"]}
         cluster.events += [{**before, "peak_store_transfers": bound}, after, {**fault, "kind": "fault"}]
 
     return lie
@@ -651,11 +651,11 @@ LIES = {
     "the queue is bounded": [overfill_the_queue],
     "transfers are bounded": [
         raise_the_peak,
-        blame_a_sleeper(excess=2),
-        blame_a_sleeper(what="kill"),
-        blame_a_sleeper(was_lost=False),
-        blame_a_sleeper(woke_seconds_ago=-1),
-        blame_a_sleeper(woke_seconds_ago=6),
+        blame_a_zombie(excess=2),
+        blame_a_zombie(what="kill"),
+        blame_a_zombie(was_lost=False),
+        blame_a_zombie(woke_seconds_ago=-1),
+        blame_a_zombie(woke_seconds_ago=6),
     ],
     "a prepared graph stays as it is": [
         lambda cluster: having(cluster, "prepared").update(version="another")

@@ -72,7 +72,7 @@ class Load:
                 in_background(strangers.try_something, self.log, self.client, Random(random.random()), *where)
 
     def look_back(self):
-        """Once all is calm, and every sleeper has woken."""
+        """Once all is calm, and every zombie has woken."""
         for recorder in self.recorders():
             recorder.submit_once()
             insist(recorder.look_at_status)

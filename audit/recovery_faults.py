@@ -10,7 +10,7 @@ import faults
 from client import in_background
 from disk_faults import keep_scratch_full
 
-MOVE_PATIENCE_SECONDS = 3
+MOVE_TIMEOUT_SECONDS = 3
 BURNERS_PER_CORE = 4
 
 
@@ -41,7 +41,7 @@ def strike_during_a_move(dealer, aim, random):
     """Sends SIGTERM to a member. When the move shows, another member, the leader or the leaver is hit."""
 
     def strike():
-        if wait_until(dealer, aim, is_moving, MOVE_PATIENCE_SECONDS):
+        if wait_until(dealer, aim, is_moving, MOVE_TIMEOUT_SECONDS):
             time.sleep(delay)
             others = [it for it in members_of(dealer, aim) if it != leaver]
             if whom == "the leaver":
@@ -64,7 +64,7 @@ def strike_during_a_move(dealer, aim, random):
 def strike_a_joiner(dealer, aim, random):
     """Kills a member and starts it again. If the job then takes a worker in, one of its workers is hit."""
     faults.kill(dealer, "kill a worker", aim.members[:1], random)
-    if wait_until(dealer, aim, is_moving, MOVE_PATIENCE_SECONDS):
+    if wait_until(dealer, aim, is_moving, MOVE_TIMEOUT_SECONDS):
         time.sleep(random.choice([0, 0.02, 0.05, 0.1]))
         name = random.choice([aim.members[0], random.choice(aim.members)])
         faults.kill(dealer, "kill a worker during a move", [name], random)

@@ -8,12 +8,12 @@ import time
 import storage
 from client import Client, now
 
-PATIENCE_SECONDS = 30
+TIMEOUT_SECONDS = 30
 
 
 def connect(address):
     host, _, port = address.rpartition(":")
-    return socket.create_connection((host, int(port)), PATIENCE_SECONDS)
+    return socket.create_connection((host, int(port)), TIMEOUT_SECONDS)
 
 
 def by_http(log, random, address, job):

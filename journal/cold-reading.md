@@ -3,7 +3,7 @@
 **Problem.** Authors cannot tell which of their words a newcomer lacks. So a reader who knew Pregel and Rust, but not this project, read the README, the tutorial,
 the architecture page and five files at `a7213653`, and tried to explain each. **The reader was a language model,** and there was one reading, so a person may stumble elsewhere.
 
-Each file's opening comment was enough to say what it is for. The tables have what the file itself did not explain. The answers come from the code around it, and **none of the proposals has been applied.**
+Each file's opening comment was enough to say what it is for. The tables have what the file itself did not explain. The answers come from the code around it. The names are those from before [the renaming](renaming.md).
 
 ## `control/src/job/mod.rs`
 
@@ -66,6 +66,9 @@ The policy could be explained from the opening comment alone, because that names
 | `returning_holes` reads as a return value. | Name it `while_trimming_heap`. |
 | "How many the graph is known to be needed for" lacks its noun. | "The job is known to take this many supersteps, which decides whether renumbering pays." |
 
-## What to do first
+## What became of them
 
-Split `choose`, and give *row* and *mirror* one meaning each. An unknown word sent the reader to its definition, but a known word with a second meaning misled without warning.
+All were applied, some under other names: a *team* is a `WorkerSet`, `Trays` a `BufferPool` and `holdup` a `stall`, and every *slot* is now a mirror. *Row* still has two meanings, but
+`strict/mod.rs` says *worker row* for the second. Nobody has read the files cold since.
+
+An unknown word sent the reader to its definition, but a known word with a second meaning misled without warning.

@@ -14,7 +14,7 @@
 
 The page on how it works no longer links to source files. It had over a hundred such links, so most moves of a file broke it.
 
-**A second pass** took about 1,600 words more. The rules for tables in Python, for the type of the output's ids and for DIMACS went to the formats crate, thresholds to `INTERNALS.md`, and the
+**A second pass** took about 1,500 words more. The rules for tables in Python, for the type of the output's ids and for DIMACS went to the formats crate, thresholds to `INTERNALS.md`, and the
 conditions on distances to the reference crate. `wc -w` counts each bar of a table as a word, which adds about 2,100. What remains is mostly reference that tests hold to the code, or promises.
 
 **The site** was opened in Chromium at 1,200 pixels. No page had a table that overflowed, a list left as raw text, a failed request or a script's error, and a search for "airflow" found its section first.
@@ -23,3 +23,6 @@ Two comments in the README's first block were cut off, and were shortened.
 **Airflow** has a virtual environment of its own in the tests, because it pins about 130 packages. Installing it took 56 s and its test 39 s, on a busy machine.
 
 The speeds for WebGraph in the formats crate's page were recorded at `e9cef0c`.
+
+**The examples of `8565f6d`** were run against a build in a fresh clone: the Python of its README and of the pages on programs, paths and Python, their shell blocks that need no other system, its nightly script, and its four
+example programs. All ran unchanged, with folders for buckets. Those for Rust, WebGraph, HTTP, the launchers and the benchmarks were not part of that check.

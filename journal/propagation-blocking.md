@@ -6,7 +6,7 @@ fetched the same lines again. The larger the worker, the worse it was: a superst
 17 million edges a worker, and 4.0 ns at 67 million, which is near the main job's size.
 
 **Choice.** Propagation blocking for sparse rows only. A block is sparse in a stripe if it has fewer rows there than it
-has senders. Such a block writes those rows' totals to [bins](../crates/engine/src/slots/bins.rs) in order, and the stripe reads them
+has senders. Such a block writes those rows' totals to [bins](../crates/engine/src/dense/bins.rs) in order, and the stripe reads them
 in order. Other rows are folded directly, as before. The stripes are done in waves that share one array of bins, so its size
 is bounded. No slot is sent before the first wave's bins are written, and the stripes keep their order after that. A slot receives the same totals in the same order either way,
 so a worker with little memory takes smaller waves or none, and computes the same bits.

@@ -26,7 +26,7 @@ JOBS = {
     "relayed": Job("pagerank", 50, exchange="relayed"),
     **{f"main-{trial}": Job("pagerank", 50, "main") for trial in [1, 2, 3]},
     "checksum": Job("checksum", 3),
-    # The driver chooses enough iterations for the sleeper to wake before the end.
+    # The driver chooses enough iterations for the zombie to wake before the end.
     "pause": Job("checksum", scenario="pause"),
     **{scenario: Job("pagerank", 50, scenario) for scenario in ["two", "ten", "quarter", "lean"]},
     "duplicates": Job("wcc", scenario="two-early"),

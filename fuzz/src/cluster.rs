@@ -8,7 +8,7 @@ use lockstep_engine::{
     AnyProgram, Compression, Computation, InitialValues, Links, PagedPartition, Pager, Plan, PlanRoom,
     Result, Settings, Spill, erase, erase_component_program,
 };
-use lockstep_graph::{Alone, Chunk, Cuts, Partition};
+use lockstep_graph::{Alone, Chunk, Partition, Partitioning};
 use lockstep_net::{Mesh, MeshOptions, Routes};
 use lockstep_program::{Edges, Parameters, Program, Weights};
 use lockstep_programs::{Clustering, PageRank, ShortestPaths, SizedComponents, StrongComponents};
@@ -31,7 +31,7 @@ pub struct Job {
     combine: bool,
     settle: bool,
     supersteps: usize,
-    pub cuts: Arc<Cuts>,
+    pub partitioning: Arc<Partitioning>,
     pub partitions: Vec<Arc<PagedPartition>>,
 }
 
@@ -59,8 +59,8 @@ pub fn graph() -> Chunk {
     Chunk { sources, targets, weights, vertices: vec![300] }
 }
 
-fn paged(partition: Partition, cuts: &Cuts) -> Arc<PagedPartition> {
-    Arc::new(PagedPartition::new(partition, cuts, &Pager::new(Default::default())).unwrap())
+fn paged(partition: Partition, partitioning: &Partitioning) -> Arc<PagedPartition> {
+    Arc::new(PagedPartition::new(partition, partitioning, &Pager::new(Default::default())).unwrap())
 }
 
 impl Job {
@@ -70,27 +70,28 @@ impl Job {
     }
 
     fn of(program: Arc<dyn AnyProgram>) -> Job {
-        let (traits, mut graph) = (program.traits(), graph());
-        graph.weights.retain(|_| traits.weights != Weights::Ignored);
-        if traits.edges == Edges::Both {
+        let (program_info, mut graph) = (program.program_info(), graph());
+        graph.weights.retain(|_| program_info.weights != Weights::Ignored);
+        if program_info.edges == Edges::Both {
             graph.add_reversed();
         }
-        let cuts = Alone::cut(&graph, 1, PARTITIONS, traits.edges != Edges::Own);
-        let partitions = Alone::build(&graph, &cuts).into_iter().map(|it| paged(it, &cuts)).collect();
+        let partitioning = Alone::cut(&graph, 1, PARTITIONS, program_info.edges != Edges::Own);
+        let partitions =
+            Alone::build(&graph, &partitioning).into_iter().map(|it| paged(it, &partitioning)).collect();
         Job {
             program,
-            combine: traits.has_combiner,
+            combine: program_info.has_combiner,
             settle: false,
             supersteps: 5,
-            cuts: Arc::new(cuts),
+            partitioning: Arc::new(partitioning),
             partitions,
         }
     }
 
     /// With the first partition replaced.
     pub fn with_partition(&self, partition: Partition) -> Job {
-        let partitions = [&[paged(partition, &self.cuts)], &self.partitions[1..]].concat();
-        Job { program: self.program.clone(), cuts: self.cuts.clone(), partitions, ..*self }
+        let partitions = [&[paged(partition, &self.partitioning)], &self.partitions[1..]].concat();
+        Job { program: self.program.clone(), partitioning: self.partitioning.clone(), partitions, ..*self }
     }
 
     pub fn start(&self, mesh: &Mesh) -> Result<Box<dyn Computation>> {
@@ -100,10 +101,10 @@ impl Job {
         let own = all.filter(|(id, _)| owners[id.index()] == mesh.rank()).collect();
         let room =
             PlanRoom { pager: Pager::new(Default::default()), working_bytes: 1 << 30, wave_rows: u64::MAX };
-        let (plan, links) = match self.program.traits().contracts {
+        let (plan, links) = match self.program.program_info().contracts {
             true => self.contract(mesh, owners, &room.pager)?,
             false => (
-                Plan::agree(mesh, self.cuts.clone(), owners, own, combine && !settle, &room)?,
+                Plan::agree(mesh, self.partitioning.clone(), owners, own, combine && !settle, &room)?,
                 Links::default(),
             ),
         };
@@ -129,17 +130,21 @@ impl Job {
         let [sources, targets] = [sources, targets]
             .map(|ids| ids.into_iter().skip(mesh.rank().index()).step_by(mesh.members()).collect());
         let share = Chunk { sources, targets, vertices, weights: Vec::new() };
-        let exchange = lockstep_engine::Exchange { mesh, cuts: &self.cuts, owners: &owners, pager };
+        let exchange =
+            lockstep_engine::Exchange { mesh, partitioning: &self.partitioning, owners: &owners, pager };
         let links = Links::from_input(exchange, &[true; PARTITIONS as usize], 0, &|take| take(&share))?;
         let own = (0..PARTITIONS).map(PartitionId).filter(|id| owners[id.index()] == mesh.rank());
         let listed = |(nth, id)| {
             Ok((
                 id,
-                paged(Partition::without_edges(links.vertices(nth, &mut Default::default())?), &self.cuts),
+                paged(
+                    Partition::without_edges(links.vertices(nth, &mut Default::default())?),
+                    &self.partitioning,
+                ),
             ))
         };
         let partitions = own.enumerate().map(listed).collect::<Result<_>>()?;
-        Ok((Plan::agree_on_listed(mesh, self.cuts.clone(), owners, partitions, pager)?, links))
+        Ok((Plan::agree_on_listed(mesh, self.partitioning.clone(), owners, partitions, pager)?, links))
     }
 
     pub fn run(&self, mesh: &Mesh) -> Result<()> {

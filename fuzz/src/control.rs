@@ -3,7 +3,7 @@
 
 use lockstep_control::ledger::Entry;
 use lockstep_protocol::{
-    Beacon, FromCoordinator, JobHistory, PeerHello, Progress, Succession, ToCoordinator, ToExecutor, channel,
+    Beacon, FromCoordinator, JobHistory, PeerHello, Progress, Reexec, ToCoordinator, ToExecutor, channel,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -20,7 +20,7 @@ const MESSAGES: [Recode; 8] = [
     recode::<FromCoordinator>,
     recode::<ToExecutor>,
     recode::<Progress>,
-    recode::<Succession>,
+    recode::<Reexec>,
     recode::<PeerHello>,
     recode::<JobHistory>,
     |stream| Beacon::decode(stream.get(4..)?).map(|beacon| with_length(&beacon.encode())),

@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use std::sync::mpsc;
 
 use lockstep_checkpoint::keeper::Event;
-use lockstep_checkpoint::{Location, Reply, Request, Service};
+use lockstep_checkpoint::{FileReply, FileRequest, Location, Service};
 use lockstep_protocol::{ErasureCode, FileName, Fragment, SegmentName, channel};
 use lockstep_store::Store;
 
@@ -38,8 +38,9 @@ pub fn seeds() -> Seeds {
     let fragment = Fragment { code: ErasureCode { data: 2, parity: 1 }, index: 2 };
     let seed = |fragment: Option<Fragment>| {
         let name = FileName { segment: SegmentName::default(), fragment };
-        let put = [&channel::encode(&Request::Put(name, Some(9)))[..], b"\x03\0\0\0abc\x02\0\0\0de\0\0\0\0"];
-        let gets = [1..4, 0..u64::MAX].map(|range| channel::encode(&Request::Get(name, range)));
+        let put =
+            [&channel::encode(&FileRequest::Put(name, Some(9)))[..], b"\x03\0\0\0abc\x02\0\0\0de\0\0\0\0"];
+        let gets = [1..4, 0..u64::MAX].map(|range| channel::encode(&FileRequest::Get(name, range)));
         join([put.concat(), gets.concat()])
     };
     vec![seed(None), seed(Some(fragment))]
@@ -66,9 +67,9 @@ pub fn connections(input: &[u8]) -> Option<()> {
         }
     }
     for (&name, &bytes) in &kept {
-        let received = exchange(&channel::encode(&Request::Get(name, 0..u64::MAX)));
+        let received = exchange(&channel::encode(&FileRequest::Get(name, 0..u64::MAX)));
         let reply = channel::receive(&received[..]).unwrap();
-        assert!(matches!(reply, Reply::Found { segment_bytes } if segment_bytes == bytes));
+        assert!(matches!(reply, FileReply::Found { segment_bytes } if segment_bytes == bytes));
         assert!(received.ends_with(&[0; 4]));
     }
     (!kept.is_empty()).then_some(())

@@ -8,7 +8,7 @@ use std::net::{Shutdown, TcpStream};
 use std::thread;
 
 use lockstep_engine::Result;
-use lockstep_graph::{Alone, Builder, Chunk, Cuts};
+use lockstep_graph::{Alone, Builder, Chunk, Partitioning};
 use lockstep_net::{Mesh, Routes};
 use lockstep_protocol::Rank;
 
@@ -16,7 +16,7 @@ use crate::Seeds;
 use crate::cluster::{self, JOBS, PARTITIONS, socket_pair};
 use crate::pieces::{choose, join, split, tagged};
 
-/// In two rows, so that the member under test has one neighbour on each leg, and is a relay.
+/// In two rows, so that the member under test has one neighbour on each hop, and is a relay.
 const MEMBERS: usize = 4;
 const TESTED: Rank = Rank(0);
 const HEADER_BYTES: usize = 33;
@@ -148,28 +148,33 @@ pub fn supersteps(input: &[u8]) -> Option<()> {
 
 pub fn shuffle_seeds() -> Seeds {
     let seeds = |graph: Chunk| {
-        let cuts = Alone::cut(&graph, 1, PARTITIONS, true);
+        let partitioning = Alone::cut(&graph, 1, PARTITIONS, true);
         // The builder refuses the edges of another partition, so each is a seed of its own.
-        let seed =
-            |[own, from_hubs]: [Vec<Vec<u8>>; 2]| join([cuts.to_bytes(), own.concat(), from_hubs.concat()]);
-        Vec::from_iter(Alone::route(&graph, &cuts).into_iter().map(seed))
+        let seed = |[own, from_hubs]: [Vec<Vec<u8>>; 2]| {
+            join([partitioning.to_bytes(), own.concat(), from_hubs.concat()])
+        };
+        Vec::from_iter(Alone::route(&graph, &partitioning).into_iter().map(seed))
     };
     [seeds(cluster::graph()), seeds(Chunk { weights: Vec::new(), ..cluster::graph() })].concat()
 }
 
 /// The cuts, and then the chunks of a partition's two bins.
 pub fn shuffle(input: &[u8]) -> Option<()> {
-    let [cuts, own, from_hubs] = split(input).try_into().ok()?;
-    let cuts = Cuts::from_bytes(cuts)?;
-    assert_eq!(Cuts::from_bytes(&cuts.to_bytes()).as_ref(), Some(&cuts));
-    let partition = Builder::default().build(&cuts, [vec![own.to_vec()], vec![from_hubs.to_vec()]]).ok()?;
+    let [partitioning, own, from_hubs] = split(input).try_into().ok()?;
+    let partitioning = Partitioning::from_bytes(partitioning)?;
+    assert_eq!(Partitioning::from_bytes(&partitioning.to_bytes()).as_ref(), Some(&partitioning));
+    let partition =
+        Builder::default().build(&partitioning, [vec![own.to_vec()], vec![from_hubs.to_vec()]]).ok()?;
     crate::saved::assert_is_saved_whole(&partition);
     for id in partition.senders.iter() {
-        let home = cuts.partition_of(id);
-        assert!(cuts.start_of(home) <= id && cuts.end_of(home).is_none_or(|end| id < end));
+        let home = partitioning.partition_of(id);
+        assert!(partitioning.start_of(home) <= id && partitioning.end_of(home).is_none_or(|end| id < end));
         let mut number = Vec::new();
-        cuts.hubs().number(&[id], &mut number);
-        assert_eq!(cuts.hubs().ids().get(number[0] as usize) == Some(&id), cuts.hubs().ids().contains(&id));
+        partitioning.hubs().number(&[id], &mut number);
+        assert_eq!(
+            partitioning.hubs().ids().get(number[0] as usize) == Some(&id),
+            partitioning.hubs().ids().contains(&id)
+        );
     }
     Some(())
 }

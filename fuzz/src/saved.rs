@@ -6,7 +6,7 @@ use std::panic::{self, AssertUnwindSafe};
 
 use lockstep_formats::prepared::{Draft, PartitionReader};
 use lockstep_formats::{Listing, Weights};
-use lockstep_graph::{Chunk, Cuts, Partition, Strings};
+use lockstep_graph::{Chunk, Partition, Partitioning, Strings};
 use lockstep_protocol::{InputWeights, Layout, PartitionId, PreparedGraph};
 use lockstep_store::bundle::{BundleReader, BundleWriter};
 use lockstep_store::{Pace, Store};
@@ -148,7 +148,7 @@ pub fn prepared_seeds() -> Seeds {
     copier.add(&Chunk { vertices: Vec::new(), ..cluster::graph() }).unwrap();
     copier.add(&Chunk { vertices: vec![300], ..Chunk::default() }).unwrap();
     let mut files = copier.finish().unwrap();
-    files.push(draft.write_survey(&job.cuts.to_bytes()).unwrap());
+    files.push(draft.write_survey(&job.partitioning.to_bytes()).unwrap());
     let mut writer = draft.write_partitions(PartitionId(0)).unwrap();
     writer.add(PartitionId(0), &job.partitions[0].load().unwrap()).unwrap();
     files.push(writer.finish().unwrap());
@@ -179,7 +179,7 @@ pub fn prepared(input: &[u8]) -> Option<()> {
     let edges = read_all(&input, Weights::NonNegative);
     let listing = Listing::list(&input).ok()?;
     let reader = PartitionReader::open(listing.prepared_folder()?, &[PartitionId(0)]).ok()?;
-    reader.survey(Cuts::from_bytes).ok()?;
+    reader.survey(Partitioning::from_bytes).ok()?;
     reader.read(PartitionId(0), true, &mut Vec::new()).ok()?;
     edges.map(drop)
 }

@@ -8,6 +8,6 @@
 
 **Fix.** A bar for an overflow records the size of the team, and does not keep its worker out of a larger one. The same holds for a worker that has said it is unfit, as one with a full disk does, if there is no team without it. The job stops expecting a worker only if that one overflowed in a whole team, and expects it again once it has advanced with it.
 
-**Test.** `workers_that_lacked_room_in_a_short_team_are_taken_again_once_it_can_be_whole`, `a_job_still_waits_for_its_whole_team_if_it_has_advanced_since_a_short_one_overflowed` and `a_job_waits_for_a_lost_worker_that_once_overflowed_and_has_served_it_since`.
+**Test.** `workers_that_lacked_room_in_a_short_worker_set_are_taken_again_once_it_can_be_whole`, `a_job_still_waits_for_its_whole_worker_set_if_it_has_advanced_since_a_short_one_overflowed` and `a_job_waits_for_a_lost_worker_that_once_overflowed_and_has_served_it_since`.
 
 **Cost.** A worker whose disk really is too small costs one more attempt each time that the team can grow.

@@ -8,7 +8,7 @@ It pauses. An older paused job takes the reserve at once, which ends its executo
 **Cause.** An older paused job was exempt from the wait for another job's reserves, and that wait also ran out for a job that was paused and so could not make its copies again.
 Only members [salvage](a-younger-job-yields-its-only-checkpoint.md) a checkpoint, and a paused job had no way to make a member of a reserve.
 
-**Fix.** An older paused job waits for [reserves](../../crates/control/src/job/staffing/reserves.rs) as any other does. It gets those of a paused job only by making that job yield.
+**Fix.** An older paused job waits for [reserves](../../crates/control/src/job/placement/reserves.rs) as any other does. It gets those of a paused job only by making that job yield.
 Once another job lacks workers, a paused job that may need its reserves has one more attempt, in which they are donors. They are members from then on, so they are kept and they save as the others do.
 If a holder is silent, this waits until the job is about to yield, since the attempt would give up a checkpoint that it lacks part of.
 

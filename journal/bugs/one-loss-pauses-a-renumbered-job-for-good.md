@@ -8,6 +8,6 @@
 
 **Fix.** If a whole team finds no room to load, and the store has no checkpoint, the job waits for larger workers for as long as starting over would cost. Then all members start new executors, once for each team, and load as they first did. A short team keeps its checkpoint and waits for workers. Since the deal was corrected, this is only a last resort.
 
-**Test.** `a_whole_team_that_finds_no_room_to_build_the_graph_again_gets_new_executors_once`, and `a_short_team_that_finds_no_room_to_build_the_graph_again_keeps_its_checkpoint_on_the_peers` for the limit of the fix.
+**Test.** `a_whole_worker_set_that_finds_no_room_to_build_the_graph_again_gets_new_executors_once`, and `a_short_worker_set_that_finds_no_room_to_build_the_graph_again_keeps_its_checkpoint_on_the_peers` for the limit of the fix.
 
 **Cost.** Such a job loses its checkpoint on the peers, and computes the supersteps before the loss again.

@@ -8,6 +8,6 @@
 
 **Fix.** The program, the engine that holds its values and messages, and the aggregates are kept in a wrapper whose drop is a chore. So are the messages that a superstep holds meanwhile: its arrivals, its outcomes and its threads' working memory.
 
-**Test.** `a_program_that_hangs_outside_the_calls_of_its_vertices_fails_its_job_too`, `working_memory_and_the_results_before_an_error_are_dropped_within_a_chore` and `a_program_whose_values_hang_as_an_attempt_drops_them_fails_its_job`.
+**Test.** `a_program_that_hangs_outside_the_calls_of_its_vertices_fails_its_job_too`, `working_memory_and_the_results_before_an_error_are_dropped_within_a_call_scope` and `a_program_whose_values_hang_as_an_attempt_drops_them_fails_its_job`.
 
 **Cost.** None.

@@ -14,6 +14,6 @@ Otherwise the job fails and leaves it alone. Once the staged parts are gone, a f
 part counts as that part. A part that was an upload has no checksum.
 
 **Test.** `a_retraction_that_is_held_up_removes_no_file_that_has_come_since_it_began` and
-`a_retraction_removes_what_a_sleeper_has_published_since_it_began`.
+`a_retraction_removes_what_a_zombie_has_published_since_it_began`.
 
 **Cost.** The entry of a retraction has a number for each published file.

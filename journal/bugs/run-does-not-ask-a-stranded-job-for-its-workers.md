@@ -8,6 +8,6 @@
 
 **Fix.** At first that check put the run's job first too. Now [no other job gets a run's workers](second-run-loses-its-worker-to-a-stopped-job.md), and no job counts as older than it is.
 
-**Test.** `the_job_of_a_run_gets_back_its_workers_although_a_stranded_job_was_submitted_before_it`.
+**Test.** `the_job_of_a_run_gets_back_its_workers_although_a_stuck_job_was_submitted_before_it`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** That build deals the input as the first load did, which also evens out the sorting of string ids. A renumbering that is optional leaves 4 MiB for each thread's arena and 1/32 of `--memory` free, unless the job takes no checkpoints. One that a checkpoint needs may use all.
 
-**Test.** `a_rebuild_that_has_run_out_of_memory_deals_the_input_as_the_first_load_did` and `optional_work_that_only_just_fits_is_refused_if_a_checkpoint_would_make_it_necessary`. The case above was run again by hand from 95 to 130 MiB, and resumed from its checkpoint wherever it loaded.
+**Test.** `a_rebuild_that_has_run_out_of_memory_assigns_the_input_as_the_first_load_did` and `optional_work_that_only_just_fits_is_refused_if_a_checkpoint_would_make_it_necessary`. The case above was run again by hand from 95 to 130 MiB, and resumed from its checkpoint wherever it loaded.
 
 **Cost.** A job that only just had room to renumber now goes without, and has slower or more supersteps: the case above needs 120 MiB for it, not 115. If such a job fits only once it is renumbered, it now fails as it loads and says what it needs, as this one does from 115 to 117 MiB. In that build a member reads a split again, even if another has it spooled.

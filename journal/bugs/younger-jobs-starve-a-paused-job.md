@@ -10,6 +10,6 @@ long as the queue had any.
 **Fix.** It holds its place while workers are arriving, and while the workers of other jobs would be enough for it.
 
 **Test.** `workers_that_return_for_a_paused_job_do_not_go_to_the_queue_behind_it`;
-`a_paused_job_that_the_cluster_cannot_staff_holds_no_other_up` checks the other side.
+`a_paused_job_that_the_cluster_cannot_place_holds_no_other_up` checks the other side.
 
 **Cost.** While a job is paused, the queue waits until no worker has arrived for 5 s.

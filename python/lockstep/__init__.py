@@ -10,7 +10,7 @@ import types as _types
 
 from . import client as _client
 from .client import Client, Connection, SearchOptions, connect, local
-from .definition import Program, program
+from .decorator import Program, program
 from .errors import Error, JobError, QueueFullError, UnavailableError, UsageError
 from .folds import Broadcast, Fold, Max, Min, Sum
 from .handle import Job

@@ -10,7 +10,7 @@ from typing import Any, Self, Unpack, cast
 from . import graphs, inputs, job
 from .arguments import distinct_ids, flag, flag_words, option_words, parameter_words
 from .cluster import Cluster, LocalCluster, Request, RunningCluster
-from .definition import Program
+from .decorator import Program
 from .errors import JobError, UsageError
 from .handle import Job
 from .job import Data, LoadOptions, Options, OwnTable

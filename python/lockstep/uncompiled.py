@@ -23,7 +23,7 @@ from .source import Place
 from .vertex import SECOND_PASS, UNDECLARED_PROPERTIES, Edge, InEdge
 
 if TYPE_CHECKING:
-    from .definition import Program
+    from .definition import Definition
 
 OPTIONS = {"undirected", *(role.option for role in ROLES)}
 
@@ -40,7 +40,7 @@ def strings_in(edges: list[Any], vertices: list[Any]) -> list[str]:
 class Job:
     def __init__(
         self,
-        program: "Program",
+        program: "Definition",
         edges: Table,
         vertices: Table | None,
         initial: Table | None,

@@ -18,11 +18,11 @@ def status(store, *job) -> dict:
     return json.loads(lockstep("status", *job, "--store", store, "--json"))
 
 
-def eventually(what: str, look, patience_seconds: float = 90):
+def eventually(what: str, look, timeout_seconds: float = 90):
     """Gives the first true value of `look()`."""
-    deadline = time.monotonic() + patience_seconds
+    deadline = time.monotonic() + timeout_seconds
     while not (found := look()):
-        assert time.monotonic() < deadline, f"waited {patience_seconds} s in vain until {what}"
+        assert time.monotonic() < deadline, f"waited {timeout_seconds} s in vain until {what}"
         time.sleep(0.05)
     return found
 

@@ -123,7 +123,7 @@ def test_a_process_dies_with_its_actor_even_if_no_raylet_can_clean_up(nodes):
         try:
             os.kill(worker.parent_pid, signal.SIGKILL)
             # Any longer, and Ray would give the node up.
-            eventually("the worker is dead", lambda: not ours(nodes, "worker"), patience_seconds=10)
+            eventually("the worker is dead", lambda: not ours(nodes, "worker"), timeout_seconds=10)
         finally:
             os.kill(raylet.pid, signal.SIGCONT)
 

@@ -86,7 +86,7 @@ class Batch:
             eventually("the batch job ends", lambda: not self.slurm("squeue", "-h", "-j", self.id))
         finally:
             print(self.slurm("squeue"), self.log.read_text())
-        eventually("no process is left", lambda: not self.processes(), patience_seconds=5)
+        eventually("no process is left", lambda: not self.processes(), timeout_seconds=5)
         fields = dict(it.partition("=")[::2] for it in self.slurm("scontrol", "show", "job", self.id).split())
         return fields["JobState"], int(fields["ExitCode"].split(":")[0])
 

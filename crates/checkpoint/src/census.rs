@@ -203,13 +203,13 @@ impl<'a> Census<'a> {
                 || fragments().filter(is_outside).count() >= code.data.into()
         };
         let zones = || BTreeSet::from_iter(whole.iter().chain(fragments()).filter_map(zone_of));
-        whole.len() + spare_fragments > group.tolerance
+        whole.len() + spare_fragments > group.tolerated_machine_losses
             && (!group.has_zones || zones().into_iter().all(survives_without))
     }
 }
 
 impl Spread {
-    /// Gives the missing fragments to the group's domains that have nothing, and returns each index with its domain.
+    /// Returns the missing fragments to the group's domains that have nothing, and returns each index with its domain.
     fn fill(&mut self, group: &Group) -> Vec<(u8, usize)> {
         self.index_by_domain.retain(|domain, _| !self.whole.contains(domain));
         let mut free = BTreeSet::from_iter((0..=u8::MAX).take(self.code.fragments()));

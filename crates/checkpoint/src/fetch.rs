@@ -10,13 +10,13 @@ use std::ops::Range;
 use lockstep_protocol::{ErasureCode, FileName, Fragment, SegmentName, Sources};
 
 use crate::coding::Striping;
-use crate::net::client::{Client, Link};
+use crate::net::client::{FileClient, Link};
 
 /// Threads read different partitions by turns, and a read seldom ends where a stripe does.
 const CACHED_STRIPES: usize = 3;
 
 pub(crate) struct Fetcher {
-    client: Client,
+    client: FileClient,
     pub segment_bytes: u64,
     holders: VecDeque<RemoteFile>,
     /// These are sorted by code, and then by index.
@@ -33,7 +33,7 @@ struct RemoteFile {
 }
 
 impl RemoteFile {
-    fn request(&mut self, client: &Client, range: Range<u64>) -> io::Result<()> {
+    fn request(&mut self, client: &FileClient, range: Range<u64>) -> io::Result<()> {
         let link = self.link.take().map_or_else(|| client.connect(&self.address), Ok)?;
         self.link.insert(link).request_range(self.name, range)
     }
@@ -44,7 +44,12 @@ impl RemoteFile {
     }
 
     /// Reads on a new connection. An earlier one may have failed only because it was idle for long.
-    fn read_afresh(&mut self, client: &Client, range: &Range<u64>, into: &mut Vec<u8>) -> io::Result<u64> {
+    fn read_afresh(
+        &mut self,
+        client: &FileClient,
+        range: &Range<u64>,
+        into: &mut Vec<u8>,
+    ) -> io::Result<u64> {
         self.link = None;
         self.request(client, range.clone())?;
         self.receive(range, into)
@@ -53,7 +58,7 @@ impl RemoteFile {
     /// Completes a read whose request went out with this outcome. Returns the size of the segment.
     fn complete(
         &mut self,
-        client: &Client,
+        client: &FileClient,
         requested: io::Result<()>,
         range: &Range<u64>,
         into: &mut Vec<u8>,
@@ -67,7 +72,7 @@ impl RemoteFile {
         read.map_err(|error| format!("the worker at {} failed: {error}", self.address))
     }
 
-    fn read(&mut self, client: &Client, range: Range<u64>, into: &mut Vec<u8>) -> Result<u64, String> {
+    fn read(&mut self, client: &FileClient, range: Range<u64>, into: &mut Vec<u8>) -> Result<u64, String> {
         let requested = self.request(client, range.clone());
         self.complete(client, requested, &range, into)
     }
@@ -79,7 +84,7 @@ impl RemoteFile {
 
 impl Fetcher {
     /// The store is not among the sources that this tries. The error says why the last one failed.
-    pub fn open(client: &Client, segment: SegmentName, sources: &Sources) -> Result<Fetcher, String> {
+    pub fn open(client: &FileClient, segment: SegmentName, sources: &Sources) -> Result<Fetcher, String> {
         let remote = |fragment, address: &String| RemoteFile {
             name: FileName { segment, fragment },
             address: address.clone(),

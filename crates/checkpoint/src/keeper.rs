@@ -61,7 +61,7 @@ pub enum Action {
 
 /// What a worker's limits leave for its files.
 #[derive(Clone, Copy, Debug)]
-pub struct Room {
+pub struct DiskRoom {
     pub disk_bytes: u64,
     /// Memory holds only what the disk refuses.
     pub memory_bytes: u64,

@@ -8,7 +8,7 @@
 //! | [`keeper`] | The worker's pure state machine: what it reports, and which transfers it runs |
 //! | [`Census`], [`Placement`] | Pure functions for the leader: what survives which loss, and where fragments should go |
 //! | [`Service`] | The worker's threads: they serve its port and run its transfers |
-//! | [`Client`] | An executor's side: it writes a segment, and reads ranges of any segment back |
+//! | [`FileClient`] | An executor's side: it writes a segment, and reads ranges of any segment back |
 //! | `disk` | State directories, checksummed pages, and memory in place of a failed disk |
 //! | `net`, `coding`, `fetch` | The protocol for files, Reed-Solomon stripes, and reading from whichever source works |
 
@@ -26,7 +26,7 @@ mod watched_writer;
 
 pub use census::Census;
 pub use disk::Location;
-pub use net::client::Client;
-pub use net::{Reply, Request};
+pub use net::client::FileClient;
+pub use net::{FileReply, FileRequest};
 pub use placement::{Placement, Site};
 pub use service::Service;

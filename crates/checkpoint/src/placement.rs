@@ -44,7 +44,7 @@ pub(crate) struct Domain<'a> {
 pub(crate) struct Group {
     pub domains: Range<usize>,
     /// A segment must survive the loss of any so many domains.
-    pub tolerance: usize,
+    pub tolerated_machine_losses: usize,
     /// Whether it must also survive the loss of any one zone.
     pub has_zones: bool,
     /// With one fragment on each domain, this code survives both.
@@ -86,8 +86,8 @@ impl<'a> Placement<'a> {
     }
 
     /// Returns how many machines may be lost at once, whichever they are. On one machine it counts workers.
-    pub fn tolerance(&self) -> usize {
-        self.groups.iter().map(|group| group.tolerance).min().unwrap_or(0)
+    pub fn tolerated_machine_losses(&self) -> usize {
+        self.groups.iter().map(|group| group.tolerated_machine_losses).min().unwrap_or(0)
     }
 
     pub(crate) fn group_for(&self, rank: Rank, ranks: u32) -> Option<&Group> {
@@ -105,12 +105,17 @@ impl Group {
     /// `domains` must be sorted by zone.
     fn new(first: usize, domains: &[Domain]) -> Group {
         let count = domains.len();
-        let tolerance = count.div_ceil(4).max(2).min(count - 1);
+        let tolerated_machine_losses = count.div_ceil(4).max(2).min(count - 1);
         let zones =
             domains.chunk_by(|one, other| one.zone == other.zone).filter(|zone| zone[0].zone.is_some());
         let largest_zone = zones.map(<[_]>::len).max().filter(|&largest| largest < count);
-        let parity = tolerance.max(largest_zone.unwrap_or(0));
+        let parity = tolerated_machine_losses.max(largest_zone.unwrap_or(0));
         let code = ErasureCode { data: (count - parity) as u8, parity: parity as u8 };
-        Group { domains: first..first + count, tolerance, has_zones: largest_zone.is_some(), code }
+        Group {
+            domains: first..first + count,
+            tolerated_machine_losses,
+            has_zones: largest_zone.is_some(),
+            code,
+        }
     }
 }

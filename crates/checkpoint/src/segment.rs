@@ -11,9 +11,9 @@ use lockstep_store::{Error, Result};
 use parking_lot::Mutex;
 
 use crate::fetch::Fetcher;
-use crate::net::client::{Client, Link};
+use crate::net::client::{FileClient, Link};
 
-impl Client {
+impl FileClient {
     /// Starts a segment that the worker at `address` is to keep. The worker has it once `finish` has returned, and reports
     /// it when it is synced. Every error is [`Error::Unavailable`].
     pub fn create_segment(&self, address: &str, name: SegmentName) -> Result<BundleWriter> {

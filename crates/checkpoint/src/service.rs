@@ -12,8 +12,8 @@ use lockstep_store::{Store, start_thread};
 use parking_lot::Mutex;
 
 use crate::disk::{Files, Location};
-use crate::keeper::{Action, Event, Room, TransferId};
-use crate::net::client::Client;
+use crate::keeper::{Action, DiskRoom, Event, TransferId};
+use crate::net::client::FileClient;
 use crate::net::server;
 use crate::transfer::Transfer;
 
@@ -67,7 +67,7 @@ impl Service {
         run: impl FnOnce(Transfer) -> Result<u64, TransferFailure> + Send + 'static,
     ) {
         let flag = self.transfers.lock().entry(id).or_default().clone();
-        let client = Client {
+        let client = FileClient {
             identity: identity.clone(),
             name: self.worker_name.clone(),
             timeout: PEER_TIMEOUT,
@@ -116,7 +116,7 @@ impl Service {
     }
 
     /// Sets how much all files may take. Those that are kept already stay.
-    pub fn allow(&self, room: Room) {
+    pub fn allow(&self, room: DiskRoom) {
         self.files.allow(room);
     }
 }

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use crate::coding::Striping;
 use crate::disk::{FileReader, Files, KeptFile};
 use crate::fetch::Fetcher;
-use crate::net::client::Client;
+use crate::net::client::FileClient;
 use crate::watched_writer::WatchedWriter;
 
 /// A segment is sent to so many targets at once. More would take more of the link from the supersteps.
@@ -37,7 +37,7 @@ const QUICK_TRIES_TIME: Duration = Duration::from_secs(3);
 
 pub(crate) struct Transfer {
     pub files: Arc<Files>,
-    pub client: Client,
+    pub client: FileClient,
     pub store: Store,
     /// All transfers of the worker add to this.
     pub sent_bytes: Arc<AtomicU64>,

@@ -15,14 +15,14 @@ use crate::ledger::{Fingerprint, JobRecord};
 use crate::output::Output;
 
 /// A client waits only so long for a reply.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) fn check_output(io: &Io, record: &JobRecord) -> Task<Finding> {
     let (published, url) = (record.published, record.spec.output.clone());
     Task::start(io, |io| async move {
         let Some(published) = published else { return Finding::Unknown("the job is not done".to_owned()) };
         let output = Output::at(&url).expect("a submission's output has been checked");
-        let files = match io.within(PATIENCE, output_files(&io, &output)).await {
+        let files = match io.within(TIMEOUT, output_files(&io, &output)).await {
             None => return Finding::Unknown(format!("listing {url} takes too long")),
             Some(Ok(files)) => files,
             // A bucket's refusal may pass, as credentials are renewed.
@@ -57,7 +57,7 @@ pub(crate) fn check_input(io: &Io, record: &JobRecord) -> Task<Finding> {
             return Finding::Unknown("the log has no record of the files that the job read".to_owned());
         };
         let url = &input.edges;
-        match io.within(PATIENCE, io.start(Operation::FindInput(input.clone()))).await {
+        match io.within(TIMEOUT, io.start(Operation::FindInput(input.clone()))).await {
             Some(Ok(Answer::Objects(files))) if of(&files) == read => Finding::Unchanged,
             Some(Ok(Answer::Objects(files))) if files.is_empty() => {
                 Finding::Unknown(format!("no files found at {url}"))

@@ -10,7 +10,7 @@
 //! | `membership` | Which workers are there, and what each is told |
 //! | `permits` | The semaphore that bounds transfers to and from the store |
 //! | `scheduler` | Which job gets which workers |
-//! | `job` | One job: its attempts, their health and staffing, checkpoints and status |
+//! | `job` | One job: its attempts, their health and placement, checkpoints and status |
 //! | `output` | The claim on an output folder, and the commit |
 //! | [`log`], [`ledger`] | The create-only log of decisions, and what its entries add up to |
 //! | [`sealed`] | The versioned encoding of the log and the histories |

@@ -50,7 +50,7 @@ pub(crate) struct PoolWorker<'a> {
     pub info: &'a WorkerInfo,
     /// The job that it was started for. That job need not wait its turn for it.
     pub only_job: Option<&'a JobId>,
-    /// A worker that has been silent of late is counted on, but is not offered.
+    /// A worker that has been silent of late counts when testing whether a job fits, but no job may take it.
     pub is_responsive: bool,
     /// Whether its executor has halted and has nothing left to save, so that a checkup may borrow it from a paused job.
     pub is_halted: bool,
@@ -62,21 +62,21 @@ pub(crate) struct Grant<'a> {
     pub job: usize,
     /// The workers that it may take, unless an earlier job takes them in the same step.
     pub offer: Vec<&'a WorkerInfo>,
-    pub turn: Turn<'a>,
+    pub queue_position: QueuePosition<'a>,
 }
 
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Turn<'a> {
+pub(crate) struct QueuePosition<'a> {
     /// An earlier job that waits for workers.
     pub behind: Option<&'a JobId>,
     /// Whether the free workers are reserved for that job. A job that has members may still replace those that it loses.
     pub is_blocked: bool,
-    pub release: Release<'a>,
+    pub release: Preemption<'a>,
 }
 
 /// Whether a job is to give its workers up.
 #[derive(Clone, Copy, Default, PartialEq)]
-pub(crate) enum Release<'a> {
+pub(crate) enum Preemption<'a> {
     #[default]
     No,
     /// Another job lacks workers, so this one must not keep any that it cannot use.
@@ -95,19 +95,22 @@ pub(crate) fn schedule<'a: 'f, 'f>(jobs: &[OpenJob<'a, 'f>], workers: &[PoolWork
     let mut grants = Vec::new();
     for (position, &job) in order.iter().enumerate() {
         let record = jobs[job].record;
+        // A job that started now would have passed every waiting one, so it counts as running since the end of the log.
         let blocker = waiting
             .iter()
             .find(|(earlier, allows_backfill)| !allows_backfill || !earlier.may_preempt(record, u64::MAX));
         let behind = blocker.or(waiting.first()).map(|(earlier, _)| &earlier.record.id);
-        let turn = Turn { behind, is_blocked: blocker.is_some(), release: releases[job] };
-        grants.push(Grant { job, offer: pool.offer(job, turn.is_blocked), turn });
+        let queue_position = QueuePosition { behind, is_blocked: blocker.is_some(), release: releases[job] };
+        grants.push(Grant { job, offer: pool.offer(job, queue_position.is_blocked), queue_position });
 
         match jobs[job].demand {
             Demand::Imminent => waiting.push((&jobs[job], false)),
             Demand::Workers { .. } if pool.fits_with(job, &order) => {
-                let may_claim = !turn.is_blocked && !matches!(turn.release, Release::For(_));
+                let may_claim =
+                    !queue_position.is_blocked && !matches!(queue_position.release, Preemption::For(_));
                 let victims = may_claim.then(|| pool.victims(job, &order[position + 1..])).flatten();
-                victims.iter().flatten().for_each(|&victim| releases[victim] = Release::For(&record.id));
+                victims.iter().flatten().for_each(|&victim| releases[victim] = Preemption::For(&record.id));
+                // A job that cannot get its workers yet lets later ones use the free ones.
                 waiting.push((&jobs[job], victims.is_none()));
             }
             Demand::Workers { .. } | Demand::Nothing => {}
@@ -139,7 +142,7 @@ impl<'p, 'a: 'f, 'f> Pool<'p, 'a, 'f> {
         let mut checkups_last = Vec::from_iter(0..jobs.len());
         checkups_last.sort_by_key(|&job| jobs[job].record.spec.checkup.is_some());
         let members =
-            |job: usize| jobs[job].record.seats().iter().map(move |it| (it.worker.incarnation, job));
+            |job: usize| jobs[job].record.members().iter().map(move |it| (it.worker.incarnation, job));
         let holders: FxHashMap<Incarnation, usize> = checkups_last.into_iter().flat_map(members).collect();
         Pool {
             jobs,
@@ -151,11 +154,11 @@ impl<'p, 'a: 'f, 'f> Pool<'p, 'a, 'f> {
         self.workers.iter().copied().filter(move |(worker, _)| self.jobs[job].record.may_use(worker.only_job))
     }
 
-    fn default_release(&self, job: usize) -> Release<'a> {
+    fn default_release(&self, job: usize) -> Preemption<'a> {
         let mut others = self.jobs.iter().enumerate().filter(|&(other, _)| other != job);
         match others.any(|(_, other)| other.lacks_workers && other.record.spec.checkup.is_none()) {
-            true => Release::IfStuck,
-            false => Release::No,
+            true => Preemption::IfStuck,
+            false => Preemption::No,
         }
     }
 
@@ -174,7 +177,7 @@ impl<'p, 'a: 'f, 'f> Pool<'p, 'a, 'f> {
             // Two paused jobs could otherwise wait for each other's workers for ever.
             let is_overdue = matches!(demand, Demand::Workers { is_overdue: true, .. })
                 && self.jobs[job].record.spec.checkup.is_none();
-            !record.seats().is_empty()
+            !record.members().is_empty()
                 && (is_overdue || self.jobs[job].may_preempt(record, record.running_since))
         };
         let mut victims = Vec::from_iter(later.iter().copied().filter(may_take));
@@ -198,7 +201,7 @@ impl<'p, 'a: 'f, 'f> Pool<'p, 'a, 'f> {
             record.spec.checkup.is_some() && record.start.is_none() && worker.is_halted && is_paused
         };
         let responsive = || self.workers_for(job).filter(|(worker, _)| worker.is_responsive);
-        let may_pass = !is_blocked || !record.seats().is_empty() || responsive().any(can_borrow);
+        let may_pass = !is_blocked || !record.members().is_empty() || responsive().any(can_borrow);
         let is_offered = |&(worker, holder): &(&PoolWorker, Option<usize>)| match holder {
             None => may_pass || worker.only_job == Some(&record.id),
             Some(_) => can_borrow((worker, holder)),

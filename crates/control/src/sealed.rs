@@ -30,7 +30,7 @@ pub enum Unreadable {
     Unknown(String),
 }
 
-/// Gives the checksum, and the whole object.
+/// Returns the checksum, and the whole object.
 pub fn seal(seed: u64, value: &impl Serialize) -> (u64, Vec<u8>) {
     let mut content = [MAGIC, &FORMAT.to_le_bytes()].concat();
     ciborium::into_writer(value, &mut content).expect("what is stored is plain data");

@@ -56,7 +56,7 @@ fn compare(name: &str, format: u32, object: &[u8]) {
     );
 }
 
-/// Gives values that together have every field and variant of the type, so that nobody has to keep a list.
+/// Returns values that together have every field and variant of the type, so that nobody has to keep a list.
 ///
 /// In postcard a run of ones is a value in which each option is present and each list has one item. Changing
 /// one byte at a time selects the other variants, and a value is kept if it adds to the shape.
@@ -85,7 +85,7 @@ fn samples<T: Serialize + DeserializeOwned>() -> Vec<T> {
     samples
 }
 
-/// Gives the path and the kind of each leaf, such as `.Leader.term: integer`.
+/// Returns the path and the kind of each leaf, such as `.Leader.term: integer`.
 fn shape_of(value: &Value) -> BTreeSet<String> {
     // The samples' own strings have no letters, so a text that has some names a field or a variant.
     let name = |text: &str| String::from_iter(text.chars().filter(char::is_ascii_graphic));

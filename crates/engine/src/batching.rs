@@ -6,7 +6,7 @@ use lockstep_protocol::Rank;
 
 use crate::{Error, Result};
 
-/// Of all the frames that one thread is filling.
+/// The total size of all the frames that one thread is filling.
 const FILLING_BYTES: usize = 1 << 20;
 const LARGEST_FRAME_BYTES: usize = 48 << 10;
 

@@ -1,10 +1,10 @@
 //! Which call of the program each thread is in, for the report of a panic, and for a watchdog on another thread.
 //!
-//! A loop over vertices pays one plain store for each call. All else is done once for the whole loop, a *stint*.
+//! A loop over vertices pays one plain store for each call. All else is done once for the whole loop, a *compute scope*.
 //! The engine also calls the program to build it, to combine, fold and encode its data, to write its values, and to drop
-//! any of them. Those calls are too many to note, so they are known only by their [`Chore`]: one thread's share of such work.
+//! any of them. Those calls are too many to note, so they are known only by their [`CallScope`]: one thread's share of such work.
 //!
-//! Invariant: a thread in a stint or a chore waits for a peer, a disk or the store only within [`Caller::waiting`].
+//! Invariant: a thread in a compute scope or a call scope waits for a peer, a disk or the store only within [`Caller::waiting`].
 
 use std::cell::OnceCell;
 use std::mem::{ManuallyDrop, needs_drop};
@@ -39,16 +39,16 @@ pub struct Caller {
 
 #[derive(Default)]
 struct Work {
-    /// Counts the stints and the outermost chores that have begun.
+    /// Counts the compute scopes and the outermost call scopes that have begun.
     serial: u64,
-    stint: Option<Stint>,
-    /// Chores nest, and this is the outermost.
-    chore: Option<Chore>,
+    compute_scope: Option<ComputeScope>,
+    /// Call scopes nest, and this is the outermost.
+    call_scope: Option<CallScope>,
 }
 
 /// Work that calls the program, other than for a vertex or for the master step.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Chore {
+pub enum CallScope {
     Building,
     /// Sending, receiving, saving or restoring values and messages.
     Data,
@@ -57,13 +57,13 @@ pub enum Chore {
     Dropping,
 }
 
-impl Chore {
+impl CallScope {
     pub fn run<T>(self, work: impl FnOnce() -> T) -> T {
         let caller = Caller::own();
         let mut current = caller.work.lock();
-        let is_outermost = current.stint.is_none() && current.chore.is_none();
+        let is_outermost = current.compute_scope.is_none() && current.call_scope.is_none();
         if is_outermost {
-            (current.serial, current.chore) = (current.serial + 1, Some(self));
+            (current.serial, current.call_scope) = (current.serial + 1, Some(self));
         }
         drop(current);
         let _region = Region::enter(caller, false, is_outermost);
@@ -73,16 +73,16 @@ impl Chore {
     /// Names the parts of a program that it calls.
     pub fn callees(self) -> &'static str {
         match self {
-            Chore::Building => "setting itself up",
-            Chore::Data => "encoding, decoding, a combiner or along_edge",
-            Chore::Aggregating => "an aggregator",
-            Chore::Writing => "writing its values",
-            Chore::Dropping => "a destructor",
+            CallScope::Building => "setting itself up",
+            CallScope::Data => "encoding, decoding, a combiner or along_edge",
+            CallScope::Aggregating => "an aggregator",
+            CallScope::Writing => "writing its values",
+            CallScope::Dropping => "a destructor",
         }
     }
 }
 
-/// Holds a program or some of its data, so that dropping that is a chore wherever it happens.
+/// Holds a program or some of its data, so that it is dropped in a call scope wherever it happens.
 #[derive(Default)]
 pub struct Watched<T>(ManuallyDrop<T>);
 
@@ -115,47 +115,47 @@ impl<T> Drop for Watched<T> {
     fn drop(&mut self) {
         if needs_drop::<T>() {
             // SAFETY: nothing uses the value after this.
-            Chore::Dropping.run(|| unsafe { ManuallyDrop::drop(&mut self.0) });
+            CallScope::Dropping.run(|| unsafe { ManuallyDrop::drop(&mut self.0) });
         }
     }
 }
 
-/// A chore or a wait, which ends when this is dropped, even by a panic.
+/// A call scope or a wait, which ends when this is dropped, even by a panic.
 struct Region {
     caller: &'static Caller,
     was_waiting: bool,
-    ends_chore: bool,
+    ends_call_scope: bool,
 }
 
 impl Region {
-    fn enter(caller: &'static Caller, is_waiting: bool, ends_chore: bool) -> Region {
-        Region { caller, was_waiting: caller.is_waiting.swap(is_waiting, Relaxed), ends_chore }
+    fn enter(caller: &'static Caller, is_waiting: bool, ends_call_scope: bool) -> Region {
+        Region { caller, was_waiting: caller.is_waiting.swap(is_waiting, Relaxed), ends_call_scope }
     }
 }
 
 impl Drop for Region {
     fn drop(&mut self) {
         self.caller.is_waiting.store(self.was_waiting, Relaxed);
-        if self.ends_chore {
-            self.caller.work.lock().chore = None;
+        if self.ends_call_scope {
+            self.caller.work.lock().call_scope = None;
         }
     }
 }
 
-/// Stays the same for as long as one call lasts, or one chore.
+/// Stays the same for as long as one call lasts, or one call scope.
 #[derive(Clone, Copy, PartialEq)]
 pub struct CallId {
     serial: u64,
     vertex: usize,
-    /// It is `None` within a stint.
-    pub chore: Option<Chore>,
+    /// It is `None` within a compute scope.
+    pub call_scope: Option<CallScope>,
 }
 
-pub(crate) enum Stint {
+pub(crate) enum ComputeScope {
     /// Its vertices are numbered through the plan's shards, from the start of `first_shard`.
     Vertices {
         superstep: u64,
-        plan: Arc<dyn OriginalIds>,
+        plan: Arc<dyn VertexLocator>,
         first_shard: usize,
     },
     Master {
@@ -164,12 +164,12 @@ pub(crate) enum Stint {
 }
 
 /// Finds the user's id of the vertex that a thread is computing.
-pub(crate) trait OriginalIds: Send + Sync {
+pub(crate) trait VertexLocator: Send + Sync {
     /// `vertex` is counted through the shards, from the start of `first_shard`.
     fn original_id(&self, first_shard: usize, vertex: usize) -> Option<i128>;
 }
 
-impl Stint {
+impl ComputeScope {
     /// A panic in `calls` fails the job.
     #[inline]
     pub fn run<T>(self, calls: impl FnOnce(&Caller) -> T) -> Result<T> {
@@ -180,9 +180,9 @@ impl Stint {
                 return error.clone();
             }
             let (stopped, why) = how_stopped(&*panic);
-            Error::fatal(format!("{}: {why}", caller.tell(stopped).expect("the stint has begun")))
+            Error::fatal(format!("{}: {why}", caller.tell(stopped).expect("the compute scope has begun")))
         });
-        caller.work.lock().stint = None;
+        caller.work.lock().compute_scope = None;
         outcome
     }
 }
@@ -207,10 +207,10 @@ impl Caller {
         OWN.with(|own| *own.get_or_init(register))
     }
 
-    fn begin(&self, stint: Stint) {
+    fn begin(&self, compute_scope: ComputeScope) {
         let mut current = self.work.lock();
         self.vertex.store(NO_VERTEX, Relaxed);
-        (current.serial, current.stint) = (current.serial + 1, Some(stint));
+        (current.serial, current.compute_scope) = (current.serial + 1, Some(compute_scope));
     }
 
     #[inline(always)]
@@ -218,7 +218,7 @@ impl Caller {
         self.vertex.store(vertex, Relaxed);
     }
 
-    /// For what the engine does within a call or a chore that may have to wait for a peer or a disk.
+    /// For what the engine does within a call or a call scope that may have to wait for a peer or a disk.
     pub(crate) fn waiting<T>(wait: impl FnOnce() -> T) -> T {
         let _region = Region::enter(Caller::own(), true, false);
         wait()
@@ -230,22 +230,22 @@ impl Caller {
     }
 
     pub fn call(&self) -> Option<CallId> {
-        let Work { serial, ref stint, chore } = *self.work.lock();
-        let chore = chore.filter(|_| stint.is_none());
-        (stint.is_some() || chore.is_some()).then(|| CallId {
+        let Work { serial, ref compute_scope, call_scope } = *self.work.lock();
+        let call_scope = call_scope.filter(|_| compute_scope.is_none());
+        (compute_scope.is_some() || call_scope.is_some()).then(|| CallId {
             serial,
             vertex: self.vertex.load(Relaxed),
-            chore,
+            call_scope,
         })
     }
 
     /// Says where the program did a `deed`: "the program aborted at vertex 7 in superstep 2".
     pub fn tell(&self, deed: &str) -> Option<String> {
-        Some(match self.work.lock().stint.as_ref()? {
-            Stint::Master { superstep } => {
+        Some(match self.work.lock().compute_scope.as_ref()? {
+            ComputeScope::Master { superstep } => {
                 format!("the program's master step {deed} after superstep {superstep}")
             }
-            Stint::Vertices { superstep, plan, first_shard } => {
+            ComputeScope::Vertices { superstep, plan, first_shard } => {
                 match plan.original_id(*first_shard, self.vertex.load(Relaxed)) {
                     Some(id) => format!("the program {deed} at vertex {id} in superstep {superstep}"),
                     None => format!("the program {deed} in superstep {superstep}"),

@@ -15,14 +15,14 @@ use crate::{
 };
 
 pub trait AnyProgram: Send + Sync {
-    fn traits(&self) -> Traits;
+    fn program_info(&self) -> ProgramInfo;
 
     /// A computation at the start of superstep 0.
     fn start(self: Arc<Self>, plan: Arc<Plan>, settings: Settings) -> Result<Box<dyn Computation>>;
 }
 
 /// What a program declares.
-pub struct Traits {
+pub struct ProgramInfo {
     pub edges: Edges,
     pub in_edges: InEdges,
     pub weights: Weights,
@@ -43,21 +43,21 @@ pub struct Traits {
     pub required_vertices: Vec<VertexId>,
     pub supersteps: Option<u64>,
     pub lumps_sinks_until: u64,
-    /// Without what they own on the heap.
+    /// The sizes of a value and of a message.
     pub value_bytes: u64,
     pub message_bytes: u64,
 }
 
-impl Traits {
-    /// Without those that depend on the program's options.
-    pub fn of<P: Program>() -> Traits {
-        Traits::declared::<P>(Declarations::of::<P>())
+impl ProgramInfo {
+    /// Returns the declarations of `P`, without those that depend on the program's options.
+    pub fn of<P: Program>() -> ProgramInfo {
+        ProgramInfo::declared::<P>(Declarations::of::<P>())
     }
 
-    pub(crate) fn declared<P: Program>(declarations: Declarations) -> Traits {
+    pub(crate) fn declared<P: Program>(declarations: Declarations) -> ProgramInfo {
         let Declarations { edges, in_edges, weights, delivery, combines, sends_by_id, requests, .. } =
             declarations;
-        Traits {
+        ProgramInfo {
             edges,
             in_edges,
             weights,
@@ -126,11 +126,11 @@ impl Traits {
 }
 
 pub struct Settings {
-    /// Only for a program that takes messages in any order. It needs the memory for an index, and no slots.
+    /// Only for a program that takes messages in any order. It needs the memory for an index, and no mirrors.
     pub settle: bool,
-    /// Only for a program with a combiner, on a plan that has slots.
+    /// Only for a program with a combiner, on a plan that has mirrors.
     pub combine: bool,
-    /// Unless this is none, all members must have the memory for their slots' histories.
+    /// Unless this is none, all members must have the memory for their mirrors' histories.
     pub compression: Compression,
     /// Whether there is memory to index edges by sender, or to queue all vertices of a job that settles, and if not, what that would take.
     pub index: Result<(), Footprint>,
@@ -151,6 +151,12 @@ impl Settings {
     }
 }
 
+impl Settings {
+    pub fn has_memory_for_index(&self) -> bool {
+        self.index.is_ok()
+    }
+}
+
 /// One member's part in running a program. All members make the same calls with a mesh, in the same
 /// order. After an error a computation is good for nothing.
 pub trait Computation: Send + Sync {
@@ -162,7 +168,7 @@ pub trait Computation: Send + Sync {
     /// The times and bytes of the supersteps that members told each other of in the latest step or snapshot.
     fn latest_costs(&self) -> &[Span];
 
-    /// Their names, and their values after the last superstep.
+    /// Returns the aggregators' names, and their values after the last superstep.
     fn aggregators(&self) -> Vec<(String, String)>;
 
     /// Streams the state at the start of the next superstep to `write`, from several threads. Returns the header, which is the
@@ -184,13 +190,13 @@ pub trait Computation: Send + Sync {
 pub struct Step {
     /// Whether all members voted yes.
     pub unanimous: bool,
-    /// Of the program, by all members.
+    /// How often all members together have called the program.
     pub calls: u64,
-    /// Sent by all members.
+    /// How many messages all members together have sent.
     pub messages: u64,
     pub network_bytes: u64,
     pub network_bytes_between_machines: u64,
     pub spent: Spent,
-    /// In units of about one edge.
+    /// The work is counted in units of about one edge.
     pub work: u64,
 }

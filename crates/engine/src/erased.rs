@@ -5,20 +5,20 @@ use std::sync::Arc;
 use lockstep_program::{Delivery, Fold, Program};
 
 use crate::change::Changing;
-use crate::computation::{AnyProgram, Computation, Settings, Traits};
+use crate::computation::{AnyProgram, Computation, ProgramInfo, Settings};
 use crate::settle::Settling;
 use crate::snapshot::Rounding;
 use crate::strict::Strict;
 use crate::supersteps::{Engine, Supersteps};
-use crate::{Chore, Plan, Result};
+use crate::{CallScope, Plan, Result};
 
 pub fn erase<P: Program>(program: P) -> Arc<dyn AnyProgram> {
     Arc::new(program)
 }
 
 impl<P: Program> AnyProgram for P {
-    fn traits(&self) -> Traits {
-        Chore::Building.run(|| Traits {
+    fn program_info(&self) -> ProgramInfo {
+        CallScope::Building.run(|| ProgramInfo {
             required_vertices: self.required_vertices(),
             columns: self.rows(&[], &P::Aggregator::identity()).columns,
             id_columns: self.id_columns(),
@@ -28,21 +28,22 @@ impl<P: Program> AnyProgram for P {
             supersteps: self.supersteps(),
             parallel_edges: self.parallel_edges(),
             lumps_sinks_until: lockstep_program::host::lumps_sinks_until(self),
-            ..Traits::declared::<P>(self.declarations())
+            ..ProgramInfo::declared::<P>(self.declarations())
         })
     }
 
     fn start(self: Arc<Self>, plan: Arc<Plan>, settings: Settings) -> Result<Box<dyn Computation>> {
         if P::CHANGES_GRAPH
-            && let traits @ Traits { changes_graph: true, .. } = self.traits()
+            && let program_info @ ProgramInfo { changes_graph: true, .. } = self.program_info()
         {
-            return Ok(Box::new(Changing::new(self, traits, plan, settings)?));
+            return Ok(Box::new(Changing::new(self, program_info, plan, settings)?));
         }
         let (program, own_plan) = (self.clone(), plan.clone());
-        let rounding = Chore::Building.run(|| Rounding::new(&*self, settings.compression));
+        let rounding = CallScope::Building.run(|| Rounding::new(&*self, settings.compression));
         let engine: Box<dyn Engine<P>> = match P::DELIVERY {
             Delivery::AnyOrder if settings.settle => {
-                Box::new(Settling::new(program, own_plan, settings.initial, settings.index.is_ok())?)
+                let has_memory = settings.has_memory_for_index();
+                Box::new(Settling::new(program, own_plan, settings.initial, has_memory)?)
             }
             _ => Box::new(Strict::new(program, own_plan, settings)?),
         };

@@ -4,7 +4,7 @@ use std::any::Any;
 use std::fmt::Display;
 
 use lockstep_program::host::Failure;
-use lockstep_protocol::Trouble;
+use lockstep_protocol::FailureReason;
 
 /// Sorted by what the caller does next.
 #[derive(Clone, Debug, PartialEq)]
@@ -14,18 +14,18 @@ pub enum Error {
     /// The store did not answer. Try the same again.
     Unavailable(String),
     /// Give the attempt up, and tell the coordinator.
-    Trouble(Trouble),
+    FailureReason(FailureReason),
 }
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 impl Error {
     pub fn fatal(reason: impl ToString) -> Error {
-        Error::Trouble(Trouble::Fatal(reason.to_string()))
+        Error::FailureReason(FailureReason::Fatal(reason.to_string()))
     }
 
     pub fn broken(reason: impl ToString) -> Error {
-        Error::Trouble(Trouble::Broken(reason.to_string()))
+        Error::FailureReason(FailureReason::Broken(reason.to_string()))
     }
 
     /// For an input that gives other edges than it gave before.
@@ -37,10 +37,10 @@ impl Error {
     }
 
     pub fn refused(reason: impl ToString) -> Error {
-        Error::Trouble(Trouble::Refused(reason.to_string()))
+        Error::FailureReason(FailureReason::Refused(reason.to_string()))
     }
 
-    /// For what unwinds outside any vertex's call. A program's combiner and `along_edge` run there too.
+    /// Makes the error for a panic outside any vertex's call. A program's combiner and `along_edge` run there too.
     pub fn unwound(place: &str, payload: &(dyn Any + Send)) -> Error {
         Error::fatal(match payload.downcast_ref() {
             Some(Failure(why)) => format!("the program failed {place}: {why}"),
@@ -48,14 +48,16 @@ impl Error {
         })
     }
 
-    /// Ends a call of the program, whose [stint](crate::calls::Stint) then returns this error.
+    /// Ends a call of the program, whose [scope](crate::calls::ComputeScope) then returns this error.
     pub(crate) fn unwind(self) -> ! {
         std::panic::resume_unwind(Box::new(self))
     }
 
     /// `what` is a part of a checkpoint.
     pub(crate) fn misfit(what: impl Display) -> Error {
-        Error::Trouble(Trouble::CheckpointDamaged(format!("{what} does not fit this job's graph")))
+        Error::FailureReason(FailureReason::CheckpointDamaged(format!(
+            "{what} does not fit this job's graph"
+        )))
     }
 
     pub fn malformed_frame() -> Error {
@@ -67,7 +69,7 @@ impl From<lockstep_net::Error> for Error {
     fn from(error: lockstep_net::Error) -> Error {
         match error {
             lockstep_net::Error::Interrupted => Error::Interrupted,
-            lockstep_net::Error::Unreachable(peer) => Error::Trouble(Trouble::Unreachable(peer)),
+            lockstep_net::Error::Unreachable(peer) => Error::FailureReason(FailureReason::Unreachable(peer)),
             lockstep_net::Error::Mismatch(..) => Error::broken(error),
         }
     }

@@ -4,13 +4,13 @@
 //! in a plan  { partition  named  ids } ...
 //! in reply   { partition  sink_mask } ...
 //! BY_SLOT    { partition_and_lane  messages  entries  length:u32  body } ...
-//! body       PLAIN  [slot:u32 ...]  message ...  |  CODED  or  CODED_ALONE  (see `coding/history.rs`)
+//! body       PLAIN  [mirror:u32 ...]  message ...  |  CODED  or  CODED_ALONE  (see `coding/history.rs`)
 //! LENT       ticket                        of a BY_SLOT frame in shared memory
 //! ADDRESSED  partition  ids  message ...   in a synchronous superstep, several of these may share a frame
 //! REQUESTS   partition  asking_partition  first  ids
 //! responses  asking_partition  first  value ...
 //! ```
-//! A *parcel* in a `BY_SLOT` frame lists its slots only if it has fewer entries than the plan has slots.
+//! A *batch* in a `BY_MIRROR` frame lists its mirrors only if it has fewer entries than the plan has mirrors.
 
 use std::ops::Range;
 
@@ -21,23 +21,23 @@ use lockstep_protocol::PartitionId;
 
 use crate::Result;
 
-pub const BY_SLOT: u8 = 0;
+pub const BY_MIRROR: u8 = 0;
 const ADDRESSED: u8 = 1;
 pub const REQUESTS: u8 = 2;
 pub const LENT: u8 = 3;
 /// See `in_edges/frame.rs`.
-pub const TO_MIRRORS: u8 = 9;
+pub const ALONG_IN_EDGES: u8 = 9;
 
-/// Says which vertices of `partition` the sender has slots for. `ids` ascend. They stand for so many `named` slots, which
+/// Says which vertices of `partition` the sender has mirrors for. `ids` ascend. They stand for so many `named` mirrors, which
 /// are more if the sender is a relay that has merged its row's lists.
-pub fn put_slot_list(frame: &mut Vec<u8>, partition: PartitionId, named: u32, ids: &[u64]) {
+pub fn put_mirror_list(frame: &mut Vec<u8>, partition: PartitionId, named: u32, ids: &[u64]) {
     put_count(frame, partition.0.into());
     put_count(frame, named.into());
     Ascending::put(ids, frame);
 }
 
-/// Returns the partition, the named slots, the number of ids, and those as an [`Ascending`] that is still coded.
-pub fn take_slot_list<'a>(input: &mut &'a [u8]) -> Option<(PartitionId, u32, usize, &'a [u8])> {
+/// Returns the partition, the named mirrors, the number of ids, and those as an [`Ascending`] that is still coded.
+pub fn take_mirror_list<'a>(input: &mut &'a [u8]) -> Option<(PartitionId, u32, usize, &'a [u8])> {
     let mut count = || take_count(input)?.try_into().ok();
     let (partition, named): (u32, u32) = (count()?, count()?);
     let coded = *input;
@@ -45,7 +45,7 @@ pub fn take_slot_list<'a>(input: &mut &'a [u8]) -> Option<(PartitionId, u32, usi
     Some((PartitionId(partition), named, ids.len(), &coded[..coded.len() - input.len()]))
 }
 
-/// Says which of the receiver's slots in `partition` lead to sinks.
+/// Says which of the receiver's mirrors in `partition` lead to sinks.
 pub fn put_sink_mask(frame: &mut Vec<u8>, partition: PartitionId, mask: &[u64]) {
     put_count(frame, partition.0.into());
     put_array(frame, mask);
@@ -55,7 +55,7 @@ pub fn take_sink_mask(input: &mut &[u8]) -> Option<(PartitionId, Vec<u64>)> {
     Some((PartitionId(take_count(input)?.try_into().ok()?), take_array(input)?))
 }
 
-/// All slots are in the main lane, unless the plan has [set sinks apart](crate::Plan::set_sinks_apart).
+/// All mirrors are in the main lane, unless the plan has [set sinks apart](crate::Plan::set_sinks_apart).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {
     Main,
@@ -65,29 +65,29 @@ pub enum Lane {
 pub const LANES: [Lane; 2] = [Lane::Main, Lane::Sinks];
 
 /// One member's combined messages for one lane of one partition.
-pub struct Parcel {
+pub struct MessageBatch {
     pub partition: PartitionId,
     pub lane: Lane,
     /// Before combining.
     pub messages: u64,
     pub entries: usize,
-    /// Where the slots and messages are in the frame.
+    /// Where the mirrors and messages are in the frame.
     pub body: Range<usize>,
 }
 
-/// Appends a parcel with so many `entries`, which stand for so many `messages`.
-pub fn put_parcel(
+/// Appends a batch with so many `entries`, which stand for so many `messages`.
+pub fn put_batch(
     frame: &mut Vec<u8>,
     place: (PartitionId, Lane),
     messages: u64,
     entries: usize,
     put_body: impl FnOnce(&mut Vec<u8>) -> Result<()>,
 ) -> Result<()> {
-    begin_parcel(frame, place, messages, entries, put_body, 0)
+    begin_batch(frame, place, messages, entries, put_body, 0)
 }
 
-/// Does what [`put_parcel`] does, for a body whose last `later_bytes` the caller will add.
-pub fn begin_parcel(
+/// Does what [`put_batch`] does, for a body whose last `later_bytes` the caller will add.
+pub fn begin_batch(
     frame: &mut Vec<u8>,
     (partition, lane): (PartitionId, Lane),
     messages: u64,
@@ -102,19 +102,19 @@ pub fn begin_parcel(
     0u32.encode(frame);
     put_body(frame)?;
     let length =
-        u32::try_from(frame.len() - length_at - 4 + later_bytes).expect("a parcel is shorter than 4 GiB");
+        u32::try_from(frame.len() - length_at - 4 + later_bytes).expect("a batch is shorter than 4 GiB");
     frame[length_at..][..4].copy_from_slice(&length.to_le_bytes());
     Ok(())
 }
 
-/// The parcels of a whole `BY_SLOT` frame.
-pub fn parcels(frame: &[u8]) -> Option<Vec<Parcel>> {
-    parcels_from(frame, 1)
+/// The batches of a whole `BY_MIRROR` frame.
+pub fn batches(frame: &[u8]) -> Option<Vec<MessageBatch>> {
+    batches_from(frame, 1)
 }
 
-/// Returns the parcels that fill a `frame` from its byte `first` on.
-pub fn parcels_from(frame: &[u8], first: usize) -> Option<Vec<Parcel>> {
-    let (mut input, mut parcels) = (frame.get(first..)?, Vec::new());
+/// Returns the batches that fill a `frame` from its byte `first` on.
+pub fn batches_from(frame: &[u8], first: usize) -> Option<Vec<MessageBatch>> {
+    let (mut input, mut batches) = (frame.get(first..)?, Vec::new());
     while !input.is_empty() {
         let both = take_count(&mut input)?;
         let (partition, lane) = (PartitionId((both >> 1).try_into().ok()?), LANES[both as usize & 1]);
@@ -122,9 +122,9 @@ pub fn parcels_from(frame: &[u8], first: usize) -> Option<Vec<Parcel>> {
         let length = u32::decode(&mut input)? as usize;
         let start = frame.len() - input.len();
         take_bytes(&mut input, length)?;
-        parcels.push(Parcel { partition, lane, messages, entries, body: start..start + length });
+        batches.push(MessageBatch { partition, lane, messages, entries, body: start..start + length });
     }
-    Some(parcels)
+    Some(batches)
 }
 
 /// `ids` ascend.
@@ -197,7 +197,7 @@ pub fn responses(to: ReturnAddress, value_bytes: usize) -> Vec<u8> {
     frame
 }
 
-/// Also gives the encoded values.
+/// Also returns the encoded values.
 pub fn open_responses(mut frame: &[u8]) -> Option<(ReturnAddress, &[u8])> {
     Some((ReturnAddress::take(&mut frame)?, frame))
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lockstep_graph::Cuts;
+use lockstep_graph::Partitioning;
 use lockstep_net::Mesh;
 use lockstep_protocol::{Footprint, PartitionId};
 
@@ -10,7 +10,7 @@ use crate::{Compression, EdgeLog, PagedPartition, Plan, Result};
 
 /// This member's part of a changed graph. It has the same partitions as in the input, but their ranges of ids are new.
 pub struct ChangedGraph {
-    pub cuts: Arc<Cuts>,
+    pub partitioning: Arc<Partitioning>,
     pub partitions: Vec<(PartitionId, Arc<PagedPartition>)>,
 }
 

@@ -3,8 +3,8 @@
 //! Members first agree on a [`Plan`] (`plan/`): which vertices there are, and which of them each member's edges
 //! reach. A [`Computation`] then runs supersteps on that plan (`supersteps.rs`), with one of two engines.
 //!
-//! In *strict* supersteps (`strict/`) a message is read in the one after it was sent, and most go by slot
-//! (`slots/`), compressed if that pays (`coding/`). A program that takes its messages in any order may *settle*
+//! In *strict* supersteps (`strict/`) a message is read in the one after it was sent, and most go by mirror
+//! (`dense/`), compressed if that pays (`coding/`). A program that takes its messages in any order may *settle*
 //! instead (`settle/`). Both count messages and end a superstep alike (`barrier/`), and are saved by partition (`snapshot/`).
 //! So do the supersteps that *contract* a graph to its connected components (`contract/`), which call no vertex.
 //! A program may also change its graph between strict supersteps (`change/`).
@@ -20,6 +20,7 @@ mod coding;
 mod computation;
 mod contract;
 mod counting_sort;
+mod dense;
 mod erased;
 mod error;
 mod frames;
@@ -35,7 +36,6 @@ mod plan;
 mod properties;
 mod property_table;
 mod settle;
-mod slots;
 mod snapshot;
 mod spill;
 mod strict;
@@ -45,18 +45,19 @@ mod weights;
 pub use barrier::Spent;
 pub use batching::Frames;
 pub use cache::{allowing_huge_pages, decline_huge_pages};
-pub use calls::{CallId, Caller, Chore, Watched};
+pub use calls::{CallId, CallScope, Caller, Watched};
 pub use change_log::EdgeLog;
 pub use coding::{Compression, history_bytes};
-pub use computation::{AnyProgram, Computation, Settings, Step, Traits};
+pub use computation::{AnyProgram, Computation, ProgramInfo, Settings, Step};
 pub use contract::{CONTRACTION_VERTEX_BYTES, Exchange, Links, erase_component_program};
+pub use dense::stripe::STRIPE_MIRRORS;
 pub use erased::erase;
 pub use error::{Error, Result};
 pub use graph_loader::{Admitted, ChangedGraph, GraphLoader};
 pub use initial::InitialValues;
 pub use lockstep_protocol::Position;
 pub use need::{Counts, Mode, Need, wave_rows};
-pub(crate) use parallel::parallel_chores;
+pub(crate) use parallel::parallel_calls;
 pub use parallel::{parallel_map, parallel_map_on};
 pub use partition::PagedPartition;
 pub use plan::shard::Shard;
@@ -65,7 +66,6 @@ pub use plan::{Plan, PlanRoom};
 pub use properties::RowSender;
 pub use property_table::PropertyTable;
 pub use settle::settling_pays;
-pub use slots::stripe::STRIPE_SLOTS;
 pub use snapshot::{ReadPieces, WritePieces};
 pub use spill::folder::MakeRoom;
 pub use spill::pager::{Page, PageBuffer, PageKind, Pager, Reservation};

@@ -10,16 +10,16 @@ use lockstep_net::{Cost, Mesh};
 use lockstep_program::Datum;
 use lockstep_protocol::PartitionId;
 
-use crate::barrier::Note;
+use crate::barrier::StepReport;
 use crate::contract::exchange::{Batches, Exchange};
-use crate::{Caller, Error, Frames, Page, PageBuffer, PageKind, Plan, Result, parallel_chores, parallel_map};
+use crate::{Caller, Error, Frames, Page, PageBuffer, PageKind, Plan, Result, parallel_calls, parallel_map};
 
 /// A batch has the ids or the data of at most this many mirrors.
 const BATCH_MIRRORS: usize = 2048;
 const PAGE_WORDS: usize = 1 << 16;
 
 /// Both lists have an entry for each of the plan's shards.
-pub(crate) struct Mirrors {
+pub(crate) struct MirrorIndex {
     counts: Vec<usize>,
     /// A page is a series of `subscribing partition, first mirror, count, vertices`, all `u32`.
     subscriptions: Vec<Vec<Page>>,
@@ -31,7 +31,7 @@ pub(crate) struct Published {
     batches: Batches,
 }
 
-impl Mirrors {
+impl MirrorIndex {
     /// Subscribes each shard to the ids that `list` appends for it, and returns what `keep` makes of their numbering. An id that is
     /// no vertex of the `plan` gives the error `unknown`. All members call this together.
     pub fn subscribe<U: Send>(
@@ -40,7 +40,7 @@ impl Mirrors {
         list: impl Fn(usize, &mut Vec<u64>) -> Result<()> + Sync,
         keep: impl Fn(usize, &mut Numbering) -> Result<U> + Sync,
         unknown: impl Fn(u64) -> Error + Sync,
-    ) -> Result<(Mirrors, Vec<U>)> {
+    ) -> Result<(MirrorIndex, Vec<U>)> {
         let (exchange, mut kept) = (Exchange::on(mesh, plan), Vec::new());
         let delivery = exchange.round(|round| {
             kept =
@@ -52,8 +52,8 @@ impl Mirrors {
                     let (distinct, mut frames) = (&numbering.distinct, Frames::new(round, mesh.members()));
                     let (mut first, mut batch) = (0, Vec::new());
                     while let Some(&id) = distinct.get(first) {
-                        let (to, rest) = (plan.cuts.partition_of(id), &distinct[first..]);
-                        let end = plan.cuts.end_of(to);
+                        let (to, rest) = (plan.partitioning.partition_of(id), &distinct[first..]);
+                        let end = plan.partitioning.end_of(to);
                         let count =
                             rest.partition_point(|&id| end.is_none_or(|end| id < end)).min(BATCH_MIRRORS);
                         batch.clear();
@@ -65,7 +65,7 @@ impl Mirrors {
                     frames.finish()?;
                     Ok((distinct.len(), keep(shard, numbering)?))
                 })?;
-            Ok(Note::default())
+            Ok(StepReport::default())
         })?;
         let subscriptions =
             parallel_map(plan.shards.iter().zip(delivery.batches), |(), (shard, batches)| {
@@ -89,7 +89,7 @@ impl Mirrors {
                 Ok(pages)
             })?;
         let (counts, kept) = kept.into_iter().unzip();
-        Ok((Mirrors { counts, subscriptions }, kept))
+        Ok((MirrorIndex { counts, subscriptions }, kept))
     }
 
     /// Sends each mirror its datum, which `encode` appends for some vertices of a shard. All members call this together.
@@ -101,7 +101,7 @@ impl Mirrors {
     ) -> Result<(Vec<Published>, Cost)> {
         let exchange = Exchange::on(mesh, plan);
         let delivery = exchange.round(|round| {
-            parallel_chores(
+            parallel_calls(
                 self.subscriptions.iter().enumerate(),
                 |buffer: &mut PageBuffer, (shard, pages)| {
                     let (mut frames, mut batch) = (Frames::new(round, mesh.members()), Vec::new());
@@ -123,7 +123,7 @@ impl Mirrors {
                     Caller::waiting(|| frames.finish())
                 },
             )?;
-            Ok(Note::default())
+            Ok(StepReport::default())
         })?;
         let by_shard = self.counts.iter().zip(delivery.batches);
         Ok((by_shard.map(|(&count, batches)| Published { count, batches }).collect(), delivery.cost))

@@ -6,9 +6,9 @@
 use lockstep_graph::BLOCK_SENDERS;
 use lockstep_program::InEdges;
 
-use crate::plan::shard::Outlet;
+use crate::dense::stripe::STRIPE_MIRRORS;
+use crate::plan::shard::SendIndex;
 use crate::plan::{SMALL_WAVE_ROWS, WAVE_ROWS_A_SENDER};
-use crate::slots::stripe::STRIPE_SLOTS;
 use crate::weights::WeightShape;
 use crate::{PagedPartition, Plan, history_bytes};
 
@@ -23,7 +23,7 @@ const FLAG_BYTES: u64 = 1;
 /// The queue of a job that settles has an entry for every fourth vertex. With room, it may have one more for each vertex.
 const QUEUE_BYTES: u64 = 3;
 const QUEUE_ENTRY_BYTES: u64 = 12;
-/// A thread holds a message for each slot of a stripe this many times: in the totals, in a tray, and in entries and a frame that
+/// A thread holds a message for each mirror of a stripe this many times: in the totals, in a pooled buffer, and in entries and a frame that
 /// grow by doubling.
 const STRIPE_COPIES: u64 = 6;
 /// A thread's working memory for each request of the shard that it computes, at worst.
@@ -61,14 +61,14 @@ pub struct Counts {
     pub rows: u64,
     pub hub_rows: u64,
     /// These are the distinct targets of the rows, or 0 if they have not been counted.
-    pub slots: u64,
-    /// So many values arrive in a busy superstep, from this member too.
-    pub inflow_slots: u64,
-    /// These are the slots, inwards and outwards, whose last message is kept for compression.
-    pub coded_slots: u64,
-    /// For a job that settles, these are the targets of the edges that leave a district.
-    pub exits: u64,
-    /// For a job that settles, so many messages can come in by the others' exits.
+    pub mirrors: u64,
+    /// So many values arrive in a dense superstep, from this member too.
+    pub receive_map_mirrors: u64,
+    /// These are the mirrors, inwards and outwards, whose last message is kept for compression.
+    pub coded_mirrors: u64,
+    /// For a job that settles, these are the targets of the edges that leave a subgraph.
+    pub ghosts: u64,
+    /// For a job that settles, so many messages can come in by the others' ghosts.
     pub arrivals: u64,
     /// These are all of the graph's.
     pub hubs: u64,
@@ -112,8 +112,8 @@ pub struct Need {
     pub index_bytes: u64,
     /// The pager must be allowed this much on top.
     pub least_page_bytes: u64,
-    /// With this allowance, busy supersteps read nothing from scratch. Only the partitions' own pages go there.
-    pub busy_page_bytes: u64,
+    /// With this allowance, dense supersteps read nothing from scratch. Only the partitions' own pages go there.
+    pub dense_page_bytes: u64,
     /// With this allowance, no page goes to scratch. What an allowance lacks of it must fit there.
     pub all_page_bytes: u64,
     /// The pages take about this much in memory and on scratch together, if both are short and all vertices send.
@@ -143,19 +143,19 @@ impl Counts {
         Counts { has_wide_weights: weights.is_wide(), ..counts }
     }
 
-    /// Counts everything but the coded slots.
+    /// Counts everything but the coded mirrors.
     pub fn of_plan(plan: &Plan) -> Counts {
         let counts = Counts::of_partitions(plan.shards.iter().map(|shard| &*shard.partition));
         let id_bytes: usize = plan.shards.iter().map(|shard| shard.ids.heap_bytes()).sum();
         Counts {
             resident_bytes: counts.resident_bytes + id_bytes as u64,
             vertices: plan.own_vertices(),
-            slots: if plan.slots > 0 { plan.slots } else { counts.rows.min(plan.vertices) },
-            inflow_slots: plan.inflow_slots(),
-            exits: plan.most_exits(),
+            mirrors: if plan.mirrors > 0 { plan.mirrors } else { counts.rows.min(plan.vertices) },
+            receive_map_mirrors: plan.receive_map_mirrors(),
+            ghosts: plan.most_ghosts(),
             arrivals: plan.arrivals,
-            hubs: plan.cuts.hubs().ids().len() as u64,
-            largest_partition_vertices: plan.cuts.vertices().iter().copied().max().unwrap_or(0),
+            hubs: plan.partitioning.hubs().ids().len() as u64,
+            largest_partition_vertices: plan.partitioning.vertices().iter().copied().max().unwrap_or(0),
             ..counts
         }
     }
@@ -171,15 +171,15 @@ impl Need {
     pub fn of(counts: Counts, mode: Mode) -> Need {
         let Counts { partitions, vertices, edges, rows, hubs, .. } = counts;
         let Mode { value_bytes, message_bytes, weight_bytes, .. } = mode;
-        let by_slot = mode.combine && !mode.settle;
+        let by_mirror = mode.combine && !mode.settle;
 
         let mut share_bytes = counts.resident_bytes + vertices * (value_bytes + FLAG_BYTES);
-        share_bytes += counts.coded_slots * history_bytes(message_bytes as usize) as u64;
+        share_bytes += counts.coded_mirrors * history_bytes(message_bytes as usize) as u64;
         if mode.settle {
-            // An exit has its id, and a message with its count. Frames that come in wait whole for the barrier.
+            // A ghost has its id, and a message with its count. Frames that come in wait whole for the barrier.
             share_bytes += vertices * (message_bytes + QUEUE_BYTES)
-                + counts.exits * (20 + message_bytes)
-                + counts.exits.max(counts.arrivals) * (8 + message_bytes);
+                + counts.ghosts * (20 + message_bytes)
+                + counts.ghosts.max(counts.arrivals) * (8 + message_bytes);
         } else {
             // A sender has its message, and a byte in a mask.
             share_bytes += (counts.senders + hubs.min(vertices)) * (message_bytes + 1);
@@ -192,7 +192,8 @@ impl Need {
         let (mut in_edge_bytes, mut in_edge_thread_bytes) = (0, 0);
         share_bytes += if mode.in_edges == InEdges::Ignored { 0 } else { vertices * IN_DEGREE_BYTES };
         if mode.in_edges.are_followed() {
-            let mirrors = if counts.slots > 0 { counts.slots } else { rows }.min(counts.exits + vertices);
+            let mirrors =
+                if counts.mirrors > 0 { counts.mirrors } else { rows }.min(counts.ghosts + vertices);
             share_bytes += mirrors * MIRROR_NUMBERING_BYTES.max(8 + message_bytes);
             in_edge_thread_bytes = BLOCK_SENDERS as u64 * message_bytes + IN_EDGE_BATCH_BYTES;
             // Rows, senders and the others' mirrors each have a number. A message for a mirror waits in a frame.
@@ -209,7 +210,7 @@ impl Need {
             if mode.settle && !counts.has_wide_weights { weight_bytes / 2 } else { weight_bytes };
         let index_bytes =
             edges * (4 + kept_weight_bytes) + (vertices + hub_indexes * hubs) * 4 + target_bytes;
-        let needs_index = !by_slot;
+        let needs_index = !by_mirror;
         // Without an index, a thread whose program reads edges holds a block and that block's index.
         let reading_bytes = if mode.reads_edges && !needs_index {
             (counts.partition_bytes + index_bytes) / partitions.max(1)
@@ -217,21 +218,23 @@ impl Need {
             0
         };
 
-        let outlet_bytes = vertices * size_of::<Outlet>() as u64;
-        let stripe_slots = counts.largest_partition_vertices.max(rows.min(STRIPE_SLOTS));
-        let stripe_bytes = if by_slot { stripe_slots * message_bytes * STRIPE_COPIES } else { 0 };
+        let send_index_bytes = vertices * size_of::<SendIndex>() as u64;
+        let stripe_mirrors = counts.largest_partition_vertices.max(rows.min(STRIPE_MIRRORS));
+        let stripe_bytes = if by_mirror { stripe_mirrors * message_bytes * STRIPE_COPIES } else { 0 };
         let bin_bytes = rows.min(SMALL_WAVE_ROWS.max(counts.senders * WAVE_ROWS_A_SENDER)) * message_bytes;
-        // A row has its slot and a share of a span. An incoming slot has its place, and a message in a parcel that may list it.
+        // A row has its mirror and a share of a span. An incoming mirror has its place, and a message in a batch that may list it.
         let tape_bytes = edges * (2 + weight_bytes)
             + (rows + counts.hub_rows) * 3
-            + counts.inflow_slots * (8 + message_bytes);
+            + counts.receive_map_mirrors * (8 + message_bytes);
         // The least allowance is the same for all shares that have one. What a small share needs in its place grows with it, and the
         // coordinator must know that, or it would give a member more partitions than fit.
         let is_small = 2 * bin_bytes < LEAST_PAGE_BYTES;
-        share_bytes += if by_slot && is_small { 2 * bin_bytes } else { 0 };
-        let (least_page_bytes, busy_page_bytes) = match (by_slot, mode.settle) {
-            (true, _) => (if is_small { 0 } else { LEAST_PAGE_BYTES }, outlet_bytes + tape_bytes + bin_bytes),
-            (false, false) => (0, outlet_bytes + counts.hub_rows * 3),
+        share_bytes += if by_mirror && is_small { 2 * bin_bytes } else { 0 };
+        let (least_page_bytes, dense_page_bytes) = match (by_mirror, mode.settle) {
+            (true, _) => {
+                (if is_small { 0 } else { LEAST_PAGE_BYTES }, send_index_bytes + tape_bytes + bin_bytes)
+            }
+            (false, false) => (0, send_index_bytes + counts.hub_rows * 3),
             (false, true) => (0, 0),
         };
         let property_bytes = vertices * mode.property_bytes[0] + edges * mode.property_bytes[1];
@@ -247,18 +250,19 @@ impl Need {
             mirroring_bytes = counts.largest_partition_edges * 2 * (4 + weight_bytes)
                 + counts.largest_partition_rows * SUBSCRIBING_ROW_BYTES.max(16 + message_bytes);
         }
-        let busy_page_bytes = busy_page_bytes + in_edge_bytes + property_bytes + view_bytes;
-        let unread_bytes = if by_slot { 0 } else { rows * 3 } + if mode.settle { outlet_bytes } else { 0 };
-        let all_page_bytes = busy_page_bytes.max(least_page_bytes) + unread_bytes + counts.partition_bytes;
-        // Waves shrink with the memory for their bins, a full parcel lists no slots, and send indexes are compressed.
+        let dense_page_bytes = dense_page_bytes + in_edge_bytes + property_bytes + view_bytes;
+        let unread_bytes =
+            if by_mirror { 0 } else { rows * 3 } + if mode.settle { send_index_bytes } else { 0 };
+        let all_page_bytes = dense_page_bytes.max(least_page_bytes) + unread_bytes + counts.partition_bytes;
+        // Waves shrink with the memory for their bins, a full batch lists no mirrors, and send indices are compressed.
         let folded_bytes =
-            counts.inflow_slots.saturating_sub(vertices * WAITING_MESSAGES_A_VERTEX) * message_bytes;
-        let optional_bytes = if by_slot {
-            bin_bytes + counts.inflow_slots * 6 + folded_bytes + rows / 2 + outlet_bytes / 4 * 3
+            counts.receive_map_mirrors.saturating_sub(vertices * WAITING_MESSAGES_A_VERTEX) * message_bytes;
+        let optional_bytes = if by_mirror {
+            bin_bytes + counts.receive_map_mirrors * 6 + folded_bytes + rows / 2 + send_index_bytes / 4 * 3
         } else {
             0
         };
-        // The plan copies the edges to the tape, and the rows' targets to lists that last until those have slots.
+        // The plan copies the edges to the tape, and the rows' targets to lists that last until those have mirrors.
         let copied_bytes =
             edges * (2 + weight_bytes) + all_target_bytes.saturating_sub(counts.compression_gain_bytes);
         Need {
@@ -271,11 +275,11 @@ impl Need {
                 index_bytes
             },
             least_page_bytes,
-            busy_page_bytes: busy_page_bytes.max(least_page_bytes),
+            dense_page_bytes: dense_page_bytes.max(least_page_bytes),
             all_page_bytes,
             tight_page_bytes: all_page_bytes - optional_bytes - counts.compression_gain_bytes,
             planning_page_bytes: counts.partition_bytes - counts.compression_gain_bytes
-                + if by_slot { copied_bytes } else { 0 },
+                + if by_mirror { copied_bytes } else { 0 },
         }
     }
 }

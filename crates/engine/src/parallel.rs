@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use crate::{Chore, Error, Result, Watched};
+use crate::{CallScope, Error, Result, Watched};
 
 /// Maps `items` on all threads, taking them in order, with one working memory for each thread.
 /// After an error no more items are begun.
@@ -17,12 +17,13 @@ pub fn parallel_map<T: Send, U: Send, W: Default>(
 }
 
 /// As [`parallel_map`], for work that calls the program.
-pub(crate) fn parallel_chores<T: Send, U: Send, W: Default>(
+pub(crate) fn parallel_calls<T: Send, U: Send, W: Default>(
     items: impl IntoIterator<Item = T, IntoIter: Send>,
     map: impl Fn(&mut W, T) -> Result<U> + Sync,
 ) -> Result<Vec<U>> {
-    let chore = |memory: &mut Watched<W>, item| Chore::Data.run(|| map(memory, item)).map(Watched::new);
-    Ok(parallel_map(items, chore)?.into_iter().map(Watched::into_inner).collect())
+    let call_scope =
+        |memory: &mut Watched<W>, item| CallScope::Data.run(|| map(memory, item)).map(Watched::new);
+    Ok(parallel_map(items, call_scope)?.into_iter().map(Watched::into_inner).collect())
 }
 
 /// As [`parallel_map`], on no more than so many threads.
@@ -92,8 +93,8 @@ mod tests {
     }
 
     #[test]
-    fn working_memory_and_the_results_before_an_error_are_dropped_within_a_chore() {
+    fn working_memory_and_the_results_before_an_error_are_dropped_within_a_call_scope() {
         let map = |_: &mut Message, nth| if nth < 99 { Ok(Message) } else { Err(Error::Interrupted) };
-        assert!(parallel_chores(0..100, map).is_err());
+        assert!(parallel_calls(0..100, map).is_err());
     }
 }

@@ -7,13 +7,13 @@ use std::sync::Arc;
 
 use lockstep_graph::bytes::{put_count, take_count};
 use lockstep_graph::{
-    BLOCK_SENDERS, Block, BlockView, Cuts, EdgeOrder, Names, OutEdges, Packed, Partition, Renumbering,
-    Sender, SenderIndex, Strings, words,
+    BLOCK_SENDERS, Block, BlockView, EdgeOrder, OriginalIds, OutEdges, Packed, Partition, Partitioning,
+    Renumbering, Sender, SenderIndex, Strings, words,
 };
 use lockstep_protocol::PartitionId;
 use parking_lot::Mutex;
 
-use crate::slots::rows::by_partition;
+use crate::dense::rows::by_partition;
 use crate::weights::WeightShape;
 use crate::{Page, PageBuffer, PageKind, Pager, Result};
 
@@ -30,7 +30,7 @@ pub struct PagedPartition {
     /// These are the edges from hubs to the partition's vertices, with the hubs' numbers for senders.
     pub(crate) from_hubs: Blocks,
     pub(crate) hub_degrees: Packed,
-    pub(crate) names: Option<Names>,
+    pub(crate) original_ids: Option<OriginalIds>,
     pub strings: Strings,
 }
 
@@ -68,7 +68,7 @@ impl BlockPage {
         let words = block.into_words();
         // SAFETY: these are a block's words.
         let view = unsafe { BlockView::new(&words) };
-        // Busy supersteps read the other kinds, and should not have to decompress them.
+        // Dense supersteps read the other kinds, and should not have to decompress them.
         let (rows, ids) =
             (view.row_count(), (kind == PageKind::Partition).then(|| view.targets.place_in(&words)));
         Ok(BlockPage { rows, page: pager.keep_with_ids(kind, words, ids)? })
@@ -90,8 +90,12 @@ impl BlockPage {
 }
 
 impl PagedPartition {
-    pub fn new(partition: Partition, cuts: &Cuts, pager: &Arc<Pager>) -> Result<PagedPartition> {
-        let Partition { senders, degrees, blocks, hub_degrees, hub_blocks, listed, names, strings } =
+    pub fn new(
+        partition: Partition,
+        partitioning: &Partitioning,
+        pager: &Arc<Pager>,
+    ) -> Result<PagedPartition> {
+        let Partition { senders, degrees, blocks, hub_degrees, hub_blocks, listed, original_ids, strings } =
             partition;
         let mut table = Vec::new();
         senders.put_words(std::iter::once(0..senders.len()), &mut table);
@@ -99,7 +103,7 @@ impl PagedPartition {
         listed.put_words(std::iter::once(0..listed.len()), &mut table);
         Ok(PagedPartition {
             table: pager.keep(PageKind::Partition, table)?,
-            outgoing: pager.keep(PageKind::Partition, count_outgoing(&blocks, cuts))?,
+            outgoing: pager.keep(PageKind::Partition, count_outgoing(&blocks, partitioning))?,
             sender_count: senders.len(),
             listed_count: listed.len(),
             weights: blocks
@@ -109,7 +113,7 @@ impl PagedPartition {
             own: Blocks::new(blocks, pager, PageKind::Partition)?,
             from_hubs: Blocks::new(hub_blocks, pager, PageKind::HubEdges)?,
             hub_degrees,
-            names,
+            original_ids,
             strings,
         })
     }
@@ -126,7 +130,7 @@ impl PagedPartition {
             blocks: self.own.load()?,
             hub_blocks: self.from_hubs.load()?,
             hub_degrees: self.hub_degrees.clone(),
-            names: self.names.clone(),
+            original_ids: self.original_ids.clone(),
             strings: self.strings.clone(),
         })
     }
@@ -143,7 +147,7 @@ impl PagedPartition {
     }
 
     pub fn renumbering(&self) -> Option<Renumbering> {
-        self.names.as_ref().map(|names| names.renumbering)
+        self.original_ids.as_ref().map(|original_ids| original_ids.renumbering)
     }
 
     /// Returns how many vertices have out-edges here, hubs aside.
@@ -155,7 +159,7 @@ impl PagedPartition {
         self.own.edges + self.from_hubs.edges
     }
 
-    /// Those of the hubs' edges are not counted.
+    /// Returns the number of rows, without those of the hubs' edges.
     pub fn rows(&self) -> u64 {
         self.own.rows
     }
@@ -176,8 +180,9 @@ impl PagedPartition {
 
     /// Returns the size of what is not in pages, without any index by sender.
     pub fn resident_bytes(&self) -> usize {
-        let names = self.names.as_ref().map_or(0, |names| names.by_vertex.heap_bytes());
-        names + self.strings.heap_bytes() + self.hub_degrees.heap_bytes()
+        let original_ids =
+            self.original_ids.as_ref().map_or(0, |original_ids| original_ids.by_vertex.heap_bytes());
+        original_ids + self.strings.heap_bytes() + self.hub_degrees.heap_bytes()
     }
 
     /// Frees the indexes by sender, which are built again if they are needed.
@@ -222,10 +227,10 @@ impl PagedPartition {
 }
 
 /// The blocks are counted while they are in memory, which saves every plan a pass over them.
-fn count_outgoing(blocks: &[Block], cuts: &Cuts) -> Vec<u8> {
-    let (mut counts, mut bytes) = (vec![[0; 2]; cuts.partitions()], Vec::new());
+fn count_outgoing(blocks: &[Block], partitioning: &Partitioning) -> Vec<u8> {
+    let (mut counts, mut bytes) = (vec![[0; 2]; partitioning.partitions()], Vec::new());
     for block in blocks.iter().map(Block::view) {
-        for (target, run) in by_partition(block, cuts) {
+        for (target, run) in by_partition(block, partitioning) {
             let [rows, edges] = &mut counts[target.index()];
             *rows += run.range().len() as u64;
             *edges += block.edges(run).len() as u64;

@@ -103,7 +103,7 @@ impl RowSender<'_> {
     }
 
     fn flush(&mut self) -> Result<()> {
-        let partition_of = |row: &[u64]| self.plan.cuts.partition_of(row[0]);
+        let partition_of = |row: &[u64]| self.plan.partitioning.partition_of(row[0]);
         let mut rows = Vec::from_iter(self.batch.chunks(1 + self.row_words));
         rows.sort_by_key(|row| row[0]);
         for rows in rows.chunk_by(|a, b| a[0] == b[0] || partition_of(a) == partition_of(b)) {

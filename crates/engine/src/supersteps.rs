@@ -13,31 +13,31 @@ use lockstep_program::host::report_aggregators;
 use lockstep_program::{Program, Rows};
 use lockstep_protocol::{Span, Summary};
 
-use crate::barrier::Tally;
+use crate::barrier::GlobalState;
 use crate::snapshot::{Rounding, Snapshotter};
 use crate::{
-    Chore, Computation, Error, Plan, Position, ReadPieces, Result, Step, Watched, WritePieces, parallel_map,
-    snapshot,
+    CallScope, Computation, Error, Plan, Position, ReadPieces, Result, Step, Watched, WritePieces,
+    parallel_map, snapshot,
 };
 
-/// One way to call a program and to deliver its messages. It holds this member's vertices and their mail.
+/// One way to call a program and to deliver its messages. It holds this member's vertices and their messages.
 pub(crate) trait Engine<P: Program>: Send + Sync {
-    /// Runs one round of the mesh, with `vote` in its note, and advances `tally` by the notes of all.
-    fn step(&mut self, mesh: &Mesh, tally: &mut Tally<P>, vote: &dyn Fn() -> bool) -> Result<Step>;
+    /// Runs one round of the mesh, with `vote` in its report, and advances `global` by the reports of all.
+    fn step(&mut self, mesh: &Mesh, global: &mut GlobalState<P>, vote: &dyn Fn() -> bool) -> Result<Step>;
 
     /// Takes in what crossed the last barrier, as the next step would, and counts the last superstep's messages
     /// to this member.
     fn take_in(&mut self) -> Result<u64>;
 
-    /// Writes a snapshot and returns its header, which begins with the tally's.
-    fn snapshot(&self, snapshotter: &Snapshotter, tally_header: Vec<u8>) -> Result<Vec<u8>>;
+    /// Writes a snapshot and returns its header, which begins with the global state's.
+    fn snapshot(&self, snapshotter: &Snapshotter, global_header: Vec<u8>) -> Result<Vec<u8>>;
 
     /// Writes a snapshot without inboxes, if all members can regenerate all that they sent in the last superstep.
     fn light_snapshot(
         &self,
         _snapshotter: &Snapshotter,
         _mesh: &Mesh,
-        _tally: &mut Tally<P>,
+        _global_state: &mut GlobalState<P>,
     ) -> Result<Option<Vec<u8>>> {
         Ok(None)
     }
@@ -48,10 +48,10 @@ pub(crate) trait Engine<P: Program>: Send + Sync {
         Ok(0)
     }
 
-    /// `header` is what follows the tally's part.
+    /// `header` is what follows the global state's part.
     fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()>;
 
-    /// Of one of the plan's shards.
+    /// Returns the vertices' values in one of the plan's shards.
     fn values(&self, shard: usize) -> &[P::Value];
 
     /// Returns those of each shard.
@@ -61,7 +61,7 @@ pub(crate) trait Engine<P: Program>: Send + Sync {
 pub(crate) struct Supersteps<P: Program, E: Engine<P> + ?Sized> {
     program: Arc<P>,
     pub plan: Arc<Plan>,
-    pub tally: Tally<P>,
+    pub global: GlobalState<P>,
     pub engine: Watched<Box<E>>,
     rounding: Rounding,
     /// Whether it was restored from a light snapshot, and its inboxes are still empty.
@@ -71,13 +71,13 @@ pub(crate) struct Supersteps<P: Program, E: Engine<P> + ?Sized> {
 impl<P: Program, E: Engine<P> + ?Sized> Supersteps<P, E> {
     pub fn new(program: Arc<P>, plan: Arc<Plan>, engine: Box<E>, rounding: Rounding) -> Self {
         let engine = Watched::new(engine);
-        Supersteps { program, tally: Tally::new(&plan), plan, engine, rounding, must_resend: false }
+        Supersteps { program, global: GlobalState::new(&plan), plan, engine, rounding, must_resend: false }
     }
 
     /// This is no part of a restore, because that may hold a permit of the store, and so must not wait for peers.
     fn resend_if_restored(&mut self, mesh: &Mesh) -> Result<()> {
         if std::mem::take(&mut self.must_resend)
-            && self.engine.resend(mesh, self.tally.position.superstep - 1)? != self.tally.in_flight()
+            && self.engine.resend(mesh, self.global.position.superstep - 1)? != self.global.in_flight()
         {
             return Err(Error::misfit("a checkpoint's count of messages"));
         }
@@ -86,49 +86,49 @@ impl<P: Program, E: Engine<P> + ?Sized> Supersteps<P, E> {
 
     fn take_snapshot(&mut self, mesh: &Mesh, snapshotter: &Snapshotter) -> Result<Vec<u8>> {
         self.resend_if_restored(mesh)?;
-        self.tally.begin();
-        if self.tally.position.finished {
-            return snapshotter.take(self.tally.header(), |shard, out| {
+        self.global.begin();
+        if self.global.position.finished {
+            return snapshotter.take(self.global.header(), |shard, out| {
                 out.put_values(self.engine.values(shard));
                 Vec::new()
             });
         }
-        if self.tally.in_flight() > 0
-            && let Some(header) = self.engine.light_snapshot(snapshotter, mesh, &mut self.tally)?
+        if self.global.in_flight() > 0
+            && let Some(header) = self.engine.light_snapshot(snapshotter, mesh, &mut self.global)?
         {
             return Ok(header);
         }
         self.reconcile(mesh)?;
-        self.engine.snapshot(snapshotter, self.tally.header())
+        self.engine.snapshot(snapshotter, self.global.header())
     }
 
     /// For when no next barrier will check what the last superstep delivered.
     fn reconcile(&mut self, mesh: &Mesh) -> Result<()> {
-        self.tally.close(mesh, self.engine.take_in()?)
+        self.global.close(mesh, self.engine.take_in()?)
     }
 }
 
 impl<P: Program, E: Engine<P> + ?Sized> Computation for Supersteps<P, E> {
     fn position(&self) -> Position {
-        self.tally.position
+        self.global.position
     }
 
     fn step(&mut self, mesh: &Mesh, vote: &dyn Fn() -> bool) -> Result<Step> {
         self.resend_if_restored(mesh)?;
-        self.tally.begin();
-        let step = self.engine.step(mesh, &mut self.tally, vote)?;
-        if self.tally.position.finished || self.tally.has_changes {
+        self.global.begin();
+        let step = self.engine.step(mesh, &mut self.global, vote)?;
+        if self.global.position.finished || self.global.has_changes {
             self.reconcile(mesh)?;
         }
         Ok(step)
     }
 
     fn latest_costs(&self) -> &[Span] {
-        &self.tally.latest_costs
+        &self.global.latest_costs
     }
 
     fn aggregators(&self) -> Vec<(String, String)> {
-        self.tally.aggregators(&self.program)
+        self.global.aggregators(&self.program)
     }
 
     fn save(&mut self, mesh: &Mesh, write: &WritePieces) -> Result<Vec<u8>> {
@@ -143,9 +143,9 @@ impl<P: Program, E: Engine<P> + ?Sized> Computation for Supersteps<P, E> {
     }
 
     fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()> {
-        let header = self.tally.restore(header)?;
-        if !self.tally.position.finished {
-            self.must_resend = self.tally.in_flight() > 0;
+        let header = self.global.restore(header)?;
+        if !self.global.position.finished {
+            self.must_resend = self.global.in_flight() > 0;
             return self.engine.restore(header, read);
         }
         parallel_map(self.plan.shards.iter().zip(self.engine.values_mut()), |(), (shard, values)| {
@@ -157,13 +157,13 @@ impl<P: Program, E: Engine<P> + ?Sized> Computation for Supersteps<P, E> {
     }
 
     fn results(&self, shard: usize, vertices: Range<usize>) -> Rows {
-        Chore::Writing
-            .run(|| self.program.rows(&self.engine.values(shard)[vertices], self.tally.aggregated()))
+        CallScope::Writing
+            .run(|| self.program.rows(&self.engine.values(shard)[vertices], self.global.aggregated()))
     }
 
     fn summary(&self) -> Summary {
-        let (program, aggregated) = (&*self.program, self.tally.aggregated());
-        Chore::Aggregating.run(|| Summary {
+        let (program, aggregated) = (&*self.program, self.global.aggregated());
+        CallScope::Aggregating.run(|| Summary {
             aggregators: report_aggregators(program, aggregated)
                 .into_iter()
                 .map(|(name, value)| (name, value.into()))

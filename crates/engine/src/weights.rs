@@ -1,4 +1,4 @@
-//! The weights of a district's edges, in four bytes each if that changes no bit of any. It holds for weights that were read
+//! The weights of a subgraph's edges, in four bytes each if that changes no bit of any. It holds for weights that were read
 //! from an `f32` column, and for decimals of up to nine digits, such as metres or tenths of a second.
 
 use crate::cache::{prefetch_past, scattered};

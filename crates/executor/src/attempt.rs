@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::thread;
 
 use lockstep_engine::{
-    AnyProgram, Compression, Computation, Counts, Error, InitialValues, Links, Plan, Result, Settings, Spill,
-    Traits, Watched, settling_pays,
+    AnyProgram, Compression, Computation, Counts, Error, InitialValues, Links, Plan, ProgramInfo, Result,
+    Settings, Spill, Watched, settling_pays,
 };
 use lockstep_program::{Parameters, Signedness};
 use lockstep_protocol::{
-    Activity, Engine, JobSetup, Layout, MissingIds, ProgramSpec, Rank, Resources, Staged, Summary, Trouble,
+    Activity, Engine, FailureReason, JobSetup, Layout, MissingIds, ProgramSpec, Rank, Resources, Staged,
+    Summary,
 };
 use lockstep_recovery::{InputCosts, Outcome};
 use lockstep_store::{Store, outputs};
@@ -40,7 +41,7 @@ pub struct Executor {
     program: Watched<Arc<dyn AnyProgram>>,
     /// What the program was built from. Until string ids are numbered, those in it have stand-ins.
     options: ProgramSpec,
-    traits: Traits,
+    program_info: ProgramInfo,
     combine: bool,
     pub budget: Budget,
     spill: Arc<Spill>,
@@ -64,16 +65,23 @@ impl Executor {
         let program = build(&options)?;
         let store = open_store(&resources)?;
         let staging = outputs::open(&job.staging_url).map_err(failure::of_store)?;
-        let traits = program.traits();
-        let combine = job.spec.combine && traits.has_combiner;
+        let program_info = program.program_info();
+        let combine = job.spec.combine && program_info.has_combiner;
         let uploads = !store.is_local() || !staging.is_local();
-        let budget = Budget::new(&resources, &job.spec, &traits, combine, uploads);
-        let layout = if traits.contracts { Layout::default() } else { traits.layout(&job.spec) };
-        let supersteps = traits.supersteps.unwrap_or(0);
-        let mut loader =
-            Loader::new(job.clone(), store.clone(), &resources, layout, supersteps, traits.weights, budget);
+        let budget = Budget::new(&resources, &job.spec, &program_info, combine, uploads);
+        let layout = if program_info.contracts { Layout::default() } else { program_info.layout(&job.spec) };
+        let supersteps = program_info.supersteps.unwrap_or(0);
+        let mut loader = Loader::new(
+            job.clone(),
+            store.clone(),
+            &resources,
+            layout,
+            supersteps,
+            program_info.weights,
+            budget,
+        );
         Ok(Executor {
-            note: loader.consider_prepared(&traits),
+            note: loader.consider_prepared(&program_info),
             loader,
             missing_seeds: None,
             failure: None,
@@ -85,7 +93,7 @@ impl Executor {
             staging,
             program,
             options,
-            traits,
+            program_info,
             combine,
             budget,
         })
@@ -105,19 +113,19 @@ impl Executor {
                 let (_, room) = planned.insert(plan);
                 self.holdings.allow_memory(room.replicas.copy_bytes);
                 self.holdings.shed();
-                let costs = self.loader.spools().input_costs(&self.loader.survey().cuts);
+                let costs = self.loader.spools().input_costs(&self.loader.survey().partitioning);
                 assignment.tell(Event::InputTimed(assignment.mesh.all_reduce(costs, InputCosts::merge)?));
                 Ok(Event::Planned)
             }
             Task::Restore => {
                 let (plan, room) = planned.as_mut().expect(IN_ORDER);
                 let (folder, spools) = (self.spill.folder().into(), self.loader.spools().by_split());
-                let spills_as_a_rule = !self.combine || self.traits.sends_by_id;
+                let spills_as_a_rule = !self.combine || self.program_info.sends_by_id;
                 let warden = Warden::start(assignment, folder, spools, spills_as_a_rule)?;
                 self.spill.when_full(Arc::new(warden.clone()));
                 let computation =
                     self.restore(assignment, plan, room, prefetched.take().expect(IN_ORDER), computes)?;
-                if self.traits.changes_graph {
+                if self.program_info.changes_graph {
                     // The computation frees the rest of the plan at its first change.
                     *plan = Arc::new(plan.only_vertices()?);
                 }
@@ -133,9 +141,9 @@ impl Executor {
                 .map_err(|error| self.defer_failure(error)),
             Task::Checkpoint(name) => {
                 running.as_mut().expect(IN_ORDER).checkpoint(|computation, on_taken| {
-                    let ((plan, _), grouping) =
-                        (planned.as_ref().expect(IN_ORDER), self.loader.survey().grouping);
-                    self.loader.segments.write(assignment, name, (plan, grouping), computation, on_taken)
+                    let ((plan, _), method) =
+                        (planned.as_ref().expect(IN_ORDER), self.loader.survey().method);
+                    self.loader.segments.write(assignment, name, (plan, method), computation, on_taken)
                 })
             }
             Task::Copy(outgoing) => {
@@ -221,7 +229,7 @@ impl Executor {
         let survey = self.loader.survey();
         // Either engine can hold the results, and the strict one takes less to set up.
         let settles = !only_writes
-            && self.traits.may_settle(&self.job.spec)
+            && self.program_info.may_settle(&self.job.spec)
             && settling_pays(&assignment.mesh, &partitions)?;
         self.budget.settles = settles;
         let has_settled = match only_writes {
@@ -231,13 +239,13 @@ impl Executor {
         self.engine = if has_settled { Engine::Settling } else { Engine::Strict };
         let purpose = match final_checkpoint.zip(assignment.plan.resume_from.as_ref()) {
             Some((segments, from)) => Purpose::Writing(segments, from),
-            _ if self.traits.contracts => Purpose::Contracting,
+            _ if self.program_info.contracts => Purpose::Contracting,
             _ => {
                 // Whether sinks are lumped depends on the memory at hand, and changes the order of sums.
                 let may_lump = self.combine && !self.job.spec.repeatable;
                 // A later attempt must decide as the first did, or a replacement would change the answer's bits.
-                let lumps_sinks_for = if may_lump { self.traits.lumps_sinks_until } else { 0 };
-                Purpose::Supersteps { by_slot: self.combine && !settles, lumps_sinks_for }
+                let lumps_sinks_for = if may_lump { self.program_info.lumps_sinks_until } else { 0 };
+                Purpose::Supersteps { by_mirror: self.combine && !settles, lumps_sinks_for }
             }
         };
         let mut plan = plan::agree(assignment, &self.budget, survey, partitions, purpose)?;
@@ -247,7 +255,7 @@ impl Executor {
             return Err(Error::fatal(why));
         }
         self.rebuild_program(assignment, &plan, build)?;
-        if let Some(id) = plan.first_unknown(&assignment.mesh, &self.traits.required_vertices)? {
+        if let Some(id) = plan.first_unknown(&assignment.mesh, &self.program_info.required_vertices)? {
             let (program, id) = (&self.job.spec.program.name, plan.signedness.number(id));
             return Err(Error::fatal(format!(
                 "{program} was given {id}, which is not a vertex; choose an id that occurs in an edge or in --vertices"
@@ -256,16 +264,19 @@ impl Executor {
         assignment.report(|progress| {
             (progress.own.vertices, progress.own.edges) =
                 (plan.own_vertices(), plan.own_edges() / self.loader.copies_of_edge());
-            progress.last_superstep = self.traits.supersteps.map(|count| count.saturating_sub(1));
+            progress.last_superstep = self.program_info.supersteps.map(|count| count.saturating_sub(1));
         });
         let compression = self.compression();
-        if self.traits.contracts {
+        if self.program_info.contracts {
             let room = self.budget.admit_contracted(assignment, self.loader.survey(), &plan)?;
             return Ok((Arc::new(plan), room));
         }
         let mut room = self.budget.admit_planned(assignment, self.loader.survey(), &plan, compression)?;
-        room.message_bytes -=
-            plan.share_memory(&assignment.mesh, self.traits.message_bytes as usize, room.message_bytes / 4)?;
+        room.message_bytes -= plan.share_memory(
+            &assignment.mesh,
+            self.program_info.message_bytes as usize,
+            room.message_bytes / 4,
+        )?;
         Ok((Arc::new(plan), room))
     }
 
@@ -287,18 +298,18 @@ impl Executor {
         let options = with_numbers_raised_by(0);
         if options != self.options {
             self.program = build(&options)?;
-            (self.traits, self.options) = (self.program.traits(), options);
+            (self.program_info, self.options) = (self.program.program_info(), options);
         }
-        id_writer::check_columns(&self.traits, self.has_string_ids())
+        id_writer::check_columns(&self.program_info, self.has_string_ids())
             .map_err(|why| Error::fatal(format!("{} cannot be run: {why}", given.name)))?;
-        if numbers.is_none() || self.traits.required_vertices.is_empty() {
+        if numbers.is_none() || self.program_info.required_vertices.is_empty() {
             return Ok(());
         }
         // A vertex that the program has from a string follows that string's number. One that stays has another origin,
         // even if it happens to equal such a number.
-        let mut required = self.traits.required_vertices.clone();
+        let mut required = self.program_info.required_vertices.clone();
         required.sort_unstable();
-        let mut raised = build(&with_numbers_raised_by(1))?.traits().required_vertices;
+        let mut raised = build(&with_numbers_raised_by(1))?.program_info().required_vertices;
         raised.sort_unstable();
         match required.into_iter().zip(raised).find(|&(id, raised)| id.wrapping_add(1) != raised) {
             None => Ok(()),
@@ -314,7 +325,9 @@ impl Executor {
     /// middle of a superstep. So this gives the attempt up, and the next one's plan fails the job by that string.
     fn defer_failure(&mut self, error: Error) -> Error {
         match error {
-            Error::Trouble(Trouble::Fatal(why)) if self.has_string_ids() && strings::names_a_vertex(&why) => {
+            Error::FailureReason(FailureReason::Fatal(why))
+                if self.has_string_ids() && strings::names_a_vertex(&why) =>
+            {
                 Error::broken(format!("{}; the vertex's string is being looked up", self.failure.insert(why)))
             }
             error => error,
@@ -349,12 +362,12 @@ impl Executor {
             spill: self.spill.clone(),
             initial,
             links: std::mem::take(&mut self.loader.links),
-            loader: self.traits.changes_graph.then(|| {
+            loader: self.program_info.changes_graph.then(|| {
                 Box::new(ChangedGraphLoader {
                     assignment: assignment.clone(),
                     budget: self.budget,
                     spill: self.spill.clone(),
-                    traits: self.program.traits(),
+                    program_info: self.program.program_info(),
                     combine: self.combine,
                     compression: self.compression(),
                     survey: self.loader.survey().clone(),
@@ -377,9 +390,12 @@ impl Executor {
     fn read_tables(&mut self, assignment: &Assignment, plan: &Plan, computes: bool) -> Result<InitialValues> {
         let (job, store, budget) = (&*self.job, &self.store, &self.budget);
         let tables = Tables { assignment, job, store, budget, plan, ids: self.loader.survey().ids };
-        if computes && !self.traits.properties.is_empty() {
-            let properties =
-                tables.properties(&self.traits.properties, self.loader.layout().both_ways, &self.spill)?;
+        if computes && !self.program_info.properties.is_empty() {
+            let properties = tables.properties(
+                &self.program_info.properties,
+                self.loader.layout().both_ways,
+                &self.spill,
+            )?;
             plan.properties.get_or_init(|| Arc::new(properties));
         }
         let (initial, missing) = if !assignment.resumes_midway() {
@@ -413,11 +429,11 @@ impl Executor {
     ) -> Result<Event> {
         assignment.begin(Activity::StageParts);
         let ids = self.loader.survey().ids;
-        let id_columns = &self.traits.id_columns;
+        let id_columns = &self.program_info.id_columns;
         let ids = match self.has_string_ids() {
             true => IdWriter::Strings(
                 Spellings::fetch(assignment, &self.budget, plan, computation, id_columns)?,
-                id_writer::binary_columns(&self.traits, self.job.spec.input.ids),
+                id_writer::binary_columns(&self.program_info, self.job.spec.input.ids),
             ),
             false => IdWriter::agree_on_integers(&assignment.mesh, plan, computation, ids, id_columns)?,
         };

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use lockstep_engine::{Computation, Plan, Result, Traits, parallel_map};
+use lockstep_engine::{Computation, Plan, ProgramInfo, Result, parallel_map};
 use lockstep_formats::{self as formats, IdType, Integer};
 use lockstep_net::Mesh;
 use lockstep_program::{Column, NamedColumn, Signedness};
@@ -113,27 +113,31 @@ impl<'a> IdWriter<'a> {
 }
 
 /// Returns the columns that hold binary ids, if the job has such. A list of ids that the program writes as text stays text.
-pub fn binary_columns(program: &Traits, ids: Ids) -> Vec<&'static str> {
+pub fn binary_columns(program: &ProgramInfo, ids: Ids) -> Vec<&'static str> {
     let holds_ids =
         |(name, column): &&NamedColumn| program.id_columns.contains(name) && words(column).is_some();
-    let names = program.columns.iter().filter(holds_ids).map(|column| column.0).chain(["id"]);
-    names.filter(|_| ids == Ids::Binary).collect()
+    let original_ids = program.columns.iter().filter(holds_ids).map(|column| column.0).chain(["id"]);
+    original_ids.filter(|_| ids == Ids::Binary).collect()
 }
 
 /// Refuses a program whose output could not be read, or would show the engine's numbers in place of string ids.
-pub fn check_columns(program: &Traits, has_string_ids: bool) -> Result<(), String> {
-    let mut names = vec!["id"];
+pub fn check_columns(program: &ProgramInfo, has_string_ids: bool) -> Result<(), String> {
+    let mut original_ids = vec!["id"];
     for (name, _) in &program.columns {
-        if names.contains(name) {
+        if original_ids.contains(name) {
             return Err(format!(
                 "its output would have two columns named {name}; rename a field of its value"
             ));
         }
-        names.push(name);
+        original_ids.push(name);
     }
     for name in program.id_columns.iter().filter(|&&name| name != "id") {
         match program.columns.iter().find(|column| column.0 == *name) {
-            None => return Err(format!("it declares that {name} holds ids, but its columns are {names:?}")),
+            None => {
+                return Err(format!(
+                    "it declares that {name} holds ids, but its columns are {original_ids:?}"
+                ));
+            }
             Some((_, column))
                 if has_string_ids
                     && !matches!((column, column.items()), (Column::Text(_), _) | (_, Column::U64(_))) =>
@@ -176,9 +180,10 @@ mod tests {
 
     #[test]
     fn columns_that_could_not_be_read_as_they_are_meant_are_refused() {
-        let refusal = |names: &[&'static str], id_columns: &[&'static str], has_string_ids| {
-            let columns = names.iter().map(|&name| (name, Column::I64(Vec::new()))).collect();
-            let program = Traits { columns, id_columns: id_columns.to_vec(), ..Traits::of::<Idle>() };
+        let refusal = |original_ids: &[&'static str], id_columns: &[&'static str], has_string_ids| {
+            let columns = original_ids.iter().map(|&name| (name, Column::I64(Vec::new()))).collect();
+            let program =
+                ProgramInfo { columns, id_columns: id_columns.to_vec(), ..ProgramInfo::of::<Idle>() };
             check_columns(&program, has_string_ids).err().unwrap_or_default()
         };
         assert_eq!(refusal(&["best", "score"], &["best"], false), "");

@@ -7,6 +7,7 @@
 //! The stages are `load/`, `compute/` and `output.rs`, with `save/` behind them. A job may instead prepare a
 //! graph (`prepare.rs`) or be a checkup (`checkup/`). The other modules serve all stages.
 
+mod all_to_all;
 mod attempt;
 mod checkup;
 mod code;
@@ -18,7 +19,6 @@ mod memory;
 mod output;
 mod parameters;
 mod plan;
-mod post;
 mod prepare;
 mod replicas;
 mod save;
@@ -34,18 +34,18 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
 
-pub use lockstep_engine::{AnyProgram, Traits};
-use lockstep_engine::{Chore, Error, SCRATCH_USAGE, Watched, erase, erase_component_program};
+pub use lockstep_engine::{AnyProgram, ProgramInfo};
+use lockstep_engine::{CallScope, Error, SCRATCH_USAGE, Watched, erase, erase_component_program};
 use lockstep_program::{ComponentProgram, Parameters, Program};
 use lockstep_protocol::{CodeKind, JobSetup, ProgramSpec, Resources};
-pub use member::whereabouts::Whereabouts;
+pub use member::log_context::LogContext;
 pub use memory::{never_keep_freed_memory, return_code_pages};
 pub use parameters::with_stand_ins;
 
 use crate::attempt::Executor;
 use crate::code::binary::binary_of;
-use crate::code::{CodeFile, guard, succession};
-use crate::member::Line;
+use crate::code::{CodeFile, guard, reexec};
+use crate::member::ControlChannel;
 use crate::prepare::Preparer;
 use crate::storage::probe;
 
@@ -71,13 +71,13 @@ pub fn serve(
 ) -> io::Result<std::convert::Infallible> {
     let worker = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     memory::decline_huge_pages();
-    let succession = succession::take()?;
-    let is_users_binary = succession.is_some();
-    let (line, job, resources) = Line::open(worker, succession)?;
+    let reexec = reexec::take()?;
+    let is_users_binary = reexec.is_some();
+    let (control_channel, job, resources) = ControlChannel::open(worker, reexec)?;
     SCRATCH_USAGE.set_limit(resources.scratch_bytes);
     // A store that cannot be opened is reported with the first attempt.
     if let Ok(store) = storage::open_store(&resources) {
-        probe::start(line.clone(), store, &job)?;
+        probe::start(control_channel.clone(), store, &job)?;
     }
     let pool = rayon::ThreadPoolBuilder::new()
         .num_threads(memory::threads(&resources) as usize)
@@ -85,38 +85,39 @@ pub fn serve(
     pool.build_global().map_err(lockstep_store::no_thread)?;
 
     if let Some(spec) = &job.spec.checkup {
-        line.run_attempts(|assignment| {
+        control_channel.run_attempts(|assignment| {
             memory::lend_to_links(assignment, resources.memory_bytes);
             checkup::run(assignment, &job, spec, &resources.store_url)
         })
     } else if let Some(layout) = job.spec.prepare {
         let mut preparer = Preparer::new(job.clone(), resources, layout);
-        line.run_attempts(|assignment| preparer.as_mut().map_err(|error| error.clone())?.run(assignment))
+        control_channel
+            .run_attempts(|assignment| preparer.as_mut().map_err(|error| error.clone())?.run(assignment))
     } else if let Some(code) = binary_of(&job).filter(|_| !is_users_binary) {
-        succession::run(&line, &job, &resources, code)
+        reexec::run(&control_channel, &job, &resources, code)
     } else {
         let pager = guard::PagerCell::default();
         if job.spec.program.code.is_some() {
-            guard::start(line.clone(), &job, &resources, pager.clone())?;
+            guard::start(control_channel.clone(), &job, &resources, pager.clone())?;
         }
-        run_program(&line, &job, &resources, &pager, find_program)
+        run_program(&control_channel, &job, &resources, &pager, find_program)
     }
 }
 
 fn run_program(
-    line: &Line,
+    control_channel: &ControlChannel,
     job: &Arc<JobSetup>,
     resources: &Resources,
     pager: &guard::PagerCell,
     find_program: impl Fn(&ProgramSpec, Option<&Path>) -> Result<Arc<dyn AnyProgram>, String>,
 ) -> ! {
     let mut executor = None;
-    line.run_attempts(|assignment| {
+    control_channel.run_attempts(|assignment| {
         let build = &|spec: &ProgramSpec| {
             let fetch = |code| CodeFile::fetch(assignment, resources, &job.folder, code);
             let library = spec.code.filter(|code| code.kind == CodeKind::Library).map(fetch).transpose()?;
             let path = library.as_ref().map(CodeFile::path);
-            Chore::Building
+            CallScope::Building
                 .run(|| find_program(spec, path.as_deref()))
                 .map(Watched::new)
                 .map_err(Error::fatal)

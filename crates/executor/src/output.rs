@@ -134,7 +134,7 @@ fn group_shards(vertices: &[u64], threads: usize, copied: Option<usize>) -> Vec<
 
 /// How much of the result one part holds.
 #[derive(Default)]
-struct Counts {
+struct PartCounts {
     vertices: u64,
     rows: u64,
 }
@@ -146,13 +146,13 @@ fn encode(
     id_writer: &IdWriter,
     shards: Range<usize>,
     sink: &mut Sink,
-) -> io::Result<Counts> {
+) -> io::Result<PartCounts> {
     let rows = |shard: usize, vertices: Range<usize>| {
-        let names = plan.shards[shard].names();
+        let original_ids = plan.shards[shard].original_ids();
         let Rows { vertices: of_rows, columns: mut results } = computation.results(shard, vertices.clone());
         let ids: Vec<u64> = match of_rows {
-            None => names.slice(vertices).collect(),
-            Some(indices) => indices.into_iter().map(|nth| names.get(vertices.start + nth)).collect(),
+            None => original_ids.slice(vertices).collect(),
+            Some(indices) => indices.into_iter().map(|nth| original_ids.get(vertices.start + nth)).collect(),
         };
         let (count, mut ids) = (ids.len() as u64, ("id", Column::U64(ids)));
         results.iter_mut().chain([&mut ids]).for_each(|column| id_writer.spell(shard, column));
@@ -165,7 +165,7 @@ fn encode(
         .collect();
     let longest_list = heads.iter().filter_map(|head| head.list_length).max().unwrap_or(1);
     let mut writer = PartWriter::new(format, id_writer.view(&no_ids).kind(), &heads, sink)?;
-    let mut written = Counts::default();
+    let mut written = PartCounts::default();
     for shard in shards {
         let vertices = plan.shards[shard].ids.len();
         let batch_ids = BATCH_ID_BYTES / id_writer.longest_id_bytes(shard).max(1);

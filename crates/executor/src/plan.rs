@@ -11,7 +11,7 @@ use crate::save::Segments;
 /// What a plan is for.
 pub enum Purpose<'a> {
     /// See [`Plan::agree`] and [`Plan::set_sinks_apart`].
-    Supersteps { by_slot: bool, lumps_sinks_for: u64 },
+    Supersteps { by_mirror: bool, lumps_sinks_for: u64 },
     /// The vertices come from this final checkpoint, so the member may lack any of its partitions.
     Writing(&'a Segments, &'a ResumeFrom),
     /// See [`Plan::agree_on_listed`].
@@ -26,7 +26,8 @@ pub fn agree(
     partitions: Partitions,
     purpose: Purpose,
 ) -> Result<Plan> {
-    let (mesh, cuts, owners) = (&assignment.mesh, survey.cuts.clone(), assignment.plan.owners.to_vec());
+    let (mesh, partitioning, owners) =
+        (&assignment.mesh, survey.partitioning.clone(), assignment.plan.owners.to_vec());
     // A member that has missed an attempt may have its graph from an earlier reading of the input than the others.
     let input_digest = mesh
         .all_reduce(Some(survey.input_digest), |one, other| one.filter(|_| one == other))?
@@ -35,20 +36,20 @@ pub fn agree(
         plan.input_digest = input_digest;
         plan
     };
-    let mut plan = budget.returning_holes(|| match purpose {
-        Purpose::Supersteps { by_slot, lumps_sinks_for } => {
+    let mut plan = budget.while_trimming_heap(|| match purpose {
+        Purpose::Supersteps { by_mirror, lumps_sinks_for } => {
             // The admission undoes this unless the limit has room for it.
             memory::keep_freed_memory();
             let room = budget.admit_built(assignment, survey, partitions.iter().map(|(_, it)| &**it))?;
-            let mut plan = of_input(Plan::agree(mesh, cuts, owners, partitions, by_slot, &room)?);
+            let mut plan = of_input(Plan::agree(mesh, partitioning, owners, partitions, by_mirror, &room)?);
             plan.set_sinks_apart(mesh, lumps_sinks_for).map(|()| plan)
         }
         Purpose::Writing(segments, from) => {
-            let lists = segments.read_vertex_lists(assignment, budget, from, &cuts, &partitions)?;
-            Plan::agree_on_vertex_lists(mesh, cuts, owners, lists, budget.pager)
+            let lists = segments.read_vertex_lists(assignment, budget, from, &partitioning, &partitions)?;
+            Plan::agree_on_vertex_lists(mesh, partitioning, owners, lists, budget.pager)
         }
         Purpose::Contracting => {
-            Plan::agree_on_listed(mesh, cuts, owners, partitions, budget.pager).map(of_input)
+            Plan::agree_on_listed(mesh, partitioning, owners, partitions, budget.pager).map(of_input)
         }
     })?;
     plan.signedness = survey.ids.signedness();
@@ -73,10 +74,10 @@ mod tests {
     fn plan_with(digests: [u64; 2]) -> Vec<Result<u64, String>> {
         let ring =
             Chunk { sources: (0..100).collect(), targets: (1..100).chain([0]).collect(), ..Chunk::default() };
-        let cuts = Arc::new(Alone::cut(&ring, 1, 2, false));
+        let partitioning = Arc::new(Alone::cut(&ring, 1, 2, false));
         let pager = lockstep_engine::Pager::new(Default::default());
-        let paged = |partition| Arc::new(PagedPartition::new(partition, &cuts, &pager).unwrap());
-        let partitions = Vec::from_iter(Alone::build(&ring, &cuts).into_iter().map(paged));
+        let paged = |partition| Arc::new(PagedPartition::new(partition, &partitioning, &pager).unwrap());
+        let partitions = Vec::from_iter(Alone::build(&ring, &partitioning).into_iter().map(paged));
         let meshes = Mesh::on_loopback(2, Exchange::Direct, Duration::from_secs(60)).unwrap();
         let resources = Resources {
             local_address: String::new(),
@@ -90,25 +91,25 @@ mod tests {
         };
         let member = |mesh: Mesh| {
             let rank = mesh.rank().index();
-            let (line, plan) = fixture::job_on([Rank(0), Rank(1)]);
+            let (control_channel, plan) = fixture::job_on([Rank(0), Rank(1)]);
             let survey = Survey {
-                cuts: cuts.clone(),
+                partitioning: partitioning.clone(),
                 chunk_bytes: 0,
                 renumbering: None,
-                grouping: None,
+                method: None,
                 ids: IdsSeen::default().decide().unwrap(),
                 input_digest: digests[rank],
                 leaving_fraction: 1.0,
             };
             let (assignment, budget) =
-                (Assignment::new(plan, mesh, line), Budget::for_preparing(&resources, false));
+                (Assignment::new(plan, mesh, control_channel), Budget::for_preparing(&resources, false));
             let own = vec![(PartitionId(rank as u32), partitions[rank].clone())];
             let plan = agree(
                 &assignment,
                 &budget,
                 &survey,
                 own,
-                Purpose::Supersteps { by_slot: false, lumps_sinks_for: 0 },
+                Purpose::Supersteps { by_mirror: false, lumps_sinks_for: 0 },
             );
             // Its links must stay up until the other member has its answer too.
             (assignment, plan.map(|plan| plan.vertices).map_err(|error| format!("{error:?}")))

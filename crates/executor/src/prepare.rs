@@ -72,7 +72,7 @@ impl Preparer {
     fn plan(&self, assignment: &Assignment, partitions: Partitions) -> Result<(Plan, Room)> {
         assignment.begin(Activity::Plan);
         let (budget, copies) = (self.loader.budget(), self.loader.copies_of_edge());
-        let purpose = plan::Purpose::Supersteps { by_slot: false, lumps_sinks_for: 0 };
+        let purpose = plan::Purpose::Supersteps { by_mirror: false, lumps_sinks_for: 0 };
         let plan = plan::agree(assignment, &budget, self.loader.survey(), partitions, purpose)?;
         let room = budget.admit_planned(assignment, self.loader.survey(), &plan, Compression::NONE)?;
         assignment.report(|progress| {
@@ -162,7 +162,7 @@ impl Preparer {
         Ok(by_run.concat())
     }
 
-    /// Gives the survey and the manifest.
+    /// Returns the survey and the manifest.
     fn stage_manifest(
         &self,
         assignment: &Assignment,
@@ -175,7 +175,7 @@ impl Preparer {
         let graph = PreparedGraph {
             partitions: self.job.partitions,
             layout: self.loader.layout(),
-            has_hubs: !survey.cuts.hubs().ids().is_empty(),
+            has_hubs: !survey.partitioning.hubs().ids().is_empty(),
             is_renumbered: plan.shards[0].partition.renumbering().is_some(),
             is_undirected: self.job.is_undirected(),
             weights,

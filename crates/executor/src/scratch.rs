@@ -13,7 +13,7 @@ use std::thread;
 use std::time::Duration;
 
 use lockstep_engine::{Error, MakeRoom, Result, SCRATCH_USAGE, Scratch};
-use lockstep_protocol::{Progress, Trouble};
+use lockstep_protocol::{FailureReason, Progress};
 
 use crate::load::{SpoolMap, evict_spool};
 use crate::member::Assignment;
@@ -41,7 +41,7 @@ pub fn admit(folder: &Path, least_bytes: u64, enough_bytes: u64) -> Result<u64> 
     if least_bytes <= room_bytes {
         return Ok(room_bytes);
     }
-    Err(Error::Trouble(Trouble::Overflow(format!(
+    Err(Error::FailureReason(FailureReason::Overflow(format!(
         "the graph needs {}MiB in {}, which has room for {}MiB; make room, or raise --memory by the difference",
         enough_bytes.max(least_bytes).div_ceil(1 << 20),
         folder.display(),
@@ -62,7 +62,8 @@ impl MakeRoom for SpoolEvictor {
             } else if !has_evicted {
                 let need =
                     budget.need_at_scratch_limit.lock().filter(|_| SCRATCH_USAGE.refusals() > refusals);
-                return need.map_or(Ok(()), |need| Err(Error::Trouble(Trouble::OutOfMemory(need))));
+                return need
+                    .map_or(Ok(()), |need| Err(Error::FailureReason(FailureReason::OutOfMemory(need))));
             }
         }
     }
@@ -169,7 +170,7 @@ impl MakeRoom for Warden {
         let siblings = machines.iter().filter(|&&it| it == machines[assignment.mesh.rank().index()]).count();
         match Scratch::disk_bytes(&self.folder) {
             Ok((_, all)) if own_bytes * siblings as u64 > all / BLAMELESS_SHARE => {
-                Err(Error::Trouble(Trouble::Overflow(format!(
+                Err(Error::FailureReason(FailureReason::Overflow(format!(
                     "{} MiB of its messages have filled {}, on a disk of {} MiB",
                     own_bytes.div_ceil(1 << 20),
                     self.folder.display(),

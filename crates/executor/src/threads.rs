@@ -3,9 +3,9 @@
 use std::io;
 
 use lockstep_engine::Error;
-use lockstep_protocol::Trouble;
+use lockstep_protocol::FailureReason;
 
 /// A lack of threads is this machine's fault, and not the job's.
 pub(crate) fn unstarted(error: io::Error) -> Error {
-    Error::Trouble(Trouble::Unfit(lockstep_store::no_thread(error).to_string()))
+    Error::FailureReason(FailureReason::Unfit(lockstep_store::no_thread(error).to_string()))
 }

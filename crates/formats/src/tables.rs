@@ -229,7 +229,7 @@ impl TableReader {
         Ok(None)
     }
 
-    /// Gives the file with its first bytes, and whether it is plain text or Parquet.
+    /// Returns the file with its first bytes, and whether it is plain text or Parquet.
     fn open_file(&self, index: usize) -> Result<(InputFile, Vec<u8>, Encoding)> {
         let (object, mut first_bytes) = (self.set.files[index].clone(), Vec::new());
         let file = InputFile {

@@ -18,7 +18,7 @@ use support::{assert_bad_input, edges, encode, read};
 
 type Objects = BTreeMap<&'static str, Vec<u8>>;
 
-/// Gives the status and the body. Under `shared/`, only `shared/links/*` may be read or listed. No listing of `table/` may reach its first day.
+/// Returns the status and the body. Under `shared/`, only `shared/links/*` may be read or listed. No listing of `table/` may reach its first day.
 fn answer(objects: &Objects, target: &str) -> (u16, Vec<u8>) {
     let target = target.replace("%2F", "/").replace("%3D", "=");
     let prefix = target.split(['?', '&']).find_map(|pair| pair.strip_prefix("prefix="));

@@ -93,7 +93,7 @@ impl Duplicates {
         }
     }
 
-    /// Gives the positions of each block, in order.
+    /// Returns the positions of each block, in order.
     pub fn blocks(&self) -> impl Iterator<Item = Range<u64>> {
         let starts = (0..self.records).step_by(BLOCK_RECORDS as usize);
         starts.map(|start| start..self.records.min(start + BLOCK_RECORDS))

@@ -114,7 +114,7 @@ impl Graph {
         if let Shape::Duplicates(duplicates) = &self.shape { Some(duplicates) } else { None }
     }
 
-    /// Gives `None` if no position has this id.
+    /// Returns `None` if no position has this id.
     pub fn position_of(&self, id: u64) -> Option<u64> {
         let position = self.renaming.as_ref().map_or(id, |renaming| renaming.invert(id));
         (position < self.positions && self.id(position) == id).then_some(position)

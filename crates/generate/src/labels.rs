@@ -16,7 +16,7 @@ pub struct Labels {
 }
 
 impl Labels {
-    /// Gives `None` for another kind of graph. It takes one pass over the ids of the large components.
+    /// Returns `None` for another kind of graph. It takes one pass over the ids of the large components.
     pub fn of(graph: Graph) -> Option<Labels> {
         let duplicates = graph.duplicates()?.clone();
         let (mut of_giant, mut of_chains) = (u64::MAX, BTreeMap::new());

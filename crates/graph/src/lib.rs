@@ -1,6 +1,6 @@
 //! Cuts a graph into partitions, and lays a partition out. No I/O happens here.
 //!
-//! [`Sample`]s of the input give the [`Cuts`] (`cut/`). A [`Router`] sorts edges into chunks for their
+//! [`Sample`]s of the input give the [`Partitioning`] (`cut/`). A [`Router`] sorts edges into chunks for their
 //! partitions (`route/`), and a [`Builder`] turns a partition's chunks, in any order, into the same
 //! [`Partition`] (`layout/`).
 
@@ -18,14 +18,14 @@ pub use compact::numbering::Numbering;
 pub use compact::packed::{ListPlace, Packed};
 pub use compact::strings::{StringCursor, Strings};
 pub use compact::words;
-pub use cut::choose::{Resample, Team};
-pub use cut::cuts::Cuts;
+pub use cut::choose::{Communicator, Resample};
 pub use cut::hubs::Hubs;
+pub use cut::partitioning::Partitioning;
 pub use cut::sample::{Sample, Sampler};
 pub use layout::block::{BLOCK_SENDERS, Block};
 pub use layout::build::{BuildError, Builder, Pages};
 pub use layout::by_sender::{EdgeOrder, OutEdges, Sender, SenderIndex};
-pub use layout::names::{Names, Renumbering};
+pub use layout::original_ids::{OriginalIds, Renumbering};
 pub use layout::partition::Partition;
 pub use layout::view::{BlockView, RowShape, Rows};
 pub use prefetch::prefetch_past;

@@ -50,7 +50,7 @@ fn indexes_for(partition: &Partition) -> Vec<SenderIndex> {
     partition.blocks.iter().map(|_| SenderIndex::default()).collect()
 }
 
-fn edges_of(cuts: &Cuts, partitions: &[Partition]) -> Vec<(u64, u64, f64)> {
+fn edges_of(partitioning: &Partitioning, partitions: &[Partition]) -> Vec<(u64, u64, f64)> {
     let mut edges = Vec::new();
     for partition in partitions {
         let indexes = indexes_for(partition);
@@ -65,7 +65,7 @@ fn edges_of(cuts: &Cuts, partitions: &[Partition]) -> Vec<(u64, u64, f64)> {
             edges.extend(its_edges);
         }
         for (hubs, block) in
-            cuts.hubs().ids().chunks(BLOCK_SENDERS).zip(partition.hub_blocks.iter().map(Block::view))
+            partitioning.hubs().ids().chunks(BLOCK_SENDERS).zip(partition.hub_blocks.iter().map(Block::view))
         {
             let mut later_edges = 0..;
             for (row, length) in block.classes().flat_map(|rows| rows.range().zip(block.lengths(rows))) {
@@ -163,11 +163,11 @@ proptest! {
 
     #[test]
     fn every_id_lies_in_the_range_of_its_partition(vertices in ids(), id in id(), partitions in 1..50u32) {
-        let cuts = Alone::cut(&Chunk { vertices: vertices.clone(), ..Chunk::default() }, 1, partitions, true);
+        let partitioning = Alone::cut(&Chunk { vertices: vertices.clone(), ..Chunk::default() }, 1, partitions, true);
         for id in vertices.into_iter().chain([id]) {
-            let partition = cuts.partition_of(id);
-            prop_assert!(cuts.start_of(partition) <= id);
-            prop_assert!(cuts.end_of(partition).is_none_or(|next| id < next));
+            let partition = partitioning.partition_of(id);
+            prop_assert!(partitioning.start_of(partition) <= id);
+            prop_assert!(partitioning.end_of(partition).is_none_or(|next| id < next));
         }
     }
 
@@ -176,16 +176,16 @@ proptest! {
         mut edges in prop::collection::vec((prop_oneof![Just(7), id()], id(), (0..3u8).prop_map(f64::from)), 1..600),
         partitions in 1..9u32,
     ) {
-        let cuts = Alone::cut(&chunk_of(&edges), 1, partitions, true);
-        let built = Alone::build(&chunk_of(&edges), &cuts);
+        let partitioning = Alone::cut(&chunk_of(&edges), 1, partitions, true);
+        let built = Alone::build(&chunk_of(&edges), &partitioning);
         edges.reverse();
-        prop_assert_eq!(&built, &Alone::build(&chunk_of(&edges), &cuts));
+        prop_assert_eq!(&built, &Alone::build(&chunk_of(&edges), &partitioning));
         let saved_and_read: Vec<Partition> = built.iter().map(|partition| {
             let mut bytes = Vec::new();
             partition.put(&mut bytes);
             Partition::take(&mut &bytes[..]).unwrap()
         }).collect();
-        prop_assert_eq!(edges_of(&cuts, &saved_and_read), sorted(edges));
+        prop_assert_eq!(edges_of(&partitioning, &saved_and_read), sorted(edges));
     }
 }
 
@@ -214,13 +214,14 @@ fn unordered_crawl() -> Vec<(u64, u64, f64)> {
 #[test]
 fn rows_in_no_order_reach_only_the_wanted_among_many_partitions_in_few_bytes() {
     let edges = unordered_crawl();
-    let cuts = Alone::cut(&chunk_of(&edges), 4, 601, true);
-    let built = Alone::build(&chunk_of(&edges), &cuts);
-    assert_eq!(cuts.hubs().ids().len(), 1);
-    assert!(edges_of(&cuts, &built) == sorted(edges.clone()));
+    let partitioning = Alone::cut(&chunk_of(&edges), 4, 601, true);
+    let built = Alone::build(&chunk_of(&edges), &partitioning);
+    assert_eq!(partitioning.hubs().ids().len(), 1);
+    assert!(edges_of(&partitioning, &built) == sorted(edges.clone()));
 
     let wanted = Vec::from_iter((0..601).map(|partition| partition % 7 < 4));
-    let (mut router, mut counts, mut bytes) = (Router::new(&cuts, &wanted, usize::MAX), vec![0; 601], 0);
+    let (mut router, mut counts, mut bytes) =
+        (Router::new(&partitioning, &wanted, usize::MAX), vec![0; 601], 0);
     let mut count = |bin: Bin, coded: &[u8], edges: usize| {
         counts[bin.partition().index()] += edges as u64;
         bytes += coded.len() as u64;
@@ -233,19 +234,19 @@ fn rows_in_no_order_reach_only_the_wanted_among_many_partitions_in_few_bytes() {
     assert!(bytes < counts.iter().sum::<u64>() * 5 / 2, "{bytes} bytes");
 }
 
-fn build_from(chunks: impl Iterator<Item = Chunk>, cuts: &Cuts) -> Vec<Partition> {
+fn build_from(chunks: impl Iterator<Item = Chunk>, partitioning: &Partitioning) -> Vec<Partition> {
     let (mut pages, wanted) =
-        (vec![[Vec::new(), Vec::new()]; cuts.partitions()], vec![true; cuts.partitions()]);
+        (vec![[Vec::new(), Vec::new()]; partitioning.partitions()], vec![true; partitioning.partitions()]);
     let mut keep = |bin: Bin, coded: &[u8], _| {
         pages[bin.partition().index()][bin.side()].push(coded.to_vec());
         Ok::<_, Infallible>(())
     };
-    let (mut router, mut builder) = (Router::new(cuts, &wanted, usize::MAX), Builder::default());
+    let (mut router, mut builder) = (Router::new(partitioning, &wanted, usize::MAX), Builder::default());
     for chunk in chunks {
         let Ok(()) = router.route(&chunk, &mut keep);
     }
     let Ok(()) = router.finish(lockstep_protocol::PartitionId(1), keep);
-    pages.into_iter().map(|pages| builder.build(cuts, pages).unwrap()).collect()
+    pages.into_iter().map(|pages| builder.build(partitioning, pages).unwrap()).collect()
 }
 
 #[test]
@@ -258,13 +259,14 @@ fn partitions_do_not_depend_on_batches_or_on_the_order_of_arrival() {
     let mut in_order = edges.clone();
     in_order.sort_by_key(|edge| edge.0);
     for partitions in [2, 300] {
-        let cuts = Alone::cut(&graph, 2, partitions, true);
-        let built = Alone::build(&graph, &cuts);
-        assert!(edges_of(&cuts, &built) == sorted(edges.clone()));
+        let partitioning = Alone::cut(&graph, 2, partitions, true);
+        let built = Alone::build(&graph, &partitioning);
+        assert!(edges_of(&partitioning, &built) == sorted(edges.clone()));
         for (edges, batch) in [(&edges, 7001), (&in_order, 97)] {
             let listed = Chunk { vertices: vertices.clone(), ..Chunk::default() };
             assert!(
-                build_from([listed].into_iter().chain(edges.rchunks(batch).map(chunk_of)), &cuts) == built
+                build_from([listed].into_iter().chain(edges.rchunks(batch).map(chunk_of)), &partitioning)
+                    == built
             );
         }
     }
@@ -278,12 +280,12 @@ fn near_and_far_targets_give_the_same_rows_with_weights_or_without_in_any_order(
         let id = |id: u64| (id - (1 << 40)).div_ceil(6).wrapping_mul(spread);
         let mut edges =
             Vec::from_iter(crawl.iter().map(|&(source, target, weight)| (id(source), id(target), weight)));
-        let cuts = Alone::cut(&chunk_of(&edges), 2, partitions, true);
-        let weighted = Alone::build(&chunk_of(&edges), &cuts);
-        assert!(edges_of(&cuts, &weighted) == sorted(edges.clone()));
+        let partitioning = Alone::cut(&chunk_of(&edges), 2, partitions, true);
+        let weighted = Alone::build(&chunk_of(&edges), &partitioning);
+        assert!(edges_of(&partitioning, &weighted) == sorted(edges.clone()));
         for batch in [edges.len(), 1000] {
             let chunks = edges.chunks(batch).map(|edges| Chunk { weights: Vec::new(), ..chunk_of(edges) });
-            for (built, weighted) in build_from(chunks, &cuts).iter().zip(&weighted) {
+            for (built, weighted) in build_from(chunks, &partitioning).iter().zip(&weighted) {
                 let (mut found, mut expected) = (Vec::new(), Vec::new());
                 built.put_unweighted(&mut found);
                 weighted.put_unweighted(&mut expected);
@@ -302,13 +304,14 @@ fn a_damaged_record_is_refused_or_gives_a_partition_whose_counts_agree() {
         let ids = (0..200).map(edge).map(|(from, to)| (from.wrapping_mul(spread), to.wrapping_mul(spread)));
         let (sources, targets) = ids.collect();
         let graph = Chunk { sources, targets, ..Chunk::default() };
-        let cuts = Cuts::new(vec![100], Hubs::new(vec![500, 501]), vec![200, 0], vec![20, 0], false);
+        let partitioning =
+            Partitioning::new(vec![100], Hubs::new(vec![500, 501]), vec![200, 0], vec![20, 0], false);
         let record = Encoder::default().chunk(&graph).to_vec();
         for (bit, side) in (0..8 * record.len()).flat_map(|bit| [(bit, 0), (bit, 1)]) {
             let mut pages = [Vec::new(), Vec::new()];
             pages[side].push(record.clone());
             pages[side][0][bit / 8] ^= 1 << (bit % 8);
-            match builder.build(&cuts, pages) {
+            match builder.build(&partitioning, pages) {
                 Ok(built) => assert_eq!(built.block_edges(), u64::from(built.degrees.iter().sum::<u32>())),
                 Err(_) => refused += 1,
             }
@@ -365,20 +368,20 @@ fn ids_are_numbered_in_order_at_every_density() {
 #[test]
 fn a_partition_may_have_more_senders_than_one_block() {
     let edges: Vec<_> = (0..2 * BLOCK_SENDERS as u64 + 5).map(|id| (id * 3, id % 1000, id as f64)).collect();
-    let cuts = Alone::cut(&chunk_of(&edges), 16, 1, true);
-    let built = Alone::build(&chunk_of(&edges), &cuts);
+    let partitioning = Alone::cut(&chunk_of(&edges), 16, 1, true);
+    let built = Alone::build(&chunk_of(&edges), &partitioning);
     assert_eq!(built[0].blocks.len(), 3);
-    assert_eq!(edges_of(&cuts, &built), edges);
+    assert_eq!(edges_of(&partitioning, &built), edges);
 }
 
 #[test]
-fn cuts_whose_ranges_are_mixed_read_back_the_same_and_keep_every_edge() {
+fn partitioning_whose_ranges_are_mixed_read_back_the_same_and_keep_every_edge() {
     let links = (0..100_000).map(|link| (link / 10, link * 7919 % 10_000, 1.0));
     let edges: Vec<_> = links.chain((0..20_000).map(|page| (page % 10_000, 50_000 + page, 1.0))).collect();
-    let cuts = Alone::cut(&chunk_of(&edges), 1, 64, true);
-    assert!(!cuts.in_id_order().is_sorted());
-    assert_eq!(Cuts::from_bytes(&cuts.to_bytes()).as_ref(), Some(&cuts));
-    assert_eq!(edges_of(&cuts, &Alone::build(&chunk_of(&edges), &cuts)), sorted(edges));
+    let partitioning = Alone::cut(&chunk_of(&edges), 1, 64, true);
+    assert!(!partitioning.in_id_order().is_sorted());
+    assert_eq!(Partitioning::from_bytes(&partitioning.to_bytes()).as_ref(), Some(&partitioning));
+    assert_eq!(edges_of(&partitioning, &Alone::build(&chunk_of(&edges), &partitioning)), sorted(edges));
 }
 
 #[test]
@@ -386,9 +389,9 @@ fn neither_a_hub_nor_clustered_ids_unbalance_partitions() {
     let id = |page: u64| ((page / 1000) << 50) | ((page % 1000) * 16);
     let links = (0..400_000).map(|link| (id(link / 8), id(link * 7919 % 50_000), 1.0));
     let edges: Vec<_> = links.chain((0..200_000).map(|link| (id(5), id(link / 4), 1.0))).collect();
-    let cuts = Alone::cut(&chunk_of(&edges), Sample::stride(edges.len() as u64, 16), 16, true);
-    assert_eq!(cuts.hubs().ids(), [id(5)]);
-    let most = Alone::build(&chunk_of(&edges), &cuts).iter().map(Partition::edges).max().unwrap();
+    let partitioning = Alone::cut(&chunk_of(&edges), Sample::stride(edges.len() as u64, 16), 16, true);
+    assert_eq!(partitioning.hubs().ids(), [id(5)]);
+    let most = Alone::build(&chunk_of(&edges), &partitioning).iter().map(Partition::edges).max().unwrap();
     assert!(most < edges.len() as u64 / 16 * 6 / 5, "the largest partition has {most} edges");
 }
 
@@ -404,29 +407,29 @@ fn skewed_without_locality(edges: u64) -> Vec<(u64, u64, f64)> {
 #[test]
 fn a_skewed_graph_without_locality_has_many_hubs_and_keeps_every_edge() {
     let edges = skewed_without_locality(1_000_000);
-    let cuts = Alone::cut(&chunk_of(&edges), Sample::stride(edges.len() as u64, 16), 16, true);
-    assert!(cuts.hubs().ids().len() > 100, "{} hubs", cuts.hubs().ids().len());
-    assert_eq!(edges_of(&cuts, &Alone::build(&chunk_of(&edges), &cuts)), sorted(edges));
+    let partitioning = Alone::cut(&chunk_of(&edges), Sample::stride(edges.len() as u64, 16), 16, true);
+    assert!(partitioning.hubs().ids().len() > 100, "{} hubs", partitioning.hubs().ids().len());
+    assert_eq!(edges_of(&partitioning, &Alone::build(&chunk_of(&edges), &partitioning)), sorted(edges));
 }
 
 #[test]
 fn lesser_hubs_are_done_without_if_their_edges_would_pile_up_at_one_target() {
     let mut edges = skewed_without_locality(1_000_000);
     edges.iter_mut().step_by(2).for_each(|edge| edge.1 = 12_345);
-    let cuts = Alone::cut(&chunk_of(&edges), Sample::stride(edges.len() as u64, 16), 16, true);
-    assert!(cuts.hubs().ids().is_empty());
+    let partitioning = Alone::cut(&chunk_of(&edges), Sample::stride(edges.len() as u64, 16), 16, true);
+    assert!(partitioning.hubs().ids().is_empty());
 }
 
 #[test]
-fn cuts_count_past_2_to_the_32() {
+fn partitioning_count_past_2_to_the_32() {
     // 64 billion edges between 8 billion vertices, in partitions that each have more than 2^32 edges.
     const STRIDE: u64 = 1 << 23;
     let vertices: Vec<u64> = (0..1 << 10).map(|nth| nth * STRIDE).collect();
     let edges = vertices.iter().flat_map(|&id| [(id, id + 1); 8]).collect();
-    let Ok(cuts) = Cuts::choose(&Alone, &Sample { edges, vertices }, STRIDE, 8, None);
-    assert_eq!((cuts.edges(), cuts.vertices()), (&[1 << 33; 8][..], &[1 << 30; 8][..]));
-    assert_eq!([(1 << 32) - 1, 1 << 32, (1 << 33) - 1].map(|id| cuts.partition_of(id).0), [3, 4, 7]);
-    assert_eq!(Cuts::from_bytes(&cuts.to_bytes()), Some(cuts));
+    let Ok(partitioning) = Partitioning::choose(&Alone, &Sample { edges, vertices }, STRIDE, 8, None);
+    assert_eq!((partitioning.edges(), partitioning.vertices()), (&[1 << 33; 8][..], &[1 << 30; 8][..]));
+    assert_eq!([(1 << 32) - 1, 1 << 32, (1 << 33) - 1].map(|id| partitioning.partition_of(id).0), [3, 4, 7]);
+    assert_eq!(Partitioning::from_bytes(&partitioning.to_bytes()), Some(partitioning));
 }
 
 /// One partition of three blocks, with rows of every length.
@@ -515,15 +518,15 @@ fn a_block_is_indexed_at_once_for_all_its_senders_but_never_without_leave() {
 
 /// Fuzzing found sums that overflowed, and counts that would have been allocated by.
 #[test]
-fn a_count_that_is_far_too_large_makes_saved_cuts_and_partitions_unreadable() {
+fn a_count_that_is_far_too_large_makes_saved_partitioning_and_partitions_unreadable() {
     let graph = chunk_of(&Vec::from_iter((0..60).map(|edge| (edge % 20, edge % 3 * (edge % 7), 1.0))));
-    let cuts = Alone::cut(&graph, 1, 2, false);
-    let mut bytes = cuts.to_bytes();
+    let partitioning = Alone::cut(&graph, 1, 2, false);
+    let mut bytes = partitioning.to_bytes();
     bytes.last_chunk_mut::<16>().unwrap().fill(0xff);
-    assert_eq!(Cuts::from_bytes(&bytes), None);
+    assert_eq!(Partitioning::from_bytes(&bytes), None);
 
     let mut bytes = Vec::new();
-    Alone::build(&graph, &cuts)[0].put_unweighted(&mut bytes);
+    Alone::build(&graph, &partitioning)[0].put_unweighted(&mut bytes);
     for place in 0..bytes.len() {
         let damaged = [&bytes[..place], &[0x7f], &bytes[place + 1..]].concat();
         let Some(partition) = Partition::take_unweighted(&mut &damaged[..]) else { continue };

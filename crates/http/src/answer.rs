@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 
 /// A machine that takes longer over a question is stuck, or is waiting for the store.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Answer<T>(oneshot::Sender<T>);
 
@@ -18,10 +18,10 @@ impl<T> Answer<T> {
 
 /// What `ask` returns is kept for as long as the answer is awaited.
 pub(crate) async fn await_answer<T, Call>(
-    patience: Duration,
+    timeout: Duration,
     ask: impl FnOnce(Answer<T>) -> Call,
 ) -> Option<T> {
     let (sender, receiver) = oneshot::channel();
     let _call = ask(Answer(sender));
-    tokio::time::timeout(patience, receiver).await.ok()?.ok()
+    tokio::time::timeout(timeout, receiver).await.ok()?.ok()
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::Mutex;
 use tokio::time::Interval;
 
-use crate::answer::{Answer, PATIENCE, await_answer};
+use crate::answer::{Answer, TIMEOUT, await_answer};
 use crate::server::pace;
 
 const GAP: Duration = Duration::from_millis(2);
@@ -23,17 +23,17 @@ impl<T: Clone> Probe<T> {
         Probe { ask: Box::new(ask), turns: Mutex::new((pace(GAP), None)) }
     }
 
-    /// Gives `None` if the machine does not answer in time.
+    /// Returns `None` if the machine does not answer in time.
     pub async fn read(&self) -> Option<T> {
         let came_at = Instant::now();
         let read = async {
             let (turns, last) = &mut *self.turns.lock().await;
             if last.as_ref().is_none_or(|(asked_at, _)| *asked_at < came_at) {
                 turns.tick().await;
-                *last = Some((Instant::now(), await_answer(PATIENCE, &self.ask).await?));
+                *last = Some((Instant::now(), await_answer(TIMEOUT, &self.ask).await?));
             }
             last.as_ref().map(|(_, answer)| answer.clone())
         };
-        tokio::time::timeout(PATIENCE, read).await.ok()?
+        tokio::time::timeout(TIMEOUT, read).await.ok()?
     }
 }

@@ -29,7 +29,7 @@ const MOST_CONNECTIONS: usize = 256;
 const LONGEST_HEAD_BYTES: usize = 32 << 10;
 
 /// For a request's head to arrive whole, from when the connection opened or the last reply was sent.
-const HEAD_PATIENCE: Duration = Duration::from_secs(10);
+const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A connection may idle this long even when the server is full, so that a newcomer's request gets read.
 const GRACE: Duration = Duration::from_millis(20);
@@ -123,7 +123,7 @@ impl<R: Routes> Server<R> {
         };
         let _the_callers_trouble = http1::Builder::new()
             .timer(TokioTimer::new())
-            .header_read_timeout(HEAD_PATIENCE)
+            .header_read_timeout(HEAD_TIMEOUT)
             .max_buf_size(LONGEST_HEAD_BYTES)
             .max_header_size(LONGEST_HEAD_BYTES)
             .serve_connection(TokioIo::new(stream), service_fn(respond))

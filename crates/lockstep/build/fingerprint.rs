@@ -30,7 +30,7 @@ impl Inputs {
         Ok(inputs)
     }
 
-    /// Gives the text of a `lockstep_protocol::Build`.
+    /// Returns the text of a `lockstep_protocol::Build`.
     pub fn fingerprint(&self, toolchain: &str) -> io::Result<String> {
         Ok(format!("{:08x}-{:08x}", hash(&self.sources, "")?, hash(&self.manifests, toolchain)?))
     }
@@ -66,7 +66,7 @@ impl Inputs {
     }
 }
 
-/// Gives `engine` for each dependency such as `lockstep-engine`, other than those that only tests have.
+/// Returns `engine` for each dependency such as `lockstep-engine`, other than those that only tests have.
 fn own_dependencies(manifest: &str) -> Vec<&str> {
     let (mut section, mut found) = ("", Vec::new());
     for line in manifest.lines().map(str::trim) {

@@ -65,32 +65,35 @@ pub fn main<P: Program>() -> ExitCode {
     lockstep_node::expect_notice();
     own_program::restore_name();
     own_program::keep_exit_statuses();
-    let command: Command<P> = args::parse();
-    logging::start(matches!(command, Command::Coordinator(_) | Command::Worker(_) | Command::Execute));
+    let command: OwnCommand<P> = args::parse();
+    logging::start(matches!(
+        command,
+        OwnCommand::Coordinator(_) | OwnCommand::Worker(_) | OwnCommand::Execute
+    ));
     // The answer about the source is given even on a machine that has no thread to spare.
-    if !matches!(command, Command::Protocol)
+    if !matches!(command, OwnCommand::Protocol)
         && let Err(error) = lockstep_node::watch_hung_calls()
     {
         return exit_code(Err(error.into()));
     }
     exit_code(match command {
-        Command::Run(args) => run::run(args),
-        Command::Submit(args) => job::submit(args),
-        Command::Status(args) => job::status(args),
-        Command::Wait(args) => job::wait(args),
-        Command::Cancel(args) => job::cancel(args),
-        Command::Coordinator(args) => serve::coordinator(args, own_build::of_users_binary()),
-        Command::Worker(args) => serve::worker(args, own_build::of_users_binary()),
-        Command::Execute => execute::<P>(),
-        Command::Sweep => local::sweep(),
-        Command::Inspect => lockstep_node::inspect().map_err(Into::into),
-        Command::Protocol => display::result(own_build::of_users_binary().source),
+        OwnCommand::Run(args) => run::run(args),
+        OwnCommand::Submit(args) => job::submit(args),
+        OwnCommand::Status(args) => job::status(args),
+        OwnCommand::Wait(args) => job::wait(args),
+        OwnCommand::Cancel(args) => job::cancel(args),
+        OwnCommand::Coordinator(args) => serve::coordinator(args, own_build::of_users_binary()),
+        OwnCommand::Worker(args) => serve::worker(args, own_build::of_users_binary()),
+        OwnCommand::Execute => execute::<P>(),
+        OwnCommand::Sweep => local::sweep(),
+        OwnCommand::Inspect => lockstep_node::inspect().map_err(Into::into),
+        OwnCommand::Protocol => display::result(own_build::of_users_binary().source),
     })
 }
 
 /// Runs one vertex program with Lockstep. Options that are not listed go to the program.
 #[derive(Parser)]
-enum Command<P: Program> {
+enum OwnCommand<P: Program> {
     /// Run one job on a cluster of local processes that lasts for the job
     Run(RunArgs<Itself<P>>),
     /// Give a cluster this program and a job, and print the job's id

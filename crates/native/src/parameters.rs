@@ -12,14 +12,14 @@ use crate::abi::Word;
 pub struct Parameter {
     name: String,
     #[serde(rename = "type")]
-    kind: Kind,
+    kind: ParameterKind,
     /// As it would be written on the command line. Without one, the option is required.
     default: Option<String>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
 #[serde(rename_all = "lowercase")]
-enum Kind {
+enum ParameterKind {
     F64,
     I64,
     U64,
@@ -51,14 +51,14 @@ impl Arguments {
                 None => options.required(name)?,
             };
             match kind {
-                Kind::Vertex => arguments.push_vertex(options.vertex_id(name, &text)?),
-                Kind::Vertices => {
+                ParameterKind::Vertex => arguments.push_vertex(options.vertex_id(name, &text)?),
+                ParameterKind::Vertices => {
                     arguments.push_vertices(options.vertex_ids(name, &text)?, options.signedness())
                 }
-                Kind::F64 => arguments.words.push(parse::<f64>(name, &text)?.to_bits()),
-                Kind::I64 => arguments.words.push(parse::<i64>(name, &text)? as Word),
-                Kind::U64 => arguments.words.push(parse(name, &text)?),
-                Kind::Bool => arguments.words.push(parse::<bool>(name, &text)?.into()),
+                ParameterKind::F64 => arguments.words.push(parse::<f64>(name, &text)?.to_bits()),
+                ParameterKind::I64 => arguments.words.push(parse::<i64>(name, &text)? as Word),
+                ParameterKind::U64 => arguments.words.push(parse(name, &text)?),
+                ParameterKind::Bool => arguments.words.push(parse::<bool>(name, &text)?.into()),
             }
         }
         Ok(arguments)

@@ -1,4 +1,4 @@
-//! One member's account of one leg of a round. No sockets and no clock.
+//! One member's account of one hop of a round. No sockets and no clock.
 //!
 //! Invariant: the barrier opens only when, from every peer, each frame of this attempt and round
 //! has arrived exactly once, and the messages in them add up to what that peer says it sent.
@@ -10,12 +10,12 @@ use crate::{Error, Header, Kind};
 pub struct Barrier {
     attempt: Attempt,
     round: u32,
-    /// Ascending.
-    peers: Vec<Peer>,
+    /// The peers are in ascending order of rank.
+    peers: Vec<PeerAccount>,
     peers_ended: usize,
 }
 
-struct Peer {
+struct PeerAccount {
     rank: Rank,
     sent: Count,
     received: Count,
@@ -39,7 +39,7 @@ pub enum Arrival {
 impl Barrier {
     /// `peers` ascend.
     pub fn new(attempt: Attempt, round: u32, peers: impl IntoIterator<Item = Rank>) -> Barrier {
-        let peer = |rank| Peer { rank, sent: Count::default(), received: Count::default() };
+        let peer = |rank| PeerAccount { rank, sent: Count::default(), received: Count::default() };
         Barrier { attempt, round, peers: peers.into_iter().map(peer).collect(), peers_ended: 0 }
     }
 

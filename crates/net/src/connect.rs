@@ -22,7 +22,7 @@ use crate::mesh_state::Shared;
 
 /// Few, since a thousand members may share a machine, and each call takes a thread at its other end too.
 const FIRST_DIALLERS: usize = 4;
-const PATIENCE_ASKERS: usize = 8;
+const WAIT_REQUESTERS: usize = 8;
 /// When many connections stall together, replacing all of them at once would add to the congestion.
 const MOST_REDIALS: usize = 16;
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
@@ -80,14 +80,14 @@ pub(crate) fn redial(mesh: &Arc<Shared>, index: usize) -> bool {
 }
 
 /// Returns when the attempt is over.
-pub(crate) fn ask_for_patience(mesh: &Shared) {
+pub(crate) fn ask_to_wait(mesh: &Shared) {
     let ask = |to| {
         let connection = connect(mesh, to, mesh.options.failure_timeout / 4)?;
         connection.greet(hello(mesh, to, 0))
     };
     while !mesh.interrupt.wait(mesh.timers().ping_interval()) {
         thread::scope(|scope| {
-            for share in mesh.neighbours.chunks(mesh.neighbours.len().div_ceil(PATIENCE_ASKERS).max(1)) {
+            for share in mesh.neighbours.chunks(mesh.neighbours.len().div_ceil(WAIT_REQUESTERS).max(1)) {
                 // No thread can start while this process is becoming the other program.
                 let ask_all = || share.iter().for_each(|neighbour| drop(ask(neighbour.rank)));
                 let _left_to_the_next_turn = thread::Builder::new().spawn_scoped(scope, ask_all);

@@ -5,7 +5,7 @@ use std::time::Duration;
 /// What a round took of one member.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Cost {
-    /// With what was passed on for others.
+    /// The bytes that this member sent, including those that it relayed for others.
     pub sent_bytes: u64,
     /// The part of those that went to other machines.
     pub bytes_between_machines: u64,
@@ -13,7 +13,7 @@ pub struct Cost {
     pub waited: Duration,
     /// The time spent writing and reading while there was more to send, added up over the threads.
     pub sending: Duration,
-    /// The time spent writing and reading to end the legs, which one thread does.
+    /// The time spent writing and reading to end the hops, which one thread does.
     pub ending: Duration,
 }
 

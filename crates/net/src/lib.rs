@@ -35,8 +35,8 @@ pub use link::{Budget, Demand, Dialler, Link, Timers, Wire};
 pub use mesh::{Mesh, accusations};
 pub use mesh_state::MeshOptions;
 pub use receive::Forward;
-pub use round::{Crossing, Round};
-pub use routes::{Leg, Routes};
+pub use round::{Round, SecondHop};
+pub use routes::{Hop, Routes};
 pub use shared_memory::{Loan, SharedMemory, Ticket};
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]

@@ -31,8 +31,8 @@ impl Mesh {
     pub fn start(options: MeshOptions) -> io::Result<Mesh> {
         let (routes, own) = (Routes::new(options.machines.clone(), options.rows), options.rank);
         let neighbour = |rank| {
-            let leg = routes.leg(own, rank).expect("neighbours have a link");
-            Neighbour { rank, leg, is_awaited: AtomicBool::new(false) }
+            let hop = routes.hop(own, rank).expect("neighbours have a link");
+            Neighbour { rank, hop, is_awaited: AtomicBool::new(false) }
         };
         let peer = |rank| Peer::new(own, rank, !routes.share_a_machine(own, rank));
         let interrupt = Arc::new(Interrupt::new()?);
@@ -58,7 +58,7 @@ impl Mesh {
             sent_bytes: AtomicU64::new(0),
             waiting_since: Mutex::new(None),
         }));
-        let dial = if mesh.0.options.is_ready { connect::dial_all } else { connect::ask_for_patience };
+        let dial = if mesh.0.options.is_ready { connect::dial_all } else { connect::ask_to_wait };
         let (dialler, keeper) = (mesh.0.clone(), mesh.0.clone());
         thread::Builder::new().name("dial".into()).spawn(move || dial(&dialler))?;
         let background =
@@ -84,7 +84,7 @@ impl Mesh {
     }
 
     /// Returns once every link is made. Gives up when, for `TICKS_TO_LINK`, none has been added and no
-    /// neighbour has asked for patience.
+    /// neighbour has asked it to wait.
     pub fn wait_until_linked(&self) -> Result<(), Error> {
         let shared = &self.0;
         let mut changing = shared.changing.lock();
@@ -160,7 +160,7 @@ impl Mesh {
     /// Lets the mesh's buffers grow by up to `spare_bytes` in all, instead of what was lent before, and returns how
     /// much of that they will take. With nothing lent they take 12 MiB at most, and up to a frame for each link.
     pub fn lend_memory(&self, spare_bytes: u64) -> u64 {
-        // Two buffers keep what was sent on each leg. Two hold what came from this machine and from the others,
+        // Two buffers keep what was sent on each hop. Two hold what came from this machine and from the others,
         // and the standing credits of those two groups can bring as much again.
         const BUFFERS: u64 = 6;
         let more_bytes = (spare_bytes / BUFFERS).min(MOST_BUFFER_BYTES - LEAST_BUFFER_BYTES);

@@ -11,7 +11,7 @@ use lockstep_security::Identity;
 use parking_lot::{Condvar, Mutex};
 
 use crate::transport::Transport;
-use crate::{Interrupt, Leg, Routes};
+use crate::{Hop, Interrupt, Routes};
 
 pub struct MeshOptions {
     pub job: JobKey,
@@ -21,7 +21,7 @@ pub struct MeshOptions {
     pub rank: Rank,
     /// The number of each member's machine, by rank.
     pub machines: Arc<[u32]>,
-    /// Of each neighbour's worker.
+    /// The address of each neighbour's worker.
     pub addresses: BTreeMap<Rank, String>,
     /// How many rows the members stand in. See [`Routes::choose`].
     pub rows: u32,
@@ -39,7 +39,7 @@ pub(crate) struct Shared {
     pub(crate) identity: Mutex<Identity>,
     pub interrupt: Arc<Interrupt>,
     pub routes: Routes,
-    /// Ascending.
+    /// The neighbours are in ascending order of rank.
     pub neighbours: Vec<Neighbour>,
     /// It has a peer for each neighbour, at the same index.
     pub transport: Transport,
@@ -59,7 +59,7 @@ pub(crate) struct Shared {
 
 pub(crate) struct Neighbour {
     pub rank: Rank,
-    pub leg: Leg,
+    pub hop: Hop,
     /// Whether this member needed something of it when it last looked at its links.
     pub is_awaited: AtomicBool,
 }

@@ -1,6 +1,6 @@
-//! One round of exchange: a leg along the rows, and then a leg across them.
+//! One round of a two-dimensional all-to-all: a hop along the rows of workers, and then a hop across them.
 //!
-//! Each leg has a barrier of its own links. A member ends the second only after the first has opened,
+//! Each hop has a barrier of its own links. A member ends the second only after the first has opened,
 //! so by then it has passed on all that its row gave it, and knows that the whole row has ended. When
 //! the second opens too, every member has ended, and every frame for this one has arrived.
 
@@ -14,15 +14,15 @@ use crate::cost::Cost;
 use crate::mesh_state::Shared;
 use crate::receive::Receive;
 use crate::traffic::Traffic;
-use crate::{Error, Leg};
+use crate::{Error, Hop};
 
 pub struct Round<'a, E> {
     mesh: &'a Shared,
     traffic: Traffic<'a, E>,
 }
 
-/// A round whose first leg is over.
-pub struct Crossing<'a, E>(Round<'a, E>);
+/// A round whose first hop is over.
+pub struct SecondHop<'a, E>(Round<'a, E>);
 
 impl<'a, E: From<Error>> Round<'a, E> {
     pub(crate) fn new(mesh: &'a Shared, receive: Receive<'a, E>) -> Self {
@@ -49,22 +49,22 @@ impl<'a, E: From<Error>> Round<'a, E> {
 
     /// Ends this member's sending, and returns when all members have and all their frames are received.
     pub fn finish(self) -> Result<(), E> {
-        let (crossing, _) = self.turn(())?;
-        crossing.finish(()).map(drop)
+        let (second_hop, _) = self.turn(())?;
+        second_hop.finish(()).map(drop)
     }
 
-    /// Ends the first leg with a note to the row. Returns when all that the row sent to this member is
+    /// Ends the first hop with a note to the row. Returns when all that the row sent to this member is
     /// received, and gives the row's notes by rank.
-    pub fn turn<T: Serialize + DeserializeOwned>(self, note: T) -> Result<(Crossing<'a, E>, Vec<T>), E> {
+    pub fn turn<T: Serialize + DeserializeOwned>(self, note: T) -> Result<(SecondHop<'a, E>, Vec<T>), E> {
         let (routes, own) = (&self.mesh.routes, self.mesh.options.rank);
-        let notes = self.end(Leg::Along, note, routes.row(routes.row_of(own)))?;
-        Ok((Crossing(self), notes))
+        let notes = self.end(Hop::Along, note, routes.row(routes.row_of(own)))?;
+        Ok((SecondHop(self), notes))
     }
 
-    /// Gives the notes of `speakers`, of whom this member is one.
+    /// Returns the notes of `speakers`, of whom this member is one.
     fn end<T: Serialize + DeserializeOwned>(
         &self,
-        leg: Leg,
+        hop: Hop,
         note: T,
         speakers: impl ExactSizeIterator<Item = Rank>,
     ) -> Result<Vec<T>, E> {
@@ -73,7 +73,7 @@ impl<'a, E: From<Error>> Round<'a, E> {
             return Ok(vec![note]);
         }
         let encoded = Arc::new(postcard::to_stdvec(&note).expect("notes are plain data"));
-        let (mut heard, mut own_note) = (self.traffic.end(leg, encoded)?, Some(note));
+        let (mut heard, mut own_note) = (self.traffic.end(hop, encoded)?, Some(note));
         let note_of = |speaker| match heard.remove(&speaker) {
             Some(bytes) => postcard::from_bytes(&bytes)
                 .map_err(|error| Error::Mismatch(speaker, format!("sent a bad note: {error}")).into()),
@@ -83,17 +83,17 @@ impl<'a, E: From<Error>> Round<'a, E> {
     }
 }
 
-impl<E: From<Error>> Crossing<'_, E> {
+impl<E: From<Error>> SecondHop<'_, E> {
     /// As [`Round::send`], but only to a member whose relay this one is.
     pub fn send(&self, to: Rank, messages: u64, payload: Vec<u8>) -> Result<(), E> {
         self.0.send(to, messages, payload)
     }
 
     /// Ends the round with a note that speaks for this member's row, and so must be the same from all
-    /// who are in it. Gives every row's.
+    /// who are in it. Returns every row's.
     pub fn finish<T: Serialize + DeserializeOwned>(self, row_note: T) -> Result<(Vec<T>, Cost), E> {
         let (routes, own) = (&self.0.mesh.routes, self.0.mesh.options.rank);
         let relays = (0..routes.rows()).map(|row| routes.relay_in(row, own));
-        Ok((self.0.end(Leg::Across, row_note, relays)?, self.0.traffic.cost()))
+        Ok((self.0.end(Hop::Across, row_note, relays)?, self.0.traffic.cost()))
     }
 }

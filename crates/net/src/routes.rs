@@ -3,8 +3,8 @@
 //! Members stand in rows. A frame first goes along its sender's row to the *relay* for its destination, and
 //! then across to the destination. Direct exchange is the case of one row.
 //!
-//! Whole machines are dealt to the rows, each to the row that is shortest so far. With a row for each machine, the
-//! first leg never crosses the network. If all members share one machine, they are dealt as if each had its own.
+//! Whole machines are assigned to the rows, each to the row that is shortest so far. With a row for each machine, the
+//! first hop never crosses the network. If all members share one machine, they are assigned as if each had its own.
 //!
 //! Invariant: each member has exactly one relay in every row, itself in its own. Rows may have any lengths.
 
@@ -27,9 +27,9 @@ pub struct Routes(Arc<Tables>);
 
 #[derive(Debug, PartialEq)]
 struct Tables {
-    /// By rank.
+    /// The machine of each rank.
     machines: Arc<[u32]>,
-    /// By machine.
+    /// The number of members on each machine.
     machine_sizes: Vec<u32>,
     /// By rank, each member's row and its column there.
     places: Vec<(u32, u32)>,
@@ -39,9 +39,9 @@ struct Tables {
     row_starts: Vec<u32>,
 }
 
-/// Each link serves one leg only. The second never waits for the first, so relays cannot deadlock.
+/// Each link serves one hop only. The second never waits for the first, so relays cannot deadlock.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Leg {
+pub enum Hop {
     Along,
     Across,
 }
@@ -53,7 +53,7 @@ fn sizes_of(machines: &[u32]) -> Vec<u32> {
 }
 
 /// Gives each member's row.
-fn deal(machines: &[u32], machine_sizes: &[u32], rows: u32) -> Vec<u32> {
+fn assign(machines: &[u32], machine_sizes: &[u32], rows: u32) -> Vec<u32> {
     if machine_sizes.len() == 1 {
         return (0..machines.len() as u32).map(|rank| rank % rows).collect();
     }
@@ -101,7 +101,7 @@ impl Routes {
             lengths[row as usize] += 1;
             (row, lengths[row as usize] - 1)
         };
-        let places = Vec::from_iter(deal(&machines, &machine_sizes, rows).into_iter().map(place));
+        let places = Vec::from_iter(assign(&machines, &machine_sizes, rows).into_iter().map(place));
         assert!(!lengths.contains(&0), "each of the {rows} rows needs a member");
         let mut row_starts = vec![0];
         lengths.iter().enumerate().for_each(|(row, length)| row_starts.push(row_starts[row] + length));
@@ -194,19 +194,19 @@ impl Routes {
     }
 
     /// Of the link between two members, if they have one.
-    pub fn leg(&self, a: Rank, b: Rank) -> Option<Leg> {
+    pub fn hop(&self, a: Rank, b: Rank) -> Option<Hop> {
         if self.row_of(a) == self.row_of(b) {
-            return (a != b).then_some(Leg::Along);
+            return (a != b).then_some(Hop::Along);
         }
-        (self.relay(a, b) == a || self.relay(b, a) == b).then_some(Leg::Across)
+        (self.relay(a, b) == a || self.relay(b, a) == b).then_some(Hop::Across)
     }
 
     /// The members that `own` has a link to, ascending.
     pub fn neighbours(&self, own: Rank) -> impl Iterator<Item = Rank> {
-        (0..self.members() as u32).map(Rank).filter(move |&other| self.leg(own, other).is_some())
+        (0..self.members() as u32).map(Rank).filter(move |&other| self.hop(own, other).is_some())
     }
 
-    /// Gives the member that keeps a copy of each of the `owner`'s partitions, in their order. That is a member on
+    /// Returns the member that keeps a copy of each of the `owner`'s partitions, in their order. That is a member on
     /// another machine if any `is_eligible`, and among those one that is reached without a relay. The partitions are
     /// spread over these in runs, starting after the owner, so that all hold about as many. A lone member has no holders.
     pub fn holders(&self, owner: Rank, partitions: usize, is_eligible: impl Fn(Rank) -> bool) -> Vec<Rank> {
@@ -271,8 +271,8 @@ mod tests {
             for (from, to) in ranks(members).flat_map(|from| ranks(members).map(move |to| (from, to))) {
                 let relay = routes.relay(from, to);
                 assert!(relay.index() < members);
-                assert!(relay == from || routes.leg(from, relay) == Some(Leg::Along));
-                assert!(relay == to || routes.leg(relay, to) == Some(Leg::Across));
+                assert!(relay == from || routes.hop(from, relay) == Some(Hop::Along));
+                assert!(relay == to || routes.hop(relay, to) == Some(Hop::Across));
                 assert_eq!(routes.relay(relay, to), relay);
             }
         }
@@ -344,7 +344,7 @@ mod tests {
     fn losing_the_last_rank_calls_for_few_new_links() {
         for members in [960, 961, 977, 992, 993] {
             let (before, after) = (relayed(members), relayed(members - 1));
-            let is_new = |own, other: &Rank| before.leg(own, *other).is_none();
+            let is_new = |own, other: &Rank| before.hop(own, *other).is_none();
             let new =
                 ranks(members - 1).map(|own| after.neighbours(own).filter(|it| is_new(own, it)).count());
             assert!(new.sum::<usize>() / 2 < 32);

@@ -1,6 +1,6 @@
 //! Sends and delivers one round's frames, and passes on those that are for others.
 //!
-//! Memory is bounded in total, not for each peer. A sender waits while its links of one leg keep more than a buffer
+//! Memory is bounded in total, not for each peer. A sender waits while its links of one hop keep more than a buffer
 //! of unacknowledged frames. A relay takes no frames from its row while that much waits to go across. No frames are
 //! taken from a link that has ended the round, so a fast peer's next round soon runs out of credit.
 
@@ -16,9 +16,9 @@ use crate::frame::{Frame, HEADER_BYTES, Path};
 use crate::mesh_state::{Neighbour, Shared};
 use crate::receive::Receive;
 use crate::transport::Summary;
-use crate::{Arrival, Barrier, Cost, Error, Header, Leg, fair_share};
+use crate::{Arrival, Barrier, Cost, Error, Header, Hop, fair_share};
 
-/// Less than this waits on its link for more, or for the end of the leg, to share a system call.
+/// Less than this waits on its link for more, or for the end of the hop, to share a system call.
 const FLUSH_BYTES: u64 = 32 << 10;
 /// After sending this much, a thread also reads, so that its peers' data keeps moving.
 const READ_EVERY_BYTES: u64 = 512 << 10;
@@ -27,7 +27,7 @@ const FLUSH_REFERENCES_EVERY_BYTES: u64 = 1 << 20;
 pub(crate) struct Traffic<'a, E> {
     mesh: &'a Shared,
     receive: Receive<'a, E>,
-    /// By leg.
+    /// Each hop has a barrier of its own.
     barriers: [Mutex<Barrier>; 2],
     /// Held by the one thread that reads.
     reader: Mutex<Reader>,
@@ -39,26 +39,26 @@ pub(crate) struct Traffic<'a, E> {
 
 #[derive(Default)]
 struct Reader {
-    /// By leg.
+    /// The notes that have arrived on each hop.
     notes: [BTreeMap<Rank, Vec<u8>>; 2],
     waited: Duration,
     /// See [`Cost::ending`].
     ending: Duration,
-    /// The leg that is being ended.
-    leg: Option<Leg>,
+    /// The hop that is being ended.
+    hop: Option<Hop>,
 }
 
 impl<'a, E: From<Error>> Traffic<'a, E> {
     pub fn new(mesh: &'a Shared, receive: Receive<'a, E>) -> Self {
         let round = mesh.rounds.fetch_add(1, Ordering::Relaxed);
-        let barrier = |leg| {
-            let peers = mesh.neighbours.iter().filter(|it| it.leg == leg).map(|it| it.rank);
+        let barrier = |hop| {
+            let peers = mesh.neighbours.iter().filter(|it| it.hop == hop).map(|it| it.rank);
             Mutex::new(Barrier::new(mesh.options.attempt, round, peers))
         };
         Traffic {
             mesh,
             receive,
-            barriers: [Leg::Along, Leg::Across].map(barrier),
+            barriers: [Hop::Along, Hop::Across].map(barrier),
             reader: Mutex::default(),
             sent_bytes: AtomicU64::new(0),
             bytes_between_machines: AtomicU64::new(0),
@@ -74,7 +74,7 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
         if to != from {
             self.count(more_bytes);
             self.pass_on(Path { from, to }, messages, payload);
-            // References are too small ever to be written otherwise, and relays should not wait for the end of the leg.
+            // References are too small ever to be written otherwise, and relays should not wait for the end of the hop.
             let flushes = |sent_bytes| sent_bytes / FLUSH_REFERENCES_EVERY_BYTES;
             let is_due = flushes(sent_before) != flushes(self.sent_bytes.load(Ordering::Relaxed));
             if is_due && more_bytes > 0 && self.mesh.routes.rows() > 1 {
@@ -95,7 +95,7 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
             self.take_frames(&mut reader)?;
         }
         let mut took = began.elapsed();
-        let is_full = || self.is_full(Leg::Along) || self.is_full(Leg::Across);
+        let is_full = || self.is_full(Hop::Along) || self.is_full(Hop::Across);
         if is_full() {
             let mut reader = self.reader.lock();
             took += self.pump_while(&mut reader, Instant::now(), is_full)?;
@@ -104,23 +104,23 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
         Ok(())
     }
 
-    /// Ends `leg` on each of its links, and waits until it has opened and the kernel has all that was
-    /// sent on it. Gives the neighbours' notes.
-    pub fn end(&self, leg: Leg, note: Arc<Vec<u8>>) -> Result<BTreeMap<Rank, Vec<u8>>, E> {
+    /// Ends `hop` on each of its links, and waits until it has opened and the kernel has all that was
+    /// sent on it. Returns the neighbours' notes.
+    pub fn end(&self, hop: Hop, note: Arc<Vec<u8>>) -> Result<BTreeMap<Rank, Vec<u8>>, E> {
         self.mesh.interrupt.check()?;
         let (began, from) = (Instant::now(), self.mesh.options.rank);
-        for (index, neighbour) in self.mesh.in_turn().filter(|(_, neighbour)| neighbour.leg == leg) {
+        for (index, neighbour) in self.mesh.in_turn().filter(|(_, neighbour)| neighbour.hop == hop) {
             let path = Path { from, to: neighbour.rank };
             self.enqueue(index, |barrier| barrier.end_for(path.to), path, note.clone(), 0);
         }
         let mut reader = self.reader.lock();
-        reader.leg = Some(leg);
+        reader.hop = Some(hop);
         let is_shut = || {
-            !self.barriers[leg as usize].lock().is_open() || self.total(leg, |link| &link.unsent_bytes) > 0
+            !self.barriers[hop as usize].lock().is_open() || self.total(hop, |link| &link.unsent_bytes) > 0
         };
         let took = self.pump_while(&mut reader, began, is_shut)?;
-        (reader.ending, reader.leg) = (reader.ending + took, None);
-        Ok(std::mem::take(&mut reader.notes[leg as usize]))
+        (reader.ending, reader.hop) = (reader.ending + took, None);
+        Ok(std::mem::take(&mut reader.notes[hop as usize]))
     }
 
     pub fn cost(&self) -> Cost {
@@ -131,7 +131,7 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
         Cost { sent_bytes, bytes_between_machines, waited, sending, ending }
     }
 
-    /// Gives how much of the time since `began` was work rather than waiting.
+    /// Returns how much of the time since `began` was work rather than waiting.
     fn pump_while(
         &self,
         reader: &mut Reader,
@@ -175,7 +175,7 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
         if self.mesh.transport.peers[index].is_remote {
             self.bytes_between_machines.fetch_add(bytes, Ordering::Relaxed);
         }
-        let header = || header(&mut self.barriers[self.mesh.neighbours[index].leg as usize].lock());
+        let header = || header(&mut self.barriers[self.mesh.neighbours[index].hop as usize].lock());
         self.mesh.transport.send(index, header, path, payload, flush_bytes);
         if self.mesh.summary(index).is_busy.load(Ordering::Relaxed) {
             self.mesh.hurry_background();
@@ -187,14 +187,14 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
         self.mesh.sent_bytes.fetch_add(sent_bytes, Ordering::Relaxed);
     }
 
-    /// Adds up one figure over the links of a leg.
-    fn total(&self, leg: Leg, figure: impl Fn(&Summary) -> &AtomicU64) -> u64 {
-        let links = self.mesh.neighbours.iter().enumerate().filter(|(_, neighbour)| neighbour.leg == leg);
+    /// Adds up one figure over the links of a hop.
+    fn total(&self, hop: Hop, figure: impl Fn(&Summary) -> &AtomicU64) -> u64 {
+        let links = self.mesh.neighbours.iter().enumerate().filter(|(_, neighbour)| neighbour.hop == hop);
         links.map(|(index, _)| figure(self.mesh.summary(index)).load(Ordering::Relaxed)).sum()
     }
 
-    fn is_full(&self, leg: Leg) -> bool {
-        self.total(leg, |link| &link.kept_bytes) > self.mesh.transport.buffer_bytes()
+    fn is_full(&self, hop: Hop) -> bool {
+        self.total(hop, |link| &link.kept_bytes) > self.mesh.transport.buffer_bytes()
     }
 
     /// Delivers the frames that have arrived. If there are none, waits a while for something to happen on the links.
@@ -202,7 +202,7 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
         if !self.take_frames(reader)? {
             self.check_awaited(reader)?;
             // With many links, frames that are each too small to have been written can fill the buffer.
-            if self.is_full(Leg::Along) || self.is_full(Leg::Across) {
+            if self.is_full(Hop::Along) || self.is_full(Hop::Across) {
                 self.mesh.transport.flush();
             }
             reader.waited += self.mesh.transport.poll(self.mesh.timers().reply_delay());
@@ -212,14 +212,14 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
 
     /// Notes which neighbours this member is about to wait for, and fails if one that it needs is unreachable.
     fn check_awaited(&self, reader: &Reader) -> Result<(), Error> {
-        let is_full = [Leg::Along, Leg::Across].map(|leg| self.is_full(leg));
+        let is_full = [Hop::Along, Hop::Across].map(|hop| self.is_full(hop));
         for (index, neighbour) in self.mesh.neighbours.iter().enumerate() {
             let (link, is_read) = (self.mesh.summary(index), &self.mesh.transport.peers[index].is_read);
             let is_read = is_read.load(Ordering::Relaxed) && !link.has_frame.load(Ordering::Relaxed);
-            let backlog = if is_full[neighbour.leg as usize] { &link.kept_bytes } else { &link.unsent_bytes };
+            let backlog = if is_full[neighbour.hop as usize] { &link.kept_bytes } else { &link.unsent_bytes };
             let has_backlog = backlog.load(Ordering::Relaxed) > 0;
-            // All links are read all along, but only those of the leg that is ending owe anything yet.
-            let is_due = is_read && reader.leg == Some(neighbour.leg);
+            // All links are read all along, but only those of the hop that is ending owe anything yet.
+            let is_due = is_read && reader.hop == Some(neighbour.hop);
             neighbour.is_awaited.store(is_due || has_backlog, Ordering::Relaxed);
             if (is_read || has_backlog) && self.is_lost(index) {
                 return Err(Error::Unreachable(neighbour.rank));
@@ -245,18 +245,18 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
 
     /// Delivers all the frames that have arrived and can be used now. Returns whether there were any.
     fn take_frames(&self, reader: &mut Reader) -> Result<bool, E> {
-        let (mut has_taken, mut is_relay_full) = (false, self.is_full(Leg::Across));
+        let (mut has_taken, mut is_relay_full) = (false, self.is_full(Hop::Across));
         for (index, neighbour) in self.mesh.in_turn() {
             // What comes across has arrived, so there is always room for it.
             let is_read = |is_relay_full: bool| {
-                (neighbour.leg == Leg::Across || !is_relay_full)
-                    && self.barriers[neighbour.leg as usize].lock().awaits(neighbour.rank)
+                (neighbour.hop == Hop::Across || !is_relay_full)
+                    && self.barriers[neighbour.hop as usize].lock().awaits(neighbour.rank)
             };
             while is_read(is_relay_full)
                 && let Some(frame) = self.mesh.transport.take(index)
             {
                 self.handle(reader, neighbour, frame)?;
-                (has_taken, is_relay_full) = (true, self.mesh.routes.rows() > 1 && self.is_full(Leg::Across));
+                (has_taken, is_relay_full) = (true, self.mesh.routes.rows() > 1 && self.is_full(Hop::Across));
             }
             self.mesh.transport.peers[index].is_read.store(is_read(is_relay_full), Ordering::Relaxed);
         }
@@ -265,10 +265,10 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
 
     fn handle(&self, reader: &mut Reader, from: &Neighbour, frame: Frame) -> Result<(), E> {
         let Frame { header, path, payload } = frame;
-        let arrival = self.barriers[from.leg as usize].lock().handle(from.rank, header)?;
+        let arrival = self.barriers[from.hop as usize].lock().handle(from.rank, header)?;
         match arrival {
             Arrival::Data => self.deliver(from.rank, path, header.messages, payload)?,
-            Arrival::Note => drop(reader.notes[from.leg as usize].insert(from.rank, payload)),
+            Arrival::Note => drop(reader.notes[from.hop as usize].insert(from.rank, payload)),
             Arrival::Discard => {}
         }
         Ok(())

@@ -19,7 +19,7 @@ const HELPER_STACK_BYTES: usize = 256 << 10;
 pub(crate) trait Driver<M: Machine> {
     type Input;
 
-    /// Gives the event that the machine should hear of, if there is one.
+    /// Returns the event that the machine should hear of, if there is one.
     fn receive(&mut self, input: Self::Input, machine: &M) -> Option<M::Event>;
     /// Breaks with how the process is to end.
     fn perform(&mut self, action: M::Action) -> ControlFlow<Result<(), Error>>;

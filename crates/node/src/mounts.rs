@@ -62,7 +62,7 @@ impl Reach {
     }
 }
 
-/// Gives the real path of each link that is followed on the way to `path`.
+/// Returns the real path of each link that is followed on the way to `path`.
 fn links_on_the_way(path: &Path) -> Vec<PathBuf> {
     let _call = calls::begin_if_folder(&path.to_string_lossy().into());
     let (mut links, mut paths) = (Vec::new(), vec![path.to_owned()]);

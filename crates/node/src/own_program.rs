@@ -12,7 +12,7 @@ use std::{env, fs};
 const RUNNING_BINARY: &str = "/proc/self/exe";
 const PROCESS_NAME: &str = "/proc/self/comm";
 
-/// Gives a command that runs this program, with no arguments yet.
+/// Returns a command that runs this program, with no arguments yet.
 pub fn command() -> Command {
     let mut command = Command::new(RUNNING_BINARY);
     command.arg0(env::args_os().next().unwrap_or_default());

@@ -1,6 +1,6 @@
 // Asking the coordinator. A token, where one is needed, is asked for and kept by the browser itself.
 
-const PATIENCE_MS = 10_000;
+const TIMEOUT_MS = 10_000;
 
 export class NoAnswer extends Error {}
 
@@ -25,7 +25,7 @@ async function ask(path, options) {
   return body;
 }
 
-export const get = (path) => ask(path, { signal: AbortSignal.timeout(PATIENCE_MS) });
+export const get = (path) => ask(path, { signal: AbortSignal.timeout(TIMEOUT_MS) });
 
 /** Has no time limit, because someone may be looking for the token. */
 export const post = (path) => ask(path, { method: "POST" });

@@ -90,7 +90,7 @@ pub struct Given {
 /// The less usual things that a vertex asks for. `vertex` is the host's own index.
 pub trait Host<P: Program> {
     fn id(&self, vertex: usize) -> VertexId;
-    /// Only in superstep 0.
+    /// Returns what the job gives a vertex at its start, and may be called only in superstep 0.
     fn given(&self, vertex: usize) -> Given;
     fn properties(&self) -> &Rc<dyn PropertySource>;
     fn send(&mut self, to: VertexId, message: P::Message);

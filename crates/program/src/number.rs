@@ -38,7 +38,7 @@ impl From<Number> for f64 {
 
 macro_rules! integers {
     ($($integer:ty),*) => {$(
-        /// Only if it is the very same number.
+        /// The conversion succeeds only if it is the very same number.
         impl TryFrom<Number> for $integer {
             type Error = String;
 

@@ -61,7 +61,7 @@ impl Parameters {
         Parameters::take_all(options, P::new)
     }
 
-    /// Gives what `take` makes of the options, refusing any that it leaves.
+    /// Returns what `take` makes of the options, refusing any that it leaves.
     pub fn take_all<T>(
         mut options: BTreeMap<String, String>,
         take: impl FnOnce(&mut Parameters) -> Result<T, String>,

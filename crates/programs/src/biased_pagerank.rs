@@ -151,9 +151,9 @@ fn compensated_sum(terms: impl Iterator<Item = f64>) -> f64 {
 }
 
 struct Walk {
-    /// For its options.
+    /// The plain PageRank, which holds the options.
     plain: PageRank,
-    /// Those of `--personalise`.
+    /// The vertices that `--personalise` names.
     seeds: BTreeSet<VertexId>,
     has_seed_table: bool,
 }

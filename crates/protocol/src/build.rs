@@ -28,7 +28,7 @@ pub struct WorkerBuild {
     pub build: Build,
 }
 
-/// Gives a clause such as `workers a, b have build X, and worker c has build Y`, or `None` if there are no workers.
+/// Returns a clause such as `workers a, b have build X, and worker c has build Y`, or `None` if there are no workers.
 pub fn describe_builds<'a>(workers: impl IntoIterator<Item = (&'a str, Build)>) -> Option<String> {
     let mut by_build: BTreeMap<Build, Vec<&str>> = BTreeMap::new();
     workers.into_iter().for_each(|(name, build)| by_build.entry(build).or_default().push(name));

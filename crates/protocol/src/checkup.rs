@@ -11,7 +11,7 @@ use crate::{Exchange, Rank};
 pub struct CheckupSpec {
     /// For each exchange to time, what a member sends to all others together.
     pub exchange_bytes: Vec<u64>,
-    /// Of the barrier and of each exchange. `None` is as many as fit a few seconds.
+    /// The number of rounds of the barrier and of each exchange. `None` is as many as fit a few seconds.
     pub rounds: Option<u32>,
     /// The coordinator ends the checkup this long after its submission, whether it is queued or running.
     pub time_limit: Duration,
@@ -27,7 +27,7 @@ pub enum CheckupStep {
 }
 
 impl CheckupStep {
-    /// Gives the steps in the order in which they are taken. The store is timed last, since it may stay busy
+    /// Returns the steps in the order in which they are taken. The store is timed last, since it may stay busy
     /// with what was written for a good while.
     pub fn all(exchange_bytes: &[u64]) -> Vec<CheckupStep> {
         let exchanges = exchange_bytes.iter().map(|&bytes| CheckupStep::Exchange { bytes });
@@ -113,7 +113,7 @@ pub struct Comparison {
 pub struct Measurements {
     pub workers: u32,
     pub exchange: Exchange,
-    /// Of any one worker.
+    /// The most links that any one worker has.
     pub most_links: u32,
     pub barrier: Option<Times>,
     pub exchanges: Vec<ExchangeTimes>,

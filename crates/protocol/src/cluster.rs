@@ -152,7 +152,7 @@ pub struct Work {
     /// Counts the times that the executor has stopped wanting a permit.
     pub transfer: u32,
     pub permit: Option<Permit>,
-    /// The answer to [`Duty::checks_input`].
+    /// The answer to [`JobDirective::checks_input`].
     pub input_view: Option<InputView>,
 }
 
@@ -164,7 +164,7 @@ impl Work {
             || old.stopped != new.stopped
             || old.resumed_superstep != new.resumed_superstep
             || old.graph_missed_by != new.graph_missed_by
-            || old.trouble != new.trouble
+            || old.failure != new.failure
             || before.input_view != self.input_view
     }
 
@@ -174,8 +174,8 @@ impl Work {
         both.is_some_and(|(now, before)| now.iter().any(|peer| !before.contains(peer)))
     }
 
-    /// Whether a wish for a permit has begun or ended.
-    pub fn changes_wish(&self, before: &Work) -> bool {
+    /// Whether a request for a permit has begun or ended.
+    pub fn changes_permit_request(&self, before: &Work) -> bool {
         (before.transfer, before.progress.wants_permit) != (self.transfer, self.progress.wants_permit)
     }
 }
@@ -211,11 +211,11 @@ pub struct Directive {
     pub lease_ends: Duration,
     /// Standbys to connect to, with their addresses, so that they can tell whether they reach more workers than the sender.
     pub standbys: Box<[(CoordinatorId, String)]>,
-    /// Comes with the first duty of each attempt on each connection.
+    /// Comes with the first job directive of each attempt on each connection.
     pub assignment: Option<Assignment>,
     /// `None` for a worker that has no job.
-    pub duty: Option<Duty>,
-    /// The paused job that has lent this worker to the checkup of its duty. The worker keeps that job's executor meanwhile.
+    pub job_directive: Option<JobDirective>,
+    /// The paused job that has lent this worker to the checkup of its job directive. The worker keeps that job's executor meanwhile.
     pub lender: Option<JobKey>,
     pub files: FileOrders,
 }
@@ -231,7 +231,7 @@ pub struct Assignment {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Duty {
+pub struct JobDirective {
     pub job: JobKey,
     pub orders: Orders,
     /// The [`Work::transfer`] that the permit is for. One that arrives after that has ended is void.

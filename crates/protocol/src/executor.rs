@@ -12,7 +12,7 @@ use crate::{
     PreparedGraph, Rank, Sources,
 };
 
-/// From a worker to its executor. An executor exits when its channel closes.
+/// A message from a worker to its executor. An executor exits when its channel closes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToExecutor {
     /// Always first, and only once.
@@ -30,7 +30,7 @@ pub enum ToExecutor {
 
 /// From a worker's own executor to the user's binary that it turns into, in the middle of an attempt.
 #[derive(Serialize, Deserialize)]
-pub struct Succession {
+pub struct Reexec {
     pub job: Arc<JobSetup>,
     pub resources: Resources,
     pub plan: Arc<AttemptPlan>,
@@ -96,7 +96,7 @@ pub struct AttemptPlan {
     pub machines: Arc<[u32]>,
     /// How many rows the members stand in. With one row they exchange directly, and with more through relays.
     pub rows: u32,
-    /// Of the workers that this member has links to.
+    /// The addresses of the workers that this member has links to.
     pub addresses: BTreeMap<Rank, String>,
     /// Indexed by [`PartitionId`].
     #[serde(with = "crate::runs")]
@@ -193,7 +193,7 @@ pub struct Orders {
 }
 
 /// Members that have stopped compute on if the next attempt has not begun within this time.
-pub const STOP_PATIENCE: Duration = Duration::from_secs(3);
+pub const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// At the first barrier where all members have this order, they take a checkpoint, report
 /// [`crate::Stopped`], and wait for the next attempt.

@@ -44,7 +44,7 @@ pub struct BarrierStatus {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobError {
-    /// Since the job was submitted.
+    /// The time counts from the job's submission.
     pub at_seconds: f64,
     pub superstep: u64,
     pub message: String,
@@ -53,7 +53,7 @@ pub struct JobError {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct HistoryEvent {
     pub kind: EventKind,
-    /// Since the job was submitted.
+    /// The time counts from the job's submission.
     pub at_seconds: f64,
     /// For a rollback, the one that it begins.
     pub attempt: Attempt,

@@ -91,7 +91,7 @@ impl JobId {
         ))
     }
 
-    /// In the store. What the cluster wrote there is deleted when the job has ended.
+    /// Returns the job's folder in the store. What the cluster wrote there is deleted when the job has ended.
     pub fn folder(&self) -> String {
         format!("{}/{self}", Self::FOLDER)
     }
@@ -110,14 +110,14 @@ impl JobId {
     /// The folder in the store that holds the histories of all jobs.
     pub const HISTORY_FOLDER: &str = "history";
 
-    /// In the store. It outlives the job.
+    /// Returns the folder of the job's history in the store. It outlives the job.
     pub fn history_folder(&self) -> String {
         format!("{}/{self}", Self::HISTORY_FOLDER)
     }
 }
 
 impl JobKey {
-    /// Gives the path at which this job writes a file in its folder of the store, which tells it from a user's.
+    /// Returns the path at which this job writes a file in its folder of the store, which tells it from a user's.
     pub fn mark(self, path: &str) -> String {
         format!("{path}.{:016x}", self.0)
     }

@@ -18,7 +18,7 @@ pub struct JobSpec {
     pub workers: Option<u32>,
     /// `None` is half of the workers, rounded up.
     pub min_workers: Option<u32>,
-    /// In supersteps. `Some(0)` saves nothing, not even the graph; `None` lets the coordinator choose.
+    /// The interval between checkpoints, in supersteps. `Some(0)` saves nothing, not even the graph; `None` lets the coordinator choose.
     pub checkpoint_every: Option<u64>,
     /// Whether to use the program's combiner, if it has one.
     pub combine: bool,
@@ -81,7 +81,7 @@ pub const MOST_WORKERS: u32 = 1 << 14;
 /// The most partitions that a job can have, which is 256 for each worker.
 pub const MOST_PARTITIONS: u32 = 256 * MOST_WORKERS;
 
-/// Those of a [`JobSpec`]. The command checks them before it does anything, and the coordinator for any client.
+/// Checks the numbers of workers that a [`JobSpec`] asks for. The command checks them before it does anything, and the coordinator for any client.
 pub fn check_worker_counts(workers: Option<u32>, min_workers: Option<u32>) -> Result<(), String> {
     match (workers, min_workers) {
         (Some(0), _) | (_, Some(0)) => Err("--workers and --min-workers must be at least 1".to_owned()),
@@ -129,7 +129,7 @@ pub struct ProgramSpec {
 }
 
 impl ProgramSpec {
-    /// With no options and no code.
+    /// Returns the program of this name, with no options and no code.
     pub fn named(name: &str) -> ProgramSpec {
         ProgramSpec { name: name.to_owned(), parameters: BTreeMap::new(), code: None }
     }
@@ -151,7 +151,7 @@ impl ProgramSpec {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Code {
     pub kind: CodeKind,
-    /// Of its bytes. It names them in the store, and whoever fetches them checks it.
+    /// The hash of the code's bytes. It names them in the store, and whoever fetches them checks it.
     pub hash: u128,
 }
 

@@ -40,19 +40,19 @@ pub struct Progress {
     /// Set while saving the graph or a snapshot is retried. The member computes on.
     pub cannot_save: Option<String>,
     /// A member that could not find a file of the saved graph, which is this one if that is true of it. The members go on, and
-    /// build those partitions from the input. All know this before they do, so no report of that build's trouble lacks it.
+    /// build those partitions from the input. All know this before they do, so no report of that build's failure lacks it.
     pub graph_missed_by: Option<Rank>,
     /// Set while a call to a folder has not returned for several failure timeouts.
     pub unanswered: Option<String>,
     /// For how long the store has not answered even a small read, while this member had work with storage.
     pub store_silence: Duration,
     /// Set when this member has given the attempt up. It then waits for the next.
-    pub trouble: Option<Trouble>,
-    /// Of a checkup.
+    pub failure: Option<FailureReason>,
+    /// What the member has found, if the job is a checkup.
     pub findings: Option<Box<Findings>>,
     /// Set if this member was blocked on its peers at the moment of the report.
     pub wait: Option<Wait>,
-    /// Only from the first member.
+    /// Only the first member reports the series of supersteps.
     pub series: Option<Box<Series>>,
     /// What this member has measured on each of its links to other machines.
     pub links: Vec<LinkUse>,
@@ -73,14 +73,14 @@ pub struct Staged {
     pub rows: u64,
     /// How many rows those vertices have given, if the program may give a vertex none or several.
     pub written_rows: Option<u64>,
-    /// Only from the first member.
+    /// Only the first member reports the summary.
     pub summary: Option<Box<Summary>>,
 }
 
 /// One file of an output.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Part {
-    /// In the staging folder.
+    /// The part's path in the staging folder.
     pub path: String,
     /// Its size once it is published.
     pub bytes: u64,
@@ -146,7 +146,7 @@ pub struct Transit {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Wait {
-    /// The neighbours that have yet to end this leg of the round, or to take what is queued for them.
+    /// The neighbours that have yet to end this hop of the round, or to take what is queued for them.
     pub peers: Vec<Rank>,
     pub lasted: Duration,
 }
@@ -201,7 +201,7 @@ pub struct Share {
     /// Sent in this attempt's supersteps.
     pub network_bytes: u64,
     pub network_bytes_between_machines: u64,
-    /// Over this executor's life.
+    /// The bytes of input that were read over this executor's life.
     pub input_bytes_read: u64,
     /// Resident, now and at most. The executor's own; the worker adds its part on the way.
     pub memory_bytes: u64,
@@ -313,7 +313,7 @@ impl Footprint {
         self.partition_bytes.saturating_add(self.page_bytes)
     }
 
-    /// Gives how many of its `threads` a worker uses: no more than leave most of its memory to the graph.
+    /// Returns how many of its `threads` a worker uses: no more than leave most of its memory to the graph.
     pub fn threads_used(memory_bytes: u64, threads: u32) -> u64 {
         (memory_bytes / (8 * Self::THREAD_BYTES)).clamp(1, threads.into())
     }
@@ -321,7 +321,7 @@ impl Footprint {
 
 /// Why a member gave an attempt up, sorted by what the coordinator does next.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Trouble {
+pub enum FailureReason {
     /// Another attempt would end the same way: bad input, a program that panics. Fail the job.
     Fatal(String),
     /// The link to this peer broke, or could not be made, or was silent for the failure timeout.
@@ -336,7 +336,7 @@ pub enum Trouble {
     CheckpointMissing(String),
     /// The same for the program's code, at this path in the store. If that is gone, fail the job.
     CodeMissing { path: String, why: String },
-    /// This member's partitions do not fit its memory and scratch space. Deal them anew, pause, or fail.
+    /// This member's partitions do not fit its memory and scratch space. Assign them anew, pause, or fail.
     OutOfMemory(Footprint),
     /// This machine cannot do its part: its scratch disk is full, say. Go on without it.
     Unfit(String),

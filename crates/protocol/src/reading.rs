@@ -48,7 +48,7 @@ pub struct FirstEdge {
 }
 
 impl Reading {
-    /// Gives one sentence for each file whose columns were chosen, and one for the first edge.
+    /// Returns one sentence for each file whose columns were chosen, and one for the first edge.
     pub fn sentences(&self) -> Vec<String> {
         let of_file = |columns: &[ChosenColumn]| {
             let choices: Vec<_> = columns.iter().map(ToString::to_string).collect();

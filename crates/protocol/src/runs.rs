@@ -1,4 +1,4 @@
-//! Writes a list of owners as runs, since members are dealt contiguous partitions: for `#[serde(with)]`.
+//! Writes a list of owners as runs, since members are assigned contiguous partitions: for `#[serde(with)]`.
 
 use std::iter::repeat_n;
 use std::sync::Arc;

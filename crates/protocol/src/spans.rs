@@ -27,7 +27,7 @@ pub struct Span {
     pub network_seconds: f64,
     /// The rest of the time blocked, which is spent waiting for slower workers.
     pub waiting_seconds: f64,
-    /// Of the worker that computed longest in each superstep.
+    /// The computing time of the worker that computed longest in each superstep.
     pub slowest_computing_seconds: f64,
     /// Calls of the program. A vertex that settles can be called several times in a superstep.
     pub active_vertices: u64,

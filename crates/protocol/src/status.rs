@@ -58,7 +58,7 @@ impl OlderJobs {
 }
 
 impl ClusterStatus {
-    /// Gives the name and build of each worker that gets no new jobs, whether it has joined or was refused.
+    /// Returns the name and build of each worker that gets no new jobs, whether it has joined or was refused.
     pub fn of_other_builds(&self) -> impl Iterator<Item = (&str, Build)> {
         let joined = self.workers.iter().map(|worker| (worker.name.as_str(), worker.build));
         let refused = self.refused_workers.iter().map(|worker| (worker.name.as_str(), worker.build));
@@ -109,7 +109,7 @@ pub enum JobState {
 }
 
 impl JobState {
-    /// As in JSON.
+    /// Returns the state's name as it is in JSON.
     pub fn name(self) -> String {
         format!("{self:?}").to_lowercase()
     }
@@ -146,7 +146,7 @@ pub struct JobStatus {
     /// An estimate of the time until the last superstep ends, while the job is running and knows which that is.
     #[serde(default)]
     pub seconds_left: Option<f64>,
-    /// Of the newest complete checkpoint in the store.
+    /// The superstep of the newest complete checkpoint in the store.
     pub checkpoint_superstep: Option<u64>,
     /// Of the newest checkpoint that the workers keep among themselves, in two places for each partition.
     pub peer_checkpoint_superstep: Option<u64>,
@@ -200,14 +200,14 @@ pub enum Bottleneck {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Seconds {
     pub total: f64,
-    /// From submission to the first superstep.
+    /// The time from submission to the first superstep.
     pub load: f64,
     /// The part of `load` before the job got its workers.
     pub queued: f64,
     pub compute: f64,
     /// From noticing a failure after loading to computing again, pauses included.
     pub recovery: f64,
-    /// From the last superstep to `_SUCCESS`.
+    /// The time from the last superstep to `_SUCCESS`.
     pub write: f64,
 }
 
@@ -220,11 +220,11 @@ pub struct Saving {
     /// The complete ones. The next two are their sums.
     pub checkpoints: u32,
     pub checkpoint_bytes: u64,
-    /// Each from the first member's wish to upload it until the last member's file is durable.
+    /// Each from the first member's request to upload it until the last member's file is durable.
     pub checkpoint_seconds: f64,
     /// The job's age when the newest became complete.
     pub newest_at_seconds: f64,
-    /// Of the checkpoint that was written fastest.
+    /// The rate of the checkpoint that was written fastest.
     pub peak_bytes_per_second: u64,
     /// The most members that have had leave to write the graph or a checkpoint at once.
     pub peak_writers: u32,
@@ -238,7 +238,7 @@ pub struct MemberStatus {
     pub edges: u64,
     pub network_bytes: u64,
     pub network_bytes_between_machines: u64,
-    /// Of the worker and its executor together.
+    /// The peak memory of the worker and its executor together.
     pub peak_memory_bytes: u64,
     pub links: u32,
     /// How many supersteps of this attempt the next two cover.

@@ -50,11 +50,11 @@ pub struct Phases {
     pub build: f64,
     pub plan: f64,
     pub restore: f64,
-    /// With the snapshots between them.
+    /// The time of the supersteps, with the snapshots between them.
     pub supersteps: f64,
     pub final_checkpoint: f64,
     pub stage_parts: f64,
-    /// From the last part being durable to `_SUCCESS`.
+    /// The time from the last part being durable to `_SUCCESS`.
     pub publish: f64,
 }
 

@@ -43,7 +43,7 @@ pub fn is_complete(all: &[Inventory]) -> bool {
 /// Whether the members can write the output from the checkpoint alone. No survey may have other ids than that has.
 pub(crate) fn only_writing_is_left(all: &[Inventory]) -> bool {
     let fits_all =
-        |witness: &Inventory| all.iter().all(|it| [None, witness.numbering].contains(&it.numbering));
+        |candidate: &Inventory| all.iter().all(|it| [None, candidate.numbering].contains(&it.numbering));
     all.iter().find(|inventory| inventory.resumes_at_end).is_some_and(fits_all)
 }
 

@@ -95,7 +95,7 @@ impl<D: Data> Member<D> {
     }
 
     /// Asks for the next report to go out at once.
-    pub fn hurry_report(&mut self) {
+    pub fn request_urgent_report(&mut self) {
         self.kept.announce();
     }
 

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 /// An outage shorter than this is not worth showing as a pause.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 /// Pauses between tries grow to a second, or to this much for each member, so that a cluster of any size
-/// asks a store in trouble about as often.
+/// asks a failing store about as often.
 const LONGEST_PAUSE_A_MEMBER: Duration = Duration::from_millis(4);
 
 /// Whether the job can go on while something is retried.
@@ -38,7 +38,7 @@ impl Retry {
 
     /// Returns the pause before the next try.
     pub(crate) fn fail(&mut self, now: Duration) -> Duration {
-        self.is_shown = now - self.began > PATIENCE;
+        self.is_shown = now - self.began > TIMEOUT;
         let longer = (self.pause * 2).min(self.longest_pause);
         std::mem::replace(&mut self.pause, longer)
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lockstep_protocol::{PartitionId, Position, Rank, SavedFile, SegmentName, Staged, Trouble};
+use lockstep_protocol::{FailureReason, PartitionId, Position, Rank, SavedFile, SegmentName, Staged};
 
 use crate::costs::InputCosts;
 use crate::inventory::{Inventory, Numbering};
@@ -159,5 +159,5 @@ pub enum Event<D: Data> {
     /// The names of the staged parts.
     Staged(Staged),
     GraphSaved(SavedFile),
-    GaveUp(Trouble),
+    GaveUp(FailureReason),
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, AttemptPlan, CheckpointName, CoordinatorId, Footprint, InputSpec, JobId, JobKey, JobSetup,
-    JobSpec, Orders, PartitionId, Position, ProgramSpec, Rank, ResumeFrom, SavedFile, Stop, Trouble,
+    Attempt, AttemptPlan, CheckpointName, CoordinatorId, FailureReason, Footprint, InputSpec, JobId, JobKey,
+    JobSetup, JobSpec, Orders, PartitionId, Position, ProgramSpec, Rank, ResumeFrom, SavedFile, Stop,
 };
 use lockstep_recovery::inventory::{self, Numbering};
 use lockstep_recovery::{Data, Event, InputCosts, Item, Member, Next, Outcome, Task, Upload};
@@ -16,9 +16,9 @@ const REBUILDING: Duration = Duration::from_secs(1);
 const PARTITIONS_A_MEMBER: u32 = 4;
 
 /// Two members that hold each other's copies. Their tasks succeed at once, unless a field says otherwise.
-struct Team {
+struct Cluster {
     job: Arc<JobSetup>,
-    members: [Member<Team>; 2],
+    members: [Member<Cluster>; 2],
     plan: Arc<AttemptPlan>,
     orders: Orders,
     now: Duration,
@@ -34,7 +34,7 @@ thread_local! {
     static PARTITION_BYTES: Cell<usize> = const { Cell::new(1) };
 }
 
-impl Data for Team {
+impl Data for Cluster {
     type Partition = ();
     type Copy = ();
 
@@ -49,22 +49,22 @@ fn own(rank: usize) -> Vec<PartitionId> {
     (0..PARTITIONS_A_MEMBER).map(|nth| PartitionId(rank as u32 * PARTITIONS_A_MEMBER + nth)).collect()
 }
 
-fn is_superstep(task: &Task<Team>) -> bool {
+fn is_superstep(task: &Task<Cluster>) -> bool {
     matches!(task, Task::Superstep)
 }
 
-fn is_loading(task: &Task<Team>) -> bool {
+fn is_loading(task: &Task<Cluster>) -> bool {
     matches!(task, Task::Build(_) | Task::ReadGraph { .. })
 }
 
-impl Team {
+impl Cluster {
     /// The job takes a checkpoint after every superstep, and is about to run its first.
-    fn start() -> Team {
-        Team::with_shuffle(REBUILDING)
+    fn start() -> Cluster {
+        Cluster::with_shuffle(REBUILDING)
     }
 
     /// The graph is copied if its shuffle takes much less time than a rebuild.
-    fn with_shuffle(shuffling: Duration) -> Team {
+    fn with_shuffle(shuffling: Duration) -> Cluster {
         let spec = JobSpec::new(ProgramSpec::named("wcc"), InputSpec::default(), "out".into());
         let job = Arc::new(JobSetup {
             id: JobId("job".into()),
@@ -83,7 +83,7 @@ impl Team {
             owners: (0..job.partitions).map(|id| Rank(id / PARTITIONS_A_MEMBER)).collect(),
             ..AttemptPlan::default()
         });
-        let mut team = Team {
+        let mut cluster = Cluster {
             members: [Member::new(job.clone()), Member::new(job.clone())],
             job,
             plan,
@@ -95,9 +95,9 @@ impl Team {
             has_room_for_copies: true,
             shuffling,
         };
-        team.begin();
-        team.run_until(is_superstep);
-        team
+        cluster.begin();
+        cluster.run_until(is_superstep);
+        cluster
     }
 
     fn begin(&mut self) {
@@ -126,12 +126,12 @@ impl Team {
         }
     }
 
-    fn tell(&mut self, rank: usize, event: Event<Team>) {
+    fn tell(&mut self, rank: usize, event: Event<Cluster>) {
         self.members[rank].handle(self.now, self.plan.attempt, event);
     }
 
     /// Returns the first member's next task, if it has one.
-    fn run_until(&mut self, is_awaited: impl Fn(&Task<Team>) -> bool) -> Option<Task<Team>> {
+    fn run_until(&mut self, is_awaited: impl Fn(&Task<Cluster>) -> bool) -> Option<Task<Cluster>> {
         loop {
             let next = self.members.each_mut().map(|member| member.poll_task(self.now, self.plan.attempt));
             let [Next::Run(first), Next::Run(second)] = next else { return None };
@@ -147,7 +147,7 @@ impl Team {
         }
     }
 
-    fn perform(&mut self, rank: usize, tasks: &[Task<Team>; 2]) -> Event<Team> {
+    fn perform(&mut self, rank: usize, tasks: &[Task<Cluster>; 2]) -> Event<Cluster> {
         match (&tasks[rank], &tasks[1 - rank]) {
             (Task::Link, _) => {
                 let holders = vec![Rank(1 - rank as u32); PARTITIONS_A_MEMBER as usize];
@@ -221,7 +221,7 @@ impl Team {
         }
     }
 
-    fn next_upload(&mut self, rank: usize) -> Option<Upload<Team>> {
+    fn next_upload(&mut self, rank: usize) -> Option<Upload<Cluster>> {
         match self.members[rank].poll_upload(self.now, self.plan.attempt) {
             Next::Run(upload) => Some(upload),
             _ => None,
@@ -241,13 +241,13 @@ impl Team {
         }
     }
 
-    /// Returns a team whose graph is in a slow store, and which has a checkpoint.
-    fn with_saved_graph() -> Team {
-        let mut team = Team::start();
-        team.save_graph();
-        team.order(|orders| orders.is_graph_saved = true);
-        team.run(1);
-        team
+    /// Returns a cluster whose graph is in a slow store, and which has a checkpoint.
+    fn with_saved_graph() -> Cluster {
+        let mut cluster = Cluster::start();
+        cluster.save_graph();
+        cluster.order(|orders| orders.is_graph_saved = true);
+        cluster.run(1);
+        cluster
     }
 
     /// Begins the next attempt, and returns the first member's first inventory in it.
@@ -260,169 +260,172 @@ impl Team {
     }
 
     /// The first member gives up the rebuild that follows the loss of the second. Returns what it reports.
-    fn fail_rebuild(&mut self, trouble: Trouble) -> Option<Trouble> {
+    fn fail_rebuild(&mut self, failure: FailureReason) -> Option<FailureReason> {
         assert!(matches!(self.run_until(is_loading), Some(Task::Build(_))));
-        self.tell(0, Event::GaveUp(trouble));
-        let reported = self.members[0].progress().trouble.clone();
+        self.tell(0, Event::GaveUp(failure));
+        let reported = self.members[0].progress().failure.clone();
         self.begin();
         reported
     }
 }
 
-const OUT_OF_MEMORY: Trouble = Trouble::OutOfMemory(Footprint::in_memory(1, 1));
+const OUT_OF_MEMORY: FailureReason = FailureReason::OutOfMemory(Footprint::in_memory(1, 1));
 
 #[test]
 fn each_attempt_that_finds_the_graph_unsaved_writes_smaller_files_even_on_a_spare() {
-    let mut team = Team::start();
+    let mut cluster = Cluster::start();
     for expected in [4, 2, 1, 1] {
         for rank in 0..2 {
-            let upload = team.next_upload(rank);
+            let upload = cluster.next_upload(rank);
             assert!(matches!(upload, Some(Upload { partitions, .. }) if partitions.len() == expected));
         }
-        team.lose(1);
-        team.run_until(is_superstep);
+        cluster.lose(1);
+        cluster.run_until(is_superstep);
     }
 }
 
 #[test]
 fn partitions_that_the_store_has_are_not_saved_again_ahead_of_a_checkpoint_after_a_rebuild() {
-    let mut team = Team::with_saved_graph();
-    team.lose(1);
-    assert!(matches!(team.run_until(is_loading), Some(Task::Build(_))));
-    team.run_until(is_superstep);
-    team.run(1);
-    assert!(team.next_upload(1).is_none());
+    let mut cluster = Cluster::with_saved_graph();
+    cluster.lose(1);
+    assert!(matches!(cluster.run_until(is_loading), Some(Task::Build(_))));
+    cluster.run_until(is_superstep);
+    cluster.run(1);
+    assert!(cluster.next_upload(1).is_none());
 }
 
 #[test]
 fn after_a_rebuild_that_was_chosen_for_its_speed_has_failed_the_saved_graph_is_read() {
-    for trouble in [Trouble::Fatal("the input is gone".into()), OUT_OF_MEMORY] {
-        let mut team = Team::with_saved_graph();
-        team.lose(1);
-        assert!(matches!(team.fail_rebuild(trouble), Some(Trouble::RebuildFailed(_))));
-        assert!(matches!(team.run_until(is_loading), Some(Task::ReadGraph { .. })));
+    for failure in [FailureReason::Fatal("the input is gone".into()), OUT_OF_MEMORY] {
+        let mut cluster = Cluster::with_saved_graph();
+        cluster.lose(1);
+        assert!(matches!(cluster.fail_rebuild(failure), Some(FailureReason::RebuildFailed(_))));
+        assert!(matches!(cluster.run_until(is_loading), Some(Task::ReadGraph { .. })));
     }
 }
 
 #[test]
 fn a_rebuild_that_does_not_fit_beside_the_graph_is_tried_once_more_as_the_first_load_was() {
-    let mut team = Team::start();
-    team.run(3);
-    team.lose(1);
-    assert!(matches!(team.fail_rebuild(OUT_OF_MEMORY), Some(Trouble::RebuildFailed(_))));
-    let Some(Task::Build(all)) = team.run_until(is_loading) else { panic!("the members build") };
+    let mut cluster = Cluster::start();
+    cluster.run(3);
+    cluster.lose(1);
+    assert!(matches!(cluster.fail_rebuild(OUT_OF_MEMORY), Some(FailureReason::RebuildFailed(_))));
+    let Some(Task::Build(all)) = cluster.run_until(is_loading) else { panic!("the members build") };
     assert_eq!([&all[0].missing, &all[1].missing], [&own(0), &own(1)]);
-    assert_eq!(team.fail_rebuild(OUT_OF_MEMORY), Some(OUT_OF_MEMORY));
-    team.run_until(is_superstep);
-    assert_eq!(team.superstep, 3);
+    assert_eq!(cluster.fail_rebuild(OUT_OF_MEMORY), Some(OUT_OF_MEMORY));
+    cluster.run_until(is_superstep);
+    assert_eq!(cluster.superstep, 3);
 }
 
 #[test]
-fn a_rebuild_that_has_run_out_of_memory_deals_the_input_as_the_first_load_did() {
-    let mut team = Team::start();
-    team.run(3);
-    team.lose(1);
-    let spooled = |team: &mut Team| match team.run_until(is_loading) {
+fn a_rebuild_that_has_run_out_of_memory_assigns_the_input_as_the_first_load_did() {
+    let mut cluster = Cluster::start();
+    cluster.run(3);
+    cluster.lose(1);
+    let spooled = |cluster: &mut Cluster| match cluster.run_until(is_loading) {
         Some(Task::Build(all)) => Vec::from_iter(all.iter().flat_map(|it| it.spooled.clone())),
         _ => panic!("the members build"),
     };
-    assert_eq!(spooled(&mut team), [0, 1]);
-    team.tell(0, Event::GaveUp(OUT_OF_MEMORY));
-    team.begin();
-    assert_eq!(spooled(&mut team), [0; 0]);
+    assert_eq!(spooled(&mut cluster), [0, 1]);
+    cluster.tell(0, Event::GaveUp(OUT_OF_MEMORY));
+    cluster.begin();
+    assert_eq!(spooled(&mut cluster), [0; 0]);
 }
 
 #[test]
 fn an_input_that_the_rebuild_cannot_do_without_is_fatal_at_once() {
-    let (mut team, gone) = (Team::start(), Trouble::Fatal("the input is gone".into()));
-    team.run(1);
-    team.lose(1);
-    assert_eq!(team.fail_rebuild(gone.clone()), Some(gone));
+    let (mut cluster, gone) = (Cluster::start(), FailureReason::Fatal("the input is gone".into()));
+    cluster.run(1);
+    cluster.lose(1);
+    assert_eq!(cluster.fail_rebuild(gone.clone()), Some(gone));
 }
 
-fn graph_file(upload: Option<Upload<Team>>) -> SavedFile {
+fn graph_file(upload: Option<Upload<Cluster>>) -> SavedFile {
     let Some(Upload { path, partitions }) = upload else { panic!("the graph is not being saved") };
     SavedFile { path, partitions: partitions.into_iter().map(|(id, ())| id).collect(), bytes: 1 }
 }
 
 #[test]
 fn a_graph_file_that_the_store_has_lost_is_saved_again_once_under_another_name() {
-    let mut team = Team::start();
-    let lost = graph_file(team.next_upload(0));
-    team.tell(0, Event::GraphSaved(lost.clone()));
-    assert!(team.next_upload(0).is_none());
-    team.order(|orders| orders.lost_graph_file = Some(lost.path_hash()));
-    let again = graph_file(team.next_upload(0));
+    let mut cluster = Cluster::start();
+    let lost = graph_file(cluster.next_upload(0));
+    cluster.tell(0, Event::GraphSaved(lost.clone()));
+    assert!(cluster.next_upload(0).is_none());
+    cluster.order(|orders| orders.lost_graph_file = Some(lost.path_hash()));
+    let again = graph_file(cluster.next_upload(0));
     assert!(again.partitions == lost.partitions && again.path != lost.path);
-    team.tell(0, Event::GraphSaved(again.clone()));
-    team.order(|_| {});
-    assert!(team.next_upload(0).is_none());
-    assert_eq!(team.members[0].take_report().graph, [again]);
+    cluster.tell(0, Event::GraphSaved(again.clone()));
+    cluster.order(|_| {});
+    assert!(cluster.next_upload(0).is_none());
+    assert_eq!(cluster.members[0].take_report().graph, [again]);
 }
 
 #[test]
 fn attempts_that_have_one_number_and_different_authors_write_no_file_in_common() {
     let [first, second] = [1, 2].map(|author| {
-        let mut team = Team::start();
-        Arc::make_mut(&mut team.plan).author = CoordinatorId(author);
-        team.members[0] = Member::new(team.job.clone());
-        team.lose(1);
-        team.run_until(is_superstep);
-        team.save_graph();
-        team.order(|orders| orders.is_graph_saved = true);
-        team.run(1);
-        (team.plan.graph[0].path.clone(), team.written.unwrap())
+        let mut cluster = Cluster::start();
+        Arc::make_mut(&mut cluster.plan).author = CoordinatorId(author);
+        cluster.members[0] = Member::new(cluster.job.clone());
+        cluster.lose(1);
+        cluster.run_until(is_superstep);
+        cluster.save_graph();
+        cluster.order(|orders| orders.is_graph_saved = true);
+        cluster.run(1);
+        (cluster.plan.graph[0].path.clone(), cluster.written.unwrap())
     });
     assert!(first.0 != second.0 && first.1 != second.1, "{first:?}, {second:?}");
 }
 
 #[test]
 fn every_member_of_a_rebuild_names_the_one_that_has_missed_the_saved_graph() {
-    let mut team = Team::start();
-    team.save_graph();
-    team.lose(1);
-    team.fail_rebuild(OUT_OF_MEMORY);
-    assert!(matches!(team.run_until(is_loading), Some(Task::ReadGraph { .. })));
-    assert!(team.run_until(|task| matches!(task, Task::Build(_))).is_some());
-    assert_eq!(team.members.each_ref().map(|it| it.progress().graph_missed_by), [Some(Rank(1)); 2]);
-    team.begin();
-    team.run_until(is_loading);
-    assert_eq!(team.members.each_ref().map(|it| it.progress().graph_missed_by), [None; 2]);
+    let mut cluster = Cluster::start();
+    cluster.save_graph();
+    cluster.lose(1);
+    cluster.fail_rebuild(OUT_OF_MEMORY);
+    assert!(matches!(cluster.run_until(is_loading), Some(Task::ReadGraph { .. })));
+    assert!(cluster.run_until(|task| matches!(task, Task::Build(_))).is_some());
+    assert_eq!(cluster.members.each_ref().map(|it| it.progress().graph_missed_by), [Some(Rank(1)); 2]);
+    cluster.begin();
+    cluster.run_until(is_loading);
+    assert_eq!(cluster.members.each_ref().map(|it| it.progress().graph_missed_by), [None; 2]);
 }
 
 #[test]
 fn a_checkpoint_goes_to_the_store_before_the_rest_of_the_graph() {
-    let mut team = Team::start();
-    assert!(team.next_upload(0).is_some());
-    let ends_file = |team: &Team, seconds| {
-        team.members[0].ends_graph_file(team.now + Duration::from_secs(seconds), team.plan.attempt)
+    let mut cluster = Cluster::start();
+    assert!(cluster.next_upload(0).is_some());
+    let ends_file = |cluster: &Cluster, seconds| {
+        cluster.members[0].ends_graph_file(cluster.now + Duration::from_secs(seconds), cluster.plan.attempt)
     };
-    assert!(!ends_file(&team, 100));
-    team.order(|orders| orders.graph_gives_way = true);
-    assert!(!ends_file(&team, 0) && ends_file(&team, 1));
+    assert!(!ends_file(&cluster, 100));
+    cluster.order(|orders| orders.graph_gives_way = true);
+    assert!(!ends_file(&cluster, 0) && ends_file(&cluster, 1));
 }
 
 #[test]
 fn members_that_have_no_room_for_a_leavers_partitions_stop_all_the_same() {
     for has_room_for_copies in [true, false] {
-        let mut team = Team { has_room_for_copies, ..Team::with_saved_graph() };
-        team.order(|orders| orders.stop = Some(Stop { id: 7, is_leaving: false }));
-        team.run(1);
+        let mut cluster = Cluster { has_room_for_copies, ..Cluster::with_saved_graph() };
+        cluster.order(|orders| orders.stop = Some(Stop { id: 7, is_leaving: false }));
+        cluster.run(1);
         assert_eq!(
-            team.members.each_ref().map(|it| it.progress().stopped.map(|it| it.superstep)),
+            cluster.members.each_ref().map(|it| it.progress().stopped.map(|it| it.superstep)),
             [Some(2); 2]
         );
-        assert_eq!(team.next_inventory().graph_copies, if has_room_for_copies { own(1) } else { Vec::new() });
+        assert_eq!(
+            cluster.next_inventory().graph_copies,
+            if has_room_for_copies { own(1) } else { Vec::new() }
+        );
     }
 }
 
 #[test]
 fn copies_of_the_graph_give_way_when_scratch_is_full() {
     let graph_copies_after = |take_scratch| {
-        let mut team = Team::with_shuffle(Duration::ZERO);
-        team.run(1);
-        assert!(team.members[0].shed_scratch(team.plan.attempt, |()| take_scratch));
-        team.next_inventory().graph_copies
+        let mut cluster = Cluster::with_shuffle(Duration::ZERO);
+        cluster.run(1);
+        assert!(cluster.members[0].shed_scratch(cluster.plan.attempt, |()| take_scratch));
+        cluster.next_inventory().graph_copies
     };
     assert_eq!([false, true].map(graph_copies_after), [own(1), Vec::new()]);
 }
@@ -430,9 +433,9 @@ fn copies_of_the_graph_give_way_when_scratch_is_full() {
 #[test]
 fn a_member_keeps_a_partition_for_its_new_owner_only_if_that_fits_beside_its_own() {
     let offered = |owners: [u32; 2], capacity| {
-        let mut team = Team { capacity, ..Team::start() };
-        Arc::make_mut(&mut team.plan).owners = owners.iter().flat_map(|&it| [Rank(it); 4]).collect();
-        team.next_inventory().graph.len()
+        let mut cluster = Cluster { capacity, ..Cluster::start() };
+        Arc::make_mut(&mut cluster.plan).owners = owners.iter().flat_map(|&it| [Rank(it); 4]).collect();
+        cluster.next_inventory().graph.len()
     };
     assert_eq!([offered([1, 0], 8), offered([1, 0], 4)], [4, 0]);
     // A member that takes nothing needs no more memory than it has used so far.
@@ -441,10 +444,10 @@ fn a_member_keeps_a_partition_for_its_new_owner_only_if_that_fits_beside_its_own
 
 #[test]
 fn a_member_that_is_held_begins_no_superstep_until_it_is_released() {
-    let mut team = Team::start();
+    let mut cluster = Cluster::start();
     let computes = [true, false].map(|hold| {
-        team.order(|orders| orders.hold = hold);
-        matches!(team.members[0].poll_task(team.now, team.plan.attempt), Next::Run(Task::Superstep))
+        cluster.order(|orders| orders.hold = hold);
+        matches!(cluster.members[0].poll_task(cluster.now, cluster.plan.attempt), Next::Run(Task::Superstep))
     });
     assert_eq!(computes, [false, true]);
 }
@@ -454,18 +457,18 @@ fn a_large_graph_is_saved_only_by_a_long_job_and_sooner_on_idle_links() {
     PARTITION_BYTES.set(1 << 30);
     // Each superstep takes as long as loading did.
     let saved_after = |supersteps: u64, blocked_percent: u64| {
-        let mut team = Team::start();
-        let loading = team.now;
+        let mut cluster = Cluster::start();
+        let loading = cluster.now;
         (1..supersteps).find(|&superstep| {
-            team.now += loading;
-            let progress = team.members[0].progress_of(team.plan.attempt).unwrap();
+            cluster.now += loading;
+            let progress = cluster.members[0].progress_of(cluster.plan.attempt).unwrap();
             let own = &mut progress.own;
             [own.busy, own.blocked] = [100 - blocked_percent, blocked_percent].map(Duration::from_secs);
             (own.timing.supersteps, own.timing.superstep_micros) = (1, loading.as_micros() as u64);
             progress.last_superstep = Some(supersteps - 1);
             let position = Position { superstep, ..Position::default() };
-            team.tell(0, Event::Stepped { position, is_unanimous: false });
-            team.next_upload(0).is_some()
+            cluster.tell(0, Event::Stepped { position, is_unanimous: false });
+            cluster.next_upload(0).is_some()
         })
     };
     assert_eq!([saved_after(3, 0), saved_after(10, 90)], [None, None]);
@@ -475,21 +478,21 @@ fn a_large_graph_is_saved_only_by_a_long_job_and_sooner_on_idle_links() {
 
 #[test]
 fn lost_partitions_are_built_only_if_the_attempt_goes_back_beyond_the_final_checkpoint() {
-    let mut team = Team::start();
-    team.run(1);
+    let mut cluster = Cluster::start();
+    cluster.run(1);
     let (earlier, position) =
-        (team.written, Position { superstep: 2, finished: true, ..Position::default() });
-    (0..2).for_each(|rank| team.tell(rank, Event::Stepped { position, is_unanimous: false }));
-    assert!(team.run_until(|_| false).is_none() && team.written != earlier);
+        (cluster.written, Position { superstep: 2, finished: true, ..Position::default() });
+    (0..2).for_each(|rank| cluster.tell(rank, Event::Stepped { position, is_unanimous: false }));
+    assert!(cluster.run_until(|_| false).is_none() && cluster.written != earlier);
 
-    team.lose(0);
-    let plans_or_loads = |task: &Task<Team>| is_loading(task) || matches!(task, Task::Plan { .. });
-    let task = team.run_until(plans_or_loads);
+    cluster.lose(0);
+    let plans_or_loads = |task: &Task<Cluster>| is_loading(task) || matches!(task, Task::Plan { .. });
+    let task = cluster.run_until(plans_or_loads);
     assert!(matches!(task, Some(Task::Plan { partitions, only_writes: true }) if partitions.is_empty()));
 
-    team.written = earlier;
-    team.begin();
-    let Some(Task::Build(all)) = team.run_until(plans_or_loads) else { panic!("the spare has no edges") };
+    cluster.written = earlier;
+    cluster.begin();
+    let Some(Task::Build(all)) = cluster.run_until(plans_or_loads) else { panic!("the spare has no edges") };
     assert_eq!([&all[0].missing, &all[1].missing], [&own(0), &Vec::new()]);
 }
 
@@ -498,14 +501,15 @@ fn a_large_graph_is_saved_at_once_and_to_the_end_if_a_rebuild_would_read_the_who
     PARTITION_BYTES.set(1 << 30);
     // The job has so many seconds left before each file, and a file holds one of the four partitions.
     let saved_files = |rereading_seconds, seconds_left: [u64; 4]| {
-        let (mut team, rereading) = (Team::start(), Duration::from_secs(rereading_seconds));
-        team.tell(0, Event::InputTimed(InputCosts { reading: Duration::from_secs(400), rereading }));
+        let (mut cluster, rereading) = (Cluster::start(), Duration::from_secs(rereading_seconds));
+        cluster.tell(0, Event::InputTimed(InputCosts { reading: Duration::from_secs(400), rereading }));
         let save = |&supersteps: &u64| {
-            let progress = team.members[0].progress_of(team.plan.attempt).unwrap();
+            let progress = cluster.members[0].progress_of(cluster.plan.attempt).unwrap();
             (progress.own.timing.supersteps, progress.own.timing.superstep_micros) = (1, 1_000_000);
             progress.last_superstep = Some(supersteps - 1);
-            let Upload { path, partitions } = team.next_upload(0)?;
-            team.tell(0, Event::GraphSaved(SavedFile { path, partitions: vec![partitions[0].0], bytes: 1 }));
+            let Upload { path, partitions } = cluster.next_upload(0)?;
+            cluster
+                .tell(0, Event::GraphSaved(SavedFile { path, partitions: vec![partitions[0].0], bytes: 1 }));
             Some(())
         };
         seconds_left.iter().map_while(save).count()
@@ -517,11 +521,11 @@ fn a_large_graph_is_saved_at_once_and_to_the_end_if_a_rebuild_would_read_the_who
 
 #[test]
 fn a_partition_that_has_arrived_is_kept_although_the_transfer_is_interrupted() {
-    let mut team = Team::start();
-    Arc::make_mut(&mut team.plan).owners = [0, 0, 0, 0, 0, 0, 1, 1].map(Rank).into();
-    team.begin();
-    assert!(team.run_until(|task| matches!(task, Task::Transfer(_))).is_some());
-    team.tell(0, Event::Adopted { numbering: Some(NUMBERING), partitions: vec![(PartitionId(4), ())] });
-    assert!(matches!(team.run_until(|_| true), Some(Task::Transfer(_))));
-    assert_eq!(team.next_inventory().missing, [PartitionId(5)]);
+    let mut cluster = Cluster::start();
+    Arc::make_mut(&mut cluster.plan).owners = [0, 0, 0, 0, 0, 0, 1, 1].map(Rank).into();
+    cluster.begin();
+    assert!(cluster.run_until(|task| matches!(task, Task::Transfer(_))).is_some());
+    cluster.tell(0, Event::Adopted { numbering: Some(NUMBERING), partitions: vec![(PartitionId(4), ())] });
+    assert!(matches!(cluster.run_until(|_| true), Some(Task::Transfer(_))));
+    assert_eq!(cluster.next_inventory().missing, [PartitionId(5)]);
 }

@@ -100,7 +100,7 @@ fn check(
     Ok(verified)
 }
 
-/// Gives the verdict of `check` on the program's answer. If a tolerance left a close call, the ranks after that number
+/// Returns the verdict of `check` on the program's answer. If a tolerance left a close call, the ranks after that number
 /// of updates are right too, and the verdicts on those follow. Each answer is computed only when its verdict is taken.
 fn verdicts<T>(
     program: &Program,
@@ -119,7 +119,7 @@ fn verdicts<T>(
     Ok(std::iter::once(verdict).chain(others))
 }
 
-/// Gives the first of the verdicts that does not find the output wrong, or else the first of all.
+/// Returns the first of the verdicts that does not find the output wrong, or else the first of all.
 fn most_lenient<T>(mut verdicts: impl Iterator<Item = Result<T, Error>>) -> Result<T, Error> {
     match verdicts.next().expect("a program has an answer") {
         wrong @ Err(Error::Wrong(_)) => {
@@ -157,7 +157,7 @@ fn expect(program: &Program, input: &InputSpec, cache_url: Option<&str>) -> Resu
     Ok(Expected { program: program.clone(), truth: Truth::Computed { answer: answer.into(), lift, hashing } })
 }
 
-/// Gives the components of a generated graph, if its recipe tells them and the job has changed nothing.
+/// Returns the components of a generated graph, if its recipe tells them and the job has changed nothing.
 fn labels_of(recipe: &Recipe, program: &Program, input: &InputSpec) -> Option<Labels> {
     let plain =
         InputSpec { edges: input.edges.clone(), undirected: input.undirected, ..InputSpec::default() };

@@ -128,7 +128,7 @@ pub fn combine_shares(summaries: &[ShareSummary]) -> Result<Verified, Error> {
     Ok(Verified { vertices, edges, worst_relative_error })
 }
 
-/// Gives the check that the summaries belong to, if they are those of all its shares and no others.
+/// Returns the check that the summaries belong to, if they are those of all its shares and no others.
 fn common_check(summaries: &[ShareSummary]) -> Result<&Check, Error> {
     let first = summaries.first().ok_or_else(|| Error::BadShares("there are no summaries".into()))?;
     if let Some(other) = summaries.iter().find(|summary| summary.check != first.check) {

@@ -50,7 +50,7 @@ impl Truth {
         if let Truth::Computed { answer, .. } = self { answer.close_calls.clone() } else { Vec::new() }
     }
 
-    /// Gives the place of the vertex with this id, and the bits of its value.
+    /// Returns the place of the vertex with this id, and the bits of its value.
     #[inline]
     pub fn find(&self, id: u64) -> Option<(u64, u64)> {
         match self {

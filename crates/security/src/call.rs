@@ -45,14 +45,14 @@ impl Connection {
     }
 
     /// At the caller: greets the worker, and gives the link to its executor.
-    pub fn call(self, identity: &Identity, hello: PeerHello, patience: Duration) -> io::Result<Stream> {
+    pub fn call(self, identity: &Identity, hello: PeerHello, timeout: Duration) -> io::Result<Stream> {
         self.greet(hello)?;
         let (needs_session, socket) = (self.needs_second_session(), self.stream.into_socket());
-        socket.set_read_timeout(Some(patience))?;
+        socket.set_read_timeout(Some(timeout))?;
         if !needs_session {
             return Ok(Stream::clear(socket));
         }
-        let second = Handshake::as_server(identity, socket)?.complete(patience)?;
+        let second = Handshake::as_server(identity, socket)?.complete(timeout)?;
         second.await_step(Step::Answer(hello))?;
         if !second.needs_encryption {
             channel::send(&second.stream, &Step::GoingClear)?;
@@ -61,16 +61,16 @@ impl Connection {
     }
 
     /// At a caller that wants files: gives the stream on which the worker serves them.
-    pub fn ask_for_files(self, own_name: &str, patience: Duration) -> io::Result<Stream> {
-        self.stream.socket().set_read_timeout(Some(patience))?;
+    pub fn ask_for_files(self, own_name: &str, timeout: Duration) -> io::Result<Stream> {
+        self.stream.socket().set_read_timeout(Some(timeout))?;
         channel::send(&self.stream, &Step::AskingForFiles(own_name.to_owned()))?;
         self.await_step(Step::ServingFiles)?;
         Ok(self.into_file_stream())
     }
 
     /// At the worker: finds out what the caller wants.
-    pub fn take_caller(self, patience: Duration) -> io::Result<Caller> {
-        self.stream.socket().set_read_timeout(Some(patience))?;
+    pub fn take_caller(self, timeout: Duration) -> io::Result<Caller> {
+        self.stream.socket().set_read_timeout(Some(timeout))?;
         match channel::receive(&self.stream)? {
             Step::Greeting(hello) => {
                 let call = Call { hello, needs_session: self.needs_second_session() };
@@ -85,8 +85,8 @@ impl Connection {
     }
 
     /// At a port that serves no files: gives what the executor needs in order to answer.
-    pub fn take_call(self, patience: Duration) -> io::Result<(Call, TcpStream)> {
-        let Caller::Executor(call, socket) = self.take_caller(patience)? else { return Err(astray()) };
+    pub fn take_call(self, timeout: Duration) -> io::Result<(Call, TcpStream)> {
+        let Caller::Executor(call, socket) = self.take_caller(timeout)? else { return Err(astray()) };
         Ok((call, socket))
     }
 
@@ -114,13 +114,13 @@ impl Stream {
         identity: &Identity,
         call: Call,
         socket: TcpStream,
-        patience: Duration,
+        timeout: Duration,
     ) -> io::Result<Stream> {
-        socket.set_read_timeout(Some(patience))?;
+        socket.set_read_timeout(Some(timeout))?;
         if !call.needs_session {
             return Ok(Stream::clear(socket));
         }
-        let second = Handshake::as_client(identity, socket)?.complete(patience)?;
+        let second = Handshake::as_client(identity, socket)?.complete(timeout)?;
         channel::send(&second.stream, &Step::Answer(call.hello))?;
         if !second.needs_encryption {
             second.await_step(Step::GoingClear)?;

@@ -93,10 +93,10 @@ impl Handshake {
     }
 
     /// Waits for what [`Handshake::advance`] has left to do.
-    pub fn complete(mut self, patience: Duration) -> Result<Connection, Error> {
+    pub fn complete(mut self, timeout: Duration) -> Result<Connection, Error> {
         let began = Instant::now();
         while !self.advance()? {
-            let left = patience.checked_sub(began.elapsed()).ok_or(io::Error::from(ErrorKind::TimedOut))?;
+            let left = timeout.checked_sub(began.elapsed()).ok_or(io::Error::from(ErrorKind::TimedOut))?;
             let readable = &mut [PollFd::new(&self.socket, PollFlags::IN)];
             let _advancing_tells = poll(readable, Timespec::try_from(left).ok().as_ref());
         }

@@ -24,7 +24,7 @@ impl Secret {
         Secret(bytes)
     }
 
-    /// Writes nothing. Gives [`Error::NotFound`] if no coordinator has used the store yet.
+    /// Writes nothing. Returns [`Error::NotFound`] if no coordinator has used the store yet.
     pub fn read(store: &Store) -> Result<Secret> {
         let content = store.get(PATH)?;
         let secret = content.first_chunk().copied().map(Secret);

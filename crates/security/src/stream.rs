@@ -106,7 +106,7 @@ impl Stream {
 }
 
 impl Cipher {
-    /// Offers the next plaintext to `take`, which says how much it took. Gives that, or 0 at the end.
+    /// Offers the next plaintext to `take`, which says how much it took. Returns that, or 0 at the end.
     fn read(&self, socket: &TcpStream, take: impl FnOnce(&[u8]) -> usize) -> io::Result<usize> {
         let mut received = self.received.lock();
         loop {

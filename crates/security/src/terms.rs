@@ -35,7 +35,7 @@ impl Terms {
         Ok(Terms { introduction: Introduction::default(), tls, network: NETWORK.clone(), local, remote })
     }
 
-    /// Gives `None` for bytes that are not yet a whole message.
+    /// Returns `None` for bytes that are not yet a whole message.
     pub fn decode(bytes: &[u8]) -> Result<Option<Terms>, Error> {
         match channel::receive(bytes) {
             Ok(VERSION) => Ok(Some(channel::receive(bytes)?)),

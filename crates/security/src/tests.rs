@@ -10,7 +10,7 @@ use rustls::sign::CertifiedKey;
 use crate::terms::Terms;
 use crate::*;
 
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 const HELLO: PeerHello = PeerHello {
     job: JobKey(1),
     attempt: Attempt(1),
@@ -39,7 +39,7 @@ fn begin(client: &Identity, server: &Identity, [near, far]: [TcpStream; 2]) -> [
 }
 
 fn complete(ends: [Handshake; 2]) -> [Result<Connection, Error>; 2] {
-    ends.map(|end| thread::spawn(|| end.complete(PATIENCE))).map(|end| end.join().unwrap())
+    ends.map(|end| thread::spawn(|| end.complete(TIMEOUT))).map(|end| end.join().unwrap())
 }
 
 fn identity(tls: Tls) -> Identity {
@@ -81,7 +81,7 @@ fn a_client_that_trusts_the_server_is_refused_without_the_private_key() {
 fn a_handshake_reads_little_of_an_endless_record() {
     let [mut stranger, socket] = sockets();
     stranger.write_all(&[&[22, 3, 1, 0x3f, 0xff][..], &[0; 8000]].concat()).unwrap();
-    let outcome = Handshake::as_server(&identity(Tls::Auto), socket).unwrap().complete(PATIENCE);
+    let outcome = Handshake::as_server(&identity(Tls::Auto), socket).unwrap().complete(TIMEOUT);
     assert!(matches!(outcome, Err(Error::Garbage(why)) if why.contains("too long")));
 }
 
@@ -122,9 +122,9 @@ fn a_call_that_is_answered_as_another_is_dropped() {
     for (answered, is_linked) in [(HELLO, true), (PeerHello { from: Rank(2), ..HELLO }, false)] {
         let [caller, worker] = complete(begin(&ours, &ours, sockets())).map(Result::unwrap);
         thread::scope(|scope| {
-            let link = scope.spawn(|| caller.call(&ours, HELLO, PATIENCE));
-            let (call, socket) = worker.take_call(PATIENCE).unwrap();
-            let _answer = Stream::answer(&ours, Call { hello: answered, ..call }, socket, PATIENCE).unwrap();
+            let link = scope.spawn(|| caller.call(&ours, HELLO, TIMEOUT));
+            let (call, socket) = worker.take_call(TIMEOUT).unwrap();
+            let _answer = Stream::answer(&ours, Call { hello: answered, ..call }, socket, TIMEOUT).unwrap();
             assert_eq!(link.join().unwrap().is_ok(), is_linked);
         });
     }
@@ -137,9 +137,9 @@ fn an_answer_that_is_reflected_to_its_own_worker_is_not_taken_for_a_call() {
     thread::scope(|scope| {
         let call = Call { hello: HELLO, needs_session: true };
         let ours = &ours;
-        let answer = scope.spawn(move || Stream::answer(ours, call, executor, PATIENCE));
-        let worker = Handshake::as_server(ours, port).unwrap().complete(PATIENCE).unwrap();
-        assert_eq!(worker.take_call(PATIENCE).unwrap_err().kind(), io::ErrorKind::InvalidData);
+        let answer = scope.spawn(move || Stream::answer(ours, call, executor, TIMEOUT));
+        let worker = Handshake::as_server(ours, port).unwrap().complete(TIMEOUT).unwrap();
+        assert_eq!(worker.take_call(TIMEOUT).unwrap_err().kind(), io::ErrorKind::InvalidData);
         assert!(answer.join().unwrap().is_err());
     });
 }
@@ -150,8 +150,8 @@ fn a_call_that_is_steered_to_another_worker_gives_no_link() {
     let ours = identity(Tls::Never);
     let [caller, worker] = complete(begin(&ours, &ours, relayed_sockets())).map(Result::unwrap);
     thread::scope(|scope| {
-        let link = scope.spawn(|| caller.call(&ours, HELLO, PATIENCE));
-        let (_, mut relay) = worker.take_call(PATIENCE).unwrap();
+        let link = scope.spawn(|| caller.call(&ours, HELLO, TIMEOUT));
+        let (_, mut relay) = worker.take_call(TIMEOUT).unwrap();
         relay.write_all(b"in the clear").unwrap();
         assert!(link.join().unwrap().is_err());
     });

@@ -8,12 +8,12 @@ use lockstep_control::io::{Answer, StoreCall};
 use lockstep_protocol::{Beacon, CoordinatorId, FromCoordinator, Reply, Request, ToCoordinator};
 use lockstep_store::Error;
 
-use crate::checks::Witness;
+use crate::checks::ReplyChecker;
 use crate::scenario::STORES;
 use crate::world::network::Socket;
 use crate::world::{Process, millis, seconds, storage, until};
 
-const LOOKUP_PATIENCE: Duration = seconds(1);
+const LOOKUP_TIMEOUT: Duration = seconds(1);
 
 type Lookup = Rc<Cell<Option<Result<Option<Beacon>, Error>>>>;
 
@@ -21,7 +21,7 @@ type Lookup = Rc<Cell<Option<Result<Option<Beacon>, Error>>>>;
 pub struct Client {
     process: Rc<Process>,
     store_url: &'static str,
-    witness: Witness,
+    reply_checker: ReplyChecker,
     leader: Option<Beacon>,
     lookup: Option<Lookup>,
     connection: Option<(CoordinatorId, Socket<ToCoordinator, FromCoordinator>)>,
@@ -32,7 +32,7 @@ impl Client {
         Client {
             process: process.clone(),
             store_url: STORES[process.world.scenario.jobs[job].cluster],
-            witness: Witness::new(job),
+            reply_checker: ReplyChecker::new(job),
             leader: None,
             lookup: None,
             connection: None,
@@ -43,14 +43,19 @@ impl Client {
         let (process, began) = (self.process.clone(), self.process.now());
         loop {
             if let Some(leader) = self.leader.clone() {
-                let patience = ((process.now() - began) / 2).clamp(seconds(2), seconds(30));
-                self.witness.asks(&process.world);
-                if let Some(reply) = self.exchange(&leader, &request, patience).await
+                let timeout = ((process.now() - began) / 2).clamp(seconds(2), seconds(30));
+                self.reply_checker.asks(&process.world);
+                if let Some(reply) = self.exchange(&leader, &request, timeout).await
                     && reply != Reply::NotLeader
                     && !self.is_superseded(&reply, &leader).await
                 {
                     process.trace(format_args!("hears {}", summary(&reply)));
-                    self.witness.hears(&process.world, &request, &reply, leader.term.expect("it leads"));
+                    self.reply_checker.hears(
+                        &process.world,
+                        &request,
+                        &reply,
+                        leader.term.expect("it leads"),
+                    );
                     return reply;
                 }
             }
@@ -59,13 +64,13 @@ impl Client {
         }
     }
 
-    async fn exchange(&mut self, leader: &Beacon, request: &Request, patience: Duration) -> Option<Reply> {
+    async fn exchange(&mut self, leader: &Beacon, request: &Request, timeout: Duration) -> Option<Reply> {
         let socket = match self.connection.take() {
             Some((coordinator, socket)) if coordinator == leader.coordinator => socket,
             _ => self.process.world.network.coordinators.dial(&self.process, &leader.address),
         };
         socket.send(ToCoordinator::Request(leader.coordinator, Box::new(request.clone())));
-        let FromCoordinator::Reply(reply) = socket.next(&self.process, patience).await? else { return None };
+        let FromCoordinator::Reply(reply) = socket.next(&self.process, timeout).await? else { return None };
         self.connection = Some((leader.coordinator, socket));
         Some(*reply)
     }
@@ -87,7 +92,7 @@ impl Client {
             });
             lookup
         });
-        let deadline = self.process.now() + LOOKUP_PATIENCE;
+        let deadline = self.process.now() + LOOKUP_TIMEOUT;
         let result =
             until(|| lookup.take().map(Some).or_else(|| self.process.has_reached(deadline).then_some(None)));
         let Some(found) = result.await else {

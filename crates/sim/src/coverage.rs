@@ -35,7 +35,7 @@ sightings! {
     // Recovery.
     CheckpointOrderedWhileLeaving, Takeover, Rollback, SpareTookOver, SpreadOverSurvivors, Paused, StoredWhilePaused, Yielded, Preempted, BackfillPreempted, OutOfMemory,
     RestoredFromMemory, RestoredFromStore, DamagedGraphRead, FellBackOneCheckpoint, FellBackToStart,
-    StaleFrameInItsRound, SleeperLeftFile,
+    StaleFrameInItsRound, ZombieLeftFile,
     // Copies on peers.
     CopyBegun, GraphCopyBegun, TransferBegun, CopyInterrupted, NoRoomForCopy, CheckpointShed, DamagedCopyFound, PartitionAdopted,
     PeerCheckpointComplete, PeerCheckpointShown, ResumedFromPeers,

@@ -116,7 +116,7 @@ pub enum Theme {
     /// Any faults, all of which pass.
     Faults,
     /// Something sleeps until its job's output folder has been emptied and taken by another.
-    Sleeper,
+    Zombie,
     /// Partitions that never heal, but leave enough workers that reach each other and a coordinator.
     Rift,
     /// Workers die sooner than the job's own checkpoint interval, for as long as it runs.
@@ -314,7 +314,7 @@ impl Scenario {
 
     fn small(dice: &Dice) -> Scenario {
         use Theme::*;
-        let theme = dice.pick(&[Calm, Faults, Faults, Faults, Faults, Faults, Sleeper, Sleeper, Rift, Storm]);
+        let theme = dice.pick(&[Calm, Faults, Faults, Faults, Faults, Faults, Zombie, Zombie, Rift, Storm]);
         let is_storm = theme == Storm;
         let mut scenario = Scenario {
             theme,
@@ -343,7 +343,7 @@ impl Scenario {
         for output in 0..if is_storm { 1 } else { dice.pick(&[1, 1, 1, 2, 3]) } {
             scenario.add_job(dice, 0, output, None);
         }
-        let has_second_cluster = matches!(theme, Calm | Faults | Sleeper) && dice.one_in(3);
+        let has_second_cluster = matches!(theme, Calm | Faults | Zombie) && dice.one_in(3);
         if has_second_cluster {
             let worker_memory_bytes = vec![AMPLE_MEMORY_BYTES; dice.among(1..=2)];
             scenario.clusters.push(ClusterPlan {
@@ -353,8 +353,8 @@ impl Scenario {
                 worker_memory_bytes,
             });
         }
-        if theme == Sleeper || has_second_cluster {
-            let is_rival = theme != Sleeper && dice.one_in(2);
+        if theme == Zombie || has_second_cluster {
+            let is_rival = theme != Zombie && dice.one_in(2);
             scenario.add_job(dice, has_second_cluster.into(), 0, (!is_rival).then_some(0));
         }
         scenario
@@ -482,7 +482,7 @@ impl Scenario {
         }
     }
 
-    /// Gives the one job that the workers of this machine serve, if not any.
+    /// Returns the one job that the workers of this machine serve, if not any.
     pub fn only_job_on(&self, machine: &str) -> Option<&JobId> {
         let index: usize = machine.strip_prefix("machine")?.parse().ok()?;
         self.only_jobs.get(index)?.as_ref()

@@ -21,7 +21,7 @@ async fn own(process: Rc<Process>, job: usize) {
     let (world, mut client) = (&process.world, Client::new(&process, job));
     let plan = &world.scenario.jobs[job];
     process.sleep(world.dice.at_any_scale(seconds(3))).await;
-    if !matches!(world.scenario.theme, Theme::Sleeper | Theme::Wide) && world.dice.one_in(8) {
+    if !matches!(world.scenario.theme, Theme::Zombie | Theme::Wide) && world.dice.one_in(8) {
         process.spawn(cancel(process.clone(), job));
     }
     while !submit(&process, &mut client, job).await {
@@ -37,7 +37,7 @@ async fn own(process: Rc<Process>, job: usize) {
     world.see(Seen::UserLeft);
 }
 
-/// Gives false if the queue is full, and otherwise returns once the job is refused or has ended.
+/// Returns false if the queue is full, and otherwise returns once the job is refused or has ended.
 async fn submit(process: &Rc<Process>, client: &mut Client, job: usize) -> bool {
     let (dice, plan) = (&process.world.dice, &process.world.scenario.jobs[job]);
     let submitter = Submitter {

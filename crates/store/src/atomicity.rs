@@ -45,7 +45,7 @@ fn check(store: &Store, create: impl Fn(&str, Bytes) -> Result<()> + Sync) -> Re
     errors.max_by_key(|error| matches!(error, Error::Refused(_))).map_or(Ok(()), Err)
 }
 
-/// Gives the verdict, or fails without having written anything if the rival's thread cannot start.
+/// Returns the verdict, or fails without having written anything if the rival's thread cannot start.
 fn race(
     store: &Store,
     path: &str,

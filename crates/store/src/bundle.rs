@@ -250,7 +250,7 @@ impl Source for StoredObject {
 }
 
 impl dyn Source {
-    /// Gives the verified index, and its offset.
+    /// Returns the verified index, and its offset.
     fn read_index(&self, label: &str, pace: &Pace) -> Result<(Vec<u8>, u64)> {
         let truncated = || self.corrupt("it is truncated, or its trailer is damaged");
         let index_end = self.bytes().checked_sub(RECORD_BYTES).ok_or_else(truncated)?;

@@ -50,7 +50,7 @@ impl Calls {
         Call { calls: self, number: *count }
     }
 
-    /// Gives the place of each call that is under way, by its number.
+    /// Returns the place of each call that is under way, by its number.
     pub fn places(&self) -> BTreeMap<u64, Arc<str>> {
         self.0.lock().1.iter().map(|(&number, call)| (number, call.place.clone())).collect()
     }
@@ -68,12 +68,12 @@ impl Calls {
         }
     }
 
-    /// Gives the reason if a call has been abandoned without a rescue. Only a new process mends that.
+    /// Returns the reason if a call has been abandoned without a rescue. Only a new process fixes that.
     pub fn loss(&self) -> Option<String> {
         self.0.lock().1.values().find_map(|call| call.loss.clone())
     }
 
-    /// Gives the number and the place of the call that has been under way for longest.
+    /// Returns the number and the place of the call that has been under way for longest.
     pub fn oldest(&self) -> Option<(u64, Arc<str>)> {
         self.0.lock().1.first_key_value().map(|(&number, call)| (number, call.place.clone()))
     }

@@ -18,12 +18,12 @@ pub fn path(job_folder: &str, hash: u128) -> String {
     format!("{job_folder}/code/lockstep-{hash:032x}")
 }
 
-/// Writes even if the object is there, so that submitting again mends a damaged one.
+/// Writes even if the object is there, so that submitting again fixes a damaged one.
 pub fn upload(store: &Store, job_folder: &str, code: &Bytes) -> Result<()> {
     store.put(&path(job_folder, hash(code)), code.clone())
 }
 
-/// Gives the bytes that have this hash, or [`Error::Corrupt`].
+/// Returns the bytes that have this hash, or [`Error::Corrupt`].
 pub fn fetch(store: &Store, job_folder: &str, expected_hash: u128) -> Result<Bytes> {
     let path = path(job_folder, expected_hash);
     let code = store.get(&path)?;

@@ -78,7 +78,7 @@ fn after_login(url: &str, is_http: bool) -> Option<&str> {
     Some(&url[url[..query].rfind('@')?..])
 }
 
-/// Gives all up to the query, and the query without any punctuation that the text goes on with.
+/// Returns all up to the query, and the query without any punctuation that the text goes on with.
 fn split_off_query(place: &str, is_http: bool) -> (&str, Option<&str>) {
     // In a bucket's URL, a question mark with no parameter after it belongs to a glob.
     let Some(mark) = place.find('?').filter(|&mark| is_http || place[mark..].contains('=')) else {

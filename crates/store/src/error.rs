@@ -18,7 +18,7 @@ pub enum Error {
     /// An outage, a timeout or a full disk, which may pass. A write may or may not have happened.
     #[error("{0}")]
     Unavailable(String),
-    /// A bad URL, a missing permission or a missing bucket, which trying again will not mend.
+    /// A bad URL, a missing permission or a missing bucket, which trying again will not fix.
     #[error("{0}")]
     Refused(String),
 }

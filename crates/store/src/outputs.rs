@@ -73,7 +73,7 @@ pub fn is_written_here(origin: &str) -> bool {
     crate::bucket::is_own_write_id(origin)
 }
 
-/// Gives `url` and each folder above it, except the root, as a parent's URL and a name.
+/// Returns `url` and each folder above it, except the root, as a parent's URL and a name.
 fn lineage(url: &str) -> impl Iterator<Item = (String, String)> + use<> {
     successors(split_url(url), |(parent_url, _)| split_url(parent_url))
 }
@@ -112,7 +112,7 @@ pub fn check_outside(what: &str, url: &str) -> Result<()> {
     Ok(())
 }
 
-/// Gives `None` for what does not exist or is not ours to read. An outage stays an error.
+/// Returns `None` for what does not exist or is not ours to read. An outage stays an error.
 pub fn if_readable<T>(outcome: Result<T>) -> Result<Option<T>> {
     match outcome {
         Err(outage @ Error::Unavailable(_)) => Err(outage),

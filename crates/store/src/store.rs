@@ -45,7 +45,7 @@ impl Store {
         Ok(Store { url, backend })
     }
 
-    /// Gives the same store for use once it exists. In a folder, no write then makes the root, and every call is
+    /// Returns the same store for use once it exists. In a folder, no write then makes the root, and every call is
     /// [`Error::Unavailable`] while the root is missing, as it is when its mount has vanished.
     ///
     /// A mount may also leave an empty root behind. So if `marks` names some small objects that never change, at
@@ -114,7 +114,7 @@ impl Store {
         self.backend.background_time()
     }
 
-    /// Writes a small object and reads it back, so many times. Gives how long each write and read took.
+    /// Writes a small object and reads it back, so many times. Returns how long each write and read took.
     pub fn time_small_requests(&self, path: &str, count: usize) -> Result<Vec<(Duration, Duration)>> {
         let write_and_read = |nth: usize| {
             let (content, began) = (Bytes::from(format!("{nth} of {count}")), Instant::now());
@@ -142,7 +142,7 @@ impl Store {
         self.call().peek(self.checked(path)?, most_bytes)
     }
 
-    /// Gives an object's size and version. A folder is not an object.
+    /// Returns an object's size and version. A folder is not an object.
     pub fn head(&self, path: &str) -> Result<Object> {
         self.call().head(self.checked(path)?)
     }
@@ -190,7 +190,7 @@ impl Store {
         Ok(objects)
     }
 
-    /// Gives the names of some files or folders that lie directly in a folder, and of all if it holds at most
+    /// Returns the names of some files or folders that lie directly in a folder, and of all if it holds at most
     /// `most` objects and folders. Unlike [`Store::list`], this takes no longer for a huge folder.
     pub fn sample_names(&self, folder: &str, most: usize) -> Result<Vec<String>> {
         let mut names = self.call().sample_names(self.checked(folder)?, most)?;
@@ -223,7 +223,7 @@ impl Store {
         self.call().upload(self.checked(path)?).map(|upload| Writer::new(upload, self.url.clone()))
     }
 
-    /// Starts an object that will be published at the URL `destination`, and nowhere else. Gives the path to
+    /// Starts an object that will be published at the URL `destination`, and nowhere else. Returns the path to
     /// publish it from, which lies under `folder` and ends in the destination's name.
     ///
     /// On S3 the data is uploaded to the destination, where it stays invisible, and only a record lies at that path.
@@ -272,12 +272,12 @@ impl Store {
         self.call().put_labelled(self.checked(path)?, label)
     }
 
-    /// Gives the label of an object, which is empty if it has none.
+    /// Returns the label of an object, which is empty if it has none.
     pub fn label(&self, path: &str) -> Result<Bytes> {
         self.call().label(self.checked(path)?)
     }
 
-    /// Gives what a staged object shares with its published copy, but not with an equal object that another write has made.
+    /// Returns what a staged object shares with its published copy, but not with an equal object that another write has made.
     /// In a bucket that is a random id in the metadata, unless the server drops it. On a disk it is the version, which has the
     /// time of the write.
     pub fn origin(&self, path: &str) -> Result<Option<String>> {
@@ -317,7 +317,7 @@ impl Store {
         self.call().remove_folder_if_empty(self.checked(folder)?)
     }
 
-    /// Gives the backend, for a call that counts as under way until the end of the statement.
+    /// Returns the backend, for a call that counts as under way until the end of the statement.
     fn call(&self) -> Calling<'_> {
         Calling { backend: &*self.backend, _call: calls::begin_if_folder(&self.url) }
     }

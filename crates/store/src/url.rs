@@ -54,7 +54,7 @@ impl Location {
     }
 }
 
-/// Gives a URL that means the same in any working directory, without `.`, `..` or spare slashes.
+/// Returns a URL that means the same in any working directory, without `.`, `..` or spare slashes.
 ///
 /// ```
 /// assert_eq!(lockstep_store::absolute_url("/data/old/../links//*.tsv")?, "/data/links/*.tsv");

@@ -67,9 +67,9 @@ mod tests {
     use super::*;
 
     /// It tells which calls are under way when it is dropped.
-    struct Witness(Sender<Vec<Arc<str>>>);
+    struct DropProbe(Sender<Vec<Arc<str>>>);
 
-    impl Upload for Witness {
+    impl Upload for DropProbe {
         fn write(&mut self, _: &[u8]) -> Result<()> {
             Ok(())
         }
@@ -79,7 +79,7 @@ mod tests {
         }
     }
 
-    impl Drop for Witness {
+    impl Drop for DropProbe {
         fn drop(&mut self) {
             self.0.send(calls::FOLDER_CALLS.places().into_values().collect()).unwrap();
         }
@@ -88,7 +88,7 @@ mod tests {
     #[test]
     fn abandoning_a_file_counts_as_a_call_to_its_folder() {
         let (sender, places) = mpsc::channel();
-        drop(Writer::new(Box::new(Witness(sender)), "/abandoned".into()));
+        drop(Writer::new(Box::new(DropProbe(sender)), "/abandoned".into()));
         assert!(places.recv().unwrap().contains(&"/abandoned".into()));
     }
 }

@@ -15,8 +15,8 @@ fn connection() -> (Proxy, TcpStream, TcpStream) {
 }
 
 /// The next byte, or `None` at the end of the stream.
-fn receive(mut stream: &TcpStream, patience: Duration) -> Result<Option<u8>, ErrorKind> {
-    stream.set_read_timeout(Some(patience)).unwrap();
+fn receive(mut stream: &TcpStream, timeout: Duration) -> Result<Option<u8>, ErrorKind> {
+    stream.set_read_timeout(Some(timeout)).unwrap();
     let mut byte = [0];
     let count = stream.read(&mut byte).map_err(|error| error.kind())?;
     Ok((count == 1).then_some(byte[0]))

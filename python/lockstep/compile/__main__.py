@@ -7,7 +7,7 @@ import sys
 import traceback
 from pathlib import Path
 
-from ..definition import Program
+from ..decorator import Program
 from ..errors import Error, UsageError
 from ..source import CompileError, Place
 

@@ -9,7 +9,7 @@ from typing import Any
 import numpy
 from numba.core import compiler, errors, registry
 
-from ..definition import Program
+from ..definition import Definition
 from ..source import CompileError, Place
 from . import prelude, syntax
 from .containers import bind, signature_of, with_checked_arguments
@@ -21,7 +21,7 @@ from .translate import Translation
 
 
 class Compiler:
-    def __init__(self, program: Program, known: Facts, met: Facts) -> None:
+    def __init__(self, program: Definition, known: Facts, met: Facts) -> None:
         # Code is only written out and never loaded here, so nothing depends on this process or its CPU.
         self.context = registry.cpu_target.target_context.with_aot_codegen("program").subtarget(
             enable_nrt=False

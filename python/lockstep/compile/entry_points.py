@@ -10,7 +10,7 @@ from typing import Any
 from llvmlite import ir
 from numba.core import cgutils, types
 
-from ..definition import ABSENT, Parameter, Program
+from ..definition import ABSENT, Definition, Parameter
 from ..layout import Layout
 from ..source import CompileError, Place
 from . import host, syntax
@@ -36,7 +36,7 @@ from .manifest import manifest
 
 
 class EntryPoints:
-    def __init__(self, program: Program, known: Facts, met: Facts) -> None:
+    def __init__(self, program: Definition, known: Facts, met: Facts) -> None:
         self.program, self.compiler = program, Compiler(program, known, met)
         self.host = self.compiler.host
         self.module = self.compiler.context.create_module("entry points")
@@ -101,7 +101,7 @@ class EntryPoints:
         for parameter in self.program.parameters if parameters else ():
             values[parameter.name] = read_parameter(emitter, parameter, parameters)
             parameters = host.word_at(emitter, parameters, 2 if parameter.is_set else 1)
-        named = Program.named_by(function, values) if values else {}
+        named = Definition.named_by(function, values) if values else {}
         return self.compiler.operation_for(function)(emitter, *arguments, **named)
 
     def compute(self, emitter: Emitter, call: Any) -> None:

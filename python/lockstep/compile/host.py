@@ -10,7 +10,7 @@ from llvmlite import ir
 from numba.core import cgutils, types
 
 from .. import layout
-from ..definition import Program
+from ..definition import Definition
 from ..folds import ITEM_BY_ITEM, UNORDERED, Fold, greatest, least
 from ..layout import ArrayOf, Layout, Word
 from ..randomness import EMPTY_RANGE
@@ -190,7 +190,7 @@ class EdgeList:
 class Host:
     """One program's operations on its vertex. It notes which are used, and so what the program declares."""
 
-    def __init__(self, program: Program, operation_for: Callable[[Any], Operation]) -> None:
+    def __init__(self, program: Definition, operation_for: Callable[[Any], Operation]) -> None:
         self.program, self.operation_for = program, operation_for
         self.used: set[Callback] = set()
         self.edge_lists = {

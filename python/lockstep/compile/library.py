@@ -8,20 +8,20 @@ import os
 from llvmlite import binding
 from numba.core.compiler_lock import global_compiler_lock
 
-from ..definition import Program
+from ..definition import Definition
 from ..source import CompileError
 from .entry_points import EntryPoints
 from .facts import Facts
 from .link import link
 
 
-def write_library(program: Program, library: str | os.PathLike[str]) -> None:
+def write_library(program: Definition, library: str | os.PathLike[str]) -> None:
     with global_compiler_lock:
         code = object_code(assembly_of(program))
     link(code, library)
 
 
-def assembly_of(program: Program) -> str:
+def assembly_of(program: Definition) -> str:
     """Compiles the program until its `Facts` are settled. Before then, a refusal may be for lack of them."""
     known = Facts(has_arrays=program.value.has_arrays or program.message.has_arrays)
     while True:

@@ -6,7 +6,7 @@ import math
 from typing import Any
 
 from .. import layout
-from ..definition import ABSENT, Parameter, Program
+from ..definition import ABSENT, Definition, Parameter
 from ..folds import Broadcast, Max, Min, Sum
 from ..layout import MAX_WORDS, Layout
 from ..source import CompileError, Place
@@ -85,7 +85,7 @@ def describe_fields(of: Layout) -> list[dict[str, Any]]:
     ]
 
 
-def describe_combiner(program: Program) -> str | None:
+def describe_combiner(program: Definition) -> str | None:
     """The executor merges plain numbers itself, but for a sum of integers, which it would let wrap."""
     if program.combiner is None:
         return None

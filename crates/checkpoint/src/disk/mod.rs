@@ -25,7 +25,7 @@ use self::directory::Directory;
 pub use self::directory::Location;
 pub(crate) use self::pages::{PAGE_BYTES, Trailer};
 use self::space::{Blob, BlobWriter, Space};
-use crate::keeper::{Event, Room};
+use crate::keeper::{DiskRoom, Event};
 
 /// A restarted worker waits this long for its predecessor's lock, since a killed process takes a moment to end.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -37,13 +37,13 @@ const MOST_WAITING_NOTES: usize = 64;
 
 const MEASURING_INTERVAL: Duration = Duration::from_secs(1);
 
-type Chore = Box<dyn FnOnce() + Send>;
+type Task = Box<dyn FnOnce() + Send>;
 
 pub(crate) struct Files {
     space: Arc<Space>,
     index: Mutex<BTreeMap<FileName, Arc<KeptFile>>>,
     /// One thread syncs and deletes files, so that a hung disk holds up nobody who asks for that.
-    chores: Sender<Chore>,
+    tasks: Sender<Task>,
     /// Notes have a thread of their own, so that they wait for no sync.
     notes: SyncSender<Reached>,
     pub tell: Box<dyn Fn(Event) + Send + Sync>,
@@ -58,10 +58,10 @@ pub(crate) struct KeptFile {
 impl Files {
     /// Begins to scan the state directories, and returns at once.
     pub fn start(location: Location, tell: Box<dyn Fn(Event) + Send + Sync>) -> io::Result<Arc<Files>> {
-        let (chores, queue) = mpsc::channel::<Chore>();
-        start_thread("disk", move || queue.iter().for_each(|chore| chore()))?;
+        let (tasks, queue) = mpsc::channel::<Task>();
+        start_thread("disk", move || queue.iter().for_each(|task| task()))?;
         let (space, (notes, to_note)) = (Space::new(location), mpsc::sync_channel(MOST_WAITING_NOTES));
-        let files = Arc::new(Files { space: space.clone(), index: Mutex::default(), chores, notes, tell });
+        let files = Arc::new(Files { space: space.clone(), index: Mutex::default(), tasks, notes, tell });
         let watched = Arc::downgrade(&files);
         start_thread("note", move || note_and_measure(&space, &to_note, &watched))?;
         let scanner = files.clone();
@@ -136,7 +136,7 @@ impl Files {
     pub fn sync_and_announce(&self, file: &Arc<KeptFile>) {
         let ((done, outcome), own) = (mpsc::channel(), file.clone());
         if file.blob.outlives_process() {
-            self.chores.send(Box::new(move || drop(done.send(own.blob.sync())))).ok();
+            self.tasks.send(Box::new(move || drop(done.send(own.blob.sync())))).ok();
         } else {
             drop(done);
         }
@@ -164,7 +164,7 @@ impl Files {
 
     pub fn delete(&self, name: FileName) {
         let file = self.index.lock().remove(&name);
-        self.chores.send(Box::new(move || drop(file))).ok();
+        self.tasks.send(Box::new(move || drop(file))).ok();
     }
 
     /// Has the leader asked to free the disk of the job's files. Returns whether there are any.
@@ -195,7 +195,7 @@ impl Files {
         self.space.disk_bytes.load(Relaxed)
     }
 
-    pub fn allow(&self, room: Room) {
+    pub fn allow(&self, room: DiskRoom) {
         self.space.disk_limit_bytes.store(room.disk_bytes, Relaxed);
         self.space.memory_limit_bytes.store(room.memory_bytes, Relaxed);
     }

@@ -11,7 +11,7 @@ use lockstep_security::{Handshake, Identity, Stream};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::{
-    Reply, Request, STREAM_BUFFER_BYTES, end_chunks, nonsense, receive, receive_chunks, send_chunks,
+    FileReply, FileRequest, STREAM_BUFFER_BYTES, end_chunks, nonsense, receive, receive_chunks, send_chunks,
 };
 
 /// A wait looks this often whether it has been cancelled.
@@ -22,7 +22,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What a process needs in order to call workers for files.
 #[derive(Clone)]
-pub struct Client {
+pub struct FileClient {
     pub identity: Identity,
     /// The name of the caller's worker.
     pub name: String,
@@ -31,7 +31,7 @@ pub struct Client {
     pub is_cancelled: Arc<dyn Fn() -> bool + Send + Sync>,
 }
 
-impl Client {
+impl FileClient {
     pub(crate) fn check(&self) -> io::Result<()> {
         if (self.is_cancelled)() { Err(io::Error::other("the transfer was cancelled")) } else { Ok(()) }
     }
@@ -55,8 +55,8 @@ impl Client {
     /// Has the worker at `address` ask its leader to free its disk of the job's files. Returns whether it still has any there.
     pub fn ask_for_room(&self, address: &str, job: JobKey) -> io::Result<bool> {
         let mut link = self.connect(address)?;
-        channel::send(&mut link, &Request::WantRoom(job))?;
-        Ok(matches!(receive(link)?, Reply::Kept))
+        channel::send(&mut link, &FileRequest::WantRoom(job))?;
+        Ok(matches!(receive(link)?, FileReply::Kept))
     }
 
     pub(crate) fn connect(&self, address: &str) -> io::Result<Link> {
@@ -84,18 +84,18 @@ impl Client {
 /// A connection to one worker. It must be dropped after any error.
 pub(crate) struct Link {
     stream: Stream,
-    client: Client,
+    client: FileClient,
 }
 
 impl Link {
     /// Asks for a range. Requests to several workers overlap if all are sent before any [`Link::receive_range`].
     pub fn request_range(&mut self, name: FileName, range: Range<u64>) -> io::Result<()> {
-        channel::send(self, &Request::Get(name, range))
+        channel::send(self, &FileRequest::Get(name, range))
     }
 
     /// Appends the range that was asked for, which must have so many bytes, and returns the size of the segment.
     pub fn receive_range(&mut self, bytes: usize, into: &mut Vec<u8>) -> io::Result<u64> {
-        let Reply::Found { segment_bytes } = receive(&mut *self)? else {
+        let FileReply::Found { segment_bytes } = receive(&mut *self)? else {
             return Err(io::Error::new(ErrorKind::NotFound, "it does not have the file"));
         };
         let end = into.len() + bytes;
@@ -112,7 +112,7 @@ impl Link {
 
     /// Returns false if the worker has the file already. Otherwise [`Link::put`] and [`Link::end_put`] follow.
     pub fn begin_put(&mut self, name: FileName, segment_bytes: Option<u64>) -> io::Result<bool> {
-        channel::send(&mut *self, &Request::Put(name, segment_bytes))?;
+        channel::send(&mut *self, &FileRequest::Put(name, segment_bytes))?;
         self.await_put_reply().map(|is_kept| !is_kept)
     }
 
@@ -128,10 +128,10 @@ impl Link {
     /// Returns whether the worker has the file.
     fn await_put_reply(&mut self) -> io::Result<bool> {
         match receive(self)? {
-            Reply::Kept => Ok(true),
-            Reply::Ready => Ok(false),
-            Reply::Refused(why) => Err(io::Error::other(why)),
-            Reply::Found { .. } | Reply::Absent => Err(nonsense("it answered another request")),
+            FileReply::Kept => Ok(true),
+            FileReply::Ready => Ok(false),
+            FileReply::Refused(why) => Err(io::Error::other(why)),
+            FileReply::Found { .. } | FileReply::Absent => Err(nonsense("it answered another request")),
         }
     }
 }

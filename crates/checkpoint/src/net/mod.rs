@@ -26,7 +26,7 @@ use crate::disk::PAGE_BYTES;
 const STREAM_BUFFER_BYTES: usize = PAGE_BYTES + 1024;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Request {
+pub enum FileRequest {
     /// The range is cut short at the end of the file.
     Get(FileName, Range<u64>),
     /// A fragment comes with the size of its segment. A put is the last request on its connection.
@@ -36,7 +36,7 @@ pub enum Request {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Reply {
+pub enum FileReply {
     Found { segment_bytes: u64 },
     Absent,
     Ready,

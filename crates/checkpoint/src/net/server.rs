@@ -7,7 +7,7 @@ use std::time::Duration;
 use lockstep_protocol::{FileName, channel};
 use lockstep_security::Stream;
 
-use super::{Reply, Request, STREAM_BUFFER_BYTES, end_chunks, receive, receive_chunks, send_chunks};
+use super::{FileReply, FileRequest, STREAM_BUFFER_BYTES, end_chunks, receive, receive_chunks, send_chunks};
 use crate::disk::Files;
 
 /// Callers give up much sooner. This only frees the thread of one that is gone.
@@ -22,11 +22,11 @@ pub fn prepare(stream: Stream) -> io::Result<Stream> {
 pub fn serve(files: &Files, mut stream: impl Read + Write) -> io::Result<()> {
     loop {
         match receive(&mut stream)? {
-            Request::Get(name, range) => get(files, name, range, &mut stream)?,
-            Request::Put(name, segment_bytes) => return put(files, name, segment_bytes, stream),
-            Request::WantRoom(job) => channel::send(
+            FileRequest::Get(name, range) => get(files, name, range, &mut stream)?,
+            FileRequest::Put(name, segment_bytes) => return put(files, name, segment_bytes, stream),
+            FileRequest::WantRoom(job) => channel::send(
                 &mut stream,
-                if files.ask_for_room(job) { &Reply::Kept } else { &Reply::Absent },
+                if files.ask_for_room(job) { &FileReply::Kept } else { &FileReply::Absent },
             )?,
         }
     }
@@ -34,8 +34,8 @@ pub fn serve(files: &Files, mut stream: impl Read + Write) -> io::Result<()> {
 
 /// If a page turns out to be damaged, the connection ends without the last chunk.
 fn get(files: &Files, name: FileName, range: Range<u64>, mut stream: impl Write) -> io::Result<()> {
-    let Some(file) = files.get(name) else { return channel::send(stream, &Reply::Absent) };
-    channel::send(&mut stream, &Reply::Found { segment_bytes: file.trailer.segment_bytes })?;
+    let Some(file) = files.get(name) else { return channel::send(stream, &FileReply::Absent) };
+    channel::send(&mut stream, &FileReply::Found { segment_bytes: file.trailer.segment_bytes })?;
     files.open(file).read(range, |bytes| send_chunks(&mut stream, bytes))?;
     end_chunks(stream)
 }
@@ -47,13 +47,13 @@ fn put(
     mut stream: impl Read + Write,
 ) -> io::Result<()> {
     if files.get(name).is_some() {
-        return channel::send(stream, &Reply::Kept);
+        return channel::send(stream, &FileReply::Kept);
     }
     let mut writer = match files.create(name) {
         Ok(writer) => Ok(writer),
-        Err(error) => return channel::send(stream, &Reply::Refused(error.to_string())),
+        Err(error) => return channel::send(stream, &FileReply::Refused(error.to_string())),
     };
-    channel::send(&mut stream, &Reply::Ready)?;
+    channel::send(&mut stream, &FileReply::Ready)?;
     // After a failed write the rest is read all the same, since closing the socket early would lose the reply.
     receive_chunks(&mut stream, |bytes| {
         if let Ok(Err(error)) = writer.as_mut().map(|writer| writer.write(bytes)) {
@@ -63,9 +63,9 @@ fn put(
     })?;
     let file = match writer.and_then(|writer| writer.finish(name.fragment.and(segment_bytes))) {
         Ok(file) => files.insert(file),
-        Err(error) => return channel::send(stream, &Reply::Refused(error.to_string())),
+        Err(error) => return channel::send(stream, &FileReply::Refused(error.to_string())),
     };
-    let replied = channel::send(stream, &Reply::Kept);
+    let replied = channel::send(stream, &FileReply::Kept);
     file.inspect(|file| files.sync_and_announce(file));
     replied
 }

@@ -5,7 +5,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
 use lockstep_checkpoint::Location;
-use lockstep_checkpoint::keeper::{Action, Event, Room};
+use lockstep_checkpoint::keeper::{Action, DiskRoom, Event};
 use lockstep_protocol::{Rank, SegmentName, Tls};
 use lockstep_store::Error;
 
@@ -140,7 +140,7 @@ fn the_first_content_of_a_name_stays() {
 fn without_a_disk_files_go_to_memory_as_far_as_that_is_allowed() {
     let (worker, content) = (Worker::start(), pieces(600_000));
     fs::remove_dir(worker.scratch()).unwrap();
-    worker.service.allow(Room { disk_bytes: u64::MAX, memory_bytes: 1 << 20 });
+    worker.service.allow(DiskRoom { disk_bytes: u64::MAX, memory_bytes: 1 << 20 });
     worker.put(segment(0), &content);
     assert!(read(segment(0), &worker.as_source()).unwrap() == content);
 
@@ -158,7 +158,7 @@ fn without_a_disk_files_go_to_memory_as_far_as_that_is_allowed() {
 #[test]
 fn a_file_that_outgrows_the_disk_moves_to_memory_with_what_it_has() {
     let (worker, content) = (Worker::start(), pieces(600_000));
-    worker.service.allow(Room { disk_bytes: 300_000, memory_bytes: 1 << 20 });
+    worker.service.allow(DiskRoom { disk_bytes: 300_000, memory_bytes: 1 << 20 });
     worker.put(segment(0), &content);
     assert!(read(segment(0), &worker.as_source()).unwrap() == content);
     assert!(worker.paths().is_empty() && worker.service.memory_bytes() > 600_000);

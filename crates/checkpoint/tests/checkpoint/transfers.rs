@@ -4,7 +4,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use lockstep_checkpoint::Client;
+use lockstep_checkpoint::FileClient;
 use lockstep_checkpoint::keeper::{Action, Event, TransferId};
 use lockstep_protocol::{
     ErasureCode, Fragment, Permit, Protect, Rank, SegmentName, Sources, Tls, TransferFailure, Upload,
@@ -177,11 +177,11 @@ fn a_silent_worker_is_given_up_after_the_timeout_or_as_soon_as_the_read_is_cance
     worker.put(segment(), &pieces(1000));
     let holders = vec![silent.local_addr().unwrap().to_string(), worker.address.clone()];
     let sources = Sources { holders, ..Sources::default() };
-    let hasty = Client { timeout: Duration::from_secs(2), ..client(Tls::Always) };
+    let hasty = FileClient { timeout: Duration::from_secs(2), ..client(Tls::Always) };
     assert_eq!(read_pieces(hasty.open_segment(segment(), &sources).unwrap()).unwrap(), pieces(1000));
 
     let began = Instant::now();
     let is_cancelled = Arc::new(move || began.elapsed() > Duration::from_millis(100));
-    let cancelled = Client { is_cancelled, ..client(Tls::Auto) }.open_segment(segment(), &sources);
+    let cancelled = FileClient { is_cancelled, ..client(Tls::Auto) }.open_segment(segment(), &sources);
     assert!(matches!(cancelled, Err(Error::NotFound(_))) && began.elapsed() < TIMEOUT / 2);
 }

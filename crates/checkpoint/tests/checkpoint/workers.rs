@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use lockstep_checkpoint::keeper::{Action, Event, TransferId};
-use lockstep_checkpoint::{Client, Location, Service};
+use lockstep_checkpoint::{FileClient, Location, Service};
 use lockstep_protocol::{SegmentName, Sources, Tls, TransferFailure};
 use lockstep_security::{Caller, Handshake, Identity, Secret};
 use lockstep_store::Store;
@@ -19,9 +19,9 @@ pub const TIMEOUT: Duration = Duration::from_secs(30);
 
 static SECRET: LazyLock<Secret> = LazyLock::new(Secret::random);
 
-pub fn client(tls: Tls) -> Client {
+pub fn client(tls: Tls) -> FileClient {
     let identity = Identity::of(&SECRET, tls);
-    Client { identity, name: "caller".into(), timeout: TIMEOUT, is_cancelled: Arc::new(|| false) }
+    FileClient { identity, name: "caller".into(), timeout: TIMEOUT, is_cancelled: Arc::new(|| false) }
 }
 
 pub struct Worker {

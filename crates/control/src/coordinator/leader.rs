@@ -16,14 +16,14 @@ use super::uploads::Uploads;
 use crate::action::Outbox;
 use crate::config::Config;
 use crate::io::Io;
-use crate::job::history::Historian;
+use crate::job::history::HistoryRecorder;
 use crate::job::status::event_logger;
 use crate::job::{Context, Job};
 use crate::ledger::{Entry, JobRecord, Ledger, Stage};
 use crate::log::Log;
 use crate::membership::{Liveness, Membership};
 use crate::permits::{Permits, Requester};
-use crate::scheduler::{Grant, PoolWorker, Turn, schedule};
+use crate::scheduler::{Grant, PoolWorker, QueuePosition, schedule};
 use crate::{ConnectionId, Tick};
 
 pub(super) struct Leader {
@@ -33,13 +33,13 @@ pub(super) struct Leader {
     /// A spare may be uploading on an earlier leader's permit. If the operator has set a bound, it has until then to say so.
     awaits_spares_until: Tick,
     /// Of ended jobs, until their histories are in the store.
-    historians: Vec<Historian>,
+    history_recorders: Vec<HistoryRecorder>,
     permits: Permits,
     uploads: Uploads,
     requests: Requests,
     /// When the store last seemed not to answer, or this leader began.
     doubted_at: Tick,
-    /// As of the last step.
+    /// Whether this leader may have been deposed, as of the last step.
     in_doubt: bool,
     is_log_held_up: bool,
     retention: Retention,
@@ -54,7 +54,7 @@ impl Leader {
             jobs: ledger.open_records().map(|record| Job::new(io, config, ledger, record, true)).collect(),
             awaits_spares_until: io.now()
                 + config.failure_timeout * 3 / 4 * u32::from(is_bounded && has_begun),
-            historians: Vec::new(),
+            history_recorders: Vec::new(),
             permits: Permits::new(config.max_store_transfers, config.store_bytes_per_second),
             uploads: Uploads::default(),
             requests: Requests::new(io),
@@ -67,7 +67,7 @@ impl Leader {
 
     /// Whether any job is open, or has yet to have its history saved.
     pub fn is_busy(&self) -> bool {
-        !self.jobs.is_empty() || !self.historians.is_empty()
+        !self.jobs.is_empty() || !self.history_recorders.is_empty()
     }
 
     pub fn lacks_workers(&self) -> bool {
@@ -103,7 +103,7 @@ impl Leader {
                 self.permits.hear(
                     self.io.now(),
                     Requester::Executor(worker),
-                    attempt.wish(rank),
+                    attempt.permit_request(rank),
                     last_transfer_bytes,
                 );
             }
@@ -131,14 +131,14 @@ impl Leader {
             membership.expect_anew();
         }
         let mut entries = self.step_jobs(config, log, membership);
-        let uploads = self.uploads.wishes(
+        let uploads = self.uploads.permit_requests(
             self.io.now(),
             &self.jobs,
             membership,
             &mut self.permits,
             config.failure_timeout,
         );
-        self.permits.update(self.jobs.iter().flat_map(|job| job.wishes(membership)).chain(uploads));
+        self.permits.update(self.jobs.iter().flat_map(|job| job.permit_requests(membership)).chain(uploads));
         self.grant_permits(membership);
         self.direct_workers(None, membership, outbox);
         let peak_store_transfers = self.permits.peak_holders();
@@ -147,7 +147,7 @@ impl Leader {
             membership,
             jobs: &self.jobs,
             retention: &self.retention,
-            historians: &self.historians,
+            history_recorders: &self.history_recorders,
             in_doubt,
             peak_store_transfers,
         };
@@ -168,7 +168,7 @@ impl Leader {
             let record = &ledger.jobs[job.id()];
             let _span = event_logger::span(&record.tally.status).entered();
             self.retention.clean_up_after(config, record);
-            self.historians.push(job.end(&record.tally.status));
+            self.history_recorders.push(job.end(&record.tally.status));
         }
         for (job, record) in self.jobs.iter_mut().zip(ledger.open_records()) {
             if job.is_requeued(record) {
@@ -179,7 +179,7 @@ impl Leader {
         self.jobs
             .extend(submitted.map(|record| Job::new(&self.io, config, ledger, record, record.is_resumed)));
         // The history of a job that is retried gives way to the next run's.
-        self.historians.retain_mut(|it| ledger.jobs[it.job()].stage == Stage::Ended && it.linger());
+        self.history_recorders.retain_mut(|it| ledger.jobs[it.job()].stage == Stage::Ended && it.linger());
     }
 
     /// Steps the jobs in the order in which the scheduler serves them, each with what it is granted.
@@ -191,8 +191,8 @@ impl Leader {
             config,
             membership,
             free: Vec::new(),
-            turn: Turn::default(),
-            taken: checkups.flat_map(JobRecord::seats).map(|it| it.worker.incarnation).collect(),
+            queue_position: QueuePosition::default(),
+            taken: checkups.flat_map(JobRecord::members).map(|it| it.worker.incarnation).collect(),
             unlogged_size: membership.unlogged_size(ledger),
             log_obstacle: log.obstacle(),
             is_in_doubt: self.in_doubt,
@@ -203,13 +203,13 @@ impl Leader {
         let mut entries = Vec::new();
         let open_jobs = self.jobs.iter().map(|job| job.for_scheduler(&ledger.jobs[job.id()], &context));
         let grants = schedule(&Vec::from_iter(open_jobs), &self.pool(membership));
-        for Grant { job, mut offer, turn } in grants {
+        for Grant { job, mut offer, queue_position } in grants {
             let job = &mut self.jobs[job];
             if cancelled.contains(job.id()) {
                 job.cancel();
             }
             offer.retain(|worker| !context.taken.contains(&worker.incarnation));
-            (context.free, context.turn) = (offer, turn);
+            (context.free, context.queue_position) = (offer, queue_position);
             entries.extend(job.step(&ledger.jobs[job.id()], &mut context));
         }
         entries
@@ -261,7 +261,7 @@ impl Leader {
         let awaits_spares =
             self.io.now() < self.awaits_spares_until && membership.awaits_others_than([].into_iter());
         if !awaits_spares && !membership.awaits_first_reports() {
-            let members: usize = attempts.map(|attempt| attempt.seats().len()).sum();
+            let members: usize = attempts.map(|attempt| attempt.members().len()).sum();
             granted = self.permits.grant(self.io.now(), members.max(self.permits.uploaders()));
         }
         self.uploads.note_orders(self.io.now(), &self.permits);
@@ -278,8 +278,10 @@ impl Leader {
             only,
             self.in_doubt,
             |worker, files| {
-                let duty = attempts().find_map(|it| it.duty(worker, |wish| self.permits.held_for(wish)));
-                (duty, self.file_orders(worker, files))
+                let job_directive = attempts().find_map(|it| {
+                    it.job_directive(worker, |permit_request| self.permits.held_for(permit_request))
+                });
+                (job_directive, self.file_orders(worker, files))
             },
             |worker| {
                 let is_borrowed = checkups.iter().any(|job| job.holds(worker));

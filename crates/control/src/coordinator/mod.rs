@@ -5,14 +5,14 @@
 //!
 //! | Module | Subject |
 //! |---|---|
-//! | `presence`, `departure` | Beacons, when a standby bids for the lead, and leaving on notice |
+//! | `election`, `departure` | Beacons, when a standby bids for the lead, and leaving on notice |
 //! | `leader` | The leader's step, over all jobs |
 //! | `requests` | Answers to clients |
 //! | `retention` | Removing what jobs leave behind |
 
 mod departure;
+mod election;
 mod leader;
-mod presence;
 mod requests;
 mod retention;
 mod uploads;
@@ -21,9 +21,9 @@ use std::ops::ControlFlow;
 
 use lockstep_protocol::{Beacon, CoordinatorId, JobKey, Reply, Request, Term, ToCoordinator, WorkerBuild};
 
-use self::departure::Departure;
+use self::departure::Shutdown;
+use self::election::{Election, Figures};
 use self::leader::Leader;
-use self::presence::{Figures, Presence};
 pub use crate::action::Action;
 use crate::action::{Outbox, reply};
 pub use crate::config::Config;
@@ -52,13 +52,13 @@ pub struct Coordinator {
     io: Io,
     log: Log,
     membership: Membership,
-    /// The term that `presence` and `leader` are for; `None` until the log has been read.
+    /// The term that `election` and `leader` are for; `None` until the log has been read.
     term: Option<Term>,
-    presence: Option<Presence>,
+    election: Option<Election>,
     leader: Option<Leader>,
     /// See [`Figures::turns`].
     turns: (JobKey, u32),
-    departure: Option<Departure>,
+    departure: Option<Shutdown>,
     outbox: Outbox,
 }
 
@@ -71,7 +71,7 @@ impl Coordinator {
             log: Log::new(&io, &config.store_url, config.failure_timeout),
             membership: Membership::new(&io, config.failure_timeout, config.build, config.store_id),
             term: None,
-            presence: None,
+            election: None,
             leader: None,
             turns: Default::default(),
             departure: None,
@@ -101,7 +101,7 @@ impl Coordinator {
 
     /// The leader's beacon as a standby last read it.
     pub fn leader_beacon(&self) -> Option<Beacon> {
-        self.presence.as_ref()?.leader_beacon()
+        self.election.as_ref()?.leader_beacon()
     }
 
     fn receive(&mut self, connection: ConnectionId, message: ToCoordinator) {
@@ -128,7 +128,7 @@ impl Coordinator {
     fn take_request(&mut self, connection: ConnectionId, request: Request, needs_proof: bool) {
         match (&mut self.leader, request) {
             (Some(_), Request::Beat(beat)) => {
-                let is_current = self.presence.as_ref().is_some_and(|it| it.is_current(beat));
+                let is_current = self.election.as_ref().is_some_and(|it| it.is_current(beat));
                 self.outbox.push_back(reply(connection, Reply::Beat { is_current }));
             }
             (Some(leader), request) => leader.handle_request(connection, request, needs_proof),
@@ -148,8 +148,8 @@ impl Coordinator {
         }
         self.membership.step(&mut self.outbox);
         let figures = self.figures();
-        let vacancy = self.presence.as_mut().and_then(|presence| presence.poll(figures));
-        self.membership.name_standbys(self.presence.as_ref().map(Presence::rivals).unwrap_or_default());
+        let vacancy = self.election.as_mut().and_then(|election| election.poll(figures));
+        self.membership.name_standbys(self.election.as_ref().map(Election::rivals).unwrap_or_default());
         match &mut self.leader {
             Some(leader) => leader.step(&self.config, &mut self.log, &mut self.membership, &mut self.outbox),
             None => self.membership.reassure_knockers(&mut self.outbox),
@@ -170,7 +170,7 @@ impl Coordinator {
             return ControlFlow::Continue(());
         }
         let beacon = self.figures().beacon;
-        self.presence = None;
+        self.election = None;
         if let Some(leader) = self.leader.take() {
             leader.resign(&mut self.outbox);
         }
@@ -219,7 +219,7 @@ impl Coordinator {
         } else {
             self.membership.stand_by();
         }
-        self.presence = Some(Presence::start(&self.io, &self.config, self.figures(), leader, is_starting));
+        self.election = Some(Election::start(&self.io, &self.config, self.figures(), leader, is_starting));
     }
 }
 
@@ -241,7 +241,7 @@ impl Machine for Coordinator {
             Event::Answered(id, outcome) => self.io.answer(id, outcome),
             Event::Refused(worker) => self.membership.note_refusal(worker),
             Event::Notice => {
-                self.departure.get_or_insert_with(|| Departure::begin(&self.io));
+                self.departure.get_or_insert_with(|| Shutdown::begin(&self.io));
             }
         }
     }

@@ -47,14 +47,14 @@ pub(super) struct Retention {
 
 enum Sweep {
     Due(Tick),
-    Surveying(Task<Result<Survey, Error>>),
+    Surveying(Task<Result<StoreScan, Error>>),
     /// Only a ledger that is newer than the survey can tell which files have no job.
-    Confirming(Survey, Ticket),
+    Confirming(StoreScan, Ticket),
     Deleting(Task<()>),
 }
 
 #[derive(Clone)]
-struct Survey {
+struct StoreScan {
     horizon: u64,
     /// By path, such as `jobs/ID`.
     folders: BTreeMap<String, Folder>,
@@ -114,9 +114,9 @@ impl Retention {
         };
     }
 
-    /// Gives the folders whose files are due, and the code of refused jobs. That goes object by object, since
+    /// Returns the folders whose files are due, and the code of refused jobs. That goes object by object, since
     /// its folder may yet come into use.
-    fn condemn(&self, survey: Survey, ledger: &Ledger) -> (Vec<OwnFolder>, BTreeMap<String, Folder>) {
+    fn condemn(&self, survey: StoreScan, ledger: &Ledger) -> (Vec<OwnFolder>, BTreeMap<String, Folder>) {
         let (mut folders, mut strays) = (Vec::new(), BTreeMap::new());
         let unended = || ledger.jobs.values().filter(|job| job.ended_at_position.is_none());
         for (path, folder) in survey.folders {
@@ -169,7 +169,7 @@ fn is_named_by_a_client(name: &str) -> bool {
         .is_some_and(|it| it.len() == 16 && it.bytes().all(|it| it.is_ascii_hexdigit()))
 }
 
-async fn survey(io: Io, config: Config, coordinator: CoordinatorId) -> Result<Survey, Error> {
+async fn survey(io: Io, config: Config, coordinator: CoordinatorId) -> Result<StoreScan, Error> {
     let store = io.store(&config.store_url);
     // The time at which the store took our beacon is no later than its present.
     let now = loop {
@@ -193,7 +193,7 @@ async fn survey(io: Io, config: Config, coordinator: CoordinatorId) -> Result<Su
             folder.objects.push(object.path);
         }
     }
-    Ok(Survey { horizon, folders })
+    Ok(StoreScan { horizon, folders })
 }
 
 async fn delete(io: Io, config: Config, folders: Vec<OwnFolder>, strays: BTreeMap<String, Folder>) {

@@ -11,7 +11,7 @@ use lockstep_protocol::{Incarnation, KeptFiles, SegmentName, Upload};
 use crate::Tick;
 use crate::job::Job;
 use crate::membership::Membership;
-use crate::permits::{Permits, Requester, Transfer, Wish};
+use crate::permits::{PermitRequest, Permits, Requester, Transfer};
 
 /// An amended order that crosses the report of a failure starts the upload again, until its withdrawal arrives.
 const RESTART_TIME: Duration = Duration::from_millis(200);
@@ -25,18 +25,18 @@ pub(super) struct Uploads {
 }
 
 impl Uploads {
-    /// Takes in what the `jobs` want and what the workers report. Returns the wishes for permits that follow from that.
-    pub fn wishes(
+    /// Takes in what the `jobs` want and what the workers report. Returns the requests for permits that follow from that.
+    pub fn permit_requests(
         &mut self,
         now: Tick,
         jobs: &[Job],
         membership: &Membership,
         permits: &mut Permits,
         failure_timeout: Duration,
-    ) -> Vec<Wish> {
+    ) -> Vec<PermitRequest> {
         self.wanted.clear();
         let are_overdrawn = permits.are_overdrawn();
-        let (mut wishes, mut ordered) = (Vec::new(), std::mem::take(&mut self.ordered));
+        let (mut permit_requests, mut ordered) = (Vec::new(), std::mem::take(&mut self.ordered));
         for (worker, files, heard_at) in membership.last_reports() {
             let may_arrive = |(_, at): &(SegmentName, Tick)| heard_at < *at + failure_timeout / 2;
             self.ordered.extend(ordered.remove(&worker).filter(may_arrive).map(|order| (worker, order)));
@@ -60,10 +60,10 @@ impl Uploads {
             }
             self.wanted.extend(wanted.map(|order| (worker, order.clone())));
             if wanted.is_some() || files.upload.is_some() || self.ordered.contains_key(&worker) {
-                wishes.push((Transfer::Segment(worker), files.upload.map(|(_, permit)| permit)));
+                permit_requests.push((Transfer::Segment(worker), files.upload.map(|(_, permit)| permit)));
             }
         }
-        wishes
+        permit_requests
     }
 
     /// This is called after permits have been granted, and before the workers are told.

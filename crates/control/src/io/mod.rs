@@ -52,7 +52,7 @@ struct Shared {
     puts_in_flight: BTreeMap<OperationId, (String, String)>,
 }
 
-/// For the machine that owns the handle.
+/// These methods are for the machine that owns the handle.
 impl Shared {
     fn is_pending(&self, id: OperationId) -> bool {
         matches!(self.awaited.get(&id), Some(None))
@@ -107,7 +107,7 @@ impl Io {
     }
 }
 
-/// For the machine's parts and tasks.
+/// These methods are for the machine's parts and tasks.
 impl Io {
     pub fn clock(&self) -> Clock {
         self.shared.borrow().clock
@@ -191,9 +191,9 @@ impl Io {
         until(|| is_woken() || self.has_reached(deadline)).await;
     }
 
-    /// Gives `None` if the procedure has not ended in time.
-    pub async fn within<T>(&self, patience: Duration, procedure: impl Future<Output = T>) -> Option<T> {
-        let (deadline, mut procedure) = (self.now() + patience, pin!(procedure));
+    /// Returns `None` if the procedure has not ended in time.
+    pub async fn within<T>(&self, timeout: Duration, procedure: impl Future<Output = T>) -> Option<T> {
+        let (deadline, mut procedure) = (self.now() + timeout, pin!(procedure));
         poll_fn(|context| match procedure.as_mut().poll(context) {
             Poll::Pending if self.has_reached(deadline) => Poll::Ready(None),
             poll => poll.map(Some),

@@ -12,12 +12,12 @@ use std::time::Duration;
 use lockstep_protocol::{JobSpec, PinnedInput, WorkerInfo};
 use lockstep_store::Error;
 
-use super::{input, staffing};
+use super::{input, placement};
 use crate::Tick;
 use crate::config::Config;
 use crate::io::{Io, Task};
 use crate::job::context::Context;
-use crate::ledger::{JobRecord, Roster, Start};
+use crate::ledger::{Assignment, JobRecord, Start};
 use crate::membership::WAVE_GAP;
 use crate::output::Output;
 use crate::output::claim::{self, Claim};
@@ -35,7 +35,7 @@ const CLAIM_TURN: Duration = Duration::from_secs(15);
 pub(super) enum Admission {
     /// The coordinator has listed the input, and that is to be logged at once.
     Pin(PinnedInput),
-    Start(Start, Roster),
+    Start(Start, Assignment),
     Wait {
         reason: String,
         demand: Demand,
@@ -114,7 +114,7 @@ impl Preparation {
             None => reason,
         };
         let wait = |reason, demand| {
-            let behind = context.turn.behind.map(|earlier| format!("waiting behind job {earlier}"));
+            let behind = context.queue_position.behind.map(|earlier| format!("waiting behind job {earlier}"));
             Admission::Wait { reason: behind.unwrap_or_else(|| with_builds(reason)), demand }
         };
         match size(&record.spec, &cluster) {
@@ -143,8 +143,8 @@ impl Preparation {
                     cluster_workers: cluster.most,
                     build,
                 };
-                let roster = staffing::first_roster(&start, record.next_attempt(), &context.free);
-                Admission::Start(start, roster)
+                let assignment = placement::first_assignment(&start, record.next_attempt(), &context.free);
+                Admission::Start(start, assignment)
             }
         }
     }

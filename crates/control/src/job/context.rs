@@ -7,9 +7,9 @@ use lockstep_protocol::{Incarnation, WorkerInfo};
 
 use crate::config::Config;
 use crate::io::Io;
-use crate::ledger::Roster;
+use crate::ledger::Assignment;
 use crate::membership::Membership;
-use crate::scheduler::Turn;
+use crate::scheduler::QueuePosition;
 
 #[derive(Clone)]
 pub(crate) struct Context<'a> {
@@ -18,7 +18,7 @@ pub(crate) struct Context<'a> {
     pub membership: &'a Membership,
     /// The workers that the scheduler offers this job, less those that are `taken`.
     pub free: Vec<&'a WorkerInfo>,
-    pub turn: Turn<'a>,
+    pub queue_position: QueuePosition<'a>,
     /// The members of checkups, and of the attempts that have been proposed in this step.
     pub taken: BTreeSet<Incarnation>,
     /// See [`Membership::unlogged_size`]. The first queued job that logs it takes it.
@@ -33,8 +33,8 @@ pub(crate) struct Context<'a> {
 }
 
 impl Context<'_> {
-    pub(super) fn take_workers(&mut self, roster: &Roster) {
-        self.taken.extend(roster.seats.iter().map(|seat| seat.worker.incarnation));
+    pub(super) fn take_workers(&mut self, assignment: &Assignment) {
+        self.taken.extend(assignment.members.iter().map(|member| member.worker.incarnation));
         self.free.retain(|worker| !self.taken.contains(&worker.incarnation));
     }
 }

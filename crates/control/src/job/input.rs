@@ -9,7 +9,7 @@ use crate::config::Config;
 use crate::io::{Answer, Io, Operation, Streak, Task};
 use crate::ledger::{Fingerprint, JobRecord};
 use crate::output::claim::ReadOnlySpell;
-use crate::output::retry::PATIENCE;
+use crate::output::retry::TIMEOUT;
 use crate::{fingerprint, log};
 
 const EDGES_PER_PARTITION: u64 = 1 << 20;
@@ -43,7 +43,7 @@ pub(super) fn partitions(pinned: &PinnedInput, input: &InputSpec, workers: u32) 
     workers.saturating_mul(each.clamp(fewest_each.into(), most_each.into()) as u32).min(MOST_PARTITIONS)
 }
 
-/// Gives a queued job's input, with a listing in the store that this build can read. Usually the submitter has put it there.
+/// Returns a queued job's input, with a listing in the store that this build can read. Usually the submitter has put it there.
 pub(super) fn pin(io: &Io, config: &Config, record: &JobRecord) -> Task<Result<PinnedInput, Error>> {
     let (store_url, build, submitted) = (config.store_url.clone(), config.build, record.input.clone());
     let (folder, input, is_checkup) =
@@ -158,7 +158,7 @@ impl Original {
         }
     }
 
-    /// The same files give the same listing, so it does no harm if a deposed coordinator writes it too. Gives whether
+    /// The same files give the same listing, so it does no harm if a deposed coordinator writes it too. Returns whether
     /// the store had lost it.
     pub async fn restore_listing(self, io: Io) -> Result<bool, Error> {
         let Err(loss) = self.check_by_listing(&io, &self.path).await? else { return Ok(false) };
@@ -179,7 +179,7 @@ impl Original {
         Ok(list_again(io, &self.store_url, &self.input, self.fingerprint, loss).await?.0)
     }
 
-    /// Gives the listing at this path, or what has happened to it if it is of no use.
+    /// Returns the listing at this path, or what has happened to it if it is of no use.
     async fn check_by_listing(&self, io: &Io, path: &str) -> Result<Result<Bytes, String>, Error> {
         let store = io.store(&self.store_url);
         let listing = match outlast_refusals(io, || store.get(path)).await {
@@ -210,8 +210,7 @@ async fn outlast_refusals<T, F: Future<Output = Result<T, Error>>>(
     try_once: impl Fn() -> F,
 ) -> Result<T, Error> {
     let mut refusals = Streak::default();
-    let is_final =
-        |error: &Error| !matches!(error, Error::Refused(_)) || refusals.exceeds(io, true, PATIENCE);
+    let is_final = |error: &Error| !matches!(error, Error::Refused(_)) || refusals.exceeds(io, true, TIMEOUT);
     io.retry_unless(is_final, || io.persist(&try_once)).await
 }
 

@@ -4,6 +4,10 @@
 //! should be logged next. It assumes nothing about that entry: if the log is busy the same is worked out
 //! again, and the job moves on only when the record has.
 //!
+//! The *ledger* is the state that results from applying the log. An *assignment* names the members of an attempt and the owner
+//! of each partition. A *checkup* is the job that `lockstep doctor` submits. A *permit* lets a worker transfer saved state to
+//! or from the store.
+//!
 //! | Module | Subject |
 //! |---|---|
 //! | `admission`, `input` | When the job starts, on how many workers, and on which files |
@@ -13,7 +17,7 @@
 //! | `pace` | How long its supersteps take |
 //! | `health` | Whether the attempt can go on, and who is to blame |
 //! | `moves` | When partitions move between live workers, and where to |
-//! | `staffing` | The members of the next attempt, and their partitions |
+//! | `placement` | The members of the next attempt, and their partitions |
 //! | `succession` | What follows an attempt that is over: the next, a wait, a pause or failure |
 //! | `ending` | The commit, or the way out after a failure |
 //! | `status`, `history` | What users see, now and afterwards. These decide nothing |
@@ -29,7 +33,7 @@ pub(crate) mod history;
 mod input;
 mod moves;
 mod pace;
-mod staffing;
+mod placement;
 pub(crate) mod status;
 mod succession;
 
@@ -37,30 +41,30 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    FileOrders, Incarnation, JobHistory, JobId, JobKey, JobState, JobStatus, Phase, STOP_PATIENCE, Work,
+    FileOrders, Incarnation, JobHistory, JobId, JobKey, JobState, JobStatus, Phase, STOP_TIMEOUT, Work,
     WorkerInfo,
 };
 
 use self::admission::{ARRIVAL_GAP, Admission, Preparation};
 use self::attempt::LiveAttempt;
-use self::checkpoints::{RollCall, Sweeper};
+use self::checkpoints::{GarbageCollector, SavedFileCheck};
 pub(crate) use self::context::Context;
 use self::durability::Durability;
-use self::ending::{Ending, Precommit, Recognition};
+use self::ending::{Ending, Precommit, ReceiptCheck};
 use self::health::{Health, Monitor, Verdict};
-use self::history::Historian;
+use self::history::HistoryRecorder;
 use self::moves::{Mover, Step};
 use self::pace::Pace;
-use self::staffing::Prospects;
-use self::status::{EventLogger, Holdup, InheritedAge, Meter, Unsaved};
+use self::placement::Placer;
+use self::status::{CheckpointObstacle, EventLogger, InheritedAge, Meter, StallExplainer};
 use self::succession::{Interrupted, Succession};
 use crate::Tick;
 use crate::config::Config;
 use crate::io::Io;
-use crate::ledger::{Entry, JobEvent, JobRecord, Ledger, Roster, Stage};
+use crate::ledger::{Assignment, Entry, JobEvent, JobRecord, Ledger, Stage};
 use crate::membership::{Membership, WAVE_GAP};
-use crate::permits::{Transfer, Wish};
-use crate::scheduler::{Demand, OpenJob, Release};
+use crate::permits::{PermitRequest, Transfer};
+use crate::scheduler::{Demand, OpenJob, Preemption};
 
 pub(crate) struct Job {
     io: Io,
@@ -69,7 +73,7 @@ pub(crate) struct Job {
     is_checkup: bool,
     meter: Meter,
     inherited_age: Option<InheritedAge>,
-    historian: Historian,
+    history_recorder: HistoryRecorder,
     event_logger: EventLogger,
     is_cancelled: bool,
     preparation: Option<Preparation>,
@@ -77,23 +81,23 @@ pub(crate) struct Job {
     /// The attempt whose parts are committed. Its members keep their last checkpoint until the output is whole.
     committed_attempt: Option<LiveAttempt>,
     keeps_workers: bool,
-    /// As of the last step.
+    /// What the job asked of the scheduler in its last step.
     demand: Demand,
     pace: Pace,
     monitor: Monitor,
     mover: Mover,
-    /// The roster of the move that is being appended to the log, and since when.
-    move_on_its_way: Option<(Roster, Tick)>,
-    holdup: Holdup,
-    unsaved: Unsaved,
+    /// The assignment of the move that is being appended to the log, and since when.
+    move_on_its_way: Option<(Assignment, Tick)>,
+    stall: StallExplainer,
+    checkpoint_obstacle: CheckpointObstacle,
     succession: Succession,
     /// This is `None` once the job can have no further attempt.
     durability: Option<Durability>,
-    roll_call: RollCall,
-    sweeper: Sweeper,
+    saved_file_check: SavedFileCheck,
+    garbage_collector: GarbageCollector,
     precommit: Option<Precommit>,
     ending: Ending,
-    recognition: Recognition,
+    receipt_check: ReceiptCheck,
 }
 
 impl Job {
@@ -110,7 +114,13 @@ impl Job {
             is_checkup: record.spec.checkup.is_some(),
             meter,
             inherited_age: is_inherited.then(|| InheritedAge::look_up(io, config, record, ledger.length - 1)),
-            historian: Historian::new(io, &config.store_url, ledger.term(), record, is_inherited),
+            history_recorder: HistoryRecorder::new(
+                io,
+                &config.store_url,
+                ledger.term(),
+                record,
+                is_inherited,
+            ),
             event_logger: EventLogger::new(record, is_inherited),
             is_cancelled: false,
             preparation: None,
@@ -122,15 +132,15 @@ impl Job {
             monitor: Monitor::new(record),
             mover: Mover::default(),
             move_on_its_way: None,
-            holdup: Holdup::default(),
-            unsaved: Unsaved::default(),
+            stall: StallExplainer::default(),
+            checkpoint_obstacle: CheckpointObstacle::default(),
             succession: Succession::default(),
             durability: Some(Durability::new(io, record)),
-            roll_call: RollCall::default(),
-            sweeper: Sweeper::default(),
+            saved_file_check: SavedFileCheck::default(),
+            garbage_collector: GarbageCollector::default(),
             precommit: None,
             ending: Ending::default(),
-            recognition: Recognition::new(io, record, is_inherited),
+            receipt_check: ReceiptCheck::new(io, record, is_inherited),
         }
     }
 
@@ -172,9 +182,10 @@ impl Job {
     }
 
     /// A member that the job has released keeps its permit until it reports that its executor has ended.
-    pub fn wishes(&self, membership: &Membership) -> impl Iterator<Item = Wish> {
-        let wishes = self.attempt.iter().chain(&self.committed_attempt).flat_map(|it| it.wishes(membership));
-        wishes.filter(|(transfer, _)| {
+    pub fn permit_requests(&self, membership: &Membership) -> impl Iterator<Item = PermitRequest> {
+        let permit_requests =
+            self.attempt.iter().chain(&self.committed_attempt).flat_map(|it| it.permit_requests(membership));
+        permit_requests.filter(|(transfer, _)| {
             self.keeps_workers || !membership.has_left_job(transfer.worker(), self.key)
         })
     }
@@ -182,7 +193,7 @@ impl Job {
     pub fn status(&self, membership: &Membership) -> JobStatus {
         let attempt = self.attempt.as_ref().filter(|_| self.keeps_workers);
         let mut status = self.meter.status(attempt, membership);
-        status.saving.obstacle = attempt.and(self.unsaved.obstacle());
+        status.saving.obstacle = attempt.and(self.checkpoint_obstacle.obstacle());
         let supersteps_left =
             attempt.filter(|_| status.state == JobState::Running).and_then(LiveAttempt::supersteps_left);
         status.seconds_left = supersteps_left.and_then(|left| self.pace.seconds_left(self.io.now(), left));
@@ -190,13 +201,13 @@ impl Job {
     }
 
     pub fn history(&self, membership: &Membership) -> JobHistory {
-        self.historian.history(self.attempt.as_ref(), membership)
+        self.history_recorder.history(self.attempt.as_ref(), membership)
     }
 
     /// For a job that has ended, whose history may not be saved yet.
-    pub fn end(mut self, status: &JobStatus) -> Historian {
+    pub fn end(mut self, status: &JobStatus) -> HistoryRecorder {
         self.event_logger.log_state(status.state, status.reason.as_ref());
-        self.historian
+        self.history_recorder
     }
 
     /// Returns the members that have been found frozen or cut off since the last call.
@@ -219,11 +230,13 @@ impl Job {
             let Some(attempt) = &self.attempt else {
                 return self.preparation.as_ref().is_some_and(|it| it.fits(&free, context.config));
             };
-            free.retain(|worker| record.seats().is_empty() || attempt.rank_of(worker.incarnation).is_none());
+            free.retain(|worker| {
+                record.members().is_empty() || attempt.rank_of(worker.incarnation).is_none()
+            });
             let context = &Context { free, ..context.clone() };
             let (exclusions, footprint) = (self.monitor.exclusions(), self.meter.footprint());
             self.succession
-                .can_staff(&Prospects { record, attempt, exclusions, footprint, context }, &self.meter)
+                .can_place(&Placer { record, attempt, exclusions, footprint, context }, &self.meter)
         };
         // Workers arrive one by one, and each alone may be enough for a later job.
         let gap = if record.start.is_some() { WAVE_GAP } else { ARRIVAL_GAP };
@@ -280,7 +293,7 @@ impl Job {
     pub fn step(&mut self, record: &JobRecord, context: &mut Context) -> Option<Entry> {
         self.meter.advance();
         self.move_on_its_way
-            .take_if(|(_, since)| context.is_log_ready || self.io.has_reached(*since + STOP_PATIENCE));
+            .take_if(|(_, since)| context.is_log_ready || self.io.has_reached(*since + STOP_TIMEOUT));
         let last_demand = std::mem::replace(&mut self.demand, Demand::Nothing);
         self.meter.span().in_scope(|| self.follow(record, context));
         let _span = self.meter.span().entered();
@@ -289,6 +302,17 @@ impl Job {
             let attempt = self.attempt.as_mut().or(self.committed_attempt.as_mut());
             durability.step(record, attempt, self.monitor.exclusions(), self.meter.age(), context);
         }
+        let events = self.decide(record, context);
+        if self.demand != last_demand {
+            self.io.step_shortly();
+        }
+        // The entry carries the status, so that must be brought up to date first.
+        self.update_status(record, &events, context);
+        self.make_entry(record, events, context)
+    }
+
+    /// Returns the events that should be logged next.
+    fn decide(&mut self, record: &JobRecord, context: &mut Context) -> Vec<JobEvent> {
         let mut events = if record.stage != Stage::Active {
             // A cancellation that has been refused must not take effect later.
             let is_cancelled = std::mem::take(&mut self.is_cancelled);
@@ -301,18 +325,20 @@ impl Job {
         } else {
             self.step_attempt(record, context)
         };
-        if self.demand != last_demand {
-            self.io.step_shortly();
-        }
         self.attempt.iter().for_each(|attempt| self.meter.show_losses(attempt, context.membership));
         self.meter.show_obstacle(self.precommit.as_ref().and_then(Precommit::obstacle));
         let is_refused = self.precommit.as_mut().is_some_and(Precommit::is_refused_its_output);
-        self.recognition.overrule(record, is_refused, &mut events, &mut self.meter);
+        self.receipt_check.overrule(record, is_refused, &mut events, &mut self.meter);
         self.catch_up_on_age(context.membership);
         // The last entry settles the job's age for good.
         if self.inherited_age.as_ref().is_some_and(InheritedAge::is_awaited) {
             events.retain(|event| *event != JobEvent::Ended);
         }
+        events
+    }
+
+    /// Updates what users see, given the `events` that wait to be logged.
+    fn update_status(&mut self, record: &JobRecord, events: &[JobEvent], context: &Context) {
         // Members compute on while a checkpoint waits for the log. Everything else holds the job up.
         if !events
             .iter()
@@ -320,18 +346,26 @@ impl Job {
         {
             self.meter.obstruct(self.log_obstacle(context));
         }
+        let (state, reason) = self.meter.state();
+        self.meter.span().in_scope(|| self.event_logger.log_state(state, reason));
+        self.history_recorder.step(record, self.attempt.as_ref(), &self.meter, context.membership);
+    }
+
+    fn make_entry(
+        &mut self,
+        record: &JobRecord,
+        mut events: Vec<JobEvent>,
+        context: &Context,
+    ) -> Option<Entry> {
         if events.is_empty() && record.stage == Stage::Active && self.meter.has_unlogged_rollback(record) {
             events.push(JobEvent::Recounted);
         }
-        let (state, reason) = self.meter.state();
-        self.meter.span().in_scope(|| self.event_logger.log_state(state, reason));
-        self.historian.step(record, self.attempt.as_ref(), &self.meter, context.membership);
         // Until the files that it names have been seen, an entry waits as it does for a busy log.
         let files = events.iter().flat_map(checkpoints::files_of);
-        let has_seen_files = self.roll_call.has_seen(&self.io, &context.config.store_url, files);
+        let has_seen_files = self.saved_file_check.has_seen(&self.io, &context.config.store_url, files);
         let last = events.last().filter(|_| has_seen_files)?;
-        if let (JobEvent::Move { roster, .. }, true) = (last, context.is_log_ready) {
-            self.move_on_its_way = Some((roster.clone(), self.io.now()));
+        if let (JobEvent::Move { assignment, .. }, true) = (last, context.is_log_ready) {
+            self.move_on_its_way = Some((assignment.clone(), self.io.now()));
             self.durability.iter_mut().for_each(Durability::propose_move);
         }
         let mut tally =
@@ -342,7 +376,7 @@ impl Job {
     }
 
     fn log_obstacle(&self, context: &Context) -> Option<String> {
-        context.log_obstacle.clone().or_else(|| self.roll_call.obstacle(&self.io))
+        context.log_obstacle.clone().or_else(|| self.saved_file_check.obstacle(&self.io))
     }
 
     /// Members that may yet report know better, since they can tell whether the time went to computing.
@@ -359,7 +393,7 @@ impl Job {
 
     /// Acts on whatever the log has decided since the last step, or before this leader's time.
     fn follow(&mut self, record: &JobRecord, context: &Context) {
-        self.keeps_workers = !record.seats().is_empty();
+        self.keeps_workers = !record.members().is_empty();
         self.event_logger.log_checkpoint(self.io.now(), record);
         if record.stage != Stage::Active {
             let inherit = || LiveAttempt::new(&self.io, context.config, record, true);
@@ -367,7 +401,7 @@ impl Job {
             let attempt = self.retire_attempt(context.membership).or(self.committed_attempt.take());
             self.committed_attempt = attempt.or(inherited).filter(|_| self.keeps_workers);
             (self.preparation, self.precommit) = (None, None);
-            (self.sweeper, self.roll_call) = Default::default();
+            (self.garbage_collector, self.saved_file_check) = Default::default();
             return;
         }
         let Some(logged) = &record.attempt else { return };
@@ -385,9 +419,13 @@ impl Job {
         }
         if let Some(over) = &self.attempt {
             self.succession.end_attempt(over);
+            // This leader may not have seen how far the attempt came. The history and the workers' disks tell, so that
+            // redone supersteps are counted.
             let is_unheard = over.is_inherited() && (over.furthest().is_none() || over.is_halted());
             let noted = durability::reached_before_restart(record, over, context);
-            if let Some(reached) = self.historian.reached_by(over.shown()).max(noted).filter(|_| is_unheard) {
+            if let Some(reached) =
+                self.history_recorder.reached_by(over.shown()).max(noted).filter(|_| is_unheard)
+            {
                 self.meter.catch_up(reached);
             }
         }
@@ -402,17 +440,17 @@ impl Job {
         let begin = || LiveAttempt::new(&self.io, context.config, record, is_inherited);
         let attempt = self.committed_attempt.take().unwrap_or_else(begin);
         self.mover.begin_attempt(&attempt, logged.is_move);
-        self.monitor.begin_attempt(attempt.seats());
+        self.monitor.begin_attempt(attempt.members());
         self.attempt = Some(attempt);
         self.meter.begin_attempt(record, is_inherited);
         self.pace.begin_attempt();
-        self.holdup = Holdup::default();
-        self.roll_call = RollCall::default();
+        self.stall = StallExplainer::default();
+        self.saved_file_check = SavedFileCheck::default();
         self.precommit = None;
     }
 
     fn retire_attempt(&mut self, membership: &Membership) -> Option<LiveAttempt> {
-        self.attempt.take().inspect(|attempt| self.historian.take_in(attempt, membership))
+        self.attempt.take().inspect(|attempt| self.history_recorder.take_in(attempt, membership))
     }
 
     fn step_queued(&mut self, record: &JobRecord, context: &mut Context) -> Vec<JobEvent> {
@@ -425,8 +463,8 @@ impl Job {
                 self.demand = Demand::Imminent;
                 vec![JobEvent::InputPinned(Box::new(pinned))]
             }
-            Admission::Start(start, roster) => {
-                context.take_workers(&roster);
+            Admission::Start(start, assignment) => {
+                context.take_workers(&assignment);
                 self.demand = Demand::Imminent;
                 self.meter.show(JobState::Queued, Some("about to start".to_owned()));
                 let reason = (record.last_attempt.0 > 0).then(|| {
@@ -435,7 +473,7 @@ impl Job {
                         start.build
                     )
                 });
-                vec![JobEvent::Started(start), JobEvent::Attempt { roster, reason, resume_from: None }]
+                vec![JobEvent::Started(start), JobEvent::Attempt { assignment, reason, resume_from: None }]
             }
             Admission::Wait { reason, demand } => {
                 self.demand = demand;
@@ -449,7 +487,7 @@ impl Job {
     }
 
     fn step_attempt(&mut self, record: &JobRecord, context: &mut Context) -> Vec<JobEvent> {
-        let lost_files = self.roll_call.poll();
+        let lost_files = self.saved_file_check.poll();
         let log_obstacle = self.log_obstacle(context);
         let attempt = self.attempt.as_mut().expect("the caller has checked");
         let durability = self.durability.as_mut().expect("an active job has that");
@@ -461,13 +499,13 @@ impl Job {
             self.pace.observe(self.io.now(), progress.superstep);
         }
         let obstacle = durability.upload_obstacle(self.io.now()).or(log_obstacle.as_ref());
-        self.unsaved.observe(&self.id, attempt, obstacle, context);
-        self.sweeper.step(&self.io, &context.config.store_url, record);
+        self.checkpoint_obstacle.observe(&self.id, attempt, obstacle, context);
+        self.garbage_collector.step(&self.io, &context.config.store_url, record);
         // A preempted attempt ends once that loses no superstep. Past its last superstep, it finishes instead.
         if let Some(reason) = preemption(context)
             && (attempt.has_stopped() || (attempt.furthest().is_none() && !attempt.is_being_taken_over()))
         {
-            self.monitor.preempt(record, reason);
+            self.monitor.end_for_reassignment(record, reason);
         }
         let health = self.monitor.examine(record, attempt, context, &self.pace, &mut self.meter);
         attempt.order(record.newest_checkpoint(), checkpoints::is_graph_saved(record, attempt));
@@ -487,7 +525,7 @@ impl Job {
         let stays_stopped =
             (matches!(health, Health::Over(_)) || self.monitor.lets_leavers_go()) && attempt.has_stopped();
         let moved = if stays_stopped { None } else { self.step_moves(record, may_move, context) };
-        // A job that needs a new team may count on its newcomers itself, so it takes them only once it has looked for one.
+        // A job that needs a new worker set may count on its newcomers itself, so it takes them only once it has looked for one.
         if !matches!(health, Health::Over(_)) {
             self.take_newcomers(context);
         }
@@ -542,12 +580,7 @@ impl Job {
                     let footprint = self.meter.footprint();
                     self.monitor.shed_members(record, attempt, footprint, &self.pace, context);
                     let congestion = || self.monitor.congestion(attempt);
-                    self.meter.show_holdup(self.holdup.explain(
-                        self.io.now(),
-                        attempt,
-                        &self.pace,
-                        congestion,
-                    ));
+                    self.meter.show_stall(self.stall.explain(self.io.now(), attempt, &self.pace, congestion));
                     if self.monitor.wants_snapshot() {
                         self.demand = Demand::Imminent;
                     }
@@ -559,12 +592,12 @@ impl Job {
 
     /// Keeps the workers of a move that is on its way to the log from other jobs.
     fn take_newcomers(&self, context: &mut Context) {
-        if let Some((roster, _)) = &self.move_on_its_way {
-            context.take_workers(roster);
+        if let Some((assignment, _)) = &self.move_on_its_way {
+            context.take_workers(assignment);
         }
     }
 
-    /// Gives the move to log, once the members have stopped for it.
+    /// Returns the move to log, once the members have stopped for it.
     fn step_moves(&mut self, record: &JobRecord, may_move: bool, context: &mut Context) -> Option<JobEvent> {
         // A move that is on its way cannot be taken back. Any change of the order would send the members into a superstep,
         // which the move would then undo.
@@ -573,15 +606,15 @@ impl Job {
         }
         let attempt = self.attempt.as_mut().expect("the caller has checked");
         let (exclusions, footprint) = (self.monitor.exclusions(), self.meter.footprint());
-        let prospects = Prospects { record, attempt, exclusions, footprint, context };
+        let placer = Placer { record, attempt, exclusions, footprint, context };
         let step = match may_move {
             true => {
                 let leaver =
                     self.monitor.wants_snapshot().then(|| attempt.leavers(context.membership).next());
                 let drain = leaver.flatten().map(|rank| format!("worker {} is leaving", attempt.name(rank)));
                 let preemption = preemption(context);
-                let departure = self.monitor.departure(&prospects).filter(|_| preemption.is_none());
-                self.mover.step(&prospects, &self.pace, departure, drain.or(preemption))
+                let departure = self.monitor.departure(&placer).filter(|_| preemption.is_none());
+                self.mover.step(&placer, &self.pace, departure, drain.or(preemption))
             }
             false => self.mover.withdraw(),
         };
@@ -596,12 +629,12 @@ impl Job {
                 None
             }
             Step::Restart(reason) => {
-                self.monitor.preempt(record, reason);
+                self.monitor.end_for_reassignment(record, reason);
                 None
             }
-            Step::Stop { roster, reason, stopped_at } => {
-                context.take_workers(&roster);
-                stopped_at.map(|superstep| JobEvent::Move { roster, reason, superstep })
+            Step::Stop { assignment, reason, stopped_at } => {
+                context.take_workers(&assignment);
+                stopped_at.map(|superstep| JobEvent::Move { assignment, reason, superstep })
             }
         }
     }
@@ -609,6 +642,6 @@ impl Job {
 
 /// Returns why the job must pause, if the scheduler has given its workers to another.
 fn preemption(context: &Context) -> Option<String> {
-    let Release::For(other) = context.turn.release else { return None };
+    let Preemption::For(other) = context.queue_position.release else { return None };
     Some(format!("the job makes room for job {other}"))
 }

@@ -1,14 +1,14 @@
-//! What follows an attempt that is over.
+//! The restart policy: what follows an attempt that is over.
 //!
 //! ```text
-//!          ┌─ no team can ever fit ────────────────────────────────────────────▶ fail
+//!          ┌─ no worker set can ever fit ────────────────────────────────────────────▶ fail
 //!          ├─ its build has left the cluster ──────────────────────────────────▶ queued again
-//! over ─▶ staff ─ no team, or preempted ─▶ halting ─▶ paused ─ told to release ─▶ yielded
-//!          └─ a team ─▶ choose a checkpoint ─ its holders are absent ──────────▶ wait
-//!                                └─────────────────────────────────────────────▶ begin
+//! over ─▶ place ─ no worker set, or preempted ─▶ halting ─▶ paused ─ told to release ─▶ yielded
+//!          └─ a worker set ─▶ choose a checkpoint ─ its holders are absent ──────────▶ wait
+//!                                      └─────────────────────────────────────────────▶ begin
 //! ```
 //!
-//! Each step starts again at `staff`, so a job in any of these states begins its next attempt as soon as it can. `paused` and
+//! Each step starts again at `place`, so a job in any of these states begins its next attempt as soon as it can. `paused` and
 //! `yielded` are entries in the log. No state loses a checkpoint, which is on the workers' disks whoever they serve.
 
 use lockstep_protocol::{Attempt, CheckpointId, JobState};
@@ -18,12 +18,12 @@ use super::context::Context;
 use super::durability::{Durability, Resumption};
 use super::health::Monitor;
 use super::pace::Pace;
-use super::staffing::{self, Prospects, Staffing, Vacancies};
+use super::placement::{self, PlacementOutcome, Placer, Replacement};
 use super::status::Meter;
 use crate::Tick;
 use crate::io::Streak;
-use crate::ledger::{JobEvent, JobRecord, Roster};
-use crate::scheduler::{Demand, Release};
+use crate::ledger::{Assignment, JobEvent, JobRecord};
+use crate::scheduler::{Demand, Preemption};
 
 /// Yielding costs a job the graph that its members hold in memory, so restarting workers get this long to return.
 const YIELD_AFTER_TIMEOUTS: u32 = 4;
@@ -59,7 +59,7 @@ pub(super) struct Interrupted<'a> {
 }
 
 enum Next {
-    Begin(Roster, Option<CheckpointId>),
+    Begin(Assignment, Option<CheckpointId>),
     /// The job could go on, but does better to wait for this.
     Wait(String),
     Pause(Cause),
@@ -86,7 +86,7 @@ struct FirstPause {
 
 #[derive(Default)]
 pub(super) struct Succession {
-    vacancies: Vacancies,
+    replacement: Replacement,
     first_pause: Option<FirstPause>,
     /// When the job last had workers while it was paused.
     kept_workers_at: Option<Tick>,
@@ -95,24 +95,27 @@ pub(super) struct Succession {
 
 impl Succession {
     pub fn end_attempt(&mut self, attempt: &LiveAttempt) {
-        self.vacancies.end_attempt(attempt);
+        self.replacement.end_attempt(attempt);
     }
 
-    pub fn can_staff(&self, prospects: &Prospects, meter: &Meter) -> bool {
-        self.vacancies.can_be_filled(prospects, meter)
+    pub fn can_place(&self, placer: &Placer, meter: &Meter) -> bool {
+        self.replacement.can_be_filled(placer, meter)
     }
 
     /// Returns the event to log, if any, and what the job asks of the scheduler.
     pub fn step(&mut self, mut job: Interrupted, context: &mut Context) -> (Option<JobEvent>, Demand) {
         match self.decide(&mut job, context) {
-            Next::Begin(roster, resume_from) => {
-                context.take_workers(&roster);
+            Next::Begin(assignment, resume_from) => {
+                context.take_workers(&assignment);
                 // The job then shows as paused, and a member that only this leader has lost must not keep it going.
                 if job.is_log_obstructed {
                     job.attempt.halt();
                 }
                 job.meter.show_recovery(job.record, job.attempt, job.reason.clone());
-                (Some(JobEvent::Attempt { roster, reason: Some(job.reason), resume_from }), Demand::Imminent)
+                (
+                    Some(JobEvent::Attempt { assignment, reason: Some(job.reason), resume_from }),
+                    Demand::Imminent,
+                )
             }
             Next::Wait(need) => {
                 let reason = format!("{}; {need}", job.reason);
@@ -134,36 +137,38 @@ impl Succession {
 
     fn decide(&mut self, job: &mut Interrupted, context: &Context) -> Next {
         let (record, attempt, exclusions) = (job.record, &*job.attempt, job.monitor.exclusions());
-        let prospects = Prospects { record, attempt, exclusions, footprint: job.meter.footprint(), context };
+        let placer = Placer { record, attempt, exclusions, footprint: job.meter.footprint(), context };
         let grace = OUTDATED_TIMEOUTS * context.config.failure_timeout;
-        if self.outdated.exceeds(context.io, prospects.is_outdated(), grace) {
+        if self.outdated.exceeds(context.io, placer.is_outdated(), grace) {
             return Next::Requeue;
         }
-        let staffing = self.vacancies.fill(&prospects, job.meter, job.pace);
-        let (roster, falls_back, starts_over) = match staffing {
-            Staffing::Impossible(reason) => return Next::Fail(reason),
-            _ if matches!(context.turn.release, Release::For(_)) => return Next::Pause(Cause::Preempted),
-            _ if job.monitor.has_stalled() && self.must_back_off(&prospects) => {
+        let placement = self.replacement.fill(&placer, job.meter, job.pace);
+        let (assignment, falls_back, starts_over) = match placement {
+            PlacementOutcome::Impossible(reason) => return Next::Fail(reason),
+            _ if matches!(context.queue_position.release, Preemption::For(_)) => {
+                return Next::Pause(Cause::Preempted);
+            }
+            _ if job.monitor.has_stalled() && self.must_back_off(&placer) => {
                 return Next::Pause(Cause::Stalled);
             }
-            Staffing::Pause(need) => return Next::Pause(Cause::Shortage(need)),
-            Staffing::Ready(roster) => (roster, false, false),
-            Staffing::FallBack(roster) => (roster, true, false),
-            Staffing::Afresh(roster) => (roster, true, true),
+            PlacementOutcome::Pause(need) => return Next::Pause(Cause::Shortage(need)),
+            PlacementOutcome::Ready(assignment) => (assignment, false, false),
+            PlacementOutcome::FallBack(assignment) => (assignment, true, false),
+            PlacementOutcome::Afresh(assignment) => (assignment, true, true),
         };
-        if record.seats().iter().any(|seat| context.taken.contains(&seat.worker.incarnation)) {
+        if record.members().iter().any(|member| context.taken.contains(&member.worker.incarnation)) {
             let need = "the job will resume once a checkup has tried its workers";
             return Next::Pause(Cause::Shortage(need.to_owned()));
         }
         let stored = stored_after(record, job.news).and_then(|id| record.name_of(id));
         let unreadable = job.monitor.unreadable_checkpoint(record, attempt);
-        let stake = |superstep| staffing::stake(&prospects, job.meter, job.pace, Some(superstep));
+        let stake = |superstep| placement::stake(&placer, job.meter, job.pace, Some(superstep));
         let resume_from = match starts_over {
             true => stored,
             false => {
                 match job.durability.choose(
                     (record, attempt),
-                    (&roster, exclusions),
+                    (&assignment, exclusions),
                     [stored, unreadable],
                     stake,
                     context,
@@ -176,16 +181,16 @@ impl Succession {
         if falls_back {
             job.meter.fall_back(attempt);
         }
-        Next::Begin(roster, resume_from.map(|name| name.id()))
+        Next::Begin(assignment, resume_from.map(|name| name.id()))
     }
 
     /// Whether a job that has stalled must leave its workers to others for now.
-    fn must_back_off(&self, prospects: &Prospects) -> bool {
-        let Prospects { record, context, .. } = *prospects;
+    fn must_back_off(&self, placer: &Placer) -> bool {
+        let Placer { record, context, .. } = *placer;
         let backoff = STALLED_BACKOFF_TIMEOUTS * context.config.failure_timeout;
-        context.turn.release == Release::IfStuck
-            && !prospects.can_spare(&[])
-            && (!record.seats().is_empty()
+        context.queue_position.release == Preemption::IfStuck
+            && !placer.can_spare(&[])
+            && (!record.members().is_empty()
                 || self.kept_workers_at.is_some_and(|at| !context.io.has_reached(at + backoff)))
     }
 
@@ -193,7 +198,7 @@ impl Succession {
         let Interrupted { record, attempt, reason, meter, .. } = job;
         let (membership, timeout) = (context.membership, context.config.failure_timeout);
         let (now, superstep, has_workers) =
-            (context.io.now(), meter.counters().superstep, !record.seats().is_empty());
+            (context.io.now(), meter.counters().superstep, !record.members().is_empty());
         self.first_pause.take_if(|first| superstep > first.superstep);
         let first = *self.first_pause.get_or_insert(FirstPause {
             since: now,
@@ -209,10 +214,10 @@ impl Succession {
             !job.monitor.has_stalled() && record.last_attempt.0 < first.attempt.0 + MOST_FUTILE_ATTEMPTS;
         let demand = Demand::Workers { may_preempt, is_overdue };
         let is_stuck = is_overdue && context.io.has_reached(first.since + STUCK_TIMEOUTS * timeout);
-        let (need, yields, demand) = match (cause, context.turn.behind.filter(|_| !has_workers)) {
+        let (need, yields, demand) = match (cause, context.queue_position.behind.filter(|_| !has_workers)) {
             (Cause::Shortage(_), Some(earlier)) => (format!("waiting behind job {earlier}"), false, demand),
             (Cause::Shortage(need), None) => {
-                (need, is_stuck && context.turn.release == Release::IfStuck, demand)
+                (need, is_stuck && context.queue_position.release == Preemption::IfStuck, demand)
             }
             (Cause::Preempted, _) => ("it will resume where it was".to_owned(), true, demand),
             (Cause::Stalled, _) => (
@@ -235,7 +240,7 @@ impl Succession {
     /// Whether the lost workers have had the time to restart. They find the coordinator only through the store.
     fn is_overdue(&self, context: &Context) -> bool {
         let timeout = context.config.failure_timeout;
-        self.vacancies.have_lasted(context.io, YIELD_AFTER_TIMEOUTS * timeout)
+        self.replacement.have_lasted(context.io, YIELD_AFTER_TIMEOUTS * timeout)
             && context.membership.arrivals_have_stopped(YIELD_AFTER_ARRIVAL_TIMEOUTS * timeout)
             && context.store_contact >= YIELD_AFTER_ARRIVAL_TIMEOUTS * timeout
     }

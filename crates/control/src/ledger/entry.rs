@@ -70,14 +70,16 @@ pub enum JobEvent {
     Started(Start),
     /// The next attempt. It fences all before it.
     Attempt {
-        roster: Roster,
+        #[serde(rename = "roster")]
+        assignment: Assignment,
         reason: Option<String>,
         /// The checkpoint to resume from. All later ones are abandoned.
         resume_from: Option<CheckpointId>,
     },
     /// The next attempt, after the members have stopped at the start of this superstep. It fences all before it too.
     Move {
-        roster: Roster,
+        #[serde(rename = "roster")]
+        assignment: Assignment,
         reason: String,
         superstep: u64,
     },
@@ -147,16 +149,17 @@ pub struct Start {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Roster {
+pub struct Assignment {
     /// Indexed by rank.
-    pub seats: Vec<Seat>,
+    #[serde(rename = "seats")]
+    pub members: Vec<MemberRecord>,
     /// Indexed by partition.
     #[serde(with = "lockstep_protocol::runs")]
     pub owners: Arc<[Rank]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Seat {
+pub struct MemberRecord {
     pub worker: WorkerInfo,
     /// The first of the unbroken run of attempts that this worker has been a member of.
     pub since: Attempt,

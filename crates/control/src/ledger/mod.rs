@@ -1,4 +1,4 @@
-//! What the log's entries add up to.
+//! The *ledger* is the cluster's state that results from applying the log, as in a replicated state machine.
 //!
 //! The ledger is a function of the log alone, so every coordinator that has read to the same position
 //! holds the same one. It is all that a leader may act on, and all that its successor starts from.
@@ -133,7 +133,7 @@ impl Plan {
 #[derive(Debug)]
 pub struct AttemptRecord {
     pub plan: Arc<Plan>,
-    pub seats: Vec<Seat>,
+    pub members: Vec<MemberRecord>,
     /// Why the attempt before this one ended.
     pub reason: Option<String>,
     /// Whether a move began this attempt, even one that has turned into a rollback.
@@ -299,12 +299,12 @@ impl JobRecord {
         Attempt(self.last_attempt.0 + 1)
     }
 
-    /// Gives the number by which users know an attempt. It counts rollbacks, and not moves.
+    /// Returns the number by which users know an attempt. It counts rollbacks, and not moves.
     pub fn shown_attempt(&self, attempt: Attempt) -> Attempt {
         Attempt(attempt.0 - self.moves.partition_point(|&moved| moved <= attempt) as u32)
     }
 
-    /// Gives the superstep at which a move began the present attempt, unless that has turned into a rollback.
+    /// Returns the superstep at which a move began the present attempt, unless that has turned into a rollback.
     pub fn moved_at(&self) -> Option<u64> {
         let plan = &self.attempt.as_ref()?.plan;
         (self.moves.last() == Some(&plan.attempt)).then(|| plan.first_superstep())
@@ -312,6 +312,11 @@ impl JobRecord {
 
     pub fn newest_checkpoint(&self) -> Option<CheckpointId> {
         self.checkpoints.last().map(|checkpoint| checkpoint.id)
+    }
+
+    /// Whether a checkpoint is outside this job's lineage, because a rollback has passed it or it is another job's.
+    pub fn has_abandoned(&self, name: CheckpointName) -> bool {
+        self.ancestor_of(name).is_none()
     }
 
     /// Returns the attempt that took a checkpoint, if the checkpoint is this job's and is not abandoned.
@@ -339,9 +344,9 @@ impl JobRecord {
     }
 
     /// The workers that this job keeps from others, whether or not they are alive.
-    pub fn seats(&self) -> &[Seat] {
+    pub fn members(&self) -> &[MemberRecord] {
         let keeps_them = |attempt: &&AttemptRecord| self.may_compute() && !attempt.has_yielded;
-        self.attempt.as_ref().filter(keeps_them).map_or(&[], |attempt| &attempt.seats)
+        self.attempt.as_ref().filter(keeps_them).map_or(&[], |attempt| &attempt.members)
     }
 
     fn apply(&mut self, event: JobEvent, author: CoordinatorId) {
@@ -349,14 +354,14 @@ impl JobRecord {
             JobEvent::ClusterGrew(_) => {}
             JobEvent::InputPinned(pinned) => self.input = SubmittedInput::Pinned(pinned),
             JobEvent::Started(start) => self.start = Some(start),
-            JobEvent::Attempt { roster, reason, resume_from } => {
-                self.begin_attempt(roster, reason, resume_from, author)
+            JobEvent::Attempt { assignment, reason, resume_from } => {
+                self.begin_attempt(assignment, reason, resume_from, author)
             }
-            JobEvent::Move { roster, reason, superstep } => {
+            JobEvent::Move { assignment, reason, superstep } => {
                 self.moves.push(self.next_attempt());
                 self.tally.status.moves += 1;
                 let stop = CheckpointId { attempt: self.last_attempt, superstep };
-                self.begin_attempt(roster, Some(reason), Some(stop), author);
+                self.begin_attempt(assignment, Some(reason), Some(stop), author);
             }
             JobEvent::MoveFailed { .. } => {
                 self.moves.pop();
@@ -418,7 +423,7 @@ impl JobRecord {
 
     fn begin_attempt(
         &mut self,
-        roster: Roster,
+        assignment: Assignment,
         reason: Option<String>,
         resume_from: Option<CheckpointId>,
         author: CoordinatorId,
@@ -427,24 +432,24 @@ impl JobRecord {
         let plan = Plan {
             attempt: self.next_attempt(),
             author,
-            owners: roster.owners,
+            owners: assignment.owners,
             graph: self.graph.clone(),
             restore: self.checkpoints.iter().find(|stored| Some(stored.id) == resume_from).cloned(),
             exchange: self.tally.exchange,
             resume_from: resume_from.and_then(with_taker),
         };
-        let (members, owners) = (roster.seats.len() as u32, plan.owners.clone());
+        let (members, owners) = (assignment.members.len() as u32, plan.owners.clone());
         let next = Ancestor { attempt: plan.attempt, author, members, owners, last_superstep: u64::MAX };
         self.ancestry.begin_attempt(next, resume_from);
         self.last_attempt = plan.attempt;
-        let kept = BTreeSet::from_iter(roster.seats.iter().map(|seat| seat.worker.incarnation));
-        let before = self.attempt.iter().flat_map(|attempt| &attempt.seats).map(|seat| &seat.worker);
+        let kept = BTreeSet::from_iter(assignment.members.iter().map(|member| member.worker.incarnation));
+        let before = self.attempt.iter().flat_map(|attempt| &attempt.members).map(|member| &member.worker);
         let lost = before.filter(|worker| !kept.contains(&worker.incarnation));
         self.attempt = Some(AttemptRecord {
             superstep_before: self.tally.status.superstep,
             lost: lost.map(|worker| worker.name.clone()).collect(),
             plan: Arc::new(plan),
-            seats: roster.seats,
+            members: assignment.members,
             reason,
             is_move: self.moves.last() == Some(&self.last_attempt),
             paused_for: None,

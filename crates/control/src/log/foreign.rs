@@ -19,16 +19,16 @@ const MOST_READS_AT_ONCE: u64 = 32;
 const DECODING_PAUSE: Duration = Duration::from_millis(5);
 
 #[derive(Deserialize)]
-struct Body {
-    entries: Vec<Entry>,
+struct ForeignBody {
+    entries: Vec<ForeignEntry>,
 }
 
 /// A variant of [`crate::ledger::Entry`] is encoded like a field.
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
-struct Entry {
+struct ForeignEntry {
     submitted: Option<Box<Submitted>>,
-    job: Option<Box<Job>>,
+    job: Option<Box<ForeignJob>>,
 }
 
 #[derive(Deserialize)]
@@ -38,13 +38,13 @@ struct Submitted {
 }
 
 #[derive(Deserialize)]
-struct Job {
+struct ForeignJob {
     id: JobId,
-    tally: Tally,
+    tally: ForeignTally,
 }
 
 #[derive(Deserialize)]
-struct Tally {
+struct ForeignTally {
     status: Status,
 }
 
@@ -59,9 +59,9 @@ pub enum Milestone {
     Ended(JobId),
 }
 
-/// Gives the milestones in the object at a position of any log, and none if it cannot be read.
+/// Returns the milestones in the object at a position of any log, and none if it cannot be read.
 pub fn skim(position: u64, object: &[u8]) -> Vec<Milestone> {
-    let milestone = |entry: Entry| match (entry.submitted, entry.job) {
+    let milestone = |entry: ForeignEntry| match (entry.submitted, entry.job) {
         (Some(job), _) => Some(Milestone::Submitted(job.id, job.key)),
         (_, job) => {
             job.filter(|it| it.tally.status.ended_unix_seconds.is_some()).map(|it| Milestone::Ended(it.id))
@@ -69,7 +69,7 @@ pub fn skim(position: u64, object: &[u8]) -> Vec<Milestone> {
     };
     // The other cluster may run another release, and every numbered format has these fields.
     let body = sealed::open(position, object).ok().and_then(|(_, _, body)| ciborium::from_reader(body).ok());
-    body.into_iter().flat_map(|body: Body| body.entries).filter_map(milestone).collect()
+    body.into_iter().flat_map(|body: ForeignBody| body.entries).filter_map(milestone).collect()
 }
 
 #[derive(PartialEq)]

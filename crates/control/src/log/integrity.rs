@@ -15,7 +15,7 @@ use lockstep_store::outputs::if_readable;
 use lockstep_store::{Bytes, Error};
 
 use super::layout::{FOLDER, MOST_READS_AT_ONCE, path};
-use super::link::{self, Cursor, Evidence};
+use super::link::{self, Cursor, ProofOfEntry};
 use crate::io::Io;
 use crate::sealed::has_checksum;
 
@@ -57,10 +57,10 @@ pub(super) async fn scrub(
         for (position, get) in gets {
             let Some(bytes) = get.await? else {
                 let evidence = match versions.range(position + 1..).next() {
-                    Some((later, _)) if position < seen => Evidence::LaterEntry(*later),
-                    Some((later, _)) => Evidence::later_entry(*later, position, announced),
-                    None if position < announced => Evidence::Beacon(announced),
-                    None => Evidence::ReadBefore,
+                    Some((later, _)) if position < seen => ProofOfEntry::LaterEntry(*later),
+                    Some((later, _)) => ProofOfEntry::later_entry(*later, position, announced),
+                    None if position < announced => ProofOfEntry::Beacon(announced),
+                    None => ProofOfEntry::ReadBefore,
                 };
                 return Err(link::missing(store_url, position, evidence));
             };
@@ -81,8 +81,8 @@ pub(super) async fn check_not_a_hole(io: &Io, store_url: &str, position: u64) ->
     let next = find(io, store_url, &path(position + 1));
     let beacons = read_beacons(io, store_url).await?;
     let evidence = match (announced_length(&beacons), next.await?) {
-        (length, Some(_)) => Evidence::later_entry(position + 1, position, length),
-        (length, None) if length > position => Evidence::Beacon(length),
+        (length, Some(_)) => ProofOfEntry::later_entry(position + 1, position, length),
+        (length, None) if length > position => ProofOfEntry::Beacon(length),
         _ => return Ok(beacons),
     };
     let found = find_written(io, store_url, position).await?;
@@ -98,7 +98,7 @@ pub(super) fn check_last(io: &Io, store_url: &str, last: LogEnd) -> impl Future<
         match get.await? {
             Some(bytes) if has_checksum(&bytes, last.checksum) => Ok(()),
             Some(_) => Err(link::replaced(store_url, position)),
-            None => Err(link::missing(store_url, position, Evidence::ReadBefore)),
+            None => Err(link::missing(store_url, position, ProofOfEntry::ReadBefore)),
         }
     }
 }

@@ -110,7 +110,7 @@ impl Cursor {
 }
 
 /// Why a position that is empty is known to have been written.
-pub(super) enum Evidence {
+pub(super) enum ProofOfEntry {
     LaterEntry(u64),
     /// The only evidence is this later entry, and a beacon gives the log a length that does not reach the position.
     LaterEntryPastBeacon(u64),
@@ -119,27 +119,27 @@ pub(super) enum Evidence {
     Beacon(u64),
 }
 
-impl Evidence {
+impl ProofOfEntry {
     /// `announced` is the length that the beacons give the log, or 0.
-    pub fn later_entry(later: u64, position: u64, announced: u64) -> Evidence {
+    pub fn later_entry(later: u64, position: u64, announced: u64) -> ProofOfEntry {
         match (1..=position).contains(&announced) {
-            true => Evidence::LaterEntryPastBeacon(later),
-            false => Evidence::LaterEntry(later),
+            true => ProofOfEntry::LaterEntryPastBeacon(later),
+            false => ProofOfEntry::LaterEntry(later),
         }
     }
 }
 
-pub(super) fn missing(store_url: &str, position: u64, evidence: Evidence) -> Error {
+pub(super) fn missing(store_url: &str, position: u64, evidence: ProofOfEntry) -> Error {
     let what = match evidence {
-        Evidence::LaterEntry(later) => format!("is missing, although {} exists; {REMEDY}", path(later)),
-        Evidence::LaterEntryPastBeacon(later) => format!(
+        ProofOfEntry::LaterEntry(later) => format!("is missing, although {} exists; {REMEDY}", path(later)),
+        ProofOfEntry::LaterEntryPastBeacon(later) => format!(
             "is missing, although {} exists; {REMEDY}. If this store is itself a backup that was copied while the cluster \
              ran, delete the entries after {}, which were written during the copying",
             path(later),
             path(position)
         ),
-        Evidence::ReadBefore => format!("is missing, although this coordinator has seen it; {REMEDY}"),
-        Evidence::Beacon(length) => format!(
+        ProofOfEntry::ReadBefore => format!("is missing, although this coordinator has seen it; {REMEDY}"),
+        ProofOfEntry::Beacon(length) => format!(
             "is missing, although a leader recorded in {}/ that the log had {length} entries; {REMEDY}",
             Beacon::FOLDER
         ),

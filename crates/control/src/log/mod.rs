@@ -2,7 +2,7 @@
 //!
 //! Invariant: a coordinator tries to create position `n` only after applying all before it, and learns
 //! what is there before it goes on. So all agree on the log, and one that has been replaced cannot add to
-//! it: its successor's entry is in the way. Nothing is ever deleted, or a sleeper could write it again.
+//! it: its successor's entry is in the way. Nothing is ever deleted, or a zombie could write it again.
 //!
 //! The store may still lose or damage an object. A coordinator scrubs the log before its first decision and
 //! regularly after that, and makes sure that it is not appending into a hole if it may have fallen behind, or if the entry
@@ -277,7 +277,7 @@ async fn reread<T, F: Future<Output = Result<T, Error>>>(read: impl Fn() -> F) -
     }
 }
 
-/// Gives the reason for which a coordinator of this version would refuse the store's log, if there is one and
+/// Returns the reason for which a coordinator of this version would refuse the store's log, if there is one and
 /// the store answers. It blocks on `perform`, which gives the outcomes of a batch of operations in their order.
 pub fn find_fault(store_url: &str, perform: impl Fn(Vec<Operation>) -> Vec<Outcome>) -> Option<String> {
     let (io, url) = (Io::new(Tick::default(), 0), store_url.to_owned());
@@ -364,7 +364,7 @@ async fn read(io: &Io, mut next: Cursor, expects_many: bool) -> Result<Stretch, 
     Ok(stretch)
 }
 
-/// Gives the object that holds the position in the end, ours or another's.
+/// Returns the object that holds the position in the end, ours or another's.
 async fn append(io: &Io, at: &Cursor, entries: Vec<Entry>) -> Result<Link, Error> {
     let (store, path) = (io.store(&at.store_url), path(at.position));
     let (link, bytes) = at.encode(io.nonce(), entries);

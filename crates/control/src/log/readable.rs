@@ -16,7 +16,7 @@ pub(crate) fn check_readable(entry: &Entry) -> Result<(), String> {
     }
 }
 
-/// Gives the entry, or one that can be read in its place. That one fails an active job, lets any other job go on to
+/// Returns the entry, or one that can be read in its place. That one fails an active job, lets any other job go on to
 /// its end, and has the last tally that was read.
 pub(super) fn ensure(ledger: &Ledger, entry: Entry) -> Option<Entry> {
     let Err(reason) = check_readable(&entry) else { return Some(entry) };
@@ -37,7 +37,7 @@ mod tests {
     use lockstep_protocol::{InputSpec, JobId, JobSpec, MOST_PARTITIONS, ProgramSpec, Rank};
 
     use super::*;
-    use crate::ledger::Roster;
+    use crate::ledger::Assignment;
     use crate::log::{decode, encode};
 
     #[test]
@@ -56,9 +56,11 @@ mod tests {
             cluster_workers: None,
         }]);
 
-        let roster =
-            Roster { owners: vec![Rank(0); MOST_PARTITIONS as usize + 1].into(), ..Roster::default() };
-        let events = vec![JobEvent::Attempt { roster, reason: None, resume_from: None }];
+        let assignment = Assignment {
+            owners: vec![Rank(0); MOST_PARTITIONS as usize + 1].into(),
+            ..Assignment::default()
+        };
+        let events = vec![JobEvent::Attempt { assignment, reason: None, resume_from: None }];
         let entry = ensure(&ledger, Entry::Job { id: id.clone(), events, tally: Box::default() });
         ledger.extend(decode(1, &encode(1, Vec::from_iter(entry))).expect("the entry can be read"));
         let Stage::Stopping { state: JobState::Failed, reason: Some(reason) } = &ledger.jobs[&id].stage

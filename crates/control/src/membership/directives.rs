@@ -1,21 +1,24 @@
-//! What goes out to each worker: its duty as soon as that changes, and otherwise a sign of life now and then.
+//! What goes out to each worker: its job directive as soon as that changes, and otherwise a sign of life now and then.
 
 use lockstep_protocol::{
-    Assignment, Attempt, Directive, Duty, FileOrders, FromCoordinator, Incarnation, JobKey, KeptFiles, Orders,
+    Assignment, Attempt, Directive, FileOrders, FromCoordinator, Incarnation, JobDirective, JobKey,
+    KeptFiles, Orders,
 };
 
-use super::{Contact, Membership, Told};
+use super::{Membership, Told, WorkerContact};
 use crate::ConnectionId;
 use crate::action::{Action, Outbox};
 use crate::periods::{heartbeat_interval, stall_time};
 
 impl Told {
     /// A worker gives its permit up by itself, so the lack of one is no news.
-    fn covers(&self, duty: Option<Duty>, in_doubt: bool, files: &FileOrders) -> bool {
-        let gist = |duty: Duty| (duty.job, duty.checks_input, Orders { permit: None, ..duty.orders });
-        let is_same = match duty.and_then(|duty| duty.orders.permit) {
-            Some(_) => self.duty == duty,
-            None => self.duty.map(gist) == duty.map(gist),
+    fn covers(&self, job_directive: Option<JobDirective>, in_doubt: bool, files: &FileOrders) -> bool {
+        let gist = |job_directive: JobDirective| {
+            (job_directive.job, job_directive.checks_input, Orders { permit: None, ..job_directive.orders })
+        };
+        let is_same = match job_directive.and_then(|job_directive| job_directive.orders.permit) {
+            Some(_) => self.job_directive == job_directive,
+            None => self.job_directive.map(gist) == job_directive.map(gist),
         };
         is_same && self.in_doubt == in_doubt && self.files == *files
     }
@@ -29,18 +32,19 @@ impl Membership {
         for (connection, contact) in &mut self.contacts {
             if contact.told.as_ref().is_none_or(|told| now - told.at >= interval) {
                 let files = FileOrders::default();
-                contact.told = Some(Told { at: now, duty: None, in_doubt: false, files, assigned: None });
+                contact.told =
+                    Some(Told { at: now, job_directive: None, in_doubt: false, files, assigned: None });
                 outbox.push_back(Action::Send(*connection, FromCoordinator::Standby));
             }
         }
     }
 
-    /// Tells each of `only`, or every worker, its duty, if that has changed or a heartbeat is due.
+    /// Tells each of `only`, or every worker, its job directive, if that has changed or a heartbeat is due.
     pub fn direct(
         &mut self,
         only: Option<&[Incarnation]>,
         in_doubt: bool,
-        orders_for: impl Fn(Incarnation, &KeptFiles) -> (Option<Duty>, FileOrders),
+        orders_for: impl Fn(Incarnation, &KeptFiles) -> (Option<JobDirective>, FileOrders),
         lender_of: impl Fn(Incarnation) -> Option<JobKey>,
         assignment_of: impl Fn(Incarnation) -> Option<Assignment>,
         outbox: &mut Outbox,
@@ -49,19 +53,20 @@ impl Membership {
         let (now, failure_timeout, workers) =
             (self.io.now(), self.failure_timeout, self.contacts.len() as u32);
         let interval = heartbeat_interval(failure_timeout, workers);
-        let attempt_of = |duty: Option<Duty>| -> Option<(JobKey, Attempt)> {
-            duty.map(|duty| (duty.job, duty.orders.attempt))
+        let attempt_of = |job_directive: Option<JobDirective>| -> Option<(JobKey, Attempt)> {
+            job_directive.map(|job_directive| (job_directive.job, job_directive.orders.attempt))
         };
-        let mut tell = |connection: ConnectionId, contact: &mut Contact| {
-            let (duty, files) = orders_for(contact.worker.incarnation, &contact.files);
+        let mut tell = |connection: ConnectionId, contact: &mut WorkerContact| {
+            let (job_directive, files) = orders_for(contact.worker.incarnation, &contact.files);
             let assigned = contact
                 .told
                 .as_ref()
                 .and_then(|told| told.assigned)
-                .filter(|&it| Some(it) == attempt_of(duty));
-            let is_unassigned = duty.is_some() && assigned.is_none();
+                .filter(|&it| Some(it) == attempt_of(job_directive));
+            let is_unassigned = job_directive.is_some() && assigned.is_none();
             let assignment = is_unassigned.then(|| assignment_of(contact.worker.incarnation)).flatten();
-            let is_known = |told: &Told| told.covers(duty, in_doubt, &files) && now - told.at < interval;
+            let is_known =
+                |told: &Told| told.covers(job_directive, in_doubt, &files) && now - told.at < interval;
             if assignment.is_none() && contact.told.as_ref().is_some_and(is_known) {
                 return;
             }
@@ -70,8 +75,8 @@ impl Membership {
                 && contact.report.following == Some(term)
                 && now - contact.heard_at >= stall_time(failure_timeout, workers);
             let predecessors = if contact.told.is_none() { self.predecessors.clone() } else { Vec::new() };
-            let assigned = assigned.or(assignment.as_ref().and(attempt_of(duty)));
-            contact.told = Some(Told { at: now, duty, in_doubt, files: files.clone(), assigned });
+            let assigned = assigned.or(assignment.as_ref().and(attempt_of(job_directive)));
+            contact.told = Some(Told { at: now, job_directive, in_doubt, files: files.clone(), assigned });
             let directive = Directive {
                 store: self.store,
                 term,
@@ -85,9 +90,9 @@ impl Membership {
                 lease_ends: contact.sent_at + failure_timeout,
                 standbys: self.standbys.as_slice().into(),
                 assignment,
-                duty,
+                job_directive,
                 lender: lender_of(contact.worker.incarnation)
-                    .filter(|&job| duty.is_some_and(|it| it.job != job)),
+                    .filter(|&job| job_directive.is_some_and(|it| it.job != job)),
                 files,
             };
             outbox.push_back(Action::Send(connection, FromCoordinator::Directive(directive)));

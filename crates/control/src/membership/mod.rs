@@ -20,8 +20,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, Build, CoordinatorId, Duty, FileOrders, FromCoordinator, Incarnation, JobId, JobKey, KeptFiles,
-    LogEnd, Report, StoreId, Term, Work, WorkerInfo,
+    Attempt, Build, CoordinatorId, FileOrders, FromCoordinator, Incarnation, JobDirective, JobId, JobKey,
+    KeptFiles, LogEnd, Report, StoreId, Term, Work, WorkerInfo,
 };
 use rustc_hash::FxHashMap;
 
@@ -65,7 +65,7 @@ pub(crate) enum Liveness {
 pub(crate) struct Membership {
     io: Io,
     failure_timeout: Duration,
-    /// This coordinator's.
+    /// The build of this coordinator.
     build: Build,
     store: StoreId,
     /// The term in which this coordinator leads.
@@ -77,7 +77,7 @@ pub(crate) struct Membership {
     /// The workers that heard this coordinator when it last took the lead, and have followed no leader since.
     aloof: BTreeSet<Incarnation>,
     took_lead_at: Tick,
-    contacts: BTreeMap<ConnectionId, Contact>,
+    contacts: BTreeMap<ConnectionId, WorkerContact>,
     by_name: BTreeMap<String, ConnectionId>,
     by_incarnation: FxHashMap<Incarnation, ConnectionId>,
     /// Any worker of an absentee's name ends the wait for it. Several may share a name, since a paused job still lists
@@ -106,7 +106,7 @@ struct Absentee {
 }
 
 /// One worker, on one connection.
-struct Contact {
+struct WorkerContact {
     worker: WorkerInfo,
     /// Whether the worker has said that it follows us in this term, which proves both directions.
     has_joined: bool,
@@ -118,7 +118,7 @@ struct Contact {
     /// Its last report, without the work and the files.
     report: Report,
     working_on: Option<JobKey>,
-    /// As of its last report to this leader.
+    /// The worker's files, as of its last report to this leader.
     files: KeptFiles,
     told: Option<Told>,
 }
@@ -126,14 +126,14 @@ struct Contact {
 /// The last directive that was sent on a connection.
 struct Told {
     at: Tick,
-    duty: Option<Duty>,
+    job_directive: Option<JobDirective>,
     in_doubt: bool,
     files: FileOrders,
     /// The attempt whose assignment has been sent on this connection.
     assigned: Option<(JobKey, Attempt)>,
 }
 
-impl Contact {
+impl WorkerContact {
     fn is_present(&self) -> bool {
         self.has_joined && self.given_up_at.is_none()
     }
@@ -176,8 +176,8 @@ impl Membership {
         let hearers = self.contacts.values().filter(|contact| contact.report.hears_you);
         (self.aloof, self.took_lead_at) = (hearers.map(|it| it.worker.incarnation).collect(), self.io.now());
         self.most_workers = self.most_workers.max(most_workers);
-        for seat in ledger.open_records().flat_map(|job| job.seats()) {
-            self.expect(&seat.worker, self.search_deadline(), None);
+        for member in ledger.open_records().flat_map(|job| job.members()) {
+            self.expect(&member.worker, self.search_deadline(), None);
         }
     }
 
@@ -225,9 +225,9 @@ impl Membership {
         let contact = match replaced {
             Some(contact) => {
                 self.register.note(heard_at, &worker.name, format_args!("has replaced its connection"));
-                Contact { told: None, ..contact }
+                WorkerContact { told: None, ..contact }
             }
-            None => Contact {
+            None => WorkerContact {
                 worker,
                 has_joined: false,
                 heard_at,
@@ -244,7 +244,7 @@ impl Membership {
         self.io.step_shortly();
     }
 
-    /// Gives the sender and its work, if it has any and follows this coordinator.
+    /// Returns the sender and its work, if it has any and follows this coordinator.
     pub fn hear(&mut self, connection: ConnectionId, mut report: Report) -> Option<(Incarnation, Work)> {
         let contact = self.contacts.get_mut(&connection)?;
         let (work, files) = (report.work.take(), report.files.take());
@@ -338,7 +338,8 @@ impl Membership {
 
     /// Drops the silent, stops expecting the late, and counts the rest.
     pub fn step(&mut self, outbox: &mut Outbox) {
-        let is_silent = |contact: &Contact| self.io.has_reached(contact.heard_at + self.failure_timeout);
+        let is_silent =
+            |contact: &WorkerContact| self.io.has_reached(contact.heard_at + self.failure_timeout);
         let silent: Vec<_> =
             self.contacts.iter().filter(|(_, contact)| is_silent(contact)).map(|(id, _)| *id).collect();
         for connection in silent {
@@ -412,7 +413,8 @@ impl Membership {
     /// Returns the workers that can serve their files, each with its zone and those files. A worker can do so even if its
     /// job has given it up for a silent executor.
     pub fn keepers(&self) -> impl Iterator<Item = (&WorkerInfo, Option<&str>, &KeptFiles)> {
-        let is_heard = |it: &&Contact| it.has_joined && it.given_up_at.is_none_or(|at| it.heard_at > at);
+        let is_heard =
+            |it: &&WorkerContact| it.has_joined && it.given_up_at.is_none_or(|at| it.heard_at > at);
         let present = self.by_name.values().map(|id| &self.contacts[id]).filter(is_heard);
         present.map(|contact| (&contact.worker, contact.report.zone.as_deref(), &contact.files))
     }
@@ -442,7 +444,7 @@ impl Membership {
         self.most_workers
     }
 
-    /// Gives the most workers that the cluster has had at once, if the log does not have that.
+    /// Returns the most workers that the cluster has had at once, if the log does not have that.
     pub fn unlogged_size(&self, ledger: &Ledger) -> Option<u32> {
         Some(self.most_workers).filter(|&most| most > ledger.most_workers)
     }
@@ -491,7 +493,7 @@ impl Membership {
     /// Whether a worker within reach still has an executor for this job, or uploads one of its segments.
     pub fn anyone_works_on(&self, job: JobKey) -> bool {
         let uploads =
-            |it: &Contact| it.files.upload.is_some_and(|(segment, _)| segment.checkpoint.job == job);
+            |it: &WorkerContact| it.files.upload.is_some_and(|(segment, _)| segment.checkpoint.job == job);
         self.contacts.values().any(|it| it.is_present() && (it.working_on == Some(job) || uploads(it)))
     }
 
@@ -504,15 +506,15 @@ impl Membership {
             .count() as u32
     }
 
-    /// Gives how many workers would follow this standby. One that has lately failed to do so does not count, or the lead
+    /// Returns how many workers would follow this standby. One that has lately failed to do so does not count, or the lead
     /// would keep moving for its sake.
     pub fn reach(&self) -> u32 {
         let would_follow =
-            |it: &&Contact| it.report.hears_you && !self.aloof.contains(&it.worker.incarnation);
+            |it: &&WorkerContact| it.report.hears_you && !self.aloof.contains(&it.worker.incarnation);
         self.contacts.values().filter(would_follow).count() as u32
     }
 
-    fn contact(&self, worker: Incarnation) -> Option<&Contact> {
+    fn contact(&self, worker: Incarnation) -> Option<&WorkerContact> {
         self.by_incarnation.get(&worker).and_then(|connection| self.contacts.get(connection))
     }
 
@@ -532,7 +534,7 @@ impl Membership {
         }
     }
 
-    fn remove(&mut self, connection: ConnectionId) -> Option<Contact> {
+    fn remove(&mut self, connection: ConnectionId) -> Option<WorkerContact> {
         self.suspect_machine_of(self.contacts.get(&connection)?.worker.incarnation);
         let contact = self.contacts.remove(&connection)?;
         self.by_name.remove(&contact.worker.name);

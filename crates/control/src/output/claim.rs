@@ -29,7 +29,7 @@ use crate::log::{read_beacons, read_ledger};
 /// A standby takes its turn within this many failure timeouts.
 const STANDBY_TIMEOUTS: u32 = 12;
 
-const READ_ONLY_PATIENCE: Duration = Duration::from_secs(10);
+const READ_ONLY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A disk that has just taken a write of a new job is not read-only by design, so the job gives it a moment.
 #[derive(Default)]
@@ -41,14 +41,14 @@ impl ReadOnlySpell {
     /// Makes an outage of such a refusal, until it has lasted too long.
     pub fn excuse(&self, io: &Io, error: Error) -> Error {
         let may_pass =
-            error.is_read_only() && io.now() < *self.deadline.get_or_init(|| io.now() + READ_ONLY_PATIENCE);
+            error.is_read_only() && io.now() < *self.deadline.get_or_init(|| io.now() + READ_ONLY_TIMEOUT);
         if may_pass { Error::Unavailable(error.to_string()) } else { error }
     }
 }
 
 /// Says whether the folder could be claimed now, so that a doomed submission can be refused. If the submitter could not leave its
 /// token, this goes by the output's name, and then leaves the token in the submitter's place.
-pub(crate) async fn vet(io: Io, output: Output, needs_token: bool) -> Result<(), Error> {
+pub(crate) async fn validate(io: Io, output: Output, needs_token: bool) -> Result<(), Error> {
     let seen = if needs_token { output.by_name() } else { output.clone() };
     check_not_nested(&io, &seen).await?;
     seen.check_folder(&io).await?;
@@ -149,7 +149,7 @@ async fn has_standby(io: &Io, store_url: &str) -> bool {
 }
 
 /// Tries in the staging folder what the commit will need, so that no work is done for an output that cannot take it.
-/// Gives whether a listing has shown the trial copy.
+/// Returns whether a listing has shown the trial copy.
 async fn rehearse(io: &Io, output: &Output, key: JobKey) -> Result<bool, Error> {
     let staging = io.store(&output.staging_url(key));
     let original = format!("trial-{:016x}", io.nonce());

@@ -51,7 +51,7 @@ pub(crate) async fn stage_marker(
     outlast(io, output, put_fresh_marker).await?
 }
 
-/// Gives the commit to log, once all of its files are staged.
+/// Returns the commit to log, once all of its files are staged.
 pub(crate) async fn prepare(
     io: Io,
     tenure: Tenure,
@@ -68,7 +68,7 @@ pub(crate) async fn prepare(
     Ok(Ok(staged.commit))
 }
 
-/// Gives a commit of the same parts with a new marker, to log in place of one whose own is lost and fenced.
+/// Returns a commit of the same parts with a new marker, to log in place of one whose own is lost and fenced.
 pub(crate) async fn replace_marker(
     io: &Io,
     tenure: &Tenure,

@@ -19,7 +19,7 @@ const PREFIX: &str = "commit-";
 #[derive(Serialize, Deserialize)]
 pub(super) struct StagedCommit {
     pub commit: Commit,
-    /// Of the files that its parts were computed from.
+    /// The fingerprint of the files that its parts were computed from.
     pub input: Option<Fingerprint>,
 }
 
@@ -47,7 +47,7 @@ impl StagedCommit {
     }
 }
 
-/// Gives the job's commit that has published every file in the output, if there are any files.
+/// Returns the job's commit that has published every file in the output, if there are any files.
 pub(super) async fn find(io: &Io, output: &Output, key: JobKey) -> Option<StagedCommit> {
     let store = output.parent(io);
     let look = || async {

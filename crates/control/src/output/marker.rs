@@ -16,7 +16,7 @@ use lockstep_store::{Error, Object};
 use super::proof::{unless_vanished, vanished};
 use super::publication::{Escape, Publication, Setback};
 use super::receipt;
-use super::retry::{LISTING_LAG, PATIENCE, outlast};
+use super::retry::{LISTING_LAG, TIMEOUT, outlast};
 use super::tenure::Tenure;
 use crate::fingerprint;
 use crate::io::{Io, Streak};
@@ -67,7 +67,7 @@ impl<'a> Marker<'a> {
                 }
                 Err(error) => error,
             };
-            if failures.exceeds(io, !matches!(error, Error::Unavailable(_)), PATIENCE) {
+            if failures.exceeds(io, !matches!(error, Error::Unavailable(_)), TIMEOUT) {
                 return Err(output.incomplete(&error).into());
             }
             retries.after(&error).await;

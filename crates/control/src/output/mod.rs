@@ -138,7 +138,7 @@ impl Output {
         Ok(files)
     }
 
-    /// Those that readers see. They skip hidden names, such as the claim of a job inside this output.
+    /// Returns the output's files that readers see. They skip hidden names, such as the claim of a job inside this output.
     async fn visible_files(&self, io: &Io) -> Result<Vec<Object>, Error> {
         let mut files = self.files(io).await?;
         files.retain(|file| !file.path.starts_with('.') && !file.path.contains("/."));

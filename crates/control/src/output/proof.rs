@@ -23,7 +23,7 @@ pub(super) fn vanished(output: &Output, path: &str) -> Error {
     Error::Unavailable(format!("{} has gone since it was listed", output.url_of(path)))
 }
 
-/// Machines may see different versions of one file, so that alone proves nothing. Gives `None` if the file has vanished.
+/// Machines may see different versions of one file, so that alone proves nothing. Returns `None` if the file has vanished.
 pub(super) async fn is_altered(
     io: &Io,
     output: &Output,

@@ -21,7 +21,7 @@ use lockstep_store::{Error, Object};
 use super::proof::{
     Listing, altered, by_path, has_content_of, is_altered, is_copy_of, unless_vanished, vanished,
 };
-use super::retry::{LISTING_LAG, MOST_COPIES_AT_ONCE, PATIENCE, is_refusal, outlast};
+use super::retry::{LISTING_LAG, MOST_COPIES_AT_ONCE, TIMEOUT, is_refusal, outlast};
 use super::tenure::Tenure;
 use super::{Output, published_name, receipt};
 use crate::fingerprint;
@@ -29,7 +29,7 @@ use crate::io::{Io, Pending, Streak};
 use crate::ledger::{Commit, Fingerprint};
 
 /// How long a job waits for a copy that has failed, and for an upload that is gone.
-const LOSS_PATIENCE: Duration = Duration::from_secs(20);
+const LOSS_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Lets a committed job be cancelled after all, for as long as its storage refuses the first part.
 #[derive(Clone, Default)]
@@ -41,7 +41,7 @@ impl Escape {
     }
 }
 
-/// For a job that was cancelled after its commit. Fails unless nothing is published and nothing can be any more,
+/// Withdraws the output of a job that was cancelled after its commit. Fails unless nothing is published and nothing can be any more,
 /// since a copy may have been on its way, or a deposed leader may have the rights that this one lacks.
 pub(crate) async fn withdraw(io: Io, output: Output, key: JobKey) -> Result<(), Error> {
     let check = || async {
@@ -79,14 +79,14 @@ struct Copy<'a> {
     part: &'a Part,
 }
 
-/// Its steps give up only on proof that these files can never be a whole output, or after their [`PATIENCE`], since
+/// Its steps give up only on proof that these files can never be a whole output, or after their [`TIMEOUT`], since
 /// the log has promised that they will be.
 pub(crate) struct Publication<'a> {
     io: &'a Io,
     tenure: &'a Tenure,
     output: &'a Output,
     staging: String,
-    /// In the order of their names.
+    /// The parts are in the order of their names.
     parts: Vec<Copy<'a>>,
     /// The path of `_SUCCESS`.
     marker: String,
@@ -125,15 +125,15 @@ impl<'a> Publication<'a> {
                 }
                 continue;
             };
-            let (what, patience) = match found.get(&lacking.to) {
+            let (what, timeout) = match found.get(&lacking.to) {
                 Some(it) => {
                     (format!("has {} bytes instead of {}", it.bytes, lacking.part.bytes), 5 * LISTING_LAG)
                 }
-                None => ("is missing".to_owned(), PATIENCE),
+                None => ("is missing".to_owned(), TIMEOUT),
             };
             let error = Error::Unavailable(format!("{} {what}", self.output.url_of(&lacking.to)));
             lacking_since.take_if(|(to, _)| *to != &lacking.to);
-            if self.io.now() > lacking_since.get_or_insert((&lacking.to, self.io.now())).1 + patience {
+            if self.io.now() > lacking_since.get_or_insert((&lacking.to, self.io.now())).1 + timeout {
                 return Err(Setback::Loss(error));
             }
             retries.after(&error).await;
@@ -179,7 +179,7 @@ impl<'a> Publication<'a> {
     }
 
     /// A link shares its source's version. A copy in a bucket need not, but nothing there is changed in place, so it is
-    /// sound if its source still is, and if publishing it again finds that it has not been replaced. Gives a part that
+    /// sound if its source still is, and if publishing it again finds that it has not been replaced. Returns a part that
     /// has vanished before it could be checked.
     async fn check_seals(&self, published: &Listing) -> Result<Option<&Copy<'a>>, Setback> {
         let mut staged = Listing::new();
@@ -234,14 +234,13 @@ impl<'a> Publication<'a> {
             } else if is_refusal(error) {
                 self.escape.0.set(self.survey().await?.is_empty());
             }
-            let loss = find(|it| matches!(it, Error::Corrupt(_))).map(|(_, loss)| (loss, LOSS_PATIENCE));
-            let loss =
-                loss.or(find(|it| matches!(it, Error::Changed(_))).map(|(_, doubt)| (doubt, PATIENCE)));
-            let is_lost = losses.exceeds(self.io, loss.is_some(), loss.map_or(PATIENCE, |(_, limit)| limit));
+            let loss = find(|it| matches!(it, Error::Corrupt(_))).map(|(_, loss)| (loss, LOSS_TIMEOUT));
+            let loss = loss.or(find(|it| matches!(it, Error::Changed(_))).map(|(_, doubt)| (doubt, TIMEOUT)));
+            let is_lost = losses.exceeds(self.io, loss.is_some(), loss.map_or(TIMEOUT, |(_, limit)| limit));
             if let Some((loss, _)) = loss.filter(|_| is_lost) {
                 return Err(Setback::Loss(loss.clone()));
             }
-            if refusals.exceeds(self.io, is_refusal(error), PATIENCE) {
+            if refusals.exceeds(self.io, is_refusal(error), TIMEOUT) {
                 return Err(self.output.incomplete(error).into());
             }
             retries.after(error).await;
@@ -293,7 +292,7 @@ impl<'a> Publication<'a> {
         Ok(unpublished)
     }
 
-    /// Gives the copies that failed.
+    /// Returns the copies that failed.
     async fn try_each<'c>(&self, copies: Vec<&'c Copy<'c>>) -> Vec<(&'c Copy<'c>, Error)> {
         let store = self.output.parent(self.io);
         let start = |copy: &'c Copy<'c>| (store.publish(&copy.from, copy.to.clone()), copy);

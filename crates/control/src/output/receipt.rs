@@ -30,7 +30,7 @@ pub(crate) struct Receipt {
     origins: Option<u64>,
     /// A hash of their names and checksums, if each has one.
     checksums: Option<u64>,
-    /// Of the files that the job has read.
+    /// The fingerprint of the files that the job has read.
     pub input: Option<Fingerprint>,
     pub vertices: u64,
     pub edges: u64,
@@ -149,7 +149,7 @@ async fn is_left_by(io: &Io, output: &Output, key: JobKey) -> bool {
     read(io, &output.by_name()).await.is_ok_and(|label| label.is_some_and(|(_, it)| it.key == key))
 }
 
-/// Gives the label of the output's marker, if it has one.
+/// Returns the label of the output's marker, if it has one.
 pub(super) async fn read(io: &Io, output: &Output) -> Result<Option<(String, Receipt)>, Error> {
     let label = output.parent(io).label(&output.path_of(SUCCESS)).await?;
     Ok(serde_json::from_slice(&label).ok())

@@ -26,29 +26,34 @@ use crate::ledger::{Commit, Retraction};
 const ERASER: &str = "eraser";
 const NOTICE: &str = "Lockstep is removing this file";
 
-pub(crate) enum Cause {
+pub(crate) enum RetractionCause {
     Loss(Error),
     /// This try has not left the output empty.
     Unfinished(Retraction),
 }
 
-/// Gives the retraction to log, with a new eraser. Fails unless each file in the output came from this commit.
+/// Returns the retraction to log, with a new eraser. Fails unless each file in the output came from this commit.
 pub(crate) async fn plan(
     io: &Io,
     tenure: &Tenure,
     commit: &Commit,
-    cause: Cause,
+    cause: RetractionCause,
 ) -> Result<Retraction, Error> {
     let files = io.persist(|| prove_files(io, tenure, commit, &cause)).await?;
     let reason = match cause {
-        Cause::Loss(loss) => abridged(format!("{loss}, so the output is written again")),
-        Cause::Unfinished(earlier) => earlier.reason,
+        RetractionCause::Loss(loss) => abridged(format!("{loss}, so the output is written again")),
+        RetractionCause::Unfinished(earlier) => earlier.reason,
     };
     Ok(Retraction { reason, eraser: stage_eraser(io, tenure).await?, files })
 }
 
-/// Gives the identities of the files in the output. One that vanishes before it is checked gives an outage, and so another listing.
-async fn prove_files(io: &Io, tenure: &Tenure, commit: &Commit, cause: &Cause) -> Result<Vec<u64>, Error> {
+/// Returns the identities of the files in the output. One that vanishes before it is checked gives an outage, and so another listing.
+async fn prove_files(
+    io: &Io,
+    tenure: &Tenure,
+    commit: &Commit,
+    cause: &RetractionCause,
+) -> Result<Vec<u64>, Error> {
     let output = &tenure.output;
     let files = outlast(io, output, || output.visible_files(io)).await?;
     // This comes before the checks, so it cannot name a file that has taken the place of a checked one.
@@ -56,8 +61,8 @@ async fn prove_files(io: &Io, tenure: &Tenure, commit: &Commit, cause: &Cause) -
     let gone = || Error::Unavailable(format!("a file in {} has gone since it was listed", output.url));
     let identities = outlast(io, output, look).await?.ok_or_else(gone)?;
     match cause {
-        Cause::Loss(loss) => check_own(io, tenure, commit, &files, Some(loss)).await?,
-        Cause::Unfinished(earlier) => {
+        RetractionCause::Loss(loss) => check_own(io, tenure, commit, &files, Some(loss)).await?,
+        RetractionCause::Unfinished(earlier) => {
             let mut unknown = Vec::new();
             for (file, identity) in files.iter().zip(&identities) {
                 let look = || async { unless_vanished(is_left_by(io, output, commit, file).await) };
@@ -71,7 +76,7 @@ async fn prove_files(io: &Io, tenure: &Tenure, commit: &Commit, cause: &Cause) -
     Ok(identities)
 }
 
-/// Gives a number for each file that no other of its name has. In a bucket, equal files have equal versions.
+/// Returns a number for each file that no other of its name has. In a bucket, equal files have equal versions.
 async fn identify(io: &Io, output: &Output, commit: &Commit, files: &[Object]) -> Result<Vec<u64>, Error> {
     let mut identities = Vec::from_iter(files.iter().map(fingerprint::of_file));
     if commit.parts.iter().all(|part| part.origin.is_none()) {
@@ -156,7 +161,7 @@ async fn check_own(
     Ok(())
 }
 
-/// Gives the folder of a new eraser. Like a marker, it has a name of its own in each try.
+/// Returns the folder of a new eraser. Like a marker, it has a name of its own in each try.
 async fn stage_eraser(io: &Io, tenure: &Tenure) -> Result<String, Error> {
     let staging = io.store(&tenure.output.staging_url(tenure.key));
     tenure
@@ -169,7 +174,7 @@ async fn stage_eraser(io: &Io, tenure: &Tenure) -> Result<String, Error> {
         .await
 }
 
-/// Gives whether the output is empty now that the eraser is gone. If not, it takes another.
+/// Returns whether the output is empty now that the eraser is gone. If not, it takes another.
 pub(crate) async fn carry_out(
     io: &Io,
     tenure: &Tenure,

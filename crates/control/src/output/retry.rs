@@ -16,7 +16,7 @@ pub(super) const LISTING_LAG: Duration = Duration::from_secs(2);
 
 /// How long a committed job outlasts errors that should be final. Rights may be restored, and S3 denies knowing an
 /// upload for as long as it is completing it, which can take minutes.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(15 * 60);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(15 * 60);
 
 /// Tries a step of a job that has its answer until it succeeds, or has been refused for too long.
 pub(super) async fn outlast<T, F: Future<Output = Result<T, Error>>>(
@@ -25,7 +25,7 @@ pub(super) async fn outlast<T, F: Future<Output = Result<T, Error>>>(
     try_once: impl FnMut() -> F,
 ) -> F::Output {
     let mut refusals = Streak::default();
-    let is_final = |error: &Error| refusals.exceeds(io, is_refusal(error), PATIENCE);
+    let is_final = |error: &Error| refusals.exceeds(io, is_refusal(error), TIMEOUT);
     io.retry_unless(is_final, try_once).await.map_err(|error| output.incomplete(&error))
 }
 

@@ -15,11 +15,11 @@ use crate::ledger::JobRecord;
 use crate::log::foreign::{self, Fate};
 
 /// When racers see each other, the one with the lowest key waits this long for the others to give up.
-const RACE_PATIENCE: Duration = Duration::from_secs(2);
+const RACE_TIMEOUT: Duration = Duration::from_secs(2);
 const RACE_RECHECK: Duration = Duration::from_millis(100);
 
 /// How long a claimant's store may be down before its claim is taken to stand.
-const CLAIMANT_PATIENCE: Duration = Duration::from_secs(75);
+const CLAIMANT_TIMEOUT: Duration = Duration::from_secs(75);
 
 /// An operator writes this in place of a claim whose cluster is gone, and the next job then releases it.
 const ABANDONED: &str = "abandoned";
@@ -94,7 +94,7 @@ pub(super) async fn check_unclaimed(io: &Io, output: &Output) -> Result<(), Erro
 
 /// Refuses if another job holds the folder, or has a better right to it than the job with this key.
 pub(super) async fn check_unrivalled(io: &Io, output: &Output, key: JobKey) -> Result<(), Error> {
-    let deadline = io.now() + RACE_PATIENCE;
+    let deadline = io.now() + RACE_TIMEOUT;
     while let Some(rival) = first_rival(io, output, Some(key)).await? {
         if rival.key < key || io.now() >= deadline {
             return Err(rival.refusal(output, output));
@@ -111,9 +111,9 @@ pub(super) async fn check_not_nested(io: &Io, output: &Output) -> Result<(), Err
     // Our rights often end somewhere above the output, which is no error.
     for (outer, names) in outers.iter().zip(io.ask_each(&outers, usize::MAX, |it| it.companions(io)).await) {
         // These folders may be strangers', so nothing is deleted there, and all their claims share one deadline.
-        let deadline = io.now() + CLAIMANT_PATIENCE;
+        let deadline = io.now() + CLAIMANT_TIMEOUT;
         for key in keys(&if_readable(names)?.unwrap_or_default(), CLAIM_PREFIX) {
-            if let Liveness::Live(rival) = judge(io, outer, key, deadline).await? {
+            if let ClaimantLiveness::Live(rival) = judge(io, outer, key, deadline).await? {
                 return Err(rival.refusal(output, outer));
             }
         }
@@ -131,30 +131,32 @@ pub(super) async fn check_not_nested(io: &Io, output: &Output) -> Result<(), Err
 async fn first_rival(io: &Io, output: &Output, own: Option<JobKey>) -> Result<Option<Rival>, Error> {
     let names = io.persist(|| output.companions(io)).await?;
     for key in keys(&names, CLAIM_PREFIX).into_iter().filter(|key| Some(*key) != own) {
-        match judge(io, output, key, io.now() + CLAIMANT_PATIENCE).await? {
-            Liveness::Live(rival) => return Ok(Some(rival)),
-            Liveness::Stale(submission) => {
+        match judge(io, output, key, io.now() + CLAIMANT_TIMEOUT).await? {
+            ClaimantLiveness::Live(rival) => return Ok(Some(rival)),
+            ClaimantLiveness::Stale(submission) => {
                 tracing::info!("breaking the stale claim {}", output.url_of(&output.claim(key)));
                 release(io, output, key, submission).await?;
             }
-            Liveness::Gone => {}
+            ClaimantLiveness::Gone => {}
         }
     }
     Ok(None)
 }
 
-enum Liveness {
+enum ClaimantLiveness {
     Live(Rival),
     /// Every ground for this is for ever, so it does no harm to act on it much later.
     Stale(Option<SubmissionKey>),
     Gone,
 }
 
-async fn judge(io: &Io, output: &Output, key: JobKey, deadline: Tick) -> Result<Liveness, Error> {
+async fn judge(io: &Io, output: &Output, key: JobKey, deadline: Tick) -> Result<ClaimantLiveness, Error> {
     let store = output.parent(io);
     let claim = match io.persist(|| store.peek(&output.claim(key), MOST_CLAIM_BYTES)).await {
-        Err(Error::NotFound(_)) => return Ok(Liveness::Gone),
-        Ok(content) if content.trim_ascii() == ABANDONED.as_bytes() => return Ok(Liveness::Stale(None)),
+        Err(Error::NotFound(_)) => return Ok(ClaimantLiveness::Gone),
+        Ok(content) if content.trim_ascii() == ABANDONED.as_bytes() => {
+            return Ok(ClaimantLiveness::Stale(None));
+        }
         content => serde_json::from_slice::<Claim>(&content?).ok(),
     };
     let (holder, fate) = match &claim {
@@ -165,8 +167,8 @@ async fn judge(io: &Io, output: &Output, key: JobKey, deadline: Tick) -> Result<
         None => ("an unknown job".to_owned(), Fate::MayBeOpen),
     };
     Ok(match fate {
-        Fate::Ended => Liveness::Stale(claim.and_then(|it| it.submission)),
-        fate => Liveness::Live(Rival { key, holder, is_unrecorded: fate == Fate::Unrecorded }),
+        Fate::Ended => ClaimantLiveness::Stale(claim.and_then(|it| it.submission)),
+        fate => ClaimantLiveness::Live(Rival { key, holder, is_unrecorded: fate == Fate::Unrecorded }),
     })
 }
 

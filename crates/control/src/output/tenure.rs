@@ -7,7 +7,7 @@ use lockstep_protocol::JobKey;
 use lockstep_store::Error;
 use lockstep_store::outputs::SUCCESS;
 
-use super::retry::{PATIENCE, outlast};
+use super::retry::{TIMEOUT, outlast};
 use super::rivals::{Claim, check_not_nested, check_unrivalled};
 use super::{Output, receipt};
 use crate::config::Config;
@@ -115,7 +115,7 @@ impl Tenure {
                 read_only_since = None;
                 self.output.make_staging(&io, self.key).await.ok();
             } else if let Err(refusal @ Error::Refused(_)) = self.reclaim(&io).await
-                && (!refusal.is_read_only() || io.now() > *read_only_since.get_or_insert(io.now()) + PATIENCE)
+                && (!refusal.is_read_only() || io.now() > *read_only_since.get_or_insert(io.now()) + TIMEOUT)
             {
                 return refusal;
             }

@@ -65,7 +65,7 @@ fn is_part(name: &str) -> bool {
         && formats.iter().any(|it| it.extension() == extension)
 }
 
-/// Gives the tag of the upload that this one is a witness of.
+/// Returns the tag of the upload that this one is a witness of.
 fn subject<'a>(output: &Output, upload: &'a IncompleteUpload) -> Option<&'a str> {
     upload.path[output.name.len()..].strip_prefix('/')?.strip_prefix(WITNESS_PREFIX)
 }

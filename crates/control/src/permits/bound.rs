@@ -22,13 +22,13 @@ const WORTHWHILE_GAIN: f64 = 1.25;
 pub(super) struct Bound {
     limit: usize,
     /// This is `None` if the operator has fixed the limit.
-    trial: Option<Trial>,
+    trial: Option<BoundTrial>,
     last_result: Option<Throughput>,
 }
 
 /// The transfers that have begun and ended under the present limit while others waited.
 #[derive(Default)]
-struct Trial {
+struct BoundTrial {
     began: Option<Tick>,
     transfers: usize,
     bytes: u64,
@@ -44,7 +44,7 @@ struct Throughput {
 impl Bound {
     pub fn new(fixed: Option<u32>) -> Bound {
         let limit = fixed.map_or(FIRST, |limit| limit.max(1) as usize);
-        Bound { limit, trial: fixed.is_none().then(Trial::default), last_result: None }
+        Bound { limit, trial: fixed.is_none().then(BoundTrial::default), last_result: None }
     }
 
     /// The bound while the running jobs have so many `members`.
@@ -74,7 +74,7 @@ impl Bound {
             Some(_) => limit < ceiling(members),
         };
         self.limit = if goes_up { 2 * limit } else { limit / 2 }.clamp(LEAST, ceiling(members));
-        *trial = Trial { began: Some(now), ..Trial::default() };
+        *trial = BoundTrial { began: Some(now), ..BoundTrial::default() };
     }
 }
 

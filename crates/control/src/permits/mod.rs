@@ -1,4 +1,5 @@
-//! Permits to move saved state, so that a whole cluster never floods the store at once.
+//! A cluster-wide FIFO semaphore for transfers of checkpoints and saved graphs. It limits how many workers use the store
+//! at once, and their total bandwidth. A *permit* lets one worker make one transfer.
 //!
 //! Invariant: this leader never grants a permit that takes the holders past the limit, or their rates
 //! past the total. Members are served in the order in which they asked. Passing one permit on takes a
@@ -21,7 +22,7 @@ pub(crate) enum Requester {
     Executor(Incarnation),
 }
 
-/// One wish for one permit. A loss ends it, and so frees the permit. A new attempt ends an executor's too.
+/// One request for one permit. A loss ends it, and so frees the permit. A new attempt ends an executor's too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Transfer {
     Segment(Incarnation),
@@ -43,14 +44,14 @@ impl Transfer {
 }
 
 /// With the permit that the member says it has, perhaps from another leader.
-pub(crate) type Wish = (Transfer, Option<Permit>);
+pub(crate) type PermitRequest = (Transfer, Option<Permit>);
 
 pub(super) struct Permits {
     bound: Bound,
     /// How many the running jobs had at the last grant.
     members: usize,
     bytes_per_second: Option<u64>,
-    wishes: FxHashMap<Requester, Transfer>,
+    permit_requests: FxHashMap<Requester, Transfer>,
     holders: BTreeMap<Transfer, Held>,
     /// Those that have ended or been met since they joined it are passed over.
     queue: VecDeque<Transfer>,
@@ -70,32 +71,38 @@ impl Permits {
             bound: Bound::new(limit),
             members: 0,
             bytes_per_second,
-            wishes: FxHashMap::default(),
+            permit_requests: FxHashMap::default(),
             holders: BTreeMap::new(),
             queue: VecDeque::new(),
             peak_holders: 0,
         }
     }
 
-    /// Takes in a worker's report, which has its present wish and the bytes of the last transfer that it ended.
-    pub fn hear(&mut self, now: Tick, requester: Requester, wish: Option<Wish>, last_transfer_bytes: u64) {
-        // A wish that has merely not been granted yet is no sign that the bound is reached.
-        let others_wait = self.wishes.len() > self.holders.len().max(self.limit());
-        if let Some(Held { granted_at: Some(granted_at), .. }) = self.note(requester, wish)
+    /// Takes in a worker's report, which has its present request and the bytes of the last transfer that it ended.
+    pub fn hear(
+        &mut self,
+        now: Tick,
+        requester: Requester,
+        permit_request: Option<PermitRequest>,
+        last_transfer_bytes: u64,
+    ) {
+        // A request that has merely not been granted yet is no sign that the bound is reached.
+        let others_wait = self.permit_requests.len() > self.holders.len().max(self.limit());
+        if let Some(Held { granted_at: Some(granted_at), .. }) = self.note(requester, permit_request)
             && others_wait
         {
             self.bound.measure(granted_at, now, last_transfer_bytes, self.members);
         }
     }
 
-    /// Gives the permit that the worker no longer holds, if there is one.
-    fn note(&mut self, requester: Requester, wish: Option<Wish>) -> Option<Held> {
-        let transfer = wish.map(|(transfer, _)| transfer);
+    /// Returns the permit that the worker no longer holds, if there is one.
+    fn note(&mut self, requester: Requester, permit_request: Option<PermitRequest>) -> Option<Held> {
+        let transfer = permit_request.map(|(transfer, _)| transfer);
         let before = match transfer {
-            Some(transfer) => self.wishes.insert(requester, transfer),
-            None => self.wishes.remove(&requester),
+            Some(transfer) => self.permit_requests.insert(requester, transfer),
+            None => self.permit_requests.remove(&requester),
         };
-        if let Some((transfer, Some(permit))) = wish {
+        if let Some((transfer, Some(permit))) = permit_request {
             self.holders.entry(transfer).or_insert(Held { permit, granted_at: None }).permit = permit;
         }
         if before == transfer {
@@ -105,18 +112,18 @@ impl Permits {
         self.holders.remove(&before?)
     }
 
-    /// Takes in all current wishes, and ends any others.
-    pub fn update(&mut self, wishes: impl Iterator<Item = Wish>) {
+    /// Takes in all current requests, and ends any others.
+    pub fn update(&mut self, permit_requests: impl Iterator<Item = PermitRequest>) {
         let mut current = FxHashSet::default();
-        for wish @ (transfer, _) in wishes {
-            self.note(transfer.requester(), Some(wish));
+        for permit_request @ (transfer, _) in permit_requests {
+            self.note(transfer.requester(), Some(permit_request));
             current.insert(transfer.requester());
         }
-        self.wishes.retain(|requester, _| current.contains(requester));
+        self.permit_requests.retain(|requester, _| current.contains(requester));
         self.holders.retain(|transfer, _| current.contains(&transfer.requester()));
     }
 
-    /// Gives the new holders. A transfer keeps its rate to the end, so each gets the share that holds if
+    /// Returns the new holders. A transfer keeps its rate to the end, so each gets the share that holds if
     /// all `members` ask. The segments of a checkpoint all ask at once, so they also share what would otherwise lie idle.
     pub fn grant(&mut self, now: Tick, members: usize) -> Vec<Incarnation> {
         self.members = members;
@@ -125,7 +132,7 @@ impl Permits {
         while self.has_room_for(share)
             && let Some(transfer) = self.queue.pop_front()
         {
-            if self.wishes.get(&transfer.requester()) == Some(&transfer)
+            if self.permit_requests.get(&transfer.requester()) == Some(&transfer)
                 && !self.holders.contains_key(&transfer)
             {
                 let idle =
@@ -145,7 +152,7 @@ impl Permits {
 
     /// Returns how many workers have a segment to upload. They need not be members of any job.
     pub fn uploaders(&self) -> usize {
-        self.wishes.keys().filter(|requester| matches!(requester, Requester::Worker(_))).count()
+        self.permit_requests.keys().filter(|requester| matches!(requester, Requester::Worker(_))).count()
     }
 
     pub fn held_for(&self, transfer: Transfer) -> Option<Permit> {
@@ -168,9 +175,9 @@ impl Permits {
         self.peak_holders as u32
     }
 
-    /// Returns an equal part of the free bandwidth for each wish that waits, with one `share` kept for the next to come.
+    /// Returns an equal part of the free bandwidth for each request that waits, with one `share` kept for the next to come.
     fn idle_share(&self, share: u64) -> u64 {
-        let waiting = self.wishes.len().saturating_sub(self.holders.len()).max(1);
+        let waiting = self.permit_requests.len().saturating_sub(self.holders.len()).max(1);
         self.free_bytes_per_second().unwrap_or(0).saturating_sub(share) / waiting as u64
     }
 
@@ -210,16 +217,16 @@ mod tests {
     fn members_that_all_fit_within_the_bound_never_lower_it() {
         const MEMBERS: usize = 32;
         let (mut permits, mut now) = (Permits::new(None, None), Tick::default());
-        let wish = |worker, number| {
+        let permit_request = |worker, number| {
             Some((Transfer::OfMember { worker, job: JobKey(1), attempt: Attempt(1), number }, None))
         };
         let (one, other) = (Incarnation(1), Incarnation(2));
         // One transfer always ends just after another member has asked, and before the next grant.
         for number in 0..200 {
-            permits.hear(now, Requester::Executor(one), wish(one, number), 1000);
+            permits.hear(now, Requester::Executor(one), permit_request(one, number), 1000);
             permits.grant(now, MEMBERS);
             now = now + Duration::from_secs(1);
-            permits.hear(now, Requester::Executor(other), wish(other, number), 1000);
+            permits.hear(now, Requester::Executor(other), permit_request(other, number), 1000);
             permits.hear(now, Requester::Executor(one), None, 1000);
             permits.grant(now, MEMBERS);
             permits.hear(now, Requester::Executor(other), None, 1000);

@@ -12,7 +12,7 @@ use std::time::Duration;
 use lockstep_protocol::{CoordinatorId, FromCoordinator, Term, ToCoordinator, WorkerInfo};
 
 use super::action::{Action, Outbox};
-use super::lineage::Verdict;
+use super::lineage::LineageVerdict;
 use crate::io::{Io, Task};
 use crate::periods::{heartbeat_interval, stall_time};
 use crate::{ConnectionId, Tick};
@@ -37,7 +37,7 @@ impl Dialler {
     }
 }
 
-pub(super) struct Contact {
+pub(super) struct CoordinatorContact {
     pub coordinator: CoordinatorId,
     address: String,
     /// The connection that carries reports. It is `None` from its close until the replacement is answered.
@@ -54,18 +54,18 @@ pub(super) struct Contact {
     /// When the last report went out, and whom it claimed to follow.
     pub reported: Option<(Tick, Option<Term>)>,
     /// Asks the store about a coordinator whose directives are not being obeyed.
-    pub inquiry: Option<Task<Verdict>>,
+    pub inquiry: Option<Task<LineageVerdict>>,
 }
 
-impl Contact {
+impl CoordinatorContact {
     pub fn dial(
         io: &Io,
         coordinator: CoordinatorId,
         address: &str,
         dialler: &mut Dialler,
         outbox: &mut Outbox,
-    ) -> Contact {
-        Contact {
+    ) -> CoordinatorContact {
+        CoordinatorContact {
             coordinator,
             address: address.to_owned(),
             connection: Some(dialler.dial(coordinator, address, outbox)),

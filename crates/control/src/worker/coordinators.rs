@@ -1,7 +1,7 @@
 //! A worker's connections to coordinators.
 //!
 //! A worker that lacks a sure leader dials every coordinator that has a beacon, and stays connected to
-//! the standbys, so whichever takes over has it at once. Each is a [`Contact`], which outlasts its connections.
+//! the standbys, so whichever takes over has it at once. Each is a [`CoordinatorContact`], which outlasts its connections.
 //!
 //! A backup names the live cluster's leader too. So a worker that sees its leader's beacon stand still, and has never seen it
 //! change, is not sure of that leader. It obeys, since its mount may only be caching, but goes over to a leader of its own store.
@@ -16,8 +16,8 @@ use lockstep_protocol::{
 use lockstep_store::Error;
 
 use super::action::{Action, Outbox};
-use super::contact::{Contact, Dialler};
-use super::lineage::{self, Lineage, Verdict};
+use super::contact::{CoordinatorContact, Dialler};
+use super::lineage::{self, Lineage, LineageVerdict};
 use crate::io::{Io, Task};
 use crate::periods::{beat_interval, heartbeat_interval, report_gap, search_spread};
 use crate::{ConnectionId, Tick};
@@ -32,7 +32,7 @@ const FIRST_SEARCH_DELAY: Duration = Duration::from_millis(4);
 /// to the next is up to this many times what the first took.
 const SPACING_PER_SEARCH: u32 = 16;
 
-/// By their paths in the store. A beacon's coordinator and address never change, so each is read once.
+/// Beacons, keyed by their paths in the store. A beacon's coordinator and address never change, so each is read once.
 type Beacons = BTreeMap<String, Beacon>;
 
 pub(super) struct Coordinators {
@@ -48,11 +48,11 @@ pub(super) struct Coordinators {
     lookup_began: Tick,
     /// `None` while there is a sure leader.
     next_search: Option<Tick>,
-    contacts: BTreeMap<CoordinatorId, Contact>,
-    /// Of the last directive that was obeyed.
+    contacts: BTreeMap<CoordinatorId, CoordinatorContact>,
+    /// The lineage of the last directive that was obeyed.
     lineage: Option<Lineage>,
-    leader: Option<Leader>,
-    view: View,
+    leader: Option<KnownLeader>,
+    view: StoreView,
     /// Gives whether the leader's beacon has changed since it was first read, unless the store does not answer.
     beat_check: Option<(CoordinatorId, Task<Option<bool>>)>,
     /// Whether the leader should have a report now.
@@ -66,14 +66,14 @@ pub(super) struct Coordinators {
 }
 
 #[derive(Clone, Copy)]
-struct Leader {
+struct KnownLeader {
     coordinator: CoordinatorId,
     in_doubt: bool,
 }
 
 /// What is known of whether this worker reads the store that its leaders write to.
 #[derive(Clone, Copy, PartialEq)]
-enum View {
+enum StoreView {
     Unknown,
     MayBeCopy,
     Live,
@@ -95,7 +95,7 @@ impl Coordinators {
             contacts: BTreeMap::new(),
             lineage: None,
             leader: None,
-            view: View::Unknown,
+            view: StoreView::Unknown,
             beat_check: None,
             has_news: false,
             common,
@@ -122,14 +122,14 @@ impl Coordinators {
         })
     }
 
-    fn lately_heard_leader(&self) -> Option<Leader> {
+    fn lately_heard_leader(&self) -> Option<KnownLeader> {
         self.leader.filter(|leader| {
             !self.io.has_reached(self.contacts[&leader.coordinator].heard_at + self.failure_timeout / 2)
         })
     }
 
     fn has_sure_leader(&self) -> bool {
-        self.view != View::MayBeCopy && self.lately_heard_leader().is_some_and(|leader| !leader.in_doubt)
+        self.view != StoreView::MayBeCopy && self.lately_heard_leader().is_some_and(|leader| !leader.in_doubt)
     }
 
     pub fn report_soon(&mut self) {
@@ -151,7 +151,7 @@ impl Coordinators {
         self.report_soon();
     }
 
-    /// Gives a directive only if it is to be obeyed.
+    /// Returns a directive only if it is to be obeyed.
     pub fn receive(
         &mut self,
         connection: ConnectionId,
@@ -175,7 +175,7 @@ impl Coordinators {
                     }
                     return None;
                 }
-                let leader = Leader { coordinator, in_doubt: directive.in_doubt };
+                let leader = KnownLeader { coordinator, in_doubt: directive.in_doubt };
                 if self.leader.replace(leader).is_none_or(|before| before.coordinator != coordinator) {
                     tracing::debug!("following the leader of term {}", directive.term);
                     self.report_soon();
@@ -218,8 +218,8 @@ impl Coordinators {
             self.contacts.values_mut().filter_map(|contact| Task::take_result(&mut contact.inquiry));
         let term = self.lineage.map(|lineage| lineage.term);
         let Some((lineage, is_afresh)) = verdicts.find_map(|verdict| match verdict {
-            Verdict::Follow(lineage) if Some(lineage.term) > term => Some((lineage, false)),
-            Verdict::BeginAfresh(lineage) => Some((lineage, true)),
+            LineageVerdict::Follow(lineage) if Some(lineage.term) > term => Some((lineage, false)),
+            LineageVerdict::BeginAfresh(lineage) => Some((lineage, true)),
             _ => None,
         }) else {
             return false;
@@ -259,7 +259,7 @@ impl Coordinators {
 
     fn check_view(&mut self, leader: Option<CoordinatorId>) {
         self.beat_check.take_if(|(checked, _)| Some(*checked) != leader);
-        let Some(leader) = leader.filter(|_| self.view != View::Live) else { return };
+        let Some(leader) = leader.filter(|_| self.view != StoreView::Live) else { return };
         let (_, check) = self.beat_check.get_or_insert_with(|| {
             let (store, path) = (self.io.store(&self.store_url), Beacon::path(leader));
             let first_beat = self.beacons.get(&path).map(|beacon| beacon.beat);
@@ -277,9 +277,9 @@ impl Coordinators {
         let Some(&has_changed) = check.poll() else { return };
         self.beat_check = None;
         match has_changed {
-            Some(true) => self.view = View::Live,
+            Some(true) => self.view = StoreView::Live,
             Some(false) => {
-                self.view = View::MayBeCopy;
+                self.view = StoreView::MayBeCopy;
                 self.complain(format!(
                     "the leader's beacon does not change in {}, so this may be a copy of its store; this worker \
                      follows that leader until it finds another there",
@@ -342,7 +342,7 @@ impl Coordinators {
 
     fn dial_each(&mut self, coordinators: &[(CoordinatorId, String)], outbox: &mut Outbox) {
         for (id, address) in coordinators {
-            let dial = || Contact::dial(&self.io, *id, address, &mut self.dialler, outbox);
+            let dial = || CoordinatorContact::dial(&self.io, *id, address, &mut self.dialler, outbox);
             self.contacts.entry(*id).or_insert_with(dial);
         }
     }

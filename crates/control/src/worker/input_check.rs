@@ -6,15 +6,15 @@ use lockstep_store::Error;
 use crate::io::{Answer, Io, Operation, Task};
 
 #[derive(Default)]
-pub(super) struct InputCheck {
+pub(super) struct InputRecheck {
     store_url: String,
     listing_path: String,
     task: Option<Task<InputView>>,
 }
 
-impl InputCheck {
-    pub fn new(store_url: &str, setup: &JobSetup) -> InputCheck {
-        InputCheck { store_url: store_url.to_owned(), listing_path: setup.listing.clone(), task: None }
+impl InputRecheck {
+    pub fn new(store_url: &str, setup: &JobSetup) -> InputRecheck {
+        InputRecheck { store_url: store_url.to_owned(), listing_path: setup.listing.clone(), task: None }
     }
 
     /// Compares the input with its listing, unless that has been begun.

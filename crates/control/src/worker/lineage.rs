@@ -24,7 +24,7 @@ pub(super) struct Lineage {
 
 /// What the store says of a leader that has not shown itself to be a successor.
 #[derive(Clone, Copy)]
-pub(super) enum Verdict {
+pub(super) enum LineageVerdict {
     /// It has been deposed, or the store does not answer.
     Ignore,
     /// It is a successor, after more terms than it names.
@@ -53,15 +53,15 @@ pub(super) async fn judge(
     known: Lineage,
     other: Lineage,
     pause: Duration,
-) -> Verdict {
+) -> LineageVerdict {
     let holds = |lineage: Lineage| log::holds(&io, &store_url, lineage.log);
     let is_other_there = holds(other).await == Ok(true);
     match holds(known).await {
-        Ok(false) if is_other_there && holds(other).await == Ok(true) => Verdict::BeginAfresh(other),
-        Ok(true) if is_other_there && other.term > known.term => Verdict::Follow(other),
+        Ok(false) if is_other_there && holds(other).await == Ok(true) => LineageVerdict::BeginAfresh(other),
+        Ok(true) if is_other_there && other.term > known.term => LineageVerdict::Follow(other),
         _ => {
             io.sleep(pause).await;
-            Verdict::Ignore
+            LineageVerdict::Ignore
         }
     }
 }

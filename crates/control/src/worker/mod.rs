@@ -15,22 +15,22 @@ mod contact;
 mod coordinators;
 mod input_check;
 mod lineage;
-mod post;
+mod supervisor;
 mod verifier;
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use lockstep_checkpoint::keeper::{self, Keeper, Room};
+use lockstep_checkpoint::keeper::{self, DiskRoom, Keeper};
 use lockstep_protocol::{
-    Build, Directive, FromCoordinator, Incarnation, JobId, JobKey, KeptFiles, Phase, Progress, Reached,
-    Report, Resources, Trouble, WorkerInfo,
+    Build, Directive, FailureReason, FromCoordinator, Incarnation, JobId, JobKey, KeptFiles, Phase, Progress,
+    Reached, Report, Resources, WorkerInfo,
 };
 
 use self::action::Outbox;
 pub use self::action::{Action, ExecutorId};
 use self::coordinators::Coordinators;
-use self::post::Post;
+use self::supervisor::Supervisor;
 use self::verifier::Verifier;
 use crate::io::{Io, OperationId, Outcome};
 use crate::{ConnectionId, Machine, Tick};
@@ -93,8 +93,8 @@ pub struct Worker {
     verifier: Verifier,
     /// What the state directory was last told.
     reached: Option<Reached>,
-    post: Option<Post>,
-    parked: Option<Post>,
+    supervisor: Option<Supervisor>,
+    parked: Option<Supervisor>,
     directed_at: Tick,
     /// See [`Directive::lease_ends`].
     lease_ends: Tick,
@@ -137,7 +137,7 @@ impl Worker {
                 scratch_bytes,
                 build,
             },
-            post: None,
+            supervisor: None,
             parked: None,
             directed_at: io.now(),
             lease_ends: now,
@@ -151,7 +151,7 @@ impl Worker {
 
     /// The executor that should get the socket of a peer that asks for this job.
     pub fn executor_for(&self, job: JobKey) -> Option<ExecutorId> {
-        self.post.as_ref().filter(|post| post.job() == job)?.executor()
+        self.supervisor.as_ref().filter(|supervisor| supervisor.job() == job)?.executor()
     }
 
     pub fn resources(&self) -> &Resources {
@@ -165,14 +165,14 @@ impl Worker {
 
     /// Its part in its job, if it has one.
     pub fn progress(&self) -> Option<Progress> {
-        self.post.as_ref().map(|post| post.work().progress)
+        self.supervisor.as_ref().map(|supervisor| supervisor.work().progress)
     }
 
     /// Returns what the executors leave for kept files. Those now take `memory_bytes`, which count in the executors' peaks.
-    pub fn room_for_files(&self, memory_bytes: u64) -> Room {
-        let shares = || self.post.iter().chain(&self.parked).map(Post::share);
+    pub fn room_for_files(&self, memory_bytes: u64) -> DiskRoom {
+        let shares = || self.supervisor.iter().chain(&self.parked).map(Supervisor::share);
         let peak_bytes = shares().map(|it| it.peak_memory_bytes).sum::<u64>().saturating_sub(memory_bytes);
-        Room {
+        DiskRoom {
             disk_bytes: self
                 .resources
                 .scratch_bytes
@@ -192,46 +192,49 @@ impl Worker {
         self.lease_ends = Tick(directive.lease_ends);
         self.verifier.obey(&self.io, &self.resources.store_url, directive.files.verify.clone());
         self.keeper.obey(directive.files);
-        let job = directive.duty.map(|duty| duty.job);
-        let job_of = |post: &Option<Post>| post.as_ref().map(Post::job);
+        let job = directive.job_directive.map(|job_directive| job_directive.job);
+        let job_of = |supervisor: &Option<Supervisor>| supervisor.as_ref().map(Supervisor::job);
         if (job.is_some() && job_of(&self.parked) == job)
-            || (directive.lender.is_some() && job_of(&self.post) == directive.lender)
+            || (directive.lender.is_some() && job_of(&self.supervisor) == directive.lender)
         {
-            std::mem::swap(&mut self.post, &mut self.parked);
+            std::mem::swap(&mut self.supervisor, &mut self.parked);
             self.coordinators.report_soon();
         }
         if let Some(parked) = self.parked.take_if(|parked| Some(parked.job()) != directive.lender) {
             parked.leave(&mut self.outbox);
         }
-        let is_kept = |post: &mut Post| {
-            Some(post.job()) == job && directive.assignment.as_ref().is_none_or(|next| post.leads_up_to(next))
+        let is_kept = |supervisor: &mut Supervisor| {
+            Some(supervisor.job()) == job
+                && directive.assignment.as_ref().is_none_or(|next| supervisor.leads_up_to(next))
         };
-        if let Some(post) = self.post.take_if(|post| !is_kept(post)) {
-            post.span().in_scope(|| tracing::info!("this worker's part in the job is over"));
-            post.leave(&mut self.outbox);
+        if let Some(supervisor) = self.supervisor.take_if(|supervisor| !is_kept(supervisor)) {
+            supervisor.span().in_scope(|| tracing::info!("this worker's part in the job is over"));
+            supervisor.leave(&mut self.outbox);
             self.coordinators.report_soon();
         }
-        let may_begin = self.leaves_at.is_none() || self.post.as_ref().is_some_and(|post| !post.has_failed());
+        let may_begin = self.leaves_at.is_none()
+            || self.supervisor.as_ref().is_some_and(|supervisor| !supervisor.has_failed());
         if let Some(assignment) = directive.assignment.filter(|_| may_begin) {
-            let post = self.post.get_or_insert_with(|| Post::new(&self.io, &assignment.setup));
-            post.begin(assignment, &self.resources, &mut self.outbox);
+            let supervisor =
+                self.supervisor.get_or_insert_with(|| Supervisor::new(&self.io, &assignment.setup));
+            supervisor.begin(assignment, &self.resources, &mut self.outbox);
             self.coordinators.report_soon();
         }
-        if let (Some(post), Some(duty)) = (&mut self.post, directive.duty) {
-            post.obey(duty, &mut self.outbox);
+        if let (Some(supervisor), Some(job_directive)) = (&mut self.supervisor, directive.job_directive) {
+            supervisor.obey(job_directive, &mut self.outbox);
         }
     }
 
     fn step(&mut self) {
         if self.coordinators.begins_afresh(&mut self.outbox) {
-            self.leave_posts();
+            self.leave_jobs();
         }
-        if let Some(post) = &mut self.post {
-            post.check_executor(self.coordinators.failure_timeout(), &mut self.outbox);
+        if let Some(supervisor) = &mut self.supervisor {
+            supervisor.check_executor(self.coordinators.failure_timeout(), &mut self.outbox);
             if self.io.has_reached(self.directed_at + self.coordinators.failure_timeout()) {
-                post.hold(&mut self.outbox);
+                supervisor.hold(&mut self.outbox);
             }
-            if post.take_news() {
+            if supervisor.take_news() {
                 self.coordinators.report_soon();
             }
         }
@@ -248,39 +251,40 @@ impl Worker {
         if let Some(why) = self.reason_to_leave() {
             return self.leave(why);
         }
-        if let Some(post) = self.post.as_mut().filter(|_| self.leaves_at.is_some()) {
-            post.blame_shutdown();
+        if let Some(supervisor) = self.supervisor.as_mut().filter(|_| self.leaves_at.is_some()) {
+            supervisor.blame_shutdown();
         }
         let verified = self.verifier.verdict();
         let files = || KeptFiles { verified: verified.clone(), ..self.keeper.report() };
-        self.coordinators.step(|| (self.post.as_ref().map(Post::work), files()), &mut self.outbox);
+        self.coordinators
+            .step(|| (self.supervisor.as_ref().map(Supervisor::work), files()), &mut self.outbox);
     }
 
     fn reason_to_leave(&self) -> Option<&'static str> {
         let leaves_at = self.leaves_at?;
         let is_alone = self.io.has_reached(self.in_touch_at + SEARCH_TIME);
-        match &self.post {
+        match &self.supervisor {
             _ if self.io.clock().real >= leaves_at => Some("its time is up"),
             _ if self.keeper.is_needed() && !is_alone => None,
             None => Some("no job needs it"),
-            Some(post) if post.has_failed() => Some("its attempt is over"),
+            Some(supervisor) if supervisor.has_failed() => Some("its attempt is over"),
             Some(_) if is_alone => Some("it has no coordinator to hand over to"),
             Some(_) => None,
         }
     }
 
     fn leave(&mut self, why: &str) {
-        let _span = self.post.as_ref().map(|post| post.span().entered());
+        let _span = self.supervisor.as_ref().map(|supervisor| supervisor.span().entered());
         tracing::info!("this worker leaves: {why}");
-        self.leave_posts();
+        self.leave_jobs();
         self.outbox.push_back(Action::Leave);
     }
 
-    fn leave_posts(&mut self) {
-        [self.post.take(), self.parked.take()]
+    fn leave_jobs(&mut self) {
+        [self.supervisor.take(), self.parked.take()]
             .into_iter()
             .flatten()
-            .for_each(|post| post.leave(&mut self.outbox));
+            .for_each(|supervisor| supervisor.leave(&mut self.outbox));
     }
 }
 
@@ -291,29 +295,29 @@ impl Machine for Worker {
     fn handle(&mut self, now: Tick, event: Event) {
         self.io.advance(now);
         self.io.step_soon();
-        let post = match (&event, &mut self.parked) {
+        let supervisor = match (&event, &mut self.parked) {
             (Event::Progress(id, _) | Event::ExecutorExited(id, _), Some(parked))
                 if parked.executor() == Some(*id) =>
             {
                 Some(parked)
             }
-            _ => self.post.as_mut(),
+            _ => self.supervisor.as_mut(),
         };
-        match (event, post) {
+        match (event, supervisor) {
             (Event::Received(connection, message), _) => {
                 if let Some(directive) = self.coordinators.receive(connection, message, &mut self.outbox) {
                     self.obey(directive);
                 }
             }
-            (Event::Notice, post) => {
-                let _span = post.as_ref().map(|post| post.span().entered());
+            (Event::Notice, supervisor) => {
+                let _span = supervisor.as_ref().map(|supervisor| supervisor.span().entered());
                 tracing::info!("this worker has been given notice");
                 let now = self.io.clock().real;
                 self.leaves_at.get_or_insert(now + self.notice.saturating_sub(TIME_TO_EXIT));
                 self.coordinators.announce_leaving();
             }
-            (Event::Files(keeper::Event::Measured(mut disk)), post) => {
-                disk.own_bytes += post.map_or(0, |post| post.share().scratch_bytes);
+            (Event::Files(keeper::Event::Measured(mut disk)), supervisor) => {
+                disk.own_bytes += supervisor.map_or(0, |supervisor| supervisor.share().scratch_bytes);
                 self.coordinators.note_disk(disk);
             }
             (Event::Files(event), _) => {
@@ -327,21 +331,28 @@ impl Machine for Worker {
             }
             (Event::Closed(connection), _) => self.coordinators.closed(connection),
             (Event::Answered(id, outcome), _) => self.io.answer(id, outcome),
-            (Event::Progress(executor, progress), Some(post)) => {
-                let reached =
-                    Reached { job: post.job(), attempt: progress.attempt, superstep: progress.superstep };
+            (Event::Progress(executor, progress), Some(supervisor)) => {
+                let reached = Reached {
+                    job: supervisor.job(),
+                    attempt: progress.attempt,
+                    superstep: progress.superstep,
+                };
                 if progress.phase >= Phase::Running && self.reached.replace(reached) != Some(reached) {
                     self.outbox.push_back(Action::Files(keeper::Action::Note(reached)));
                 }
-                post.handle_progress(executor, *progress, &mut self.outbox)
+                supervisor.handle_progress(executor, *progress, &mut self.outbox)
             }
-            (Event::ExecutorExited(executor, how), Some(post)) => {
-                post.lose(executor, Trouble::Broken(format!("its executor {how}")), &mut self.outbox);
-            }
-            (Event::ExecutorUnavailable(executor, why), Some(post)) => {
-                post.lose(
+            (Event::ExecutorExited(executor, how), Some(supervisor)) => {
+                supervisor.lose(
                     executor,
-                    Trouble::Unfit(format!("cannot start an executor: {why}")),
+                    FailureReason::Broken(format!("its executor {how}")),
+                    &mut self.outbox,
+                );
+            }
+            (Event::ExecutorUnavailable(executor, why), Some(supervisor)) => {
+                supervisor.lose(
+                    executor,
+                    FailureReason::Unfit(format!("cannot start an executor: {why}")),
                     &mut self.outbox,
                 );
             }

@@ -1,7 +1,9 @@
 //! When checkpoints are due, complete and deleted, and who may move them.
 
 use lockstep_control::io::StoreCall;
-use lockstep_protocol::{Engine, JobSpec, JobState, Phase, Rank, Reply, Request, Series, Span, Trouble};
+use lockstep_protocol::{
+    Engine, FailureReason, JobSpec, JobState, Phase, Rank, Reply, Request, Series, Span,
+};
 use lockstep_store::Object;
 
 use crate::world::*;
@@ -123,7 +125,7 @@ fn damage_falls_back_to_the_checkpoint_before_and_then_to_the_start() {
     for expected in [Some(4), Some(2), None] {
         world.run(MOMENT);
         assert_eq!(world.resumed_superstep(), expected);
-        world.complain(1, Trouble::CheckpointDamaged("bad checksum".into()));
+        world.complain(1, FailureReason::CheckpointDamaged("bad checksum".into()));
     }
     assert_eq!(world.status().supersteps_redone, 5);
 }
@@ -131,7 +133,7 @@ fn damage_falls_back_to_the_checkpoint_before_and_then_to_the_start() {
 /// The worker complains of a file of the checkpoint that it is to restore. This gives the file's URL.
 fn call_corrupt(world: &mut World, worker: usize) -> String {
     let url = format!("/store/{}", stored_segments(&world.plan())[0]);
-    world.complain(worker, Trouble::CheckpointDamaged(format!("{url} is corrupt: bad checksum")));
+    world.complain(worker, FailureReason::CheckpointDamaged(format!("{url} is corrupt: bad checksum")));
     url
 }
 
@@ -151,11 +153,12 @@ fn a_worker_that_misreads_every_checkpoint_does_not_make_a_job_with_a_spare_star
     assert_eq!(world.member_names(), ["w0", "w2"]);
 }
 
-const READ_FAILURES: [fn(String) -> Trouble; 2] = [Trouble::SegmentUnreadable, Trouble::CheckpointDamaged];
+const READ_FAILURES: [fn(String) -> FailureReason; 2] =
+    [FailureReason::SegmentUnreadable, FailureReason::CheckpointDamaged];
 
 #[test]
 fn one_members_word_does_not_cost_a_job_with_a_spare_the_checkpoint_that_only_workers_have() {
-    for trouble in READ_FAILURES {
+    for failure in READ_FAILURES {
         let mut world = World::running(3, spec("out", 2));
         world.checkpoint_on_peers(50);
         world.kill_executor(0);
@@ -163,7 +166,7 @@ fn one_members_word_does_not_cost_a_job_with_a_spare_the_checkpoint_that_only_wo
             world.run(SECOND);
             assert_eq!(world.resumed_superstep(), Some(50));
             if world.member_names().contains(&"w1".into()) {
-                world.complain(1, trouble("bad checksum".into()));
+                world.complain(1, failure("bad checksum".into()));
             }
         }
         assert_eq!(world.member_names(), ["w0", "w2"]);
@@ -172,7 +175,7 @@ fn one_members_word_does_not_cost_a_job_with_a_spare_the_checkpoint_that_only_wo
 
 #[test]
 fn a_checkpoint_on_the_workers_that_no_member_can_read_gives_way_to_the_stores() {
-    for trouble in READ_FAILURES {
+    for failure in READ_FAILURES {
         let mut world = World::running(3, spec("out", 2));
         world.checkpoint(4);
         world.checkpoint_on_peers(50);
@@ -181,7 +184,7 @@ fn a_checkpoint_on_the_workers_that_no_member_can_read_gives_way_to_the_stores()
             world.run(SECOND);
             assert_eq!(world.resumed_superstep(), Some(expected));
             assert_eq!(world.member_names(), ["w0", "w1"]);
-            (0..2).for_each(|worker| world.complain(worker, trouble("bad checksum".into())));
+            (0..2).for_each(|worker| world.complain(worker, failure("bad checksum".into())));
         }
     }
 }
@@ -276,7 +279,7 @@ fn a_pipe_in_the_place_of_a_checkpoint_file_costs_that_checkpoint_and_no_worker(
         (*call == lockstep_control::io::StoreCall::Head && url.contains("/checkpoints/"))
             .then(|| Err(lockstep_store::Error::NotFound(url.into())))
     });
-    world.complain(0, Trouble::CheckpointMissing("it is not a regular file".into()));
+    world.complain(0, FailureReason::CheckpointMissing("it is not a regular file".into()));
     world.run(2 * TIMEOUT);
     world.assert_job(JobState::Running, 3, "");
     assert!(stored_segments(&world.plan()).is_empty());
@@ -306,7 +309,7 @@ fn members_that_miss_a_list_of_input_files_that_is_in_the_store_never_fail_the_j
     let mut world = World::running(6, spec("out", 6));
     for _ in 0..60 {
         for (_, executor) in world.executors.range_mut(2..) {
-            executor.progress.trouble = Some(Trouble::ListingDamaged("it is gone".into()));
+            executor.progress.failure = Some(FailureReason::ListingDamaged("it is gone".into()));
         }
         world.run(SECOND);
     }
@@ -315,9 +318,9 @@ fn members_that_miss_a_list_of_input_files_that_is_in_the_store_never_fail_the_j
 
 #[test]
 fn a_rebuild_that_only_a_mistaken_member_needs_never_fails_the_job() {
-    let changed = Trouble::Fatal("the input has changed".into());
-    let refused = Trouble::Refused("the input may not be read".into());
-    for trouble in [changed, refused] {
+    let changed = FailureReason::Fatal("the input has changed".into());
+    let refused = FailureReason::Refused("the input may not be read".into());
+    for failure in [changed, refused] {
         let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
         world.checkpoint(4);
         world.kill_executor(0);
@@ -329,7 +332,7 @@ fn a_rebuild_that_only_a_mistaken_member_needs_never_fails_the_job() {
             }
             world.run(MOMENT);
             (0..2).for_each(|worker| world.executor(worker).progress.phase = Phase::Loading);
-            world.complain(0, trouble.clone());
+            world.complain(0, failure.clone());
             world.executor(0).progress.graph_missed_by = Some(Rank(1));
         }
         world.run(MOMENT);
@@ -346,7 +349,7 @@ fn a_rebuild_does_not_fail_the_job_while_the_member_that_caused_it_is_unheard() 
     (0..2).for_each(|worker| world.executor(worker).progress.phase = Phase::Loading);
     world.workers[1].is_frozen = true;
     (0..2).for_each(|worker| world.executor(worker).progress.graph_missed_by = Some(Rank(1)));
-    world.complain(0, Trouble::Fatal("the input has changed".into()));
+    world.complain(0, FailureReason::Fatal("the input has changed".into()));
     world.run(2 * TIMEOUT);
     world.assert_job(JobState::Paused, 2, "");
 }
@@ -577,7 +580,7 @@ fn a_job_that_has_lost_its_list_of_input_files_still_ignores_files_that_were_add
         let (path, version) = ("/edges/added".into(), String::new());
         world.storage.input_files.push(Object { path, bytes: 1, version, modified_unix_seconds: 0 });
         if rebuilds {
-            world.complain(0, Trouble::ListingDamaged("it is gone".into()));
+            world.complain(0, FailureReason::ListingDamaged("it is gone".into()));
             world.run(TIMEOUT);
             assert!(world.storage.objects.contains_key(&list));
         }
@@ -616,7 +619,7 @@ fn what_was_computed_while_a_rollback_was_being_logged_stays_counted_after_every
     world.checkpoint(4);
     world.advance_to(10);
     world.hanging_prefix = Some("log/");
-    world.complain(0, Trouble::Broken("it is tired".into()));
+    world.complain(0, FailureReason::Broken("it is tired".into()));
     world.run(SECOND);
     world.advance_to(30);
     world.answer_late();

@@ -1,7 +1,7 @@
-//! One worker's trouble costs that worker, and trouble that follows the job fails it.
+//! One worker's failure costs that worker, and a failure that follows the job fails it.
 
 use lockstep_protocol::JobState::{Failed, Paused, Queued, Running};
-use lockstep_protocol::{Code, CodeKind, Footprint, JobSpec, Phase, Progress, Request, Trouble};
+use lockstep_protocol::{Code, CodeKind, FailureReason, Footprint, JobSpec, Phase, Progress, Request};
 
 use crate::world::*;
 
@@ -14,8 +14,8 @@ fn keep_crashing(world: &mut World, workers: &[usize]) {
     }
 }
 
-fn refusal() -> Trouble {
-    Trouble::Refused("read-only file system".into())
+fn refusal() -> FailureReason {
+    FailureReason::Refused("read-only file system".into())
 }
 
 #[test]
@@ -109,7 +109,9 @@ fn a_failed_rebuild_is_no_breakdown_unless_it_recurs() {
             let worker = world.owner_of_last_partition();
             match nth < breakdowns {
                 true => world.kill_executor(worker),
-                false => world.complain(worker, Trouble::RebuildFailed("its scratch disk is full".into())),
+                false => {
+                    world.complain(worker, FailureReason::RebuildFailed("its scratch disk is full".into()))
+                }
             }
             world.run(MOMENT);
         }
@@ -125,7 +127,7 @@ fn a_rebuild_that_fails_again_after_a_breakdown_is_not_a_further_one() {
         let worker = world.owner_of_last_partition();
         match is_killed {
             true => world.kill_executor(worker),
-            false => world.complain(worker, Trouble::RebuildFailed("its scratch disk is full".into())),
+            false => world.complain(worker, FailureReason::RebuildFailed("its scratch disk is full".into())),
         }
         world.run(MOMENT);
     }
@@ -135,8 +137,8 @@ fn a_rebuild_that_fails_again_after_a_breakdown_is_not_a_further_one() {
     world.assert_job(Failed, 7, "attempts broke down without progress");
 }
 
-fn crash() -> Trouble {
-    Trouble::Crashed("the program crashed with an illegal instruction at vertex 7".into())
+fn crash() -> FailureReason {
+    FailureReason::Crashed("the program crashed with an illegal instruction at vertex 7".into())
 }
 
 #[test]
@@ -193,14 +195,14 @@ fn a_program_that_always_crashes_fails_its_job_although_no_other_machine_has_roo
         for _ in 0..100 {
             for (&worker, executor) in &mut world.executors {
                 let partitions = executor.partitions();
-                executor.progress.trouble = match worker {
-                    0 if partitions.len() > 4 => Some(Trouble::OutOfMemory(footprint)),
+                executor.progress.failure = match worker {
+                    0 if partitions.len() > 4 => Some(FailureReason::OutOfMemory(footprint)),
                     _ => (worker > 0 && partitions.len() > 4).then(crash),
                 };
             }
             // Nothing computes until every member has room for its partitions.
-            if world.executors.get(&0).is_some_and(|it| it.progress.trouble.is_some()) {
-                world.executors.range_mut(1..).for_each(|(_, it)| it.progress.trouble = None);
+            if world.executors.get(&0).is_some_and(|it| it.progress.failure.is_some()) {
+                world.executors.range_mut(1..).for_each(|(_, it)| it.progress.failure = None);
             }
             world.run(SECOND);
         }
@@ -239,12 +241,12 @@ fn the_only_worker_of_a_job_is_refused_without_failing_it() {
     world.assert_job(Paused, 1, "read-only file system");
 }
 
-/// For so many seconds, these workers have this trouble in each attempt of the job.
-pub fn keep_complaining(world: &mut World, workers: &[usize], trouble: Trouble, seconds: u32) {
+/// For so many seconds, these workers have this failure in each attempt of the job.
+pub fn keep_complaining(world: &mut World, workers: &[usize], failure: FailureReason, seconds: u32) {
     for _ in 0..seconds {
         for (_, executor) in world.executors.iter_mut().filter(|(worker, _)| workers.contains(worker)) {
             if executor.setup.as_ref().is_some_and(|setup| setup.id == id("job")) {
-                executor.progress.trouble = Some(trouble.clone());
+                executor.progress.failure = Some(failure.clone());
             }
         }
         world.run(SECOND);
@@ -417,7 +419,7 @@ fn a_job_on_one_worker_that_keeps_crashing_keeps_its_checkpoint_unless_it_runs_a
 
 #[test]
 fn a_job_that_waits_for_room_on_scratch_lets_the_queue_pass_and_then_has_its_turn_again() {
-    let full = || Trouble::Unfit("no space left on device".into());
+    let full = || FailureReason::Unfit("no space left on device".into());
     for min_workers in [1, 2] {
         let mut world = World::running(2, JobSpec { min_workers: Some(min_workers), ..spec("out", 2) });
         world.checkpoint(7);
@@ -441,7 +443,7 @@ fn a_job_that_has_stalled_lets_the_queue_pass_and_keeps_its_newest_checkpoint() 
         world.submit("next", spec("next", 1));
         world.checkpoint_on_peers(50);
         world.begins_by_loading = is_loading;
-        keep_complaining(&mut world, &[1], Trouble::Unfit("no space left on device".into()), 100);
+        keep_complaining(&mut world, &[1], FailureReason::Unfit("no space left on device".into()), 100);
         assert_ne!(world.status_of("next").state, Queued);
         world.assert_resumes_from(50);
     }
@@ -516,15 +518,15 @@ fn several_members_whose_mounts_hang_are_left_out_together_if_spares_can_take_th
     }
 }
 
-/// For five minutes, those of the members that are `troubled` fill their scratch disks in each attempt.
-fn keep_overflowing(world: &mut World, troubled: impl Fn(&World) -> Vec<usize>) {
+/// For five minutes, those of the members that are `failed` fill their scratch disks in each attempt.
+fn keep_overflowing(world: &mut World, failed: impl Fn(&World) -> Vec<usize>) {
     for _ in 0..300 {
         if world.status().state == Running {
             let workers =
-                Vec::from_iter(troubled(world).into_iter().filter(|it| world.executors.contains_key(it)));
+                Vec::from_iter(failed(world).into_iter().filter(|it| world.executors.contains_key(it)));
             workers
                 .into_iter()
-                .for_each(|it| world.complain(it, Trouble::Overflow("9 MiB of messages".into())));
+                .for_each(|it| world.complain(it, FailureReason::Overflow("9 MiB of messages".into())));
         }
         world.run(SECOND);
     }
@@ -533,11 +535,11 @@ fn keep_overflowing(world: &mut World, troubled: impl Fn(&World) -> Vec<usize>) 
 #[test]
 fn messages_that_fill_every_scratch_disk_fail_the_job_on_any_cluster() {
     for (machines, workers, min_workers) in [(1, 1, 1), (1, 2, 1), (1, 4, 4), (2, 6, 3), (30, 30, 15)] {
-        for are_all_troubled in [false, true] {
+        for are_all_failed in [false, true] {
             let spec = JobSpec { min_workers: Some(min_workers), ..spec("out", workers as u32) };
             let mut world = World::on_machines(machines, workers, spec);
             world.checkpoint(7);
-            keep_overflowing(&mut world, |world| match are_all_troubled {
+            keep_overflowing(&mut world, |world| match are_all_failed {
                 true => (0..workers).collect(),
                 false => vec![world.owner_of_last_partition()],
             });
@@ -552,7 +554,7 @@ fn messages_that_fill_every_scratch_disk_fail_the_job_on_any_cluster() {
 fn a_flood_fails_its_job_although_the_job_advanced_after_the_first_eviction() {
     let mut world = World::on_machines(1, 2, JobSpec { min_workers: Some(1), ..spec("out", 2) });
     world.checkpoint(7);
-    world.complain(0, Trouble::Overflow("9 MiB of messages".into()));
+    world.complain(0, FailureReason::Overflow("9 MiB of messages".into()));
     world.run(SECOND);
     world.advance_to(8);
     keep_overflowing(&mut world, |_| vec![0, 1]);
@@ -582,32 +584,35 @@ fn a_short_handed_job_whose_messages_fill_the_scratch_disks_waits_for_workers() 
     assert!(!world.status().state.has_ended());
 }
 
-/// For so many seconds, the last member of each attempt has this trouble unless the attempt has all `workers`.
-fn crowd_short_teams(world: &mut World, workers: usize, trouble: &Trouble, seconds: u32) {
+/// For so many seconds, the last member of each attempt has this failure unless the attempt has all `workers`.
+fn crowd_short_worker_sets(world: &mut World, workers: usize, failure: &FailureReason, seconds: u32) {
     for _ in 0..seconds {
         if world.status().state == Running && world.member_names().len() < workers {
-            world.complain(world.owner_of_last_partition(), trouble.clone());
+            world.complain(world.owner_of_last_partition(), failure.clone());
         }
         world.run(SECOND);
     }
 }
 
 #[test]
-fn workers_that_lacked_room_in_a_short_team_are_taken_again_once_it_can_be_whole() {
-    let troubles = [Trouble::Overflow("9 MiB of messages".into()), Trouble::Unfit("its disk is full".into())];
-    for trouble in &troubles {
+fn workers_that_lacked_room_in_a_short_worker_set_are_taken_again_once_it_can_be_whole() {
+    let failures = [
+        FailureReason::Overflow("9 MiB of messages".into()),
+        FailureReason::Unfit("its disk is full".into()),
+    ];
+    for failure in &failures {
         for (workers, seconds_away) in [(3, 2), (3, 40), (8, 1), (8, 3), (8, 40)] {
             let mut world = World::running(workers, spec("out", workers as u32));
             world.checkpoint(7);
             world.kill_worker(0);
             world.run(SECOND);
-            crowd_short_teams(&mut world, workers, trouble, seconds_away);
+            crowd_short_worker_sets(&mut world, workers, failure, seconds_away);
             world.add_worker();
             world.run(3 * SECOND);
             if world.status().state == Running {
                 world.advance_to(8);
             }
-            crowd_short_teams(&mut world, workers, trouble, workers as u32);
+            crowd_short_worker_sets(&mut world, workers, failure, workers as u32);
             let status = world.status();
             assert!(status.state == Running && world.member_names().len() == workers, "{status:?}");
         }
@@ -615,12 +620,12 @@ fn workers_that_lacked_room_in_a_short_team_are_taken_again_once_it_can_be_whole
 }
 
 #[test]
-fn a_job_still_waits_for_its_whole_team_if_it_has_advanced_since_a_short_one_overflowed() {
+fn a_job_still_waits_for_its_whole_worker_set_if_it_has_advanced_since_a_short_one_overflowed() {
     let mut world = World::running(4, spec("out", 4));
     world.checkpoint(7);
     world.kill_worker(3);
     world.run(SECOND);
-    world.complain(2, Trouble::Overflow("9 MiB of messages".into()));
+    world.complain(2, FailureReason::Overflow("9 MiB of messages".into()));
     world.run(SECOND);
     world.add_worker();
     world.kill_executor(0);
@@ -635,7 +640,7 @@ fn a_job_still_waits_for_its_whole_team_if_it_has_advanced_since_a_short_one_ove
 fn a_job_waits_for_a_lost_worker_that_once_overflowed_and_has_served_it_since() {
     let mut world = World::running(3, spec("out", 3));
     world.checkpoint(7);
-    world.complain(2, Trouble::Overflow("9 MiB of messages".into()));
+    world.complain(2, FailureReason::Overflow("9 MiB of messages".into()));
     world.run(SECOND);
     world.advance_to(8);
     world.kill_worker(0);

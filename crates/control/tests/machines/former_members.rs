@@ -1,7 +1,7 @@
 //! Former members serve their files of a checkpoint, whichever job they have gone to.
 
 use lockstep_protocol::JobState::{Paused, Running};
-use lockstep_protocol::{Footprint, JobSpec, Trouble};
+use lockstep_protocol::{FailureReason, Footprint, JobSpec};
 
 use crate::world::*;
 
@@ -15,7 +15,7 @@ fn younger_job_after_an_eviction() -> World {
     world.submit("younger", all_of("younger", 2));
     world.checkpoint_on_peers(50);
     world.begins_by_loading = true;
-    world.complain(3, Trouble::Refused("the store is read-only".into()));
+    world.complain(3, FailureReason::Refused("the store is read-only".into()));
     world.run(SECOND);
     assert!(!world.executors.contains_key(&3) && world.executors.contains_key(&4));
     world
@@ -49,7 +49,7 @@ fn larger_job_after_an_eviction() -> World {
     world.submit("younger", all_of("younger", 3));
     world.checkpoint_on_peers(50);
     world.begins_by_loading = true;
-    world.complain(4, Trouble::Refused("the store is read-only".into()));
+    world.complain(4, FailureReason::Refused("the store is read-only".into()));
     world.run(SECOND);
     assert!(!world.executors.contains_key(&4) && world.executors.contains_key(&5));
     world
@@ -82,7 +82,7 @@ fn a_job_that_has_long_been_paused_keeps_its_checkpoint_beside_a_job_in_the_queu
     let mut world = World::running(4, all_of("out", 3));
     world.checkpoint_on_peers(50);
     world.begins_by_loading = true;
-    world.complain(2, Trouble::Refused("the store is read-only".into()));
+    world.complain(2, FailureReason::Refused("the store is read-only".into()));
     world.run(SECOND);
     [0, 3].into_iter().for_each(|worker| world.kill_worker(worker));
     world.run(30 * TIMEOUT);
@@ -108,7 +108,7 @@ fn a_paused_job_keeps_its_checkpoint_when_a_younger_job_loses_a_worker() {
     world.submit("younger", all_of("younger", 1));
     world.checkpoint_on_peers(50);
     world.begins_by_loading = true;
-    world.complain(2, Trouble::Refused("the store is read-only".into()));
+    world.complain(2, FailureReason::Refused("the store is read-only".into()));
     world.run(SECOND);
     [0, 4].into_iter().for_each(|worker| world.kill_worker(worker));
     world.run(30 * TIMEOUT);
@@ -137,7 +137,7 @@ fn what_is_computed_while_an_eviction_is_being_logged_never_shows_as_protected()
         world.begins_by_loading = true;
         world.submit("job", spec("out", 4));
         world.hanging_prefix = Some("log/");
-        world.complain(3, Trouble::Refused("the store is read-only".into()));
+        world.complain(3, FailureReason::Refused("the store is read-only".into()));
         world.run(MOMENT);
         world.checkpoint_on_peers(4);
         assert_eq!(world.status().peer_checkpoint_superstep, None);
@@ -156,7 +156,7 @@ fn a_worker_that_is_evicted_during_the_first_load_is_let_go_before_that_ends() {
     let mut world = World::with_workers(4);
     world.begins_by_loading = true;
     world.submit("job", spec("out", 4));
-    world.complain(3, Trouble::Refused("the store is read-only".into()));
+    world.complain(3, FailureReason::Refused("the store is read-only".into()));
     world.run(SECOND);
     (0..3).for_each(|worker| world.executor(worker).progress.resumed_superstep = Some(0));
     world.run(SECOND);
@@ -169,9 +169,9 @@ fn a_worker_that_has_missed_two_attempts_gives_the_checkpoint_although_their_mem
     let mut world = World::running(3, all_of("out", 2));
     world.checkpoint_on_peers(50);
     world.begins_by_loading = true;
-    world.complain(1, Trouble::Refused("the store is read-only".into()));
+    world.complain(1, FailureReason::Refused("the store is read-only".into()));
     world.run(SECOND);
-    world.complain(0, Trouble::OutOfMemory(Footprint::in_memory(1, 1)));
+    world.complain(0, FailureReason::OutOfMemory(Footprint::in_memory(1, 1)));
     world.run(TIMEOUT);
     assert_eq!(world.executor(0).progress.attempt.0, 3);
     [0, 2].into_iter().for_each(|worker| world.kill_worker(worker));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lockstep_control::{GRACE, coordinator};
 use lockstep_protocol::JobState::{Done, Paused, Running};
-use lockstep_protocol::{Beacon, JobSpec, Phase, Rank, STOP_PATIENCE, Term, Trouble};
+use lockstep_protocol::{Beacon, FailureReason, JobSpec, Phase, Rank, STOP_TIMEOUT, Term};
 
 use crate::world::*;
 
@@ -125,7 +125,7 @@ fn a_leaver_hands_on_if_its_move_fails_before_the_members_have_read_the_checkpoi
     world.begins_by_loading = true;
     world.answer_late();
     world.run(MOMENT);
-    world.complain(0, Trouble::Unreachable(Rank(1)));
+    world.complain(0, FailureReason::Unreachable(Rank(1)));
     world.run(MOMENT);
     world.assert_resumes_from(50);
 }
@@ -266,7 +266,7 @@ fn a_worker_whose_notice_comes_while_a_move_is_being_logged_leaves_by_the_next()
 fn a_slow_log_leaves_the_stop_alone_for_as_long_as_the_members_would_wait() {
     let mut world = logging_the_move_of_one_of_four(2);
     let stop = world.executor(0).orders.stop;
-    world.run(STOP_PATIENCE - MOMENT);
+    world.run(STOP_TIMEOUT - MOMENT);
     assert_eq!(world.executor(0).orders.stop, stop);
     world.run(2 * MOMENT);
     assert_eq!(world.executor(0).orders.stop, None);
@@ -279,7 +279,7 @@ fn a_move_that_waits_for_a_look_at_saved_files_is_called_off_and_shows_no_pause(
     world.hanging_prefix = Some("jobs/");
     (0..4).for_each(|worker| world.save_graph(worker));
     world.give_notice(1);
-    world.run(STOP_PATIENCE);
+    world.run(STOP_TIMEOUT);
     assert_eq!((world.status().state, world.executor(0).orders.stop), (Running, None));
     world.answer_late();
     world.run(MOMENT);
@@ -404,7 +404,7 @@ fn a_worker_that_has_written_its_part_costs_no_rollback_however_slow_the_others(
 fn an_executor_that_the_shutdown_brings_down_does_not_fail_its_job() {
     let mut world = running_at(150, seldom_saved());
     world.give_notice(1);
-    world.complain(1, Trouble::Fatal("the program called exit".into()));
+    world.complain(1, FailureReason::Fatal("the program called exit".into()));
     world.run(MOMENT);
     world.assert_job(Running, 2, "");
 }

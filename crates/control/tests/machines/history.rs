@@ -5,8 +5,8 @@ use std::time::Duration;
 use lockstep_protocol::EventKind::{Checkpoint, Rollback, State, Takeover};
 use lockstep_protocol::JobState::{Done, Failed, Loading, Queued, Recovering, Running, Writing};
 use lockstep_protocol::{
-    Engine, EventKind, Exchange, HistoryEvent, JobHistory, JobSpec, Rank, Reply, Request, Series, Span,
-    Trouble, Wait,
+    Engine, EventKind, Exchange, FailureReason, HistoryEvent, JobHistory, JobSpec, Rank, Reply, Request,
+    Series, Span, Wait,
 };
 
 use crate::world::*;
@@ -149,7 +149,7 @@ fn a_damaged_history_costs_only_what_the_log_and_the_members_cannot_tell_again()
     let rest = history(&mut world);
     assert_eq!((supersteps(&rest), events(&rest, Rollback).len()), (vec![(2, 2), (2, 3)], 1));
 
-    world.complain(1, Trouble::Fatal("the program panicked".into()));
+    world.complain(1, FailureReason::Fatal("the program panicked".into()));
     world.run(TIMEOUT);
     damage(&mut world);
     let rest = history(&mut world);
@@ -173,7 +173,7 @@ fn a_job_ends_and_is_tidied_up_while_the_store_hangs_on_its_history() {
     assert_eq!(history(&mut world).supersteps.len(), 2);
 }
 
-/// For a second, each worker of these is blocked on those ranks. Gives whom the barrier then waits for.
+/// For a second, each worker of these is blocked on those ranks. Returns whom the barrier then waits for.
 fn awaited(world: &mut World, blocked: &[(usize, &[u32])]) -> Vec<String> {
     for lasted in (1..=10).map(|tenths| SECOND * tenths / 10) {
         for &(worker, peers) in blocked {

@@ -2,7 +2,7 @@
 
 use lockstep_protocol::InputFault::{Changed, Damaged, Denied, Missing};
 use lockstep_protocol::JobState::{Done, Failed, Paused, Queued, Running};
-use lockstep_protocol::{InputFault, PinnedInput, Reply, Request, SubmittedInput, Trouble};
+use lockstep_protocol::{FailureReason, InputFault, PinnedInput, Reply, Request, SubmittedInput};
 use lockstep_store::Object;
 
 use crate::culprits::keep_complaining;
@@ -10,11 +10,11 @@ use crate::world::*;
 
 const FILE: &str = "/edges/0";
 
-fn unreadable(fault: InputFault, why: &str) -> Trouble {
-    Trouble::Unreadable { url: FILE.into(), fault, why: why.into() }
+fn unreadable(fault: InputFault, why: &str) -> FailureReason {
+    FailureReason::Unreadable { url: FILE.into(), fault, why: why.into() }
 }
 
-fn vanished() -> Trouble {
+fn vanished() -> FailureReason {
     unreadable(Missing, "it has vanished")
 }
 

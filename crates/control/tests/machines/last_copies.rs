@@ -2,7 +2,7 @@
 
 use lockstep_control::{GRACE, coordinator};
 use lockstep_protocol::JobState::{Loading, Paused, Running};
-use lockstep_protocol::{CheckupSpec, JobSpec, Phase, Reply, Request, Trouble};
+use lockstep_protocol::{CheckupSpec, FailureReason, JobSpec, Phase, Reply, Request};
 
 use crate::world::*;
 
@@ -108,7 +108,7 @@ fn the_last_member_saves_the_checkpoint_although_a_checkup_has_borrowed_it() {
 #[test]
 fn a_worker_that_storage_has_refused_hands_on_when_its_notice_comes_in_a_pause() {
     let mut world = unsaved(3, 3, 3);
-    world.complain(1, Trouble::Refused("the store is read-only".into()));
+    world.complain(1, FailureReason::Refused("the store is read-only".into()));
     world.kill_worker(0);
     world.run(SECOND);
     world.assert_job(Paused, 1, "");
@@ -304,7 +304,7 @@ fn leavers_hand_on_although_a_spare_that_has_only_just_come_falls_silent() {
 #[test]
 fn leavers_hand_on_to_a_spare_that_was_evicted_long_ago() {
     let mut world = World::running(3, JobSpec { min_workers: Some(2), ..spec("out", 2) });
-    world.complain(0, Trouble::Unfit("its executor was silent".into()));
+    world.complain(0, FailureReason::Unfit("its executor was silent".into()));
     world.run(SECOND);
     assert_eq!(world.member_names(), ["w2", "w1"]);
     world.checkpoint_on_peers(50);
@@ -607,7 +607,7 @@ fn leavers_save_the_checkpoint_although_the_only_other_member_is_silent() {
     assert!(world.workers[1].is_dead && world.workers[2].is_dead);
 }
 
-/// Gives the superstep that the store has once the survivor of two members has left.
+/// Returns the superstep that the store has once the survivor of two members has left.
 fn saved_by_last_leaver(has_new_leader: bool) -> Option<u64> {
     let mut world = barely_unsaved(2);
     world.kill_worker(0);

@@ -359,7 +359,7 @@ fn a_standby_makes_the_list_of_input_files_again_if_only_the_leader_cannot_reach
     let mut world = with_standby();
     world.stale_mounts.push(0);
     world.storage.objects.retain(|url, _| !url.contains("/input-"));
-    world.complain(0, lockstep_protocol::Trouble::ListingDamaged("it is gone".into()));
+    world.complain(0, lockstep_protocol::FailureReason::ListingDamaged("it is gone".into()));
     world.run(7 * TIMEOUT);
     world.assert_job(Paused, 1, "stale file handle");
     world.run(4 * TIMEOUT);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use lockstep_control::worker::ExecutorId;
 use lockstep_protocol::JobState::{Failed, Paused, Queued, Running};
-use lockstep_protocol::{Exchange, Footprint, JobSpec, Phase, Trouble};
+use lockstep_protocol::{Exchange, FailureReason, Footprint, JobSpec, Phase};
 
 use crate::world::*;
 
@@ -25,7 +25,7 @@ fn outgrown_with_spare_on(machine: &str) -> World {
     world.begins_by_loading = true;
     world.kill_worker(2);
     world.run(MOMENT);
-    world.complain(0, Trouble::OutOfMemory(footprint(0, 7)));
+    world.complain(0, FailureReason::OutOfMemory(footprint(0, 7)));
     world
 }
 
@@ -60,7 +60,7 @@ fn a_job_that_has_been_beyond_superstep_0_is_not_failed_when_it_runs_out_of_memo
     world.advance_to(5);
     world.kill_worker(1);
     world.run(MOMENT);
-    world.complain(0, Trouble::OutOfMemory(footprint(0, 15)));
+    world.complain(0, FailureReason::OutOfMemory(footprint(0, 15)));
     world.run(100 * SECOND);
     world.assert_job(Paused, 2, "the workers left have memory for");
 }
@@ -97,7 +97,7 @@ fn a_job_for_the_whole_cluster_takes_the_latecomers_whose_memory_it_needs() {
     (0..3).for_each(|_| world.add_worker());
     world.run(2 * SECOND);
     world.executor(0).progress.phase = Phase::Loading;
-    world.complain(0, Trouble::OutOfMemory(footprint(0, 15)));
+    world.complain(0, FailureReason::OutOfMemory(footprint(0, 15)));
     world.run(MOMENT);
     world.assert_job(Running, 2, "");
     assert_eq!(world.plan().members, 3);
@@ -119,21 +119,21 @@ fn find_no_room_to_rebuild(world: &mut World) -> BTreeSet<ExecutorId> {
     let mut executors = BTreeSet::new();
     for _ in 0..120 {
         executors.insert(world.executor(0).id);
-        world.complain(0, Trouble::OutOfMemory(footprint(0, 9)));
+        world.complain(0, FailureReason::OutOfMemory(footprint(0, 9)));
         world.run(SECOND);
     }
     executors
 }
 
 #[test]
-fn a_whole_team_that_finds_no_room_to_build_the_graph_again_gets_new_executors_once() {
+fn a_whole_worker_set_that_finds_no_room_to_build_the_graph_again_gets_new_executors_once() {
     let mut world = rebuilding_after_a_loss(1);
     assert_eq!(find_no_room_to_rebuild(&mut world).len(), 2);
     assert_eq!((world.status().state, world.member_names().len()), (Paused, 3));
 }
 
 #[test]
-fn a_short_team_that_finds_no_room_to_build_the_graph_again_keeps_its_checkpoint_on_the_peers() {
+fn a_short_worker_set_that_finds_no_room_to_build_the_graph_again_keeps_its_checkpoint_on_the_peers() {
     let mut world = rebuilding_after_a_loss(0);
     assert_eq!(find_no_room_to_rebuild(&mut world).len(), 1);
     assert_eq!(world.status().state, Paused);
@@ -149,7 +149,7 @@ fn a_refusal_names_memory_and_scratch_space_that_are_enough_for_any_later_stage(
         let mut world = World::running(2, spec("out", 2));
         let (page_bytes, doubt_bytes) = (page_mebibytes << 20, doubt_mebibytes << 20);
         let need = Footprint { page_bytes, doubt_bytes, ..footprint(10, partition_mebibytes) };
-        world.complain(0, Trouble::OutOfMemory(need));
+        world.complain(0, FailureReason::OutOfMemory(need));
         world.run(MOMENT);
         world.assert_job(Failed, 1, advice);
     }
@@ -197,7 +197,7 @@ fn the_slack_in_a_refusals_advice_leaves_out_no_worker_that_is_large_enough() {
     let small = world.add_worker_with(|config| config.memory_bytes = 50 << 20);
     world.submit("job", spec("out", 3));
     world.executor(small).progress.phase = Phase::Loading;
-    world.complain(small, Trouble::OutOfMemory(footprint(10, 3).in_doubt_up_to(footprint(54, 4))));
+    world.complain(small, FailureReason::OutOfMemory(footprint(10, 3).in_doubt_up_to(footprint(54, 4))));
     world.run(MOMENT);
     world.assert_job(Running, 2, "");
     assert_eq!(world.plan().members, 3);
@@ -208,7 +208,7 @@ fn a_refusal_that_the_job_has_got_past_keeps_no_worker_out_that_is_large_enough(
     let mut world = World::running(1, spec("out", 1));
     let large = world.add_worker_with(|config| config.memory_bytes = 400 << 20);
     world.add_worker_with(|config| config.memory_bytes = 120 << 20);
-    world.complain(0, Trouble::OutOfMemory(footprint(0, 9)));
+    world.complain(0, FailureReason::OutOfMemory(footprint(0, 9)));
     world.run(MOMENT);
     world.executor(large).progress.own.footprint = Some(footprint(0, 7));
     world.checkpoint(5);

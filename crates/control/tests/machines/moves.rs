@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lockstep_protocol::JobState::{Queued, Running};
 use lockstep_protocol::{
-    EventKind, Footprint, HistoryEvent, JobSpec, Reply, Request, STOP_PATIENCE, Trouble,
+    EventKind, FailureReason, Footprint, HistoryEvent, JobSpec, Reply, Request, STOP_TIMEOUT,
 };
 
 use crate::world::*;
@@ -15,7 +15,7 @@ fn sixteen() -> ComputingJob {
     job
 }
 
-/// Gives the job's attempt, its moves and its supersteps redone.
+/// Returns the job's attempt, its moves and its supersteps redone.
 fn counts(job: &mut ComputingJob) -> (u32, u32, u64) {
     let status = job.world.status();
     (status.attempt.0, status.moves, status.supersteps_redone)
@@ -363,7 +363,7 @@ fn a_worker_that_was_taken_for_lost_is_taken_back_at_once_but_later_each_further
 #[test]
 fn an_evicted_worker_is_tried_again_once_the_job_has_missed_it_for_as_much_as_another_eviction_costs() {
     let mut job = ComputingJob::new(3, spec("out", 3));
-    job.world.complain(2, Trouble::Unfit("its executor was silent".into()));
+    job.world.complain(2, FailureReason::Unfit("its executor was silent".into()));
     job.run(15 * SECOND);
     assert_eq!(job.share(2), 0);
     job.run(15 * SECOND);
@@ -394,7 +394,7 @@ fn no_move_is_logged_until_every_member_has_stopped_under_the_present_order() {
 fn an_order_is_withdrawn_if_the_members_do_not_stop_the_joiner_goes_or_the_log_is_out_of_reach() {
     let mut job = ordered_to_stop();
     let withdrawn = (0..100).any(|_| {
-        job.run(STOP_PATIENCE / 50);
+        job.run(STOP_TIMEOUT / 50);
         !has_stop_order(&mut job)
     });
     assert!(withdrawn);

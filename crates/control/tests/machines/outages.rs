@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lockstep_protocol::JobState::{Done, Queued, Recovering, Running};
-use lockstep_protocol::{ErasureCode, FileName, Footprint, Fragment, JobSpec, Phase, Rank, Trouble};
+use lockstep_protocol::{ErasureCode, FailureReason, FileName, Footprint, Fragment, JobSpec, Phase, Rank};
 
 use crate::world::*;
 
@@ -25,12 +25,12 @@ fn assert_goes_on_without(world: &mut World, name: &str) {
     world.assert_resumes_from(50);
 }
 
-fn refusal() -> Trouble {
-    Trouble::Refused("read-only file system".into())
+fn refusal() -> FailureReason {
+    FailureReason::Refused("read-only file system".into())
 }
 
-fn full_disk() -> Trouble {
-    Trouble::Unfit("its scratch disk is full".into())
+fn full_disk() -> FailureReason {
+    FailureReason::Unfit("its scratch disk is full".into())
 }
 
 fn executor_ids(world: &World) -> Vec<(usize, u64)> {
@@ -123,7 +123,7 @@ fn a_silence_that_all_members_have_shared_accuses_none_of_the_last_to_come_back(
 fn links_that_all_break_together_are_tried_again_before_evictions_cost_the_checkpoint() {
     let mut world = with_copies(8, 8);
     world.run(TIMEOUT);
-    (0..8).for_each(|worker| world.complain(worker, Trouble::Unreachable(Rank(worker as u32 ^ 1))));
+    (0..8).for_each(|worker| world.complain(worker, FailureReason::Unreachable(Rank(worker as u32 ^ 1))));
     world.run(2 * SECOND);
     world.assert_job(Running, 2, "");
     assert_eq!(world.plan().members, 8);
@@ -136,7 +136,7 @@ fn a_link_that_stays_cut_during_a_recovery_costs_one_of_its_ends_at_once() {
     world.kill_worker(5);
     world.run(SECOND);
     world.run(TIMEOUT);
-    world.complain(4, Trouble::Unreachable(Rank(0)));
+    world.complain(4, FailureReason::Unreachable(Rank(0)));
     world.run(2 * SECOND);
     let left = world.member_names();
     let ends = left.iter().filter(|name| ["w0", "w4"].contains(&name.as_str())).count();
@@ -152,7 +152,7 @@ fn break_links(world: &mut World, is_broken: impl Fn(usize, usize) -> bool) {
     let members = Vec::from_iter(members.map(|(&worker, it)| (worker, it.rank)));
     for &(near, _) in &members {
         if let Some(&(_, rank)) = members.iter().find(|&&(far, _)| far != near && is_broken(near, far)) {
-            world.complain(near, Trouble::Unreachable(rank));
+            world.complain(near, FailureReason::Unreachable(rank));
         }
     }
     world.run(2 * SECOND);
@@ -266,7 +266,7 @@ fn workers_that_return_for_a_paused_job_do_not_go_to_the_queue_behind_it() {
 }
 
 #[test]
-fn a_paused_job_that_the_cluster_cannot_staff_holds_no_other_up() {
+fn a_paused_job_that_the_cluster_cannot_place_holds_no_other_up() {
     let mut world = World::running(4, JobSpec { min_workers: Some(4), ..spec("out", 4) });
     world.submit("small", spec("small", 1));
     (0..4).for_each(|worker| world.kill_worker(worker));
@@ -280,7 +280,7 @@ fn a_member_that_others_miss_too_goes_although_only_one_was_waiting_for_it() {
     let mut world = with_copies(8, 8);
     world.run(TIMEOUT);
     (0..7).for_each(|worker| world.executor(worker).progress.silent_peers = Some(vec![Rank(7)]));
-    world.complain(3, Trouble::Unreachable(Rank(7)));
+    world.complain(3, FailureReason::Unreachable(Rank(7)));
     world.run(2 * SECOND);
     assert_eq!(world.member_names(), ["w0", "w1", "w2", "w3", "w4", "w5", "w6"]);
 }
@@ -290,13 +290,15 @@ fn a_worker_that_was_evicted_for_anothers_fault_comes_back_with_what_it_held() {
     let mut world = with_copies(9, 8);
     world.begins_by_loading = true;
     world.run(TIMEOUT);
-    world.complain(3, Trouble::Unreachable(Rank(7)));
+    world.complain(3, FailureReason::Unreachable(Rank(7)));
     world.run(2 * SECOND);
     assert!(!world.member_names().contains(&"w3".to_owned()));
     world.add_worker_with(|config| config.name = "another spare".into());
     for _ in 0..2 {
         world.run(TIMEOUT);
-        [0, 1, 2, 4, 5].into_iter().for_each(|worker| world.complain(worker, Trouble::Unreachable(Rank(7))));
+        [0, 1, 2, 4, 5]
+            .into_iter()
+            .for_each(|worker| world.complain(worker, FailureReason::Unreachable(Rank(7))));
         world.run(2 * SECOND);
         if !world.member_names().contains(&"w7".to_owned()) {
             break;
@@ -333,7 +335,7 @@ fn a_checkpoint_outlasts_a_loss_while_another_worker_has_notice() {
         world.give_notice(1);
         world.run(MOMENT);
         lose(&mut world, 2);
-        world.complain(1, Trouble::Unreachable(Rank(2)));
+        world.complain(1, FailureReason::Unreachable(Rank(2)));
         world.run(SECOND);
         world.ignores_stops = false;
         assert_goes_on_without(&mut world, "w1");
@@ -346,8 +348,8 @@ fn a_checkpoint_outlasts_two_notices_and_a_broken_link() {
     world.ignores_stops = true;
     [1, 2].into_iter().for_each(|worker| world.give_notice(worker));
     world.run(MOMENT);
-    world.complain(0, Trouble::Unreachable(Rank(3)));
-    world.complain(3, Trouble::Unreachable(Rank(0)));
+    world.complain(0, FailureReason::Unreachable(Rank(3)));
+    world.complain(3, FailureReason::Unreachable(Rank(0)));
     world.run(2 * TIMEOUT);
     assert!(world.plan().attempt.0 > 1);
     world.ignores_stops = false;
@@ -477,7 +479,7 @@ fn a_checkpoint_outlasts_an_unfit_worker_and_the_executors_of_all_others_each_ti
     for (superstep, third) in [(50, 2), (60, 3)] {
         world.checkpoint_on_peers(superstep);
         let attempt = world.plan().attempt.0;
-        world.complain(1, Trouble::Unfit("its scratch disk is full".into()));
+        world.complain(1, FailureReason::Unfit("its scratch disk is full".into()));
         let others = Vec::from_iter(world.executors.keys().copied().filter(|&worker| worker != 1));
         others.into_iter().for_each(|worker| world.kill_executor(worker));
         world.run(SECOND);
@@ -497,7 +499,7 @@ fn a_checkpoint_outlasts_an_unfit_worker_and_the_executors_of_all_others_each_ti
 #[test]
 fn an_evicted_worker_that_still_has_segments_does_not_show_as_one_of_the_jobs_workers() {
     let mut world = with_copies(6, 4);
-    world.complain(1, Trouble::Refused("read-only file system".into()));
+    world.complain(1, FailureReason::Refused("read-only file system".into()));
     world.kill_executor(2);
     world.run(SECOND);
     let names = Vec::from_iter(world.status().workers.into_iter().map(|it| it.name));
@@ -521,7 +523,7 @@ fn a_checkpoint_outlasts_the_end_of_the_only_other_executor_while_an_eviction_is
         let mut world = with_copies(2, 2);
         world.begins_by_loading = true;
         world.hanging_prefix = Some("log/");
-        world.complain(0, Trouble::Refused("read-only file system".into()));
+        world.complain(0, FailureReason::Refused("read-only file system".into()));
         world.run(SECOND / 2);
         world.kill_executor(1);
         world.run(SECOND / 2);
@@ -583,7 +585,7 @@ fn a_checkpoint_outlasts_an_eviction_while_another_worker_has_notice() {
     world.ignores_stops = true;
     world.give_notice(2);
     world.run(MOMENT);
-    world.complain(1, Trouble::Refused("read-only file system".into()));
+    world.complain(1, FailureReason::Refused("read-only file system".into()));
     world.run(SECOND);
     assert_goes_on_without(&mut world, "w1");
 }
@@ -645,7 +647,7 @@ fn a_checkpoint_outlasts_a_silence_and_then_a_disk_that_does_not_answer() {
     set_silent(&mut world, [3], false);
     world.run(SECOND);
     world.files.isolated.insert(4);
-    world.complain(4, Trouble::Unfit("its scratch disk does not answer".into()));
+    world.complain(4, FailureReason::Unfit("its scratch disk does not answer".into()));
     world.run(SECOND);
     assert_eq!(world.plan().attempt.0, 3);
     assert_goes_on_without(&mut world, "w4");

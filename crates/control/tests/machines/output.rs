@@ -16,7 +16,7 @@ const WHOLE_OUTPUT: [&str; 3] = ["out/_SUCCESS", "out/part-00000.tsv", "out/part
 /// Longer than a committed job bears an error that should be final.
 const LONG_TIME: std::time::Duration = std::time::Duration::from_secs(16 * 60);
 
-/// Gives a job of two workers that is committed, and whose copies into the output fail until the meddler is removed.
+/// Returns a job of two workers that is committed, and whose copies into the output fail until the meddler is removed.
 fn committed() -> World {
     committed_to("/data/out")
 }
@@ -202,7 +202,7 @@ fn upload_part(world: &mut World, worker: usize) -> String {
     staged
 }
 
-/// Adds an upload that a sleeper of an earlier job is about to complete.
+/// Adds an upload that a zombie of an earlier job is about to complete.
 fn add_orphan(world: &mut World, id: &str, target: &str) {
     let folder = target.split_once('/').unwrap().0;
     world.storage.uploads.insert(id.into(), format!("/data/{target}"));
@@ -211,7 +211,7 @@ fn add_orphan(world: &mut World, id: &str, target: &str) {
 
 #[test]
 fn a_leader_frozen_at_any_operation_aborts_no_upload_of_its_successor_or_of_a_later_job() {
-    // A job that asks for three workers never starts, so only the later job's claim can stop its sleeper.
+    // A job that asks for three workers never starts, so only the later job's claim can stop its zombie.
     for (workers, wakes_into) in [(2, "job"), (3, "later")] {
         for operations in 0.. {
             let mut world = World::with_workers(2);
@@ -725,7 +725,7 @@ fn a_leader_frozen_at_any_operation_of_replacing_a_marker_does_not_mark_a_later_
     }
 }
 
-/// Gives a committed job whose second part is held back until the meddler is removed.
+/// Returns a committed job whose second part is held back until the meddler is removed.
 fn half_published() -> World {
     let mut world = committed();
     world.storage.meddler = Some(|url, call| {
@@ -882,7 +882,7 @@ fn a_retraction_that_is_held_up_removes_no_file_that_has_come_since_it_began() {
 }
 
 #[test]
-fn a_retraction_removes_what_a_sleeper_has_published_since_it_began() {
+fn a_retraction_removes_what_a_zombie_has_published_since_it_began() {
     for (source, name) in [("part-00001", "part-00001.tsv"), ("success-", "_SUCCESS")] {
         let mut world = half_published();
         let path = staged(&world, source)[6..].to_owned();
@@ -912,7 +912,7 @@ fn hold_if(is_held: bool) -> Option<Outcome> {
     is_held.then(|| Err(Error::Unavailable("held".into())))
 }
 
-/// Gives a committed job and its committed twin, a job of another cluster that has the same answer and knows the folder as
+/// Returns a committed job and its committed twin, a job of another cluster that has the same answer and knows the folder as
 /// `latest`. Neither publishes anything until the meddler is removed.
 fn twins() -> World {
     let mut world = committed();
@@ -929,7 +929,7 @@ fn twins() -> World {
     world
 }
 
-/// Gives a committed job that has published nothing and has lost its staged files. Its twin has published one part or both,
+/// Returns a committed job that has published nothing and has lost its staged files. Its twin has published one part or both,
 /// and its next file is held until the meddler is removed.
 fn committed_beside_a_twin(parts: usize) -> World {
     fn is_next<const PARTS: usize>(url: &str, call: &StoreCall) -> bool {
@@ -1575,7 +1575,7 @@ fn is_frozen_in_the_markers_copy(world: &World) -> bool {
     matches!(&world.interrupted, Some((_, Operation::Store { call, .. })) if is_marker(call))
 }
 
-/// Gives a job whose leader is frozen just after the marker's copy.
+/// Returns a job whose leader is frozen just after the marker's copy.
 fn just_marked(output: &str) -> World {
     let freeze = |operations| {
         let mut world = World::running(2, JobSpec { output: output.into(), ..spec("out", 2) });
@@ -1589,7 +1589,7 @@ fn just_marked(output: &str) -> World {
     (0..).find_map(freeze).unwrap()
 }
 
-/// Gives such a job in whose output another program has replaced a part.
+/// Returns such a job in whose output another program has replaced a part.
 fn marked_over_a_replaced_part(output: &str) -> World {
     let mut world = just_marked(output);
     let part = format!("{output}/part-00001.tsv");
@@ -1916,9 +1916,8 @@ fn a_job_whose_members_are_denied_behind_a_bare_point_waits_for_its_disk() {
             world.executor(member).progress.phase = Phase::Writing;
             match is_unmounted {
                 true => world.executor(member).progress.waiting_for = Some("Permission denied".into()),
-                false => {
-                    world.complain(member, lockstep_protocol::Trouble::Refused("Permission denied".into()))
-                }
+                false => world
+                    .complain(member, lockstep_protocol::FailureReason::Refused("Permission denied".into())),
             }
         }
         world.run(20 * SECOND);
@@ -2060,7 +2059,7 @@ fn a_jobs_age_includes_the_time_for_which_its_cleaning_up_is_held() {
     assert!(world.status().seconds.total > 20.0, "{:?}", world.status().seconds);
 }
 
-/// Gives a job that was committed 30 s before a takeover, in a store that does not say when its log was written.
+/// Returns a job that was committed 30 s before a takeover, in a store that does not say when its log was written.
 fn inherited_without_dates() -> World {
     let mut world = committed();
     world.run(30 * SECOND);

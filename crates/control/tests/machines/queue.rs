@@ -2,7 +2,7 @@
 
 use lockstep_control::io::StoreCall;
 use lockstep_protocol::JobState::{self, Paused, Queued, Running};
-use lockstep_protocol::{Footprint, JobSpec, Reply, Trouble};
+use lockstep_protocol::{FailureReason, Footprint, JobSpec, Reply};
 
 use crate::world::*;
 
@@ -18,7 +18,7 @@ pub fn states<const N: usize>(world: &mut World, names: [&str; N]) -> [JobState;
 fn a_paused_job_gets_the_worker_that_it_has_evicted_back_from_a_younger_paused_job() {
     let mut world = World::running(3, all_of("out", 2));
     world.submit("younger", all_of("younger", 2));
-    world.complain(1, Trouble::Unfit("its scratch disk is full".into()));
+    world.complain(1, FailureReason::Unfit("its scratch disk is full".into()));
     world.run(3 * TIMEOUT);
     assert_eq!(world.member_names(), ["w0", "w2"]);
     world.add_worker();
@@ -167,7 +167,7 @@ fn a_job_that_is_paused_for_memory_gets_the_workers_that_fitted_back_from_a_youn
     world.add_worker();
     world.run(SECOND);
     world.kill_worker(4);
-    world.complain(0, Trouble::OutOfMemory(footprint(7)));
+    world.complain(0, FailureReason::OutOfMemory(footprint(7)));
     world.run(SECOND);
     assert_eq!(states(&mut world, ["job", "younger"]), [Paused; 2]);
 
@@ -239,7 +239,7 @@ fn a_younger_job_that_cannot_resume_yields_to_an_older_one_and_keeps_its_checkpo
 }
 
 /// The job needs all of its six workers, and has lost all but two. The rest of the cluster is idle.
-fn stranded(idle_workers: usize, is_in_store: bool) -> World {
+fn stuck(idle_workers: usize, is_in_store: bool) -> World {
     let mut world = World::running(6, all_of("out", 6));
     world.checkpoint(7);
     world.checkpoint_on_peers(if is_in_store { 7 } else { 50 });
@@ -250,7 +250,7 @@ fn stranded(idle_workers: usize, is_in_store: bool) -> World {
 
 #[test]
 fn a_job_that_the_cluster_has_long_been_too_small_for_gives_its_workers_up_if_that_costs_no_superstep() {
-    let mut world = stranded(0, true);
+    let mut world = stuck(0, true);
     world.run(30 * TIMEOUT);
     assert_eq!(world.executors.len(), 2, "nobody else wants them");
     world.submit("small", all_of("small", 2));
@@ -265,7 +265,7 @@ fn a_job_that_the_cluster_has_long_been_too_small_for_gives_its_workers_up_if_th
 
 #[test]
 fn a_queued_job_gets_the_workers_of_a_long_paused_one() {
-    let mut world = stranded(2, false);
+    let mut world = stuck(2, false);
     world.submit("large", all_of("large", 4));
     world.submit("small", spec("small", 3));
     world.run(12 * TIMEOUT);
@@ -294,7 +294,7 @@ fn add_worker_for(world: &mut World, job: &str) -> usize {
 }
 
 #[test]
-fn the_job_of_a_run_gets_back_its_workers_although_a_stranded_job_was_submitted_before_it() {
+fn the_job_of_a_run_gets_back_its_workers_although_a_stuck_job_was_submitted_before_it() {
     let mut world = World::running(6, all_of("out", 6));
     world.checkpoint(7);
     world.checkpoint_on_peers(50);
@@ -373,7 +373,7 @@ fn a_job_that_keeps_trying_a_bad_worker_gives_way_to_a_younger_paused_job() {
     for _ in 0..200 {
         let is_the_jobs = |it: &&mut Executor| it.setup.as_ref().is_some_and(|setup| setup.id == id("job"));
         if let Some(executor) = world.executors.get_mut(&1).filter(is_the_jobs) {
-            executor.progress.trouble = Some(Trouble::Unfit("its scratch disk is full".into()));
+            executor.progress.failure = Some(FailureReason::Unfit("its scratch disk is full".into()));
         }
         world.run(SECOND);
     }

@@ -1,7 +1,7 @@
 //! Losing workers, executors and the links between them.
 
 use lockstep_protocol::JobState::{Done, Failed, Paused, Recovering, Running};
-use lockstep_protocol::{AttemptPlan, Footprint, JobSpec, Phase, Rank, Request, Trouble};
+use lockstep_protocol::{AttemptPlan, FailureReason, Footprint, JobSpec, Phase, Rank, Request};
 
 use crate::world::*;
 
@@ -19,7 +19,7 @@ fn a_spare_takes_the_lost_rank_with_exactly_its_partitions() {
     let mut world = World::running(4, spec("out", 3));
     let (before, survivor) = (world.plan(), world.executor(0).id);
     world.kill_worker(1);
-    world.complain(0, Trouble::Unreachable(Rank(1)));
+    world.complain(0, FailureReason::Unreachable(Rank(1)));
     world.run(MOMENT);
     world.assert_job(Running, 2, "");
     assert_eq!(world.member_names(), ["w0", "w3", "w2"]);
@@ -67,7 +67,7 @@ fn a_frozen_worker_costs_one_timeout_and_wakes_as_a_spare() {
     world.workers[1].is_frozen = true;
     world.run(TIMEOUT - SECOND);
     world.assert_job(Running, 1, "");
-    world.complain(0, Trouble::Unreachable(Rank(1)));
+    world.complain(0, FailureReason::Unreachable(Rank(1)));
     world.run(SECOND + MOMENT);
     world.assert_job(Running, 2, "");
     world.write_part(1);
@@ -400,8 +400,8 @@ fn a_file_that_no_worker_can_write_costs_only_a_few_of_them() {
 fn a_reset_link_is_retried_once_and_then_costs_one_worker() {
     let mut world = World::running(4, spec("out", 4));
     for members in [4, 3] {
-        [0, 1, 3].into_iter().for_each(|worker| world.complain(worker, Trouble::Unreachable(Rank(2))));
-        world.complain(2, Trouble::Unreachable(Rank(0)));
+        [0, 1, 3].into_iter().for_each(|worker| world.complain(worker, FailureReason::Unreachable(Rank(2))));
+        world.complain(2, FailureReason::Unreachable(Rank(0)));
         world.run(SECOND + MOMENT);
         assert_eq!(world.member_names().len(), members);
     }
@@ -428,7 +428,7 @@ fn a_wide_job_tells_a_silent_link_from_a_reset_one_although_its_members_report_l
             world.run(stall);
             // The first few ranks report all along.
             let last = world.executors.values_mut().max_by_key(|executor| executor.rank).unwrap();
-            last.progress.trouble = Some(Trouble::Unreachable(Rank(0)));
+            last.progress.failure = Some(FailureReason::Unreachable(Rank(0)));
             world.run(MOMENT);
             assert_eq!(world.plan().attempt.0, 2);
             assert_eq!(world.plan().members, members - evictions, "after {stall:?}");
@@ -442,7 +442,7 @@ fn a_worker_that_reaches_nobody_does_not_get_each_of_its_partners_evicted() {
     for partner in ["w1", "w2"] {
         assert_eq!(world.member_names(), ["w0", partner]);
         world.run(TIMEOUT);
-        world.complain(0, Trouble::Unreachable(Rank(1)));
+        world.complain(0, FailureReason::Unreachable(Rank(1)));
         world.run(SECOND + MOMENT);
     }
     assert_eq!(world.member_names(), ["w1", "w2"]);
@@ -452,7 +452,7 @@ fn a_worker_that_reaches_nobody_does_not_get_each_of_its_partners_evicted() {
 fn a_worker_that_alone_misses_a_peer_is_the_one_to_go() {
     let mut world = World::running(4, spec("out", 4));
     world.run(TIMEOUT);
-    world.complain(3, Trouble::Unreachable(Rank(0)));
+    world.complain(3, FailureReason::Unreachable(Rank(0)));
     world.run(SECOND + MOMENT);
     assert_eq!(world.member_names(), ["w0", "w1", "w2"]);
 }
@@ -462,7 +462,7 @@ fn an_evicted_worker_gets_another_chance_ever_later_while_the_job_is_paused() {
     let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
     for (attempt, backoff) in [(1, TIMEOUT), (2, 2 * TIMEOUT)] {
         world.run(TIMEOUT);
-        world.complain(0, Trouble::Unreachable(Rank(1)));
+        world.complain(0, FailureReason::Unreachable(Rank(1)));
         world.run(backoff);
         world.assert_job(Paused, attempt, "worker w1 cannot reach all of its peers");
         world.run(2 * SECOND);
@@ -494,7 +494,7 @@ fn crashes_fail_a_job_only_when_it_makes_no_progress_between_them() {
 #[test]
 fn a_graph_that_can_never_fit_fails_but_one_that_has_lost_memory_pauses() {
     let mut world = World::running(2, spec("out", 2));
-    world.complain(0, Trouble::OutOfMemory(footprint(10)));
+    world.complain(0, FailureReason::OutOfMemory(footprint(10)));
     world.run(MOMENT);
     world.assert_job(Failed, 1, "2 workers with --memory 160MiB, or about 4 with 100MiB");
 
@@ -511,7 +511,7 @@ fn a_small_worker_is_relieved_of_what_does_not_fit() {
     let mut world = World::with_workers(2);
     let small = world.add_worker_with(|config| config.memory_bytes = 40 << 20);
     world.submit("job", spec("out", 3));
-    world.complain(small, Trouble::OutOfMemory(footprint(4)));
+    world.complain(small, FailureReason::OutOfMemory(footprint(4)));
     world.run(MOMENT);
     assert_eq!(partitions_of_each(&world.plan()), [19, 19, 10]);
 }
@@ -523,7 +523,7 @@ fn a_job_fails_if_too_few_workers_could_hold_any_of_it() {
     // While workers are still arriving, the job would wait for a larger one.
     world.run(SECOND);
     world.submit("job", JobSpec { min_workers: Some(3), ..spec("out", 3) });
-    world.complain(tiny, Trouble::OutOfMemory(footprint(1)));
+    world.complain(tiny, FailureReason::OutOfMemory(footprint(1)));
     world.run(MOMENT);
     world.assert_job(Failed, 1, "needs 3 workers with --memory 16MiB");
 }
@@ -534,7 +534,7 @@ fn a_job_that_only_an_absent_worker_could_hold_waits_a_while_for_it() {
     let large = world.add_worker_with(|config| config.memory_bytes = 1 << 30);
     world.kill_worker(large);
     world.submit("job", spec("out", 1));
-    world.complain(0, Trouble::OutOfMemory(footprint(10)));
+    world.complain(0, FailureReason::OutOfMemory(footprint(10)));
     world.run(30 * SECOND);
     world.assert_job(Paused, 1, "memory for 10 of 16 partitions");
     world.run(31 * SECOND);
@@ -547,7 +547,7 @@ fn a_job_that_is_too_large_for_the_first_worker_to_arrive_waits_for_the_next() {
     world.submit("job", spec("out", 1));
     world.add_worker();
     world.run(MOMENT);
-    world.complain(0, Trouble::OutOfMemory(footprint(10)));
+    world.complain(0, FailureReason::OutOfMemory(footprint(10)));
     world.run(MOMENT);
     world.add_worker_with(|config| config.memory_bytes = 1 << 30);
     world.run(MOMENT);

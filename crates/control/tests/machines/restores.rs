@@ -98,7 +98,7 @@ fn a_submission_leaves_no_entry_in_a_store_that_was_emptied_under_its_leader() {
     assert!(world.exits.contains_key(&0) && world.storage.under("/store/log").is_empty());
 }
 
-/// Gives the status of a job that was done, once its log has gone back to each earlier length that still has the job.
+/// Returns the status of a job that was done, once its log has gone back to each earlier length that still has the job.
 fn statuses_after_losing_the_end(meanwhile: fn(&mut World)) -> Vec<(JobStatus, Reply)> {
     let done = || {
         let mut world = World::running(2, spec("out", 2));
@@ -205,7 +205,7 @@ fn the_claim_of_a_job_that_a_restore_has_forgotten_is_refused_with_advice_that_w
     world.assert_job(Done, 1, "");
 }
 
-/// Gives a job that was done, and a store that has gone back to when it was queued or running. No coordinator runs.
+/// Returns a job that was done, and a store that has gone back to when it was queued or running. No coordinator runs.
 fn restored_after_the_end(was_running: bool) -> World {
     let mut world = World::with_workers(0);
     world.storage.input_files =
@@ -223,7 +223,7 @@ fn restored_after_the_end(was_running: bool) -> World {
     world
 }
 
-/// Gives a job that has published one of its two parts, and a store that has gone back to when it was queued or running.
+/// Returns a job that has published one of its two parts, and a store that has gone back to when it was queued or running.
 /// No coordinator runs.
 fn restored_during_the_publication(was_running: bool) -> World {
     let mut world = World::with_workers(0);

@@ -189,7 +189,7 @@ fn a_worker_that_the_coordinator_still_hears_is_not_given_up_on_its_peers_silenc
 }
 
 #[test]
-fn a_worker_that_few_witnesses_miss_gets_longer_and_a_machine_is_one_witness() {
+fn a_worker_that_few_observers_miss_gets_longer_and_a_machine_is_one_observer() {
     let halfway = 3 * SECOND..3 * SECOND + MOMENT;
     let mut job = Watched::start(8, 8);
     job.abstainers = vec![2, 3, 4, 5];
@@ -252,7 +252,7 @@ fn a_worker_that_runs_only_in_short_spells_is_never_given_up_for_its_silence() {
 }
 
 #[test]
-fn a_false_alarm_bars_nobody_and_makes_the_next_alarm_later() {
+fn a_false_alarm_excludes_nobody_and_makes_the_next_alarm_later() {
     let mut job = Watched::start(4, 4);
     assert!(job.pause(1, Duration::from_millis(1500)));
     assert!(!job.pause(2, 2 * SECOND));

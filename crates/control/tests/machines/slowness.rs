@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lockstep_protocol::JobState::{Recovering, Running};
-use lockstep_protocol::{JobSpec, LinkUse, Packets, Phase, Rank, Transit, Trouble, Wait};
+use lockstep_protocol::{FailureReason, JobSpec, LinkUse, Packets, Phase, Rank, Transit, Wait};
 
 use crate::world::*;
 
@@ -219,7 +219,7 @@ fn break_links(world: &mut World, complaints: impl IntoIterator<Item = (usize, u
     world.run(TIMEOUT);
     for (worker, peer) in complaints {
         let rank = world.executor(peer).rank;
-        world.complain(worker, Trouble::Unreachable(rank));
+        world.complain(worker, FailureReason::Unreachable(rank));
     }
     world.run(SECOND + MOMENT);
 }
@@ -525,7 +525,7 @@ fn a_sound_worker_stays_although_two_workers_of_a_lossy_machine_lose_their_links
         }
         world.run(TIMEOUT);
         let named = world.executor(lossy).rank;
-        world.complain(0, Trouble::Unreachable(named));
+        world.complain(0, FailureReason::Unreachable(named));
         world.run(2 * SECOND);
     }
     assert_eq!(Vec::from_iter((0..9).filter(|it| !world.executors.contains_key(it))), [2, 5]);

@@ -12,7 +12,7 @@ pub struct Spent {
     pub computing: Duration,
     /// Writing to links and reading from them.
     pub on_links: Duration,
-    /// With nothing to do but wait for peers.
+    /// The time spent with nothing to do but wait for peers.
     pub blocked: Duration,
 }
 
@@ -24,7 +24,7 @@ impl Spent {
     }
 }
 
-/// Of some members. Seconds are floats so that a note's length, and with it a job's count of bytes, does not
+/// Where the time of some members went in one superstep. Seconds are floats so that a report's length, and with it a job's count of bytes, does not
 /// depend on them.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Account {
@@ -61,7 +61,7 @@ impl Account {
         }
     }
 
-    /// With only its times set.
+    /// Returns a span with only its times set.
     pub fn to_span(self) -> Span {
         let mean = |sum: f32| f64::from(sum) / f64::from(self.members);
         let least_blocked = f64::from(self.least_blocked);

@@ -1,11 +1,11 @@
-//! How a superstep ends, strict or settling: each member gives a [`Note`], and all come to the same [`Tally`].
+//! How a superstep ends, strict or settling: each member gives a [`StepReport`], and all come to the same [`GlobalState`].
 //!
-//! The notes ride on the last frames of the superstep's round, so the barrier costs no round of its own.
+//! The reports ride on the last frames of the superstep's round, so the barrier costs no round of its own.
 
 mod account;
-mod note;
-mod tally;
+mod global;
+mod report;
 
 pub use self::account::Spent;
-pub(crate) use self::note::Note;
-pub(crate) use self::tally::Tally;
+pub(crate) use self::global::GlobalState;
+pub(crate) use self::report::StepReport;

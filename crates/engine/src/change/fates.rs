@@ -54,11 +54,11 @@ impl Fates {
         })?;
         let paired = parallel_map(plan.shards.iter().enumerate(), |memory, (nth, shard)| {
             let partition = Partition::without_edges(links.vertices(nth, memory)?);
-            Ok((shard.id, Arc::new(PagedPartition::new(partition, &plan.cuts, &plan.pager)?)))
+            Ok((shard.id, Arc::new(PagedPartition::new(partition, &plan.partitioning, &plan.pager)?)))
         })?;
         let paired = Arc::new(Plan::agree_on_listed(
             mesh,
-            plan.cuts.clone(),
+            plan.partitioning.clone(),
             plan.owners.clone(),
             paired,
             &plan.pager,

@@ -8,8 +8,8 @@ use lockstep_net::Mesh;
 use lockstep_program::Program;
 
 use super::records::Records;
-use crate::mirrors::Mirrors;
-use crate::{Chore, Error, PageBuffer, PageKind, Plan, Result, parallel_chores};
+use crate::mirrors::MirrorIndex;
+use crate::{CallScope, Error, PageBuffer, PageKind, Plan, Result, parallel_calls};
 
 /// The vertices that one change has retired, each with its group and its last value. They stay with the shard that they were in.
 pub(super) type Generation<V> = Vec<Records<(u64, V)>>;
@@ -24,7 +24,7 @@ pub(super) fn expand<P: Program>(
 ) -> Result<()> {
     for generation in history.into_iter().rev() {
         let own = Records::deliver(mesh, input, &generation)?;
-        parallel_chores(input.shards.iter().zip(own).zip(&mut values), |(), ((shard, own), values)| {
+        parallel_calls(input.shards.iter().zip(own).zip(&mut values), |(), ((shard, own), values)| {
             own.for_each(shard, &mut |vertex, (_, value)| {
                 values[vertex] = value;
                 Ok(())
@@ -32,7 +32,7 @@ pub(super) fn expand<P: Program>(
         })?;
 
         let list_groups = |shard: usize, ids: &mut Vec<u64>| {
-            Chore::Data.run(|| {
+            CallScope::Data.run(|| {
                 generation[shard].for_each(&mut |id, (group, _)| {
                     ids.extend((group != id).then_some(group));
                     Ok(())
@@ -42,7 +42,7 @@ pub(super) fn expand<P: Program>(
         let keep =
             |_, numbering: &mut Numbering| input.pager.keep(PageKind::Temporary, numbering.numbers.clone());
         let unknown = |_| Error::misfit("a contracted vertex");
-        let (mirrors, numbers) = Mirrors::subscribe(mesh, input, list_groups, keep, unknown)?;
+        let (mirrors, numbers) = MirrorIndex::subscribe(mesh, input, list_groups, keep, unknown)?;
         let (published, _) = mirrors.publish(mesh, input, |shard, vertices, out| {
             vertices
                 .iter()
@@ -50,7 +50,7 @@ pub(super) fn expand<P: Program>(
         })?;
         let shards = generation.into_iter().zip(numbers).zip(published);
         let of_groups =
-            parallel_chores(shards, |of_mirrors: &mut Vec<P::Value>, ((retired, numbers), published)| {
+            parallel_calls(shards, |of_mirrors: &mut Vec<P::Value>, ((retired, numbers), published)| {
                 published.read(of_mirrors)?;
                 let (mut buffer, mut out) = (PageBuffer::default(), Records::default());
                 let mut numbers = numbers.read_as::<u32>(&mut buffer)?.iter();
@@ -64,7 +64,7 @@ pub(super) fn expand<P: Program>(
             })?;
 
         let of_groups = Records::deliver(mesh, input, &of_groups)?;
-        parallel_chores(
+        parallel_calls(
             input.shards.iter().zip(of_groups).zip(&mut values),
             |(), ((shard, of_groups), values)| {
                 of_groups.for_each(shard, &mut |vertex, of_group| {

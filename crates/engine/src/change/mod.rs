@@ -24,14 +24,14 @@ use self::fates::Fates;
 use self::history::Generation;
 use self::records::Records;
 use self::saved::Restored;
-use crate::barrier::Tally;
+use crate::barrier::GlobalState;
 use crate::change_log::ChangeLog;
 use crate::snapshot::Rounding;
 use crate::strict::Strict;
 use crate::supersteps::{Engine, Supersteps};
 use crate::{
-    Admitted, Chore, Compression, Computation, Error, GraphLoader, PageBuffer, Plan, Position, ReadPieces,
-    Result, Settings, Step, Traits, Watched, WritePieces, bits, parallel_chores,
+    Admitted, CallScope, Compression, Computation, Error, GraphLoader, PageBuffer, Plan, Position,
+    ProgramInfo, ReadPieces, Result, Settings, Step, Watched, WritePieces, bits, parallel_calls,
 };
 
 const NO_ERROR: &str = "a computation is not used after an error";
@@ -40,7 +40,7 @@ type Current<P> = Supersteps<P, Strict<P>>;
 
 pub(crate) struct Changing<P: Program> {
     program: Arc<P>,
-    traits: Traits,
+    program_info: ProgramInfo,
     /// This has only the vertices.
     input: Arc<Plan>,
     loader: Box<dyn GraphLoader>,
@@ -56,7 +56,12 @@ pub(crate) struct Changing<P: Program> {
 type Carried<P> = (Vec<Records<<P as Program>::Value>>, Vec<Records<<P as Program>::Message>>);
 
 impl<P: Program> Changing<P> {
-    pub fn new(program: Arc<P>, traits: Traits, plan: Arc<Plan>, mut settings: Settings) -> Result<Self> {
+    pub fn new(
+        program: Arc<P>,
+        program_info: ProgramInfo,
+        plan: Arc<Plan>,
+        mut settings: Settings,
+    ) -> Result<Self> {
         let mut changing = Changing {
             input: Arc::new(plan.only_vertices()?),
             loader: settings.loader.take().expect("a program that changes its graph is given a loader"),
@@ -65,9 +70,9 @@ impl<P: Program> Changing<P> {
             history: None,
             restored: None,
             program,
-            traits,
+            program_info,
         };
-        changing.current = Some(changing.start(Tally::new(&plan), plan, settings)?);
+        changing.current = Some(changing.start(GlobalState::new(&plan), plan, settings)?);
         Ok(changing)
     }
 
@@ -75,20 +80,20 @@ impl<P: Program> Changing<P> {
         self.current.as_ref().expect(NO_ERROR)
     }
 
-    fn start(&self, mut tally: Tally<P>, plan: Arc<Plan>, settings: Settings) -> Result<Current<P>> {
-        let rounding = Chore::Building.run(|| Rounding::new(&*self.program, settings.compression));
+    fn start(&self, mut global: GlobalState<P>, plan: Arc<Plan>, settings: Settings) -> Result<Current<P>> {
+        let rounding = CallScope::Building.run(|| Rounding::new(&*self.program, settings.compression));
         let engine = Box::new(Strict::new(self.program.clone(), plan.clone(), settings)?);
-        tally.vertex_count = plan.vertices;
+        global.vertex_count = plan.vertices;
         let mut current = Supersteps::new(self.program.clone(), plan, engine, rounding);
-        current.tally = tally;
+        current.global = global;
         Ok(current)
     }
 
     /// Goes on in another graph, whose vertices are awake and have no values yet.
-    fn enter(&mut self, tally: Tally<P>, admitted: Admitted) -> Result<&mut Current<P>> {
+    fn enter(&mut self, global: GlobalState<P>, admitted: Admitted) -> Result<&mut Current<P>> {
         let Admitted { plan, compression, index } = admitted;
         let current =
-            self.start(tally, plan, Settings { compression, index, ..self.settings.for_another_graph() })?;
+            self.start(global, plan, Settings { compression, index, ..self.settings.for_another_graph() })?;
         Ok(self.current.insert(current))
     }
 
@@ -100,11 +105,11 @@ impl<P: Program> Changing<P> {
     /// This is no part of a restore, because that must not wait for peers.
     fn plan_if_restored(&mut self, mesh: &Mesh) -> Result<()> {
         let Some(Restored { header, graph, retired, pieces }) = self.restored.take() else { return Ok(()) };
-        let (tally, ..) = self.leave();
+        let (global, ..) = self.leave();
         self.history =
             Some(retired.into_iter().map(|it| it.into_iter().map(Records::of).collect()).collect());
         let (admitted, input) = (self.loader.plan(mesh, graph, self.retired_bytes())?, self.input.clone());
-        self.enter(tally, admitted)?.restore(&header, &|partition, take| {
+        self.enter(global, admitted)?.restore(&header, &|partition, take| {
             let (shard, mut buffer) =
                 (input.shard_index(partition).expect("it was read"), PageBuffer::default());
             pieces[shard].iter().try_for_each(|piece| take(piece.read(&mut buffer)?))
@@ -112,34 +117,34 @@ impl<P: Program> Changing<P> {
     }
 
     /// Ends the supersteps on the present graph.
-    fn leave(&mut self) -> (Tally<P>, Arc<Plan>, Watched<Box<Strict<P>>>) {
-        let Supersteps { tally, plan, engine, .. } = self.current.take().expect(NO_ERROR);
+    fn leave(&mut self) -> (GlobalState<P>, Arc<Plan>, Watched<Box<Strict<P>>>) {
+        let Supersteps { global, plan, engine, .. } = self.current.take().expect(NO_ERROR);
         // The executor keeps the input's partitions for a recovery.
         plan.shards.iter().for_each(|shard| shard.partition.forget_indexes());
-        (tally, plan, engine)
+        (global, plan, engine)
     }
 
     /// Applies the last superstep's changes. If the job has finished, all vertices leave the graph.
     fn change(&mut self, mesh: &Mesh) -> Result<()> {
-        let (mut tally, plan, engine) = self.leave();
+        let (mut global, plan, engine) = self.leave();
         let (carried, logs) = put_aside(&plan, engine)?;
         let old = { plan }.only_vertices()?;
-        let (superstep, ids) = (tally.position.superstep - 1, old.signedness);
+        let (superstep, ids) = (global.position.superstep - 1, old.signedness);
         let unknown = &|id| Error::fatal(host::unknown_in_change(ids.number(id), superstep));
         let mut fates = Fates::agree(mesh, &old, &logs, self.settings.for_another_graph(), unknown)?;
-        if tally.position.finished {
+        if global.position.finished {
             fates.iter_mut().for_each(|fates| fates.removed = bits::all(fates.groups.len()));
         }
-        let rewrite = || rewrite::rewrite(mesh, &old, &self.traits, logs, &fates, unknown);
-        let edges = tally.has_changes.then(rewrite).transpose()?.unwrap_or_default();
+        let rewrite = || rewrite::rewrite(mesh, &old, &self.program_info, logs, &fates, unknown);
+        let edges = global.has_changes.then(rewrite).transpose()?.unwrap_or_default();
         let ((values, messages), retired) = follow_fates::<P>(&{ old }, carried, fates)?;
 
         let own = (edges.iter().any(|log| log.items > 0), retired.iter().any(|it| !it.pages.is_empty()));
         let (any_stay, any_retire) = mesh.all_reduce(own, |a, b| (a.0 || b.0, a.1 || b.1))?;
         self.history.get_or_insert_default().extend(any_retire.then_some(retired));
         if !any_stay {
-            tally.position.finished = true;
-            return self.map_back(mesh, tally);
+            global.position.finished = true;
+            return self.map_back(mesh, global);
         }
 
         let graph = self.loader.load(mesh, edges, self.retired_bytes())?;
@@ -147,8 +152,8 @@ impl<P: Program> Changing<P> {
         let plan = admitted.plan.clone();
         let values = Records::deliver(mesh, &plan, &{ values })?;
         let messages = Records::deliver(mesh, &plan, &{ messages })?;
-        let engine = &mut self.enter(tally, admitted)?.engine;
-        parallel_chores(
+        let engine = &mut self.enter(global, admitted)?.engine;
+        parallel_calls(
             plan.shards.iter().zip(values).zip(engine.values_mut()),
             |(), ((shard, moved), values)| {
                 moved.for_each(shard, &mut |vertex, value| {
@@ -160,12 +165,12 @@ impl<P: Program> Changing<P> {
         engine.fill_inboxes(messages, |shard, messages, push| messages.for_each(shard, push))
     }
 
-    fn map_back(&mut self, mesh: &Mesh, tally: Tally<P>) -> Result<()> {
+    fn map_back(&mut self, mesh: &Mesh, global: GlobalState<P>) -> Result<()> {
         let (program, input, history) = (self.program.clone(), self.input.clone(), self.history.take());
         self.loader.admit_results(&input)?;
         let no_index = Err(Footprint::default());
         let current = self.enter(
-            tally,
+            global,
             Admitted { plan: input.clone(), compression: Compression::NONE, index: no_index },
         )?;
         history::expand(mesh, &*program, &input, history.unwrap_or_default(), current.engine.values_mut())
@@ -196,7 +201,7 @@ fn follow_fates<P: Program>(
     fates: Vec<Fates>,
 ) -> Result<(Carried<P>, Generation<P::Value>)> {
     let (shards, pager) = (plan.shards.iter().zip(fates).zip(values.into_iter().zip(messages)), &plan.pager);
-    let by_shard = parallel_chores(shards, |(), ((shard, fates), (values, messages))| {
+    let by_shard = parallel_calls(shards, |(), ((shard, fates), (values, messages))| {
         let (mut staying, mut forwarded, mut retired) =
             (Records::default(), Records::default(), Records::default());
         let vertex_of = |id| shard.ids.find(0, id).expect("the record is the shard's");
@@ -223,7 +228,7 @@ impl<P: Program> Computation for Changing<P> {
         self.plan_if_restored(mesh)?;
         let current = self.current.as_mut().expect(NO_ERROR);
         let step = current.step(mesh, vote)?;
-        if current.tally.has_changes || (current.position().finished && self.history.is_some()) {
+        if current.global.has_changes || (current.position().finished && self.history.is_some()) {
             self.change(mesh)?;
         }
         Ok(step)
@@ -244,14 +249,16 @@ impl<P: Program> Computation for Changing<P> {
         let plan = current.plan.clone();
         let retired = |shard: usize| history.iter().map(|generation| &generation[shard].pages[..]).collect();
         let header = current.save(mesh, &saved::with_graph(&plan, retired, write))?;
-        Ok([header, plan.cuts.to_bytes()].concat())
+        Ok([header, plan.partitioning.to_bytes()].concat())
     }
 
     fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()> {
         let current = self.current.as_mut().expect(NO_ERROR);
-        match current.tally.restore(header)? {
+        match current.global.restore(header)? {
             [] => current.restore(header, read),
-            cuts => Restored::read(&self.input, header, cuts, read).map(|it| self.restored = Some(it)),
+            partitioning => {
+                Restored::read(&self.input, header, partitioning, read).map(|it| self.restored = Some(it))
+            }
         }
     }
 

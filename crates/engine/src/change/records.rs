@@ -7,10 +7,10 @@ use lockstep_net::Mesh;
 use lockstep_program::Datum;
 use lockstep_protocol::PartitionId;
 
-use crate::barrier::Note;
+use crate::barrier::StepReport;
 use crate::contract::exchange::{Batches, Exchange};
 use crate::{
-    Caller, Error, Frames, Page, PageBuffer, PageKind, Pager, Plan, ReadAhead, Result, Shard, parallel_chores,
+    Caller, Error, Frames, Page, PageBuffer, PageKind, Pager, Plan, ReadAhead, Result, Shard, parallel_calls,
 };
 
 const PAGE_BYTES: usize = 256 << 10;
@@ -25,7 +25,7 @@ pub(super) struct Records<T> {
 }
 
 /// The records that have come to the shard which has their ids.
-pub(super) struct Delivered<T>(Batches, PhantomData<T>);
+pub(super) struct DeliveredChanges<T>(Batches, PhantomData<T>);
 
 impl<T: Datum> Records<T> {
     pub fn of(pages: Vec<Page>) -> Self {
@@ -51,10 +51,10 @@ impl<T: Datum> Records<T> {
     }
 
     /// Sends `all` records to their ids' partitions in the `plan`. All members call this together.
-    pub fn deliver(mesh: &Mesh, plan: &Plan, all: &[Self]) -> Result<Vec<Delivered<T>>> {
+    pub fn deliver(mesh: &Mesh, plan: &Plan, all: &[Self]) -> Result<Vec<DeliveredChanges<T>>> {
         let exchange = Exchange::on(mesh, plan);
         let delivery = exchange.round(|round| {
-            parallel_chores(all, |(), records| {
+            parallel_calls(all, |(), records| {
                 let mut frames = Frames::new(round, mesh.members());
                 let mut send = |(to, count, bytes): &mut (PartitionId, usize, Vec<u8>)| {
                     if *count > 0 {
@@ -65,7 +65,7 @@ impl<T: Datum> Records<T> {
                 };
                 let mut batch = (PartitionId(0), 0, Vec::new());
                 records.for_each(&mut |id, datum| {
-                    let to = plan.cuts.partition_of(id);
+                    let to = plan.partitioning.partition_of(id);
                     if to != batch.0 || batch.2.len() >= BATCH_BYTES {
                         send(&mut batch)?;
                     }
@@ -76,13 +76,13 @@ impl<T: Datum> Records<T> {
                 send(&mut batch)?;
                 Caller::waiting(|| frames.finish())
             })?;
-            Ok(Note::default())
+            Ok(StepReport::default())
         })?;
-        Ok(delivery.batches.into_iter().map(|batches| Delivered(batches, PhantomData)).collect())
+        Ok(delivery.batches.into_iter().map(|batches| DeliveredChanges(batches, PhantomData)).collect())
     }
 }
 
-impl<T: Datum> Delivered<T> {
+impl<T: Datum> DeliveredChanges<T> {
     /// Hands over each datum with its vertex in the `shard`, in no particular order.
     pub fn for_each(self, shard: &Shard, take: &mut dyn FnMut(usize, T) -> Result<()>) -> Result<()> {
         let take = &mut |id, datum| take(shard.ids.find(0, id).ok_or_else(Error::malformed_frame)?, datum);

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::fates::Fates;
 use crate::change_log::ChangeLog;
-use crate::mirrors::Mirrors;
-use crate::{EdgeLog, Error, PageBuffer, PageKind, Pager, Plan, Result, Shard, Traits, parallel_map};
+use crate::mirrors::MirrorIndex;
+use crate::{EdgeLog, Error, PageBuffer, PageKind, Pager, Plan, ProgramInfo, Result, Shard, parallel_map};
 
 /// The edges that wait to be merged stay within a core's own cache.
 const MOST_CACHED_EDGES: u64 = 1 << 15;
@@ -65,8 +65,8 @@ impl Senders {
     /// A hub's edges lie with their targets, so every member needs to know of every hub.
     fn of_hubs(mesh: &Mesh, plan: &Plan, logs: &[ChangeLog], fates: &[Fates]) -> Result<Senders> {
         let own = parallel_map(plan.shards.iter().zip(logs).zip(fates), |(), ((shard, log), fates)| {
-            let numbers = plan.cuts.hubs_in(shard.id);
-            let ids = plan.cuts.hubs().ids()[numbers.clone()].iter().copied();
+            let numbers = plan.partitioning.hubs_in(shard.id);
+            let ids = plan.partitioning.hubs().ids()[numbers.clone()].iter().copied();
             Ok((numbers.start, Senders::of(ids, shard, log, fates)?))
         })?;
         let own = Vec::from_iter(own.into_iter().filter(|(_, hubs)| !hubs.heirs.is_empty()));
@@ -85,7 +85,7 @@ impl Senders {
 pub(super) fn rewrite(
     mesh: &Mesh,
     plan: &Plan,
-    traits: &Traits,
+    program_info: &ProgramInfo,
     logs: Vec<ChangeLog>,
     fates: &[Fates],
     unknown: &(dyn Fn(u64) -> Error + Sync),
@@ -99,7 +99,7 @@ pub(super) fn rewrite(
         })
     };
     let keep = |_, numbering: &mut Numbering| plan.pager.keep(PageKind::Temporary, numbering.numbers.clone());
-    let (mirrors, numbers) = Mirrors::subscribe(mesh, plan, list_targets, keep, unknown)?;
+    let (mirrors, numbers) = MirrorIndex::subscribe(mesh, plan, list_targets, keep, unknown)?;
     let (published, _) = mirrors.publish(mesh, plan, |shard, vertices, out| {
         let heirs = vertices.iter().map(|&vertex| fates[shard].heir(vertex as usize));
         heirs.for_each(|heir| (heir.is_some(), heir.unwrap_or(0)).encode(out));
@@ -115,7 +115,7 @@ pub(super) fn rewrite(
         let heirs = numbers.read_as::<u32>(for_numbers)?.iter().map(|&mirror| heirs[mirror as usize]);
         let mut new_targets = heirs.map(|(stays, heir)| stays.then_some(heir));
         let partition = &shard.partition;
-        let mut out = Writer::new(traits, partition.edges() + log.added_edges.items, &plan.pager);
+        let mut out = EdgeLogger::new(program_info, partition.edges() + log.added_edges.items, &plan.pager);
         let own = Senders::of(partition.read_table(buffer)?.senders.iter(), shard, &log, fates)?;
         for (blocks, senders) in [(&partition.own, &own), (&partition.from_hubs, &hubs)] {
             for (number, page) in blocks.pages.iter().enumerate() {
@@ -148,7 +148,7 @@ pub(super) fn rewrite(
 
 /// Logs edges, and merges the parallel ones that meet in a direct-mapped cache. That spares the shuffle most edges within a
 /// group. Loading merges the rest.
-struct Writer<'a> {
+struct EdgeLogger<'a> {
     log: EdgeLog,
     pager: &'a Arc<Pager>,
     has_weights: bool,
@@ -156,15 +156,15 @@ struct Writer<'a> {
     cache: Vec<Option<(u64, u64, f64)>>,
 }
 
-impl<'a> Writer<'a> {
-    fn new(traits: &Traits, edges: u64, pager: &'a Arc<Pager>) -> Self {
-        let merge = traits.parallel_edges.merger();
+impl<'a> EdgeLogger<'a> {
+    fn new(program_info: &ProgramInfo, edges: u64, pager: &'a Arc<Pager>) -> Self {
+        let merge = program_info.parallel_edges.merger();
         let cache =
             vec![None; merge.map_or(0, |_| edges.min(MOST_CACHED_EDGES).next_power_of_two() as usize)];
-        Writer {
+        EdgeLogger {
             log: EdgeLog::default(),
             pager,
-            has_weights: traits.has_weights_once_changed(),
+            has_weights: program_info.has_weights_once_changed(),
             merge,
             cache,
         }

@@ -1,13 +1,13 @@
 //! What a snapshot has besides the vertices' state, once the graph has changed.
 //!
 //! ```text
-//! header       the usual one, then the cuts
+//! header       the usual one, then the partitioning
 //! partition    pages in each generation | the changed partition | those pages | the usual pieces
 //! ```
 
 use std::sync::Arc;
 
-use lockstep_graph::{Cuts, Partition};
+use lockstep_graph::{Partition, Partitioning};
 use lockstep_protocol::PartitionId;
 use parking_lot::Mutex;
 
@@ -49,12 +49,13 @@ pub(super) struct Restored {
 }
 
 impl Restored {
-    /// `cuts` is the end of the `header`. It reads one partition at a time, since there is memory for no more.
-    pub fn read(input: &Plan, header: &[u8], cuts: &[u8], read: &ReadPieces) -> Result<Restored> {
+    /// `partitioning` is the end of the `header`. It reads one partition at a time, since there is memory for no more.
+    pub fn read(input: &Plan, header: &[u8], partitioning: &[u8], read: &ReadPieces) -> Result<Restored> {
         let misfit = || Error::misfit("a checkpoint's changed graph");
-        let cuts =
-            Cuts::from_bytes(cuts).filter(|it| it.partitions() == input.owners.len()).ok_or_else(misfit)?;
-        let graph = ChangedGraph { cuts: Arc::new(cuts), partitions: Vec::new() };
+        let partitioning = Partitioning::from_bytes(partitioning)
+            .filter(|it| it.partitions() == input.owners.len())
+            .ok_or_else(misfit)?;
+        let graph = ChangedGraph { partitioning: Arc::new(partitioning), partitions: Vec::new() };
         let mut restored =
             Restored { header: header.to_vec(), graph, retired: Vec::new(), pieces: Vec::new() };
         for shard in &input.shards {
@@ -64,8 +65,11 @@ impl Restored {
                     counts = Some(postcard::from_bytes(piece).map_err(|_| misfit())?);
                 } else if partition.is_none() {
                     let taken = Partition::take(&mut piece).ok_or_else(misfit)?;
-                    partition =
-                        Some(Arc::new(PagedPartition::new(taken, &restored.graph.cuts, &input.pager)?));
+                    partition = Some(Arc::new(PagedPartition::new(
+                        taken,
+                        &restored.graph.partitioning,
+                        &input.pager,
+                    )?));
                 } else {
                     pages.push(input.pager.keep(PageKind::Partition, piece.to_vec())?);
                 }

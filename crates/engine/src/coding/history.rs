@@ -1,7 +1,7 @@
-//! Delta coding of a parcel's messages against the last coded message in each slot.
+//! Delta coding of a batch's messages against the last coded message in each mirror.
 //!
 //! ```text
-//! coded body   message_bytes  dropped_bits:u8  [bias:u16]  [gaps between slots]  changes of each field ...  checksum:u32
+//! coded body   message_bytes  dropped_bits:u8  [bias:u16]  [gaps between mirrors]  changes of each field ...  checksum:u32
 //! changes      [ratio:i16]  group ...
 //! ```
 //!
@@ -11,10 +11,10 @@
 //! Where enough bits are dropped, a [prediction](super::prediction) is subtracted first.
 //!
 //! A [forgetful](History::forgetful) history writes [offsets](super::offsets) in place of the changes. So does any
-//! history for its first parcel.
+//! history for its first batch.
 //!
-//! Invariant: the two ends of a run of slots hold equal histories. Each parcel reaches its receiver once and in order,
-//! whatever happens to the link's connections, and both histories start empty with the attempt's plan. A parcel that
+//! Invariant: the two ends of a run of mirrors hold equal histories. Each batch reaches its receiver once and in order,
+//! whatever happens to the link's connections, and both histories start empty with the attempt's plan. A batch that
 //! is not coded changes neither. The checksum is of the messages, so histories that differed would end the attempt.
 
 use lockstep_graph::bytes::{put_count, take_count};
@@ -31,37 +31,37 @@ const FIELD_BYTES: usize = 8;
 
 type Field = [u8; FIELD_BYTES];
 
-/// The last coded message of each slot in a run, at the sender or at the receiver. It takes no memory until one is coded.
+/// The last coded message of each mirror in a run, at the sender or at the receiver. It takes no memory until one is coded.
 #[derive(Default)]
 pub(crate) struct History {
     is_forgetful: bool,
     message_bytes: usize,
-    /// The first field of every slot, then the second, and so on.
+    /// The first field of every mirror, then the second, and so on.
     fields: Vec<u64>,
 }
 
-/// Which slots of a run a parcel has messages for.
+/// Which mirrors of a run a batch has messages for.
 #[derive(Clone, Copy)]
 pub(crate) struct Filled<'a> {
-    /// How many slots the run has.
-    pub slots: usize,
+    /// How many mirrors the run has.
+    pub mirrors: usize,
     /// Those that have a message, ascending, or none if all have.
     pub listed: &'a [u32],
 }
 
 impl Filled<'_> {
     pub fn entries(&self) -> usize {
-        if self.listed.is_empty() { self.slots } else { self.listed.len() }
+        if self.listed.is_empty() { self.mirrors } else { self.listed.len() }
     }
 }
 
-/// The most memory that a history takes for each slot, if a message takes so many bytes in memory.
+/// The most memory that a history takes for each mirror, if a message takes so many bytes in memory.
 pub fn history_bytes(message_size: usize) -> usize {
     message_size.next_multiple_of(FIELD_BYTES)
 }
 
 impl History {
-    /// Returns one that codes each parcel by itself. It is only working memory, and serves any run of slots.
+    /// Returns one that codes each batch by itself. It is only working memory, and serves any run of mirrors.
     pub fn forgetful() -> History {
         History { is_forgetful: true, ..History::default() }
     }
@@ -77,10 +77,10 @@ impl History {
     ) {
         put_count(out, message_bytes as u64);
         quantiser.put(out);
-        put_slots(filled.listed, out);
+        put_mirrors(filled.listed, out);
         let mut checksum = 0;
         let is_first = self.message_bytes != message_bytes;
-        let mut lasts = (!self.is_forgetful).then(|| self.fields_for(filled.slots, message_bytes));
+        let mut lasts = (!self.is_forgetful).then(|| self.fields_for(filled.mirrors, message_bytes));
         for nth in 0..message_bytes.div_ceil(FIELD_BYTES) {
             let gathered;
             let fields = if message_bytes == FIELD_BYTES {
@@ -93,12 +93,14 @@ impl History {
             let sum = match lasts.as_mut().and_then(Iterator::next) {
                 Some(last) if is_first => {
                     let rounded = |field: &Field| quantiser.step_of(*field) << quantiser.dropped_bits;
-                    at_slots(last, filled.listed, |last| {
+                    at_mirrors(last, filled.listed, |last| {
                         last.iter_mut().zip(fields).for_each(|(last, field)| *last = rounded(field))
                     });
                     put_offsets(fields, quantiser, out)
                 }
-                Some(last) => at_slots(last, filled.listed, |last| put_changes(fields, quantiser, last, out)),
+                Some(last) => {
+                    at_mirrors(last, filled.listed, |last| put_changes(fields, quantiser, last, out))
+                }
                 None => put_offsets(fields, quantiser, out),
             };
             checksum = add_to_checksum(checksum, sum);
@@ -106,26 +108,26 @@ impl History {
         checksum.encode(out);
     }
 
-    /// Turns a coded `body` with so many `entries` into the plain one: the slots unless all are filled, and the messages.
+    /// Turns a coded `body` with so many `entries` into the plain one: the mirrors unless all are filled, and the messages.
     /// Returns `None` if it does not decode, or if its messages are longer than `most_message_bytes`.
     pub fn decode<'a>(
         &'a mut self,
         mut body: &[u8],
-        (entries, slots): (usize, usize),
+        (entries, mirrors): (usize, usize),
         most_message_bytes: usize,
         plain: &'a mut Vec<u8>,
     ) -> Option<&'a [u8]> {
         let (message_bytes, quantiser) = (take_count(&mut body)? as usize, Quantiser::take(&mut body)?);
-        if !(1..=most_message_bytes).contains(&message_bytes) || !(1..=slots).contains(&entries) {
+        if !(1..=most_message_bytes).contains(&message_bytes) || !(1..=mirrors).contains(&entries) {
             return None;
         }
         let dropped_bits = quantiser.dropped_bits;
-        let listed = if entries < slots { take_slots(&mut body, entries, slots)? } else { Vec::new() };
+        let listed = if entries < mirrors { take_mirrors(&mut body, entries, mirrors)? } else { Vec::new() };
         let mut checksum = 0;
         let is_first = self.message_bytes != message_bytes;
         let take = if self.is_forgetful || is_first { take_offsets } else { take_changes };
-        for last in self.fields_for(slots, message_bytes) {
-            let sum = at_slots(last, &listed, |last| take(&mut body, dropped_bits, last))?;
+        for last in self.fields_for(mirrors, message_bytes) {
+            let sum = at_mirrors(last, &listed, |last| take(&mut body, dropped_bits, last))?;
             checksum = add_to_checksum(checksum, sum);
         }
         if body != checksum.to_le_bytes() {
@@ -135,17 +137,17 @@ impl History {
             if dropped_bits == 0 {
                 return Some(bytemuck::cast_slice(&self.fields));
             }
-            plain.resize(plain.len().max(slots * FIELD_BYTES), 0);
+            plain.resize(plain.len().max(mirrors * FIELD_BYTES), 0);
             dequantise(quantiser, &self.fields, plain.as_chunks_mut().0);
-            return Some(&plain[..slots * FIELD_BYTES]);
+            return Some(&plain[..mirrors * FIELD_BYTES]);
         }
         plain.clear();
         u32::encode_all(&listed, plain);
-        for slot in (0..entries).map(|entry| listed.get(entry).map_or(entry, |&slot| slot as usize)) {
+        for mirror in (0..entries).map(|entry| listed.get(entry).map_or(entry, |&mirror| mirror as usize)) {
             let end = plain.len() + message_bytes;
-            self.fields[slot..]
+            self.fields[mirror..]
                 .iter()
-                .step_by(slots)
+                .step_by(mirrors)
                 .for_each(|field| plain.extend(quantiser.field_at(field >> dropped_bits)));
             plain.truncate(end);
         }
@@ -153,12 +155,12 @@ impl History {
     }
 
     /// Returns each field's last values. Messages of another length than the last ones start from zeros again.
-    fn fields_for(&mut self, slots: usize, message_bytes: usize) -> impl Iterator<Item = &mut [u64]> {
+    fn fields_for(&mut self, mirrors: usize, message_bytes: usize) -> impl Iterator<Item = &mut [u64]> {
         if std::mem::replace(&mut self.message_bytes, message_bytes) != message_bytes {
             self.fields = Vec::new();
         }
-        self.fields.resize(slots * message_bytes.div_ceil(FIELD_BYTES), 0);
-        self.fields.chunks_mut(slots)
+        self.fields.resize(mirrors * message_bytes.div_ceil(FIELD_BYTES), 0);
+        self.fields.chunks_mut(mirrors)
     }
 }
 
@@ -168,14 +170,14 @@ fn field_of(message: &[u8], nth: usize) -> Field {
     field
 }
 
-/// Lets `update` change the values of the `listed` slots, or of all if none are listed.
-fn at_slots<T>(values: &mut [u64], listed: &[u32], update: impl FnOnce(&mut [u64]) -> T) -> T {
+/// Lets `update` change the values of the `listed` mirrors, or of all if none are listed.
+fn at_mirrors<T>(values: &mut [u64], listed: &[u32], update: impl FnOnce(&mut [u64]) -> T) -> T {
     if listed.is_empty() {
         return update(values);
     }
-    let mut chosen = Vec::from_iter(listed.iter().map(|&slot| values[slot as usize]));
+    let mut chosen = Vec::from_iter(listed.iter().map(|&mirror| values[mirror as usize]));
     let result = update(&mut chosen);
-    listed.iter().zip(chosen).for_each(|(&slot, value)| values[slot as usize] = value);
+    listed.iter().zip(chosen).for_each(|(&mirror, value)| values[mirror as usize] = value);
     result
 }
 
@@ -183,24 +185,24 @@ fn add_to_checksum(checksum: u32, sum: u64) -> u32 {
     (sum.wrapping_add(checksum.into()).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32
 }
 
-fn put_slots(listed: &[u32], out: &mut Vec<u8>) {
+fn put_mirrors(listed: &[u32], out: &mut Vec<u8>) {
     let mut next = 0;
-    for slots in listed.chunks(GROUP) {
+    for mirrors in listed.chunks(GROUP) {
         let mut gaps = [0; GROUP];
-        for (gap, &slot) in gaps.iter_mut().zip(slots) {
-            (*gap, next) = (u64::from(slot) - next, u64::from(slot) + 1);
+        for (gap, &mirror) in gaps.iter_mut().zip(mirrors) {
+            (*gap, next) = (u64::from(mirror) - next, u64::from(mirror) + 1);
         }
-        put_group(&gaps, slots.len(), out);
+        put_group(&gaps, mirrors.len(), out);
     }
 }
 
-fn take_slots(input: &mut &[u8], entries: usize, slots: usize) -> Option<Vec<u32>> {
+fn take_mirrors(input: &mut &[u8], entries: usize, mirrors: usize) -> Option<Vec<u32>> {
     let (mut listed, mut gaps, mut next) = (vec![0; entries], [0; GROUP], 0u64);
     for group in listed.chunks_mut(GROUP) {
         take_group(input, group.len(), &mut gaps)?;
-        for (slot, gap) in group.iter_mut().zip(gaps) {
-            *slot = next.checked_add(gap).filter(|&slot| slot < slots as u64)? as u32;
-            next = u64::from(*slot) + 1;
+        for (mirror, gap) in group.iter_mut().zip(gaps) {
+            *mirror = next.checked_add(gap).filter(|&mirror| mirror < mirrors as u64)? as u32;
+            next = u64::from(*mirror) + 1;
         }
     }
     Some(listed)
@@ -214,7 +216,8 @@ fn put_changes(fields: &[Field], quantiser: Quantiser, last: &mut [u64], out: &m
         move |field: &Field, last: u64| quantiser.step_of(*field).wrapping_sub(last >> dropped_bits);
     let (mut sum, mut ratio) = (0u64, 0);
     if let Some(predictor) = predictor {
-        ratio = predictor.fit_ratio(last.len(), |slot| (last[slot], change_of(&fields[slot], last[slot])));
+        ratio = predictor
+            .fit_ratio(last.len(), |mirror| (last[mirror], change_of(&fields[mirror], last[mirror])));
         ratio.encode(out);
     }
     for (fields, last) in fields.chunks(GROUP).zip(last.chunks_mut(GROUP)) {
@@ -249,7 +252,7 @@ fn take_changes(input: &mut &[u8], dropped_bits: u32, last: &mut [u64]) -> Optio
     Some(sum)
 }
 
-/// Applies a `change` to a slot's history, and returns that history without its trend.
+/// Applies a `change` to a mirror's history, and returns that history without its trend.
 #[inline(always)]
 fn advance(last: &mut u64, change: u64, dropped_bits: u32, predictor: Option<Predictor>) -> u64 {
     let field = (*last >> dropped_bits).wrapping_add(change) << dropped_bits;
@@ -269,7 +272,7 @@ mod tests {
     use super::*;
     use crate::coding::rounding::round;
 
-    const SLOTS: usize = 100;
+    const MIRRORS: usize = 100;
 
     fn noise(seed: usize, bytes: usize) -> Vec<u8> {
         Vec::from_iter(
@@ -279,20 +282,20 @@ mod tests {
     }
 
     #[test]
-    fn parcels_of_any_message_length_and_any_slots_read_back_one_after_another() {
-        assert_parcels_read_back(History::default);
-        assert_parcels_read_back(History::forgetful);
+    fn batches_of_any_message_length_and_any_mirrors_read_back_one_after_another() {
+        assert_batches_read_back(History::default);
+        assert_batches_read_back(History::forgetful);
     }
 
-    fn assert_parcels_read_back(new: fn() -> History) {
+    fn assert_batches_read_back(new: fn() -> History) {
         let (mut sender, mut receiver, mut scratch) = (new(), new(), Vec::new());
         for (turn, message_bytes) in [8, 8, 8, 8, 1, 1, 4, 9, 9, 9, 16, 16, 24, 8].into_iter().enumerate() {
             let listed =
-                Vec::from_iter((turn as u32..SLOTS as u32).step_by(turn + 1).filter(|_| turn % 3 > 0));
-            let filled = Filled { slots: SLOTS, listed: &listed };
+                Vec::from_iter((turn as u32..MIRRORS as u32).step_by(turn + 1).filter(|_| turn % 3 > 0));
+            let filled = Filled { mirrors: MIRRORS, listed: &listed };
             let (messages, mut body) = (noise(turn, filled.entries() * message_bytes), Vec::new());
             sender.encode(filled, &messages, message_bytes, Quantiser::default(), &mut body);
-            let plain = receiver.decode(&body, (filled.entries(), SLOTS), 24, &mut scratch).unwrap();
+            let plain = receiver.decode(&body, (filled.entries(), MIRRORS), 24, &mut scratch).unwrap();
             assert_eq!(plain, [bytemuck::cast_slice(&listed), &messages[..]].concat(), "turn {turn}");
         }
     }
@@ -303,11 +306,12 @@ mod tests {
             let (mut sender, mut receiver, mut scratch, mut bytes) =
                 (History::default(), History::default(), Vec::new(), 0);
             for turn in 0..30 {
-                let listed = Vec::from_iter((0..SLOTS as u32).step_by(3).filter(|_| turn == 25));
+                let listed = Vec::from_iter((0..MIRRORS as u32).step_by(3).filter(|_| turn == 25));
                 let (filled, dropped, mut body) =
-                    (Filled { slots: SLOTS, listed: &listed }, dropped_in(turn), Vec::new());
-                let sums =
-                    Vec::from_iter((0..filled.entries()).map(|slot| (1.5 + error_in(turn, slot)).to_bits()));
+                    (Filled { mirrors: MIRRORS, listed: &listed }, dropped_in(turn), Vec::new());
+                let sums = Vec::from_iter(
+                    (0..filled.entries()).map(|mirror| (1.5 + error_in(turn, mirror)).to_bits()),
+                );
                 sender.encode(
                     filled,
                     bytemuck::cast_slice(&sums),
@@ -316,7 +320,7 @@ mod tests {
                     &mut body,
                 );
                 let rounded = Vec::from_iter(sums.iter().map(|&sum| round(sum, dropped) << dropped));
-                let plain = receiver.decode(&body, (filled.entries(), SLOTS), 8, &mut scratch);
+                let plain = receiver.decode(&body, (filled.entries(), MIRRORS), 8, &mut scratch);
                 assert_eq!(
                     &plain.unwrap()[size_of_val(&*listed)..],
                     bytemuck::cast_slice::<_, u8>(&rounded),
@@ -326,48 +330,50 @@ mod tests {
             }
             bytes
         };
-        let steady = bytes_for(|turn, slot| 0.8f64.powi(turn) * f64::from(noise(slot, 1)[0]) / 1e3, |_| 17);
+        let steady =
+            bytes_for(|turn, mirror| 0.8f64.powi(turn) * f64::from(noise(mirror, 1)[0]) / 1e3, |_| 17);
         let erratic = bytes_for(
-            |turn, slot| 0.8f64.powi(turn) * f64::from(noise(slot, 31)[turn as usize]) / 2e3,
+            |turn, mirror| 0.8f64.powi(turn) * f64::from(noise(mirror, 31)[turn as usize]) / 2e3,
             |_| 17,
         );
         assert!(steady < erratic * 9 / 10, "{steady} and {erratic}");
         bytes_for(
-            |turn, slot| 2f64.powi(4 * i32::from(noise(slot, 31)[turn as usize])) - 2.5,
+            |turn, mirror| 2f64.powi(4 * i32::from(noise(mirror, 31)[turn as usize])) - 2.5,
             |turn| (turn * 7 % 53) as u32,
         );
     }
 
     #[test]
-    fn a_receiver_that_missed_a_parcel_or_got_one_twice_refuses_the_next() {
-        let (mut sender, all) = (History::default(), Filled { slots: SLOTS, listed: &[] });
+    fn a_receiver_that_missed_a_batch_or_got_one_twice_refuses_the_next() {
+        let (mut sender, all) = (History::default(), Filled { mirrors: MIRRORS, listed: &[] });
         let bodies = [1, 2, 3].map(|turn| {
             let mut body = Vec::new();
-            sender.encode(all, &noise(turn, SLOTS * 8), 8, Quantiser::default(), &mut body);
+            sender.encode(all, &noise(turn, MIRRORS * 8), 8, Quantiser::default(), &mut body);
             body
         });
         let decodes = |turns: &[usize]| {
             let mut receiver = History::default();
             turns
                 .iter()
-                .all(|&turn| receiver.decode(&bodies[turn], (SLOTS, SLOTS), 8, &mut Vec::new()).is_some())
+                .all(|&turn| receiver.decode(&bodies[turn], (MIRRORS, MIRRORS), 8, &mut Vec::new()).is_some())
         };
         assert!(decodes(&[0, 1, 2]));
         assert!(!decodes(&[0, 2]) && !decodes(&[0, 1, 1]) && !decodes(&[1]));
     }
 
     #[test]
-    fn a_damaged_body_is_refused_or_at_least_stays_within_its_slots() {
-        let (listed, mut body) = (Vec::from_iter((0..SLOTS as u32).step_by(2)), Vec::new());
+    fn a_damaged_body_is_refused_or_at_least_stays_within_its_mirrors() {
+        let (listed, mut body) = (Vec::from_iter((0..MIRRORS as u32).step_by(2)), Vec::new());
         History::default().encode(
-            Filled { slots: SLOTS, listed: &listed },
+            Filled { mirrors: MIRRORS, listed: &listed },
             &noise(0, 50 * 9),
             9,
             Quantiser::default(),
             &mut body,
         );
-        let decode =
-            |body: &[u8]| History::default().decode(body, (50, SLOTS), 16, &mut Vec::new()).map(<[u8]>::len);
+        let decode = |body: &[u8]| {
+            History::default().decode(body, (50, MIRRORS), 16, &mut Vec::new()).map(<[u8]>::len)
+        };
         assert_eq!(decode(&body), Some(50 * (4 + 9)));
         for length in 0..body.len() {
             assert_eq!(decode(&body[..length]), None);

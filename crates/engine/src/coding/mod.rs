@@ -1,12 +1,12 @@
-//! Compression of the messages that travel by slot.
+//! Compression of the messages that travel by mirror.
 //!
-//! A slot's message usually differs little from its last one. So both ends keep the last one, and only the change is sent
+//! A mirror's message usually differs little from its last one. So both ends keep the last one, and only the change is sent
 //! (`history.rs`, `packing.rs`). That loses nothing and serves any program. If the program declares a relative error, its
 //! sums are also rounded first, to as many bits as that error needs (`rounding.rs`), and their changes are
 //! predicted (`prediction.rs`).
 //!
-//! The sender decides for each parcel whether to code it, and the parcel says which it is, so members need not agree on
-//! anything but whether all have the memory for histories. Without them each parcel is coded by itself (`offsets.rs`), which
+//! The sender decides for each batch whether to code it, and the batch says which it is, so members need not agree on
+//! anything but whether all have the memory for histories. Without them each batch is coded by itself (`offsets.rs`), which
 //! saves fewer bytes and gives the same bits.
 
 mod history;
@@ -35,10 +35,10 @@ const LEAST_TELLING_BYTES: u64 = 256 << 10;
 /// So many supersteps in a row must have found the links slow.
 const SLOW_SUPERSTEPS: u32 = 3;
 
-/// Coding pays if it saves this share of a parcel's bytes.
+/// Coding pays if it saves this share of a batch's bytes.
 const LEAST_SAVING: usize = 16;
-/// After a parcel for which it did not, this many go plain.
-const PARCELS_BETWEEN_TRIES: u8 = 16;
+/// After a batch for which it did not, this many go plain.
+const BATCHES_BETWEEN_TRIES: u8 = 16;
 
 /// What a job allows. All members must be given the same.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -46,7 +46,7 @@ pub struct Compression {
     pub when: Compress,
     /// Whether a program that declares a relative error may have its sums rounded.
     pub may_round: bool,
-    /// Whether both ends keep each slot's last message, which takes [`history_bytes`].
+    /// Whether both ends keep each mirror's last message, which takes [`history_bytes`].
     pub with_history: bool,
 }
 
@@ -54,7 +54,7 @@ impl Compression {
     pub const NONE: Compression =
         Compression { when: Compress::Never, may_round: false, with_history: false };
 
-    /// Whether parcels between two members can be coded at any time in an attempt, so that both need any histories.
+    /// Whether batches between two members can be coded at any time in an attempt, so that both need any histories.
     pub fn may_code(self, routes: &Routes, own: Rank, peer: Rank) -> bool {
         codes_link(self.when, routes.is_one_machine(), routes, own, peer)
     }
@@ -135,20 +135,20 @@ impl Policy {
     }
 }
 
-/// What the sender keeps for one run of slots.
+/// What the sender keeps for one run of mirrors.
 #[derive(Default)]
-pub(crate) struct SenderState(Mutex<Sent>);
+pub(crate) struct SenderState(Mutex<SendHistory>);
 
 #[derive(Default)]
-struct Sent {
+struct SendHistory {
     history: History,
-    /// Whether the history is of the parcel just before, so that the next one is a fair trial of coding.
+    /// Whether the history is of the batch just before, so that the next one is a fair trial of coding.
     is_recent: bool,
-    /// How many more parcels go plain before coding is tried again.
-    plain_parcels_left: u8,
+    /// How many more batches go plain before coding is tried again.
+    plain_batches_left: u8,
 }
 
-/// Writes one superstep's parcels.
+/// Writes one superstep's batches.
 #[derive(Clone, Copy)]
 pub(crate) struct Encoder<'a> {
     routes: &'a Routes,
@@ -162,13 +162,13 @@ pub(crate) struct Encoder<'a> {
     error_across: f64,
 }
 
-/// The first byte of a parcel's body.
+/// The first byte of a batch's body.
 pub(crate) const PLAIN: u8 = 0;
 const CODED: u8 = 1;
 const CODED_ALONE: u8 = 2;
 
 impl Encoder<'_> {
-    /// Appends the body of a parcel for member `to`, which has one of the `messages` for each filled slot.
+    /// Appends the body of a batch for member `to`, which has one of the `messages` for each filled mirror.
     pub fn put_body<M: Datum>(
         &self,
         to: Rank,
@@ -229,15 +229,15 @@ impl Encoder<'_> {
     /// Returns whether it has appended a coded body.
     fn try_coding(
         &self,
-        sent: &mut Sent,
+        sent: &mut SendHistory,
         filled: Filled,
         messages: &[u8],
         most_message_bytes: usize,
         absolute_error: f64,
         out: &mut Vec<u8>,
     ) -> Result<bool> {
-        if let Some(left) = sent.plain_parcels_left.checked_sub(1) {
-            sent.plain_parcels_left = left;
+        if let Some(left) = sent.plain_batches_left.checked_sub(1) {
+            sent.plain_batches_left = left;
             return Ok(false);
         }
         // Messages that vary in length have no fields to compare, and those that own memory would overrun the budget.
@@ -258,14 +258,14 @@ impl Encoder<'_> {
         history.encode(filled, messages, message_bytes, quantiser, out);
         let plain_bytes = size_of_val(filled.listed) + messages.len();
         let has_paid = out.len() - start <= plain_bytes - plain_bytes / LEAST_SAVING;
-        // A plain parcel is not rounded, and a rollback forgets which ones rest. So where sums are rounded, resting
+        // A plain batch is not rounded, and a rollback forgets which ones rest. So where sums are rounded, resting
         // would let a rollback change the result's bits.
         let rests = self.when == Compress::Auto && self.dropped_bits == 0 && sent.is_recent && !has_paid;
-        (sent.is_recent, sent.plain_parcels_left) = (!rests, if rests { PARCELS_BETWEEN_TRIES } else { 0 });
+        (sent.is_recent, sent.plain_batches_left) = (!rests, if rests { BATCHES_BETWEEN_TRIES } else { 0 });
         Ok(true)
     }
 
-    /// A parcel with any sum that cannot be rounded within the bound keeps all its bits.
+    /// A batch with any sum that cannot be rounded within the bound keeps all its bits.
     fn dropped_bits_for(&self, messages: &[u8]) -> Result<u32> {
         let sums = messages.as_chunks().0.iter().map(|&bytes| f64::from_le_bytes(bytes));
         if self.dropped_bits == 0 || can_round_all(messages.as_chunks().0) {
@@ -293,11 +293,11 @@ impl Default for Decoder {
     }
 }
 
-/// Returns the plain form of a parcel's `body`, which has so many `entries` for a run of so many `slots`: its slots unless
+/// Returns the plain form of a batch's `body`, which has so many `entries` for a run of so many `mirrors`: its mirrors unless
 /// all are filled, and then its messages.
 pub(crate) fn open_body<'a, M>(
     body: &'a [u8],
-    (entries, slots): (usize, usize),
+    (entries, mirrors): (usize, usize),
     history: &'a mut History,
     decoder: &'a mut Decoder,
 ) -> Option<&'a [u8]> {
@@ -307,7 +307,7 @@ pub(crate) fn open_body<'a, M>(
         (&CODED_ALONE, coded) => (&mut decoder.forgetful, coded),
         _ => return None,
     };
-    history.decode(coded, (entries, slots), history_bytes(size_of::<M>()), &mut decoder.plain)
+    history.decode(coded, (entries, mirrors), history_bytes(size_of::<M>()), &mut decoder.plain)
 }
 
 #[cfg(test)]
@@ -377,7 +377,7 @@ mod tests {
     }
 
     #[test]
-    fn auto_rounds_in_every_superstep_even_a_parcel_that_is_too_small_to_gain() {
+    fn auto_rounds_in_every_superstep_even_a_batch_that_is_too_small_to_gain() {
         let program = Parameters::build::<PageRank>([].into()).unwrap();
         let policy =
             Policy::new(&program, Compression { when: Compress::Auto, may_round: true, with_history: true });
@@ -385,7 +385,7 @@ mod tests {
         for superstep in 0..5 {
             let (encoder, mut body) = (policy.encoder(&routes, Rank(0), superstep, 1), Vec::new());
             let sum = 0.1 + superstep as f64;
-            encoder.put_body(Rank(1), &state, Filled { slots: 1, listed: &[] }, &[sum], &mut body).unwrap();
+            encoder.put_body(Rank(1), &state, Filled { mirrors: 1, listed: &[] }, &[sum], &mut body).unwrap();
             assert_eq!(body[0], CODED, "in superstep {superstep}");
         }
     }
@@ -396,10 +396,10 @@ mod tests {
             (Routes::new([0, 1].into(), 1), SenderState::default(), History::default());
         let mut is_coded = |seed: u64| {
             let messages =
-                Vec::from_iter((0..64u8).map(|slot| xxhash_rust::xxh3::xxh3_64_with_seed(&[slot], seed)));
+                Vec::from_iter((0..64u8).map(|mirror| xxhash_rust::xxh3::xxh3_64_with_seed(&[mirror], seed)));
             let (encoder, mut body) = (auto().encoder(&routes, Rank(0), 0, 1), Vec::new());
             encoder
-                .put_body(Rank(1), &state, Filled { slots: 64, listed: &[] }, &messages, &mut body)
+                .put_body(Rank(1), &state, Filled { mirrors: 64, listed: &[] }, &messages, &mut body)
                 .unwrap();
             let mut scratch = Decoder::default();
             assert_eq!(

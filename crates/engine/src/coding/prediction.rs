@@ -1,7 +1,7 @@
-//! Linear prediction of a slot's change from its last change.
+//! Linear prediction of a mirror's change from its last change.
 //!
 //! As an iteration converges, each change approaches a constant multiple of the one before. The sender estimates that
-//! *ratio* for each parcel and sends it along, and only the error of the prediction is packed.
+//! *ratio* for each batch and sends it along, and only the error of the prediction is packed.
 //!
 //! This takes no memory. The last change is kept as a *trend*, a short float, in the low bits that rounding has
 //! freed in the history. So values that are not rounded are not predicted.
@@ -21,7 +21,7 @@ const SCALE: f64 = 256.0;
 const INTEGERS: f64 = (3u64 << 51) as f64;
 /// The ratio is a multiple of this.
 const RATIO_UNIT: f64 = 1.0 / 32768.0;
-/// The ratio is estimated from up to this many slots.
+/// The ratio is estimated from up to this many mirrors.
 const SAMPLES: usize = 32;
 
 /// The form of the trends in some histories.
@@ -51,7 +51,7 @@ impl Predictor {
         bits >> 63 << (self.trend_bits - 1) | bits >> shift & (sign - 1)
     }
 
-    /// Returns the change that is expected of a slot whose history is `last`.
+    /// Returns the change that is expected of a mirror whose history is `last`.
     #[inline(always)]
     pub fn predict(self, last: u64, ratio: i16) -> u64 {
         let (sign, shift) = self.sign_and_shift();
@@ -66,13 +66,13 @@ impl Predictor {
             .wrapping_sub(INTEGERS.to_bits())
     }
 
-    /// Returns the quartile of the ratios in a sample of so many `slots` that shrinks their changes most, or 0 if none
-    /// does. `look_at` returns a slot's history and its change.
+    /// Returns the quartile of the ratios in a sample of so many `mirrors` that shrinks their changes most, or 0 if none
+    /// does. `look_at` returns a mirror's history and its change.
     #[inline(always)]
-    pub fn fit_ratio(self, slots: usize, look_at: impl Fn(usize) -> (u64, u64)) -> i16 {
+    pub fn fit_ratio(self, mirrors: usize, look_at: impl Fn(usize) -> (u64, u64)) -> i16 {
         let (mut lasts, mut changes, mut ratios, mut count) = ([0; SAMPLES], [0; SAMPLES], [0; SAMPLES], 0);
-        for (nth, slot) in (0..slots).step_by(slots.div_ceil(SAMPLES).max(1)).enumerate() {
-            (lasts[nth], changes[nth]) = look_at(slot);
+        for (nth, mirror) in (0..mirrors).step_by(mirrors.div_ceil(SAMPLES).max(1)).enumerate() {
+            (lasts[nth], changes[nth]) = look_at(mirror);
             let trend = -self.predict(lasts[nth], i16::MIN).cast_signed();
             ratios[count] = (changes[nth].cast_signed() as f64 / trend as f64 / RATIO_UNIT) as i16;
             count += usize::from(trend != 0);

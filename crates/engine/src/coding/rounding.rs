@@ -34,7 +34,7 @@
 use lockstep_program::Datum;
 use multiversion::multiversion;
 
-/// Of an `f64`.
+/// The width of the mantissa of an `f64`.
 const MANTISSA_BITS: u32 = 52;
 
 /// A job of unknown length spends half of its budget in this many supersteps.

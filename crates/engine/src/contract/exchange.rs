@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lockstep_graph::Cuts;
+use lockstep_graph::Partitioning;
 use lockstep_graph::bytes::{put_count, take_bytes, take_count};
 use lockstep_net::{Cost, Mesh, Round};
 use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
-use crate::barrier::Note;
+use crate::barrier::StepReport;
 use crate::{Error, Frames, Page, PageBuffer, PageKind, Pager, Plan, ReadAhead, Result};
 
 /// The pages that a member is filling take this much together, unless they would be smaller than the least size.
@@ -51,7 +51,7 @@ fn take_batch<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
 #[derive(Clone, Copy)]
 pub struct Exchange<'a> {
     pub mesh: &'a Mesh,
-    pub cuts: &'a Cuts,
+    pub partitioning: &'a Partitioning,
     pub owners: &'a [Rank],
     pub pager: &'a Arc<Pager>,
 }
@@ -61,18 +61,18 @@ pub(crate) struct Delivery {
     /// This has an entry for each of the member's partitions, ascending.
     pub batches: Vec<Batches>,
     pub records: u64,
-    /// These are the notes of all rows of members.
-    pub notes: Vec<Note>,
+    /// These are the reports of all rows of members.
+    pub reports: Vec<StepReport>,
     pub cost: Cost,
 }
 
 impl<'a> Exchange<'a> {
     pub(crate) fn on(mesh: &'a Mesh, plan: &'a Plan) -> Self {
-        Exchange { mesh, cuts: &plan.cuts, owners: &plan.owners, pager: &plan.pager }
+        Exchange { mesh, partitioning: &plan.partitioning, owners: &plan.owners, pager: &plan.pager }
     }
 
-    /// Runs one round, which ends with the note that `send` returns. All members call this together.
-    pub(crate) fn round(self, send: impl FnOnce(&Round<Error>) -> Result<Note>) -> Result<Delivery> {
+    /// Runs one round, which ends with the report that `send` returns. All members call this together.
+    pub(crate) fn round(self, send: impl FnOnce(&Round<Error>) -> Result<StepReport>) -> Result<Delivery> {
         let own = (0..).zip(self.owners).filter(|&(_, &owner)| owner == self.mesh.rank());
         let inboxes: BTreeMap<u64, Mutex<(Batches, Vec<u8>, u64)>> =
             own.map(|(partition, _)| (partition, Mutex::default())).collect();
@@ -94,10 +94,10 @@ impl<'a> Exchange<'a> {
             Ok(())
         };
         let round = self.mesh.round(&receive);
-        let note = send(&round)?;
-        let (crossing, row) = round.turn(note)?;
-        let (notes, cost) = crossing.finish(Note::fold::<()>(row)?.0)?;
-        let mut delivery = Delivery { batches: Vec::new(), records: 0, notes, cost };
+        let report = send(&round)?;
+        let (second_hop, row) = round.turn(report)?;
+        let (reports, cost) = second_hop.finish(StepReport::fold::<()>(row)?.0)?;
+        let mut delivery = Delivery { batches: Vec::new(), records: 0, reports, cost };
         for (mut batches, open, records) in inboxes.into_values().map(Mutex::into_inner) {
             batches.add_page(self.pager, open)?;
             delivery.batches.push(batches);

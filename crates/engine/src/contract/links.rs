@@ -4,12 +4,12 @@
 //! [order](super::union_find::earlier). The pairs go through a local union-find, whose sets leave as stars. So pairs that
 //! close a cycle are dropped before they are sent, and a hub gets one link from each table, however many edges it has.
 
-use lockstep_graph::{Chunk, Cuts, Numbering, Packed};
+use lockstep_graph::{Chunk, Numbering, Packed, Partitioning};
 use lockstep_net::Round;
 
 use super::exchange::{Batches, Exchange};
 use super::union_find::UnionFind;
-use crate::barrier::Note;
+use crate::barrier::StepReport;
 use crate::{Error, Frames, Result, parallel_map};
 
 /// Links are sorted by partition once there are this many, or enough to give each partition a batch of the least size.
@@ -23,12 +23,12 @@ const UNWEEDED_IDS: usize = 1 << 19;
 /// One thread's sender, for one round.
 pub(super) struct LinkSender<'a> {
     sets: UnionFind,
-    outbox: Outbox<'a>,
+    outbox: LinkOutbox<'a>,
     /// Whether the root of a star gets a link to itself, which tells its partition that it is a vertex and a label.
     announces_roots: bool,
 }
 
-struct Outbox<'a> {
+struct LinkOutbox<'a> {
     exchange: Exchange<'a>,
     frames: Frames<'a>,
     /// By partition, whether its links are sent. If this is `None`, all are.
@@ -40,7 +40,7 @@ struct Outbox<'a> {
 
 impl<'a> LinkSender<'a> {
     pub fn new(exchange: Exchange<'a>, round: &'a Round<'a, Error>) -> Self {
-        let outbox = Outbox {
+        let outbox = LinkOutbox {
             exchange,
             frames: Frames::new(round, exchange.mesh.members()),
             wanted: None,
@@ -73,7 +73,7 @@ impl<'a> LinkSender<'a> {
         let LinkSender { sets, outbox, announces_roots } = self;
         sets.drain(|id, root| {
             let waiting = &mut outbox.waiting;
-            waiting.push((id, root, outbox.exchange.cuts.range_of(id) as u32));
+            waiting.push((id, root, outbox.exchange.partitioning.range_of(id) as u32));
             // Roots come without pattern, so a branch would often be mispredicted.
             waiting.truncate(waiting.len() - usize::from((id == root) & !*announces_roots));
             if waiting.len() == waiting.capacity() { outbox.flush() } else { Ok(()) }
@@ -88,12 +88,12 @@ impl<'a> LinkSender<'a> {
     }
 }
 
-impl Outbox<'_> {
+impl LinkOutbox<'_> {
     /// Groups the waiting links by a counting sort, and sends each group as its two packed columns.
     #[inline(never)]
     fn flush(&mut self) -> Result<()> {
-        let Outbox { exchange, frames, wanted, waiting, columns: [ids, labels] } = self;
-        let mut cursors = vec![0; exchange.cuts.partitions()];
+        let LinkOutbox { exchange, frames, wanted, waiting, columns: [ids, labels] } = self;
+        let mut cursors = vec![0; exchange.partitioning.partitions()];
         waiting.iter().for_each(|&(.., range)| cursors[range as usize] += 1);
         cursors.iter_mut().fold(0, |start, cursor| start + std::mem::replace(cursor, start));
         ids.resize(waiting.len(), 0);
@@ -104,7 +104,7 @@ impl Outbox<'_> {
             *cursor += 1;
         }
         let (mut start, mut batch) = (0, Vec::new());
-        for (&partition, end) in exchange.cuts.in_id_order().iter().zip(cursors) {
+        for (&partition, end) in exchange.partitioning.in_id_order().iter().zip(cursors) {
             let group = std::mem::replace(&mut start, end)..end;
             if !group.is_empty() && wanted.is_none_or(|wanted| wanted[partition.index()]) {
                 batch.clear();
@@ -154,14 +154,15 @@ impl Links {
                 })?;
                 sender.finish()
             })?;
-            Ok(Note::default())
+            Ok(StepReport::default())
         })?;
         Ok(Links(delivery.batches))
     }
 
     /// Returns the size of the largest table that pays on each of so many `threads` of all members together.
-    pub fn most_table_bytes(cuts: &Cuts, threads: u64) -> u64 {
-        let [edges, vertices] = [cuts.edges(), cuts.vertices()].map(|counts| counts.iter().sum::<u64>());
+    pub fn most_table_bytes(partitioning: &Partitioning, threads: u64) -> u64 {
+        let [edges, vertices] =
+            [partitioning.edges(), partitioning.vertices()].map(|counts| counts.iter().sum::<u64>());
         let table_vertices = if edges < DENSE_DEGREE * vertices { 0 } else { vertices + vertices / 8 };
         table_vertices.min(edges / threads / 4).min(1 << 30) * UnionFind::VERTEX_BYTES as u64
     }

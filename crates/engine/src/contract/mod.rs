@@ -30,14 +30,14 @@ use self::forest::{Forest, Role};
 use self::links::LinkSender;
 pub use self::links::Links;
 pub use self::program::erase_component_program;
-use self::requests::{Requests, request};
+use self::requests::{ParentRequests, request};
 use self::union_find::UnionFind;
-use crate::barrier::{Note, Tally};
+use crate::barrier::{GlobalState, StepReport};
 use crate::snapshot::{self, Snapshotter};
 use crate::supersteps::Engine;
 use crate::{Error, Plan, ReadPieces, Result, Step, parallel_map};
 
-/// What a link or a request costs, in edges of a busy superstep.
+/// What a link or a request costs, in edges of a dense superstep.
 const WORK: u64 = 32;
 /// The links get fewer by about the same share in each superstep, so the last few would take most supersteps. Every member
 /// unites them itself once they are no more than this, and no more than one for so many vertices.
@@ -78,21 +78,26 @@ struct Contracting<C: ComponentProgram> {
 type Outcome = Result<(Delivery, u64)>;
 
 impl<C: ComponentProgram> Engine<Folding<C>> for Contracting<C> {
-    fn step(&mut self, mesh: &Mesh, tally: &mut Tally<Folding<C>>, vote: &dyn Fn() -> bool) -> Result<Step> {
+    fn step(
+        &mut self,
+        mesh: &Mesh,
+        global: &mut GlobalState<Folding<C>>,
+        vote: &dyn Fn() -> bool,
+    ) -> Result<Step> {
         let (plan, received, stage) = (self.plan.clone(), self.take_in()?, self.stage);
         let exchange = Exchange::on(mesh, &plan);
-        let note = &|calls| {
-            let mut note = Note { calls, any_awake: stage != Stage::Fold, ..tally.note(vote()) };
-            note.late.received = received;
-            note
+        let report = &|calls| {
+            let mut report = StepReport { calls, any_awake: stage != Stage::Fold, ..global.report(vote()) };
+            report.late.received = received;
+            report
         };
         let (delivery, calls) = match stage {
-            Stage::Hook => self.hook(exchange, note),
-            Stage::Jump => self.jump(exchange, note),
-            Stage::Join => self.join(exchange, note),
-            Stage::Fold => self.fold(exchange, note),
+            Stage::Hook => self.hook(exchange, report),
+            Stage::Jump => self.jump(exchange, report),
+            Stage::Join => self.join(exchange, report),
+            Stage::Fold => self.fold(exchange, report),
         }?;
-        let (all, step) = tally.advance(&self.program, delivery.notes, delivery.cost, calls * WORK)?;
+        let (all, step) = global.advance(&self.program, delivery.reports, delivery.cost, calls * WORK)?;
         self.stage = match stage {
             Stage::Hook if all.sent > MOST_JOINED_LINKS.min(plan.vertices / VERTICES_A_JOINED_LINK) => {
                 Stage::Hook
@@ -109,9 +114,9 @@ impl<C: ComponentProgram> Engine<Folding<C>> for Contracting<C> {
         Ok(std::mem::take(&mut self.uncounted))
     }
 
-    fn snapshot(&self, snapshotter: &Snapshotter, tally_header: Vec<u8>) -> Result<Vec<u8>> {
+    fn snapshot(&self, snapshotter: &Snapshotter, global_header: Vec<u8>) -> Result<Vec<u8>> {
         let stage = postcard::to_stdvec(&self.stage).expect("a stage is plain data");
-        snapshotter.take([tally_header, stage].concat(), |shard, out| {
+        snapshotter.take([global_header, stage].concat(), |shard, out| {
             self.forests[shard].put_state(out);
             out.put_pages(&self.links[shard].pages);
             Vec::new()
@@ -147,7 +152,7 @@ impl<C: ComponentProgram> Contracting<C> {
         Ok(Contracting { program, plan, stage: Stage::Hook, forests, links, uncounted: 0, items: Vec::new() })
     }
 
-    fn hook(&mut self, exchange: Exchange, note: &dyn Fn(u64) -> Note) -> Outcome {
+    fn hook(&mut self, exchange: Exchange, report: &dyn Fn(u64) -> StepReport) -> Outcome {
         assert_eq!(self.links.len(), self.forests.len(), "links come from loading or from a checkpoint");
         let mut applied = 0;
         let mut delivery = exchange.round(|round| {
@@ -162,17 +167,17 @@ impl<C: ComponentProgram> Contracting<C> {
                 Ok((applied, sender.finish()?))
             })?;
             applied = counts.iter().map(|&(applied, _)| applied).sum();
-            Ok(Note { sent: counts.iter().map(|&(_, sent)| sent).sum(), ..note(applied) })
+            Ok(StepReport { sent: counts.iter().map(|&(_, sent)| sent).sum(), ..report(applied) })
         })?;
         (self.links, self.uncounted) = (std::mem::take(&mut delivery.batches), delivery.records);
         Ok((delivery, applied))
     }
 
-    fn jump(&mut self, exchange: Exchange, note: &dyn Fn(u64) -> Note) -> Outcome {
+    fn jump(&mut self, exchange: Exchange, report: &dyn Fn(u64) -> StepReport) -> Outcome {
         let (shards, role) = (&self.plan.shards, Role::Climbing);
         let mut nothing = Vec::from_iter(shards.iter().map(|shard| vec![(); shard.ids.len()]));
         let (requests, cost) = request::<()>(exchange, shards, &self.forests, &mut nothing, role)?;
-        let climbers = requests.iter().map(Requests::count).sum();
+        let climbers = requests.iter().map(ParentRequests::count).sum();
         let mut delivery = exchange.round(|round| {
             let all_are_roots =
                 parallel_map(requests.iter().zip(&self.forests), |(), (requests, forest)| {
@@ -184,7 +189,7 @@ impl<C: ComponentProgram> Contracting<C> {
                     })?;
                     Ok(all_are_roots)
                 })?;
-            Ok(Note { any_requests: all_are_roots.contains(&false), ..note(climbers) })
+            Ok(StepReport { any_requests: all_are_roots.contains(&false), ..report(climbers) })
         })?;
         let by_shard = requests.into_iter().zip(delivery.batches.drain(..)).zip(&mut self.forests);
         parallel_map(by_shard, |(), ((requests, batches), forest)| {
@@ -193,7 +198,7 @@ impl<C: ComponentProgram> Contracting<C> {
         Ok((Delivery { cost: cost + delivery.cost, ..delivery }, climbers))
     }
 
-    fn join(&mut self, exchange: Exchange, note: &dyn Fn(u64) -> Note) -> Outcome {
+    fn join(&mut self, exchange: Exchange, report: &dyn Fn(u64) -> StepReport) -> Outcome {
         let mut own = <[Vec<u64>; 2]>::default();
         for batches in self.links.iter_mut().map(std::mem::take) {
             batches.for_each(|batch| links::decode(batch, &mut own))?;
@@ -202,7 +207,7 @@ impl<C: ComponentProgram> Contracting<C> {
         let mut pairs = exchange.mesh.all_gather(own)?;
         let (mut ends, mut roots, mut places) = (Vec::new(), Vec::new(), Vec::new());
         for &end in pairs.iter().flatten().flatten() {
-            if let Some(shard) = self.plan.shard_index(exchange.cuts.partition_of(end)) {
+            if let Some(shard) = self.plan.shard_index(exchange.partitioning.partition_of(end)) {
                 self.forests[shard].index.find_all(&[end], &mut places)?;
                 roots.extend(places.drain(..).map(|place| self.forests[shard].parents[place as usize]));
                 ends.push(end);
@@ -221,11 +226,11 @@ impl<C: ComponentProgram> Contracting<C> {
                 Ok(())
             })?;
         }
-        Ok((exchange.round(|_| Ok(note(own_links)))?, own_links))
+        Ok((exchange.round(|_| Ok(report(own_links)))?, own_links))
     }
 
     /// A leaf's parent is a label, and a label's is the root. So two rounds lead up, and two lead down.
-    fn fold(&mut self, exchange: Exchange, note: &dyn Fn(u64) -> Note) -> Outcome {
+    fn fold(&mut self, exchange: Exchange, report: &dyn Fn(u64) -> StepReport) -> Outcome {
         let (shards, mut forests) = (&self.plan.shards, std::mem::take(&mut self.forests));
         let program = &self.program.0;
         self.items =
@@ -233,12 +238,15 @@ impl<C: ComponentProgram> Contracting<C> {
         let items = &mut self.items;
         let (of_leaves, first) = request::<C::Fold>(exchange, shards, &forests, items, Role::Leaf)?;
         let (of_labels, second) = request::<C::Fold>(exchange, shards, &forests, items, Role::BelowRoot)?;
-        let mut hand_down = |requests: Vec<Requests>, role, note: &dyn Fn() -> Note| -> Result<Delivery> {
+        let mut hand_down = |requests: Vec<ParentRequests>,
+                             role,
+                             report: &dyn Fn() -> StepReport|
+         -> Result<Delivery> {
             let mut delivery = exchange.round(|round| {
                 parallel_map(requests.iter().zip(&*items), |(), (requests, items)| {
                     requests.respond(exchange, round, |place| items[place].clone())
                 })?;
-                Ok(note())
+                Ok(report())
             })?;
             let by_shard =
                 requests.into_iter().zip(delivery.batches.drain(..)).zip(forests.iter_mut().zip(&mut *items));
@@ -248,8 +256,8 @@ impl<C: ComponentProgram> Contracting<C> {
             Ok(delivery)
         };
         let vertices = self.plan.own_vertices();
-        let third = hand_down(of_labels, Role::BelowRoot, &Note::default)?.cost;
-        let last = hand_down(of_leaves, Role::Leaf, &|| note(vertices))?;
+        let third = hand_down(of_labels, Role::BelowRoot, &StepReport::default)?.cost;
+        let last = hand_down(of_leaves, Role::Leaf, &|| report(vertices))?;
         Ok((Delivery { cost: first + second + third + last.cost, ..last }, vertices))
     }
 }

@@ -8,7 +8,7 @@ use super::Contracting;
 use super::folding::Folding;
 use crate::snapshot::Rounding;
 use crate::supersteps::Supersteps;
-use crate::{AnyProgram, Computation, Plan, Result, Settings, Traits};
+use crate::{AnyProgram, Computation, Plan, ProgramInfo, Result, Settings};
 
 struct Erased<C>(Arc<Folding<C>>);
 
@@ -16,21 +16,21 @@ pub fn erase_component_program<C: ComponentProgram>(program: C) -> Arc<dyn AnyPr
     Arc::new(Erased(Arc::new(Folding(program))))
 }
 
-impl Traits {
-    /// Returns the traits that do not depend on the program's options.
-    pub fn of_component_program<C: ComponentProgram>() -> Traits {
-        Traits::of::<Folding<C>>().contracting()
+impl ProgramInfo {
+    /// Returns the declarations that do not depend on the program's options.
+    pub fn of_component_program<C: ComponentProgram>() -> ProgramInfo {
+        ProgramInfo::of::<Folding<C>>().contracting()
     }
 
     /// Links and requests are addressed by id.
-    fn contracting(self) -> Traits {
-        Traits { contracts: true, sends_by_id: true, ..self }
+    fn contracting(self) -> ProgramInfo {
+        ProgramInfo { contracts: true, sends_by_id: true, ..self }
     }
 }
 
 impl<C: ComponentProgram> AnyProgram for Erased<C> {
-    fn traits(&self) -> Traits {
-        self.0.traits().contracting()
+    fn program_info(&self) -> ProgramInfo {
+        self.0.program_info().contracting()
     }
 
     fn start(self: Arc<Self>, plan: Arc<Plan>, settings: Settings) -> Result<Box<dyn Computation>> {

@@ -13,7 +13,7 @@ use lockstep_protocol::PartitionId;
 
 use super::exchange::{Batches, Exchange};
 use super::forest::{Forest, Role};
-use crate::barrier::Note;
+use crate::barrier::StepReport;
 use crate::cache::prefetch_past;
 use crate::{Error, Frames, Page, PageBuffer, PageKind, ReadAhead, Result, Shard, parallel_map};
 
@@ -24,7 +24,7 @@ const PAGE_NUMBERS: usize = 1 << 16;
 
 /// What one partition remembers from the requests to the responses. It is in pages, so it needs no memory.
 #[derive(Default)]
-pub(super) struct Requests {
+pub(super) struct ParentRequests {
     /// Each run that has any vertex with the role has an entry. Its page has the number of the request that each of those shares.
     runs: Vec<(Range<usize>, Page)>,
     sent: usize,
@@ -41,14 +41,14 @@ pub(super) fn request<F: Fold>(
     forests: &[Forest],
     items: &mut [Vec<F::Item>],
     role: Role,
-) -> Result<(Vec<Requests>, Cost)> {
+) -> Result<(Vec<ParentRequests>, Cost)> {
     let mut all = Vec::new();
     let delivery = exchange.round(|round| {
         all =
             parallel_map(shards.iter().zip(forests).zip(&*items), |numbering, ((shard, forest), items)| {
-                Requests::send::<F>(exchange, round, (shard.id, forest, items), role, numbering)
+                ParentRequests::send::<F>(exchange, round, (shard.id, forest, items), role, numbering)
             })?;
-        Ok(Note::default())
+        Ok(StepReport::default())
     })?;
     let by_partition = all.iter_mut().zip(delivery.batches).zip(forests.iter().zip(items));
     parallel_map(by_partition, |(), ((requests, batches), (forest, items))| {
@@ -62,7 +62,7 @@ fn runs(vertices: usize) -> impl Iterator<Item = Range<usize>> {
     (0..vertices).step_by(RUN_VERTICES).map(move |first| first..vertices.min(first + RUN_VERTICES))
 }
 
-impl Requests {
+impl ParentRequests {
     /// Returns how many of the partition's vertices have asked.
     pub fn count(&self) -> u64 {
         self.runs.iter().map(|(_, numbers)| (numbers.len() / size_of::<u32>()) as u64).sum()
@@ -75,8 +75,9 @@ impl Requests {
         (own, forest, items): (PartitionId, &Forest, &[F::Item]),
         role: Role,
         numbering: &mut Numbering,
-    ) -> Result<Requests> {
-        let (mut requests, mut frames) = (Requests::default(), Frames::new(round, exchange.mesh.members()));
+    ) -> Result<ParentRequests> {
+        let (mut requests, mut frames) =
+            (ParentRequests::default(), Frames::new(round, exchange.mesh.members()));
         let (mut places, mut parents, mut folded, mut batch) =
             (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         for run in runs(items.len()) {
@@ -95,8 +96,8 @@ impl Requests {
             }
             let mut start = 0;
             while let Some(&first) = distinct.get(start) {
-                let partition = exchange.cuts.partition_of(first);
-                let bound = exchange.cuts.end_of(partition);
+                let partition = exchange.partitioning.partition_of(first);
+                let bound = exchange.partitioning.end_of(partition);
                 let count = distinct[start..].partition_point(|&id| bound.is_none_or(|bound| id < bound));
                 batch.clear();
                 put_count(&mut batch, own.0.into());

@@ -11,10 +11,10 @@ use lockstep_graph::Packed;
 use lockstep_graph::bytes::{put_count, take_count};
 use lockstep_protocol::PartitionId;
 
-use crate::frames::TO_MIRRORS;
+use crate::frames::ALONG_IN_EDGES;
 
 #[derive(Clone, Copy)]
-pub(super) struct Head {
+pub(super) struct FrameHead {
     pub partition: PartitionId,
     /// It counts the batches that the partition has sent in the superstep.
     pub batch: u64,
@@ -22,9 +22,9 @@ pub(super) struct Head {
     pub count: usize,
 }
 
-impl Head {
+impl FrameHead {
     pub fn frame(self, places: &[u64], encoded_messages: &[u8]) -> Vec<u8> {
-        let mut frame = vec![TO_MIRRORS];
+        let mut frame = vec![ALONG_IN_EDGES];
         for number in [self.partition.0.into(), self.batch, self.count as u64, places[0]] {
             put_count(&mut frame, number);
         }
@@ -34,10 +34,10 @@ impl Head {
         frame
     }
 
-    pub fn take(input: &mut &[u8]) -> Option<Head> {
-        *input = input.strip_prefix(&[TO_MIRRORS])?;
+    pub fn take(input: &mut &[u8]) -> Option<FrameHead> {
+        *input = input.strip_prefix(&[ALONG_IN_EDGES])?;
         let partition = PartitionId(take_count(input)?.try_into().ok()?);
-        Some(Head {
+        Some(FrameHead {
             partition,
             batch: take_count(input)?,
             count: u32::try_from(take_count(input)?).ok()? as usize,

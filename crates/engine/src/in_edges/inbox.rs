@@ -6,19 +6,19 @@ use lockstep_program::{Datum, Program};
 use lockstep_protocol::PartitionId;
 use parking_lot::Mutex;
 
-use super::frame::{Head, take_places};
+use super::frame::{FrameHead, take_places};
 use super::index::InEdgeIndex;
-use super::rows::Sent;
+use super::rows::TargetMessages;
 use super::scatter::Scatter;
-use crate::{Chore, Error, Page, PageBuffer, PageKind, Plan, Result, parallel_chores};
+use crate::{CallScope, Error, Page, PageBuffer, PageKind, Plan, Result, parallel_calls};
 
 /// The frames that have arrived in this superstep.
 #[derive(Default)]
-pub(crate) struct MirrorFrames(Mutex<Vec<(Head, Page)>>);
+pub(crate) struct InEdgeFrames(Mutex<Vec<(FrameHead, Page)>>);
 
-impl MirrorFrames {
+impl InEdgeFrames {
     pub fn receive(&self, plan: &Plan, frame: Vec<u8>) -> Result<()> {
-        let head = Head::take(&mut &frame[..]).filter(|head| head.partition.index() < plan.owners.len());
+        let head = FrameHead::take(&mut &frame[..]).filter(|head| head.partition.index() < plan.owners.len());
         let kept = (head.ok_or_else(Error::malformed_frame)?, plan.pager.keep(PageKind::Messages, frame)?);
         self.0.lock().push(kept);
         Ok(())
@@ -26,7 +26,7 @@ impl MirrorFrames {
 }
 
 /// The last superstep's messages.
-pub(crate) struct MirrorMessages<M> {
+pub(crate) struct InEdgeMessages<M> {
     pub index: InEdgeIndex,
     /// The mirror of each message, ascending.
     mirrors: Vec<u32>,
@@ -35,13 +35,13 @@ pub(crate) struct MirrorMessages<M> {
     first_index: Vec<u32>,
 }
 
-impl<M: Datum> MirrorMessages<M> {
+impl<M: Datum> InEdgeMessages<M> {
     pub fn new(index: InEdgeIndex) -> Self {
         let first_index = vec![u32::MAX; index.mirrors.iter().map(|mirrors| mirrors.len()).sum()];
-        MirrorMessages { index, mirrors: Vec::new(), messages: Vec::new(), first_index }
+        InEdgeMessages { index, mirrors: Vec::new(), messages: Vec::new(), first_index }
     }
 
-    pub fn replace(&mut self, frames: MirrorFrames) -> Result<()> {
+    pub fn replace(&mut self, frames: InEdgeFrames) -> Result<()> {
         let (mut frames, ranges) = (frames.0.into_inner(), &self.index.mirrors);
         frames.sort_by_key(|(head, _)| (ranges[head.partition.index()].start, head.batch));
         let count: usize = frames.iter().map(|(head, _)| head.count).sum();
@@ -50,7 +50,7 @@ impl<M: Datum> MirrorMessages<M> {
             return Err(Error::malformed_frame());
         }
         resize_exactly(&mut self.mirrors, count);
-        Chore::Data.run(|| resize_exactly(&mut self.messages, count));
+        CallScope::Data.run(|| resize_exactly(&mut self.messages, count));
 
         // Each partition's frames are decoded by one thread, into its own stretch of each array.
         let (mut mirrors, mut messages) = (&mut self.mirrors[..], &mut self.messages[..]);
@@ -69,12 +69,12 @@ impl<M: Datum> MirrorMessages<M> {
         if tasks.is_empty() {
             return Ok(());
         }
-        parallel_chores(tasks, |buffer, (frames, range, start, (mirrors, messages, first_index))| {
+        parallel_calls(tasks, |buffer, (frames, range, start, (mirrors, messages, first_index))| {
             let mut end = 0;
             for (head, page) in frames {
                 let (input, batch) = (&mut page.read(buffer)?, end..end + head.count);
                 end = batch.end;
-                Head::take(input)
+                FrameHead::take(input)
                     .and_then(|_| take_places(input, range, &mut mirrors[batch.clone()]))
                     .and_then(|()| {
                         messages[batch].iter_mut().try_for_each(|out| M::decode(input).map(|it| *out = it))
@@ -101,7 +101,11 @@ impl<M: Datum> MirrorMessages<M> {
         if self.mirrors.is_empty() {
             return Ok(0);
         }
-        let sent = Sent { targets: &self.mirrors, messages: &self.messages, first_index: &self.first_index };
+        let sent = TargetMessages {
+            targets: &self.mirrors,
+            messages: &self.messages,
+            first_index: &self.first_index,
+        };
         let (mut scatter, mut count, mut outcome) = (Scatter::new(program, combine), 0, Ok(()));
         let index = self.index.shards.binary_search_by_key(&shard, |it| it.id).expect("the plan has it");
         for block in &self.index.shards[index].own {

@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 
 use super::lists;
 use super::rows::{NumberedBlock, count_below};
+use crate::dense::rows::by_partition;
 use crate::partition::BlockPage;
-use crate::slots::rows::by_partition;
 use crate::{Error, Page, PageBuffer, PageKind, Plan, Result, Shard, Spill, parallel_map};
 
 pub(crate) struct InEdgeIndex {
@@ -63,7 +63,7 @@ impl InEdgeIndex {
     fn agree_on_mirrors(mesh: &Mesh, plan: &Plan) -> Result<InEdgeIndex> {
         let ids = distinct_targets(mesh, plan)?;
         let (mut mirrors, mut end) = (vec![0..0; ids.len()], 0u32);
-        for partition in plan.cuts.in_id_order() {
+        for partition in plan.partitioning.in_id_order() {
             let start = end;
             end = u32::try_from(start as usize + ids[partition.index()].len())
                 .map_err(|_| Error::fatal("a worker's edges have 2^32 targets or more; use more workers"))?;
@@ -112,12 +112,12 @@ struct Told {
 
 /// Returns [`Targets::ids`]. Repeats are removed whenever a list has doubled, which bounds the memory.
 fn distinct_targets(mesh: &Mesh, plan: &Plan) -> Result<Vec<Vec<u64>>> {
-    let lists = Vec::from_iter((0..plan.cuts.partitions()).map(|_| Mutex::new((Vec::new(), 0))));
+    let lists = Vec::from_iter((0..plan.partitioning.partitions()).map(|_| Mutex::new((Vec::new(), 0))));
     let blocks = plan.shards.iter().flat_map(|shard| &shard.partition.own.pages);
     parallel_map(blocks, |(buffer, numbering): &mut (PageBuffer, Numbering), page| {
         mesh.interrupt().check()?;
         let block = page.read(buffer)?;
-        for (partition, rows) in by_partition(block, &plan.cuts) {
+        for (partition, rows) in by_partition(block, &plan.partitioning) {
             let (ids, distinct) = &mut *lists[partition.index()].lock();
             ids.extend(block.targets.slice(rows.range()));
             if ids.len() > 2 * *distinct {
@@ -147,7 +147,7 @@ fn number_own_blocks(
     let number = |page: &BlockPage| {
         let block = page.read(buffer)?;
         let mut mirrors = Vec::with_capacity(block.row_count());
-        for (partition, rows) in by_partition(block, &plan.cuts) {
+        for (partition, rows) in by_partition(block, &plan.partitioning) {
             let partition = partition.index();
             let (ids, mut edges, mut place) = (&targets.ids[partition], targets.edges[partition].lock(), 0);
             for (id, length) in block.targets.slice(rows.range()).zip(block.lengths(rows)) {

@@ -13,7 +13,7 @@ use lockstep_net::Mesh;
 use lockstep_protocol::PartitionId;
 use parking_lot::Mutex;
 
-use crate::slots::rows::by_partition;
+use crate::dense::rows::by_partition;
 use crate::spill::sorter::{Merge, Sorter};
 use crate::{Error, Page, PageBuffer, PageKind, Plan, Result, Spill, paged_lists, parallel_map};
 
@@ -34,7 +34,7 @@ pub(super) fn transpose(mesh: &Mesh, plan: &Plan, spill: &Arc<Spill>) -> Result<
         let index = plan.shard_index(PartitionId(take_count(&mut input)?.try_into().ok()?))?;
         let (shard, whose, mut edges) = (&plan.shards[index], *input.split_off_first()?, Chunk::default());
         edges.take_more(&mut input)?;
-        let hubs = &plan.cuts.hubs().ids()[plan.cuts.hubs_in(shard.id)];
+        let hubs = &plan.partitioning.hubs().ids()[plan.partitioning.hubs_in(shard.id)];
         let list_of_hub = |id| Some((shard.ids.len() + hubs.binary_search(id).ok()?) as u32);
         let lists = match whose {
             OF_HUBS => edges.targets.iter().map(list_of_hub).collect(),
@@ -67,7 +67,7 @@ pub(super) fn transpose(mesh: &Mesh, plan: &Plan, spill: &Arc<Spill>) -> Result<
             })?;
         }
         for (page, hubs) in
-            shard.partition.from_hubs.pages.iter().zip(plan.cuts.hubs().ids().chunks(BLOCK_SENDERS))
+            shard.partition.from_hubs.pages.iter().zip(plan.partitioning.hubs().ids().chunks(BLOCK_SENDERS))
         {
             by_target(plan, page.read(buffer)?, hubs, |partition, edges| {
                 send(partition, OF_TARGETS, edges)?;
@@ -93,7 +93,7 @@ fn by_target(
     take: impl Fn(PartitionId, &Chunk) -> Result<()>,
 ) -> Result<()> {
     let mut chunk = Chunk::default();
-    for (partition, rows) in by_partition(block, &plan.cuts) {
+    for (partition, rows) in by_partition(block, &plan.partitioning) {
         let lengths = block.targets.slice(rows.range()).zip(block.lengths(rows));
         let mut targets = lengths.flat_map(|(target, length)| std::iter::repeat_n(target, length));
         let all = block.edges(rows);
@@ -114,7 +114,7 @@ fn by_target(
 fn reversed(plan: &Plan, edges: &Chunk) -> BTreeMap<PartitionId, Chunk> {
     let mut chunks = BTreeMap::<_, Chunk>::new();
     for (nth, &source) in edges.sources.iter().enumerate() {
-        let chunk = chunks.entry(plan.cuts.partition_of(source)).or_default();
+        let chunk = chunks.entry(plan.partitioning.partition_of(source)).or_default();
         chunk.sources.push(edges.targets[nth]);
         chunk.targets.push(source);
         chunk.weights.extend(edges.weights.get(nth));

@@ -15,6 +15,6 @@ mod outbox;
 mod rows;
 mod scatter;
 
-pub(crate) use inbox::{MirrorFrames, MirrorMessages};
+pub(crate) use inbox::{InEdgeFrames, InEdgeMessages};
 pub(crate) use index::InEdgeIndex;
 pub(crate) use outbox::InEdgeOutbox;

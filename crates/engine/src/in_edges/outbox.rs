@@ -7,10 +7,10 @@ use lockstep_graph::BLOCK_SENDERS;
 use lockstep_net::Round;
 use lockstep_program::{Datum, Program, VertexId};
 
-use super::frame::Head;
+use super::frame::FrameHead;
 use super::index::{InEdgeIndex, ShardIndex};
 use super::lists::InEdgeReader;
-use super::rows::{Sent, join};
+use super::rows::{TargetMessages, join};
 use super::scatter::Scatter;
 use crate::{Caller, Error, PageBuffer, Plan, Result, frames};
 
@@ -74,10 +74,10 @@ impl<'a, M: Datum> InEdgeOutbox<'a, M> {
         }
         self.send_to_mirrors(round)?;
         let (mut scatter, mut to_hubs, mut addressed) = (Scatter::new(program, combine), 0, 0);
-        let sent = Sent { targets: &self.vertices, messages: &self.messages, first_index: &[] };
+        let sent = TargetMessages { targets: &self.vertices, messages: &self.messages, first_index: &[] };
         let mut buffers = Default::default();
         for (block, hubs) in
-            self.index.from_hubs.iter().zip(self.plan.cuts.hubs().ids().chunks(BLOCK_SENDERS))
+            self.index.from_hubs.iter().zip(self.plan.partitioning.hubs().ids().chunks(BLOCK_SENDERS))
         {
             to_hubs += scatter.run(&block.read(&mut buffers)?, &sent, &mut |hub, message| {
                 addressed += 1;
@@ -107,7 +107,7 @@ impl<'a, M: Datum> InEdgeOutbox<'a, M> {
                 self.messages[index].encode(&mut messages);
             });
             if !places.is_empty() {
-                let head = Head {
+                let head = FrameHead {
                     partition: self.plan.shards[self.shard].id,
                     batch: self.batches,
                     count: places.len(),

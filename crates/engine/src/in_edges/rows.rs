@@ -42,7 +42,7 @@ impl NumberedBlock {
 }
 
 /// The messages of some targets.
-pub(super) struct Sent<'a, M> {
+pub(super) struct TargetMessages<'a, M> {
     /// The sender of each message, ascending.
     pub targets: &'a [u32],
     pub messages: &'a [M],
@@ -55,7 +55,7 @@ impl NumberedView<'_> {
     #[inline]
     pub fn visit<M>(
         &self,
-        &Sent { targets: sent, messages, first_index }: &Sent<M>,
+        &TargetMessages { targets: sent, messages, first_index }: &TargetMessages<M>,
         mut visit: impl FnMut(&M, Range<usize>),
     ) -> u64 {
         let mut count = 0;

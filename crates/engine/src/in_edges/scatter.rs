@@ -2,11 +2,11 @@
 
 use lockstep_program::{Combiner, Program};
 
-use super::rows::{NumberedView, Sent};
-use crate::slots::totals::along;
+use super::rows::{NumberedView, TargetMessages};
+use crate::dense::totals::along;
 
 /// Messages are combined by sender first if there is one for every so many of the block's senders.
-const BUSY_SHARE: usize = 16;
+const DENSE_SHARE: usize = 16;
 
 pub(super) struct Scatter<'a, P: Program> {
     program: &'a P,
@@ -25,12 +25,12 @@ impl<'a, P: Program> Scatter<'a, P> {
     pub fn run(
         &mut self,
         view: &NumberedView,
-        sent: &Sent<P::Message>,
+        sent: &TargetMessages<P::Message>,
         deliver: &mut dyn FnMut(usize, P::Message),
     ) -> u64 {
         let (program, block) = (self.program, view.block);
         let on_edge = |message: &P::Message, edge: usize| along(program, message, || block.weights[edge]);
-        if !self.combine || sent.targets.len() * BUSY_SHARE < block.sender_count() {
+        if !self.combine || sent.targets.len() * DENSE_SHARE < block.sender_count() {
             return view.visit(sent, |message, edges| {
                 edges.for_each(|edge| deliver(block.senders()[edge].into(), on_edge(message, edge)))
             });

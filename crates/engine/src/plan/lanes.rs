@@ -1,6 +1,6 @@
 //! Divides a wave of the tape into one for each [`Lane`].
 //!
-//! Invariant: a slot keeps its rows and their order, so its total has the same bits as in the undivided wave.
+//! Invariant: a mirror keeps its rows and their order, so its total has the same bits as in the undivided wave.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,33 +9,33 @@ use std::sync::Arc;
 use lockstep_graph::{Block, RowShape};
 use lockstep_protocol::PartitionId;
 
+use crate::dense::lane::{Division, page_kind};
+use crate::dense::rows::{Piece, RowMap};
+use crate::dense::stripe::{SendMap, Stripe, Tile};
+use crate::dense::wave::Wave;
 use crate::frames::Lane;
 use crate::partition::BlockPage;
-use crate::slots::lane::{Division, page_kind};
-use crate::slots::rows::{Piece, RowMap};
-use crate::slots::stripe::{Outflow, Stripe, Tile};
-use crate::slots::wave::Wave;
 use crate::{Error, Page, PageBuffer, Pager, ReadAhead, Result, bits, parallel_map};
 
-/// For each partition, this has a bit for each of the member's slots there that leads to a sink.
+/// For each partition, this has a bit for each of the member's mirrors there that leads to a sink.
 pub(super) type Masks = BTreeMap<PartitionId, Vec<u64>>;
 
-/// Returns the mask for a run of so many `slots`, which a peer must have sent.
-pub(super) fn mask_of(masks: &Masks, partition: PartitionId, slots: usize) -> Result<&[u64]> {
-    let mask = masks.get(&partition).filter(|mask| mask.len() == slots.div_ceil(64));
+/// Returns the mask for a run of so many `mirrors`, which a peer must have sent.
+pub(super) fn mask_of(masks: &Masks, partition: PartitionId, mirrors: usize) -> Result<&[u64]> {
+    let mask = masks.get(&partition).filter(|mask| mask.len() == mirrors.div_ceil(64));
     mask.map(Vec::as_slice).ok_or_else(Error::malformed_frame)
 }
 
-/// A stripe whose slots are divided, but whose tiles are not yet. Each pair has an item for each lane.
+/// A stripe whose mirrors are divided, but whose tiles are not yet. Each pair has an item for each lane.
 struct DividedStripe {
-    slots: Division,
-    outflows: Vec<Outflow>,
+    mirrors: Division,
+    send_maps: Vec<SendMap>,
     /// These are the numbers of its own tiles among all of the wave's.
     tiles: Range<usize>,
     spans: Vec<DividedSpan>,
     /// These have an entry for each row, span after span.
     leads_to_sink: Vec<bool>,
-    row_slots: [Vec<u32>; 2],
+    row_mirrors: [Vec<u32>; 2],
 }
 
 struct DividedSpan {
@@ -106,7 +106,7 @@ pub(super) fn divide(wave: Wave, masks: &Masks, pager: &Arc<Pager>) -> Result<[W
     })?;
     let (main, to_sinks) = stripes.into_iter().unzip();
     let wave_of = |lane: Lane, mut stripes: Vec<Stripe>| {
-        stripes.retain(|stripe| stripe.slots > 0);
+        stripes.retain(|stripe| stripe.mirrors > 0);
         Wave::new(tiles[lane as usize][..sparse_tiles].to_vec(), stripes)
     };
     Ok([wave_of(Lane::Main, main), wave_of(Lane::Sinks, to_sinks)])
@@ -154,23 +154,23 @@ impl DividedStripe {
         masks: &Masks,
         buffer: &mut PageBuffer,
     ) -> Result<DividedStripe> {
-        let mut is_sink = vec![false; stripe.slots];
-        for outflow in &stripe.outflows {
-            let mask = mask_of(masks, outflow.partition, outflow.slots.len())?;
+        let mut is_sink = vec![false; stripe.mirrors];
+        for send_map in &stripe.send_maps {
+            let mask = mask_of(masks, send_map.partition, send_map.mirrors.len())?;
             (0..)
-                .zip(&mut is_sink[outflow.slots.clone()])
+                .zip(&mut is_sink[send_map.mirrors.clone()])
                 .for_each(|(nth, it)| *it = bits::contains(mask, nth));
         }
-        let (slots, map) = (Division::new(is_sink), RowMap::read(&stripe.rows, buffer)?);
-        let rows = map.iter().map(|(_, slots)| slots.len()).sum();
+        let (mirrors, map) = (Division::new(is_sink), RowMap::read(&stripe.rows, buffer)?);
+        let rows = map.iter().map(|(_, mirrors)| mirrors.len()).sum();
         let (mut leads_to_sink, mut main, mut to_sinks) = (vec![false; rows], vec![0; rows], vec![0; rows]);
         let (mut spans, mut entry, mut sinks) = (Vec::with_capacity(map.iter().count()), 0, 0);
-        for (span, old_slots) in map.iter() {
-            let (entries, sinks_before) = (entry..entry + old_slots.len(), sinks);
+        for (span, old_mirrors) in map.iter() {
+            let (entries, sinks_before) = (entry..entry + old_mirrors.len(), sinks);
             // No pattern says which lane a row has. It is written to both, and the next row overwrites the wrong copy.
-            for &old_slot in old_slots {
-                let (is_sink, slot) = slots.place_of(span.first_slot() + usize::from(old_slot));
-                (leads_to_sink[entry], main[entry - sinks], to_sinks[sinks]) = (is_sink, slot, slot);
+            for &old_mirror in old_mirrors {
+                let (is_sink, mirror) = mirrors.place_of(span.first_mirror() + usize::from(old_mirror));
+                (leads_to_sink[entry], main[entry - sinks], to_sinks[sinks]) = (is_sink, mirror, mirror);
                 (entry, sinks) = (entry + 1, sinks + usize::from(is_sink));
             }
             let rows = [0..entries.len() - (sinks - sinks_before), 0..sinks - sinks_before];
@@ -184,28 +184,28 @@ impl DividedStripe {
         to_sinks.truncate(sinks);
         to_sinks.shrink_to_fit();
         Ok(DividedStripe {
-            slots,
-            outflows: stripe.outflows,
+            mirrors,
+            send_maps: stripe.send_maps,
             tiles,
             spans,
             leads_to_sink,
-            row_slots: [main, to_sinks],
+            row_mirrors: [main, to_sinks],
         })
     }
 
-    /// Returns the edges to sinks of each outflow that has any, by the end of its slots in their lane.
+    /// Returns the edges to sinks of each send map that has any, by the end of its mirrors in their lane.
     fn count_sink_edges(&self) -> BTreeMap<usize, u64> {
-        let end_of = |outflow: &Outflow| self.slots.range_in(Lane::Sinks, &outflow.slots).end;
-        let mut edges = BTreeMap::from_iter(self.outflows.iter().map(|outflow| (end_of(outflow), 0)));
-        let mut later_slots = &self.row_slots[Lane::Sinks as usize][..];
+        let end_of = |send_map: &SendMap| self.mirrors.range_in(Lane::Sinks, &send_map.mirrors).end;
+        let mut edges = BTreeMap::from_iter(self.send_maps.iter().map(|send_map| (end_of(send_map), 0)));
+        let mut later_mirrors = &self.row_mirrors[Lane::Sinks as usize][..];
         for span in &self.spans {
             let mut rows = 0..span.rows[Lane::Sinks as usize].len();
             while !rows.is_empty() {
                 let (&end, edges) =
-                    edges.range_mut(later_slots[0] as usize + 1..).next().expect("a slot has an outflow");
-                let count = later_slots[..rows.len()].partition_point(|&slot| (slot as usize) < end);
+                    edges.range_mut(later_mirrors[0] as usize + 1..).next().expect("a mirror has a send map");
+                let count = later_mirrors[..rows.len()].partition_point(|&mirror| (mirror as usize) < end);
                 *edges += span.sink_lengths.sum(rows.start..rows.start + count);
-                (rows.start, later_slots) = (rows.start + count, &later_slots[count..]);
+                (rows.start, later_mirrors) = (rows.start + count, &later_mirrors[count..]);
             }
         }
         edges
@@ -222,17 +222,27 @@ impl DividedStripe {
         let piece =
             |span: &DividedSpan| Piece { source: span.source as u32, rows: span.rows[lane as usize].clone() };
         let pieces = self.spans.iter().map(piece).collect();
-        let part = |whole: &Outflow| {
-            let sink_slots = self.slots.range_in(Lane::Sinks, &whole.slots);
-            let to_sinks = if sink_slots.is_empty() { 0 } else { sink_edges[&sink_slots.end] };
+        let part = |whole: &SendMap| {
+            let sink_mirrors = self.mirrors.range_in(Lane::Sinks, &whole.mirrors);
+            let to_sinks = if sink_mirrors.is_empty() { 0 } else { sink_edges[&sink_mirrors.end] };
             let edges = if lane == Lane::Sinks { to_sinks } else { whole.edges - to_sinks };
-            Outflow::new(whole.relay, (whole.partition, lane), self.slots.range_in(lane, &whole.slots), edges)
+            SendMap::new(
+                whole.relay,
+                (whole.partition, lane),
+                self.mirrors.range_in(lane, &whole.mirrors),
+                edges,
+            )
         };
         Ok(Stripe {
-            rows: RowMap::write(pieces, &self.row_slots[lane as usize], pager, page_kind(lane))?,
+            rows: RowMap::write(pieces, &self.row_mirrors[lane as usize], pager, page_kind(lane))?,
             tiles: tiles[self.tiles.clone()].to_vec(),
-            slots: self.slots.len_of(lane),
-            outflows: self.outflows.iter().map(part).filter(|outflow| !outflow.slots.is_empty()).collect(),
+            mirrors: self.mirrors.len_of(lane),
+            send_maps: self
+                .send_maps
+                .iter()
+                .map(part)
+                .filter(|send_map| !send_map.mirrors.is_empty())
+                .collect(),
         })
     }
 }

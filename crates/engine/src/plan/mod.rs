@@ -1,8 +1,8 @@
-//! What members agree on before an attempt's first superstep, so that supersteps need no ids.
+//! The routing table, as in GraphX, that members agree on before an attempt's first superstep, so that supersteps need no ids.
 //!
-//! Each member gives every distinct target of its edges a slot, and sends the targets' ids to their
+//! Each member gives every distinct target of its edges a mirror, and sends the targets' ids to their
 //! relay, which does the same for its row. From those lists an owner learns which vertices it has, and
-//! what each peer's slots mean.
+//! what each peer's mirrors mean.
 //! A plan is cheap next to loading, so a new attempt makes a new one rather than patching the old.
 
 mod lanes;
@@ -19,7 +19,7 @@ use std::sync::{Arc, OnceLock};
 
 use self::threads::threads_for;
 use lockstep_graph::bytes::{put_count, take_count};
-use lockstep_graph::{Cuts, Packed};
+use lockstep_graph::{Packed, Partitioning};
 use lockstep_net::{Mesh, SharedMemory};
 use lockstep_program::Signedness;
 use lockstep_protocol::{PartitionId, Rank};
@@ -28,11 +28,11 @@ use parking_lot::Mutex;
 use self::outline::Placement;
 use self::shard::Finding;
 use self::tiling::Tiling;
-use crate::calls::OriginalIds;
-use crate::slots::inflow::{SlotLists, turn_of};
-use crate::slots::relay::{Junctions, Key};
-use crate::slots::stripe::{Stripe, by_relay, frame_bytes};
-use crate::slots::wave::Wave;
+use crate::calls::VertexLocator;
+use crate::dense::receive_map::{MirrorLists, turn_of};
+use crate::dense::relay::{Key, RelayBuffers};
+use crate::dense::stripe::{Stripe, by_relay, frame_bytes};
+use crate::dense::wave::Wave;
 use crate::{Error, PageKind, PagedPartition, Pager, PropertyTable, Result, Shard, frames, parallel_map_on};
 
 /// A wave has up to this many rows for each of the member's senders. Each wave reads all messages once more, which at
@@ -49,7 +49,7 @@ const LEAST_EDGES_TO_SHARE: u64 = 1 << 20;
 /// The memory in which a plan is made. None of it has any effect on a result.
 #[derive(Clone)]
 pub struct PlanRoom {
-    /// This keeps the plan's pages, and the bins and the parcels of its supersteps.
+    /// This keeps the plan's pages, and the bins and the batches of its supersteps.
     pub pager: Arc<Pager>,
     /// No more threads work at once than this allows.
     pub working_bytes: u64,
@@ -59,22 +59,22 @@ pub struct PlanRoom {
 
 pub struct Plan {
     pub(crate) pager: Arc<Pager>,
-    pub cuts: Arc<Cuts>,
-    /// By partition.
+    pub partitioning: Arc<Partitioning>,
+    /// The owner of each partition.
     pub(crate) owners: Vec<Rank>,
     /// This member's, ascending.
     pub shards: Vec<Shard>,
     pub(crate) waves: Vec<Wave>,
     /// So many of the first waves are the main lane's. The rest lead to sinks.
     pub(crate) main_waves: usize,
-    /// Of all stripes together.
-    pub(crate) slots: u64,
-    pub(crate) junctions: Junctions,
+    /// The number of mirrors in all stripes together.
+    pub(crate) mirrors: u64,
+    pub(crate) relay_buffers: RelayBuffers,
     pub(crate) shared_memory: SharedMemory,
-    /// All members' slots for this member's vertices, whether kept or not. So many values can arrive in one
+    /// All members' mirrors for this member's vertices, whether kept or not. So many values can arrive in one
     /// superstep, if no relay combines them.
     pub arrivals: u64,
-    /// Of the whole graph.
+    /// The numbers of vertices and of edges in the whole graph.
     pub vertices: u64,
     pub edges: u64,
     /// The first partition that has a vertex.
@@ -89,29 +89,31 @@ pub struct Plan {
 
 impl Plan {
     /// All members call this together, each with the partitions that `owners` gives it, ascending.
-    /// Unless `by_slot`, no slots are kept, and a row whose target is in its own shard is never given one.
+    /// Unless `by_mirror`, no mirrors are kept, and a row whose target is in its own shard is never given one.
     pub fn agree(
         mesh: &Mesh,
-        cuts: Arc<Cuts>,
+        partitioning: Arc<Partitioning>,
         owners: Vec<Rank>,
         partitions: Vec<(PartitionId, Arc<PagedPartition>)>,
-        by_slot: bool,
+        by_mirror: bool,
         room: &PlanRoom,
     ) -> Result<Plan> {
-        let wants = &|source, target| by_slot || source != target;
-        let placement = Placement { mesh, own: &partitions, cuts: &cuts, owners: &owners, wants };
-        let Slots { waves, junctions, mut lists, arrivals } = exchange_slots(&placement, by_slot, room)?;
+        let wants = &|source, target| by_mirror || source != target;
+        let placement =
+            Placement { mesh, own: &partitions, partitioning: &partitioning, owners: &owners, wants };
+        let Mirrors { waves, relay_buffers, mut lists, arrivals } =
+            exchange_mirrors(&placement, by_mirror, room)?;
         let hub_degrees = &hub_degrees(&placement)?;
 
         let with_lists =
             |(id, partition)| (id, partition, lists.remove(&(mesh.rank(), id)).unwrap_or_default());
         let partitions: Vec<(_, Arc<PagedPartition>, _)> = partitions.into_iter().map(with_lists).collect();
-        let inner_rows = |partition: &PagedPartition| if by_slot { 0 } else { partition.rows() };
+        let inner_rows = |partition: &PagedPartition| if by_mirror { 0 } else { partition.rows() };
         let named_ids = partitions
             .iter()
             .map(|(_, partition, lists)| named_ids(partition, lists) + inner_rows(partition));
         let threads = threads_for(room.working_bytes, named_ids);
-        let finding = Finding { cuts: &cuts, hub_degrees, pager: &room.pager, by_slot };
+        let finding = Finding { partitioning: &partitioning, hub_degrees, pager: &room.pager, by_mirror };
         let mut rest = partitions.into_iter();
         let partitions = std::iter::from_fn(move || {
             for (_, partition, lists) in rest.as_slice().iter().take(2) {
@@ -124,35 +126,35 @@ impl Plan {
             mesh.interrupt().check()?;
             Shard::new(id, partition, lists, &finding, memory)
         })?;
-        let slots = waves.iter().flat_map(|wave| &wave.stripes).map(|stripe| stripe.slots as u64).sum();
+        let mirrors = waves.iter().flat_map(|wave| &wave.stripes).map(|stripe| stripe.mirrors as u64).sum();
         Ok(Plan {
             main_waves: waves.len(),
             waves,
-            slots,
-            junctions,
+            mirrors,
+            relay_buffers,
             arrivals,
-            ..Plan::of_shards(mesh, cuts, owners, shards, &room.pager)?
+            ..Plan::of_shards(mesh, partitioning, owners, shards, &room.pager)?
         })
     }
 
-    /// Returns a plan without slots. All members call this together.
+    /// Returns a plan without mirrors. All members call this together.
     fn of_shards(
         mesh: &Mesh,
-        cuts: Arc<Cuts>,
+        partitioning: Arc<Partitioning>,
         owners: Vec<Rank>,
         shards: Vec<Shard>,
         pager: &Arc<Pager>,
     ) -> Result<Plan> {
         let (vertices, edges, first_occupied) = count_and_check(mesh, &shards)?;
         Ok(Plan {
-            cuts,
+            partitioning,
             owners,
             shards,
             pager: pager.clone(),
             waves: Vec::new(),
             main_waves: 0,
-            slots: 0,
-            junctions: Junctions::default(),
+            mirrors: 0,
+            relay_buffers: RelayBuffers::default(),
             shared_memory: SharedMemory::default(),
             arrivals: 0,
             vertices,
@@ -170,7 +172,7 @@ impl Plan {
         tables.fold(self.input_digest, |digest, table| digest.wrapping_add(table.digest))
     }
 
-    /// Lets members of one machine pass values by slot through no more than `most_bytes` of shared memory, and returns how
+    /// Lets members of one machine pass values by mirror through no more than `most_bytes` of shared memory, and returns how
     /// much that takes of this one. All members call this together.
     pub fn share_memory(&mut self, mesh: &Mesh, message_bytes: usize, most_bytes: usize) -> Result<usize> {
         if self.edges < LEAST_EDGES_TO_SHARE * mesh.members() as u64 {
@@ -188,9 +190,9 @@ impl Plan {
         least_bytes: usize,
     ) -> Result<usize> {
         let (own, mut peers) = (mesh.rank(), BTreeMap::new());
-        for (peer, outflows) in self.stripes().flat_map(|stripe| by_relay(&stripe.outflows)) {
+        for (peer, send_maps) in self.stripes().flat_map(|stripe| by_relay(&stripe.send_maps)) {
             *peers.entry(peer).or_default() +=
-                SharedMemory::block_bytes(frame_bytes(outflows, message_bytes));
+                SharedMemory::block_bytes(frame_bytes(send_maps, message_bytes));
         }
         peers.retain(|&peer, bytes| {
             peer != own && mesh.routes().share_a_machine(own, peer) && *bytes >= least_bytes
@@ -207,41 +209,44 @@ impl Plan {
         self.shards.iter().map(|shard| shard.edges).sum()
     }
 
-    /// How many values this member receives in a busy superstep, for itself or to pass on.
-    pub fn inflow_slots(&self) -> u64 {
-        self.inflows().map(|(_, slots)| slots as u64).sum()
+    /// How many values this member receives in a dense superstep, for itself or to pass on.
+    pub fn receive_map_mirrors(&self) -> u64 {
+        self.receive_maps().map(|(_, mirrors)| mirrors as u64).sum()
     }
 
-    /// How many slots this member has in common with the peers that `counts` accepts, in either direction.
-    pub fn slots_shared_with(&self, counts: impl Fn(Rank) -> bool) -> u64 {
-        let by_relay = self.stripes().flat_map(|stripe| by_relay(&stripe.outflows));
-        let outflows =
-            by_relay.flat_map(|(relay, outflows)| outflows.iter().map(move |it| (relay, it.slots.len())));
-        let all = self.inflows().chain(outflows).chain(self.junctions.outflow_slots());
-        all.filter(|&(peer, _)| counts(peer)).map(|(_, slots)| slots as u64).sum()
+    /// How many mirrors this member has in common with the peers that `counts` accepts, in either direction.
+    pub fn mirrors_shared_with(&self, counts: impl Fn(Rank) -> bool) -> u64 {
+        let by_relay = self.stripes().flat_map(|stripe| by_relay(&stripe.send_maps));
+        let send_maps =
+            by_relay.flat_map(|(relay, send_maps)| send_maps.iter().map(move |it| (relay, it.mirrors.len())));
+        let all = self.receive_maps().chain(send_maps).chain(self.relay_buffers.send_map_mirrors());
+        all.filter(|&(peer, _)| counts(peer)).map(|(_, mirrors)| mirrors as u64).sum()
     }
 
     fn stripes(&self) -> impl Iterator<Item = &Stripe> {
         self.waves.iter().flat_map(|wave| &wave.stripes)
     }
 
-    fn inflows(&self) -> impl Iterator<Item = (Rank, usize)> {
+    fn receive_maps(&self) -> impl Iterator<Item = (Rank, usize)> {
         let lanes = self.shards.iter().flat_map(|shard| frames::LANES.map(|lane| shard.lane(lane)));
-        lanes.flatten().flat_map(|(inflows, _)| inflows.slots()).chain(self.junctions.inflow_slots())
+        lanes
+            .flatten()
+            .flat_map(|(receive_maps, _)| receive_maps.mirrors())
+            .chain(self.relay_buffers.receive_map_mirrors())
     }
 
-    /// The least of `names` that no vertex has. All members call this together.
-    pub fn first_unknown(&self, mesh: &Mesh, names: &[u64]) -> Result<Option<u64>> {
-        if names.is_empty() {
+    /// The least of `original_ids` that no vertex has. All members call this together.
+    pub fn first_unknown(&self, mesh: &Mesh, original_ids: &[u64]) -> Result<Option<u64>> {
+        if original_ids.is_empty() {
             return Ok(None);
         }
-        let mut unknown: BTreeSet<u64> = names.iter().copied().collect();
+        let mut unknown: BTreeSet<u64> = original_ids.iter().copied().collect();
         self.shards.iter().for_each(|shard| shard.strike_off(&mut unknown));
         Ok(mesh.all_reduce(unknown, |a, b| &a & &b)?.first().copied())
     }
 
     /// A bound on the targets that this member's threads would have outside their own shards, added up.
-    pub fn most_exits(&self) -> u64 {
+    pub fn most_ghosts(&self) -> u64 {
         let leaving_rows = |shard: &Shard| shard.partition.rows() - shard.inner_row_count;
         let rows: u64 = self.shards.iter().map(leaving_rows).sum();
         rows.min(self.vertices * rayon::current_num_threads() as u64)
@@ -252,16 +257,16 @@ impl Plan {
     }
 }
 
-struct Slots {
+struct Mirrors {
     waves: Vec<Wave>,
-    junctions: Junctions,
-    /// Of others' slots in this member's partitions.
-    lists: BTreeMap<Key, SlotLists>,
+    relay_buffers: RelayBuffers,
+    /// The ids that other members' mirrors in this member's partitions stand for.
+    lists: BTreeMap<Key, MirrorLists>,
     arrivals: u64,
 }
 
-/// Gives slots to the rows that the `placement` wants, and tells their owners.
-fn exchange_slots(placement: &Placement, by_slot: bool, room: &PlanRoom) -> Result<Slots> {
+/// Gives mirrors to the rows that the `placement` wants, and tells their owners.
+fn exchange_mirrors(placement: &Placement, by_mirror: bool, room: &PlanRoom) -> Result<Mirrors> {
     let (mesh, PlanRoom { pager, working_bytes, wave_rows }) = (placement.mesh, room.clone());
     let (own, relayed) = (Mutex::new(BTreeMap::new()), Mutex::new(BTreeMap::new()));
     let arrivals = AtomicU64::new(0);
@@ -269,7 +274,7 @@ fn exchange_slots(placement: &Placement, by_slot: bool, room: &PlanRoom) -> Resu
         let mut input = &frame[..];
         while !input.is_empty() {
             let (partition, named, len, coded) =
-                frames::take_slot_list(&mut input).ok_or_else(Error::malformed_frame)?;
+                frames::take_mirror_list(&mut input).ok_or_else(Error::malformed_frame)?;
             let owner = *placement.owners.get(partition.index()).ok_or_else(Error::malformed_frame)?;
             if owner != mesh.rank() && mesh.routes().relay(from, owner) != mesh.rank() {
                 return Err(Error::malformed_frame());
@@ -277,7 +282,8 @@ fn exchange_slots(placement: &Placement, by_slot: bool, room: &PlanRoom) -> Resu
             if owner == mesh.rank() {
                 arrivals.fetch_add(named.into(), Ordering::Relaxed);
             }
-            let lists: &Mutex<BTreeMap<Key, SlotLists>> = if owner == mesh.rank() { &own } else { &relayed };
+            let lists: &Mutex<BTreeMap<Key, MirrorLists>> =
+                if owner == mesh.rank() { &own } else { &relayed };
             let coded = pager.keep(PageKind::Temporary, coded.to_vec())?;
             lists.lock().entry((owner, partition)).or_default().push(
                 from,
@@ -291,29 +297,35 @@ fn exchange_slots(placement: &Placement, by_slot: bool, room: &PlanRoom) -> Resu
     let round = mesh.round(&receive);
     let senders: u64 = placement.own.iter().map(|(_, partition)| partition.senders()).sum();
     let wave_rows = wave_rows.min(SMALL_WAVE_ROWS.max(senders * WAVE_ROWS_A_SENDER));
-    let waves =
-        Tiling { placement, pager: &pager, working_bytes, by_slot }.write(wave_rows, &|outflows, ids| {
-            for (relay, outflows) in by_relay(outflows) {
+    let waves = Tiling { placement, pager: &pager, working_bytes, by_mirror }.write(
+        wave_rows,
+        &|send_maps, ids| {
+            for (relay, send_maps) in by_relay(send_maps) {
                 let mut frame = Vec::new();
-                for outflow in outflows {
-                    let ids = &ids[outflow.slots.clone()];
-                    frames::put_slot_list(&mut frame, outflow.partition, ids.len() as u32, ids);
+                for send_map in send_maps {
+                    let ids = &ids[send_map.mirrors.clone()];
+                    frames::put_mirror_list(&mut frame, send_map.partition, ids.len() as u32, ids);
                 }
-                round.send(relay, outflows.iter().map(|outflow| outflow.slots.len() as u64).sum(), frame)?;
+                round.send(
+                    relay,
+                    send_maps.iter().map(|send_map| send_map.mirrors.len() as u64).sum(),
+                    frame,
+                )?;
             }
             Ok(())
-        })?;
+        },
+    )?;
 
-    let (crossing, _) = round.turn(())?;
+    let (second_hop, _) = round.turn(())?;
     let relayed = std::mem::take(&mut *relayed.lock());
     let threads = threads_for(working_bytes, relayed.values().map(|lists| lists.ids() as u64));
-    let junctions = Junctions::agree(mesh.rank(), relayed, &crossing, threads, &pager)?;
-    crossing.finish(())?;
-    let junctions = if by_slot { junctions } else { Junctions::default() };
-    Ok(Slots { waves, junctions, lists: own.into_inner(), arrivals: arrivals.into_inner() })
+    let relay_buffers = RelayBuffers::agree(mesh.rank(), relayed, &second_hop, threads, &pager)?;
+    second_hop.finish(())?;
+    let relay_buffers = if by_mirror { relay_buffers } else { RelayBuffers::default() };
+    Ok(Mirrors { waves, relay_buffers, lists: own.into_inner(), arrivals: arrivals.into_inner() })
 }
 
-/// Gives the vertices and edges of the whole graph, and its first partition that has a vertex. The same round checks
+/// Returns the vertices and edges of the whole graph, and its first partition that has a vertex. The same round checks
 /// that all partitions are of one renumbering, since otherwise there would be wrong answers and no other sign.
 fn count_and_check(mesh: &Mesh, shards: &[Shard]) -> Result<(u64, u64, Option<PartitionId>)> {
     let vertices: u64 = shards.iter().map(|shard| shard.ids.len() as u64).sum();
@@ -327,20 +339,20 @@ fn count_and_check(mesh: &Mesh, shards: &[Shard]) -> Result<(u64, u64, Option<Pa
     if renumberings.len() > 1 {
         return Err(Error::broken("the partitions' vertices are not all numbered in the same way"));
     }
-    match shards.iter().find(|shard| shard.names().len() != shard.ids.len()) {
+    match shards.iter().find(|shard| shard.original_ids().len() != shard.ids.len()) {
         Some(shard) => Err(Error::broken(format!("partition {} has not one name for each vertex", shard.id))),
         None => Ok((vertices, edges, first_occupied)),
     }
 }
 
 /// Returns how many ids are numbered to find the vertices of a `partition`, apart from its inner rows.
-fn named_ids(partition: &PagedPartition, lists: &SlotLists) -> u64 {
+fn named_ids(partition: &PagedPartition, lists: &MirrorLists) -> u64 {
     (partition.sender_count + partition.listed_count + lists.ids()) as u64 + partition.hub_rows()
 }
 
 /// By hub number, the degree of each hub that is this member's, from all members' counts of its edges.
-fn hub_degrees(&Placement { mesh, cuts, owners, own, .. }: &Placement) -> Result<Vec<u64>> {
-    let hubs = cuts.hubs().ids();
+fn hub_degrees(&Placement { mesh, partitioning, owners, own, .. }: &Placement) -> Result<Vec<u64>> {
+    let hubs = partitioning.hubs().ids();
     let add = |degrees: &mut [u64], more: &Packed| {
         degrees.iter_mut().zip(more.iter()).for_each(|(degree, more)| *degree += more)
     };
@@ -355,7 +367,7 @@ fn hub_degrees(&Placement { mesh, cuts, owners, own, .. }: &Placement) -> Result
     };
     let receive = |_, _, frame: Vec<u8>| take(&frame).ok_or_else(Error::malformed_frame);
     let round = mesh.round(&receive);
-    let (owner_of, mut first) = (|&hub: &u64| owners[cuts.partition_of(hub).index()], 0);
+    let (owner_of, mut first) = (|&hub: &u64| owners[partitioning.partition_of(hub).index()], 0);
     for same in hubs.chunk_by(|a, b| owner_of(a) == owner_of(b)) {
         let mut frame = Vec::new();
         put_count(&mut frame, first as u64);
@@ -367,11 +379,11 @@ fn hub_degrees(&Placement { mesh, cuts, owners, own, .. }: &Placement) -> Result
     Ok(degrees.into_inner())
 }
 
-impl OriginalIds for Plan {
+impl VertexLocator for Plan {
     fn original_id(&self, first_shard: usize, mut vertex: usize) -> Option<i128> {
         for shard in &self.shards[first_shard..] {
             if vertex < shard.ids.len() {
-                return Some(self.signedness.number(shard.names().get(vertex)));
+                return Some(self.signedness.number(shard.original_ids().get(vertex)));
             }
             vertex -= shard.ids.len();
         }

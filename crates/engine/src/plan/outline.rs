@@ -1,15 +1,15 @@
-//! Divides a member's rows into [stripes](crate::slots::stripe) by their targets' partitions, and puts those in order.
+//! Divides a member's rows into [stripes](crate::dense::stripe) by their targets' partitions, and puts those in order.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use lockstep_graph::{BlockView, Cuts, Rows};
+use lockstep_graph::{BlockView, Partitioning, Rows};
 use lockstep_net::Mesh;
 use lockstep_protocol::{PartitionId, Rank};
 
+use crate::dense::rows::by_partition;
+use crate::dense::stripe::{STRIPE_MIRRORS, SendMap};
 use crate::frames::Lane;
-use crate::slots::rows::by_partition;
-use crate::slots::stripe::{Outflow, STRIPE_SLOTS};
 use crate::{PageBuffer, PagedPartition, ReadAhead, Result, parallel_map_on};
 
 /// There are at least this many, so that threads end at about the same time.
@@ -17,8 +17,8 @@ const STRIPES_A_THREAD: u64 = 4;
 /// A thread that works on a block holds it, a tile of it, and its runs of rows.
 const BLOCK_COPIES: u64 = 3;
 
-/// When a partition's slots are sent. All members of a row agree on the turns of other rows' partitions, so each
-/// junction gets its parcels at about the same time, and can leave while the row still computes.
+/// When a partition's mirrors are sent. All members of a row agree on the turns of other rows' partitions, so each
+/// relay buffer gets its batches at about the same time, and can leave while the row still computes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Turn {
     /// Rows are served from the next one on, so that they do not all send to the same machine. Within a row the
@@ -28,9 +28,9 @@ enum Turn {
     OwnRow(u32),
 }
 
-/// A stripe that has no slots yet.
+/// A stripe that has no mirrors yet.
 pub(super) struct Outline<'a> {
-    /// The earliest of its targets' turns, so that no junction waits for it longer than for the rest of the row.
+    /// The earliest of its targets' turns, so that no relay buffer waits for it longer than for the rest of the row.
     turn: Turn,
     pub rows: u64,
     edges: u64,
@@ -64,14 +64,14 @@ struct Load {
 pub(super) struct Placement<'a> {
     pub mesh: &'a Mesh,
     pub own: &'a [(PartitionId, Arc<PagedPartition>)],
-    pub cuts: &'a Cuts,
+    pub partitioning: &'a Partitioning,
     pub owners: &'a [Rank],
-    /// Whether the rows that lead from one of its partitions to some partition are to have slots.
+    /// Whether the rows that lead from one of its partitions to some partition are to have mirrors.
     pub wants: &'a (dyn Fn(PartitionId, PartitionId) -> bool + Sync),
 }
 
 impl<'a> Placement<'a> {
-    /// A member that is alone in its row has nothing to combine its slots with, and sends them to their owner.
+    /// A member that is alone in its row has nothing to combine its mirrors with, and sends them to their owner.
     fn relay_of(&self, partition: PartitionId) -> Rank {
         let owner = self.owners[partition.index()];
         if self.mesh.routes().combines_for_others(self.mesh.rank()) {
@@ -102,7 +102,7 @@ impl<'a> Placement<'a> {
                 },
             }
         };
-        self.cuts.in_id_order().iter().map(turn).collect()
+        self.partitioning.in_id_order().iter().map(turn).collect()
     }
 
     /// Peers first, from the next rank on, so that the network works while this member does its own.
@@ -129,14 +129,16 @@ impl<'a> Placement<'a> {
             ahead.reach(page.page());
             let block = page.read(buffer)?;
             runs.clear();
-            runs.extend(by_partition(block, self.cuts).filter(|&(target, _)| (self.wants)(id, target)));
+            runs.extend(
+                by_partition(block, self.partitioning).filter(|&(target, _)| (self.wants)(id, target)),
+            );
             map(place, block, runs)
         })
     }
 
     /// Returns the stripes in the order in which they are best done, and the edges that lead to each partition.
     pub fn outline(&self) -> Result<(Vec<Outline<'a>>, Vec<u64>)> {
-        let (targets, mut buffer) = (self.cuts.in_id_order(), PageBuffer::default());
+        let (targets, mut buffer) = (self.partitioning.in_id_order(), PageBuffer::default());
         let (mut rows, mut edges) = (vec![0; targets.len()], vec![0; targets.len()]);
         for (id, partition) in self.own {
             partition.visit_outgoing(&mut buffer, |outgoing| {
@@ -176,9 +178,10 @@ impl<'a> Placement<'a> {
     ) {
         let (rows, edges) =
             loads.iter().fold((0, 0), |(rows, edges), load| (rows + load.rows, edges + load.edges));
-        // Slots are not known yet. They are no more than the vertices, and no more than the rows.
-        let slots = u64::min(rows, targets.iter().map(|target| self.cuts.vertices()[target.index()]).sum());
-        if targets.len() == 1 || (slots <= STRIPE_SLOTS && edges <= most_edges) {
+        // Mirrors are not known yet. They are no more than the vertices, and no more than the rows.
+        let mirrors =
+            u64::min(rows, targets.iter().map(|target| self.partitioning.vertices()[target.index()]).sum());
+        if targets.len() == 1 || (mirrors <= STRIPE_MIRRORS && edges <= most_edges) {
             let turn = loads.iter().map(|load| load.turn).min().expect("a stripe has a target");
             return outlines.extend((rows > 0).then_some(Outline { turn, rows, edges, targets }));
         }
@@ -187,14 +190,14 @@ impl<'a> Placement<'a> {
         self.divide(&targets[half..], &loads[half..], most_edges, outlines);
     }
 
-    /// Divides a stripe's slots, which stand for these ascending `ids`, by partition. `edges` is from [`Self::outline`].
-    pub fn outflows(&self, ids: &[u64], edges: &[u64]) -> Vec<Outflow> {
-        let (mut outflows, mut first) = (Vec::new(), 0);
+    /// Divides a stripe's mirrors, which stand for these ascending `ids`, by partition. `edges` is from [`Self::outline`].
+    pub fn send_maps(&self, ids: &[u64], edges: &[u64]) -> Vec<SendMap> {
+        let (mut send_maps, mut first) = (Vec::new(), 0);
         while let Some(&id) = ids.get(first) {
-            let partition = self.cuts.partition_of(id);
-            let next_start = self.cuts.end_of(partition);
+            let partition = self.partitioning.partition_of(id);
+            let next_start = self.partitioning.end_of(partition);
             let end = ids.partition_point(|&id| next_start.is_none_or(|start| id < start));
-            outflows.push(Outflow::new(
+            send_maps.push(SendMap::new(
                 self.relay_of(partition),
                 (partition, Lane::Main),
                 first..end,
@@ -202,7 +205,7 @@ impl<'a> Placement<'a> {
             ));
             first = end;
         }
-        outflows.sort_by_key(|outflow| self.turn_of(outflow.relay));
-        outflows
+        send_maps.sort_by_key(|send_map| self.turn_of(send_map.relay));
+        send_maps
     }
 }

@@ -1,15 +1,15 @@
-//! A partition in its place: with its vertices, and with the slots that lead to them.
+//! A partition in its place: with its vertices, and with the mirrors that lead to them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
-use lockstep_graph::{Cuts, Numbering, Packed};
+use lockstep_graph::{Numbering, Packed, Partitioning};
 use lockstep_protocol::PartitionId;
 
+use crate::dense::receive_map::{MirrorLists, ReceiveMaps};
+use crate::dense::rows::{Piece, RowMap, by_partition};
 use crate::frames::Lane;
-use crate::slots::inflow::{Inflows, SlotLists};
-use crate::slots::rows::{Piece, RowMap, by_partition};
 use crate::spill::send_index_codec::SendIndexCodec;
 use crate::{Page, PageBuffer, PageKind, PagedPartition, Pager, Result, bits};
 
@@ -20,21 +20,21 @@ pub struct Shard {
     pub ids: Arc<Packed>,
     /// The graph has this many edges in the partition, even if the shard does not hold them.
     pub(super) edges: u64,
-    /// This holds an [`Outlet`] for each vertex.
-    pub(crate) outlets: Page,
+    /// This holds a [`SendIndex`] for each vertex.
+    pub(crate) send_indices: Page,
     /// Those among the vertices, ascending.
     pub(crate) hubs: Vec<Hub>,
     /// From the members that have edges to this shard, or from their relays.
-    pub(crate) inflows: Inflows,
-    /// The vertices of all inflows together.
+    pub(crate) receive_maps: ReceiveMaps,
+    /// The vertices of all receive maps together.
     pub(crate) reached: Vec<u64>,
-    /// In a plan without slots, this holds a [`RowMap`] of the rows whose targets are in this shard, each with that vertex.
+    /// In a plan without mirrors, this holds a [`RowMap`] of the rows whose targets are in this shard, each with that vertex.
     pub(crate) inner_rows: Page,
     pub(crate) inner_row_count: u64,
-    /// This holds a [`RowMap`] of the edges from hubs, whose slots are the vertices themselves.
+    /// This holds a [`RowMap`] of the edges from hubs, whose mirrors are the vertices themselves.
     pub(crate) hub_rows: Page,
     pub(crate) reached_by_hubs: Vec<u64>,
-    /// This is there if the plan has set sinks apart. Then `inflows` and `reached` are only the main lane's.
+    /// This is there if the plan has set sinks apart. Then `receive_maps` and `reached` are only the main lane's.
     pub(crate) sinks: Option<Sinks>,
 }
 
@@ -42,9 +42,9 @@ pub struct Shard {
 pub(crate) struct Sinks {
     /// This has a bit for each of the shard's vertices.
     pub vertices: Vec<u64>,
-    /// These are the inflows of [`Lane::Sinks`].
-    pub inflows: Inflows,
-    /// These are the vertices of those inflows.
+    /// These are the receive maps of [`Lane::Sinks`].
+    pub receive_maps: ReceiveMaps,
+    /// These are the vertices of those receive maps.
     pub reached: Vec<u64>,
     pub degrees: SinkDegrees,
     /// This sink receives the shard's lumped message. It is the shard's own if the shard has any.
@@ -64,7 +64,7 @@ pub(crate) struct SinkDegrees {
 /// and all vertices without edges share one last place that nobody reads, which saves a branch.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
-pub(crate) struct Outlet {
+pub(crate) struct SendIndex {
     pub place: u32,
     /// [`HUB`] for a hub, whose degree may not fit.
     pub degree: u32,
@@ -80,36 +80,36 @@ pub(crate) struct Hub {
 
 /// What all of a plan's shards are made from.
 pub(super) struct Finding<'a> {
-    pub cuts: &'a Cuts,
+    pub partitioning: &'a Partitioning,
     pub hub_degrees: &'a [u64],
     pub pager: &'a Arc<Pager>,
-    /// Otherwise a shard's inner rows are in no list of slots, and the other lists only name vertices.
-    pub by_slot: bool,
+    /// Otherwise a shard's inner rows are in no list of mirrors, and the other lists only name vertices.
+    pub by_mirror: bool,
 }
 
 impl Shard {
     /// The vertices are all the ids in this range that anything names: the partition itself, its
-    /// inner rows, or the `slots` of any member. The last argument is working memory.
+    /// inner rows, or the `mirrors` of any member. The last argument is working memory.
     pub(super) fn new(
         id: PartitionId,
         partition: Arc<PagedPartition>,
-        slots: SlotLists,
-        &Finding { cuts, hub_degrees, pager, by_slot }: &Finding,
+        mirrors: MirrorLists,
+        &Finding { partitioning, hub_degrees, pager, by_mirror }: &Finding,
         (ids, numbering, [table_buffer, buffer]): &mut (Vec<u64>, Numbering, [PageBuffer; 2]),
     ) -> Result<Shard> {
-        let (hub_numbers, table) = (cuts.hubs_in(id), partition.read_table(table_buffer)?);
+        let (hub_numbers, table) = (partitioning.hubs_in(id), partition.read_table(table_buffer)?);
         let (mut hub_pieces, mut inner_pieces) = (Vec::new(), Vec::new());
         ids.clear();
         ids.extend(table.senders.iter());
-        ids.extend(&cuts.hubs().ids()[hub_numbers.clone()]);
+        ids.extend(&partitioning.hubs().ids()[hub_numbers.clone()]);
         partition.from_hubs.visit(buffer, |source, block| {
             ids.extend(block.targets.iter());
             hub_pieces.extend(block.classes().map(|rows| Piece { source, rows: rows.range() }));
         })?;
-        slots.append_to(ids, buffer)?;
-        if !by_slot {
+        mirrors.append_to(ids, buffer)?;
+        if !by_mirror {
             partition.own.visit(buffer, |source, block| {
-                for (_, rows) in by_partition(block, cuts).filter(|&(target, _)| target == id) {
+                for (_, rows) in by_partition(block, partitioning).filter(|&(target, _)| target == id) {
                     ids.extend(block.targets.slice(rows.range()));
                     inner_pieces.push(Piece { source, rows: rows.range() });
                 }
@@ -121,9 +121,10 @@ impl Shard {
         let mut numbers = &numbering.numbers[..];
         let mut next = |count: usize| numbers.split_off(..count).expect("a number for each id");
         let (senders, hub_vertices) = (next(table.senders.len()), next(hub_numbers.len()));
-        let (hub_targets, slot_vertices) = (next(partition.hub_rows() as usize), next(slots.ids()));
+        let (hub_targets, mirror_vertices) = (next(partition.hub_rows() as usize), next(mirrors.ids()));
         let inner_targets = next(inner_pieces.iter().map(|piece| piece.rows.len()).sum());
-        let (slots, slot_vertices) = if by_slot { (slots, slot_vertices) } else { Default::default() };
+        let (mirrors, mirror_vertices) =
+            if by_mirror { (mirrors, mirror_vertices) } else { Default::default() };
 
         let vertices = numbering.distinct.len();
         let hub = |(number, &vertex): (usize, &u32)| Hub {
@@ -132,19 +133,19 @@ impl Shard {
             degree: hub_degrees[number],
         };
         let (mut reached, mut reached_by_hubs) = (bits::none(vertices), bits::none(vertices));
-        slot_vertices.iter().for_each(|&vertex| bits::insert(&mut reached, vertex as usize));
+        mirror_vertices.iter().for_each(|&vertex| bits::insert(&mut reached, vertex as usize));
         hub_targets.iter().for_each(|&vertex| bits::insert(&mut reached_by_hubs, vertex as usize));
         Ok(Shard {
             id,
             ids: Arc::new(Packed::new(&numbering.distinct)),
             edges: partition.edges(),
-            outlets: pager.keep_coded(
+            send_indices: pager.keep_coded(
                 PageKind::SendIndexes,
-                outlets(vertices, senders, table.degrees, hub_vertices),
+                send_indices(vertices, senders, table.degrees, hub_vertices),
                 Some(Box::new(SendIndexCodec)),
             )?,
             hubs: hub_numbers.zip(hub_vertices).map(hub).collect(),
-            inflows: Inflows::new(&slots, slot_vertices, pager)?,
+            receive_maps: ReceiveMaps::new(&mirrors, mirror_vertices, pager)?,
             reached,
             inner_rows: RowMap::write(inner_pieces, inner_targets, pager, PageKind::Temporary)?,
             inner_row_count: inner_targets.len() as u64,
@@ -169,9 +170,9 @@ impl Shard {
             partition,
             ids,
             edges,
-            outlets: pager.keep(PageKind::Vertices, Vec::<Outlet>::new())?,
+            send_indices: pager.keep(PageKind::Vertices, Vec::<SendIndex>::new())?,
             hubs: Vec::new(),
-            inflows: Inflows::new(&SlotLists::default(), &[], pager)?,
+            receive_maps: ReceiveMaps::new(&MirrorLists::default(), &[], pager)?,
             reached: Vec::new(),
             inner_rows: no_rows.clone(),
             inner_row_count: 0,
@@ -181,16 +182,16 @@ impl Shard {
         })
     }
 
-    /// Returns the inflows of a lane and the vertices that they reach, or `None` if the plan has no such lane.
-    pub(crate) fn lane(&self, lane: Lane) -> Option<(&Inflows, &[u64])> {
+    /// Returns the receive maps of a lane and the vertices that they reach, or `None` if the plan has no such lane.
+    pub(crate) fn lane(&self, lane: Lane) -> Option<(&ReceiveMaps, &[u64])> {
         match lane {
-            Lane::Main => Some((&self.inflows, &self.reached)),
-            Lane::Sinks => self.sinks.as_ref().map(|sinks| (&sinks.inflows, &sinks.reached[..])),
+            Lane::Main => Some((&self.receive_maps, &self.reached)),
+            Lane::Sinks => self.sinks.as_ref().map(|sinks| (&sinks.receive_maps, &sinks.reached[..])),
         }
     }
 
-    pub(crate) fn read_outlets<'a>(&self, buffer: &'a mut PageBuffer) -> Result<&'a [Outlet]> {
-        self.outlets.read_as(buffer)
+    pub(crate) fn read_send_indices<'a>(&self, buffer: &'a mut PageBuffer) -> Result<&'a [SendIndex]> {
+        self.send_indices.read_as(buffer)
     }
 
     /// Returns how many edges the shard's own senders have.
@@ -204,8 +205,8 @@ impl Shard {
 
     /// What programs and their output call each vertex: its id, unless the graph is renumbered.
     #[inline]
-    pub fn names(&self) -> &Packed {
-        self.partition.names.as_ref().map_or(&*self.ids, |names| &names.by_vertex)
+    pub fn original_ids(&self) -> &Packed {
+        self.partition.original_ids.as_ref().map_or(&*self.ids, |original_ids| &original_ids.by_vertex)
     }
 
     /// Returns the vertices that have these ascending `ids`, if all have one.
@@ -218,43 +219,43 @@ impl Shard {
         ids.map(find).collect()
     }
 
-    /// Removes from `names` those that its vertices have.
-    pub(crate) fn strike_off(&self, names: &mut BTreeSet<u64>) {
-        if self.partition.names.is_none() {
-            return names.retain(|&id| self.ids.find(0, id).is_none());
+    /// Removes from `original_ids` those that its vertices have.
+    pub(crate) fn strike_off(&self, original_ids: &mut BTreeSet<u64>) {
+        if self.partition.original_ids.is_none() {
+            return original_ids.retain(|&id| self.ids.find(0, id).is_none());
         }
-        let Some((&least, &most)) = names.first().zip(names.last()) else { return };
-        for name in self.names().iter().filter(|name| name.wrapping_sub(least) <= most - least) {
-            names.remove(&name);
+        let Some((&least, &most)) = original_ids.first().zip(original_ids.last()) else { return };
+        for name in self.original_ids().iter().filter(|name| name.wrapping_sub(least) <= most - least) {
+            original_ids.remove(&name);
         }
     }
 
-    pub(crate) fn outlet_places(&self) -> usize {
+    pub(crate) fn send_index_places(&self) -> usize {
         self.partition.sender_count + self.hubs.len() + 1
     }
 
     #[inline]
-    pub(crate) fn out_degree(&self, outlet: Outlet) -> u64 {
-        match outlet {
-            Outlet { degree: HUB, .. } => self.hub_at(outlet).degree,
-            Outlet { degree, .. } => degree.into(),
+    pub(crate) fn out_degree(&self, send_index: SendIndex) -> u64 {
+        match send_index {
+            SendIndex { degree: HUB, .. } => self.hub_at(send_index).degree,
+            SendIndex { degree, .. } => degree.into(),
         }
     }
 
-    /// For an outlet whose degree is [`HUB`].
+    /// Returns the hub for a send index whose degree is [`HUB`].
     #[inline]
-    pub(crate) fn hub_at(&self, outlet: Outlet) -> &Hub {
-        &self.hubs[outlet.place as usize - self.partition.sender_count]
+    pub(crate) fn hub_at(&self, send_index: SendIndex) -> &Hub {
+        &self.hubs[send_index.place as usize - self.partition.sender_count]
     }
 }
 
-/// For each of so many `vertices`. `senders` and `hubs` are vertices, in the order of their places.
-fn outlets(vertices: usize, senders: &[u32], degrees: &[u32], hubs: &[u32]) -> Vec<Outlet> {
-    let nowhere = Outlet { place: (senders.len() + hubs.len()) as u32, degree: 0 };
-    let mut outlets = vec![nowhere; vertices];
+/// Returns a send index for each of so many `vertices`. `senders` and `hubs` are vertices, in the order of their places.
+fn send_indices(vertices: usize, senders: &[u32], degrees: &[u32], hubs: &[u32]) -> Vec<SendIndex> {
+    let nowhere = SendIndex { place: (senders.len() + hubs.len()) as u32, degree: 0 };
+    let mut send_indices = vec![nowhere; vertices];
     let with_degrees = senders.iter().zip(degrees).chain(hubs.iter().zip(std::iter::repeat(&HUB)));
     for (place, (&vertex, &degree)) in (0..).zip(with_degrees) {
-        outlets[vertex as usize] = Outlet { place, degree };
+        send_indices[vertex as usize] = SendIndex { place, degree };
     }
-    outlets
+    send_indices
 }

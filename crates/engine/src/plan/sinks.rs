@@ -1,8 +1,8 @@
-//! Moves the rows and slots that lead to *sinks*, the vertices without out-edges, to a [`Lane`] of their own. Supersteps
+//! Moves the rows and mirrors that lead to *sinks*, the vertices without out-edges, to a [`Lane`] of their own. Supersteps
 //! can then [skip that lane](crate::strict).
 //!
-//! Only a vertex's owner knows whether it is a sink. So this refines a finished plan: owners send a bit for each slot to
-//! the relays, and relays to their rows. Both ends of a run of slots divide it by the same bits, and keep the order
+//! Only a vertex's owner knows whether it is a sink. So this refines a finished plan: owners send a bit for each mirror to
+//! the relays, and relays to their rows. Both ends of a run of mirrors divide it by the same bits, and keep the order
 //! within each lane. Every row is in exactly one lane, so the tape does not grow.
 
 use std::collections::BTreeMap;
@@ -15,28 +15,28 @@ use parking_lot::Mutex;
 
 use super::lanes;
 use super::shard::{SinkDegrees, Sinks};
-use crate::slots::inflow::Inflows;
-use crate::slots::stripe::Tile;
+use crate::dense::receive_map::ReceiveMaps;
+use crate::dense::stripe::Tile;
 use crate::{Error, PageBuffer, PageKind, Pager, Plan, ReadAhead, Result, Shard, bits, frames, parallel_map};
 
-/// Dividing a plan takes about as long as two busy supersteps. It is done if it saves the work of this many.
+/// Dividing a plan takes about as long as two dense supersteps. It is done if it saves the work of this many.
 const LEAST_SAVED_SUPERSTEPS: f64 = 3.0;
 
-/// For some runs of slots, this has the member that sends them, their partition, and a bit for each that leads to a sink.
+/// For some runs of mirrors, this has the member that sends them, their partition, and a bit for each that leads to a sink.
 type Replies = Vec<(Rank, PartitionId, Vec<u64>)>;
 
 impl Plan {
     /// Gives sinks their own lane if that pays for a program that [lumps them](lockstep_program::Program::lumps_sinks_until)
-    /// in all but the last two of so many `supersteps`. All members call this together, with the same number and on a plan that has slots.
+    /// in all but the last two of so many `supersteps`. All members call this together, with the same number and on a plan that has mirrors.
     pub fn set_sinks_apart(&mut self, mesh: &Mesh, supersteps: u64) -> Result<()> {
         let skipped = supersteps.saturating_sub(2);
         if skipped as f64 <= LEAST_SAVED_SUPERSTEPS {
             return Ok(());
         }
         let found = parallel_map(&self.shards, |buffer, shard| {
-            let outlets = shard.read_outlets(buffer)?;
-            let vertices = bits::such_that(outlets, |outlet| outlet.degree == 0);
-            Ok((replies(shard.id, &shard.inflows, &vertices)?, vertices))
+            let send_indices = shard.read_send_indices(buffer)?;
+            let vertices = bits::such_that(send_indices, |send_index| send_index.degree == 0);
+            Ok((replies(shard.id, &shard.receive_maps, &vertices)?, vertices))
         })?;
         let (to_senders, sinks): (Vec<Replies>, Vec<Vec<u64>>) = found.into_iter().unzip();
         let first_of =
@@ -47,10 +47,11 @@ impl Plan {
         };
 
         let mut masks = exchange(mesh, to_senders)?;
-        let to_row = parallel_map(self.junctions.inflows(), |(), (partition, slots, inflows)| {
-            replies(partition, inflows, lanes::mask_of(&masks, partition, slots)?)
-        })?;
-        self.junctions.divide(&masks, &self.pager)?;
+        let to_row =
+            parallel_map(self.relay_buffers.receive_maps(), |(), (partition, mirrors, receive_maps)| {
+                replies(partition, receive_maps, lanes::mask_of(&masks, partition, mirrors)?)
+            })?;
+        self.relay_buffers.divide(&masks, &self.pager)?;
         masks.extend(exchange(mesh, to_row)?);
         let mut sink_waves = Vec::new();
         for wave in std::mem::take(&mut self.waves) {
@@ -70,13 +71,13 @@ impl Plan {
         let shards = self.shards.iter_mut().zip(tiles).zip(sinks.into_iter().zip(firsts));
         parallel_map(shards, |(), ((shard, tiles), (vertices, first))| {
             let lane_of = |vertex| (bits::contains(&vertices, vertex as usize), vertex);
-            let [main, inflows] = shard.inflows.divide(lane_of, &self.pager)?;
+            let [main, receive_maps] = shard.receive_maps.divide(lane_of, &self.pager)?;
             let reached = Vec::from_iter(shard.reached.iter().zip(&vertices).map(|(all, sinks)| all & sinks));
             shard.reached.iter_mut().zip(&vertices).for_each(|(all, sinks)| *all &= !sinks);
             let degrees = SinkDegrees::count(shard, &tiles, &self.pager)?;
             let addressee = first.unwrap_or(any_sink);
-            (shard.inflows, shard.sinks) =
-                (main, Some(Sinks { vertices, inflows, reached, degrees, addressee }));
+            (shard.receive_maps, shard.sinks) =
+                (main, Some(Sinks { vertices, receive_maps, reached, degrees, addressee }));
             Ok(())
         })
         .map(drop)
@@ -90,19 +91,20 @@ impl Plan {
         replies: &[Replies],
         firsts: &[Option<u64>],
     ) -> Result<Option<u64>> {
-        let sink_slots: u64 = replies.iter().flatten().map(|(.., mask)| bits::count(mask)).sum();
-        let slots: usize = self.shards.iter().flat_map(|shard| shard.inflows.slots()).map(|(_, it)| it).sum();
-        let own = (sink_slots, slots as u64, skipped, firsts.iter().flatten().copied().min());
-        let (sink_slots, slots, skipped, first) = mesh
+        let sink_mirrors: u64 = replies.iter().flatten().map(|(.., mask)| bits::count(mask)).sum();
+        let mirrors: usize =
+            self.shards.iter().flat_map(|shard| shard.receive_maps.mirrors()).map(|(_, it)| it).sum();
+        let own = (sink_mirrors, mirrors as u64, skipped, firsts.iter().flatten().copied().min());
+        let (sink_mirrors, mirrors, skipped, first) = mesh
             .all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1, a.2.min(b.2), a.3.into_iter().chain(b.3).min()))?;
-        Ok(first.filter(|_| sink_slots as f64 * skipped as f64 > LEAST_SAVED_SUPERSTEPS * slots as f64))
+        Ok(first.filter(|_| sink_mirrors as f64 * skipped as f64 > LEAST_SAVED_SUPERSTEPS * mirrors as f64))
     }
 }
 
-/// `sinks` has a bit for each place of the `inflows`.
-fn replies(partition: PartitionId, inflows: &Inflows, sinks: &[u64]) -> Result<Replies> {
+/// `sinks` has a bit for each place of the `receive_maps`.
+fn replies(partition: PartitionId, receive_maps: &ReceiveMaps, sinks: &[u64]) -> Result<Replies> {
     let mut replies = Vec::new();
-    inflows.visit(|from, places| {
+    receive_maps.visit(|from, places| {
         replies.push((
             from,
             partition,

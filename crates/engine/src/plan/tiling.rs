@@ -1,4 +1,4 @@
-//! Writes the [tape](crate::slots::wave) within bounded memory.
+//! Writes the [tape](crate::dense::wave) within bounded memory.
 //!
 //! One pass over the member's blocks cuts each into tiles, and lists its rows' targets in a page for each wave. Then each wave
 //! by itself reads its lists, and numbers the targets of each of its stripes.
@@ -11,10 +11,10 @@ use lockstep_graph::{Block, BlockView, Numbering, Packed, Rows, words};
 
 use super::outline::{Outline, Placement, interleave};
 use super::threads::threads_for;
+use crate::dense::rows::{Piece, RowMap};
+use crate::dense::stripe::{SendMap, Stripe, Tile};
+use crate::dense::wave::Wave;
 use crate::partition::BlockPage;
-use crate::slots::rows::{Piece, RowMap};
-use crate::slots::stripe::{Outflow, Stripe, Tile};
-use crate::slots::wave::Wave;
 use crate::{Page, PageBuffer, PageKind, Pager, ReadAhead, Result, parallel_map_on};
 
 /// The tape takes at least about this much.
@@ -22,7 +22,7 @@ const TAPE_BYTES_AN_EDGE: u64 = 3;
 
 /// What one block has in one wave.
 struct Cell {
-    /// This holds [`Run`]s in the order of their stripes, and then their targets in the order of their rows, which compresses.
+    /// This holds [`RowRun`]s in the order of their stripes, and then their targets in the order of their rows, which compresses.
     targets: Page,
     sparse: Option<Tile>,
     /// Each comes with its stripe, and they ascend.
@@ -32,7 +32,7 @@ struct Cell {
 /// Some rows of one block that are of one class and one stripe.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
-struct Run {
+struct RowRun {
     stripe: u32,
     /// This counts the rows of their tile.
     first_row: u32,
@@ -45,19 +45,19 @@ pub(super) struct Tiling<'a> {
     pub placement: &'a Placement<'a>,
     pub pager: &'a Arc<Pager>,
     pub working_bytes: u64,
-    /// Without slots, only the targets are found, and no tape is written.
-    pub by_slot: bool,
+    /// Without mirrors, only the targets are found, and no tape is written.
+    pub by_mirror: bool,
 }
 
-/// Takes a stripe's outflows, and the id of each of its slots.
-type Announce<'a> = &'a (dyn Fn(&[Outflow], &[u64]) -> Result<()> + Sync);
+/// Takes a stripe's send maps, and the id of each of its mirrors.
+type Announce<'a> = &'a (dyn Fn(&[SendMap], &[u64]) -> Result<()> + Sync);
 
 impl Tiling<'_> {
     /// A wave has no more than `wave_rows`, unless a single stripe does.
     pub fn write(&self, wave_rows: u64, announce: Announce) -> Result<Vec<Wave>> {
         let (outlines, edges) = self.placement.outline()?;
         let (mut waves, mut rows) = (Vec::<Range<usize>>::new(), 0);
-        let mut stripe_of = vec![0; self.placement.cuts.partitions()];
+        let mut stripe_of = vec![0; self.placement.partitioning.partitions()];
         let may_be_paged = edges.iter().sum::<u64>() * TAPE_BYTES_AN_EDGE > self.pager.allowance_bytes();
         let outlines = if may_be_paged { interleave(outlines) } else { outlines };
         for (stripe, outline) in outlines.iter().enumerate() {
@@ -105,8 +105,11 @@ impl Tiling<'_> {
 
     /// The `rows` of the block, which has this `place` among the shards' blocks, are in the order of their stripes.
     fn cell(&self, place: (u32, u32), block: BlockView, rows: &[(u32, Rows)]) -> Result<Cell> {
-        let run =
-            |&(stripe, rows): &(u32, Rows)| Run { stripe, len: rows.range().len() as u32, ..Run::zeroed() };
+        let run = |&(stripe, rows): &(u32, Rows)| RowRun {
+            stripe,
+            len: rows.range().len() as u32,
+            ..RowRun::zeroed()
+        };
         let (mut runs, mut by_row) = (Vec::from_iter(rows.iter().map(run)), Vec::from_iter(0..rows.len()));
         by_row.sort_unstable_by_key(|&member| rows[member].1.range().start);
         let mut first_target = 0;
@@ -126,7 +129,7 @@ impl Tiling<'_> {
             BlockPage::new(selection, self.pager, PageKind::Tape).map(|edges| Tile { shard, block, edges })
         };
         let (mut sparse, mut dense, mut first) = (Vec::new(), Vec::new(), 0);
-        for same in rows.chunk_by(|a, b| a.0 == b.0).filter(|_| self.by_slot) {
+        for same in rows.chunk_by(|a, b| a.0 == b.0).filter(|_| self.by_mirror) {
             let members = first..first + same.len();
             first = members.end;
             if same.iter().map(|(_, rows)| rows.range().len()).sum::<usize>() < block.sender_count() {
@@ -164,7 +167,7 @@ impl Tiling<'_> {
         for (cell, buffer) in cells.iter().zip(&mut buffers) {
             ahead.reach(&cell.targets);
             let input = &mut cell.targets.read_as(buffer)?;
-            lists.push((words::take::<Run>(input), Packed::view(input), sparse.len()));
+            lists.push((words::take::<RowRun>(input), Packed::view(input), sparse.len()));
             sparse.extend(cell.sparse.clone());
         }
         // The disk reads the next wave's targets while this one's are numbered, some with each stripe.
@@ -194,13 +197,13 @@ impl Tiling<'_> {
                     }
                 }
                 numbering.number_mostly_distinct(ids);
-                let outflows = self.placement.outflows(&numbering.distinct, edges);
-                announce(&outflows, &numbering.distinct)?;
-                if !self.by_slot {
+                let send_maps = self.placement.send_maps(&numbering.distinct, edges);
+                announce(&send_maps, &numbering.distinct)?;
+                if !self.by_mirror {
                     return Ok(None);
                 }
                 let rows = RowMap::write(pieces, &numbering.numbers, self.pager, PageKind::Tape)?;
-                Ok(Some(Stripe { rows, tiles, slots: numbering.distinct.len(), outflows }))
+                Ok(Some(Stripe { rows, tiles, mirrors: numbering.distinct.len(), send_maps }))
             })?;
         Ok(Wave::new(sparse, stripes.into_iter().flatten().collect()))
     }

@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use lockstep_graph::bytes::{put_count, take_count};
-use lockstep_graph::{Ascending, Cuts, Names, Packed, Partition, Strings};
+use lockstep_graph::{Ascending, OriginalIds, Packed, Partition, Partitioning, Strings};
 use lockstep_net::Mesh;
 use lockstep_protocol::{PartitionId, Rank};
 
@@ -28,25 +28,25 @@ impl VertexList {
         id: PartitionId,
         mut bytes: &[u8],
         holds: Option<Arc<PagedPartition>>,
-        cuts: &Cuts,
+        partitioning: &Partitioning,
         pager: &Arc<Pager>,
     ) -> Result<VertexList> {
         let take = |input: &mut &[u8]| {
             let (input_digest, edges, mut ids) = (take_count(input)?, take_count(input)?, Vec::new());
             Ascending::borrow(input)?.append_to(&mut ids);
-            let (names, strings) = (Names::take(input)?, Strings::take(input)?);
+            let (original_ids, strings) = (OriginalIds::take(input)?, Strings::take(input)?);
             Some((
                 input_digest,
                 edges,
                 Packed::new(&ids),
-                Partition { names, strings, ..Partition::default() },
+                Partition { original_ids, strings, ..Partition::default() },
             ))
         };
         let (input_digest, edges, ids, without_edges) =
             take(&mut bytes).ok_or_else(|| Error::misfit(format!("the vertex list of partition {id}")))?;
         let partition = match holds.filter(|held| held.renumbering() == without_edges.renumbering()) {
             Some(held) => held,
-            None => Arc::new(PagedPartition::new(without_edges, cuts, pager)?),
+            None => Arc::new(PagedPartition::new(without_edges, partitioning, pager)?),
         };
         Ok(VertexList {
             shard: Shard::of_vertices(id, partition, Arc::new(ids), edges, pager)?,
@@ -65,7 +65,7 @@ impl Plan {
             put_count(bytes, self.digest_with_properties());
             put_count(bytes, shard.edges);
             Ascending::put(ids, bytes);
-            Names::put(shard.partition.names.as_ref(), bytes);
+            OriginalIds::put(shard.partition.original_ids.as_ref(), bytes);
             shard.partition.strings.put(bytes);
             write(shard.id, &[bytes])
         })
@@ -76,14 +76,14 @@ impl Plan {
     /// since its input digest already covers them.
     pub fn agree_on_vertex_lists(
         mesh: &Mesh,
-        cuts: Arc<Cuts>,
+        partitioning: Arc<Partitioning>,
         owners: Vec<Rank>,
         lists: Vec<VertexList>,
         pager: &Arc<Pager>,
     ) -> Result<Plan> {
         let input_digest = lists.first().map_or(0, |list| list.input_digest);
         let shards = lists.into_iter().map(|list| list.shard).collect();
-        Ok(Plan { input_digest, ..Plan::of_shards(mesh, cuts, owners, shards, pager)? })
+        Ok(Plan { input_digest, ..Plan::of_shards(mesh, partitioning, owners, shards, pager)? })
     }
 
     /// Returns a plan that can hold and write the results of this one, and shares nothing with it that supersteps need.
@@ -93,13 +93,13 @@ impl Plan {
         };
         Ok(Plan {
             pager: self.pager.clone(),
-            cuts: self.cuts.clone(),
+            partitioning: self.partitioning.clone(),
             owners: self.owners.clone(),
             shards: self.shards.iter().map(bare).collect::<Result<_>>()?,
             waves: Vec::new(),
             main_waves: 0,
-            slots: 0,
-            junctions: Default::default(),
+            mirrors: 0,
+            relay_buffers: Default::default(),
             shared_memory: Default::default(),
             arrivals: 0,
             input_digest: self.digest_with_properties(),
@@ -108,18 +108,18 @@ impl Plan {
         })
     }
 
-    /// As [`Self::agree`], for a contracted graph. Its partitions list all their vertices, and its `cuts` count its edges.
+    /// As [`Self::agree`], for a contracted graph. Its partitions list all their vertices, and its `partitioning` counts its edges.
     pub fn agree_on_listed(
         mesh: &Mesh,
-        cuts: Arc<Cuts>,
+        partitioning: Arc<Partitioning>,
         owners: Vec<Rank>,
         partitions: Vec<(PartitionId, Arc<PagedPartition>)>,
         pager: &Arc<Pager>,
     ) -> Result<Plan> {
         let shards = parallel_map(partitions, |buffer, (id, partition)| {
             let ids = partition.read_table(buffer)?.listed.with_own_bytes();
-            Shard::of_vertices(id, partition, Arc::new(ids), cuts.edges()[id.index()], pager)
+            Shard::of_vertices(id, partition, Arc::new(ids), partitioning.edges()[id.index()], pager)
         })?;
-        Plan::of_shards(mesh, cuts, owners, shards, pager)
+        Plan::of_shards(mesh, partitioning, owners, shards, pager)
     }
 }

@@ -1,28 +1,28 @@
-//! A district's edges by sender, with their targets as places in the district's own arrays.
+//! A subgraph's edges by sender, with their targets as places in the subgraph's own arrays.
 
 use std::ops::Range;
 
 use lockstep_graph::{BLOCK_SENDERS, BlockView, Numbering, Packed, RowShape, Rows};
 
 use crate::cache::scattered;
+use crate::dense::rows::{RowMap, by_partition};
 use crate::plan::shard::HUB;
-use crate::slots::rows::{RowMap, by_partition};
 use crate::weights::{EdgeWeights, WeightShape};
 use crate::{PageBuffer, Plan, Result, Shard};
 
 pub struct Adjacency {
-    /// Of the plan's.
+    /// The range of the plan's shards that make up this subgraph.
     pub shards: Range<usize>,
     /// The first vertex of each of those, and the end of the last.
     firsts: Vec<u32>,
     /// Where the edges of each vertex start, then those of each of the graph's hubs, and where the last end.
     pub bounds: Vec<u32>,
-    /// For each edge: a vertex, or the number of vertices plus an exit.
+    /// For each edge: a vertex, or the number of vertices plus a ghost.
     pub targets: Vec<u32>,
     /// For each edge, or none.
     pub weights: EdgeWeights,
-    /// The ids outside the district that its edges lead to, ascending.
-    pub exits: Packed,
+    /// The ids outside the subgraph that its edges lead to, ascending.
+    pub ghosts: Packed,
     /// Those among the vertices, ascending.
     hubs: Vec<OwnHub>,
 }
@@ -46,7 +46,7 @@ impl Adjacency {
                 degree: hub.degree,
             })
         });
-        let mut hub_degrees = vec![0; plan.cuts.hubs().ids().len()];
+        let mut hub_degrees = vec![0; plan.partitioning.hubs().ids().len()];
         for shard in own {
             let more = shard.partition.hub_degrees.iter();
             hub_degrees.iter_mut().zip(more).for_each(|(degree, more)| *degree += more as u32);
@@ -55,7 +55,7 @@ impl Adjacency {
         let mut bounds = scattered(0, vertices + hub_degrees.len() + 1);
         for (shard, &first) in own.iter().zip(&firsts) {
             let degrees = shard
-                .read_outlets(&mut buffer)?
+                .read_send_indices(&mut buffer)?
                 .iter()
                 .map(|it| if it.degree == HUB { 0 } else { it.degree });
             add_up(degrees, &mut bounds[first as usize..]);
@@ -65,14 +65,14 @@ impl Adjacency {
         let shape =
             own.iter().map(|shard| shard.partition.weights).fold(WeightShape::default(), WeightShape::merge);
         let weights = EdgeWeights::new(shape, edges);
-        let (hubs, targets, exits) = (hubs.collect(), scattered(0, edges), Packed::new(&[]));
-        let mut adjacency = Adjacency { shards, firsts, bounds, targets, weights, exits, hubs };
+        let (hubs, targets, ghosts) = (hubs.collect(), scattered(0, edges), Packed::new(&[]));
+        let mut adjacency = Adjacency { shards, firsts, bounds, targets, weights, ghosts, hubs };
 
         let mut memory = Default::default();
-        let exits: Vec<Packed> = (0..own.len())
+        let ghosts: Vec<Packed> = (0..own.len())
             .map(|nth| adjacency.add_own_edges(plan, nth, &mut memory))
             .collect::<Result<_>>()?;
-        adjacency.join_exits(&exits);
+        adjacency.join_ghosts(&ghosts);
         adjacency.add_hubs_edges(own)?;
         Ok(adjacency)
     }
@@ -82,7 +82,7 @@ impl Adjacency {
         self.firsts[self.firsts.len() - 1] as usize
     }
 
-    /// Of one of the plan's shards.
+    /// Returns the subgraph's numbers for the vertices of one of the plan's shards.
     pub fn vertices_of(&self, shard: usize) -> Range<usize> {
         let nth = shard - self.shards.start;
         self.firsts[nth] as usize..self.firsts[nth + 1] as usize
@@ -100,7 +100,7 @@ impl Adjacency {
         self.bounds[vertex] as usize..self.bounds[vertex + 1] as usize
     }
 
-    /// Those that lead to this district.
+    /// Returns those edges of a hub that lead to this subgraph.
     pub fn edges_of_hub(&self, number: u32) -> Range<usize> {
         self.edges_of(self.vertices() + number as usize)
     }
@@ -109,7 +109,7 @@ impl Adjacency {
         self.hubs.binary_search_by_key(&(vertex as u32), |hub| hub.vertex).ok().map(|nth| &self.hubs[nth])
     }
 
-    /// Gives the exits of the `nth` shard. Until they are joined, its edges count within these alone.
+    /// Returns the ghosts of the `nth` shard. Until they are joined, its edges count within these alone.
     fn add_own_edges(
         &mut self,
         plan: &Plan,
@@ -120,17 +120,17 @@ impl Adjacency {
         let mut leaving = Vec::new();
         ids.clear();
         shard.partition.own.visit(buffer, |_, block| {
-            let runs = by_partition(block, &plan.cuts).filter(|&(target, _)| target != shard.id);
+            let runs = by_partition(block, &plan.partitioning).filter(|&(target, _)| target != shard.id);
             let runs = Vec::from_iter(runs.map(|(_, rows)| rows));
             runs.iter().for_each(|rows| ids.extend(block.targets.slice(rows.range())));
             leaving.push(runs);
         })?;
         numbering.number(ids);
 
-        let (mut places, mut exits, mut rest) = (Vec::new(), Vec::new(), &numbering.distinct[..]);
+        let (mut places, mut ghosts, mut rest) = (Vec::new(), Vec::new(), &numbering.distinct[..]);
         while let Some(&first) = rest.first() {
-            let partition = plan.cuts.partition_of(first);
-            let count = rest.partition_point(|&id| plan.cuts.partition_of(id) == partition);
+            let partition = plan.partitioning.partition_of(first);
+            let count = rest.partition_point(|&id| plan.partitioning.partition_of(id) == partition);
             let ids = rest.split_off(..count).expect("a part of the rest");
             if let Some(home) = plan.shard_index(partition).filter(|home| self.shards.contains(home)) {
                 let (known, first, mut vertex) = (&plan.shards[home].ids, self.vertices_of(home).start, 0);
@@ -139,16 +139,16 @@ impl Adjacency {
                     (first + vertex - 1) as u32
                 }));
             } else {
-                places.extend((self.vertices() + exits.len()..).take(count).map(|place| place as u32));
-                exits.extend_from_slice(ids);
+                places.extend((self.vertices() + ghosts.len()..).take(count).map(|place| place as u32));
+                ghosts.extend_from_slice(ids);
             }
         }
 
-        let mut cursors = vec![0; shard.outlet_places()];
-        for (outlet, &bound) in
-            shard.read_outlets(buffer)?.iter().zip(&self.bounds[self.firsts[nth] as usize..])
+        let mut cursors = vec![0; shard.send_index_places()];
+        for (send_index, &bound) in
+            shard.read_send_indices(buffer)?.iter().zip(&self.bounds[self.firsts[nth] as usize..])
         {
-            cursors[outlet.place as usize] = bound;
+            cursors[send_index.place as usize] = bound;
         }
         let mut inner = RowMap::read(&shard.inner_rows, map_buffer)?.by_source().peekable();
         let mut numbers = &numbering.numbers[..];
@@ -162,28 +162,28 @@ impl Adjacency {
                 self.add_rows(block, rows, numbers.iter().map(|&number| places[number as usize]), cursors);
             }
         })?;
-        Ok(Packed::new(&exits))
+        Ok(Packed::new(&ghosts))
     }
 
-    /// `exits` are of each shard.
-    fn join_exits(&mut self, exits: &[Packed]) {
+    /// `ghosts` are of each shard.
+    fn join_ghosts(&mut self, ghosts: &[Packed]) {
         let (mut all, mut distinct) = (Vec::new(), 0);
-        for (nth, more) in exits.iter().enumerate() {
+        for (nth, more) in ghosts.iter().enumerate() {
             all.extend(more.iter());
             // Repeats are weeded out often enough to bound memory, and seldom enough to bound time.
-            if all.len() > 2 * distinct || nth + 1 == exits.len() {
+            if all.len() > 2 * distinct || nth + 1 == ghosts.len() {
                 all.sort();
                 all.dedup();
                 distinct = all.len();
             }
         }
-        self.exits = Packed::new(&all);
+        self.ghosts = Packed::new(&all);
         let vertices = self.vertices() as u32;
-        for (own, bounds) in exits.iter().zip(self.firsts.windows(2)) {
-            let mut exit = 0;
+        for (own, bounds) in ghosts.iter().zip(self.firsts.windows(2)) {
+            let mut ghost = 0;
             let place_of = |id| {
-                exit = self.exits.seek(exit..distinct, id) + 1;
-                vertices + exit as u32 - 1
+                ghost = self.ghosts.seek(ghost..distinct, id) + 1;
+                vertices + ghost as u32 - 1
             };
             let places: Vec<u32> = own.iter().map(place_of).collect();
             let edges = self.bounds[bounds[0] as usize] as usize..self.bounds[bounds[1] as usize] as usize;
@@ -205,10 +205,10 @@ impl Adjacency {
         Ok(())
     }
 
-    /// The `map` has rows of the `block`, and its slots are the vertices of the `nth` shard.
+    /// The `map` has rows of the `block`, and its mirrors are the vertices of the `nth` shard.
     fn add_mapped_rows(&mut self, nth: usize, block: BlockView, map: RowMap, cursors: &mut [u32]) {
         for (span, vertices) in map.iter() {
-            let first = self.firsts[nth] + span.first_slot() as u32;
+            let first = self.firsts[nth] + span.first_mirror() as u32;
             self.add_rows(
                 block,
                 block.rows(span.rows()),

@@ -1,4 +1,4 @@
-//! The vertices that have mail, lowest priority first: a radix heap (Ahuja et al., 1990) that gives out batches.
+//! The vertices that have messages, lowest priority first: a radix heap (Ahuja et al., 1990) that gives out batches.
 //!
 //! Bucket `b` holds the entries whose key first differs from the floor in bit `b - 1`, and bucket 0 those
 //! at the floor. It needs no scale, so priorities may span any number of decades.
@@ -33,14 +33,14 @@ impl Key {
 
 #[derive(Clone, Copy)]
 #[repr(C, packed(4))]
-pub struct Entry {
+pub struct QueueEntry {
     key: Key,
     pub vertex: u32,
 }
 
 pub struct Queue {
-    buckets: [Vec<Entry>; BUCKETS],
-    /// Of each bucket.
+    buckets: [Vec<QueueEntry>; BUCKETS],
+    /// The least key in each bucket.
     least: [Key; BUCKETS],
     /// A bit for each bucket that has entries.
     occupied: u128,
@@ -58,10 +58,10 @@ impl Default for Queue {
 impl Queue {
     /// Returns a queue of the `count` lowest `entries`, and the lowest key among the rest.
     pub fn of_lowest(entries: &mut dyn Iterator<Item = (Key, u32)>, count: usize) -> (Queue, Option<Key>) {
-        let mut entries = entries.map(|(key, vertex)| Entry { key, vertex });
-        let (mut kept, mut rest_from) = (Vec::<Entry>::new(), None);
+        let mut entries = entries.map(|(key, vertex)| QueueEntry { key, vertex });
+        let (mut kept, mut rest_from) = (Vec::<QueueEntry>::new(), None);
         loop {
-            let is_candidate = |entry: &Entry| rest_from.is_none_or(|from| from > { entry.key });
+            let is_candidate = |entry: &QueueEntry| rest_from.is_none_or(|from| from > { entry.key });
             kept.extend(entries.by_ref().filter(is_candidate).take(2 * count - kept.len()));
             if kept.len() <= count {
                 break;
@@ -82,7 +82,7 @@ impl Queue {
     #[inline]
     pub fn push(&mut self, key: Key, vertex: u32) {
         self.len += 1;
-        self.place(Entry { key: key.max(self.floor), vertex });
+        self.place(QueueEntry { key: key.max(self.floor), vertex });
     }
 
     /// Makes room for keys from `floor` on.
@@ -105,16 +105,16 @@ impl Queue {
         self.least.get(self.occupied.trailing_zeros() as usize).copied()
     }
 
-    /// Replaces `batch` with some of the lowest entries, none of them above `limit`. Tells whether there are any.
-    pub fn pop(&mut self, limit: Key, batch: &mut Vec<Entry>) -> bool {
-        while let Some(lowest) = self.lowest().filter(|&lowest| lowest <= limit) {
+    /// Replaces `batch` with some of the lowest entries, none of them above `threshold`. Tells whether there are any.
+    pub fn pop(&mut self, threshold: Key, batch: &mut Vec<QueueEntry>) -> bool {
+        while let Some(lowest) = self.lowest().filter(|&lowest| lowest <= threshold) {
             let bucket = self.occupied.trailing_zeros() as usize;
             let highest = Key(self.floor.0 | ((1u128 << bucket) - 1) as u64);
             batch.clear();
             batch.shrink_to(KEPT_ENTRIES);
             *batch = self.take(bucket, std::mem::take(batch));
             let is_small = batch.len() <= (self.len / BATCH_SHARE).clamp(1, BATCH_ENTRIES);
-            if bucket == 0 || (is_small && highest <= limit) {
+            if bucket == 0 || (is_small && highest <= threshold) {
                 self.len -= batch.len();
                 return true;
             }
@@ -130,14 +130,14 @@ impl Queue {
     }
 
     #[inline]
-    fn place(&mut self, entry: Entry) {
+    fn place(&mut self, entry: QueueEntry) {
         let bucket = self.bucket_of(entry.key);
         self.buckets[bucket].push(entry);
         self.least[bucket] = self.least[bucket].min(entry.key);
         self.occupied |= 1 << bucket;
     }
 
-    fn take(&mut self, bucket: usize, empty: Vec<Entry>) -> Vec<Entry> {
+    fn take(&mut self, bucket: usize, empty: Vec<QueueEntry>) -> Vec<QueueEntry> {
         self.least[bucket] = Key::MOST;
         self.occupied &= !(1 << bucket);
         std::mem::replace(&mut self.buckets[bucket], empty)
@@ -169,7 +169,7 @@ mod tests {
     }
 
     #[test]
-    fn entries_leave_lowest_first_and_up_to_the_limit_also_after_the_floor_is_lowered() {
+    fn entries_leave_lowest_first_and_up_to_the_threshold_also_after_the_floor_is_lowered() {
         let (mut queue, mut batch) = (Queue::default(), Vec::new());
         let key = |vertex: u32| Key::of(u64::from(vertex).pow(5) as f64);
         let mut drain = |queue: &mut Queue, last: u32| {

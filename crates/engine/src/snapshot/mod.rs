@@ -1,6 +1,6 @@
 //! A member's state at the start of a superstep, as bytes.
 //!
-//! It is keyed by partition and says nothing of slots or ranks, so any member of any later attempt can take any part of it
+//! It is keyed by partition and says nothing of mirrors or ranks, so any member of any later attempt can take any part of it
 //! up. A partition is a sequence of *pieces*: the blocks of its vertices, an empty block, and then the pages of its
 //! uncombined messages, if it has any.
 //!
@@ -22,7 +22,7 @@ use self::block::BLOCK_BYTES;
 pub(crate) use self::block::Chain;
 pub(crate) use self::rounding::Rounding;
 use crate::spill::sorter::Run;
-use crate::{Caller, Chore, Error, Page, PageBuffer, Plan, Result, Shard, parallel_chores};
+use crate::{CallScope, Caller, Error, Page, PageBuffer, Plan, Result, Shard, parallel_calls};
 
 /// Pieces are written in batches of about this size, so that a reader finds a partition in long runs although threads take turns.
 const BATCH_BYTES: usize = 2 << 20;
@@ -49,7 +49,7 @@ impl Snapshotter<'_> {
         header: Vec<u8>,
         put: impl Fn(usize, &mut Writer) -> Vec<Arc<Run>> + Sync,
     ) -> Result<Vec<u8>> {
-        parallel_chores(self.plan.shards.iter().enumerate(), |buffers, (index, shard)| {
+        parallel_calls(self.plan.shards.iter().enumerate(), |buffers, (index, shard)| {
             let mut writer = Writer {
                 snapshotter: self,
                 partition: shard.id,
@@ -186,7 +186,7 @@ pub(crate) fn read_shard(
         }
         Ok(())
     };
-    read(shard.id, &mut |piece| Chore::Data.run(|| take_piece(piece)))?;
+    read(shard.id, &mut |piece| CallScope::Data.run(|| take_piece(piece)))?;
     has_vertices.then_some(()).ok_or_else(misfit)
 }
 

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use lockstep_protocol::Trouble;
+use lockstep_protocol::FailureReason;
 use parking_lot::Mutex;
 
 use crate::{Caller, Error, Extent, Result, Scratch};
@@ -74,11 +74,11 @@ impl Folder {
     /// A refusal does not pass as a full disk may, so it fails the job if the other machines have it too.
     pub fn unfit(&self, error: io::Error) -> Error {
         let what = format!("{} {}: {error}", self.complaint, self.path.display());
-        Error::Trouble(match error.kind() {
+        Error::FailureReason(match error.kind() {
             ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem | ErrorKind::FileTooLarge => {
-                Trouble::Refused(format!("{what}; give it another --scratch"))
+                FailureReason::Refused(format!("{what}; give it another --scratch"))
             }
-            _ => Trouble::Unfit(format!("{what}; make room, or give it another --scratch")),
+            _ => FailureReason::Unfit(format!("{what}; make room, or give it another --scratch")),
         })
     }
 }

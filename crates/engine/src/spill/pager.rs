@@ -37,17 +37,17 @@ const LEAST_TRIMMED_BYTES: u64 = 4 << 20;
 /// What memory is used for, from the use that gains least by it to the one that gains most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum PageKind {
-    /// A partition's own copy of its edges, which busy supersteps do not read.
+    /// A partition's own copy of its edges, which dense supersteps do not read.
     Partition,
     /// What loading or planning writes once and reads once.
     Temporary,
     /// The part of the tape that leads to sinks, which most supersteps skip.
     SinkTape,
-    /// The vertices' send indexes, which take an eighth of their size on scratch.
+    /// The vertices' send indices, which take an eighth of their size on scratch.
     SendIndexes,
-    /// What every busy superstep reads.
+    /// What every dense superstep reads.
     Tape,
-    /// A partition's edges from hubs, which busy supersteps read as they are.
+    /// A partition's edges from hubs, which dense supersteps read as they are.
     HubEdges,
     /// What every superstep reads, however few vertices are active.
     Vertices,
@@ -104,7 +104,7 @@ pub struct Pager {
     serials: AtomicU64,
     failed_reads: AtomicU64,
     /// The pages that are in memory, in the order in which they are evicted.
-    held: Mutex<BTreeMap<Key, Weak<Entry>>>,
+    held: Mutex<BTreeMap<Key, Weak<PageEntry>>>,
     /// Each kind is appended to a file of its own, so that its pages lie in the order in which they are read.
     files: [Files; PageKind::Working as usize + 1],
 }
@@ -128,9 +128,9 @@ pub struct Reservation {
 
 /// A handle on some bytes. Their memory is freed with the last handle, and their scratch space then or soon after.
 #[derive(Clone)]
-pub struct Page(Arc<Entry>);
+pub struct Page(Arc<PageEntry>);
 
-struct Entry {
+struct PageEntry {
     pager: Arc<Pager>,
     key: Key,
     len: usize,
@@ -335,7 +335,7 @@ impl Pager {
     ) -> Page {
         let key = (kind, self.serials.fetch_add(1, Relaxed).reverse_bits());
         let place = Mutex::new(Some(place));
-        Page(Arc::new(Entry {
+        Page(Arc::new(PageEntry {
             pager: self.clone(),
             key,
             len,
@@ -401,13 +401,13 @@ impl Drop for Reservation {
     }
 }
 
-impl Entry {
+impl PageEntry {
     fn place(&self) -> Place {
         self.place.lock().clone().expect("it has a place until it is dropped")
     }
 }
 
-impl Drop for Entry {
+impl Drop for PageEntry {
     fn drop(&mut self) {
         match self.place.get_mut().take() {
             Some(Place::Scratch(extent, _)) => {
@@ -458,7 +458,7 @@ impl Page {
             Place::Memory(held) => return Ok(buffer.held.insert(held).items.bytes()),
             Place::Scratch(extent, _) => extent,
         };
-        let Entry { pager, key: (kind, serial), len, codec, .. } = &*self.0;
+        let PageEntry { pager, key: (kind, serial), len, codec, .. } = &*self.0;
         let blocks = buffer.from_scratch.blocks(extent.bytes());
         let read = || match extent.is_direct() {
             true => pager.prefetcher.read(*serial, &extent, blocks),
@@ -514,7 +514,7 @@ impl Page {
 #[cfg(test)]
 mod tests {
     use lockstep_graph::{Packed, words};
-    use lockstep_protocol::Trouble;
+    use lockstep_protocol::FailureReason;
 
     use super::PageKind::*;
     use super::*;
@@ -636,7 +636,10 @@ mod tests {
         let (pager, _folder) = pager(0);
         let [damaged, sound] = [1u8, 2].map(|byte| pager.keep(Tape, vec![byte; 100]).unwrap());
         Pager::damage([&damaged]);
-        assert!(matches!(damaged.read(&mut PageBuffer::default()), Err(Error::Trouble(Trouble::Broken(_)))));
+        assert!(matches!(
+            damaged.read(&mut PageBuffer::default()),
+            Err(Error::FailureReason(FailureReason::Broken(_)))
+        ));
         assert!(damaged.is_spoilt() && sound.is_spoilt() && contents(&sound) == [2; 100]);
         assert!(!pager.keep(Tape, vec![3u8; 100]).unwrap().is_spoilt());
     }
@@ -648,7 +651,8 @@ mod tests {
         std::fs::remove_dir(folder.path()).and_then(|()| std::fs::write(folder.path(), "")).unwrap();
         let page = pager.keep(Tape, vec![1u8; 100]).unwrap();
         assert!(
-            matches!(pager.allow(0), Err(Error::Trouble(Trouble::Unfit(_)))) && contents(&page) == [1; 100]
+            matches!(pager.allow(0), Err(Error::FailureReason(FailureReason::Unfit(_))))
+                && contents(&page) == [1; 100]
         );
         std::fs::remove_file(folder.path()).unwrap();
         assert!(pager.allow(0).is_ok() && page.is_on_scratch());

@@ -25,7 +25,7 @@ const STALE_MISSES: u64 = 128;
 
 #[derive(Default)]
 pub(super) struct Prefetcher {
-    state: Mutex<State>,
+    state: Mutex<PrefetcherState>,
     has_work: Condvar,
     has_read: Condvar,
 }
@@ -34,7 +34,7 @@ pub(super) struct Prefetcher {
 type ChunkId = (u64, usize);
 
 #[derive(Default)]
-struct State {
+struct PrefetcherState {
     chunks: HashMap<ChunkId, Chunk>,
     /// The requests in their order. Those whose chunks are no longer queued are skipped.
     queue: VecDeque<ChunkId>,
@@ -177,7 +177,7 @@ fn fill(blocks: &mut [u8], reads: &[Read]) -> Option<()> {
     Some(())
 }
 
-impl State {
+impl PrefetcherState {
     /// Returns a buffer and as many of the first requests as fit in it, if there are both.
     fn begin_next(&mut self) -> Option<(Vec<Read>, AlignedBuffer)> {
         let (mut reads, mut end) = (Vec::new(), 0);

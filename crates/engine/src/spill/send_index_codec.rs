@@ -1,4 +1,4 @@
-//! Compresses the vertices' send indexes, each of which has a place and a degree, to little more than a byte each.
+//! Compresses the vertices' send indices, each of which has a place and a degree, to little more than a byte each.
 //!
 //! Senders of like degree have consecutive places in the order of their ids. So a place is predicted from the last one that had a
 //! like degree, and only the degree is stored. Where that fails, an escape byte is followed by both numbers.
@@ -11,9 +11,9 @@ pub(crate) struct SendIndexCodec;
 
 /// This has the next place for each range of degrees, of which there is one for each power of four.
 #[derive(Default)]
-struct Predictor([u32; u32::BITS as usize / 2 + 1]);
+struct PlacePredictor([u32; u32::BITS as usize / 2 + 1]);
 
-impl Predictor {
+impl PlacePredictor {
     #[inline]
     fn place_for(&self, degree: u32) -> u32 {
         self.0[degree.leading_zeros() as usize / 2]
@@ -28,7 +28,7 @@ impl Predictor {
 
 impl Codec for SendIndexCodec {
     fn compress(&self, bytes: &[u8]) -> Vec<u8> {
-        let (mut predictor, mut out) = (Predictor::default(), Vec::with_capacity(bytes.len() / 7));
+        let (mut predictor, mut out) = (PlacePredictor::default(), Vec::with_capacity(bytes.len() / 7));
         for &[place, degree] in bytemuck::cast_slice::<_, [u32; 2]>(bytes) {
             if degree < ESCAPE.into() && place == predictor.place_for(degree) {
                 out.push(degree as u8);
@@ -48,7 +48,7 @@ impl Codec for SendIndexCodec {
 
 #[multiversion::multiversion(targets("x86_64+lzcnt"))]
 fn decompress(mut input: &[u8], indexes: &mut [[u32; 2]]) {
-    let mut predictor = Predictor::default();
+    let mut predictor = PlacePredictor::default();
     for index in indexes {
         let next = match *input.split_off_first().expect("each index has a byte") {
             ESCAPE => {

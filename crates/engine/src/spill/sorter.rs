@@ -29,7 +29,7 @@ pub struct Spill {
     allowance_bytes: AtomicUsize,
     held_bytes: AtomicUsize,
     spilled_bytes: AtomicU64,
-    /// Of the runs that still exist.
+    /// The size on scratch of the runs that still exist.
     scratch_bytes: AtomicU64,
 }
 
@@ -63,28 +63,28 @@ impl Spill {
     }
 
     /// Holds a copy of the `page` while the allowance lasts, and otherwise appends it to `scratch`.
-    fn keep(&self, page: &[u8], scratch: &mut Option<Scratch>) -> Result<Page> {
+    fn keep(&self, page: &[u8], scratch: &mut Option<Scratch>) -> Result<RunPage> {
         let fits = |held: usize| {
             Some(held + page.len()).filter(|&held| held <= self.allowance_bytes.load(Relaxed) / 2)
         };
         if self.held_bytes.fetch_update(Relaxed, Relaxed, fits).is_ok() {
-            return Ok(Page::Held(page.to_vec()));
+            return Ok(RunPage::Held(page.to_vec()));
         }
         self.spilled_bytes.fetch_add(page.len() as u64, Relaxed);
         let append = |scratch: &mut Scratch| scratch.append(page);
-        self.folder.write(scratch, false, self.scratch_bytes.load(Relaxed), append).map(Page::Spilled)
+        self.folder.write(scratch, false, self.scratch_bytes.load(Relaxed), append).map(RunPage::Spilled)
     }
 }
 
 pub(crate) struct Run {
-    pages: Vec<Page>,
+    pages: Vec<RunPage>,
     /// How many merges its messages have been through.
     generation: u32,
     scratch_bytes: u64,
     spill: Arc<Spill>,
 }
 
-enum Page {
+enum RunPage {
     Held(Vec<u8>),
     Spilled(Extent),
 }
@@ -96,7 +96,7 @@ impl Run {
 
     fn push(&mut self, bytes: &[u8], scratch: &mut Option<Scratch>) -> Result<()> {
         let page = self.spill.keep(bytes, scratch)?;
-        if let Page::Spilled(_) = page {
+        if let RunPage::Spilled(_) = page {
             self.scratch_bytes += bytes.len() as u64;
             self.spill.scratch_bytes.fetch_add(bytes.len() as u64, Relaxed);
         }
@@ -107,8 +107,8 @@ impl Run {
     /// Replaces the contents of `into`. False past the last page.
     pub fn read_page(&self, page: usize, into: &mut Vec<u8>) -> Result<bool> {
         match self.pages.get(page) {
-            Some(Page::Held(bytes)) => bytes.clone_into(into),
-            Some(Page::Spilled(extent)) => {
+            Some(RunPage::Held(bytes)) => bytes.clone_into(into),
+            Some(RunPage::Spilled(extent)) => {
                 Caller::waiting(|| extent.read(into)).map_err(|error| self.spill.folder.unfit(error))?
             }
             None => return Ok(false),
@@ -121,7 +121,7 @@ impl Drop for Run {
     fn drop(&mut self) {
         self.spill.scratch_bytes.fetch_sub(self.scratch_bytes, Relaxed);
         for page in &self.pages {
-            if let Page::Held(bytes) = page {
+            if let RunPage::Held(bytes) = page {
                 self.spill.held_bytes.fetch_sub(bytes.len(), Relaxed);
             }
         }
@@ -238,7 +238,7 @@ impl<M: Datum> Sorter<M> {
 /// Reads runs as one sorted stream. It ends early on an error, which [`Self::finish`] gives.
 pub(crate) struct Merge<M> {
     cursors: Vec<Cursor>,
-    heads: BinaryHeap<Head<M>>,
+    heads: BinaryHeap<RunHead<M>>,
     failure: Option<Error>,
 }
 
@@ -249,7 +249,7 @@ struct Cursor {
     offset: usize,
 }
 
-struct Head<M> {
+struct RunHead<M> {
     entry: (u32, M),
     cursor: usize,
 }
@@ -275,7 +275,7 @@ impl<M: Datum> Merge<M> {
             runs.into_iter().map(|run| Cursor { run, next_page: 0, page: Vec::new(), offset: 0 }).collect();
         let mut failure = None;
         let head = |(index, cursor): (usize, &mut Cursor)| {
-            Some(Head { entry: cursor.next(&mut failure)?, cursor: index })
+            Some(RunHead { entry: cursor.next(&mut failure)?, cursor: index })
         };
         let heads = cursors.iter_mut().enumerate().filter_map(head).collect();
         Merge { cursors, heads, failure }
@@ -309,38 +309,41 @@ impl<M: Datum> Iterator for Merge<M> {
 }
 
 /// Reversed, so that the heap's greatest is the first message.
-impl<M: Datum> Ord for Head<M> {
+impl<M: Datum> Ord for RunHead<M> {
     fn cmp(&self, other: &Self) -> Ordering {
         order(&other.entry, &self.entry)
     }
 }
 
-impl<M: Datum> PartialOrd for Head<M> {
+impl<M: Datum> PartialOrd for RunHead<M> {
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }
 }
 
-impl<M: Datum> PartialEq for Head<M> {
+impl<M: Datum> PartialEq for RunHead<M> {
     fn eq(&self, other: &Self) -> bool {
         self.cmp(other).is_eq()
     }
 }
 
-impl<M: Datum> Eq for Head<M> {}
+impl<M: Datum> Eq for RunHead<M> {}
 
 #[cfg(test)]
 mod tests {
     use std::io::ErrorKind;
 
-    use lockstep_protocol::Trouble;
+    use lockstep_protocol::FailureReason;
 
     use super::*;
 
     #[test]
     fn a_scratch_folder_that_refuses_a_spill_is_not_taken_for_a_full_one() {
-        let trouble = |kind: ErrorKind| Spill::new("/scratch".into()).folder.unfit(kind.into());
-        assert!(matches!(trouble(ErrorKind::PermissionDenied), Error::Trouble(Trouble::Refused(_))));
-        assert!(matches!(trouble(ErrorKind::StorageFull), Error::Trouble(Trouble::Unfit(_))));
+        let failure = |kind: ErrorKind| Spill::new("/scratch".into()).folder.unfit(kind.into());
+        assert!(matches!(
+            failure(ErrorKind::PermissionDenied),
+            Error::FailureReason(FailureReason::Refused(_))
+        ));
+        assert!(matches!(failure(ErrorKind::StorageFull), Error::FailureReason(FailureReason::Unfit(_))));
     }
 }

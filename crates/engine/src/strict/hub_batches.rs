@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use lockstep_graph::Cuts;
+use lockstep_graph::Partitioning;
 use lockstep_program::Datum;
 use lockstep_protocol::PartitionId;
 
@@ -23,21 +23,21 @@ impl HubBatches {
     /// Appends the messages that the hubs of a `partition` have `sent`. Each comes with its hub's number.
     pub fn put<M: Datum>(
         &mut self,
-        (cuts, partition): (&Cuts, PartitionId),
+        (partitioning, partition): (&Partitioning, PartitionId),
         sent: &mut [(u32, M)],
         encoder: &Encoder,
         out: &mut Vec<u8>,
     ) -> Result<()> {
         // A hub that sends again begins another batch.
         for batch in sent.chunk_by_mut(|a, b| a.0 < b.0) {
-            let (hubs, state) = (cuts.hubs_in(partition), self.sent.entry(partition).or_default());
+            let (hubs, state) = (partitioning.hubs_in(partition), self.sent.entry(partition).or_default());
             let (listed, messages): (Vec<u32>, Vec<M>) = batch
                 .iter_mut()
                 .map(|(hub, message)| (*hub - hubs.start as u32, std::mem::take(message)))
                 .unzip();
             let filled =
-                Filled { slots: hubs.len(), listed: if listed.len() < hubs.len() { &listed } else { &[] } };
-            frames::put_parcel(out, (partition, frames::Lane::Main), 0, messages.len(), |body| {
+                Filled { mirrors: hubs.len(), listed: if listed.len() < hubs.len() { &listed } else { &[] } };
+            frames::put_batch(out, (partition, frames::Lane::Main), 0, messages.len(), |body| {
                 encoder.put_body_for_all(state, filled, &messages, body)
             })?;
         }
@@ -47,13 +47,14 @@ impl HubBatches {
     /// Passes the messages in all members' `batches` to `take`, in runs that each have one for every hub of a range.
     pub fn read<M: Datum>(
         &mut self,
-        cuts: &Cuts,
+        partitioning: &Partitioning,
         batches: &[u8],
         mut take: impl FnMut(Range<usize>, &mut [M]),
     ) -> Result<()> {
         let (mut decoder, mut messages) = (Decoder::default(), Vec::new());
-        let read_one = |frames::Parcel { partition, entries, body, .. }| {
-            let hubs = (partition.index() < cuts.partitions()).then(|| cuts.hubs_in(partition))?;
+        let read_one = |frames::MessageBatch { partition, entries, body, .. }| {
+            let hubs =
+                (partition.index() < partitioning.partitions()).then(|| partitioning.hubs_in(partition))?;
             let history = self.received.entry(partition).or_default();
             let mut input = open_body::<M>(&batches[body], (entries, hubs.len()), history, &mut decoder)?;
             let listed =
@@ -69,7 +70,7 @@ impl HubBatches {
             }
             Some(())
         };
-        frames::parcels_from(batches, 0)
+        frames::batches_from(batches, 0)
             .and_then(|batches| batches.into_iter().try_for_each(read_one))
             .ok_or_else(Error::malformed_frame)
     }

@@ -5,28 +5,28 @@
 
 use std::ops::Range;
 
-use lockstep_graph::{BLOCK_SENDERS, Cuts, EdgeOrder, OutEdges, Sender};
+use lockstep_graph::{BLOCK_SENDERS, EdgeOrder, OutEdges, Partitioning, Sender};
 use lockstep_program::{Combiner, Datum, Program};
 
 use super::hub_batches::HubBatches;
 use super::received::Received;
 use crate::bits::Set;
+use crate::dense::outgoing::OutgoingValues;
+use crate::dense::rows::RowMap;
+use crate::dense::totals::{All, Masked, Pass, Source, along};
 use crate::partition::BlockPage;
 use crate::plan::shard::Shard;
-use crate::slots::outgoing::Broadcast;
-use crate::slots::rows::RowMap;
-use crate::slots::totals::{All, Masked, Pass, Source, along};
 use crate::{Page, PageBuffer, Result};
 
 /// Walking an edge costs about as much as passing over this many.
 const WALK_COST: u64 = 16;
 
-/// The last superstep's.
+/// The messages that hubs sent in the last superstep.
 pub(super) struct FromHubs<M> {
     hubs: usize,
     may_index: bool,
-    /// By hub number. A hub that sent several has one in each of as many. They are kept for the next superstep.
-    layers: Vec<Broadcast<M>>,
+    /// Each layer is indexed by hub number. A hub that sent several has one in each of as many. They are kept for the next superstep.
+    layers: Vec<OutgoingValues<M>>,
 }
 
 impl<M: Datum> FromHubs<M> {
@@ -35,7 +35,12 @@ impl<M: Datum> FromHubs<M> {
     }
 
     /// Takes the messages in the `input`, which has all members' batches of one superstep.
-    pub fn replace(&mut self, batches: &mut HubBatches, cuts: &Cuts, input: &[u8]) -> Result<()> {
+    pub fn replace(
+        &mut self,
+        batches: &mut HubBatches,
+        partitioning: &Partitioning,
+        input: &[u8],
+    ) -> Result<()> {
         for layer in &mut self.layers {
             layer
                 .senders
@@ -43,7 +48,7 @@ impl<M: Datum> FromHubs<M> {
                 .for_each(|hubs| layer.mask[hubs.start..hubs.end.min(self.hubs)].fill(false));
             layer.senders.clear();
         }
-        batches.read(cuts, input, |hubs, messages| self.add(hubs, messages))?;
+        batches.read(partitioning, input, |hubs, messages| self.add(hubs, messages))?;
         self.layers.iter_mut().for_each(|layer| layer.senders.sort());
         Ok(())
     }
@@ -58,8 +63,10 @@ impl<M: Datum> FromHubs<M> {
                 .for_each(|(hub, message)| self.add(hub..hub + 1, message));
         }
         if layer == self.layers.len() {
-            self.layers
-                .push(Broadcast { mask: vec![false; self.hubs], ..Broadcast::new(self.hubs, self.hubs) });
+            self.layers.push(OutgoingValues {
+                mask: vec![false; self.hubs],
+                ..OutgoingValues::new(self.hubs, self.hubs)
+            });
         }
         let layer = &mut self.layers[layer];
         layer.messages[hubs.clone()].swap_with_slice(messages);
@@ -74,7 +81,7 @@ impl<M: Datum> FromHubs<M> {
         std::iter::once(&shard.hub_rows).chain(blocks).filter(move |_| is_read)
     }
 
-    fn layers_for(&self, shard: &Shard) -> impl Iterator<Item = &Broadcast<M>> {
+    fn layers_for(&self, shard: &Shard) -> impl Iterator<Item = &OutgoingValues<M>> {
         self.layers.iter().take_while(|layer| shard.hub_edges() > 0 && !layer.senders.is_empty())
     }
 
@@ -84,20 +91,20 @@ impl<M: Datum> FromHubs<M> {
         program: &P,
         shard: &Shard,
         combined: &mut [M],
-        mail: &mut Set,
+        has_message: &mut Set,
         buffers: &mut [PageBuffer; 2],
     ) -> Result<Received> {
         let mut received = Received::default();
         for layer in self.layers_for(shard) {
             let mut deliver = |vertex: usize, message| {
                 P::Combiner::combine(&mut combined[vertex], message);
-                mail.insert(vertex);
+                has_message.insert(vertex);
             };
             if layer.senders.len() == self.hubs {
                 pass::<P, All>(program, shard, layer, combined, buffers)?;
-                mail.insert_all(&shard.reached_by_hubs);
+                has_message.insert_all(&shard.reached_by_hubs);
                 received += Received { messages: shard.hub_edges(), work: shard.hub_edges() };
-            } else if is_busy(shard, layer) {
+            } else if is_dense(shard, layer) {
                 let mut totals = vec![(P::Combiner::empty(), 0); shard.ids.len()];
                 pass::<P, Masked>(program, shard, layer, &mut totals, buffers)?;
                 for (vertex, (total, count)) in totals.into_iter().enumerate().filter(|(_, it)| it.1 > 0) {
@@ -133,7 +140,7 @@ impl<M: Datum> FromHubs<M> {
         &self,
         program: &P,
         shard: &Shard,
-        layer: &Broadcast<M>,
+        layer: &OutgoingValues<M>,
         mut take: impl FnMut(u32, M) -> Result<()>,
     ) -> Result<Received> {
         let sender = |number| Sender { number, degree: shard.partition.hub_degrees.get(number) as u32 };
@@ -146,7 +153,7 @@ impl<M: Datum> FromHubs<M> {
         let send = |OutEdges { sender: hub, rows, weights, .. }: OutEdges| {
             messages += rows.len() as u64;
             while maps.next_if(|&(block, _)| block < hub / BLOCK_SENDERS).is_some() {}
-            let mut vertices = maps.peek().expect("the hub's block has rows").1.slots_of(rows).enumerate();
+            let mut vertices = maps.peek().expect("the hub's block has rows").1.mirrors_of(rows).enumerate();
             vertices.try_for_each(|(nth, vertex)| {
                 take(vertex, along(program, &layer.messages[hub], || weights[nth]))
             })
@@ -161,7 +168,7 @@ impl<M: Datum> FromHubs<M> {
 fn pass<P: Program, K: Pass<P>>(
     program: &P,
     shard: &Shard,
-    layer: &Broadcast<P::Message>,
+    layer: &OutgoingValues<P::Message>,
     totals: &mut [K::Total],
     [map_buffer, block_buffer]: &mut [PageBuffer; 2],
 ) -> Result<()> {
@@ -174,7 +181,7 @@ fn pass<P: Program, K: Pass<P>>(
 }
 
 /// Whether walking the layer's edges would cost more than a pass over all edges from hubs, and all vertices.
-fn is_busy<M>(shard: &Shard, layer: &Broadcast<M>) -> bool {
+fn is_dense<M>(shard: &Shard, layer: &OutgoingValues<M>) -> bool {
     let mut edges = 0;
     layer.senders.members().any(|hub| {
         edges += shard.partition.hub_degrees.get(hub);

@@ -20,14 +20,14 @@ use super::requests::Asked;
 use super::unknown_ids::UnknownIds;
 use crate::bits::Set;
 use crate::coding::Encoder;
-use crate::frames::{self, BY_SLOT, LANES, LENT, Lane, REQUESTS};
-use crate::in_edges::MirrorMessages;
+use crate::dense::receive_map::{Delivered, MessageBatches};
+use crate::dense::relay::{Key, Relay};
+use crate::frames::{self, BY_MIRROR, LANES, LENT, Lane, REQUESTS};
+use crate::in_edges::InEdgeMessages;
 use crate::plan::shard::Shard;
-use crate::slots::inflow::{Delivered, Parcels};
-use crate::slots::relay::{Key, Relay};
 use crate::spill::sorter::{Merge, Run, Sorter};
 use crate::{
-    Caller, Error, Page, PageBuffer, PageKind, Plan, Reservation, Result, Spill, bits, parallel_chores,
+    Caller, Error, Page, PageBuffer, PageKind, Plan, Reservation, Result, Spill, bits, parallel_calls,
 };
 
 /// Early folding reads ahead for this many shards.
@@ -37,52 +37,53 @@ pub(super) struct Inbox<M> {
     /// What is still to be folded into the rest.
     pub unopened: Option<Arrived<M>>,
     /// The vertices that have any message.
-    pub mail: Set,
+    pub has_message: Set,
     pub messages: Waiting<M>,
 }
 
 pub(super) enum Waiting<M> {
-    /// One for each vertex: the combiner's identity where there is no mail. Borrowed from the [`Trays`]
+    /// One for each vertex: the combiner's identity where there is no message. Borrowed from the [`BufferPool`]
     /// while the inbox is open, and perhaps longer than needed.
     Combined(Vec<M>),
     Singly(Vec<Arc<Run>>),
 }
 
 /// The messages that a member holds once for all its shards, each of which spreads them along its own edges.
-type Shared<'a, M> = (&'a FromHubs<M>, Option<&'a MirrorMessages<M>>);
+type Shared<'a, M> = (&'a FromHubs<M>, Option<&'a InEdgeMessages<M>>);
 
 /// Arrays of the combiner's identity, which shards take turns to use.
 #[derive(Default)]
-pub(super) struct Trays<M>(Mutex<Vec<Vec<M>>>);
+pub(super) struct BufferPool<M>(Mutex<Vec<Vec<M>>>);
 
 impl<M: Datum> Inbox<M> {
     pub fn new(vertices: usize, combine: bool) -> Inbox<M> {
         let messages = if combine { Waiting::Combined(Vec::new()) } else { Waiting::Singly(Vec::new()) };
-        Inbox { unopened: None, mail: Set::none(vertices), messages }
+        Inbox { unopened: None, has_message: Set::none(vertices), messages }
     }
 
-    /// Makes the messages readable. Gives what that adds.
+    /// Makes the messages readable. Returns what that adds.
     pub fn open<P: Program<Message = M>>(
         &mut self,
         program: &P,
         shard: &Shard,
         shared: Shared<M>,
-        trays: &Trays<M>,
+        buffer_pool: &BufferPool<M>,
         buffers: &mut [PageBuffer; 2],
     ) -> Result<Received> {
-        if let Waiting::Combined(tray) = &mut self.messages
-            && tray.is_empty()
+        if let Waiting::Combined(pooled_buffer) = &mut self.messages
+            && pooled_buffer.is_empty()
         {
             let early = self.unopened.as_mut().and_then(|arrived| arrived.early.take());
-            *tray = early.map(|(totals, _)| totals).or_else(|| trays.0.lock().pop()).unwrap_or_default();
-            tray.resize(tray.len().max(shard.ids.len()), P::Combiner::empty());
+            *pooled_buffer =
+                early.map(|(totals, _)| totals).or_else(|| buffer_pool.0.lock().pop()).unwrap_or_default();
+            pooled_buffer.resize(pooled_buffer.len().max(shard.ids.len()), P::Combiner::empty());
         }
         self.unopened
             .take()
             .map_or(Ok(Received::default()), |arrived| arrived.deliver(program, shard, shared, self, buffers))
     }
 
-    /// Adds the messages of a `sorter`, whose vertices are in `mail` already.
+    /// Adds the messages of a `sorter`, whose vertices are in `has_message` already.
     pub fn add_sorted<C: Combiner<M>>(&mut self, shard: &Shard, sorter: Sorter<M>) -> Result<()> {
         let runs = sorter.finish()?;
         match &mut self.messages {
@@ -104,9 +105,9 @@ impl<M: Datum> Inbox<M> {
     /// Lets `read` take the messages of an open inbox, each with its vertex.
     pub fn drain<T>(self, read: impl FnOnce(&mut dyn Iterator<Item = (u32, M)>) -> Result<T>) -> Result<T> {
         match self.messages {
-            Waiting::Combined(mut combined) => {
-                read(&mut self.mail.ascending().map(|it| (it as u32, std::mem::take(&mut combined[it]))))
-            }
+            Waiting::Combined(mut combined) => read(
+                &mut self.has_message.ascending().map(|it| (it as u32, std::mem::take(&mut combined[it]))),
+            ),
             Waiting::Singly(runs) => {
                 let mut merge = Merge::new(runs);
                 let outcome = read(&mut merge);
@@ -115,23 +116,23 @@ impl<M: Datum> Inbox<M> {
         }
     }
 
-    /// Returns the pages that opening it reads for its parcels.
+    /// Returns the pages that opening it reads for its batches.
     pub fn pages<'a>(&'a self, shard: &'a Shard) -> impl Iterator<Item = &'a Page> {
-        let lanes = self.unopened.iter().flat_map(|arrived| LANES.into_iter().zip(&arrived.parcels));
-        lanes.filter_map(|(lane, parcels)| Some(shard.lane(lane)?.0.pages_for(parcels))).flatten()
+        let lanes = self.unopened.iter().flat_map(|arrived| LANES.into_iter().zip(&arrived.batches));
+        lanes.filter_map(|(lane, batches)| Some(shard.lane(lane)?.0.pages_for(batches))).flatten()
     }
 
-    /// For an inbox whose messages have all been read.
-    pub fn close(&mut self, trays: &Trays<M>) {
-        if let Waiting::Combined(tray) = &mut self.messages {
-            let mut spare = trays.0.lock();
-            spare.push(std::mem::take(tray));
+    /// Returns the inbox's buffer to the pool, once all its messages have been read.
+    pub fn close(&mut self, buffer_pool: &BufferPool<M>) {
+        if let Waiting::Combined(pooled_buffer) = &mut self.messages {
+            let mut spare = buffer_pool.0.lock();
+            spare.push(std::mem::take(pooled_buffer));
             spare.truncate(rayon::current_num_threads());
         }
     }
 }
 
-/// What has arrived for each shard and each junction in this superstep.
+/// What has arrived for each shard and each relay buffer in this superstep.
 pub(super) struct Arrivals<'a, M> {
     plan: &'a Plan,
     unknown_ids: UnknownIds,
@@ -140,13 +141,13 @@ pub(super) struct Arrivals<'a, M> {
     may_fold_early: AtomicBool,
     /// This is working memory for that.
     buffers: Mutex<Vec<[PageBuffer; 2]>>,
-    /// By shard.
+    /// The requests that have arrived for each shard.
     requests: Mutex<Vec<Asked>>,
 }
 
 pub(super) struct Arrived<M> {
     /// These are by lane.
-    parcels: [Parcels; 2],
+    batches: [MessageBatches; 2],
     /// This has each vertex's total of the batches that have been folded early.
     early: Option<(Vec<M>, Reservation)>,
     sorter: Sorter<M>,
@@ -174,9 +175,9 @@ impl Addressees {
         }
     }
 
-    fn add_to(&self, mail: &mut Set) {
-        mail.insert_all(&self.later);
-        self.first.iter().for_each(|&vertex| mail.insert(vertex as usize));
+    fn add_to(&self, has_message: &mut Set) {
+        has_message.insert_all(&self.later);
+        self.first.iter().for_each(|&vertex| has_message.insert(vertex as usize));
     }
 }
 
@@ -185,7 +186,7 @@ impl<'a, M: Datum> Arrivals<'a, M> {
         let nothing = |_| {
             let sorter = Sorter::new(spill, plan.shards.len());
             Mutex::new(Arrived {
-                parcels: Default::default(),
+                batches: Default::default(),
                 early: None,
                 sorter,
                 addressees: Addressees::default(),
@@ -198,7 +199,7 @@ impl<'a, M: Datum> Arrivals<'a, M> {
             by_shard: plan.shards.iter().map(nothing).collect(),
             may_fold_early: false.into(),
             buffers: Mutex::default(),
-            relay: Relay::new(&plan.junctions, encoder),
+            relay: Relay::new(&plan.relay_buffers, encoder),
             requests: Mutex::new(plan.shards.iter().map(|shard| Asked::new(shard, spill)).collect()),
         }
     }
@@ -215,15 +216,15 @@ impl<'a, M: Datum> Arrivals<'a, M> {
         frame: Vec<u8>,
         forward: Forward,
     ) -> Result<()> {
-        if let Some(&(BY_SLOT | LENT)) = frame.first() {
+        if let Some(&(BY_MIRROR | LENT)) = frame.first() {
             let borrow = |ticket: &[u8]| {
                 Delivered::all_lent(from, self.plan.shared_memory.borrow(from, ticket.try_into().ok()?)?)
             };
-            let parcels = match frame.strip_prefix(&[LENT]) {
+            let batches = match frame.strip_prefix(&[LENT]) {
                 Some(ticket) => borrow(ticket).ok_or_else(Error::malformed_frame)?,
                 None => Delivered::all(from, frame, &self.plan.pager)?,
             };
-            let for_others = self.keep_own_parcels::<P>(parcels)?;
+            let for_others = self.keep_own_batches::<P>(batches)?;
             return self.relay.receive::<P>(for_others, forward);
         }
         if frame.first() == Some(&REQUESTS) {
@@ -268,17 +269,17 @@ impl<'a, M: Datum> Arrivals<'a, M> {
         Caller::waiting(|| self.by_shard[shard].lock())
     }
 
-    /// Gives the parcels that are for other members' partitions.
-    fn keep_own_parcels<P: Program<Message = M>>(
+    /// Returns the batches that are for other members' partitions.
+    fn keep_own_batches<P: Program<Message = M>>(
         &self,
-        parcels: Vec<Delivered>,
+        batches: Vec<Delivered>,
     ) -> Result<Vec<(Key, Delivered)>> {
         let mut for_others = Vec::new();
-        for delivered in parcels {
-            let (partition, lane) = (delivered.parcel.partition, delivered.parcel.lane);
+        for delivered in batches {
+            let (partition, lane) = (delivered.batch.partition, delivered.batch.lane);
             if let Some(shard) = self.plan.shard_index(partition) {
                 let mut arrived = self.lock(shard);
-                arrived.parcels[lane as usize].push(delivered);
+                arrived.batches[lane as usize].push(delivered);
                 self.fold_early::<P>(shard, lane, &mut arrived)?;
             } else {
                 let owner = self.plan.owners.get(partition.index()).ok_or_else(Error::malformed_frame)?;
@@ -296,10 +297,11 @@ impl<'a, M: Datum> Arrivals<'a, M> {
         arrived: &mut Arrived<M>,
     ) -> Result<()> {
         let shard = &self.plan.shards[index];
-        let (inflows, _) = shard.lane(lane).ok_or_else(Error::malformed_frame)?;
-        let (pager, parcels) = (&self.plan.pager, &mut arrived.parcels[lane as usize]);
+        let (receive_maps, _) = shard.lane(lane).ok_or_else(Error::malformed_frame)?;
+        let (pager, batches) = (&self.plan.pager, &mut arrived.batches[lane as usize]);
         let is_short = pager.has_on_scratch(PageKind::Tape);
-        if !(is_short && self.may_fold_early.load(Ordering::Acquire) && inflows.can_fold_early(parcels)) {
+        if !(is_short && self.may_fold_early.load(Ordering::Acquire) && receive_maps.can_fold_early(batches))
+        {
             return Ok(());
         }
         if arrived.early.is_none() {
@@ -308,18 +310,18 @@ impl<'a, M: Datum> Arrivals<'a, M> {
         }
         let Some((totals, _)) = &mut arrived.early else { return Ok(()) };
         let mut buffers = self.buffers.lock().pop().unwrap_or_default();
-        inflows.fold_early::<P>(parcels, totals, &mut buffers)?;
+        receive_maps.fold_early::<P>(batches, totals, &mut buffers)?;
         self.buffers.lock().push(buffers);
         // A sender serves the shards in order, so the next ones will soon be as far.
         for (shard, later) in self.plan.shards.iter().zip(&self.by_shard).skip(index + 1).take(SHARDS_AHEAD) {
-            if let Some(((inflows, _), later)) = shard.lane(lane).zip(later.try_lock()) {
-                inflows.read_ahead_if_behind(&later.parcels[lane as usize], parcels);
+            if let Some(((receive_maps, _), later)) = shard.lane(lane).zip(later.try_lock()) {
+                receive_maps.read_ahead_if_behind(&later.batches[lane as usize], batches);
             }
         }
         Ok(())
     }
 
-    /// For when the barrier has opened.
+    /// Takes the requests for each shard, once the barrier has opened.
     pub fn take_requests(&self) -> Vec<Asked> {
         std::mem::take(&mut self.requests.lock())
     }
@@ -330,7 +332,7 @@ impl<'a, M: Datum> Arrivals<'a, M> {
         if shards.iter().all(|arrived| arrived.addressed == 0) {
             return Ok(shards);
         }
-        parallel_chores(shards, |(), mut arrived| arrived.sorter.rest().map(|()| arrived))
+        parallel_calls(shards, |(), mut arrived| arrived.sorter.rest().map(|()| arrived))
     }
 }
 
@@ -342,45 +344,46 @@ impl<M: Datum> Arrived<M> {
     }
 
     /// Fills the shard's empty `inbox`.
-    /// The order of folding is: parcels by turn, hubs by number, mirrors by row, addressed messages as sorted.
+    /// The order of folding is: batches by turn, hubs by number, messages along in-edges by row, addressed messages as sorted.
     fn deliver<P: Program<Message = M>>(
         mut self,
         program: &P,
         shard: &Shard,
-        (from_hubs, from_mirrors): Shared<M>,
+        (from_hubs, along_in_edges): Shared<M>,
         inbox: &mut Inbox<M>,
         buffers: &mut [PageBuffer; 2],
     ) -> Result<Received> {
         let mut received = Received { messages: self.addressed, work: 0 };
         match &mut inbox.messages {
             Waiting::Combined(combined) => {
-                let lanes = LANES.into_iter().zip(std::mem::take(&mut self.parcels));
-                for (lane, parcels) in lanes.filter(|(_, parcels)| !parcels.is_empty()) {
-                    let (inflows, reached) = shard.lane(lane).ok_or_else(Error::malformed_frame)?;
-                    let by_slot = inflows.fold::<P>(parcels, combined, &mut inbox.mail, buffers)?;
-                    if by_slot.all_full && by_slot.messages > 0 {
-                        inbox.mail.insert_all(reached);
+                let lanes = LANES.into_iter().zip(std::mem::take(&mut self.batches));
+                for (lane, batches) in lanes.filter(|(_, batches)| !batches.is_empty()) {
+                    let (receive_maps, reached) = shard.lane(lane).ok_or_else(Error::malformed_frame)?;
+                    let by_mirror =
+                        receive_maps.fold::<P>(batches, combined, &mut inbox.has_message, buffers)?;
+                    if by_mirror.all_full && by_mirror.messages > 0 {
+                        inbox.has_message.insert_all(reached);
                     }
-                    received.messages += by_slot.messages;
+                    received.messages += by_mirror.messages;
                 }
-                received += from_hubs.fold(program, shard, combined, &mut inbox.mail, buffers)?;
+                received += from_hubs.fold(program, shard, combined, &mut inbox.has_message, buffers)?;
             }
             Waiting::Singly(_) => {
                 received +=
                     from_hubs.spread(program, shard, |vertex, message| self.push(shard, vertex, message))?
             }
         }
-        if let Some(from_mirrors) = from_mirrors {
+        if let Some(along_in_edges) = along_in_edges {
             let messages = match &mut inbox.messages {
                 Waiting::Combined(combined) => {
-                    from_mirrors.scatter(program, (shard.id, true), buffers, |vertex, message| {
+                    along_in_edges.scatter(program, (shard.id, true), buffers, |vertex, message| {
                         P::Combiner::combine(&mut combined[vertex as usize], message);
-                        inbox.mail.insert(vertex as usize);
+                        inbox.has_message.insert(vertex as usize);
                         Ok(())
                     })
                 }
                 Waiting::Singly(_) => {
-                    from_mirrors.scatter(program, (shard.id, false), buffers, |vertex, message| {
+                    along_in_edges.scatter(program, (shard.id, false), buffers, |vertex, message| {
                         self.push(shard, vertex, message)
                     })
                 }
@@ -388,7 +391,7 @@ impl<M: Datum> Arrived<M> {
             received += Received { messages, work: messages };
         }
 
-        self.addressees.add_to(&mut inbox.mail);
+        self.addressees.add_to(&mut inbox.has_message);
         inbox.add_sorted::<P::Combiner>(shard, self.sorter).map(|()| received)
     }
 }

@@ -1,17 +1,24 @@
 //! A strict superstep: open the inboxes, compute, send, relay, meet at the barrier, respond to requests.
 //!
+//! This is Pregel's bulk synchronous model. A *shard* is a partition with its vertices and their routing. A *row* is the list of a
+//! block's edges to one target, while a *worker row* is a row of the all-to-all's grid. A *mirror* is this member's accumulator for the
+//! messages to one target. A vertex's *send index* says where its outgoing value is kept.
+//!
 //! A message takes one of three ways:
-//! - *By slot.* A busy partition's messages to all neighbours are folded along its rows (`../slots/`),
+//! - *By mirror.* In a dense superstep, a partition's messages to all neighbours are folded along its rows (`../dense/`),
 //!   and travel as arrays whose meaning the plan fixed. A relay on their way combines them again
-//!   (`../slots/relay.rs`).
+//!   (`../dense/relay.rs`).
 //! - *From a hub.* The one message goes to everyone at the barrier, and is spread where it lands
 //!   (`hubs.rs`).
 //! - *Addressed.* All others travel with their target's id (`outbox.rs`), and are sorted on arrival
 //!   (`../spill/sorter.rs`), on disk if need be.
 //!
 //! `neighbours.rs` chooses so that a superstep costs in proportion to its active vertices and messages.
-//! A vertex can also ask for another's value, which takes no message (`requests.rs`). Messages to in-neighbours go by
-//! way of mirrors (`../in_edges/`). A program may let the engine skip the vertices without out-edges (`sinks.rs`).
+//! A vertex can also ask for another's value, which takes no message (`requests.rs`). Messages to in-neighbours go the
+//! opposite way, from a vertex to its mirrors (`../in_edges/`). A program may let the engine skip the vertices without out-edges (`sinks.rs`).
+//!
+//! [`CallScope`], [`ComputeScope`] and [`Watched`] only record that a thread is in the user's code, for the watchdog and for the
+//! report of a panic.
 //!
 //! Invariant: no fold's order depends on the timing of frames or on the number of threads. Given the
 //! same partitions at the same ranks and the same routes, a strict superstep gives the same bits, unless its sums
@@ -46,30 +53,30 @@ use lockstep_program::{Datum, Edges, Fold, InEdges, Program};
 use self::computed::Computed;
 use self::hub_batches::HubBatches;
 use self::hubs::FromHubs;
-use self::inbox::{Arrivals, Trays};
+use self::inbox::{Arrivals, BufferPool};
 use self::outbox::{Outbox, Sent};
 use self::resend::Rule;
 use self::sinks::Schedule;
-use self::state::State;
+use self::state::ShardState;
 use self::views::{ShardViews, Views};
-use crate::barrier::{Note, Tally};
-use crate::calls::Stint;
+use crate::barrier::{GlobalState, StepReport};
+use crate::calls::ComputeScope;
 use crate::change_log::ChangeLog;
 use crate::coding::{Encoder, Policy};
-use crate::frames::TO_MIRRORS;
-use crate::in_edges::{InEdgeIndex, InEdgeOutbox, MirrorFrames, MirrorMessages};
-use crate::plan::shard::{HUB, Outlet};
-use crate::slots::bins::Bins;
-use crate::slots::outgoing::Broadcast;
-use crate::slots::stripe::Sending;
-use crate::slots::totals::{All, Masked};
-use crate::slots::wave;
+use crate::dense::bins::Bins;
+use crate::dense::outgoing::OutgoingValues;
+use crate::dense::stripe::Sending;
+use crate::dense::totals::{All, Masked};
+use crate::dense::wave;
+use crate::frames::ALONG_IN_EDGES;
+use crate::in_edges::{InEdgeFrames, InEdgeIndex, InEdgeMessages, InEdgeOutbox};
+use crate::plan::shard::{HUB, SendIndex};
 use crate::snapshot::{Snapshotter, Writer};
 use crate::spill::sorter::Sorter;
 use crate::supersteps::Engine;
 use crate::{
-    Chore, Error, InitialValues, Page, PageBuffer, Plan, ReadPieces, Result, Settings, Shard, Step, Watched,
-    bits, parallel_chores, parallel_map,
+    CallScope, Error, InitialValues, Page, PageBuffer, Plan, ReadPieces, Result, Settings, Shard, Step,
+    Watched, bits, parallel_calls, parallel_map,
 };
 
 /// What a call of the program, a request and an addressed message cost in edges.
@@ -83,75 +90,78 @@ pub(crate) struct Strict<P: Program> {
     program: Arc<P>,
     plan: Arc<Plan>,
     settings: Settings,
-    /// For each shard.
-    states: Vec<State<P>>,
-    broadcasts: Vec<Broadcast<P::Message>>,
-    /// The last superstep's.
+    /// The vertices' state in each shard.
+    states: Vec<ShardState<P>>,
+    broadcasts: Vec<OutgoingValues<P::Message>>,
+    /// The messages that hubs sent in the last superstep.
     from_hubs: FromHubs<P::Message>,
     hub_batches: HubBatches,
     /// The first step makes this, if the program uses in-edges.
-    from_mirrors: Option<MirrorMessages<P::Message>>,
+    along_in_edges: Option<InEdgeMessages<P::Message>>,
     in_edges: InEdges,
     /// The first step that needs views makes this.
     views: Option<Views>,
     /// This has the views for each shard, from the start of such a step until the shard computes.
     published: Vec<ShardViews<P::Message>>,
-    trays: Trays<P::Message>,
+    buffer_pool: BufferPool<P::Message>,
     bins: Bins<P::Message>,
     coding: Policy,
     lumping: Schedule,
-    /// Whether the `broadcasts` hold all that this member sent in the last superstep.
+    /// Whether the `broadcasts` hold all that this member sent in the last superstep. Only then can a checkpoint leave
+    /// the inboxes out.
     only_broadcast: bool,
 }
 
-/// Of computing one shard.
-struct Outcome<P: Program> {
+/// The result of computing one shard.
+struct ShardOutcome<P: Program> {
     received: Received,
     computed: Computed<P>,
     sent: Sent<P::Message>,
-    /// How many of its messages go by slot.
-    by_slot: u64,
+    /// How many of its messages go by mirror.
+    by_mirror: u64,
 }
 
-impl<P: Program> Outcome<P> {
+impl<P: Program> ShardOutcome<P> {
     /// For a shard that calls no vertex, and only sends a `broadcast` that was regenerated from a snapshot.
-    fn of_regenerated(outlets: &[Outlet], broadcast: &Broadcast<P::Message>) -> Self {
-        let degrees = broadcast.senders.members().map(|vertex| outlets[vertex].degree);
+    fn of_regenerated(send_indices: &[SendIndex], broadcast: &OutgoingValues<P::Message>) -> Self {
+        let degrees = broadcast.senders.members().map(|vertex| send_indices[vertex].degree);
         let to_neighbours = degrees.filter(|&degree| degree != HUB).map(u64::from).sum();
         let computed =
             Computed { aggregate: P::Aggregator::identity(), calls: 0, any_awake: false, to_neighbours };
-        Outcome { received: Received::default(), computed, sent: Sent::default(), by_slot: 0 }
+        ShardOutcome { received: Received::default(), computed, sent: Sent::default(), by_mirror: 0 }
     }
 }
 
 /// Fills the engine's broadcasts, and may send in the round.
-type Compute<'a, P> = &'a dyn Fn(&mut Strict<P>, &Round<Error>) -> Result<Vec<Outcome<P>>>;
+type Compute<'a, P> = &'a dyn Fn(&mut Strict<P>, &Round<Error>) -> Result<Vec<ShardOutcome<P>>>;
 
 impl<P: Program> Engine<P> for Strict<P> {
-    fn step(&mut self, mesh: &Mesh, tally: &mut Tally<P>, vote: &dyn Fn() -> bool) -> Result<Step> {
-        if self.in_edges != InEdges::Ignored && self.from_mirrors.is_none() {
+    fn step(&mut self, mesh: &Mesh, global: &mut GlobalState<P>, vote: &dyn Fn() -> bool) -> Result<Step> {
+        if self.in_edges != InEdges::Ignored && self.along_in_edges.is_none() {
             let index = InEdgeIndex::agree(mesh, &self.plan, &self.settings.spill, self.in_edges)?;
-            self.from_mirrors = Some(MirrorMessages::new(index));
+            self.along_in_edges = Some(InEdgeMessages::new(index));
         }
-        let superstep = tally.superstep();
+        let superstep = global.superstep();
         let (views_cost, views_work) = self.publish_views(mesh, &superstep)?;
         let compute = |engine: &mut Self, round: &Round<Error>| engine.compute(mesh, &superstep, round);
-        let (rows, cost, work) = self.exchange(mesh, superstep.number, &compute, &|| tally.note(vote()))?;
-        let (all, step) = tally.advance(&self.program, rows, cost + views_cost, work + views_work)?;
+        let (rows, cost, work) =
+            self.exchange(mesh, superstep.number, &compute, &|| global.report(vote()))?;
+        let (all, step) = global.advance(&self.program, rows, cost + views_cost, work + views_work)?;
         if all.any_changes && all.any_requests {
             return Err(Error::fatal(format!(
                 "the program failed in superstep {}: {REQUEST_WITH_CHANGE}",
                 superstep.number
             )));
         }
-        if tally.wakes_all {
+        if global.wakes_all {
             self.states.iter_mut().for_each(|state| state.awake = bits::all(state.values.len()).into());
         }
-        if tally.position.finished {
+        if global.position.finished {
             self.lumping.check_end(superstep.number)?;
         }
-        tally.latest_costs.iter().for_each(|superstep| self.coding.observe(superstep, mesh.members()));
-        Chore::Data.run(|| self.from_hubs.replace(&mut self.hub_batches, &self.plan.cuts, &all.from_hubs))?;
+        global.latest_costs.iter().for_each(|superstep| self.coding.observe(superstep, mesh.members()));
+        CallScope::Data
+            .run(|| self.from_hubs.replace(&mut self.hub_batches, &self.plan.partitioning, &all.from_hubs))?;
         Ok(step)
     }
 
@@ -159,46 +169,46 @@ impl<P: Program> Engine<P> for Strict<P> {
         // The messages that have been sent make way for the totals of those that have arrived.
         self.only_broadcast = false;
         let shards = self.plan.shards.iter().zip(&mut self.states).zip(&mut self.broadcasts);
-        let received = parallel_chores(shards, |buffers, ((shard, state), broadcast)| {
+        let received = parallel_calls(shards, |buffers, ((shard, state), broadcast)| {
             broadcast.messages = Vec::new();
-            let shared = (&self.from_hubs, self.from_mirrors.as_ref());
-            let received = state.inbox.open(&*self.program, shard, shared, &self.trays, buffers)?;
-            if state.inbox.mail.is_empty() {
-                state.inbox.close(&self.trays);
+            let shared = (&self.from_hubs, self.along_in_edges.as_ref());
+            let received = state.inbox.open(&*self.program, shard, shared, &self.buffer_pool, buffers)?;
+            if state.inbox.has_message.is_empty() {
+                state.inbox.close(&self.buffer_pool);
             }
             Ok(received)
         })?;
         Ok(received.iter().map(|received| received.messages).sum())
     }
 
-    fn snapshot(&self, snapshotter: &Snapshotter, tally_header: Vec<u8>) -> Result<Vec<u8>> {
-        snapshotter.take(tally_header, |shard, out| saved::put_with_inbox(&self.states[shard], out))
+    fn snapshot(&self, snapshotter: &Snapshotter, global_header: Vec<u8>) -> Result<Vec<u8>> {
+        snapshotter.take(global_header, |shard, out| saved::put_with_inbox(&self.states[shard], out))
     }
 
     fn light_snapshot(
         &self,
         snapshotter: &Snapshotter,
         mesh: &Mesh,
-        tally: &mut Tally<P>,
+        global: &mut GlobalState<P>,
     ) -> Result<Option<Vec<u8>>> {
         let shards = self.plan.shards.iter().zip(&self.states).zip(&self.broadcasts);
-        let rules = parallel_chores(shards, |buffer, ((shard, state), broadcast)| {
+        let rules = parallel_calls(shards, |buffer, ((shard, state), broadcast)| {
             if !self.only_broadcast {
                 return Ok(None);
             }
-            let outlets = shard.read_outlets(buffer)?;
-            let rule = Rule::find(shard, outlets, &state.values, broadcast);
-            Ok(rule.map(|rule| (rule, resend::have_all_sent(outlets, &broadcast.senders))))
+            let send_indices = shard.read_send_indices(buffer)?;
+            let rule = Rule::find(shard, send_indices, &state.values, broadcast);
+            Ok(rule.map(|rule| (rule, resend::have_all_sent(send_indices, &broadcast.senders))))
         })?;
         let rules: Option<Vec<(Rule, bool)>> = rules.into_iter().collect();
-        let all_have_rules = tally.is_unanimous(mesh, rules.is_some())?;
+        let all_have_rules = global.is_unanimous(mesh, rules.is_some())?;
         let Some(rules) = rules.filter(|_| all_have_rules) else { return Ok(None) };
         let put = |index: usize, out: &mut Writer| {
             let senders = &self.broadcasts[index].senders;
             saved::put_with_rule(&self.plan.shards[index], &self.states[index], rules[index], senders, out);
             Vec::new()
         };
-        snapshotter.take(tally.header(), put).map(Some)
+        snapshotter.take(global.header(), put).map(Some)
     }
 
     fn restore(&mut self, _: &[u8], read: &ReadPieces) -> Result<()> {
@@ -210,13 +220,14 @@ impl<P: Program> Engine<P> for Strict<P> {
             let shards = engine.plan.shards.iter().zip(&engine.broadcasts);
             let mut buffer = PageBuffer::default();
             let outcome = |(shard, broadcast): (&Shard, _)| {
-                Ok(Outcome::of_regenerated(shard.read_outlets(&mut buffer)?, broadcast))
+                Ok(ShardOutcome::of_regenerated(shard.read_send_indices(&mut buffer)?, broadcast))
             };
-            Chore::Aggregating.run(|| shards.map(outcome).collect())
+            CallScope::Aggregating.run(|| shards.map(outcome).collect())
         };
-        let (rows, ..) = self.exchange(mesh, superstep, &regenerated, &Note::default)?;
-        let (all, _) = Note::merge::<P>(rows)?;
-        Chore::Data.run(|| self.from_hubs.replace(&mut self.hub_batches, &self.plan.cuts, &all.from_hubs))?;
+        let (rows, ..) = self.exchange(mesh, superstep, &regenerated, &StepReport::default)?;
+        let (all, _) = StepReport::merge::<P>(rows)?;
+        CallScope::Data
+            .run(|| self.from_hubs.replace(&mut self.hub_batches, &self.plan.partitioning, &all.from_hubs))?;
         Ok(all.sent)
     }
 
@@ -231,29 +242,34 @@ impl<P: Program> Engine<P> for Strict<P> {
 
 impl<P: Program> Strict<P> {
     pub fn new(program: Arc<P>, plan: Arc<Plan>, settings: Settings) -> Result<Self> {
-        if Chore::Building.run(|| program.declarations().edges) == Edges::Own && settings.index.is_ok() {
+        if CallScope::Building.run(|| program.declarations().edges) == Edges::Own
+            && settings.has_memory_for_index()
+        {
             parallel_map(&plan.shards, |(), shard| shard.partition.own.index_by_target())?;
         }
         let bins = Bins::new(&plan.waves, &plan.pager)?;
-        let fresh = parallel_chores(&plan.shards, |(), shard| {
-            Ok((State::new(shard, settings.combine), Broadcast::new(shard.ids.len(), shard.outlet_places())))
+        let fresh = parallel_calls(&plan.shards, |(), shard| {
+            Ok((
+                ShardState::new(shard, settings.combine),
+                OutgoingValues::new(shard.ids.len(), shard.send_index_places()),
+            ))
         });
         let (states, broadcasts) = fresh.expect("nothing here fails").into_iter().unzip();
         Ok(Strict {
-            coding: Chore::Building.run(|| Policy::new(&*program, settings.compression)),
-            lumping: Schedule(Chore::Building.run(|| lumps_sinks_until(&*program))),
+            coding: CallScope::Building.run(|| Policy::new(&*program, settings.compression)),
+            lumping: Schedule(CallScope::Building.run(|| lumps_sinks_until(&*program))),
             bins,
-            in_edges: Chore::Building.run(|| program.declarations().in_edges),
-            from_mirrors: None,
+            in_edges: CallScope::Building.run(|| program.declarations().in_edges),
+            along_in_edges: None,
             views: None,
             published: Vec::new(),
             program,
-            from_hubs: FromHubs::new(plan.cuts.hubs().ids().len(), settings.index.is_ok()),
+            from_hubs: FromHubs::new(plan.partitioning.hubs().ids().len(), settings.has_memory_for_index()),
             plan,
             settings,
             states,
             broadcasts,
-            trays: Trays::default(),
+            buffer_pool: BufferPool::default(),
             hub_batches: HubBatches::default(),
             only_broadcast: true,
         })
@@ -261,11 +277,12 @@ impl<P: Program> Strict<P> {
 
     /// Sends the views if the `superstep` needs them. Returns what that cost, and the work of reading them.
     fn publish_views(&mut self, mesh: &Mesh, superstep: &Superstep<P>) -> Result<(Cost, u64)> {
-        if !P::VIEWS_NEIGHBOURS || !Chore::Aggregating.run(|| self.program.needs_views(&superstep.aggregated))
+        if !P::VIEWS_NEIGHBOURS
+            || !CallScope::Aggregating.run(|| self.program.needs_views(&superstep.aggregated))
         {
             return Ok(Default::default());
         }
-        let view_bytes = size_of::<P::Message>() + Chore::Building.run(|| self.program.heap_bytes().1);
+        let view_bytes = size_of::<P::Message>() + CallScope::Building.run(|| self.program.heap_bytes().1);
         let views = self.views.take().map_or_else(|| Views::agree(mesh, &self.plan, view_bytes), Ok)?;
         let cost;
         (self.published, cost) =
@@ -279,7 +296,7 @@ impl<P: Program> Strict<P> {
         take: impl Fn(&Shard, &[P::Value], &mut dyn Iterator<Item = (u32, P::Message)>, ChangeLog) -> Result<T>
         + Sync,
     ) -> Result<Vec<T>> {
-        parallel_chores(self.plan.shards.iter().zip(self.states.drain(..)), |(), (shard, state)| {
+        parallel_calls(self.plan.shards.iter().zip(self.states.drain(..)), |(), (shard, state)| {
             state.inbox.drain(|messages| take(shard, &state.values, messages, state.changes))
         })
     }
@@ -291,10 +308,10 @@ impl<P: Program> Strict<P> {
         read: impl Fn(&Shard, S, &mut dyn FnMut(usize, P::Message) -> Result<()>) -> Result<()> + Sync,
     ) -> Result<()> {
         let (shards, spill) = (&self.plan.shards, &self.settings.spill);
-        parallel_chores(shards.iter().zip(&mut self.states).zip(sources), |(), ((shard, state), source)| {
+        parallel_calls(shards.iter().zip(&mut self.states).zip(sources), |(), ((shard, state), source)| {
             let mut sorter = Sorter::new(spill, shards.len());
             read(shard, source, &mut |vertex, message| {
-                state.inbox.mail.insert(vertex);
+                state.inbox.has_message.insert(vertex);
                 sorter.push(vertex as u32, message)
             })?;
             state.inbox.add_sorted::<P::Combiner>(shard, sorter)
@@ -303,25 +320,25 @@ impl<P: Program> Strict<P> {
     }
 
     /// Runs the round of a `superstep`, and leaves what arrives in the inboxes, except for the hubs' messages. Returns
-    /// the notes of all rows, of which this member's begins as `note`, then what the round cost, and this member's work.
+    /// the reports of all worker rows, of which this member's begins as `report`, then what the round cost, and this member's work.
     fn exchange(
         &mut self,
         mesh: &Mesh,
         superstep: u64,
         compute: Compute<P>,
-        note: &dyn Fn() -> Note,
-    ) -> Result<(Vec<Note>, Cost, u64)> {
+        report: &dyn Fn() -> StepReport,
+    ) -> Result<(Vec<StepReport>, Cost, u64)> {
         let plan = self.plan.clone();
-        let drops_unknown_ids = Chore::Building.run(|| self.program.drops_unknown_ids());
+        let drops_unknown_ids = CallScope::Building.run(|| self.program.drops_unknown_ids());
         let unknown_ids = if drops_unknown_ids { UnknownIds::Drop } else { UnknownIds::Fail { superstep } };
         let encoder = self.coding.encoder(mesh.routes(), mesh.rank(), superstep, plan.vertices);
         let arrivals = Watched::new(Arrivals::new(&plan, &self.settings.spill, unknown_ids, encoder));
-        let for_mirrors = MirrorFrames::default();
+        let in_edge_frames = InEdgeFrames::default();
         let receive = |from, messages, frame: Vec<u8>, forward: Forward| {
-            if frame.first() == Some(&TO_MIRRORS) {
-                return for_mirrors.receive(&plan, frame);
+            if frame.first() == Some(&ALONG_IN_EDGES) {
+                return in_edge_frames.receive(&plan, frame);
             }
-            Chore::Data.run(|| arrivals.receive::<P>(from, messages, frame, forward))
+            CallScope::Data.run(|| arrivals.receive::<P>(from, messages, frame, forward))
         };
         let round = mesh.relaying_round(&receive);
 
@@ -332,24 +349,26 @@ impl<P: Program> Strict<P> {
             .all(|it| it.sent.addressed + it.sent.along_in_edges == 0 && it.sent.from_hubs.is_empty());
         self.settings.initial = InitialValues::default();
         self.send_to_neighbours(&mut shards, &round)?;
-        self.send_by_slot(&shards, &round, encoder, superstep)?;
+        self.send_by_mirror(&shards, &round, encoder, superstep)?;
         let work = self.work(&shards);
-        let from_hubs = Chore::Data.run(|| self.batch_hubs(&mut shards, &encoder))?;
-        let start = Note { from_hubs, ..note() };
-        let (crossing, row) = round.turn(Chore::Aggregating.run(|| self.note(shards.into_inner(), start)))?;
-        arrivals.relay.finish::<P>(mesh.rank(), &crossing)?;
-        let (rows, mut cost) = crossing.finish(Note::merge::<P>(row)?.0)?;
-        if rows.iter().any(|row| row.any_requests) {
+        let from_hubs = CallScope::Data.run(|| self.batch_hubs(&mut shards, &encoder))?;
+        let start = StepReport { from_hubs, ..report() };
+        // The first hop ends within the worker row. The second crosses the rows, and its end is the barrier.
+        let (second_hop, own_worker_row) =
+            round.turn(CallScope::Aggregating.run(|| self.report(shards.into_inner(), start)))?;
+        arrivals.relay.finish::<P>(mesh.rank(), &second_hop)?;
+        let (worker_rows, mut cost) = second_hop.finish(StepReport::merge::<P>(own_worker_row)?.0)?;
+        if worker_rows.iter().any(|own_worker_row| own_worker_row.any_requests) {
             let more = respond(mesh, &plan, arrivals.take_requests(), unknown_ids, &mut self.states)?;
             cost = cost + more;
         }
         for (state, arrived) in self.states.iter_mut().zip(arrivals.into_inner().into_shards()?) {
             state.inbox.unopened = Some(arrived);
         }
-        if let Some(from_mirrors) = &mut self.from_mirrors {
-            from_mirrors.replace(for_mirrors)?;
+        if let Some(along_in_edges) = &mut self.along_in_edges {
+            along_in_edges.replace(in_edge_frames)?;
         }
-        Ok((rows, cost, work))
+        Ok((worker_rows, cost, work))
     }
 
     fn compute(
@@ -357,7 +376,7 @@ impl<P: Program> Strict<P> {
         mesh: &Mesh,
         superstep: &Superstep<P>,
         round: &Round<Error>,
-    ) -> Result<Vec<Outcome<P>>> {
+    ) -> Result<Vec<ShardOutcome<P>>> {
         let (program, plan) = (&*self.program, &*self.plan);
         let lumping = self.lumping.in_superstep(superstep.number);
         let mut to_read = self.pages_to_compute().into_iter();
@@ -365,21 +384,22 @@ impl<P: Program> Strict<P> {
         let shards = plan.shards.iter().zip(&mut self.states).zip(&mut self.broadcasts).enumerate();
         let mut published = std::mem::take(&mut self.published).into_iter();
         let shards = shards.map(move |shard| (shard, to_read.next().unwrap_or_default(), published.next()));
-        parallel_chores(
+        parallel_calls(
             shards,
             |(buffers, neighbourhoods): &mut ([PageBuffer; 2], Rc<Neighbourhoods<_>>),
              ((first_shard, ((shard, state), broadcast)), next_pages, published)| {
                 mesh.interrupt().check()?;
                 next_pages.into_iter().for_each(|page| _ = page.read_ahead());
-                let shared = (&self.from_hubs, self.from_mirrors.as_ref());
-                let received = state.inbox.open(program, shard, shared, &self.trays, buffers)?;
-                let outlets = if state.has_active() { shard.read_outlets(&mut buffers[0])? } else { &[] };
-                broadcast.messages.resize_with(shard.outlet_places(), Default::default);
+                let shared = (&self.from_hubs, self.along_in_edges.as_ref());
+                let received = state.inbox.open(program, shard, shared, &self.buffer_pool, buffers)?;
+                let send_indices =
+                    if state.has_active() { shard.read_send_indices(&mut buffers[0])? } else { &[] };
+                broadcast.messages.resize_with(shard.send_index_places(), Default::default);
                 let responses = std::mem::take(&mut state.responses);
                 let mut outbox =
-                    Outbox::new(program, plan, (shard, outlets), round, &self.settings).with(responses);
+                    Outbox::new(program, plan, (shard, send_indices), round, &self.settings).with(responses);
                 outbox.in_edges =
-                    self.from_mirrors.as_ref().map(|it| InEdgeOutbox::new(plan, &it.index, first_shard));
+                    self.along_in_edges.as_ref().map(|it| InEdgeOutbox::new(plan, &it.index, first_shard));
                 if let Some((views, published)) =
                     self.views.as_ref().zip(published).filter(|_| P::VIEWS_NEIGHBOURS)
                 {
@@ -388,66 +408,70 @@ impl<P: Program> Strict<P> {
                     views.read(first_shard, published, unshared)?;
                     outbox.neighbourhoods = Some(neighbourhoods.clone());
                 }
-                let stint =
-                    Stint::Vertices { superstep: superstep.number, plan: self.plan.clone(), first_shard };
-                let computed = stint.run(|caller| {
+                let compute_scope = ComputeScope::Vertices {
+                    superstep: superstep.number,
+                    plan: self.plan.clone(),
+                    first_shard,
+                };
+                let computed = compute_scope.run(|caller| {
                     state.compute(program, superstep, (shard, lumping), broadcast, &mut outbox, caller)
                 })??;
-                state.inbox.close(&self.trays);
+                state.inbox.close(&self.buffer_pool);
                 let mut sent = outbox.finish()?;
                 state.changes = std::mem::take(&mut sent.changes);
                 state.responses = std::mem::take(&mut sent.requests).send(shard.id, plan, round)?;
-                Ok(Outcome { received, computed, sent, by_slot: 0 })
+                Ok(ShardOutcome { received, computed, sent, by_mirror: 0 })
             },
         )
     }
 
     /// Returns the pages on scratch that computing each shard is sure to read, so that they can be read ahead.
     fn pages_to_compute(&self) -> Vec<Vec<Page>> {
-        let of_shard = |(shard, state): (&Shard, &State<P>)| {
+        let of_shard = |(shard, state): (&Shard, &ShardState<P>)| {
             let mut pages = Vec::from_iter(state.inbox.pages(shard).chain(self.from_hubs.pages_for(shard)));
-            pages.extend((!pages.is_empty() || state.has_active()).then_some(&shard.outlets));
+            pages.extend((!pages.is_empty() || state.has_active()).then_some(&shard.send_indices));
             pages.into_iter().filter(|page| page.is_on_scratch()).cloned().collect()
         };
         self.plan.shards.iter().zip(&self.states).map(of_shard).collect()
     }
 
-    /// Chooses each shard's way, and sends all that does not go by slot.
-    fn send_to_neighbours(&self, shards: &mut [Outcome<P>], round: &Round<Error>) -> Result<()> {
+    /// Chooses each shard's way, and sends all that does not go by mirror.
+    fn send_to_neighbours(&self, shards: &mut [ShardOutcome<P>], round: &Round<Error>) -> Result<()> {
         let (program, plan) = (&*self.program, &*self.plan);
         let messages = Vec::from_iter(shards.iter().map(|outcome| outcome.computed.to_neighbours));
-        let by_slot = neighbours::by_slot(plan, &self.settings, &messages);
-        let shards = plan.shards.iter().zip(&self.broadcasts).zip(shards.iter_mut().zip(by_slot));
+        let by_mirror = neighbours::by_mirror(plan, &self.settings, &messages);
+        let shards = plan.shards.iter().zip(&self.broadcasts).zip(shards.iter_mut().zip(by_mirror));
         let sending = shards.filter(|((_, broadcast), _)| !broadcast.senders.is_empty());
-        parallel_chores(sending, |buffer, ((shard, broadcast), (outcome, by_slot))| {
-            let outlets = if by_slot > 0 { &[] } else { shard.read_outlets(buffer)? };
+        parallel_calls(sending, |buffer, ((shard, broadcast), (outcome, by_mirror))| {
+            let send_indices = if by_mirror > 0 { &[] } else { shard.read_send_indices(buffer)? };
             let sent = std::mem::take(&mut outcome.sent);
-            let mut outbox = Outbox::new(program, plan, (shard, outlets), round, &self.settings).after(sent);
-            neighbours::send_rest(shard, broadcast, by_slot > 0, &mut outbox);
-            (outcome.sent, outcome.by_slot) = (outbox.finish()?, by_slot);
+            let mut outbox =
+                Outbox::new(program, plan, (shard, send_indices), round, &self.settings).after(sent);
+            neighbours::send_rest(shard, broadcast, by_mirror > 0, &mut outbox);
+            (outcome.sent, outcome.by_mirror) = (outbox.finish()?, by_mirror);
             Ok(())
         })
         .map(drop)
     }
 
-    fn send_by_slot(
+    fn send_by_mirror(
         &mut self,
-        shards: &[Outcome<P>],
+        shards: &[ShardOutcome<P>],
         round: &Round<Error>,
         encoder: Encoder,
         superstep: u64,
     ) -> Result<()> {
         let (program, plan) = (&*self.program, &*self.plan);
-        let by_slot: u64 = shards.iter().map(|outcome| outcome.by_slot).sum();
-        if by_slot == 0 {
+        let by_mirror: u64 = shards.iter().map(|outcome| outcome.by_mirror).sum();
+        if by_mirror == 0 {
             return Ok(());
         }
-        let all_sent = by_slot == plan.shards.iter().map(|shard| shard.block_edges()).sum::<u64>();
+        let all_sent = by_mirror == plan.shards.iter().map(|shard| shard.block_edges()).sum::<u64>();
         if !all_sent {
             let shards = self.broadcasts.iter_mut().zip(shards).zip(&plan.shards);
-            parallel_chores(shards, |buffer, ((broadcast, outcome), shard)| {
-                broadcast.mask = if outcome.by_slot > 0 {
-                    neighbours::mask(shard, shard.read_outlets(buffer)?, broadcast)
+            parallel_calls(shards, |buffer, ((broadcast, outcome), shard)| {
+                broadcast.mask = if outcome.by_mirror > 0 {
+                    neighbours::mask(shard, shard.read_send_indices(buffer)?, broadcast)
                 } else {
                     Vec::new()
                 };
@@ -477,17 +501,17 @@ impl<P: Program> Strict<P> {
         let lumped = plan.shards.iter().zip(&self.broadcasts).filter(|_| lumps);
         let lumped =
             lumped.filter_map(|(shard, broadcast)| Some((shard.sinks.as_ref()?, &broadcast.messages)));
-        parallel_chores(lumped, |buffer, (sinks, messages)| {
+        parallel_calls(lumped, |buffer, (sinks, messages)| {
             sinks::send_lump::<P>(plan, sinks, messages, round, buffer)
         })
         .map(drop)
     }
 
-    fn batch_hubs(&mut self, shards: &mut [Outcome<P>], encoder: &Encoder) -> Result<Vec<u8>> {
+    fn batch_hubs(&mut self, shards: &mut [ShardOutcome<P>], encoder: &Encoder) -> Result<Vec<u8>> {
         let mut batches = Vec::new();
         for (shard, outcome) in self.plan.shards.iter().zip(shards) {
             self.hub_batches.put(
-                (&self.plan.cuts, shard.id),
+                (&self.plan.partitioning, shard.id),
                 &mut outcome.sent.from_hubs,
                 encoder,
                 &mut batches,
@@ -496,15 +520,16 @@ impl<P: Program> Strict<P> {
         Ok(batches)
     }
 
-    /// Roughly what the superstep took, in edges. A shard that goes by slot passes over all its edges,
-    /// whoever sent. Messages that are read singly are as dear to receive as to send.
-    fn work(&self, shards: &[Outcome<P>]) -> u64 {
-        let work = |(Outcome { received, computed, sent, by_slot }, shard): (&Outcome<P>, &Shard)| {
-            let passed_over =
-                sent.finding + received.work + if *by_slot > 0 { shard.block_edges() } else { 0 };
-            let singly = sent.addressed + if self.settings.combine { 0 } else { received.messages };
-            computed.calls * CALL_WORK + passed_over + singly * ADDRESSED_WORK
-        };
+    /// Roughly what the superstep took, in edges. A shard that goes by mirror passes over all its edges,
+    /// whoever sent. Messages that are read singly are as expensive to receive as to send.
+    fn work(&self, shards: &[ShardOutcome<P>]) -> u64 {
+        let work =
+            |(ShardOutcome { received, computed, sent, by_mirror }, shard): (&ShardOutcome<P>, &Shard)| {
+                let passed_over =
+                    sent.finding + received.work + if *by_mirror > 0 { shard.block_edges() } else { 0 };
+                let singly = sent.addressed + if self.settings.combine { 0 } else { received.messages };
+                computed.calls * CALL_WORK + passed_over + singly * ADDRESSED_WORK
+            };
         shards.iter().zip(&self.plan.shards).map(work).sum::<u64>() + self.askers() * REQUEST_WORK
     }
 
@@ -513,20 +538,20 @@ impl<P: Program> Strict<P> {
         self.states.iter().map(|state| state.responses.askers()).sum()
     }
 
-    /// Adds the superstep's outcome to the tally's `start`.
-    fn note(&self, shards: Vec<Outcome<P>>, start: Note) -> Note {
-        let mut note = Note { spilled_bytes: self.settings.spill.take_spilled_bytes(), ..start };
-        note.any_requests = self.askers() > 0;
-        note.any_changes = self.states.iter().any(|state| !state.changes.is_empty());
+    /// Adds the superstep's outcome to `start`, which is this member's report so far.
+    fn report(&self, shards: Vec<ShardOutcome<P>>, start: StepReport) -> StepReport {
+        let mut report = StepReport { spilled_bytes: self.settings.spill.take_spilled_bytes(), ..start };
+        report.any_requests = self.askers() > 0;
+        report.any_changes = self.states.iter().any(|state| !state.changes.is_empty());
         let mut aggregate = P::Aggregator::identity();
-        for Outcome { received, computed, sent, by_slot } in shards {
-            note.late.received += received.messages;
-            note.calls += computed.calls;
-            note.any_awake |= computed.any_awake;
-            note.sent += by_slot + sent.addressed + sent.along_hub_edges + sent.along_in_edges;
+        for ShardOutcome { received, computed, sent, by_mirror } in shards {
+            report.late.received += received.messages;
+            report.calls += computed.calls;
+            report.any_awake |= computed.any_awake;
+            report.sent += by_mirror + sent.addressed + sent.along_hub_edges + sent.along_in_edges;
             P::Aggregator::fold(&mut aggregate, computed.aggregate);
         }
-        aggregate.encode(&mut note.aggregate);
-        note
+        aggregate.encode(&mut report.aggregate);
+        report
     }
 }

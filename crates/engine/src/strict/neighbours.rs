@@ -1,6 +1,7 @@
-//! Which way a shard's messages to all neighbours take, and their sending unless that is by slot.
+//! Chooses between dense (pull) and sparse (push) sending to all neighbours, as Ligra does, and sends in the sparse case.
+//! The dense case goes by mirror.
 //!
-//! Going by slot passes over all of the shard's edges and all of the member's slots, whoever sent. So
+//! Going by mirror passes over all of the shard's edges and all of the member's mirrors, whoever sent. So
 //! it is for when the messages are a fair share of both, and no superstep costs more than a constant for each.
 //!
 //! Invariant: the way decides the order of a fold, so it depends only on who sent, and on the plan.
@@ -9,32 +10,32 @@ use lockstep_graph::{BLOCK_SENDERS, Sender};
 use lockstep_program::Program;
 
 use super::outbox::Outbox;
-use crate::plan::shard::{HUB, Outlet, Shard};
-use crate::slots::outgoing::Broadcast;
+use crate::dense::outgoing::OutgoingValues;
+use crate::plan::shard::{HUB, SendIndex, Shard};
 use crate::{Plan, Settings};
 
-/// Addressing a message costs about as much as passing over this many edges or slots.
-const BUSY_SHARE: u64 = 32;
+/// Addressing a message costs about as much as passing over this many edges or mirrors.
+const DENSE_SHARE: u64 = 32;
 
-/// Given how many `messages` each shard's senders have, hubs aside, gives how many go by slot: all or none.
-pub(super) fn by_slot(plan: &Plan, settings: &Settings, messages: &[u64]) -> Vec<u64> {
-    let if_busy = |(shard, &messages): (&Shard, &u64)| {
-        if messages * BUSY_SHARE >= shard.block_edges() { messages } else { 0 }
+/// Given how many `messages` each shard's senders have, hubs aside, gives how many go by mirror: all or none.
+pub(super) fn by_mirror(plan: &Plan, settings: &Settings, messages: &[u64]) -> Vec<u64> {
+    let if_dense = |(shard, &messages): (&Shard, &u64)| {
+        if messages * DENSE_SHARE >= shard.block_edges() { messages } else { 0 }
     };
-    let busy = Vec::from_iter(plan.shards.iter().zip(messages).map(if_busy));
-    let is_worth_it = settings.combine && busy.iter().sum::<u64>() * BUSY_SHARE >= plan.slots;
-    if is_worth_it { busy } else { vec![0; busy.len()] }
+    let dense = Vec::from_iter(plan.shards.iter().zip(messages).map(if_dense));
+    let is_worth_it = settings.combine && dense.iter().sum::<u64>() * DENSE_SHARE >= plan.mirrors;
+    if is_worth_it { dense } else { vec![0; dense.len()] }
 }
 
-/// Puts all of the `broadcast` that does not go by slot in the `outbox`, which needs the shard's outlets unless `by_slot`.
+/// Puts all of the `broadcast` that does not go by mirror in the `outbox`, which needs the shard's send indices unless `by_mirror`.
 pub(super) fn send_rest<P: Program>(
     shard: &Shard,
-    broadcast: &Broadcast<P::Message>,
-    by_slot: bool,
+    broadcast: &OutgoingValues<P::Message>,
+    by_mirror: bool,
     outbox: &mut Outbox<P>,
 ) {
-    let Broadcast { senders, messages, .. } = broadcast;
-    if by_slot {
+    let OutgoingValues { senders, messages, .. } = broadcast;
+    if by_mirror {
         for (hub, message) in shard.hubs.iter().zip(&messages[shard.partition.sender_count..]) {
             if senders.contains(hub.vertex as usize) {
                 outbox.send_from_hub(hub, message.clone());
@@ -50,9 +51,9 @@ pub(super) fn send_rest<P: Program>(
     // Ascending vertices come block by block, though in no order within one.
     let mut places = Vec::<Sender>::new();
     for vertex in senders.members() {
-        let outlet @ Outlet { place, degree } = outbox.outlets[vertex];
+        let send_index @ SendIndex { place, degree } = outbox.send_indices[vertex];
         if degree == HUB {
-            outbox.send_from_hub(shard.hub_at(outlet), messages[place as usize].clone());
+            outbox.send_from_hub(shard.hub_at(send_index), messages[place as usize].clone());
         } else if degree > 0 {
             if places.last().is_some_and(|last| last.number / BLOCK_SENDERS != place as usize / BLOCK_SENDERS)
             {
@@ -64,9 +65,9 @@ pub(super) fn send_rest<P: Program>(
     from_block(&mut places, outbox);
 }
 
-/// By outlet, the messages that were sent.
-pub(super) fn mask<M>(shard: &Shard, outlets: &[Outlet], broadcast: &Broadcast<M>) -> Vec<bool> {
-    let mut mask = vec![false; shard.outlet_places()];
-    broadcast.senders.members().for_each(|vertex| mask[outlets[vertex].place as usize] = true);
+/// By send index, the messages that were sent.
+pub(super) fn mask<M>(shard: &Shard, send_indices: &[SendIndex], broadcast: &OutgoingValues<M>) -> Vec<bool> {
+    let mut mask = vec![false; shard.send_index_places()];
+    broadcast.senders.members().for_each(|vertex| mask[send_indices[vertex].place as usize] = true);
     mask
 }

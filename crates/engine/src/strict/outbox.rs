@@ -1,4 +1,4 @@
-//! What one shard sends in a superstep, other than by slot.
+//! What one shard sends in a superstep, other than by mirror.
 
 use std::cell::OnceCell;
 use std::rc::Rc;
@@ -7,15 +7,15 @@ use lockstep_graph::{EdgeOrder, Numbering, OutEdges, Sender};
 use lockstep_net::Round;
 use lockstep_program::host::{Change, Given, Host, Neighbourhoods, PropertySource};
 use lockstep_program::{Edges, Program, VertexId, combine_all};
-use lockstep_protocol::Trouble;
+use lockstep_protocol::FailureReason;
 
 use super::requests::{Reader, Requests, Responses};
 use crate::change_log::ChangeLog;
 use crate::counting_sort::Grouped;
+use crate::dense::totals::along;
 use crate::in_edges::InEdgeOutbox;
-use crate::plan::shard::{HUB, Hub, Outlet, Shard};
+use crate::plan::shard::{HUB, Hub, SendIndex, Shard};
 use crate::properties::PropertyReader;
-use crate::slots::totals::along;
 use crate::{Caller, Error, Plan, Result, Settings, frames};
 
 /// Addressed messages leave in batches of this size. It is a constant because messages are combined
@@ -27,7 +27,7 @@ pub(super) struct Outbox<'a, P: Program> {
     plan: &'a Plan,
     shard: &'a Shard,
     /// These are the shard's, or none if nothing will be sent to neighbours but from hubs.
-    pub outlets: &'a [Outlet],
+    pub send_indices: &'a [SendIndex],
     round: &'a Round<'a, Error>,
     settings: &'a Settings,
     batch: Vec<(VertexId, P::Message)>,
@@ -47,7 +47,7 @@ pub(super) struct Outbox<'a, P: Program> {
 pub(super) struct Sent<M> {
     /// How many messages were addressed, before combining.
     pub addressed: u64,
-    /// With the hubs' numbers.
+    /// The messages that hubs have sent, each with its hub's number.
     pub from_hubs: Vec<(u32, M)>,
     /// How many messages those will be.
     pub along_hub_edges: u64,
@@ -64,7 +64,7 @@ impl<'a, P: Program> Outbox<'a, P> {
     pub fn new(
         program: &'a P,
         plan: &'a Plan,
-        (shard, outlets): (&'a Shard, &'a [Outlet]),
+        (shard, send_indices): (&'a Shard, &'a [SendIndex]),
         round: &'a Round<'a, Error>,
         settings: &'a Settings,
     ) -> Self {
@@ -72,7 +72,7 @@ impl<'a, P: Program> Outbox<'a, P> {
             program,
             plan,
             shard,
-            outlets,
+            send_indices,
             round,
             settings,
             batch: Vec::new(),
@@ -86,12 +86,12 @@ impl<'a, P: Program> Outbox<'a, P> {
         }
     }
 
-    /// For a shard whose vertices may read `responses`.
+    /// Lets the shard's vertices read these `responses`.
     pub fn with(self, responses: Responses<P::Value>) -> Self {
         Outbox { responses: responses.into_reader(), ..self }
     }
 
-    /// For a shard that has `sent` some already.
+    /// Continues from what the shard has `sent` already.
     pub fn after(self, sent: Sent<P::Message>) -> Self {
         Outbox { sent, ..self }
     }
@@ -110,7 +110,7 @@ impl<'a, P: Program> Outbox<'a, P> {
 
     /// Addresses the message of each of some ascending `senders` to all its neighbours.
     pub fn send_along_edges<'m>(&mut self, senders: &[Sender], message_of: impl Fn(usize) -> &'m P::Message) {
-        let (blocks, may_index) = (&self.shard.partition.own, self.settings.index.is_ok());
+        let (blocks, may_index) = (&self.shard.partition.own, self.settings.has_memory_for_index());
         let order = if self.program.declarations().edges == Edges::Own {
             EdgeOrder::ByTarget
         } else {
@@ -157,10 +157,10 @@ impl<'a, P: Program> Outbox<'a, P> {
         let (mut ids, mut messages) = (Vec::new(), Vec::new());
         // Consecutive partitions of one member share a frame.
         let (mut frame, mut count) = (Vec::new(), 0);
-        let owner_of = |id| self.plan.owners[self.plan.cuts.partition_of(id).index()];
+        let owner_of = |id| self.plan.owners[self.plan.partitioning.partition_of(id).index()];
         while let Some(&(first, _)) = targets.peek() {
-            let partition = self.plan.cuts.partition_of(first);
-            let end = self.plan.cuts.end_of(partition);
+            let partition = self.plan.partitioning.partition_of(first);
+            let end = self.plan.partitioning.end_of(partition);
             while let Some((id, same)) = targets.next_if(|&(id, _)| end.is_none_or(|end| id < end)) {
                 count += same.len() as u64;
                 if self.settings.combine && same.len() > 1 {
@@ -190,7 +190,7 @@ impl<'a, P: Program> Outbox<'a, P> {
 impl<P: Program> Host<P> for Outbox<'_, P> {
     #[inline]
     fn id(&self, vertex: usize) -> VertexId {
-        self.shard.names().get(vertex)
+        self.shard.original_ids().get(vertex)
     }
 
     #[inline]
@@ -250,18 +250,19 @@ impl<P: Program> Host<P> for Outbox<'_, P> {
     }
 
     fn send_to_neighbours(&mut self, vertex: usize, message: P::Message) {
-        let outlet = self.outlets[vertex];
-        if outlet.degree == HUB {
-            self.send_from_hub(self.shard.hub_at(outlet), message);
-        } else if outlet.degree > 0 && self.failure.is_none() {
+        let send_index = self.send_indices[vertex];
+        if send_index.degree == HUB {
+            self.send_from_hub(self.shard.hub_at(send_index), message);
+        } else if send_index.degree > 0 && self.failure.is_none() {
             // Without an index, each of these calls would search a block.
             if let Err(footprint) = self.settings.index {
-                self.failure = Some(Error::Trouble(Trouble::OutOfMemory(footprint)));
+                self.failure = Some(Error::FailureReason(FailureReason::OutOfMemory(footprint)));
                 return;
             }
-            self.send_along_edges(&[Sender { number: outlet.place as usize, degree: outlet.degree }], |_| {
-                &message
-            });
+            self.send_along_edges(
+                &[Sender { number: send_index.place as usize, degree: send_index.degree }],
+                |_| &message,
+            );
         }
     }
 }

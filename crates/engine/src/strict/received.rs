@@ -2,10 +2,10 @@
 
 use std::ops::AddAssign;
 
-/// Of opening an inbox.
+/// What opening an inbox has delivered, and what that cost.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Received {
-    /// As they were before combining.
+    /// Messages are counted as they were before combining.
     pub messages: u64,
     /// For those from hubs and mirrors, in edges.
     pub work: u64,

@@ -19,12 +19,12 @@ use crate::snapshot::Writer;
 use crate::spill::sorter::Pile;
 use crate::{Caller, Error, Plan, Result, Shard, Spill};
 
-/// Those that one shard's vertices make in a superstep.
+/// The requests that one shard's vertices make in a superstep.
 #[derive(Default)]
 pub(super) struct Requests {
     /// Ascending, as vertices are called.
     askers: Vec<u32>,
-    /// For each asker.
+    /// The id that each asker has requested.
     ids: Vec<VertexId>,
 }
 
@@ -60,7 +60,7 @@ impl Asked {
 /// What one shard's vertices asked for in the last superstep.
 #[derive(Default)]
 pub(super) struct Responses<V> {
-    /// Ascending.
+    /// The vertices that have asked, in ascending order.
     askers: Vec<u32>,
     /// For each asker, an index into `values`.
     places: Vec<u32>,
@@ -84,7 +84,7 @@ impl Requests {
         self.ids.push(id);
     }
 
-    /// Gives the responses with their values still to come.
+    /// Returns the responses with their values still to come.
     pub fn send<V: Datum>(
         self,
         from: PartitionId,
@@ -99,8 +99,8 @@ impl Requests {
         let Numbering { distinct, numbers: places, .. } = numbering;
         let mut first = 0;
         while let Some(&id) = distinct.get(first) {
-            let to = plan.cuts.partition_of(id);
-            let count = distinct[first..].partition_point(|&id| plan.cuts.partition_of(id) == to);
+            let to = plan.partitioning.partition_of(id);
+            let count = distinct[first..].partition_point(|&id| plan.partitioning.partition_of(id) == to);
             let frame =
                 frames::requests(to, ReturnAddress { partition: from, first }, &distinct[first..][..count]);
             Caller::waiting(|| round.send(plan.owners[to.index()], count as u64, frame))?;

@@ -13,8 +13,8 @@ use multiversion::multiversion;
 
 use crate::bits::Set;
 use crate::cache::{LINE_BYTES, STREAM_AHEAD_BYTES, prefetch_all, prefetch_past};
-use crate::plan::shard::{Outlet, Shard};
-use crate::slots::outgoing::Broadcast;
+use crate::dense::outgoing::OutgoingValues;
+use crate::plan::shard::{SendIndex, Shard};
 
 /// Fields are looked for in so many of a value's first bytes.
 const SEARCHED_VALUE_BYTES: usize = 64;
@@ -32,7 +32,7 @@ pub(super) struct Rule {
 #[derive(Default)]
 struct Batch {
     vertices: Range<usize>,
-    /// Those among them whose messages went anywhere.
+    /// The vertices of the batch whose messages went anywhere.
     senders: Vec<usize>,
     /// These are their encoded messages.
     predicted: Vec<u8>,
@@ -43,24 +43,24 @@ impl Rule {
     /// `values`.
     pub fn find<V: Datum, M: Datum>(
         shard: &Shard,
-        outlets: &[Outlet],
+        send_indices: &[SendIndex],
         values: &[V],
-        broadcast: &Broadcast<M>,
+        broadcast: &OutgoingValues<M>,
     ) -> Option<Rule> {
         let (mut batch, mut messages) = (Batch::default(), Vec::new());
         let mut holds_in = |rule: Rule, span: Range<usize>| {
-            batch.choose(outlets, &broadcast.senders, span);
-            prefetch_all(&outlets[batch.vertices.clone()], STREAM_AHEAD_BYTES);
+            batch.choose(send_indices, &broadcast.senders, span);
+            prefetch_all(&send_indices[batch.vertices.clone()], STREAM_AHEAD_BYTES);
             prefetch_all(&values[batch.vertices.clone()], STREAM_AHEAD_BYTES);
             let sent = &broadcast.messages[..];
             let message_of = |&vertex: &usize| {
-                let message = &sent[outlets[vertex].place as usize];
+                let message = &sent[send_indices[vertex].place as usize];
                 prefetch_past(message, 4 * LINE_BYTES);
                 message.clone()
             };
             messages.clear();
             messages.extend(batch.senders.iter().map(message_of));
-            batch.predict::<V, M>(rule, shard, outlets, values).is_some()
+            batch.predict::<V, M>(rule, shard, send_indices, values).is_some()
                 && batch.predicted == *M::encoded(&messages)
         };
         let mut rules = (0..SEARCHED_VALUE_BYTES)
@@ -72,20 +72,20 @@ impl Rule {
     pub fn regenerate<V: Datum, M: Datum>(
         self,
         shard: &Shard,
-        outlets: &[Outlet],
+        send_indices: &[SendIndex],
         values: &[V],
         senders: &Set,
-        broadcast: &mut Broadcast<M>,
+        broadcast: &mut OutgoingValues<M>,
     ) -> Option<()> {
         let mut batch = Batch::default();
         broadcast.senders.clear();
-        broadcast.messages.resize_with(shard.outlet_places(), Default::default);
+        broadcast.messages.resize_with(shard.send_index_places(), Default::default);
         for span in senders.spans() {
-            batch.choose(outlets, senders, span);
-            batch.predict::<V, M>(self, shard, outlets, values)?;
+            batch.choose(send_indices, senders, span);
+            batch.predict::<V, M>(self, shard, send_indices, values)?;
             let (mut predicted, mut word) = (&batch.predicted[..], 0);
             for &vertex in &batch.senders {
-                broadcast.messages[outlets[vertex].place as usize] = M::decode(&mut predicted)?;
+                broadcast.messages[send_indices[vertex].place as usize] = M::decode(&mut predicted)?;
                 word |= 1 << (vertex % 64);
             }
             broadcast.senders.insert_word(batch.vertices.start / 64, word);
@@ -105,13 +105,13 @@ impl Rule {
 
 impl Batch {
     /// `span` is one of those of the `senders`.
-    fn choose(&mut self, outlets: &[Outlet], senders: &Set, span: Range<usize>) {
-        let mut word = senders.word(span.start / 64) & with_edges(outlets, span.start / 64);
+    fn choose(&mut self, send_indices: &[SendIndex], senders: &Set, span: Range<usize>) {
+        let mut word = senders.word(span.start / 64) & with_edges(send_indices, span.start / 64);
         self.senders.resize(word.count_ones() as usize, 0);
         for sender in &mut self.senders {
             (*sender, word) = (span.start + word.trailing_zeros() as usize, word & (word - 1));
         }
-        self.vertices = span.start..span.end.min(outlets.len());
+        self.vertices = span.start..span.end.min(send_indices.len());
     }
 
     /// Leaves the senders' encoded messages in `predicted`. They depend only on the arguments, so a prediction that was
@@ -120,7 +120,7 @@ impl Batch {
         &mut self,
         rule: Rule,
         shard: &Shard,
-        outlets: &[Outlet],
+        send_indices: &[SendIndex],
         values: &[V],
     ) -> Option<()> {
         let encoded = V::encoded(&values[self.vertices.clone()]);
@@ -135,7 +135,7 @@ impl Batch {
             let field = &values[(vertex - first) * value_bytes + rule.offset..][..size_of::<M>()];
             if rule.divides {
                 let share = f64::from_le_bytes(field.try_into().ok()?)
-                    / shard.out_degree(outlets[vertex]).cast_signed() as f64;
+                    / shard.out_degree(send_indices[vertex]).cast_signed() as f64;
                 // Only the bits of a NaN could differ on the processor that restores it.
                 predicted.copy_from_slice(&(!share.is_nan()).then_some(share)?.to_le_bytes());
             } else {
@@ -147,17 +147,18 @@ impl Batch {
 }
 
 /// Returns whether all of the shard's vertices that have edges are among the `senders`.
-pub(super) fn have_all_sent(outlets: &[Outlet], senders: &Set) -> bool {
-    senders.len() == outlets.len()
-        || (0..outlets.len().div_ceil(64)).all(|word| with_edges(outlets, word) & !senders.word(word) == 0)
+pub(super) fn have_all_sent(send_indices: &[SendIndex], senders: &Set) -> bool {
+    senders.len() == send_indices.len()
+        || (0..send_indices.len().div_ceil(64))
+            .all(|word| with_edges(send_indices, word) & !senders.word(word) == 0)
 }
 
 /// Returns a bit for each vertex of that `word` that has edges.
 #[multiversion(targets("x86_64+avx2"))]
-fn with_edges(outlets: &[Outlet], word: usize) -> u64 {
-    let (outlets, mut bits) = (&outlets[word * 64..outlets.len().min(word * 64 + 64)], 0);
-    for (bit, outlet) in outlets.iter().enumerate() {
-        bits |= u64::from(outlet.degree > 0) << bit;
+fn with_edges(send_indices: &[SendIndex], word: usize) -> u64 {
+    let (send_indices, mut bits) = (&send_indices[word * 64..send_indices.len().min(word * 64 + 64)], 0);
+    for (bit, send_index) in send_indices.iter().enumerate() {
+        bits |= u64::from(send_index.degree > 0) << bit;
     }
     bits
 }

@@ -5,9 +5,9 @@ use lockstep_program::{Datum, Program, host};
 use parking_lot::Mutex;
 
 use super::requests::Asked;
-use super::state::State;
+use super::state::ShardState;
 use super::unknown_ids::UnknownIds;
-use crate::{Caller, Chore, Error, Plan, Result, frames, parallel_chores};
+use crate::{CallScope, Caller, Error, Plan, Result, frames, parallel_calls};
 
 /// The second round. Answers the `requests` that came for each shard in the first, and fills in the
 /// responses that this member's shards wait for. If unknown ids are dropped, a flag says whether each has a value.
@@ -16,7 +16,7 @@ pub(super) fn respond<P: Program>(
     plan: &Plan,
     requests: Vec<Asked>,
     unknown_ids: UnknownIds,
-    states: &mut [State<P>],
+    states: &mut [ShardState<P>],
 ) -> Result<Cost> {
     let (values, awaited): (Vec<&[P::Value]>, Vec<_>) = states
         .iter_mut()
@@ -38,11 +38,11 @@ pub(super) fn respond<P: Program>(
         Some(())
     };
     let receive = |_, count, frame: Vec<u8>| {
-        Chore::Data.run(|| fill(&frame, count as usize)).ok_or_else(Error::malformed_frame)
+        CallScope::Data.run(|| fill(&frame, count as usize)).ok_or_else(Error::malformed_frame)
     };
     let round = mesh.round(&receive);
     // A shard at a time, so that its ids and values stay in cache.
-    parallel_chores(plan.shards.iter().zip(values).zip(requests), |(), ((shard, values), requests)| {
+    parallel_calls(plan.shards.iter().zip(values).zip(requests), |(), ((shard, values), requests)| {
         requests.read(|frame| {
             let (from, ids) = frames::open_requests(frame).ok_or_else(Error::malformed_frame)?;
             let (mut frame, mut vertex) = (frames::responses(from, ids.len() * size_of::<P::Value>()), 0);
@@ -62,8 +62,8 @@ pub(super) fn respond<P: Program>(
             Caller::waiting(|| round.send(*asker, ids.len() as u64, frame))
         })
     })?;
-    let (crossing, _) = round.turn(())?;
-    let cost = crossing.finish(())?.1;
+    let (second_hop, _) = round.turn(())?;
+    let cost = second_hop.finish(())?.1;
     for (responses, unknown) in awaited.into_iter().map(Mutex::into_inner) {
         responses.strike_off(unknown);
     }

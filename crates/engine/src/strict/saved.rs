@@ -1,4 +1,4 @@
-//! A shard's [`State`] as a snapshot has it. The blocks have values, flags and responses, and then either the
+//! A shard's [`ShardState`] as a snapshot has it. The blocks have values, flags and responses, and then either the
 //! combined messages that wait, or the [`Rule`] by which those that were sent are regenerated. Uncombined messages that
 //! wait are in the other pieces.
 
@@ -9,28 +9,28 @@ use lockstep_program::{Combiner, Datum, Program};
 use super::inbox::Waiting;
 use super::requests::Responses;
 use super::resend::Rule;
-use super::state::State;
+use super::state::ShardState;
 use crate::bits::{self, Set};
-use crate::plan::shard::Outlet;
-use crate::slots::outgoing::Broadcast;
+use crate::dense::outgoing::OutgoingValues;
+use crate::plan::shard::SendIndex;
 use crate::snapshot::{Writer, read_shard, take_values};
 use crate::spill::sorter::{Run, Sorter};
-use crate::{Chore, Plan, ReadPieces, Result, Shard, Spill, parallel_map};
+use crate::{CallScope, Plan, ReadPieces, Result, Shard, Spill, parallel_map};
 
 /// The byte after the responses says which of the two follows.
 const INBOX: u8 = 0;
 const RULE: u8 = 1;
 
 /// The inbox must be open.
-pub(super) fn put_with_inbox<P: Program>(state: &State<P>, writer: &mut Writer) -> Vec<Arc<Run>> {
-    let mail = &state.inbox.mail;
+pub(super) fn put_with_inbox<P: Program>(state: &ShardState<P>, writer: &mut Writer) -> Vec<Arc<Run>> {
+    let has_message = &state.inbox.has_message;
     put_vertices(state, writer, |out| {
         out.push(INBOX);
-        mail.put(state.values.len(), out);
+        has_message.put(state.values.len(), out);
     });
     match &state.inbox.messages {
         Waiting::Combined(combined) => {
-            writer.put_each(mail.ascending().map(|vertex| &combined[vertex]));
+            writer.put_each(has_message.ascending().map(|vertex| &combined[vertex]));
             Vec::new()
         }
         Waiting::Singly(runs) => runs.clone(),
@@ -40,7 +40,7 @@ pub(super) fn put_with_inbox<P: Program>(state: &State<P>, writer: &mut Writer) 
 /// The `rule` must hold for all that the `senders` have just sent. `have_all_sent` tells whether they include every vertex with edges.
 pub(super) fn put_with_rule<P: Program>(
     shard: &Shard,
-    state: &State<P>,
+    state: &ShardState<P>,
     (rule, have_all_sent): (Rule, bool),
     senders: &Set,
     writer: &mut Writer,
@@ -54,7 +54,7 @@ pub(super) fn put_with_rule<P: Program>(
     });
 }
 
-fn put_vertices<P: Program>(state: &State<P>, writer: &mut Writer, put_rest: impl FnOnce(&mut Vec<u8>)) {
+fn put_vertices<P: Program>(state: &ShardState<P>, writer: &mut Writer, put_rest: impl FnOnce(&mut Vec<u8>)) {
     writer.put_values(&state.values);
     let put_flags = |out: &mut Vec<u8>| {
         state.awake.put(state.values.len(), out);
@@ -76,11 +76,11 @@ pub(super) fn restore<P: Program>(
     read: &ReadPieces,
     plan: &Plan,
     spill: &Arc<Spill>,
-    states: &mut [State<P>],
-    broadcasts: &mut [Broadcast<P::Message>],
+    states: &mut [ShardState<P>],
+    broadcasts: &mut [OutgoingValues<P::Message>],
 ) -> Result<()> {
     parallel_map(plan.shards.iter().zip(states).zip(broadcasts), |buffer, ((shard, state), broadcast)| {
-        let outlets = shard.read_outlets(buffer)?;
+        let send_indices = shard.read_send_indices(buffer)?;
         let mut sorter = Sorter::new(spill, plan.shards.len());
         let take_page = |mut page: &[u8]| {
             while !page.is_empty() {
@@ -95,11 +95,11 @@ pub(super) fn restore<P: Program>(
         read_shard(
             read,
             shard,
-            |input| restore_vertices(input, shard, outlets, state, broadcast),
+            |input| restore_vertices(input, shard, send_indices, state, broadcast),
             take_page,
         )?;
         if let Waiting::Singly(runs) = &mut state.inbox.messages {
-            *runs = Chore::Data.run(|| sorter.finish())?;
+            *runs = CallScope::Data.run(|| sorter.finish())?;
         }
         Ok(())
     })
@@ -109,9 +109,9 @@ pub(super) fn restore<P: Program>(
 fn restore_vertices<P: Program>(
     mut input: &[u8],
     shard: &Shard,
-    outlets: &[Outlet],
-    state: &mut State<P>,
-    broadcast: &mut Broadcast<P::Message>,
+    send_indices: &[SendIndex],
+    state: &mut ShardState<P>,
+    broadcast: &mut OutgoingValues<P::Message>,
 ) -> Option<()> {
     let (input, vertices) = (&mut input, shard.ids.len());
     take_values(input, &mut state.values)?;
@@ -119,20 +119,20 @@ fn restore_vertices<P: Program>(
     state.responses = Responses::take(input)?;
     match u8::decode(input)? {
         INBOX => {
-            state.inbox.mail = Set::take(vertices, input)?;
+            state.inbox.has_message = Set::take(vertices, input)?;
             if let Waiting::Combined(combined) = &mut state.inbox.messages
-                && !state.inbox.mail.is_empty()
+                && !state.inbox.has_message.is_empty()
             {
                 broadcast.messages = Vec::new();
                 combined.resize(vertices, P::Combiner::empty());
-                for vertex in state.inbox.mail.ascending() {
+                for vertex in state.inbox.has_message.ascending() {
                     combined[vertex] = Datum::decode(input)?;
                 }
             }
         }
         RULE => Rule::take(input)?.regenerate(
             shard,
-            outlets,
+            send_indices,
             &state.values,
             &Set::take(vertices, input)?,
             broadcast,

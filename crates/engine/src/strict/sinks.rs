@@ -6,7 +6,7 @@
 //! would carry into one message to one sink. A shard also calls only two of its sinks: one with all messages that any of
 //! them has, and one without messages, which stands for the rest.
 //!
-//! Invariant: a receiver does not depend on whether a sender has lumped. So hubs, quiet supersteps, and attempts whose plans
+//! Invariant: a receiver does not depend on whether a sender has lumped. So hubs, sparse supersteps, and attempts whose plans
 //! have no lane for sinks need no special case.
 
 use lockstep_net::Round;
@@ -24,7 +24,7 @@ const STRETCH_SENDERS: usize = 1 << 15;
 const SIDE_BY_SIDE: usize = 8;
 const DEGREES: usize = 1 << u8::BITS;
 
-/// In which supersteps a program's sinks are lumped. The number is the first whose aggregate is of the sinks one by one.
+/// Says in which supersteps a program's sinks are lumped. The number is the first whose aggregate is of the sinks one by one.
 #[derive(Clone, Copy)]
 pub(super) struct Schedule(pub u64);
 
@@ -101,7 +101,7 @@ pub(super) fn send_lump<P: Program>(
     for (degree, message) in (0..).zip(by_degree).chain(large) {
         P::Combiner::combine(&mut total, repeat::<_, P::Combiner>(message, degree.into()));
     }
-    let partition = plan.cuts.partition_of(*addressee);
+    let partition = plan.partitioning.partition_of(*addressee);
     let frame = frames::addressed(partition, &[*addressee], &[total]);
     Caller::waiting(|| round.send(plan.owners[partition.index()], degrees.sum, frame))
 }
@@ -132,9 +132,9 @@ pub(super) fn compute<P: Program>(
 ) -> Result<Computed<P>> {
     let has_halted = || Error::fatal("a sink voted to halt while the program lumps its sinks");
     let (count, mut active_sinks) = (bits::count(sinks), Vec::with_capacity(active.len()));
-    for (word, is_awake, has_mail) in &mut active {
-        active_sinks.push((*word, *is_awake & sinks[*word], *has_mail & sinks[*word]));
-        (*is_awake, *has_mail) = (*is_awake & !sinks[*word], *has_mail & !sinks[*word]);
+    for (word, is_awake, has_messages) in &mut active {
+        active_sinks.push((*word, *is_awake & sinks[*word], *has_messages & sinks[*word]));
+        (*is_awake, *has_messages) = (*is_awake & !sinks[*word], *has_messages & !sinks[*word]);
     }
     if active_sinks.iter().map(|it| u64::from(it.1.count_ones())).sum::<u64>() != count {
         return Err(has_halted());
@@ -142,9 +142,9 @@ pub(super) fn compute<P: Program>(
     let mut computed = call(&active, combined, awake);
 
     let mut lump = None;
-    for &(word, _, has_mail) in active_sinks.iter().filter(|it| it.2 != 0) {
+    for &(word, _, has_messages) in active_sinks.iter().filter(|it| it.2 != 0) {
         let mut of_word = P::Combiner::empty();
-        for bit in bits::ones(has_mail) {
+        for bit in bits::ones(has_messages) {
             let message = &mut combined[word * 64 + bit];
             P::Combiner::combine(&mut of_word, message.clone());
             if lumping == Lumping::Only {
@@ -154,9 +154,9 @@ pub(super) fn compute<P: Program>(
         P::Combiner::combine(lump.get_or_insert_with(P::Combiner::empty), of_word);
     }
     for (sink, (message, copies)) in bits::members(sinks).zip([(lump, 1), (None, count.saturating_sub(1))]) {
-        let (bit, has_mail) = (1 << (sink % 64), u64::from(message.is_some()));
+        let (bit, has_messages) = (1 << (sink % 64), u64::from(message.is_some()));
         let own = std::mem::replace(&mut combined[sink], message.unwrap_or_else(P::Combiner::empty));
-        let aggregate = call(&[(sink / 64, bit, bit * has_mail)], combined, awake).aggregate;
+        let aggregate = call(&[(sink / 64, bit, bit * has_messages)], combined, awake).aggregate;
         combined[sink] = own;
         if !awake.contains(sink) {
             return Err(has_halted());

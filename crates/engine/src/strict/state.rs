@@ -13,10 +13,10 @@ use super::sinks::{self, Lumping};
 use crate::bits::Set;
 use crate::cache::{LINE_BYTES, STREAM_AHEAD_BYTES, prefetch_all, prefetch_past};
 use crate::change_log::ChangeLog;
+use crate::dense::outgoing::OutgoingValues;
 use crate::in_edges::InEdgeOutbox;
 use crate::partition::EdgeReader;
-use crate::plan::shard::{HUB, Outlet, Shard};
-use crate::slots::outgoing::Broadcast;
+use crate::plan::shard::{HUB, SendIndex, Shard};
 use crate::spill::sorter::Merge;
 use crate::{Caller, Result, bits};
 
@@ -24,7 +24,7 @@ use crate::{Caller, Result, bits};
 const DENSE_WORD_VERTICES: u32 = 8;
 
 /// All that a checkpoint holds of a shard.
-pub(super) struct State<P: Program> {
+pub(super) struct ShardState<P: Program> {
     pub values: Vec<P::Value>,
     /// The vertices that have not voted to halt.
     pub awake: Set,
@@ -34,10 +34,10 @@ pub(super) struct State<P: Program> {
     pub changes: ChangeLog,
 }
 
-impl<P: Program> State<P> {
-    pub fn new(shard: &Shard, combine: bool) -> State<P> {
+impl<P: Program> ShardState<P> {
+    pub fn new(shard: &Shard, combine: bool) -> ShardState<P> {
         let vertices = shard.ids.len();
-        State {
+        ShardState {
             values: vec![P::Value::default(); vertices],
             awake: bits::all(vertices).into(),
             inbox: Inbox::new(vertices, combine),
@@ -48,7 +48,7 @@ impl<P: Program> State<P> {
 
     /// Returns whether any vertex will be called, once the inbox is open.
     pub fn has_active(&self) -> bool {
-        !self.awake.is_empty() || !self.inbox.mail.is_empty()
+        !self.awake.is_empty() || !self.inbox.has_message.is_empty()
     }
 
     /// Calls the program for each active vertex, which empties the opened inbox. Messages to all neighbours are
@@ -58,13 +58,13 @@ impl<P: Program> State<P> {
         program: &P,
         superstep: &Superstep<P>,
         (shard, lumping): (&Shard, Option<Lumping>),
-        broadcast: &mut Broadcast<P::Message>,
+        broadcast: &mut OutgoingValues<P::Message>,
         outbox: &mut Outbox<P>,
         caller: &Caller,
     ) -> Result<Computed<P>> {
         broadcast.senders.clear();
-        let active = self.awake.drain_with(&mut self.inbox.mail);
-        let (values, Broadcast { senders, messages: outgoing, .. }) = (&mut self.values, broadcast);
+        let active = self.awake.drain_with(&mut self.inbox.has_message);
+        let (values, OutgoingValues { senders, messages: outgoing, .. }) = (&mut self.values, broadcast);
         match &mut self.inbox.messages {
             Waiting::Combined(combined) => {
                 let mut call = |active: &[Active], combined: &mut [P::Message], awake: &mut Set| {
@@ -75,9 +75,9 @@ impl<P: Program> State<P> {
                         Vertices { values, active, awake, senders, outgoing, caller },
                         outbox,
                         #[inline(always)]
-                        move |program, call, has_mail| {
+                        move |program, call, has_messages| {
                             let message = std::mem::replace(&mut combined[call.vertex], P::Combiner::empty());
-                            call.run_combined(program, message, has_mail)
+                            call.run_combined(program, message, has_messages)
                         },
                     )
                 };
@@ -114,16 +114,16 @@ struct Vertices<'a, P: Program> {
 }
 
 /// Returns the `active` vertices whose edges lie in a `block`.
-fn active_senders(active: &[Active], outlets: &[Outlet], block: usize) -> Vec<Sender> {
-    let vertices = active
-        .iter()
-        .flat_map(|&(word, awake, mail)| bits::ones(awake | mail).map(move |bit| word * 64 + bit));
-    let senders =
-        vertices.map(|it| Sender { number: outlets[it].place as usize, degree: outlets[it].degree });
+fn active_senders(active: &[Active], send_indices: &[SendIndex], block: usize) -> Vec<Sender> {
+    let vertices = active.iter().flat_map(|&(word, awake, has_message)| {
+        bits::ones(awake | has_message).map(move |bit| word * 64 + bit)
+    });
+    let senders = vertices
+        .map(|it| Sender { number: send_indices[it].place as usize, degree: send_indices[it].degree });
     senders.filter(|it| ![0, HUB].contains(&it.degree) && it.number / BLOCK_SENDERS == block).collect()
 }
 
-/// The per-vertex loop. `run` makes each call, told whether its vertex has mail. Flags gather in a
+/// The per-vertex loop. `run` makes each call, told whether its vertex has messages. Flags gather in a
 /// register for 64 vertices at a time, and so does the aggregate, which also keeps its rounding small.
 ///
 /// `program` and `superstep` are arguments in their own right because the compiler then knows that they
@@ -140,27 +140,27 @@ fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
 ) -> Computed<P> {
     let Vertices { values, active, awake, senders, outgoing, caller } = vertices;
     let vertex_count = if active.is_empty() { 0 } else { values.len() };
-    let (outlets, values) = (&outbox.outlets[..vertex_count], &mut values[..vertex_count]);
-    let active_in = move |block| active_senders(active, outlets, block);
+    let (send_indices, values) = (&outbox.send_indices[..vertex_count], &mut values[..vertex_count]);
+    let active_in = move |block| active_senders(active, send_indices, block);
     let edges = &EdgeReader::new(&shard.partition.own, &active_in);
     let in_edges = &outbox.in_edges.as_ref().map(InEdgeOutbox::reader);
     let (mut total, mut calls, mut to_neighbours) = (P::Aggregator::identity(), 0, 0);
-    for &(word, was_awake, mail) in active {
+    for &(word, was_awake, has_message) in active {
         let (mut aggregate, mut halted, mut silent) = (P::Aggregator::identity(), 0, 0);
-        if (mail | was_awake).count_ones() >= DENSE_WORD_VERTICES {
+        if (has_message | was_awake).count_ones() >= DENSE_WORD_VERTICES {
             let vertices = word * 64..values.len().min((word + 1) * 64);
             prefetch_all(&values[vertices.clone()], STREAM_AHEAD_BYTES);
-            prefetch_all(&outlets[vertices], STREAM_AHEAD_BYTES);
+            prefetch_all(&send_indices[vertices], STREAM_AHEAD_BYTES);
         }
-        for bit in bits::ones(mail | was_awake) {
+        for bit in bits::ones(has_message | was_awake) {
             let vertex = word * 64 + bit;
             caller.turn_to(vertex);
-            let outlet = outlets[vertex];
-            let (out_degree, block_degree) = match outlet.degree {
+            let send_index = send_indices[vertex];
+            let (out_degree, block_degree) = match send_index.degree {
                 // The mask changes no degree. It lets a program convert one to a float in a single instruction.
                 HUB => {
                     std::hint::cold_path();
-                    (shard.hub_at(outlet).degree & i64::MAX as u64, 0)
+                    (shard.hub_at(send_index).degree & i64::MAX as u64, 0)
                 }
                 degree => (degree.into(), degree.into()),
             };
@@ -168,28 +168,30 @@ fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
             let edge = &move |nth| {
                 let (target, weight) = match in_edges {
                     Some(lists) if nth >= out_degree => lists.edge(vertex, nth - out_degree),
-                    Some(lists) if outlet.degree == HUB => lists
-                        .edge(shard.ids.len() + outlet.place as usize - shard.partition.sender_count, nth),
-                    _ => edges.out_edge(outlet.place as usize, nth as usize),
+                    Some(lists) if send_index.degree == HUB => lists.edge(
+                        shard.ids.len() + send_index.place as usize - shard.partition.sender_count,
+                        nth,
+                    ),
+                    _ => edges.out_edge(send_index.place as usize, nth as usize),
                 };
                 Edge { target, weight }
             };
             let call =
                 Call { superstep, host: outbox, vertex, out_degree, edge, value, aggregate: &mut aggregate };
-            let outcome = run(program, call, mail >> bit & 1 == 1);
+            let outcome = run(program, call, has_message >> bit & 1 == 1);
             halted |= u64::from(outcome.halted) << bit;
             if let Some(message) = outcome.to_neighbours {
                 // Senders of like degree have consecutive places, so the later ones' lines can be fetched early.
-                prefetch_past(&outgoing[outlet.place as usize], 4 * LINE_BYTES);
-                outgoing[outlet.place as usize] = message;
+                prefetch_past(&outgoing[send_index.place as usize], 4 * LINE_BYTES);
+                outgoing[send_index.place as usize] = message;
                 to_neighbours += block_degree;
             } else {
                 silent |= 1 << bit;
             }
         }
-        awake.insert_word(word, (mail | was_awake) & !halted);
-        senders.insert_word(word, (mail | was_awake) & !silent);
-        calls += u64::from((mail | was_awake).count_ones());
+        awake.insert_word(word, (has_message | was_awake) & !halted);
+        senders.insert_word(word, (has_message | was_awake) & !silent);
+        calls += u64::from((has_message | was_awake).count_ones());
         P::Aggregator::fold(&mut total, aggregate);
     }
     Computed { aggregate: total, calls, any_awake: !awake.is_empty(), to_neighbours }

@@ -13,15 +13,15 @@ use lockstep_net::{Cost, Mesh};
 use lockstep_program::host::Neighbourhoods;
 use lockstep_program::{Datum, Program};
 
-use super::state::State;
-use crate::mirrors::{Mirrors, Published};
-use crate::{Chore, Error, Page, PageBuffer, PageKind, Plan, Reservation, Result, Shard, parallel_map};
+use super::state::ShardState;
+use crate::mirrors::{MirrorIndex, Published};
+use crate::{CallScope, Error, Page, PageBuffer, PageKind, Plan, Reservation, Result, Shard, parallel_map};
 
 /// While the shards' mirrors are merged, each has its id and its new number.
 const MERGING_BYTES: usize = 12;
 
 pub(super) struct Views {
-    mirrors: Mirrors,
+    mirrors: MirrorIndex,
     by_shard: Vec<PagedEdges>,
     /// These are the ids of the shared mirrors, to which the first shard has subscribed.
     shared: Option<(Arc<Vec<u64>>, Reservation)>,
@@ -65,7 +65,7 @@ impl Views {
             (Some(_), _) => Ok(()),
         };
         let keep = |_, it: &mut Numbering| Ok(room.as_ref().map(|_| std::mem::take(it)));
-        let (mirrors, kept) = Mirrors::subscribe(mesh, plan, list, keep, |_| Error::malformed_frame())?;
+        let (mirrors, kept) = MirrorIndex::subscribe(mesh, plan, list, keep, |_| Error::malformed_frame())?;
         let Some((merged, room)) = kept.into_iter().next().flatten().zip(room) else {
             return Ok(Views { mirrors, by_shard, shared: None });
         };
@@ -87,7 +87,7 @@ impl Views {
         mesh: &Mesh,
         plan: &Plan,
         program: &P,
-        states: &[State<P>],
+        states: &[ShardState<P>],
     ) -> Result<(Vec<ShardViews<P::Message>>, Cost)> {
         let (mut published, cost) = self.mirrors.publish(mesh, plan, |shard, vertices, out| {
             let values = &states[shard].values;
@@ -97,7 +97,7 @@ impl Views {
             return Ok((published.into_iter().map(ShardViews::Own).collect(), cost));
         };
         let mut views = Arc::default();
-        Chore::Data.run(|| published.swap_remove(0).read(Arc::make_mut(&mut views)))?;
+        CallScope::Data.run(|| published.swap_remove(0).read(Arc::make_mut(&mut views)))?;
         Ok((states.iter().map(|_| ShardViews::Shared(ids.clone(), views.clone())).collect(), cost))
     }
 
@@ -135,10 +135,10 @@ fn copy<T: Pod>(page: &Page, into: &mut Vec<T>) -> Result<()> {
 /// Lists the shard's edges by source, and then by target. The `numbering` is that of its rows' targets.
 fn transpose(plan: &Plan, shard: &Shard, numbering: &Numbering) -> Result<PagedEdges> {
     let buffer = &mut PageBuffer::default();
-    let (mut bounds, mut cursors, mut edges) = (vec![0u32], vec![0; shard.outlet_places()], 0);
-    for outlet in shard.read_outlets(buffer)? {
-        cursors[outlet.place as usize] = edges;
-        edges += outlet.degree;
+    let (mut bounds, mut cursors, mut edges) = (vec![0u32], vec![0; shard.send_index_places()], 0);
+    for send_index in shard.read_send_indices(buffer)? {
+        cursors[send_index.place as usize] = edges;
+        edges += send_index.degree;
         bounds.push(edges);
     }
     let (mut mirrors, mut weights, mut numbers) = (vec![0; edges as usize], vec![], numbering.numbers.iter());

@@ -213,6 +213,9 @@ fn a_change_that_makes_no_sense_fails_the_job_as_it_does_the_harness() {
         let in_harness = lockstep_program::Harness::new(Once(program.0)).weighted_edges(graph()).run();
         assert!(in_harness.is_err_and(|it| it.contains(why)));
         let error = THREE.run(program, &graph()).err();
-        assert!(matches!(&error, Some(Error::Trouble(Trouble::Fatal(it))) if it.contains(why)), "{error:?}");
+        assert!(
+            matches!(&error, Some(Error::FailureReason(FailureReason::Fatal(it))) if it.contains(why)),
+            "{error:?}"
+        );
     }
 }

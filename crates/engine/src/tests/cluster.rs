@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use lockstep_graph::{Alone, Chunk, Cuts, Names, Packed, Partition, Renumbering};
+use lockstep_graph::{Alone, Chunk, OriginalIds, Packed, Partition, Partitioning, Renumbering};
 use lockstep_net::Mesh;
 use lockstep_program::{Column, Edges, Number, Program, Weights};
 use lockstep_protocol::{Exchange, Footprint, PartitionId, Rank, Totals};
@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use super::loader::PlainLoader;
 use super::snapshot::Snapshot;
 use crate::{
-    AnyProgram, Compression, InitialValues, Links, PagedPartition, Pager, Plan, PlanRoom, PropertyTable,
-    Result, Settings, Shard, Spill, Traits, VertexList, erase,
+    AnyProgram, Compression, InitialValues, Links, PagedPartition, Pager, Plan, PlanRoom, ProgramInfo,
+    PropertyTable, Result, Settings, Shard, Spill, VertexList, erase,
 };
 
 const PARTITIONS: u32 = 12;
@@ -100,9 +100,9 @@ impl Cluster<'_> {
 
     /// Not generic, or it would be compiled again for each of the tests' programs.
     pub fn run_erased(self, program: Arc<dyn AnyProgram>, edges: &[Edge]) -> Result<Outcome> {
-        let (cuts, partitions) = partition_for(&program.traits(), edges, self.renumbering);
-        let combine = self.combine && program.traits().has_combiner;
-        let settle = combine && !self.strict && program.traits().any_order;
+        let (partitioning, partitions) = partition_for(&program.program_info(), edges, self.renumbering);
+        let combine = self.combine && program.program_info().has_combiner;
+        let settle = combine && !self.strict && program.program_info().any_order;
         let owners: Vec<Rank> =
             (0..PARTITIONS).map(|partition| Rank(partition * self.members as u32 / PARTITIONS)).collect();
         let scratch = tempfile::tempdir().unwrap();
@@ -111,38 +111,43 @@ impl Cluster<'_> {
         let member = |mesh: &Mesh| {
             let pager = Pager::new(scratch.path().into());
             pager.allow(self.page_bytes)?;
-            let own = paged(std::mem::take(&mut *by_rank[mesh.rank().index()].lock()), &cuts, &pager);
+            let own = paged(std::mem::take(&mut *by_rank[mesh.rank().index()].lock()), &partitioning, &pager);
             let room = PlanRoom { pager, working_bytes: 1 << 30, wave_rows: self.wave_rows };
-            let (cuts, owners) = (cuts.clone(), owners.clone());
-            let (contracts, mut links) = (program.traits().contracts, Links::default());
+            let (partitioning, owners) = (partitioning.clone(), owners.clone());
+            let (contracts, mut links) = (program.program_info().contracts, Links::default());
             let mut plan = match self.vertex_lists {
                 _ if contracts => {
                     let listed;
                     (listed, links) = contract(
-                        crate::Exchange { mesh, cuts: &cuts, owners: &owners, pager: &room.pager },
+                        crate::Exchange {
+                            mesh,
+                            partitioning: &partitioning,
+                            owners: &owners,
+                            pager: &room.pager,
+                        },
                         edges,
                     )?;
                     Plan::agree_on_listed(
                         mesh,
-                        cuts.clone(),
+                        partitioning.clone(),
                         owners,
-                        paged(listed, &cuts, &room.pager),
+                        paged(listed, &partitioning, &room.pager),
                         &room.pager,
                     )?
                 }
-                None => Plan::agree(mesh, cuts, owners, own, combine && !settle, &room)?,
+                None => Plan::agree(mesh, partitioning, owners, own, combine && !settle, &room)?,
                 Some(lists) => {
                     let decode = |(id, partition): (PartitionId, _)| {
                         VertexList::decode(
                             id,
                             &lists[&id],
                             id.0.is_multiple_of(2).then_some(partition),
-                            &cuts,
+                            &partitioning,
                             &room.pager,
                         )
                     };
                     let lists = own.into_iter().map(decode).collect::<Result<_>>()?;
-                    Plan::agree_on_vertex_lists(mesh, cuts, owners, lists, &room.pager)?
+                    Plan::agree_on_vertex_lists(mesh, partitioning, owners, lists, &room.pager)?
                 }
             };
             plan.set_sinks_apart(mesh, if self.sets_sinks_apart { u64::MAX } else { 0 })?;
@@ -168,7 +173,7 @@ impl Cluster<'_> {
                 )?;
                 plan.properties.get_or_init(|| Arc::new([PropertyTable::default(), of_edges]));
             }
-            let values_of = |shard: &Shard| shard.names().iter().map(self.initial).collect();
+            let values_of = |shard: &Shard| shard.original_ids().iter().map(self.initial).collect();
             let initial = InitialValues {
                 by_shard: plan.shards.iter().map(values_of).collect(),
                 ..InitialValues::default()
@@ -184,7 +189,7 @@ impl Cluster<'_> {
                     initial,
                     links,
                     loader: Some(Box::new(PlainLoader {
-                        traits: program.traits(),
+                        program_info: program.program_info(),
                         owners: plan.owners.clone(),
                         room: room.clone(),
                         combine,
@@ -209,11 +214,11 @@ impl Cluster<'_> {
                 Ok(())
             })?;
             let has_values =
-                computation.position().finished || !(contracts || program.traits().changes_graph);
+                computation.position().finished || !(contracts || program.program_info().changes_graph);
             let shards = plan.shards.iter().enumerate().filter(|_| has_values);
             let values = shards.flat_map(|(index, shard)| {
                 shard
-                    .names()
+                    .original_ids()
                     .iter()
                     .zip(bits(computation.results(index, 0..shard.ids.len()).columns.remove(self.column).1))
             });
@@ -285,42 +290,45 @@ pub fn bits(column: Column) -> Vec<u64> {
 
 pub fn paged(
     partitions: Vec<(PartitionId, Partition)>,
-    cuts: &Cuts,
+    partitioning: &Partitioning,
     pager: &Arc<Pager>,
 ) -> Vec<(PartitionId, Arc<PagedPartition>)> {
     partitions
         .into_iter()
-        .map(|(id, partition)| (id, Arc::new(PagedPartition::new(partition, cuts, pager).unwrap())))
+        .map(|(id, partition)| (id, Arc::new(PagedPartition::new(partition, partitioning, pager).unwrap())))
         .collect()
 }
 
 pub fn partition<P: Program>(
     edges: &[Edge],
     renumbering: fn(PartitionId) -> Option<Renumbering>,
-) -> (Arc<Cuts>, Vec<(PartitionId, Partition)>) {
-    partition_for(&Traits::of::<P>(), edges, renumbering)
+) -> (Arc<Partitioning>, Vec<(PartitionId, Partition)>) {
+    partition_for(&ProgramInfo::of::<P>(), edges, renumbering)
 }
 
 fn partition_for(
-    traits: &Traits,
+    program_info: &ProgramInfo,
     edges: &[Edge],
     renumbering: fn(PartitionId) -> Option<Renumbering>,
-) -> (Arc<Cuts>, Vec<(PartitionId, Partition)>) {
+) -> (Arc<Partitioning>, Vec<(PartitionId, Partition)>) {
     let (sources, targets, weights) = edges.iter().copied().collect();
     let mut chunk = Chunk { sources, targets, weights, vertices: Vec::new() };
-    chunk.weights.retain(|_| traits.weights != Weights::Ignored);
-    if traits.edges == Edges::Both {
+    chunk.weights.retain(|_| program_info.weights != Weights::Ignored);
+    if program_info.edges == Edges::Both {
         chunk.add_reversed();
     }
-    let cuts = Alone::cut(&chunk, 1, PARTITIONS, traits.allows_split_hubs());
+    let partitioning = Alone::cut(&chunk, 1, PARTITIONS, program_info.allows_split_hubs());
     let ids: BTreeSet<u64> = chunk.sources.iter().chain(&chunk.targets).copied().collect();
     let name = |(id, mut partition): (PartitionId, Partition)| {
-        partition.names = renumbering(id).map(|renumbering| {
-            let own = ids.iter().filter(|&&vertex| cuts.partition_of(vertex) == id);
-            Names { renumbering, by_vertex: Packed::new(&own.map(|vertex| !vertex).collect::<Vec<_>>()) }
+        partition.original_ids = renumbering(id).map(|renumbering| {
+            let own = ids.iter().filter(|&&vertex| partitioning.partition_of(vertex) == id);
+            OriginalIds {
+                renumbering,
+                by_vertex: Packed::new(&own.map(|vertex| !vertex).collect::<Vec<_>>()),
+            }
         });
         (id, partition)
     };
-    let partitions = (0..).map(PartitionId).zip(Alone::build(&chunk, &cuts)).map(name).collect();
-    (Arc::new(cuts), partitions)
+    let partitions = (0..).map(PartitionId).zip(Alone::build(&chunk, &partitioning)).map(name).collect();
+    (Arc::new(partitioning), partitions)
 }

@@ -3,7 +3,7 @@
 use lockstep_program::{Harness, Messages, Number, Parameters, Precision, Program, Sum, Vertex};
 use lockstep_programs::{Checksum, PageRank, PersonalisedPageRank};
 use lockstep_protocol::Exchange::{Direct, Relayed};
-use lockstep_protocol::{Compress, Trouble};
+use lockstep_protocol::{Compress, FailureReason};
 
 use super::cluster::{Cluster, Edge, Outcome, THREE};
 use super::{graph, program, scramble, serial};
@@ -132,7 +132,7 @@ fn a_repeatable_job_and_one_with_a_tolerance_get_the_bits_that_they_would_withou
     }
 }
 
-/// The slots of this graph far outweigh the barrier's notes.
+/// The mirrors of this graph far outweigh the barrier's reports.
 fn random_graph() -> Vec<Edge> {
     (0..60_000).map(|edge| (edge / 6, scramble(edge) % 10_000, 1.0)).collect()
 }
@@ -224,7 +224,7 @@ impl Program for Negative {
 fn a_negative_sum_fails_a_job_that_would_round_it() {
     let run = |compression| Cluster { compression, ..THREE }.run(Negative, &graph()).err();
     assert!(
-        matches!(run(ROUNDING), Some(Error::Trouble(Trouble::Fatal(why))) if why.contains("never negative"))
+        matches!(run(ROUNDING), Some(Error::FailureReason(FailureReason::Fatal(why))) if why.contains("never negative"))
     );
     assert_eq!(run(LOSSLESS), None);
 }

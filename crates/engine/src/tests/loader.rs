@@ -7,11 +7,12 @@ use lockstep_net::Mesh;
 use lockstep_protocol::{PartitionId, Rank};
 
 use crate::{
-    Admitted, ChangedGraph, Compression, EdgeLog, GraphLoader, PagedPartition, Plan, PlanRoom, Result, Traits,
+    Admitted, ChangedGraph, Compression, EdgeLog, GraphLoader, PagedPartition, Plan, PlanRoom, ProgramInfo,
+    Result,
 };
 
 pub struct PlainLoader {
-    pub traits: Traits,
+    pub program_info: ProgramInfo,
     pub owners: Vec<Rank>,
     pub room: PlanRoom,
     pub combine: bool,
@@ -31,22 +32,31 @@ impl GraphLoader for PlainLoader {
         while !all.is_empty() {
             graph.take_more(&mut all).unwrap();
         }
-        let cuts = Arc::new(Alone::cut(&graph, 1, self.owners.len() as u32, self.traits.allows_split_hubs()));
+        let partitioning =
+            Arc::new(Alone::cut(&graph, 1, self.owners.len() as u32, self.program_info.allows_split_hubs()));
         let mut partitions = Vec::new();
-        for (id, mut partition) in (0..).map(PartitionId).zip(Alone::build(&graph, &cuts)) {
+        for (id, mut partition) in (0..).map(PartitionId).zip(Alone::build(&graph, &partitioning)) {
             if self.owners[id.index()] == mesh.rank() {
-                if let Some(merge) = self.traits.parallel_edges.merger() {
-                    partition = Builder::default().merge_parallel_edges(&cuts, partition, merge).unwrap();
+                if let Some(merge) = self.program_info.parallel_edges.merger() {
+                    partition =
+                        Builder::default().merge_parallel_edges(&partitioning, partition, merge).unwrap();
                 }
-                partitions.push((id, Arc::new(PagedPartition::new(partition, &cuts, &self.room.pager)?)));
+                partitions
+                    .push((id, Arc::new(PagedPartition::new(partition, &partitioning, &self.room.pager)?)));
             }
         }
-        Ok(ChangedGraph { cuts, partitions })
+        Ok(ChangedGraph { partitioning, partitions })
     }
 
     fn plan(&self, mesh: &Mesh, graph: ChangedGraph, _: u64) -> Result<Admitted> {
-        let plan =
-            Plan::agree(mesh, graph.cuts, self.owners.clone(), graph.partitions, self.combine, &self.room)?;
+        let plan = Plan::agree(
+            mesh,
+            graph.partitioning,
+            self.owners.clone(),
+            graph.partitions,
+            self.combine,
+            &self.room,
+        )?;
         Ok(Admitted { plan: Arc::new(plan), compression: self.compression, index: Ok(()) })
     }
 

@@ -8,23 +8,31 @@ use lockstep_net::Mesh;
 use lockstep_program::Datum;
 use lockstep_programs::PageRank;
 use lockstep_protocol::Exchange::Direct;
-use lockstep_protocol::{PartitionId, Rank, Trouble};
+use lockstep_protocol::{FailureReason, PartitionId, Rank};
 
 use super::cluster::paged;
 use super::cluster::partition;
 use super::snapshot::Snapshot;
 use super::{graph, program};
-use crate::barrier::Note;
+use crate::barrier::StepReport;
 use crate::{Error, InitialValues, Pager, Plan, PlanRoom, Result, Settings, Spill, erase, frames};
 
 /// Member 0 has all of the graph.
 fn plan(mesh: &Mesh) -> Result<Arc<Plan>> {
-    let (cuts, mut partitions) = partition::<PageRank>(&graph()[2990..3020], |_| None);
+    let (partitioning, mut partitions) = partition::<PageRank>(&graph()[2990..3020], |_| None);
     let owners = vec![Rank(0); partitions.len()];
     partitions.retain(|_| mesh.rank() == Rank(0));
     let room =
         PlanRoom { pager: Pager::new(Default::default()), working_bytes: 1 << 30, wave_rows: u64::MAX };
-    Plan::agree(mesh, cuts.clone(), owners, paged(partitions, &cuts, &room.pager), true, &room).map(Arc::new)
+    Plan::agree(
+        mesh,
+        partitioning.clone(),
+        owners,
+        paged(partitions, &partitioning, &room.pager),
+        true,
+        &room,
+    )
+    .map(Arc::new)
 }
 
 fn start(mesh: &Mesh) -> Result<Box<dyn crate::Computation>> {
@@ -53,13 +61,13 @@ fn error_beside(peer: impl Fn(&Mesh) -> Result<()> + Sync) -> Option<Error> {
 }
 
 #[test]
-fn a_list_of_slots_must_have_as_many_ids_as_it_says() {
+fn a_list_of_mirrors_must_have_as_many_ids_as_it_says() {
     let list = |named| {
         let mut frame = Vec::new();
-        frames::put_slot_list(&mut frame, PartitionId(0), named, &[7, 8, 9]);
+        frames::put_mirror_list(&mut frame, PartitionId(0), named, &[7, 8, 9]);
         frame
     };
-    assert!(frames::take_slot_list(&mut &list(3)[..]).is_some());
+    assert!(frames::take_mirror_list(&mut &list(3)[..]).is_some());
     let (mut lacks_an_id, names_too_few) = (list(3), list(2));
     *lacks_an_id.last_mut().unwrap() &= !1;
     for frame in [lacks_an_id, names_too_few] {
@@ -72,10 +80,10 @@ fn a_list_of_slots_must_have_as_many_ids_as_it_says() {
 }
 
 #[test]
-fn slots_must_come_to_their_owner_or_its_relay() {
+fn mirrors_must_come_to_their_owner_or_its_relay() {
     let meshes = Mesh::on_loopback(2, Direct, Duration::from_secs(60)).unwrap();
     let mut frame = Vec::new();
-    frames::put_slot_list(&mut frame, PartitionId(0), 1, &[7]);
+    frames::put_mirror_list(&mut frame, PartitionId(0), 1, &[7]);
     let round = meshes[0].round(&|_, _, _| Result::<()>::Ok(()));
     round.send(Rank(1), 1, frame).unwrap();
     thread::scope(|scope| {
@@ -87,13 +95,13 @@ fn slots_must_come_to_their_owner_or_its_relay() {
 }
 
 #[test]
-fn a_note_must_name_only_hubs_that_there_are() {
+fn a_report_must_name_only_hubs_that_there_are() {
     for partition in [0, 1_000_000] {
         let peer = |mesh: &Mesh| {
             plan(mesh)?;
-            let mut note = Note { aggregate: vec![0; 64], ..Note::default() };
-            frames::put_parcel(
-                &mut note.from_hubs,
+            let mut report = StepReport { aggregate: vec![0; 64], ..StepReport::default() };
+            frames::put_batch(
+                &mut report.from_hubs,
                 (PartitionId(partition), frames::Lane::Main),
                 0,
                 1,
@@ -102,7 +110,7 @@ fn a_note_must_name_only_hubs_that_there_are() {
                     Ok(())
                 },
             )?;
-            mesh.round(&|_, _, _| Result::Ok(())).turn(note).map(drop)
+            mesh.round(&|_, _, _| Result::Ok(())).turn(report).map(drop)
         };
         assert_eq!(error_beside(peer), Some(Error::malformed_frame()));
     }
@@ -126,7 +134,10 @@ fn saved_state_that_names_a_vertex_beyond_its_partition_is_a_damaged_checkpoint(
     };
     assert_eq!(restore(0, &[]), Ok(()));
     for outcome in [restore(0x80, &[]), restore(0, &[0x7f; 12])] {
-        assert!(matches!(outcome, Err(Error::Trouble(Trouble::CheckpointDamaged(_)))), "{outcome:?}");
+        assert!(
+            matches!(outcome, Err(Error::FailureReason(FailureReason::CheckpointDamaged(_)))),
+            "{outcome:?}"
+        );
     }
 }
 
@@ -144,5 +155,5 @@ fn saved_state_whose_blocks_are_each_sound_but_are_not_of_one_snapshot_is_a_dama
         })
     };
     assert_eq!(restore(&other), Ok(()));
-    assert!(matches!(restore(&snapshot), Err(Error::Trouble(Trouble::CheckpointDamaged(_)))));
+    assert!(matches!(restore(&snapshot), Err(Error::FailureReason(FailureReason::CheckpointDamaged(_)))));
 }

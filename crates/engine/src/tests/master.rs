@@ -1,7 +1,7 @@
 //! The master step, in both kinds of superstep.
 
 use lockstep_program::{Broadcast, Delivery, Master, Messages, Parameters, Program, Sum, Vertex};
-use lockstep_protocol::Trouble;
+use lockstep_protocol::FailureReason;
 
 use super::cluster::{Cluster, THREE};
 use super::{VERTICES, assert_matches_serial_run, graph, scramble, serial};
@@ -27,7 +27,7 @@ impl Program for Steered {
 
     fn compute(&self, vertex: &mut Vertex<Self>, mut messages: Messages<Self>) {
         vertex.aggregate((0, 99));
-        // A vertex that settles is called once without mail, and then again with it.
+        // A vertex that settles is called once without messages, and then again with it.
         if messages.next().is_none() || *vertex.value % 8 != vertex.superstep() {
             let (sum, broadcast) = *vertex.aggregated();
             *vertex.value = scramble(*vertex.value ^ sum ^ broadcast ^ vertex.id()) << 3 | vertex.superstep();
@@ -74,6 +74,6 @@ fn a_master_that_panics_fails_its_job_and_is_told_when() {
     let why = "the program's master step panicked after superstep 2: on purpose";
     assert_eq!(
         THREE.run(Steered { last: 2, panics: true }, &graph()).err(),
-        Some(Error::Trouble(Trouble::Fatal(why.into())))
+        Some(Error::FailureReason(FailureReason::Fatal(why.into())))
     );
 }

@@ -11,18 +11,18 @@ mod large_counts;
 mod loader;
 mod malformed;
 mod master;
-mod names;
+mod original_ids;
 mod paging;
 #[path = "../../../lockstep/examples/components/program.rs"]
 mod plain_components;
 mod properties;
-mod quiet;
 mod requests;
 mod resending;
 mod serial;
 mod settling;
 mod sinks;
 mod snapshot;
+mod sparse;
 mod unknown_ids;
 
 use lockstep_program::{
@@ -30,7 +30,7 @@ use lockstep_program::{
 };
 use lockstep_programs::{Checksum, PageRank, ShortestPaths};
 use lockstep_protocol::Exchange::{Direct, Relayed};
-use lockstep_protocol::{Footprint, Trouble};
+use lockstep_protocol::{FailureReason, Footprint};
 
 use self::cluster::{Cluster, Edge, THREE};
 use self::plain_components::Components;
@@ -122,12 +122,12 @@ fn shared_memory_changes_no_value_and_no_count_even_if_only_some_frames_fit() {
 }
 
 #[test]
-fn busy_supersteps_match_a_serial_run() {
+fn dense_supersteps_match_a_serial_run() {
     assert_matches_serial_run::<Checksum>(&[("iterations", "6")]);
 }
 
 #[test]
-fn weighted_supersteps_that_grow_busy_and_quiet_again_match_a_serial_run() {
+fn weighted_supersteps_that_grow_dense_and_sparse_again_match_a_serial_run() {
     assert_matches_serial_run::<ShortestPaths>(&[("source", "2")]);
 }
 
@@ -246,7 +246,7 @@ fn rounding_depends_on_neither_threads_nor_spilling_nor_a_rollback() {
 }
 
 #[test]
-fn a_stripe_may_have_more_slots_than_16_bits_count() {
+fn a_stripe_may_have_more_mirrors_than_16_bits_count() {
     let edges: Vec<Edge> = (0..200_000).map(|edge| (edge % 5000, edge / 2 * 3, 1.0)).collect();
     let new = || program::<Checksum>(&[("iterations", "2")]);
     assert!(
@@ -255,14 +255,14 @@ fn a_stripe_may_have_more_slots_than_16_bits_count() {
 }
 
 #[test]
-fn without_room_for_the_index_quiet_supersteps_search_for_their_edges() {
+fn without_room_for_the_index_sparse_supersteps_search_for_their_edges() {
     let cramped = Cluster { index: Err(Footprint::default()), ..THREE };
     let new = || program::<ShortestPaths>(&[("source", "2")]);
     assert!(cramped.run(new(), &graph()).unwrap().values == serial::run(new(), &graph()).0);
     // A second message to all neighbours would cost a search of its own.
     assert_eq!(
         cramped.run(Erratic, &graph()).err(),
-        Some(Error::Trouble(Trouble::OutOfMemory(Footprint::default())))
+        Some(Error::FailureReason(FailureReason::OutOfMemory(Footprint::default())))
     );
 }
 
@@ -294,7 +294,7 @@ impl Program for Panicking {
 
 #[test]
 fn a_program_that_panics_fails_its_job_and_is_told_where() {
-    let fatal = |why: &str| Some(Error::Trouble(Trouble::Fatal(why.into())));
+    let fatal = |why: &str| Some(Error::FailureReason(FailureReason::Fatal(why.into())));
     assert_eq!(
         THREE.run(Panicking, &graph()).err(),
         fatal("the program panicked at vertex 1234 in superstep 2: on purpose")

@@ -53,7 +53,7 @@ fn batches_give_the_same_bits_whether_they_wait_in_memory_or_on_scratch_or_are_f
 }
 
 #[test]
-fn quiet_supersteps_find_their_weighted_edges_on_scratch_with_or_without_an_index() {
+fn sparse_supersteps_find_their_weighted_edges_on_scratch_with_or_without_an_index() {
     for index in [Ok(()), Err(Footprint::default())] {
         assert_paging_changes_nothing::<ShortestPaths>(Cluster { index, ..THREE }, &[("source", "2")]);
     }
@@ -68,7 +68,7 @@ fn a_program_that_reads_its_edges_gets_the_same_bits_without_an_index() {
 }
 
 #[test]
-fn a_job_that_settles_builds_its_districts_from_scratch() {
+fn a_job_that_settles_builds_its_subgraphs_from_scratch() {
     let cluster = Cluster { strict: false, threads: 2, ..THREE };
     assert_paging_changes_nothing::<ShortestPaths>(cluster, &[("source", "2")]);
 }

@@ -3,7 +3,7 @@
 use lockstep_program::{Messages, Parameters, Program, Sum, Vertex, Weights};
 use lockstep_programs::{Checksum, PageRank, ShortestPaths};
 use lockstep_protocol::Exchange::{Direct, Relayed};
-use lockstep_protocol::Trouble;
+use lockstep_protocol::FailureReason;
 
 use super::cluster::{Cluster, Edge, Outcome, THREE};
 use super::coding::ROUNDING;
@@ -124,7 +124,7 @@ fn one_message_that_cannot_be_regenerated_makes_all_members_keep_their_inboxes()
 }
 
 #[test]
-fn only_the_vertices_that_had_sent_send_again_in_busy_and_in_quiet_supersteps() {
+fn only_the_vertices_that_had_sent_send_again_in_dense_and_in_sparse_supersteps() {
     assert!([1, 2, 9].into_iter().all(|stop_at| resumes_rightly(7, |_| {}, stop_at)));
 }
 
@@ -135,5 +135,5 @@ fn a_snapshot_that_regenerates_another_number_of_messages_is_a_damaged_checkpoin
     stopped.snapshots[0].header =
         run(Cluster { stop_at: Some(3), ..THREE }).unwrap().snapshots.remove(0).header;
     let error = run(Cluster { resume_from: &stopped.snapshots, ..THREE }).err();
-    assert!(matches!(error, Some(Error::Trouble(Trouble::CheckpointDamaged(_)))), "{error:?}");
+    assert!(matches!(error, Some(Error::FailureReason(FailureReason::CheckpointDamaged(_)))), "{error:?}");
 }

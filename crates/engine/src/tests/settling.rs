@@ -6,7 +6,7 @@ use lockstep_net::Mesh;
 use lockstep_program::{Delivery, Edges, Max, Messages, Min, Parameters, Program, Sum, Vertex};
 use lockstep_programs::{EachSource, ShortestPaths};
 use lockstep_protocol::Exchange::{Direct, Relayed};
-use lockstep_protocol::{Footprint, Trouble};
+use lockstep_protocol::{FailureReason, Footprint};
 
 use super::cluster::{Cluster, Edge, THREE, partition};
 use super::{graph, program, scramble, serial};
@@ -190,7 +190,7 @@ impl Program for Watchful {
 }
 
 #[test]
-fn vertices_that_stay_awake_neither_use_up_a_superstep_nor_hold_the_limit_back() {
+fn vertices_that_stay_awake_neither_use_up_a_superstep_nor_hold_the_threshold_back() {
     let cluster = Cluster { members: 1, stop_at: Some(60), ..SETTLING };
     let outcome = cluster.run(Watchful, &grid(300, true, |_| 1.0)).unwrap();
     assert!(outcome.values.into_iter().eq((0..300 * 300).map(|id| (id, id / 300 + id % 300))));
@@ -230,9 +230,12 @@ fn settling_pays_on_a_grid_unless_its_ids_are_scrambled() {
     let pays = |name: fn(u64) -> u64| {
         let edges =
             grid(70, true, |_| 1.0).into_iter().map(|(from, to, weight)| (name(from), name(to), weight));
-        let (cuts, partitions) = partition::<ShortestPaths>(&edges.collect::<Vec<_>>(), |_| None);
-        settling_pays(mesh, &super::cluster::paged(partitions, &cuts, &crate::Pager::new(Default::default())))
-            .unwrap()
+        let (partitioning, partitions) = partition::<ShortestPaths>(&edges.collect::<Vec<_>>(), |_| None);
+        settling_pays(
+            mesh,
+            &super::cluster::paged(partitions, &partitioning, &crate::Pager::new(Default::default())),
+        )
+        .unwrap()
     };
     assert_eq!([pays(|id| id), pays(scramble)], [true, false]);
 }
@@ -278,5 +281,8 @@ impl Program for Panicking {
 #[test]
 fn a_panic_names_its_vertex() {
     let why = "the program panicked at vertex 1234 in superstep 2: on purpose";
-    assert_eq!(SETTLING.run(Panicking, &graph()).err(), Some(Error::Trouble(Trouble::Fatal(why.into()))));
+    assert_eq!(
+        SETTLING.run(Panicking, &graph()).err(),
+        Some(Error::FailureReason(FailureReason::Fatal(why.into())))
+    );
 }

@@ -3,7 +3,7 @@
 use lockstep_program::{Master, Messages, Parameters, Program, Sum, Vertex};
 use lockstep_programs::{Checksum, PageRank};
 use lockstep_protocol::Exchange::Relayed;
-use lockstep_protocol::Trouble;
+use lockstep_protocol::FailureReason;
 
 use super::cluster::{Cluster, Edge, THREE};
 use super::coding::{ROUNDING, worst_error};
@@ -161,7 +161,7 @@ fn a_program_that_ends_early_or_halts_a_lumped_sink_fails() {
     ] {
         let error = DIVIDED.run(program::<Linear>(&[option]), &edges).err();
         assert!(
-            matches!(&error, Some(Error::Trouble(Trouble::Fatal(why))) if why.contains(expected)),
+            matches!(&error, Some(Error::FailureReason(FailureReason::Fatal(why))) if why.contains(expected)),
             "{error:?}"
         );
     }

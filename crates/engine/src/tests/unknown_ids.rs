@@ -1,7 +1,7 @@
 //! Messages and requests for ids that are no vertices.
 
 use lockstep_program::{Harness, Messages, Parameters, Program, Sum, Vertex};
-use lockstep_protocol::Trouble;
+use lockstep_protocol::FailureReason;
 
 use super::cluster::THREE;
 use super::{VERTICES, assert_matches_serial_run, graph, scramble};
@@ -64,6 +64,6 @@ fn otherwise_they_fail_the_job_and_the_harness_alike() {
     ] {
         let why = Harness::new(new()).weighted_edges(graph()).run().err().unwrap();
         assert!(why.starts_with(start), "{why}");
-        assert_eq!(THREE.run(new(), &graph()).err(), Some(Error::Trouble(Trouble::Fatal(why))));
+        assert_eq!(THREE.run(new(), &graph()).err(), Some(Error::FailureReason(FailureReason::Fatal(why))));
     }
 }

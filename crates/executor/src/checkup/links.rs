@@ -54,12 +54,12 @@ pub fn try_each(assignment: &Assignment, watchdog: &Watchdog) -> Result<()> {
 
 /// Times rounds. After every batch of them it calls `record` with the times so far, and with the bytes that a
 /// member sent in the last round, so that a step that is cut short leaves its finished rounds behind.
-pub struct Stopwatch<'a> {
+pub struct RoundTimer<'a> {
     pub assignment: &'a Assignment,
     pub rounds: Option<u32>,
 }
 
-impl Stopwatch<'_> {
+impl RoundTimer<'_> {
     pub fn time_barrier(&self, record: impl Fn(Times, u64)) -> Result<()> {
         self.time(|| Ok(self.assignment.mesh.barrier()?), record)
     }

@@ -1,7 +1,7 @@
 //! One member's part in a checkup: try the store and every link, and then time them.
 //!
 //! A member only tells what it finds; the coordinator puts that together and names who is at fault.
-//! Invariant: a member finishes, reports trouble or stops at the time limit, whatever its links and its store do.
+//! Invariant: a member finishes, reports a failure or stops at the time limit, whatever its links and its store do.
 
 mod findings;
 mod links;
@@ -16,7 +16,7 @@ use lockstep_protocol::{
     CheckupPosition, CheckupSpec, CheckupStep, ExchangeTimes, JobSetup, Measurements, Phase,
 };
 
-use self::links::Stopwatch;
+use self::links::RoundTimer;
 use self::store::StoreTrial;
 use self::watchdog::Watchdog;
 use crate::member::Assignment;
@@ -34,7 +34,7 @@ pub fn run(assignment: &Assignment, job: &JobSetup, spec: &CheckupSpec, store_ur
             let reach = || StoreTrial::reach(assignment, job, store_url);
             let store = thread::Builder::new().spawn_scoped(scope, reach).map_err(unstarted)?;
             let linked = links::try_each(assignment, watchdog);
-            watchdog.expect("waiting for all workers to try the store", StoreTrial::patience(job));
+            watchdog.expect("waiting for all workers to try the store", StoreTrial::timeout(job));
             linked.and(Ok(store.join().expect("a store does not panic")))
         })?;
 
@@ -51,7 +51,7 @@ pub fn run(assignment: &Assignment, job: &JobSetup, spec: &CheckupSpec, store_ur
         let record = |change: &dyn Fn(&mut Measurements)| {
             note_if_first(assignment, |findings| findings.measurements.iter_mut().for_each(change))
         };
-        let (stopwatch, mut exchanges_done) = (Stopwatch { assignment, rounds: spec.rounds }, 0);
+        let (stopwatch, mut exchanges_done) = (RoundTimer { assignment, rounds: spec.rounds }, 0);
         for (steps_done, step) in (1..).zip(CheckupStep::all(&spec.exchange_bytes)) {
             // A round that is merely slow is a measurement, so only the time limit ends it.
             watchdog.expect_nothing();

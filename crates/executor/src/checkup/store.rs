@@ -25,11 +25,11 @@ const PIECE_BYTES: u64 = 4 << 20;
 const MOST_MEMBER_BYTES: u64 = 16 << 20;
 const MOST_TOTAL_BYTES: u64 = 2 << 30;
 /// For what was begun within the window, or held up by other jobs' permits.
-const TRANSFER_PATIENCE: Duration = Duration::from_secs(30);
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct StoreTrial<'a> {
     assignment: &'a Assignment,
-    patience: Duration,
+    timeout: Duration,
     path: String,
     /// `None` once it has failed.
     store: Option<Store>,
@@ -37,7 +37,7 @@ pub struct StoreTrial<'a> {
 
 impl<'a> StoreTrial<'a> {
     /// For a few small requests: as long as a job would bear with a member that the store does not answer.
-    pub fn patience(job: &JobSetup) -> Duration {
+    pub fn timeout(job: &JobSetup) -> Duration {
         3 * job.failure_timeout
     }
 
@@ -46,9 +46,9 @@ impl<'a> StoreTrial<'a> {
         let store = Store::open(store_url)
             .map(|store| lockstep_store::cluster::in_use(&store))
             .inspect_err(|error| note(assignment, |findings| findings.store = Some(Err(error.to_string()))));
-        let mut trial = StoreTrial { assignment, patience: Self::patience(job), path, store: store.ok() };
+        let mut trial = StoreTrial { assignment, timeout: Self::timeout(job), path, store: store.ok() };
         let listing = job.listing.clone();
-        trial.ask(trial.patience, move |store, path| {
+        trial.ask(trial.timeout, move |store, path| {
             // The coordinator wrote this, so a folder of the same name that is not shared lacks it.
             store.head(&listing)?;
             store.time_small_requests(path, 1)
@@ -59,9 +59,9 @@ impl<'a> StoreTrial<'a> {
     /// All members call this together.
     pub fn time(&mut self, watchdog: &Watchdog) -> Result<Option<StoreTimes>> {
         let mesh = &self.assignment.mesh;
-        watchdog.expect("timing small requests to the store", self.patience);
+        watchdog.expect("timing small requests to the store", self.timeout);
         let requests = if mesh.rank().index() < LATENCY_MEMBERS { LATENCY_REQUESTS } else { 0 };
-        let own = self.ask(self.patience, move |store, path| store.time_small_requests(path, requests));
+        let own = self.ask(self.timeout, move |store, path| store.time_small_requests(path, requests));
         let samples = mesh.all_reduce(own.unwrap_or_default(), |a, b| [a, b].concat())?;
         let (writes, reads) = samples.into_iter().unzip();
 
@@ -74,21 +74,21 @@ impl<'a> StoreTrial<'a> {
         Ok((writing.bytes > 0).then_some(times))
     }
 
-    /// From the barrier before to the end of the last transfer. Also gives this member's bytes.
+    /// From the barrier before to the end of the last transfer. Also returns this member's bytes.
     fn time_transfers(
         &mut self,
         watchdog: &Watchdog,
         takes_part: bool,
         transfer: impl FnOnce(&Store, &str, Pace, Instant) -> lockstep_store::Result<u64> + Send + 'static,
     ) -> Result<(Bandwidth, u64)> {
-        watchdog.expect("waiting for turns at the store", WINDOW + TRANSFER_PATIENCE);
+        watchdog.expect("waiting for turns at the store", WINDOW + TRANSFER_TIMEOUT);
         let (assignment, began) = (self.assignment, Instant::now());
         let (mut bytes, mut took) = (0, Duration::ZERO);
         if takes_part && self.store.is_some() {
             assignment.with_permit(|pace| {
                 if began.elapsed() < WINDOW {
                     let run = move |store: &Store, path: &str| transfer(store, path, pace, began + WINDOW);
-                    (bytes, took) = (self.ask(TRANSFER_PATIENCE, run).unwrap_or(0), began.elapsed());
+                    (bytes, took) = (self.ask(TRANSFER_TIMEOUT, run).unwrap_or(0), began.elapsed());
                 }
                 Ok(())
             })?;
@@ -100,13 +100,13 @@ impl<'a> StoreTrial<'a> {
     /// On a thread that is left behind if need be, since a mount that hangs never gives it back.
     fn ask<T: Send + 'static>(
         &mut self,
-        patience: Duration,
+        timeout: Duration,
         requests: impl FnOnce(&Store, &str) -> lockstep_store::Result<T> + Send + 'static,
     ) -> Option<T> {
         let (store, path, (sender, answer)) = (self.store.clone()?, self.path.clone(), mpsc::channel());
         let ask = move || sender.send(requests(&store, &path).map_err(|error| error.to_string()));
         let answer = start_thread("trial", ask).map_err(|error| error.to_string()).and_then(|()| {
-            answer.recv_timeout(patience).unwrap_or_else(|_| Err(format!("no answer in {patience:.0?}")))
+            answer.recv_timeout(timeout).unwrap_or_else(|_| Err(format!("no answer in {timeout:.0?}")))
         });
         let verdict = answer.as_ref().map(drop).map_err(String::clone);
         note(self.assignment, |findings| findings.store = Some(verdict));

@@ -11,7 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use lockstep_engine::Result;
-use lockstep_protocol::Trouble;
+use lockstep_protocol::FailureReason;
 
 use crate::member::Assignment;
 use crate::threads::unstarted;
@@ -37,14 +37,14 @@ impl Watchdog {
             while let Some(left) = time_limit.checked_sub(began.elapsed()) {
                 let due = expected
                     .map(|(step, allowance)| (step, allowance + SLACK_TIMEOUTS * failure_timeout))
-                    .filter(|&(_, patience)| patience < left);
-                match (expectations.recv_timeout(due.map_or(left, |(_, patience)| patience)), due) {
+                    .filter(|&(_, timeout)| timeout < left);
+                match (expectations.recv_timeout(due.map_or(left, |(_, timeout)| timeout)), due) {
                     (Ok(next), _) => expected = next,
                     (Err(RecvTimeoutError::Disconnected), _) => return,
                     (Err(RecvTimeoutError::Timeout), None) => break,
-                    (Err(RecvTimeoutError::Timeout), Some((step, patience))) => {
-                        let overdue = Trouble::Fatal(format!("{step} took more than {patience:.0?}"));
-                        assignment.announce(|progress| _ = progress.trouble.get_or_insert(overdue));
+                    (Err(RecvTimeoutError::Timeout), Some((step, timeout))) => {
+                        let overdue = FailureReason::Fatal(format!("{step} took more than {timeout:.0?}"));
+                        assignment.announce(|progress| _ = progress.failure.get_or_insert(overdue));
                         expected = None;
                     }
                 }

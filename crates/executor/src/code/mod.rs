@@ -3,9 +3,9 @@
 //! The file lives in memory and has no name, so it needs no tidying, and no folder that allows execution.
 
 pub mod binary;
+mod compatibility;
 pub mod guard;
-pub mod succession;
-mod vet;
+pub mod reexec;
 
 use std::fs::File;
 use std::io::{self, Seek, Write};
@@ -13,7 +13,7 @@ use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 
 use lockstep_engine::{Error, Result};
-use lockstep_protocol::{Code, CodeKind, Resources, Trouble};
+use lockstep_protocol::{Code, CodeKind, FailureReason, Resources};
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use crate::member::{Assignment, Need};
@@ -33,12 +33,13 @@ impl CodeFile {
         let explain = |error| failure::of_code(error, lockstep_store::code::path(job_folder, code.hash));
         let get = || lockstep_store::code::fetch(&store, job_folder, code.hash).map_err(explain);
         let bytes = assignment.retry(Need::Essential, get)?;
-        vet::machine(&bytes).map_err(Error::fatal)?;
-        let unfit =
-            |error| Error::Trouble(Trouble::Unfit(format!("cannot hold the program's code: {error}")));
+        compatibility::machine(&bytes).map_err(Error::fatal)?;
+        let unfit = |error| {
+            Error::FailureReason(FailureReason::Unfit(format!("cannot hold the program's code: {error}")))
+        };
         let file = CodeFile(in_memory(&bytes).map_err(unfit)?);
         if code.kind == CodeKind::Executable {
-            vet::source(&file.path(), resources.build).map_err(Error::Trouble)?;
+            compatibility::source(&file.path(), resources.build).map_err(Error::FailureReason)?;
         }
         Ok(file)
     }

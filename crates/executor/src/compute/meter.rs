@@ -5,7 +5,7 @@ use lockstep_protocol::Engine;
 
 use super::recorder::Recorder;
 use super::stopwatch::Stopwatch;
-use crate::member::{Assignment, whereabouts};
+use crate::member::{Assignment, log_context};
 
 pub struct Meter<'a> {
     assignment: &'a Assignment,
@@ -61,7 +61,7 @@ impl<'a> Meter<'a> {
     pub fn position(&self, computation: &dyn Computation) -> Position {
         let mut position = computation.position();
         position.totals.edges /= self.copies_of_edge;
-        whereabouts::enter_superstep(position.shown_superstep());
+        log_context::enter_superstep(position.shown_superstep());
         position
     }
 }

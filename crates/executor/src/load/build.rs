@@ -5,10 +5,10 @@
 use std::collections::BTreeMap;
 
 use lockstep_engine::{Error, Result, parallel_map_on};
-use lockstep_graph::{BuildError, Builder, Cuts, Names, Pages, Partition, Strings};
+use lockstep_graph::{BuildError, Builder, OriginalIds, Pages, Partition, Partitioning, Strings};
 use lockstep_protocol::PartitionId;
 
-use super::progress::{BUILDING, Stretch};
+use super::progress::{BUILDING, ProgressRange};
 use super::read::Spools;
 use super::shuffle::Shuffled;
 use crate::member::Assignment;
@@ -17,8 +17,8 @@ use crate::member::Assignment;
 #[derive(Default)]
 pub struct UsersIds {
     /// Of a renumbered graph.
-    pub names: BTreeMap<PartitionId, Names>,
-    /// Of a graph with string ids.
+    pub original_ids: BTreeMap<PartitionId, OriginalIds>,
+    /// Each partition's strings, if the graph has string ids.
     pub strings: BTreeMap<PartitionId, Strings>,
 }
 
@@ -59,21 +59,22 @@ impl Pages for BinPages<'_> {
 /// Works on so many `builders` at once, and hands each partition to `keep` as soon as it is whole.
 pub fn run(
     assignment: &Assignment,
-    cuts: &Cuts,
+    partitioning: &Partitioning,
     builders: usize,
     spools: Option<&Spools>,
     shuffled: Vec<(PartitionId, [Shuffled; 2])>,
-    UsersIds { mut names, mut strings }: UsersIds,
+    UsersIds { mut original_ids, mut strings }: UsersIds,
     keep: impl Fn(&mut Builder, PartitionId, Partition) -> Result<()> + Sync,
 ) -> Result<()> {
-    let stretch = Stretch::new(assignment, BUILDING, shuffled.len());
-    let parts = shuffled.into_iter().map(|(id, bins)| (id, bins, names.remove(&id), strings.remove(&id)));
-    parallel_map_on(builders, parts, |builder: &mut Builder, (id, bins, names, strings)| {
+    let progress_range = ProgressRange::new(assignment, BUILDING, shuffled.len());
+    let parts =
+        shuffled.into_iter().map(|(id, bins)| (id, bins, original_ids.remove(&id), strings.remove(&id)));
+    parallel_map_on(builders, parts, |builder: &mut Builder, (id, bins, original_ids, strings)| {
         let pages = bins.map(|records| BinPages { assignment, spools, records });
-        let mut partition = builder.build(cuts, pages).map_err(|Unbuilt(error)| error)?;
-        (partition.names, partition.strings) = (names, strings.unwrap_or_default());
+        let mut partition = builder.build(partitioning, pages).map_err(|Unbuilt(error)| error)?;
+        (partition.original_ids, partition.strings) = (original_ids, strings.unwrap_or_default());
         keep(builder, id, partition)?;
-        stretch.step();
+        progress_range.step();
         Ok(())
     })
     .map(drop)

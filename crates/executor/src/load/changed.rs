@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use lockstep_engine::{
-    Admitted, ChangedGraph, Compression, Counts, EdgeLog, Error, GraphLoader, PagedPartition, Plan, Result,
-    Spill, Traits, parallel_map,
+    Admitted, ChangedGraph, Compression, Counts, EdgeLog, Error, GraphLoader, PagedPartition, Plan,
+    ProgramInfo, Result, Spill, parallel_map,
 };
-use lockstep_graph::{Cuts, Resample, Sample, Sampler};
+use lockstep_graph::{Partitioning, Resample, Sample, Sampler};
 use lockstep_net::Mesh;
-use lockstep_protocol::Trouble;
+use lockstep_protocol::FailureReason;
 use parking_lot::Mutex;
 
 use super::build::{self, UsersIds};
@@ -22,7 +22,7 @@ pub struct ChangedGraphLoader {
     pub assignment: Arc<Assignment>,
     pub budget: Budget,
     pub spill: Arc<Spill>,
-    pub traits: Traits,
+    pub program_info: ProgramInfo,
     pub combine: bool,
     pub compression: Compression,
     /// These two are the input's.
@@ -33,14 +33,14 @@ pub struct ChangedGraphLoader {
 impl ChangedGraphLoader {
     fn budget_beside(&self, retired_bytes: u64) -> Budget {
         let page_bytes = self.counts.partition_bytes + retired_bytes;
-        self.budget.for_changed_graph(&self.traits, self.counts.resident_bytes, page_bytes)
+        self.budget.for_changed_graph(&self.program_info, self.counts.resident_bytes, page_bytes)
     }
 
     /// A recovery takes the input up again. So the footprint that this member reports stays that of the larger graph, and the
     /// input stays loaded as far as its progress says.
     fn keeping_progress<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
         let earlier = self.assignment.footprint();
-        let outcome = self.budget.returning_holes(work);
+        let outcome = self.budget.while_trimming_heap(work);
         self.assignment.report(|progress| {
             let both = earlier.into_iter().chain(progress.own.footprint);
             progress.own.footprint = both.min_by_key(|&footprint| self.budget.capacity(footprint));
@@ -55,7 +55,7 @@ impl ChangedGraphLoader {
         let (items, chunk_bytes) = mesh.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1))?;
         let sample: Resample<Error> = &|stride| {
             let room = self.budget.room_for_sample(&self.assignment, own.0 / stride);
-            room.map_err(|need| Error::Trouble(Trouble::OutOfMemory(need)))?;
+            room.map_err(|need| Error::FailureReason(FailureReason::OutOfMemory(need)))?;
             let logs = Vec::from_iter(self.assignment.partitions().zip(logs));
             Ok(Sample::merge(&parallel_map(logs, |(), (id, log)| {
                 let mut sampler = Sampler::new(stride, id.index());
@@ -66,11 +66,17 @@ impl ChangedGraphLoader {
                 Ok(sampler.finish())
             })?))
         };
-        let partitions = self.survey.cuts.partitions() as u32;
+        let partitions = self.survey.partitioning.partitions() as u32;
         let (stride, resample) =
-            (Sample::stride(items, partitions), self.traits.allows_split_hubs().then_some(sample));
-        let cuts = Cuts::choose(&Members(mesh), &sample(stride)?, stride, partitions, resample)?;
-        Ok(Survey { cuts: Arc::new(cuts), chunk_bytes, leaving_fraction: 1.0, ..(*self.survey).clone() })
+            (Sample::stride(items, partitions), self.program_info.allows_split_hubs().then_some(sample));
+        let partitioning =
+            Partitioning::choose(&Members(mesh), &sample(stride)?, stride, partitions, resample)?;
+        Ok(Survey {
+            partitioning: Arc::new(partitioning),
+            chunk_bytes,
+            leaving_fraction: 1.0,
+            ..(*self.survey).clone()
+        })
     }
 }
 
@@ -81,7 +87,7 @@ impl GraphLoader for ChangedGraphLoader {
         memory::free_eagerly();
         self.keeping_progress(|| {
             let survey = self.survey(mesh, &logs)?;
-            let (room, cuts) = (budget.admit_surveyed(assignment, &survey, 0)?, survey.cuts);
+            let (room, partitioning) = (budget.admit_surveyed(assignment, &survey, 0)?, survey.partitioning);
             let splits = Vec::from_iter(0..logs.len());
             // Each log is freed as soon as it has been sent.
             let logs = Vec::from_iter(logs.into_iter().map(Mutex::new));
@@ -91,48 +97,53 @@ impl GraphLoader for ChangedGraphLoader {
                 share: Share { splits: &splits, replay: &replay },
                 has_new_ids: true,
             };
-            let wanted = vec![true; cuts.partitions()];
-            let shuffled = shuffle::run(assignment, budget.pager, &room, outgoing, &cuts, &wanted)?;
+            let wanted = vec![true; partitioning.partitions()];
+            let shuffled = shuffle::run(assignment, budget.pager, &room, outgoing, &partitioning, &wanted)?;
 
             let partitions = Mutex::new(Vec::new());
             build::run(
                 assignment,
-                &cuts,
+                &partitioning,
                 room.builders,
                 None,
                 shuffled,
                 UsersIds::default(),
                 |builder, id, built| {
-                    let merged = match self.traits.parallel_edges.merger() {
-                        Some(merge) => {
-                            builder.merge_parallel_edges(&cuts, built, merge).expect("it was built once")
-                        }
+                    let merged = match self.program_info.parallel_edges.merger() {
+                        Some(merge) => builder
+                            .merge_parallel_edges(&partitioning, built, merge)
+                            .expect("it was built once"),
                         None => built,
                     };
-                    let paged = Arc::new(PagedPartition::new(merged, &cuts, budget.pager)?);
+                    let paged = Arc::new(PagedPartition::new(merged, &partitioning, budget.pager)?);
                     partitions.lock().push((id, paged));
                     assignment.check()
                 },
             )?;
             let mut partitions = partitions.into_inner();
             partitions.sort_by_key(|&(id, _)| id);
-            Ok(ChangedGraph { cuts, partitions })
+            Ok(ChangedGraph { partitioning, partitions })
         })
     }
 
     fn plan(&self, mesh: &Mesh, graph: ChangedGraph, retired_bytes: u64) -> Result<Admitted> {
         let (assignment, budget) = (&*self.assignment, self.budget_beside(retired_bytes));
-        let survey = Survey { cuts: graph.cuts.clone(), leaving_fraction: 1.0, ..(*self.survey).clone() };
+        let survey = Survey {
+            partitioning: graph.partitioning.clone(),
+            leaving_fraction: 1.0,
+            ..(*self.survey).clone()
+        };
         let admitted = self.keeping_progress(|| {
             let room =
                 budget.admit_built(assignment, &survey, graph.partitions.iter().map(|(_, it)| &**it))?;
             let owners = assignment.plan.owners.to_vec();
-            let mut plan = Plan::agree(mesh, graph.cuts, owners, graph.partitions, self.combine, &room)?;
+            let mut plan =
+                Plan::agree(mesh, graph.partitioning, owners, graph.partitions, self.combine, &room)?;
             plan.signedness = survey.ids.signedness();
             tracing::debug!("the changed graph has {} vertices and {} edges", plan.vertices, plan.edges);
             let room = budget.admit_planned(assignment, &survey, &plan, self.compression)?;
             let shared_bytes =
-                plan.share_memory(mesh, self.traits.message_bytes as usize, room.message_bytes / 4)?;
+                plan.share_memory(mesh, self.program_info.message_bytes as usize, room.message_bytes / 4)?;
             self.spill.allow(room.message_bytes - shared_bytes);
             Ok(Admitted { plan: Arc::new(plan), compression: room.compression, index: room.for_index })
         });

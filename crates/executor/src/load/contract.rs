@@ -12,7 +12,7 @@ use lockstep_protocol::{Activity, PartitionId};
 use parking_lot::Mutex;
 
 use super::Survey;
-use super::progress::{BUILDING, SHUFFLING, Stretch};
+use super::progress::{BUILDING, ProgressRange, SHUFFLING};
 use super::survey::Surveyor;
 use crate::member::Event;
 use crate::memory;
@@ -29,16 +29,16 @@ pub fn run(
 
     assignment.begin(Activity::Shuffle);
     let (mesh, owners, pager) = (&assignment.mesh, &assignment.plan.owners[..], budget.pager);
-    let exchange = Exchange { mesh, cuts: &survey.cuts, owners, pager };
-    let (queue, stretch) =
-        (Mutex::new(share.splits.iter()), Stretch::new(assignment, SHUFFLING, share.splits.len()));
+    let exchange = Exchange { mesh, partitioning: &survey.partitioning, owners, pager };
+    let (queue, progress_range) =
+        (Mutex::new(share.splits.iter()), ProgressRange::new(assignment, SHUFFLING, share.splits.len()));
     let next_split = || queue.lock().next().copied();
     let links = memory::allowing_huge_pages(|| {
         Links::from_input(exchange, wanted, room.table_bytes, &|contract| {
             while let Some(split) = next_split() {
                 (share.replay)(split, &mut |chunk| assignment.check().and_then(|()| contract(chunk)))?;
                 spools.mark_shuffled(split);
-                stretch.step();
+                progress_range.step();
             }
             Ok(())
         })
@@ -47,12 +47,14 @@ pub fn run(
     assignment.begin(Activity::Build);
     let missing = assignment.partitions().enumerate().filter(|(_, id)| wanted[id.index()]);
     let missing = Vec::from_iter(missing.map(|(nth, id)| (nth, id, strings.remove(&id).unwrap_or_default())));
-    let stretch = Stretch::new(assignment, BUILDING, missing.len());
+    let progress_range = ProgressRange::new(assignment, BUILDING, missing.len());
     parallel_map_on(room.numberers, missing, |memory, (nth, id, strings)| {
         let partition = Partition { strings, ..Partition::without_edges(links.vertices(nth, memory)?) };
-        assignment
-            .tell(Event::PartitionBuilt(id, Arc::new(PagedPartition::new(partition, &survey.cuts, pager)?)));
-        stretch.step();
+        assignment.tell(Event::PartitionBuilt(
+            id,
+            Arc::new(PagedPartition::new(partition, &survey.partitioning, pager)?),
+        ));
+        progress_range.step();
         Ok(())
     })?;
     Ok(links)

@@ -1,6 +1,9 @@
 //! Performs the tasks that get a member the partitions that it lacks: from its peers, from the saved or prepared
 //! graph, or from the input by way of its peers' spools.
 //!
+//! A *spool* is a split's parsed edges, cached on scratch. The *survey* is the sampling of edges that chooses the partitioning.
+//! *Holders* are the peers that keep copies of this member's partitions, and to *adopt* a copy is to decode it for use.
+//!
 //! The first load is no special case: it is the attempt in which every partition is missing.
 //! [`Loader::build_missing`] has its stages in order: `read/`, `survey.rs`, perhaps `renumber/`,
 //! `shuffle.rs` and `build.rs`. In a job that only folds over components, `contract.rs` replaces the last two.
@@ -11,6 +14,7 @@
 mod build;
 mod changed;
 mod contract;
+mod partitions;
 mod prepared;
 mod progress;
 mod read;
@@ -25,12 +29,13 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use lockstep_engine::{Links, PagedPartition, Result};
-use lockstep_graph::{Names, Partition};
+use lockstep_graph::{OriginalIds, Partition};
 use lockstep_program::Weights;
 use lockstep_protocol::{Activity, InputWeights, JobSetup, Layout, PartitionId, Resources};
 use lockstep_recovery::Item;
 use lockstep_recovery::inventory::{self, Inventory, Numbering};
 use lockstep_store::Store;
+pub use partitions::Partitions;
 
 use self::build::UsersIds;
 pub use self::changed::ChangedGraphLoader;
@@ -41,14 +46,12 @@ use self::renumber::Renumbered;
 use self::share::{Share, TakeChunk};
 use self::shuffle::Outgoing;
 use self::survey::Surveyor;
-pub use self::survey::{Grouping, Survey};
+pub use self::survey::{RenumberingMethod, Survey};
 use crate::member::{Assignment, Event, Task};
 use crate::memory::{self, Budget};
 use crate::replicas::{self, Replica};
 use crate::save;
 use crate::scratch::SpoolEvictor;
-
-pub type Partitions = Vec<(PartitionId, Arc<PagedPartition>)>;
 
 pub struct Loader {
     job: Arc<JobSetup>,
@@ -56,7 +59,7 @@ pub struct Loader {
     pub segments: save::Segments,
     budget: Budget,
     layout: Layout,
-    /// How many the graph is known to be needed for.
+    /// The job is known to take this many supersteps, which decides whether renumbering pays.
     supersteps: u64,
     /// Whether partitions come from the prepared input as they are, and none is ever built.
     uses_prepared: bool,
@@ -133,7 +136,7 @@ impl Loader {
             }
             Task::Build(inventories) => {
                 let budget = self.budget;
-                return budget.returning_holes(|| self.build_missing(assignment, &inventories));
+                return budget.while_trimming_heap(|| self.build_missing(assignment, &inventories));
             }
             _ => unreachable!("this task is no part of loading"),
         };
@@ -168,8 +171,9 @@ impl Loader {
         let take = |mut bytes: &[u8]| {
             Partition::take(&mut bytes).filter(|it| it.renumbering() == survey.renumbering)
         };
-        let page =
-            |partition| Ok((id, Arc::new(PagedPartition::new(partition, &survey.cuts, self.budget.pager)?)));
+        let page = |partition| {
+            Ok((id, Arc::new(PagedPartition::new(partition, &survey.partitioning, self.budget.pager)?)))
+        };
         replicas::decode(item, copy, take).map(page).transpose()
     }
 
@@ -232,7 +236,7 @@ impl Loader {
         };
         let share = Share { splits: &splits, replay: &replay };
         let surveyor = Surveyor { assignment, job: &self.job, budget, spools, share, layout };
-        let (survey, renumbered, names) = self.agree_on_survey(&surveyor, inventories)?;
+        let (survey, renumbered, original_ids) = self.agree_on_survey(&surveyor, inventories)?;
         assignment.tell(Event::Surveyed(numbering_of(&survey)));
         let survey = self.survey.insert(Arc::new(survey)).clone();
         let wanted = inventory::wanted(inventories, &assignment.plan.owners, numbering_of(&survey));
@@ -256,7 +260,8 @@ impl Loader {
         };
         let outgoing =
             Outgoing { spools: Some(spools), share: Share { replay: &replay, ..share }, has_new_ids };
-        let shuffled = shuffle::run(assignment, budget.pager, &room, outgoing, &survey.cuts, &wanted)?;
+        let shuffled =
+            shuffle::run(assignment, budget.pager, &room, outgoing, &survey.partitioning, &wanted)?;
         // Building needs their memory.
         drop(replay);
         drop(numbers);
@@ -267,15 +272,15 @@ impl Loader {
         assignment.begin(Activity::Build);
         build::run(
             assignment,
-            &survey.cuts,
+            &survey.partitioning,
             room.builders,
             Some(spools),
             shuffled,
-            UsersIds { names, strings },
+            UsersIds { original_ids, strings },
             |_, id, partition| {
                 assignment.tell(Event::PartitionBuilt(
                     id,
-                    Arc::new(PagedPartition::new(partition, &survey.cuts, self.budget.pager)?),
+                    Arc::new(PagedPartition::new(partition, &survey.partitioning, self.budget.pager)?),
                 ));
                 Ok(())
             },
@@ -289,46 +294,49 @@ impl Loader {
         &self,
         surveyor: &Surveyor<'a>,
         inventories: &[Inventory],
-    ) -> Result<(Survey, Option<Renumbered<'a>>, BTreeMap<PartitionId, Names>)> {
+    ) -> Result<(Survey, Option<Renumbered<'a>>, BTreeMap<PartitionId, OriginalIds>)> {
         let (mesh, share) = (&surveyor.assignment.mesh, surveyor.share);
-        let (survey, grouping, is_decided) = match inventory::survey_holder(inventories) {
+        let (survey, method, is_decided) = match inventory::survey_holder(inventories) {
             Some(holder) => {
                 let survey = survey::of_holder(mesh, inventories, holder, self.survey.as_deref())?;
                 surveyor.check_same_input(&survey)?;
-                let grouping = survey.grouping;
-                (survey, grouping, true)
+                let method = survey.method;
+                (survey, method, true)
             }
             None => {
                 let (survey, sample) = surveyor.of_input()?;
                 let saved = match &surveyor.assignment.plan.resume_from {
-                    Some(from) => self.segments.read_grouping(surveyor.assignment, &self.budget, from)?,
+                    Some(from) => {
+                        self.segments.read_renumbering_method(surveyor.assignment, &self.budget, from)?
+                    }
                     None => None,
                 };
                 match mesh.all_reduce(saved, Option::or)? {
-                    Some(grouping) => (survey, grouping, true),
+                    Some(method) => (survey, method, true),
                     None => {
                         let (layout, supersteps) = (self.layout, self.supersteps);
-                        let grouping = renumber::prospect(
+                        let method = renumber::choose_method(
                             mesh,
                             layout,
                             supersteps,
                             self.budget.limit_bytes(),
-                            &survey.cuts,
+                            &survey.partitioning,
                             &sample,
                             share,
                         )?;
-                        (survey, grouping, false)
+                        (survey, method, false)
                     }
                 }
             }
         };
         // A checkpoint is of no use under other ids.
         let is_needed = is_decided && surveyor.assignment.resumes_midway();
-        if let Some(grouping) = grouping
-            && let Some(outcome) = renumber::run(surveyor, &survey, grouping, is_needed)?
+        if let Some(method) = method
+            && let Some(outcome) = renumber::run(surveyor, &survey, method, is_needed)?
         {
-            return Ok((outcome.survey, Some(outcome.share), outcome.names));
+            return Ok((outcome.survey, Some(outcome.share), outcome.original_ids));
         }
+        // The renumbering was given up, so a survey of the new ids is useless.
         let survey = if survey.renumbering.is_some() { surveyor.of_input()?.0 } else { survey };
         Ok((survey, None, BTreeMap::new()))
     }

@@ -6,12 +6,12 @@
 use std::sync::Arc;
 
 use lockstep_engine::PagedPartition;
-use lockstep_engine::{Result, Traits, parallel_map};
+use lockstep_engine::{ProgramInfo, Result, parallel_map};
 use lockstep_formats::prepared::PartitionReader;
 use lockstep_program::Weights;
 use lockstep_protocol::{InputWeights, PartitionId, PreparedGraph};
 
-use super::progress::{READING_PARTITIONS, Stretch};
+use super::progress::{ProgressRange, READING_PARTITIONS};
 use super::read::{has_undirected_program, read_listing};
 use super::{Loader, Survey};
 use crate::member::{Assignment, Need};
@@ -20,14 +20,14 @@ use crate::storage::{failure, overlap};
 impl Loader {
     /// If the input is prepared, but its partitions will not do, gives a note for the user. A job that contracts its graph
     /// always reads the plain edges, and loses nothing by that.
-    pub fn consider_prepared(&mut self, traits: &Traits) -> Option<String> {
-        let misfit = self.misfit(self.job.prepared.filter(|_| !traits.contracts)?, traits);
+    pub fn consider_prepared(&mut self, program_info: &ProgramInfo) -> Option<String> {
+        let misfit = self.misfit(self.job.prepared.filter(|_| !program_info.contracts)?, program_info);
         self.uses_prepared = misfit.is_none();
         let (program, input) = (&self.job.spec.program.name, &self.job.spec.input.edges);
         misfit.map(|why| format!("{program} loads {input} anew from its edges, because {why}"))
     }
 
-    fn misfit(&self, graph: PreparedGraph, traits: &Traits) -> Option<String> {
+    fn misfit(&self, graph: PreparedGraph, program_info: &ProgramInfo) -> Option<String> {
         let (input, wanted) = (&self.job.spec.input, self.layout);
         let for_program = format!("prepare it with --for {}", self.job.spec.program.name);
         let (why, remedy) = if input.vertices.is_some() {
@@ -45,11 +45,12 @@ impl Loader {
             )
         } else if graph.has_hubs && !wanted.split_hubs {
             ("the edges of its hubs are spread", &*for_program)
-        } else if graph.is_renumbered && !traits.allows_renumbering() {
+        } else if graph.is_renumbered && !program_info.allows_renumbering() {
             ("its vertices are renumbered", &*for_program)
         } else if wanted.regions && !graph.layout.regions {
             ("no compact regions were sought in it", &*for_program)
-        } else if graph.weights == InputWeights::SomeNegative && traits.weights == Weights::NonNegative {
+        } else if graph.weights == InputWeights::SomeNegative && program_info.weights == Weights::NonNegative
+        {
             ("it has a negative weight", "that edge will be named")
         } else if graph.partitions != self.job.partitions {
             ("it has fewer partitions than the job has workers", "prepare it on more workers")
@@ -87,14 +88,14 @@ impl Loader {
             own.iter().map(|&id| reader.bytes(id, false)).sum(),
         )?;
 
-        let (stretch, with_weights) =
-            (Stretch::new(assignment, READING_PARTITIONS, missing.len()), self.spools.keep_weights());
+        let (progress_range, with_weights) =
+            (ProgressRange::new(assignment, READING_PARTITIONS, missing.len()), self.spools.keep_weights());
         let read = |buffer: &mut Vec<u8>, &id| {
             assignment.check()?;
             let partition = persist(assignment, || reader.read(id, with_weights, buffer))?;
             assignment.count_input(reader.bytes(id, with_weights));
-            stretch.step();
-            Ok((id, PagedPartition::new(partition, &survey.cuts, self.budget.pager)?))
+            progress_range.step();
+            Ok((id, PagedPartition::new(partition, &survey.partitioning, self.budget.pager)?))
         };
         let readers = if reader.is_remote() { self.budget.bucket_readers() } else { 1 };
         overlap::on_threads(readers, || parallel_map(missing, read))

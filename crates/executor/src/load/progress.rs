@@ -1,4 +1,4 @@
-//! How far loading is, for the progress bar. Each stage has a fixed stretch of it.
+//! How far loading is, for the progress bar. Each stage has a fixed range of it.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -11,18 +11,18 @@ pub const BUILDING: (f64, f64) = (0.6, 0.9);
 /// Of a prepared graph, in place of all those.
 pub const READING_PARTITIONS: (f64, f64) = (0.0, 0.6);
 
-pub struct Stretch<'a> {
+pub struct ProgressRange<'a> {
     assignment: &'a Assignment,
     fractions: (f64, f64),
     steps: usize,
     done: AtomicUsize,
 }
 
-impl<'a> Stretch<'a> {
+impl<'a> ProgressRange<'a> {
     /// It starts later than `from` if the bar is further already.
     pub fn new(assignment: &'a Assignment, (mut from, to): (f64, f64), steps: usize) -> Self {
         assignment.report(|progress| from = from.max(progress.loaded_fraction));
-        Stretch { assignment, fractions: (from, to), steps, done: AtomicUsize::new(0) }
+        ProgressRange { assignment, fractions: (from, to), steps, done: AtomicUsize::new(0) }
     }
 
     pub fn advance(&self, steps: usize) {

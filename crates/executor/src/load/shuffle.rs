@@ -8,16 +8,16 @@ use std::sync::Arc;
 
 use lockstep_engine::{Error, Pager, Result, parallel_map};
 use lockstep_graph::bytes::{take_bytes, take_count};
-use lockstep_graph::{Bin, Cuts, Demand, Router};
+use lockstep_graph::{Bin, Demand, Partitioning, Router};
 use lockstep_protocol::PartitionId;
 use parking_lot::Mutex;
 
 use super::Share;
-use super::progress::{SHUFFLING, Stretch};
+use super::progress::{ProgressRange, SHUFFLING};
 use super::read::{Adopted, Replayed, Spools};
+use crate::all_to_all::Frames;
 use crate::member::Assignment;
 use crate::memory::{LoadingRoom, PagedRecords};
-use crate::post::Frames;
 
 /// The edges that one member sends.
 #[derive(Clone, Copy)]
@@ -42,7 +42,7 @@ pub fn run(
     pager: &Arc<Pager>,
     room: &LoadingRoom,
     Outgoing { spools, share: Share { splits, replay }, has_new_ids }: Outgoing,
-    cuts: &Cuts,
+    partitioning: &Partitioning,
     wanted: &[bool],
 ) -> Result<Vec<(PartitionId, [Shuffled; 2])>> {
     let missing = Vec::from_iter(assignment.partitions().filter(|id| wanted[id.index()]));
@@ -61,10 +61,11 @@ pub fn run(
     };
     let round = assignment.mesh.round(&receive);
 
-    let (queue, stretch) = (Mutex::new(splits.iter()), Stretch::new(assignment, SHUFFLING, splits.len()));
-    let (next_split, demand) = (|| queue.lock().next().copied(), Demand::new(cuts, wanted));
+    let (queue, progress_range) =
+        (Mutex::new(splits.iter()), ProgressRange::new(assignment, SHUFFLING, splits.len()));
+    let (next_split, demand) = (|| queue.lock().next().copied(), Demand::new(partitioning, wanted));
     parallel_map(0..rayon::current_num_threads(), |(), _| {
-        let mut router = Router::new(cuts, wanted, room.router_bytes);
+        let mut router = Router::new(partitioning, wanted, room.router_bytes);
         let mut frames = Frames::new(&round, assignment.mesh.members());
         let mut send = |bin: Bin, record: &[u8], count: usize| {
             frames.add(assignment.plan.owners[bin.partition().index()], &[bin.0], record, count as u64)
@@ -83,7 +84,7 @@ pub fn run(
                 replay(split, &mut |chunk| router.route(chunk, &mut send))?;
             }
             spools.inspect(|spools| spools.mark_shuffled(split));
-            stretch.step();
+            progress_range.step();
         }
         // Each member starts with its own range, so that they do not all send to the same one first.
         router.finish(assignment.partitions().next().unwrap_or(PartitionId(0)), &mut send)?;

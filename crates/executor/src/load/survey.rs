@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use lockstep_engine::{Error, Result, parallel_map};
 use lockstep_formats::IdType;
-use lockstep_graph::{Cuts, Renumbering, Resample, Sample, Sampler, Team};
+use lockstep_graph::{Communicator, Partitioning, Renumbering, Resample, Sample, Sampler};
 use lockstep_net::Mesh;
 use lockstep_protocol::{JobSetup, Layout, Rank};
 use lockstep_recovery::inventory::Inventory;
@@ -14,20 +14,20 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Share;
-use super::read::{Counts, Spools};
+use super::read::{SplitCounts, Spools};
 use crate::member::Assignment;
 use crate::memory::Budget;
 use crate::storage::failure;
 
 #[derive(Clone)]
 pub struct Survey {
-    pub cuts: Arc<Cuts>,
+    pub partitioning: Arc<Partitioning>,
     /// Of all edges, as they are spooled. They seldom take as much in the shuffle.
     pub chunk_bytes: u64,
-    /// Set if the cuts, and all partitions, are of other ids than the user's.
+    /// Set if the partitioning, and all partitions, are of other ids than the user's.
     pub renumbering: Option<Renumbering>,
     /// Set along with `renumbering`, so that the same ids can be found again.
-    pub grouping: Option<Grouping>,
+    pub method: Option<RenumberingMethod>,
     /// It is saved with the graph, because a later attempt may read none of the input.
     pub ids: IdType,
     /// The digest of all that was read. It is 0 for the survey of a prepared graph, whose files have checksums.
@@ -38,7 +38,7 @@ pub struct Survey {
 
 /// What the runs of new ids in a renumbered graph stand for.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Grouping {
+pub enum RenumberingMethod {
     Regions,
     Communities,
 }
@@ -54,15 +54,24 @@ impl Survey {
     }
 
     pub fn to_prepared_bytes(&self) -> Vec<u8> {
-        let head = postcard::to_stdvec(&(self.chunk_bytes, self.renumbering, self.grouping, self.ids))
+        let head = postcard::to_stdvec(&(self.chunk_bytes, self.renumbering, self.method, self.ids))
             .expect("plain numbers");
-        [head, self.cuts.to_bytes()].concat()
+        [head, self.partitioning.to_bytes()].concat()
     }
 
     pub fn from_prepared_bytes(bytes: &[u8]) -> Option<Survey> {
-        let ((chunk_bytes, renumbering, grouping, ids), cuts) = postcard::take_from_bytes(bytes).ok()?;
-        let cuts = Arc::new(Cuts::from_bytes(cuts)?);
-        Some(Survey { cuts, chunk_bytes, renumbering, grouping, ids, input_digest: 0, leaving_fraction: 1.0 })
+        let ((chunk_bytes, renumbering, method, ids), partitioning) =
+            postcard::take_from_bytes(bytes).ok()?;
+        let partitioning = Arc::new(Partitioning::from_bytes(partitioning)?);
+        Some(Survey {
+            partitioning,
+            chunk_bytes,
+            renumbering,
+            method,
+            ids,
+            input_digest: 0,
+            leaving_fraction: 1.0,
+        })
     }
 }
 
@@ -77,7 +86,7 @@ pub struct Surveyor<'a> {
 }
 
 impl Surveyor<'_> {
-    /// Also gives this member's sample.
+    /// Also returns this member's sample.
     pub fn of_input(&self) -> Result<(Survey, Sample)> {
         let (all, ids) = self.count()?;
         // All members have read their splits by now. If none has changed since, they are of one version of the input.
@@ -103,13 +112,13 @@ impl Surveyor<'_> {
         &self,
         share: Share,
         renumbering: Renumbering,
-        grouping: Grouping,
+        method: RenumberingMethod,
     ) -> Result<Survey> {
         let (all, ids) = self.count()?;
         let stride = Sample::stride(all.edges + all.listed, self.job.partitions);
         let sample = sample_each(share, |split| self.replay(share, split, Sampler::new(stride, split)))?;
         let survey = self.cut(all, ids, share, &sample, stride)?;
-        Ok(Survey { renumbering: Some(renumbering), grouping: Some(grouping), ..survey })
+        Ok(Survey { renumbering: Some(renumbering), method: Some(method), ..survey })
     }
 
     /// Fails unless the members' spools hold what they held for this `earlier` survey.
@@ -119,7 +128,7 @@ impl Surveyor<'_> {
         if digest == earlier.input_digest { Ok(()) } else { Err(Error::input_changed()) }
     }
 
-    /// Exactly, whereas the cuts only estimate it.
+    /// Exactly, whereas the partitioning only estimates it.
     pub fn edges(&self) -> Result<u64> {
         Ok(self.count()?.0.edges)
     }
@@ -132,7 +141,7 @@ impl Surveyor<'_> {
         Ok(sampler.finish())
     }
 
-    fn count(&self) -> Result<(Counts, IdType)> {
+    fn count(&self) -> Result<(SplitCounts, IdType)> {
         let own = (self.spools.counts(self.share.splits), self.spools.input().ids_seen());
         let (all, ids) =
             self.assignment.mesh.all_reduce(own, |a, b| ([a.0, b.0].into_iter().sum(), a.1.merge(b.1)))?;
@@ -140,7 +149,14 @@ impl Surveyor<'_> {
         Ok((all, ids.decide().map_err(failure::of_input)?))
     }
 
-    fn cut(&self, all: Counts, ids: IdType, share: Share, sample: &Sample, stride: u64) -> Result<Survey> {
+    fn cut(
+        &self,
+        all: SplitCounts,
+        ids: IdType,
+        share: Share,
+        sample: &Sample,
+        stride: u64,
+    ) -> Result<Survey> {
         // A member that has no room for a finer sample goes on without, so that its refusal can tell all that the job needs.
         let sample_need = Cell::new(None);
         let resample: Resample<Error> = &|stride| {
@@ -151,22 +167,25 @@ impl Surveyor<'_> {
             }
             sample_each(share, |split| self.replay(share, split, Sampler::of_edges(stride, split)))
         };
-        let (team, resample) = (Members(&self.assignment.mesh), self.layout.split_hubs.then_some(resample));
-        let cuts = match self.budget.contracts {
-            true => Cuts::by_vertices(&team, sample, stride, self.job.partitions, all.edges)?,
-            false => Cuts::choose(&team, sample, stride, self.job.partitions, resample)?,
+        let (communicator, resample) =
+            (Members(&self.assignment.mesh), self.layout.split_hubs.then_some(resample));
+        let partitioning = match self.budget.contracts {
+            true => Partitioning::by_vertices(&communicator, sample, stride, self.job.partitions, all.edges)?,
+            false => Partitioning::choose(&communicator, sample, stride, self.job.partitions, resample)?,
         };
-        let cuts = if self.layout.regions { cuts.woven() } else { cuts };
-        let leaving =
-            sample.edges.iter().filter(|&&(source, target)| cuts.range_of(source) != cuts.range_of(target));
+        let partitioning = if self.layout.regions { partitioning.interleaved() } else { partitioning };
+        let leaving = sample
+            .edges
+            .iter()
+            .filter(|&&(source, target)| partitioning.range_of(source) != partitioning.range_of(target));
         let own = (leaving.count(), sample.edges.len(), sample_need.get().is_some());
         let (leaving, sampled, is_refused) =
-            team.0.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1, a.2 || b.2))?;
+            communicator.0.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1, a.2 || b.2))?;
         let survey = Survey {
-            cuts: Arc::new(cuts),
+            partitioning: Arc::new(partitioning),
             chunk_bytes: all.chunk_bytes,
             renumbering: None,
-            grouping: None,
+            method: None,
             ids,
             input_digest: all.digest,
             leaving_fraction: (leaving + 1) as f64 / (sampled + 1) as f64,
@@ -186,7 +205,7 @@ fn sample_each(share: Share, of_split: impl Fn(usize) -> Result<Sample> + Sync) 
 
 pub struct Members<'a>(pub &'a Mesh);
 
-impl Team for Members<'_> {
+impl Communicator for Members<'_> {
     type Error = Error;
 
     fn own_index(&self) -> usize {
@@ -197,15 +216,15 @@ impl Team for Members<'_> {
         Ok(self.0.all_gather(note)?)
     }
 
-    fn scatter<T: Serialize + DeserializeOwned + Send>(&self, parcels: Vec<T>) -> Result<Vec<T>> {
+    fn scatter<T: Serialize + DeserializeOwned + Send>(&self, batches: Vec<T>) -> Result<Vec<T>> {
         let received = Mutex::new(Vec::new());
         let receive = |_, _, frame: Vec<u8>| -> Result<()> {
             received.lock().push(postcard::from_bytes(&frame).map_err(|_| Error::malformed_frame())?);
             Ok(())
         };
         let round = self.0.round(&receive);
-        for (member, parcel) in (0..).zip(parcels) {
-            round.send(Rank(member), 1, postcard::to_stdvec(&parcel).expect("parcels are plain data"))?;
+        for (member, batch) in (0..).zip(batches) {
+            round.send(Rank(member), 1, postcard::to_stdvec(&batch).expect("batches are plain data"))?;
         }
         round.finish()?;
         Ok(received.into_inner())
@@ -247,14 +266,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_cuts_do_not_depend_on_who_holds_which_samples() {
+    fn the_partitioning_does_not_depend_on_who_holds_which_samples() {
         let edges: Vec<(u64, u64)> =
             (0..5000).map(|nth| (if nth % 4 == 0 { 77 } else { nth * nth % 1009 }, nth % 2003)).collect();
         let share = |edges: &[(u64, u64)]| Sample {
             edges: edges.to_vec(),
             vertices: edges.iter().map(|edge| edge.1).collect(),
         };
-        let alone = Cuts::choose(&Alone, &share(&edges), 3, 48, Some(&|_| unreachable!())).unwrap();
+        let alone = Partitioning::choose(&Alone, &share(&edges), 3, 48, Some(&|_| unreachable!())).unwrap();
         assert_eq!((alone.hubs().ids(), alone.vertices().iter().sum::<u64>()), (&[77][..], 3 * 2003));
 
         let meshes = Mesh::on_loopback(4, Exchange::Relayed, Duration::from_secs(60)).unwrap();
@@ -263,7 +282,8 @@ mod tests {
                 let (own, alone) = (share(&edges[held]), &alone);
                 scope.spawn(move || {
                     assert_eq!(
-                        &Cuts::choose(&Members(mesh), &own, 3, 48, Some(&|_| unreachable!())).unwrap(),
+                        &Partitioning::choose(&Members(mesh), &own, 3, 48, Some(&|_| unreachable!()))
+                            .unwrap(),
                         alone
                     )
                 });

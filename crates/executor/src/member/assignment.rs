@@ -13,20 +13,20 @@ use lockstep_protocol::{Activity, Attempt, AttemptPlan, Footprint, PartitionId, 
 use lockstep_recovery::{Need, Next};
 use lockstep_store::Pace;
 
+use super::control_channel::ControlChannel;
 use super::data::{Event, Member, Task, Upload};
-use super::line::Line;
 
 pub struct Assignment {
     pub plan: Arc<AttemptPlan>,
     pub mesh: Mesh,
-    line: Arc<Line>,
+    control_channel: Arc<ControlChannel>,
     /// Whether the computing thread has freed what the last attempt left.
     has_torn_down: AtomicBool,
 }
 
 impl Assignment {
-    pub fn new(plan: Arc<AttemptPlan>, mesh: Mesh, line: Arc<Line>) -> Assignment {
-        Assignment { plan, mesh, line, has_torn_down: false.into() }
+    pub fn new(plan: Arc<AttemptPlan>, mesh: Mesh, control_channel: Arc<ControlChannel>) -> Assignment {
+        Assignment { plan, mesh, control_channel, has_torn_down: false.into() }
     }
 
     /// This member's, ascending.
@@ -57,7 +57,7 @@ impl Assignment {
 
     /// Changes what the next regular report will say.
     pub fn report(&self, change: impl FnOnce(&mut Progress)) {
-        if let Some(progress) = self.line.state.lock().member.progress_of(self.plan.attempt) {
+        if let Some(progress) = self.control_channel.state.lock().member.progress_of(self.plan.attempt) {
             change(progress);
         }
     }
@@ -65,12 +65,12 @@ impl Assignment {
     /// As [`Self::report`], but at once.
     pub fn announce(&self, change: impl FnOnce(&mut Progress)) {
         self.report(change);
-        self.line.drive(|member, _| member.hurry_report());
+        self.control_channel.drive(|member, _| member.request_urgent_report());
     }
 
     /// Ends what this member was doing. Its time goes to `next` from now on.
     pub fn turn_to(&self, next: Option<Activity>) {
-        let mut state = self.line.state.lock();
+        let mut state = self.control_channel.state.lock();
         if state.member.progress().attempt != self.plan.attempt {
             return;
         }
@@ -95,25 +95,25 @@ impl Assignment {
 
     /// Returns what this member last worked out that it needs, in this attempt or an earlier one.
     pub fn footprint(&self) -> Option<Footprint> {
-        self.line.state.lock().member.progress().own.footprint
+        self.control_channel.state.lock().member.progress().own.footprint
     }
 
     pub fn count_input(&self, bytes: u64) {
-        self.line.state.lock().member.count_input(bytes);
+        self.control_channel.state.lock().member.count_input(bytes);
     }
 
     /// Calls the state machine with this attempt, and frees what it lets go of.
     pub fn drive<T>(&self, call: impl FnOnce(&mut Member, Attempt) -> T) -> T {
-        self.line.drive(|member, _| call(member, self.plan.attempt))
+        self.control_channel.drive(|member, _| call(member, self.plan.attempt))
     }
 
     /// Hands an event of this attempt to the state machine.
     pub fn tell(&self, event: Event) {
         // Supersteps can be very short, and the end of one gives no other thread anything to do.
         let may_bring_work = !matches!(event, Event::Stepped { .. });
-        self.line.drive(|member, now| member.handle(now, self.plan.attempt, event));
+        self.control_channel.drive(|member, now| member.handle(now, self.plan.attempt, event));
         if may_bring_work {
-            self.line.heard.notify_all();
+            self.control_channel.heard.notify_all();
         }
     }
 
@@ -131,19 +131,23 @@ impl Assignment {
     }
 
     pub fn vote(&self) -> bool {
-        self.line.state.lock().member.vote(self.line.now(), self.plan.attempt)
+        self.control_channel.state.lock().member.vote(self.control_channel.now(), self.plan.attempt)
     }
 
     pub fn ends_graph_file(&self) -> bool {
-        self.line.state.lock().member.ends_graph_file(self.line.now(), self.plan.attempt)
+        self.control_channel
+            .state
+            .lock()
+            .member
+            .ends_graph_file(self.control_channel.now(), self.plan.attempt)
     }
 
     fn wait_for<T>(&self, mut poll: impl FnMut(&mut Member, Duration, Attempt) -> Next<T>) -> Option<T> {
-        let (line, mut state) = (&self.line, self.line.state.lock());
+        let (control_channel, mut state) = (&self.control_channel, self.control_channel.state.lock());
         while self.check().is_ok() {
-            let now = line.now();
+            let now = control_channel.now();
             let next = poll(&mut state.member, now, self.plan.attempt);
-            line.report_if_urgent(&state);
+            control_channel.report_if_urgent(&state);
             match next {
                 Next::Run(work) => {
                     let _freed_without_the_lock = state.member.take_released();
@@ -151,9 +155,9 @@ impl Assignment {
                     return Some(work);
                 }
                 Next::Wait(Some(deadline)) => {
-                    _ = line.heard.wait_for(&mut state, deadline.saturating_sub(now))
+                    _ = control_channel.heard.wait_for(&mut state, deadline.saturating_sub(now))
                 }
-                Next::Wait(None) => line.heard.wait(&mut state),
+                Next::Wait(None) => control_channel.heard.wait(&mut state),
                 Next::Over => break,
             }
         }
@@ -166,21 +170,22 @@ impl Assignment {
         let pace = permit.map(|permit| Pace::new(permit.bytes_per_second));
         let result = pace.clone().ok_or(Error::Interrupted).and_then(transfer);
         let bytes = pace.filter(|_| result.is_ok()).map_or(0, |pace| pace.bytes());
-        self.line.drive(|member, _| member.release_permit(self.plan.attempt, bytes));
+        self.control_channel.drive(|member, _| member.release_permit(self.plan.attempt, bytes));
         result
     }
 
     /// Tries `work` until it gives anything but [`Error::Unavailable`].
     pub fn retry<T>(&self, need: Need, mut work: impl FnMut() -> Result<T>) -> Result<T> {
-        let (line, attempt) = (&self.line, self.plan.attempt);
-        let mut retry = line.drive(|member, now| member.begin_retry(now, need));
+        let (control_channel, attempt) = (&self.control_channel, self.plan.attempt);
+        let mut retry = control_channel.drive(|member, now| member.begin_retry(now, need));
         let result = loop {
             let why = match work() {
                 Err(Error::Unavailable(why)) => why,
                 result => break result,
             };
             let was_shown = retry.is_shown();
-            let pause = line.drive(|member, now| member.handle_outage(now, attempt, &mut retry, &why));
+            let pause =
+                control_channel.drive(|member, now| member.handle_outage(now, attempt, &mut retry, &why));
             if retry.is_shown() && !was_shown {
                 tracing::warn!("will keep trying: {why}");
             }
@@ -189,7 +194,7 @@ impl Assignment {
                 break Err(Error::Interrupted);
             }
         };
-        line.drive(|member, _| member.end_retry(attempt, retry));
+        control_channel.drive(|member, _| member.end_retry(attempt, retry));
         result
     }
 }
@@ -204,8 +209,8 @@ mod tests {
     #[test]
     fn a_member_judges_no_peer_until_it_has_freed_the_last_attempt() {
         let mesh = Mesh::on_loopback(1, Exchange::Direct, Duration::from_secs(60)).unwrap().remove(0);
-        let (line, plan) = fixture::job_on([Rank(0); 2]);
-        let assignment = Assignment::new(plan, mesh, line);
+        let (control_channel, plan) = fixture::job_on([Rank(0); 2]);
+        let assignment = Assignment::new(plan, mesh, control_channel);
         assert_eq!(assignment.silent_peers(), None);
         assignment.link().unwrap();
         assert_eq!(assignment.silent_peers(), Some(Vec::new()));

@@ -7,10 +7,10 @@ use lockstep_protocol::{
     Attempt, AttemptPlan, InputSpec, JobId, JobKey, JobSetup, JobSpec, ProgramSpec, Rank,
 };
 
-use super::line::Line;
+use super::control_channel::ControlChannel;
 
-/// Gives one member's line and the first attempt's plan, for two partitions whose `owners` ascend from rank 0.
-pub fn job_on(owners: [Rank; 2]) -> (Arc<Line>, Arc<AttemptPlan>) {
+/// Returns one member's line and the first attempt's plan, for two partitions whose `owners` ascend from rank 0.
+pub fn job_on(owners: [Rank; 2]) -> (Arc<ControlChannel>, Arc<AttemptPlan>) {
     let job = JobSetup {
         id: JobId("job".into()),
         key: JobKey(1),
@@ -31,5 +31,5 @@ pub fn job_on(owners: [Rank; 2]) -> (Arc<Line>, Arc<AttemptPlan>) {
         owners: owners.into(),
         ..AttemptPlan::default()
     };
-    (Arc::new(Line::new(Arc::new(job))), Arc::new(plan))
+    (Arc::new(ControlChannel::new(Arc::new(job))), Arc::new(plan))
 }

@@ -1,7 +1,7 @@
 //! Admits a stage by its footprint, and keeps account of the memory that it leaves over.
 
 use lockstep_engine::{Error, Result};
-use lockstep_protocol::{Footprint, Trouble};
+use lockstep_protocol::{FailureReason, Footprint};
 
 use super::estimate::Estimate;
 use super::{Budget, lend_to_links};
@@ -75,7 +75,7 @@ impl Budget {
         if let Some(need) = tightest.filter(|&stage| (self.capacity(stage) as u64) < owned) {
             let need = need.in_doubt_up_to(enough);
             assignment.report(|progress| progress.own.footprint = Some(need));
-            return Err(Error::Trouble(Trouble::OutOfMemory(need)));
+            return Err(Error::FailureReason(FailureReason::OutOfMemory(need)));
         }
         let largest = stages().max_by_key(|stage| stage.memory_bytes(owned));
         let with_most_pages = |it: Footprint| Footprint {

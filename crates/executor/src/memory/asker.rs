@@ -3,7 +3,7 @@
 use std::sync::OnceLock;
 
 use lockstep_engine::Error;
-use lockstep_protocol::{Footprint, Trouble};
+use lockstep_protocol::{FailureReason, Footprint};
 
 use super::Budget;
 use crate::member::Assignment;
@@ -26,6 +26,8 @@ impl<'a> Asker<'a> {
 
     /// Once some member has been refused. That one tells the coordinator, and the rest wait for the next attempt.
     pub fn give_up(&self) -> Error {
-        self.refused.get().map_or(Error::Interrupted, |&need| Error::Trouble(Trouble::OutOfMemory(need)))
+        self.refused
+            .get()
+            .map_or(Error::Interrupted, |&need| Error::FailureReason(FailureReason::OutOfMemory(need)))
     }
 }

@@ -8,9 +8,9 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
-use lockstep_engine::{Error, InitialValues, Pager, Result, Traits};
+use lockstep_engine::{Error, InitialValues, Pager, ProgramInfo, Result};
 use lockstep_program::{Edges, InEdges, Weights};
-use lockstep_protocol::{Footprint, JobSpec, Resources, Trouble};
+use lockstep_protocol::{FailureReason, Footprint, JobSpec, Resources};
 use parking_lot::Mutex;
 
 use super::system::{
@@ -95,27 +95,27 @@ impl Budget {
     pub fn new(
         resources: &Resources,
         spec: &JobSpec,
-        traits: &Traits,
+        program_info: &ProgramInfo,
         combine: bool,
         uploads: bool,
     ) -> Budget {
         Budget {
-            weight_bytes: if traits.weights == Weights::Ignored { 0 } else { 8 },
+            weight_bytes: if program_info.weights == Weights::Ignored { 0 } else { 8 },
             computes: true,
             combine,
-            sends_singly: !combine || traits.sends_by_id,
-            may_settle: traits.may_settle(spec),
-            reads_edges: traits.edges == Edges::Own,
-            in_edges: traits.in_edges,
-            property_bytes: traits.property_bytes(),
-            requests: traits.requests,
-            views_neighbours: traits.views_neighbours,
-            changes_graph: traits.changes_graph,
-            contracts: traits.contracts,
+            sends_singly: !combine || program_info.sends_by_id,
+            may_settle: program_info.may_settle(spec),
+            reads_edges: program_info.edges == Edges::Own,
+            in_edges: program_info.in_edges,
+            property_bytes: program_info.property_bytes(),
+            requests: program_info.requests,
+            views_neighbours: program_info.views_neighbours,
+            changes_graph: program_info.changes_graph,
+            contracts: program_info.contracts,
             snapshots: spec.checkpoint_every != Some(0),
             initial_bytes: if spec.input.initial.is_some() { InitialValues::VERTEX_BYTES } else { 0 },
-            value_bytes: traits.value_bytes,
-            message_bytes: traits.message_bytes,
+            value_bytes: program_info.value_bytes,
+            message_bytes: program_info.message_bytes,
             ..Budget::for_preparing(resources, uploads)
         }
     }
@@ -164,8 +164,13 @@ impl Budget {
         }
     }
 
-    pub fn for_changed_graph(self, traits: &Traits, retained_bytes: u64, retained_page_bytes: u64) -> Budget {
-        let weight_bytes = if traits.has_weights_once_changed() { 8 } else { 0 };
+    pub fn for_changed_graph(
+        self,
+        program_info: &ProgramInfo,
+        retained_bytes: u64,
+        retained_page_bytes: u64,
+    ) -> Budget {
+        let weight_bytes = if program_info.has_weights_once_changed() { 8 } else { 0 };
         Budget {
             weight_bytes,
             retained_bytes,
@@ -193,7 +198,7 @@ impl Budget {
         if assignment.resumes_midway() { self } else { self.with_margin_for_recovery() }
     }
 
-    /// At the start of an attempt. The last one's plan and state have been freed, and the next are much the same size, so
+    /// Resets the account at the start of an attempt. The last one's plan and state have been freed, and the next are much the same size, so
     /// the allocator keeps their pages if it can: returning them and faulting them in again takes as long as planning.
     pub fn begin_attempt(&self) {
         self.return_freed_memory_unless_room_for(resident_bytes());
@@ -207,7 +212,7 @@ impl Budget {
     }
 
     /// Does `work` that frees many small pages. Near the limit, the holes that they leave in the heap are returned as it goes.
-    pub fn returning_holes<T>(&self, work: impl FnOnce() -> T) -> T {
+    pub fn while_trimming_heap<T>(&self, work: impl FnOnce() -> T) -> T {
         let (working, ended) = mpsc::channel::<()>();
         let watch = move || {
             while ended.recv_timeout(HOLES_LOOK_GAP) == Err(RecvTimeoutError::Timeout) {
@@ -264,7 +269,7 @@ impl Budget {
         Err(Footprint::in_memory(self.fixed_bytes(), partition_bytes))
     }
 
-    /// As [`Self::room_for`], for a decoder, whose need no other deal of the partitions would lower. The error is the
+    /// As [`Self::room_for`], for a decoder, whose need no other assignment of the partitions would lower. The error is the
     /// limit that would do.
     pub(super) fn room_to_decode(&self, bytes: u64) -> Result<(), u64> {
         self.excess_with(bytes).map_or(Ok(()), |all_bytes| Err(self.fixed_bytes() + all_bytes))
@@ -316,7 +321,8 @@ impl Budget {
 
     /// As [`Self::room_for`], for work that the job cannot do without.
     pub fn admit_more(&self, assignment: &Assignment, bytes: u64) -> Result<()> {
-        self.room_for(assignment, bytes).map_err(|need| Error::Trouble(Trouble::OutOfMemory(need)))
+        self.room_for(assignment, bytes)
+            .map_err(|need| Error::FailureReason(FailureReason::OutOfMemory(need)))
     }
 
     pub fn limit_bytes(&self) -> u64 {
@@ -382,18 +388,19 @@ mod tests {
     fn string_ids_that_only_just_fit_are_refused_before_there_is_a_checkpoint_to_lose() {
         let sort_within = |budget: Budget| {
             let mesh = Mesh::on_loopback(1, Exchange::Direct, Duration::from_secs(60)).unwrap().remove(0);
-            let (line, plan) = fixture::job_on([Rank(0); 2]);
+            let (control_channel, plan) = fixture::job_on([Rank(0); 2]);
             let strings_of = |_| {
                 let mut table = Table::default();
                 table.number_of(b"page");
                 Ok(table.into_sorted())
             };
-            strings::sort(&Assignment::new(plan, mesh, line), &budget, &[0], 1, &strings_of).map(drop)
+            strings::sort(&Assignment::new(plan, mesh, control_channel), &budget, &[0], 1, &strings_of)
+                .map(drop)
         };
         // Beside what so many threads take, what the other tests hold does not matter.
         let budget = Budget { threads: 100_000, snapshots: true, ..within(1000 << 30) };
         sort_within(Budget { snapshots: false, ..budget }).unwrap();
-        let Err(Error::Trouble(Trouble::OutOfMemory(need))) = sort_within(budget) else {
+        let Err(Error::FailureReason(FailureReason::OutOfMemory(need))) = sort_within(budget) else {
             panic!("the sort left no margin");
         };
         assert!(budget.capacity(need) < 2, "by {need:?}, the worker has room");

@@ -1,7 +1,7 @@
 //! Admits the plan and the supersteps, and divides what they leave over.
 //!
-//! That goes first to the pages that every busy superstep reads. The rest goes to an index of edges by sender, without which
-//! quiet supersteps are slower, then to the histories that compress values, then to the other pages, and then to addressed
+//! That goes first to the pages that every dense superstep reads. The rest goes to an index of edges by sender, without which
+//! sparse supersteps are slower, then to the histories that compress values, then to the other pages, and then to addressed
 //! messages. A program that sends those as a rule keeps half for them.
 
 use lockstep_engine::{
@@ -54,8 +54,13 @@ impl Budget {
         let estimate = self.estimate_from_partitions(assignment, survey, partitions);
         let counts = estimate.low;
         let computing = self.computing(counts);
-        let mut spare =
-            self.admit(assignment, survey, estimate, self.planning(&survey.cuts, counts), &[computing])?;
+        let mut spare = self.admit(
+            assignment,
+            survey,
+            estimate,
+            self.planning(&survey.partitioning, counts),
+            &[computing],
+        )?;
         spare.deduct(estimate.high.resident_bytes.saturating_sub(counts.resident_bytes));
 
         let bytes_in_supersteps = self.limit_bytes - computing.memory_bytes(counts.partitions);
@@ -63,9 +68,9 @@ impl Budget {
             wave_rows(bytes_in_supersteps + self.engine_need(counts).least_page_bytes, self.message_bytes);
         // The targets of one wave's rows are read back together.
         spare.deduct(wave_rows.min(counts.rows) * size_of::<u64>() as u64);
-        let least_bytes = self.builder_bytes(&survey.cuts);
+        let least_bytes = self.builder_bytes(&survey.partitioning);
         let more_bytes = spare.take(spare.for_working().min(self.threads * 2 * least_bytes));
-        // The lists of slots are many small pages, and the holes that they leave are too small for what replaces them.
+        // The lists of mirrors are many small pages, and the holes that they leave are too small for what replaces them.
         spare.take(spare.free_bytes / PLANNING_HOLES_SHARE);
         self.pager.allow(without_holes(spare.for_pages()))?;
         let working_bytes = least_bytes + more_bytes + self.threads * THREAD_BYTES;
@@ -89,7 +94,7 @@ impl Budget {
         let (need, footprint) = (self.engine_need(counts), self.computing(counts));
         let mut spare = self.admit(assignment, survey, Estimate::exact(counts), footprint, &[])?;
         let mut message_bytes = if self.sends_singly { spare.take(spare.free_bytes / 2) } else { 0 };
-        let busy_bytes = need.busy_page_bytes - need.least_page_bytes;
+        let busy_bytes = need.dense_page_bytes - need.least_page_bytes;
 
         // A program may turn out to need the index, so compression never takes its place. One that reads its edges would
         // index them again in every superstep, so then the pages do not either.
@@ -109,10 +114,13 @@ impl Budget {
             }
         };
 
-        let coded_slots = plan.slots_shared_with(|peer| wanted.may_code(mesh.routes(), mesh.rank(), peer));
-        // Each thread also holds a plain copy of the parcel that it codes, which is for one partition.
-        let coded_slots = coded_slots + self.threads * counts.largest_partition_vertices.min(coded_slots);
-        let history_bytes = self.engine_need(Counts { coded_slots, ..counts }).share_bytes - need.share_bytes;
+        let coded_mirrors =
+            plan.mirrors_shared_with(|peer| wanted.may_code(mesh.routes(), mesh.rank(), peer));
+        // Each thread also holds a plain copy of the batch that it codes, which is for one partition.
+        let coded_mirrors =
+            coded_mirrors + self.threads * counts.largest_partition_vertices.min(coded_mirrors);
+        let history_bytes =
+            self.engine_need(Counts { coded_mirrors, ..counts }).share_bytes - need.share_bytes;
         let fits = history_bytes <= spare.beyond(busy_bytes);
         let compression = if wanted.when == Compress::Never || mesh.all_reduce(fits, |a, b| a && b)? {
             spare.take(history_bytes);

@@ -58,7 +58,7 @@ impl Budget {
         let least_bytes = numbering_bytes(estimate.low).max(1);
         let working_bytes = least_bytes + spare.free_bytes / 2;
         let table_bytes =
-            Links::most_table_bytes(&survey.cuts, all_threads).min(working_bytes / self.threads);
+            Links::most_table_bytes(&survey.partitioning, all_threads).min(working_bytes / self.threads);
         let numberers = (working_bytes / least_bytes).min(self.threads);
         spare.take((self.threads * table_bytes).max(numberers * least_bytes) - least_bytes);
         spare.take(spare.free_bytes / HOLES_SHARE);

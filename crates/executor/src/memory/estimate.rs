@@ -4,7 +4,7 @@
 //! following the advice once is enough.
 
 use lockstep_engine::{Counts, PagedPartition};
-use lockstep_graph::Cuts;
+use lockstep_graph::Partitioning;
 
 use super::Budget;
 use crate::load::Survey;
@@ -38,7 +38,7 @@ impl Budget {
         survey: &Survey,
         string_bytes: u64,
     ) -> Estimate {
-        let cuts = &survey.cuts;
+        let partitioning = &survey.partitioning;
         let of_share = |edges: u64, vertices: u64, rows: u64, id_bytes: u64| Counts {
             partitions: assignment.partitions().count() as u64,
             partition_bytes: edges * (2 + self.weight_bytes)
@@ -48,19 +48,21 @@ impl Budget {
             vertices,
             edges,
             rows,
-            hubs: cuts.hubs().ids().len() as u64,
-            largest_partition_vertices: cuts.vertices().iter().copied().max().unwrap_or(0),
+            hubs: partitioning.hubs().ids().len() as u64,
+            largest_partition_vertices: partitioning.vertices().iter().copied().max().unwrap_or(0),
             ..Counts::default()
         };
-        let [edges, vertices] = [cuts.edges(), cuts.vertices()].map(|it| own_sum(assignment, it));
+        let [edges, vertices] =
+            [partitioning.edges(), partitioning.vertices()].map(|it| own_sum(assignment, it));
         let low = of_share(edges, vertices, edges / MOST_EDGES_A_ROW, LEAST_ID_BYTES);
-        let low = Counts { senders: low.rows.min(vertices / 2), inflow_slots: low.rows / 2, ..low };
+        let low = Counts { senders: low.rows.min(vertices / 2), receive_map_mirrors: low.rows / 2, ..low };
 
-        let [edges, vertices] = [cuts.edges(), cuts.vertices()].map(|it| largest_sum(assignment, it));
-        let high = of_share(edges, vertices, edges, widest_id_bytes(cuts));
+        let [edges, vertices] =
+            [partitioning.edges(), partitioning.vertices()].map(|it| largest_sum(assignment, it));
+        let high = of_share(edges, vertices, edges, widest_id_bytes(partitioning));
         let name_bytes = if survey.renumbering.is_some() { vertices * size_of::<u64>() as u64 } else { 0 };
         let largest_partition_edges =
-            cuts.edges().iter().max().map_or(0, |most| most + most / SAMPLING_SHARE);
+            partitioning.edges().iter().max().map_or(0, |most| most + most / SAMPLING_SHARE);
         let leaving_edges = (edges as f64 * survey.leaving_fraction) as u64;
         let high = Counts {
             resident_bytes: high.resident_bytes + string_bytes / 2 + name_bytes + hub_degree_bytes(high),
@@ -70,7 +72,7 @@ impl Budget {
             largest_partition_edges,
             ..high
         };
-        Estimate { low, high: with_most_slots(assignment, cuts, high, leaving_edges) }
+        Estimate { low, high: with_most_mirrors(assignment, partitioning, high, leaving_edges) }
     }
 
     pub(super) fn estimate_from_partitions<'a>(
@@ -86,7 +88,7 @@ impl Budget {
         let low = Counts {
             resident_bytes: counted.resident_bytes + vertices * LEAST_ID_BYTES,
             vertices,
-            inflow_slots: (counted.rows / 2).min(vertices * assignment.mesh.members() as u64),
+            receive_map_mirrors: (counted.rows / 2).min(vertices * assignment.mesh.members() as u64),
             hubs,
             largest_partition_vertices,
             ..counted
@@ -101,24 +103,30 @@ pub(super) fn hub_degree_bytes(counts: Counts) -> u64 {
 }
 
 /// Bounds what arrives at a member, given about how many of its edges lead out of their partitions.
-fn with_most_slots(assignment: &Assignment, cuts: &Cuts, counts: Counts, leaving_edges: u64) -> Counts {
+fn with_most_mirrors(
+    assignment: &Assignment,
+    partitioning: &Partitioning,
+    counts: Counts,
+    leaving_edges: u64,
+) -> Counts {
     let (mesh, leaving_edges) = (&assignment.mesh, leaving_edges + leaving_edges / SAMPLING_SHARE);
     let arrivals = leaving_edges.min(counts.vertices * mesh.members() as u64);
-    let inflow_slots = (counts.vertices + arrivals).min(counts.vertices * mesh.members() as u64);
+    let receive_map_mirrors = (counts.vertices + arrivals).min(counts.vertices * mesh.members() as u64);
     // A relay takes as many in again, though its own relays have combined some.
-    let relayed_slots = if mesh.routes().combines_for_others(mesh.rank()) { inflow_slots } else { 0 };
-    let all_vertices: u64 = cuts.vertices().iter().sum();
+    let relayed_mirrors =
+        if mesh.routes().combines_for_others(mesh.rank()) { receive_map_mirrors } else { 0 };
+    let all_vertices: u64 = partitioning.vertices().iter().sum();
     Counts {
-        inflow_slots: inflow_slots + relayed_slots,
-        exits: leaving_edges.min(all_vertices * rayon::current_num_threads() as u64),
+        receive_map_mirrors: receive_map_mirrors + relayed_mirrors,
+        ghosts: leaving_edges.min(all_vertices * rayon::current_num_threads() as u64),
         arrivals,
         ..counts
     }
 }
 
 /// Returns the bytes that any id takes in a packed list. The last range has no known end, so it may hold wider ids.
-fn widest_id_bytes(cuts: &Cuts) -> u64 {
-    let starts = cuts.in_id_order().iter().map(|&partition| cuts.start_of(partition));
+fn widest_id_bytes(partitioning: &Partitioning) -> u64 {
+    let starts = partitioning.in_id_order().iter().map(|&partition| partitioning.start_of(partition));
     let greatest = starts.filter(|&start| start < u64::MAX).max().unwrap_or(0);
     if (1..1 << 30).contains(&greatest) { 4 } else { 8 }
 }

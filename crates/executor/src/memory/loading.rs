@@ -5,7 +5,7 @@
 
 use lockstep_engine::{Counts, Error, Result};
 use lockstep_graph::Router;
-use lockstep_protocol::{Footprint, Trouble};
+use lockstep_protocol::{FailureReason, Footprint};
 
 use super::Budget;
 use super::estimate::{Estimate, hub_degree_bytes};
@@ -37,8 +37,14 @@ impl Budget {
         let Estimate { low, high } = self.estimate_from_survey(assignment, survey, 0);
         let low = Counts { partition_bytes: unweighted_bytes + low.edges * self.weight_bytes, ..low };
         let later = [self.computing(low)];
-        self.admit(assignment, survey, Estimate { low, high }, self.planning(&survey.cuts, low), &later)
-            .map(drop)
+        self.admit(
+            assignment,
+            survey,
+            Estimate { low, high },
+            self.planning(&survey.partitioning, low),
+            &later,
+        )
+        .map(drop)
     }
 
     /// As [`Self::room_for`], for a sample of so many edges.
@@ -49,11 +55,11 @@ impl Budget {
     /// Refuses a job for the `need` of the sample that would have found its lesser hubs. The `survey` was made without that.
     pub fn refuse_sample(&self, assignment: &Assignment, survey: &Survey, need: Footprint) -> Error {
         let high = self.estimate_from_survey(assignment, survey, 0).high;
-        let hubs = high.hubs.max(survey.cuts.most_lesser_hubs());
+        let hubs = high.hubs.max(survey.partitioning.most_lesser_hubs());
         let resident_bytes =
             high.resident_bytes + hub_degree_bytes(Counts { hubs: hubs - high.hubs, ..high });
         let enough = self.enough(assignment, survey, Counts { hubs, resident_bytes, ..high });
-        Error::Trouble(Trouble::OutOfMemory(need.in_doubt_up_to(enough)))
+        Error::FailureReason(FailureReason::OutOfMemory(need.in_doubt_up_to(enough)))
     }
 
     /// Admits the shuffle and the build, and sets the pager's allowance for both. It refuses a job now that a later stage would
@@ -64,19 +70,20 @@ impl Budget {
         survey: &Survey,
         string_bytes: u64,
     ) -> Result<LoadingRoom> {
-        let (cuts, estimate) = (&survey.cuts, self.estimate_from_survey(assignment, survey, string_bytes));
-        let later = [self.planning(cuts, estimate.low), self.computing(estimate.low)];
+        let (partitioning, estimate) =
+            (&survey.partitioning, self.estimate_from_survey(assignment, survey, string_bytes));
+        let later = [self.planning(partitioning, estimate.low), self.computing(estimate.low)];
         let loading = self.loading(assignment, survey, estimate.low);
         let mut spare = self.admit(assignment, survey, estimate, loading, &later)?;
         // Such things as the tables of a renumbering are still held.
         spare.deduct(self.unpaged_bytes());
 
-        let (builder_bytes, bins) = (self.builder_bytes(cuts), bins(assignment, cuts));
-        let least_bytes = builder_bytes.max(Budget::least_shuffle_bytes(assignment, cuts));
+        let (builder_bytes, bins) = (self.builder_bytes(partitioning), bins(assignment, partitioning));
+        let least_bytes = builder_bytes.max(Budget::least_shuffle_bytes(assignment, partitioning));
         let working_bytes = least_bytes + spare.for_working();
         let builders = (working_bytes / builder_bytes).min(self.threads);
         let page_bytes = (self.page_bytes(bins as usize) as u64).min(working_bytes / bins);
-        let (least_router_bytes, most_router_bytes) = Router::heap_bytes(cuts).into_inner();
+        let (least_router_bytes, most_router_bytes) = Router::heap_bytes(partitioning).into_inner();
         let more_router_bytes = ((working_bytes - bins * page_bytes) / self.threads)
             .min((most_router_bytes - least_router_bytes) as u64);
         let used_bytes = (builders * builder_bytes).max(bins * page_bytes + self.threads * more_router_bytes);

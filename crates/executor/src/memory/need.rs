@@ -2,7 +2,7 @@
 //! rest is in pages, which may lie on scratch.
 
 use lockstep_engine::{Counts, Mode, Need};
-use lockstep_graph::{Cuts, Router};
+use lockstep_graph::{Partitioning, Router};
 use lockstep_protocol::Footprint;
 use lockstep_store::BUCKET_WRITER_BYTES;
 
@@ -32,16 +32,17 @@ const DECODING_BYTES: u64 = 24 * MIB;
 const CODING_BYTES: u64 = 28 * MIB;
 /// The segments and fragments that a worker keeps are as large as this many of its snapshots, at most.
 const KEPT_SNAPSHOTS: u64 = 10;
-/// Partitions are dealt so as to leave room for this many, which is two checkpoints with their fragments.
+/// Partitions are assigned so as to leave room for this many, which is two checkpoints with their fragments.
 const LEAST_KEPT_SNAPSHOTS: u64 = 4;
 
 impl Budget {
     /// Returns what the shuffle and the build need. No builder is at work during the shuffle, so they share some memory.
     pub(super) fn loading(&self, assignment: &Assignment, survey: &Survey, counts: Counts) -> Footprint {
-        let cuts = &survey.cuts;
-        let thread_bytes = THREAD_BYTES.max(2 * *Router::heap_bytes(cuts).start() as u64);
-        let working_bytes = self.builder_bytes(cuts).max(Budget::least_shuffle_bytes(assignment, cuts));
-        let shuffled_bytes = (survey.chunk_bytes / cuts.partitions() as u64)
+        let partitioning = &survey.partitioning;
+        let thread_bytes = THREAD_BYTES.max(2 * *Router::heap_bytes(partitioning).start() as u64);
+        let working_bytes =
+            self.builder_bytes(partitioning).max(Budget::least_shuffle_bytes(assignment, partitioning));
+        let shuffled_bytes = (survey.chunk_bytes / partitioning.partitions() as u64)
             .min(counts.edges * (MOST_SHUFFLED_BYTES + self.weight_bytes) / counts.partitions);
         Footprint {
             page_bytes: shuffled_bytes.max(counts.partition_bytes / counts.partitions),
@@ -53,14 +54,14 @@ impl Budget {
     }
 
     /// The plan holds the vertices' ids. In a recovery its pages lie beside the checkpoints.
-    pub(super) fn planning(&self, cuts: &Cuts, counts: Counts) -> Footprint {
+    pub(super) fn planning(&self, partitioning: &Partitioning, counts: Counts) -> Footprint {
         let need = self.engine_need(counts);
         let bytes = counts.resident_bytes;
         Footprint {
             page_bytes: (need.planning_page_bytes + self.snapshot_bytes(counts) * LEAST_KEPT_SNAPSHOTS)
                 / counts.partitions,
             ..Footprint::in_memory(
-                self.fixed_bytes() + self.builder_bytes(cuts) + need.hub_bytes,
+                self.fixed_bytes() + self.builder_bytes(partitioning) + need.hub_bytes,
                 bytes / counts.partitions,
             )
         }
@@ -107,7 +108,7 @@ impl Budget {
         };
         let stages = [
             self.loading(assignment, survey, counts),
-            self.planning(&survey.cuts, counts),
+            self.planning(&survey.partitioning, counts),
             with_all_pages(self),
             with_all_pages(&settling),
         ];
@@ -149,14 +150,15 @@ impl Budget {
         need
     }
 
-    pub(super) fn builder_bytes(&self, cuts: &Cuts) -> u64 {
-        let largest = cuts.edges().iter().chain(cuts.vertices()).max().expect("there is a partition");
+    pub(super) fn builder_bytes(&self, partitioning: &Partitioning) -> u64 {
+        let largest =
+            partitioning.edges().iter().chain(partitioning.vertices()).max().expect("there is a partition");
         (largest * (BUILDER_BYTES + 2 * self.weight_bytes)).max(1)
     }
 
     /// Returns the least that the edges which arrive in a shuffle take.
-    pub fn least_shuffle_bytes(assignment: &Assignment, cuts: &Cuts) -> u64 {
-        bins(assignment, cuts) * LEAST_PAGE_BYTES
+    pub fn least_shuffle_bytes(assignment: &Assignment, partitioning: &Partitioning) -> u64 {
+        bins(assignment, partitioning) * LEAST_PAGE_BYTES
     }
 
     /// Returns the size of a vertex's state in a checkpoint: its value, and a message that waits.
@@ -198,6 +200,6 @@ impl Budget {
 }
 
 /// Returns the number of this member's [bins](lockstep_graph::Bin).
-pub(super) fn bins(assignment: &Assignment, cuts: &Cuts) -> u64 {
-    assignment.partitions().count() as u64 * if cuts.hubs().ids().is_empty() { 1 } else { 2 }
+pub(super) fn bins(assignment: &Assignment, partitioning: &Partitioning) -> u64 {
+    assignment.partitions().count() as u64 * if partitioning.hubs().ids().is_empty() { 1 } else { 2 }
 }

@@ -49,7 +49,7 @@ pub fn keep_freed_memory() {
     }
 }
 
-/// For a process that has come near its limit. From now on it frees eagerly in every stage, and its arenas keep next to nothing.
+/// Makes the allocator return freed memory at once, for a process that has come near its limit. From now on it frees eagerly in every stage, and its arenas keep next to nothing.
 pub fn never_keep_freed_memory() {
     if !IS_NEAR_LIMIT.swap(true, Ordering::Relaxed) {
         free_eagerly();

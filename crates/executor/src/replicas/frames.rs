@@ -37,7 +37,7 @@ fn frame(bytes: &[u8], label: Label) -> Vec<u8> {
     frame
 }
 
-/// Gives a frame's bytes and its label, without looking at the checksum.
+/// Returns a frame's bytes and its label, without looking at the checksum.
 pub fn split(frame: &[u8]) -> Option<(&[u8], Label)> {
     let (&label_bytes, rest) = frame.split_last_chunk::<8>()?.0.split_last()?;
     let (bytes, label) = rest.split_at(rest.len().checked_sub(label_bytes.into())?);

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
 use lockstep_engine::{Error, Extent, Page, PageBuffer, PageKind, Pager, Result, Scratch};
-use lockstep_protocol::Trouble;
+use lockstep_protocol::FailureReason;
 use lockstep_recovery::Item;
 use parking_lot::Mutex;
 
@@ -47,13 +47,13 @@ pub struct Arrivals {
 }
 
 enum Destination {
-    Holder(Room),
+    Holder(FrameRoom),
     Owner(Arc<Pager>),
 }
 
 /// What is left for the frames of one round. They share a file, which is freed with the last of them.
 #[derive(Default)]
-struct Room {
+struct FrameRoom {
     memory_bytes: u64,
     /// The scratch folder and what copies already take there, until the file is first needed.
     unopened: Option<(PathBuf, u64)>,
@@ -100,7 +100,8 @@ impl Replica {
     }
 
     fn load(&self) -> impl Iterator<Item = Result<Arc<Vec<u8>>>> {
-        let damaged = || Error::Trouble(Trouble::Broken("a copy on its scratch disk is damaged".into()));
+        let damaged =
+            || Error::FailureReason(FailureReason::Broken("a copy on its scratch disk is damaged".into()));
         self.frames().into_iter().map(move |frame| frame.load().ok_or_else(damaged))
     }
 }
@@ -124,7 +125,7 @@ impl Holdings {
     /// Moves whatever exceeds the new allowance to scratch. What does not fit there stays until [`Self::shed`].
     pub fn allow_memory(&mut self, allowance_bytes: u64) {
         self.allowance_bytes = allowance_bytes;
-        let mut room = Room { memory_bytes: allowance_bytes, ..self.room() };
+        let mut room = FrameRoom { memory_bytes: allowance_bytes, ..self.room() };
         for copy in self.held() {
             for frame in &mut *copy.frames.lock() {
                 if let Frame::InMemory(bytes) = frame
@@ -166,10 +167,10 @@ impl Holdings {
         self.held().map(|copy| copy.bytes()).fold((0, 0), |all, one| (all.0 + one.0, all.1 + one.1))
     }
 
-    fn room(&self) -> Room {
+    fn room(&self) -> FrameRoom {
         let (in_memory, on_scratch) = self.bytes();
         let memory_bytes = self.allowance_bytes.saturating_sub(in_memory);
-        Room { memory_bytes, unopened: Some((self.folder.clone(), on_scratch)), scratch: None }
+        FrameRoom { memory_bytes, unopened: Some((self.folder.clone(), on_scratch)), scratch: None }
     }
 }
 
@@ -212,7 +213,7 @@ impl Arrivals {
     }
 }
 
-impl Room {
+impl FrameRoom {
     fn place(&mut self, frame: Arc<Vec<u8>>) -> Option<Frame> {
         let Some(left) = self.memory_bytes.checked_sub(frame.capacity() as u64) else {
             return self.write(&frame);

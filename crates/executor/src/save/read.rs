@@ -5,7 +5,7 @@ use std::sync::Arc;
 use lockstep_engine::PagedPartition;
 use lockstep_engine::{Error, Result, parallel_map};
 use lockstep_graph::Partition;
-use lockstep_protocol::{PartitionId, SavedFile, Trouble};
+use lockstep_protocol::{FailureReason, PartitionId, SavedFile};
 use lockstep_store::bundle::BundleReader;
 use lockstep_store::{Pace, Store};
 
@@ -53,7 +53,9 @@ pub fn read_graph(
             let copies = opened.iter().filter(|it| it.file.partitions.contains(&id));
             let partition = first_sound(copies.map(|it| it.decode(id.0.into(), take)))?;
             partition
-                .map(|partition| Ok((id, PagedPartition::new(partition, &survey.cuts, budget.pager)?)))
+                .map(|partition| {
+                    Ok((id, PagedPartition::new(partition, &survey.partitioning, budget.pager)?))
+                })
                 .transpose()
         })?;
         Ok(found.into_iter().flatten().collect())
@@ -99,7 +101,7 @@ fn first_sound<T>(mut copies: impl Iterator<Item = Result<T>>) -> Result<Option<
 
 fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
-        Err(Error::Trouble(Trouble::CheckpointDamaged(why))) => {
+        Err(Error::FailureReason(FailureReason::CheckpointDamaged(why))) => {
             tracing::warn!("part of the saved graph is damaged, and will be built again: {why}");
             Ok(None)
         }

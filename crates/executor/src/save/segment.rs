@@ -7,13 +7,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use lockstep_checkpoint::Client;
+use lockstep_checkpoint::FileClient;
 use lockstep_engine::{
     Computation, Error, Page, PageBuffer, PageKind, Plan, Result, VertexList, parallel_map,
 };
-use lockstep_graph::Cuts;
+use lockstep_graph::Partitioning;
 use lockstep_protocol::{
-    JobKey, JobSetup, PartitionId, Resources, ResumeFrom, SegmentName, SegmentToRead, Trouble,
+    FailureReason, JobKey, JobSetup, PartitionId, Resources, ResumeFrom, SegmentName, SegmentToRead,
 };
 use lockstep_store::bundle::BundleReader;
 use lockstep_store::{Pace, Store};
@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 
 use super::read::transfer;
 use super::{GROUPING_KEY, HEADER_KEY, vertex_list_key};
-use crate::load::{Grouping, Partitions};
+use crate::load::{Partitions, RenumberingMethod};
 use crate::member::Assignment;
 use crate::memory::Budget;
 use crate::storage::failure;
@@ -56,9 +56,9 @@ impl Segments {
         }
     }
 
-    fn client(&self, assignment: &Assignment) -> Client {
+    fn client(&self, assignment: &Assignment) -> FileClient {
         let interrupt = assignment.mesh.interrupt().clone();
-        Client {
+        FileClient {
             identity: assignment.mesh.identity(),
             name: self.worker_name.clone(),
             timeout: self.timeout,
@@ -77,7 +77,7 @@ impl Segments {
         &self,
         assignment: &Assignment,
         name: SegmentName,
-        (plan, grouping): (&Plan, Option<Grouping>),
+        (plan, method): (&Plan, Option<RenumberingMethod>),
         computation: &mut dyn Computation,
         on_taken: &dyn Fn(&dyn Computation),
     ) -> Result<()> {
@@ -100,11 +100,11 @@ impl Segments {
             on_taken(computation);
         }
         let written = saved.and_then(|header| {
-            let (mut bundle, grouping) =
-                (bundle.into_inner()?, postcard::to_stdvec(&grouping).expect("it is plain data"));
+            let (mut bundle, method) =
+                (bundle.into_inner()?, postcard::to_stdvec(&method).expect("it is plain data"));
             bundle
                 .append(HEADER_KEY, &header)
-                .and_then(|()| bundle.append(GROUPING_KEY, &grouping))
+                .and_then(|()| bundle.append(GROUPING_KEY, &method))
                 .map_err(unkept)?;
             bundle.finish().map_err(unkept)
         });
@@ -167,7 +167,7 @@ impl Segments {
         assignment: &Assignment,
         budget: &Budget,
         from: &ResumeFrom,
-        cuts: &Cuts,
+        partitioning: &Partitioning,
         held: &Partitions,
     ) -> Result<Vec<VertexList>> {
         self.read(assignment, budget, from, &from.segments, |segments| {
@@ -178,21 +178,23 @@ impl Segments {
                 segment.close_if_done();
                 let partition =
                     held.binary_search_by_key(&id, |&(id, _)| id).ok().map(|nth| held[nth].1.clone());
-                VertexList::decode(id, &bytes, partition, cuts, budget.pager)
+                VertexList::decode(id, &bytes, partition, partitioning, budget.pager)
             })
         })
     }
 
     /// Reads how the checkpoint's vertices are grouped. Returns `None` if that cannot be read, which is for the restore to report.
-    pub fn read_grouping(
+    pub fn read_renumbering_method(
         &self,
         assignment: &Assignment,
         budget: &Budget,
         from: &ResumeFrom,
-    ) -> Result<Option<Option<Grouping>>> {
+    ) -> Result<Option<Option<RenumberingMethod>>> {
         for segment in from.segments.chunks(1) {
             match self.read(assignment, budget, from, segment, |only| only[0].only_piece(GROUPING_KEY)) {
-                Err(Error::Trouble(Trouble::SegmentUnreadable(_) | Trouble::CheckpointDamaged(_))) => {}
+                Err(Error::FailureReason(
+                    FailureReason::SegmentUnreadable(_) | FailureReason::CheckpointDamaged(_),
+                )) => {}
                 piece => return Ok(postcard::from_bytes(&piece?).ok()),
             }
         }
@@ -252,7 +254,8 @@ impl Segments {
                 &mut from_store,
                 wanted.iter().zip(&workers_failed).map(needs_store).collect(),
             );
-            if !matches!(outcome, Err(Error::Trouble(Trouble::SegmentUnreadable(_)))) || from_store == before
+            if !matches!(outcome, Err(Error::FailureReason(FailureReason::SegmentUnreadable(_))))
+                || from_store == before
             {
                 return outcome;
             }
@@ -337,6 +340,6 @@ impl Segment<'_> {
             return failure::of_checkpoint(error);
         }
         self.workers_failed.store(true, Relaxed);
-        Error::Trouble(Trouble::SegmentUnreadable(error.to_string()))
+        Error::FailureReason(FailureReason::SegmentUnreadable(error.to_string()))
     }
 }

@@ -7,7 +7,7 @@ use std::thread;
 
 use lockstep_engine::PagedPartition;
 use lockstep_engine::{Error, Result};
-use lockstep_protocol::{PartitionId, SavedFile, Trouble};
+use lockstep_protocol::{FailureReason, PartitionId, SavedFile};
 use lockstep_store::bundle::BundleWriter;
 use lockstep_store::{Pace, Store, calls};
 
@@ -31,11 +31,11 @@ pub fn start_uploads(assignment: Arc<Assignment>, store: Store, survey: Arc<Surv
         let assignment = Arc::downgrade(&uploads.assignment);
         calls::if_abandoned(move |why| {
             if let Some(assignment) = assignment.upgrade() {
-                assignment.tell(Event::GaveUp(Trouble::Unfit(why)));
+                assignment.tell(Event::GaveUp(FailureReason::Unfit(why)));
             }
         });
-        if let Err(Error::Trouble(trouble)) = uploads.run() {
-            uploads.assignment.tell(Event::GaveUp(trouble));
+        if let Err(Error::FailureReason(failure)) = uploads.run() {
+            uploads.assignment.tell(Event::GaveUp(failure));
         }
     });
     spawned.map(drop).map_err(unstarted)

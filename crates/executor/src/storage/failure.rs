@@ -1,7 +1,7 @@
 //! What the errors of the store and of the input mean for an attempt.
 
 use lockstep_engine::Error;
-use lockstep_protocol::{Footprint, Trouble, abridged};
+use lockstep_protocol::{FailureReason, Footprint, abridged};
 
 pub fn of_store(error: lockstep_store::Error) -> Error {
     match error.after_contact() {
@@ -26,7 +26,9 @@ pub fn of_saved(error: lockstep_store::Error) -> Error {
 /// A file of the checkpoint may be missing only from this machine's view of the store.
 pub fn of_checkpoint(error: lockstep_store::Error) -> Error {
     match error {
-        lockstep_store::Error::NotFound(_) => Error::Trouble(Trouble::CheckpointMissing(error.to_string())),
+        lockstep_store::Error::NotFound(_) => {
+            Error::FailureReason(FailureReason::CheckpointMissing(error.to_string()))
+        }
         _ => of_saved(error),
     }
 }
@@ -36,25 +38,25 @@ pub fn of_code(error: lockstep_store::Error, path: String) -> Error {
     let why = format!("cannot fetch the program's code: {error}; submit the job again");
     match error {
         lockstep_store::Error::Refused(_) | lockstep_store::Error::Unavailable(_) => of_store(error),
-        lockstep_store::Error::NotFound(_) => Error::Trouble(Trouble::CodeMissing { path, why }),
+        lockstep_store::Error::NotFound(_) => Error::FailureReason(FailureReason::CodeMissing { path, why }),
         _ => Error::fatal(why),
     }
 }
 
 pub fn damaged(what: impl ToString) -> Error {
-    Error::Trouble(Trouble::CheckpointDamaged(what.to_string()))
+    Error::FailureReason(FailureReason::CheckpointDamaged(what.to_string()))
 }
 
 pub fn of_input(error: lockstep_formats::Error) -> Error {
     match error {
         lockstep_formats::Error::BadInput(why) => Error::fatal(abridged(why)),
         lockstep_formats::Error::Inaccessible { url, fault, why } => {
-            Error::Trouble(Trouble::Unreadable { url, fault, why: abridged(why) })
+            Error::FailureReason(FailureReason::Unreadable { url, fault, why: abridged(why) })
         }
         lockstep_formats::Error::Unavailable(why) => Error::Unavailable(why),
         lockstep_formats::Error::NoRoom { why, needed_bytes, .. } => {
             tracing::warn!("{why}");
-            Error::Trouble(Trouble::OutOfMemory(Footprint::in_memory(needed_bytes, 1)))
+            Error::FailureReason(FailureReason::OutOfMemory(Footprint::in_memory(needed_bytes, 1)))
         }
     }
 }

@@ -10,28 +10,29 @@ use std::thread;
 use lockstep_protocol::JobSetup;
 use lockstep_store::{Error, Store, calls};
 
-use crate::member::Line;
+use crate::member::ControlChannel;
 
 /// A mount that hangs never gives a thread back.
 const MOST_PROBES_AT_ONCE: usize = 16;
 
 /// Keeps [`lockstep_protocol::Progress::store_silence`] up to date.
-pub fn start(line: Arc<Line>, store: Store, job: &JobSetup) -> io::Result<()> {
-    let interval = line.state.lock().member.store_tick_interval();
+pub fn start(control_channel: Arc<ControlChannel>, store: Store, job: &JobSetup) -> io::Result<()> {
+    let interval = control_channel.state.lock().member.store_tick_interval();
     let absent = Arc::new(format!("{}/probe", job.folder));
     let watch = move || {
         // A cluster's executors start together, and must not probe in step.
         thread::sleep(interval.mul_f64(fastrand::f64()));
         for tick in fastrand::u64(..2).. {
             thread::sleep(interval);
-            let should_probe = line.state.lock().member.handle_store_tick(tick);
+            let should_probe = control_channel.state.lock().member.handle_store_tick(tick);
             if should_probe && Arc::strong_count(&absent) <= MOST_PROBES_AT_ONCE {
-                let (line, store, absent) = (line.clone(), store.clone(), absent.clone());
+                let (control_channel, store, absent) =
+                    (control_channel.clone(), store.clone(), absent.clone());
                 let _goes_unanswered = thread::Builder::new().spawn(move || {
                     let path = absent.to_string();
                     calls::if_abandoned(move |_| drop(absent));
                     if let Ok(_) | Err(Error::NotFound(_)) = store.get(&path) {
-                        line.state.lock().member.handle_store_answer();
+                        control_channel.state.lock().member.handle_store_answer();
                     }
                 });
             }

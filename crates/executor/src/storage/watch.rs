@@ -10,25 +10,25 @@ const LONGEST_GAP: Duration = Duration::from_millis(300);
 
 pub struct Watch {
     calls: &'static Calls,
-    patience: Duration,
+    timeout: Duration,
     /// The number of the oldest call at the last look, and for how long it had been the oldest.
     oldest: Option<(u64, Duration)>,
     looked_at: Instant,
 }
 
 impl Watch {
-    pub fn new(calls: &'static Calls, patience: Duration) -> Watch {
-        Watch { calls, patience, oldest: None, looked_at: Instant::now() }
+    pub fn new(calls: &'static Calls, timeout: Duration) -> Watch {
+        Watch { calls, timeout, oldest: None, looked_at: Instant::now() }
     }
 
-    /// Gives the place of a call that has outlasted the patience. This is called several times a second.
+    /// Returns the place of a call that has outlasted the timeout. This is called several times a second.
     pub fn look(&mut self, now: Instant) -> Option<Arc<str>> {
         let gap = (now - std::mem::replace(&mut self.looked_at, now)).min(LONGEST_GAP);
         let (before, (number, place)) = (self.oldest.take(), self.calls.oldest()?);
         let lasted =
             before.filter(|&(it, _)| it == number).map_or(Duration::ZERO, |(_, lasted)| lasted + gap);
         self.oldest = Some((number, lasted));
-        (lasted >= self.patience).then_some(place)
+        (lasted >= self.timeout).then_some(place)
     }
 }
 

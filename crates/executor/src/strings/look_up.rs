@@ -4,7 +4,7 @@ use lockstep_engine::{Error, Plan, Result, parallel_map};
 use lockstep_graph::{Packed, Strings};
 use lockstep_protocol::{MissingIds, PartitionId};
 
-use super::exchange::{Letter, exchange};
+use super::exchange::{StringBatch, exchange};
 use super::{Bounds, Sorted, Table, runs};
 use crate::member::Assignment;
 use crate::memory::Budget;
@@ -72,7 +72,7 @@ pub fn look_up(
                 send(
                     assignment.plan.owners[run.index()],
                     run.index(),
-                    Letter { numbers, strings, reply_to: 0 },
+                    StringBatch { numbers, strings, reply_to: 0 },
                 )?;
             }
         }
@@ -80,12 +80,12 @@ pub fn look_up(
     })?;
     let asked =
         Vec::from_iter(runs(plan).map(|(id, run)| (id, run, asked.remove(&id.index()).unwrap_or_default())));
-    parallel_map(asked, |(), (id, run, letters)| {
-        let rows: usize = letters.iter().map(|(_, letter)| letter.strings.len()).sum();
+    parallel_map(asked, |(), (id, run, batches)| {
+        let rows: usize = batches.iter().map(|(_, batch)| batch.strings.len()).sum();
         budget.admit_on_each_thread(assignment, (rows * size_of::<Record>()) as u64)?;
         let (mut records, mut lacking) = (Vec::with_capacity(rows), Table::default());
         let mut missing = MissingIds::default();
-        for (_, Letter { numbers, strings, .. }) in letters {
+        for (_, StringBatch { numbers, strings, .. }) in batches {
             let (mut cursor, mut finder) = (strings.cursor(), Finder::new(run));
             for row in 0..strings.len() {
                 let string = cursor.get(row);

@@ -13,7 +13,7 @@ use lockstep_graph::{Packed, Strings};
 use lockstep_protocol::PartitionId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::exchange::{Letter, Letters, exchange_in_pages};
+use super::exchange::{PagedBatches, StringBatch, exchange_in_pages};
 use super::{Bounds, Sorted, Table};
 use crate::member::Assignment;
 use crate::memory::{Budget, return_code_pages};
@@ -22,7 +22,7 @@ use crate::memory::{Budget, return_code_pages};
 const SAMPLES_A_RUN: u64 = 24;
 
 pub struct Numbered {
-    /// Of this member's partitions.
+    /// The strings that each of this member's partitions keeps.
     pub runs: BTreeMap<PartitionId, Strings>,
     /// For each of this member's splits, the number of each string, by the number that it was read with. A page holds
     /// one [`Packed`] list.
@@ -57,7 +57,7 @@ pub fn sort(
                     send(
                         assignment.plan.owners[run],
                         run,
-                        Letter { reply_to: split, strings, ..Letter::default() },
+                        StringBatch { reply_to: split, strings, ..StringBatch::default() },
                     )?;
                 }
             }
@@ -66,27 +66,27 @@ pub fn sort(
     )?;
 
     let asked: Vec<_> = assignment.partitions().map(|id| (id, asked.remove(&id.index()))).collect();
-    let merged = parallel_map(asked, |(), (id, letters)| {
-        let (run, answers) = merge(assignment, budget, letters.unwrap_or_default())?;
+    let merged = parallel_map(asked, |(), (id, batches)| {
+        let (run, answers) = merge(assignment, budget, batches.unwrap_or_default())?;
         Ok(((id, run), (id, answers)))
     })?;
     let (runs, answers): (BTreeMap<_, _>, Vec<_>) = merged.into_iter().unzip();
     let bounds = Bounds::agree(&assignment.mesh, runs.iter().map(|(&id, run)| (id, run)))?;
     let mut answered =
         exchange_in_pages(assignment, budget, splits.len(), answers, |(id, answers), send| {
-            answers.drain(|member, Letter { reply_to: split, numbers: places, .. }| {
+            answers.drain(|member, StringBatch { reply_to: split, numbers: places, .. }| {
                 let numbers: Vec<u64> = places.iter().map(|place| bounds.first_of(id) + place).collect();
-                send(member, split, Letter { numbers: Packed::new(&numbers), ..Letter::default() })
+                send(member, split, StringBatch { numbers: Packed::new(&numbers), ..StringBatch::default() })
             })
         })?;
 
     let answered: Vec<_> = splits.iter().map(|&split| (split, answered.remove(&split))).collect();
-    let by_split = parallel_map(answered, |(), (split, letters)| {
+    let by_split = parallel_map(answered, |(), (split, batches)| {
         let places = strings_of(split)?.places;
         budget.admit_on_each_thread(assignment, places.len() as u64 * 24)?;
         let mut pieces = Vec::new();
-        letters.unwrap_or_default().drain(|_, letter| {
-            pieces.push(letter.numbers);
+        batches.unwrap_or_default().drain(|_, batch| {
+            pieces.push(batch.numbers);
             Ok(())
         })?;
         // Numbers ascend with their strings, so the answers need not say which piece they are for.
@@ -124,23 +124,23 @@ fn splitters(
     Ok((1..runs).filter_map(|run| samples.get(run * samples.len() / runs).cloned()).collect())
 }
 
-/// Returns the run of the strings in the `letters`, and an answer to each letter, with the place of each of its strings.
-fn merge(assignment: &Assignment, budget: &Budget, letters: Letters) -> Result<(Strings, Letters)> {
+/// Returns the run of the strings in the `batches`, and an answer to each batch, with the place of each of its strings.
+fn merge(assignment: &Assignment, budget: &Budget, batches: PagedBatches) -> Result<(Strings, PagedBatches)> {
     let (mut table, mut unsorted) = (Table::default(), Vec::new());
-    letters.drain(|member, Letter { reply_to: split, strings, .. }| {
+    batches.drain(|member, StringBatch { reply_to: split, strings, .. }| {
         assignment.check()?;
         let mut cursor = strings.cursor();
         let numbers = Vec::from_iter((0..strings.len()).map(|place| table.number_of(cursor.get(place))));
         unsorted.push((member, split, numbers));
         table.admit_growth(|bytes| budget.admit_on_each_thread(assignment, bytes))
     })?;
-    let (Sorted { strings, places }, mut answers) = (table.into_sorted(), Letters::default());
+    let (Sorted { strings, places }, mut answers) = (table.into_sorted(), PagedBatches::default());
     for (member, split, numbers) in unsorted {
         let places = Vec::from_iter(numbers.iter().map(|&number| u64::from(places[number as usize])));
         answers.add(
             budget,
             member,
-            &Letter { reply_to: split, numbers: Packed::new(&places), ..Letter::default() },
+            &StringBatch { reply_to: split, numbers: Packed::new(&places), ..StringBatch::default() },
         )?;
     }
     answers.close(budget)?;

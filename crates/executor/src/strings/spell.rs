@@ -12,12 +12,12 @@ use lockstep_formats::as_list_item;
 use lockstep_graph::{Packed, Strings};
 use lockstep_program::{Column, NamedColumn, Rows};
 
-use super::exchange::{Letter, exchange};
+use super::exchange::{StringBatch, exchange};
 use super::{Bounds, runs};
 use crate::member::Assignment;
 use crate::memory::{Budget, free_eagerly, return_code_pages};
 
-const IDS_A_LETTER: usize = 1 << 14;
+const IDS_A_BATCH: usize = 1 << 14;
 const BATCH_VERTICES: usize = 1 << 10;
 
 pub struct Spellings<'a> {
@@ -25,7 +25,7 @@ pub struct Spellings<'a> {
     /// These are this member's runs, each with its first id, ascending.
     own_runs: Vec<(u64, &'a Strings)>,
     /// These have the other members' strings, with their ids, ascending.
-    by_shard: Vec<Vec<Letter>>,
+    by_shard: Vec<Vec<StringBatch>>,
     /// For each shard, this is the length of the longest string that it takes from this member's runs.
     longest_own_bytes: Vec<AtomicUsize>,
 }
@@ -55,44 +55,45 @@ impl<'a> Spellings<'a> {
                         "the program declares that {id_columns:?} hold ids, but {first} is no vertex"
                     ))
                 })?;
-                let count = rest.partition_point(|&id| id < bounds.0[run.index() + 1]).min(IDS_A_LETTER);
+                let count = rest.partition_point(|&id| id < bounds.0[run.index() + 1]).min(IDS_A_BATCH);
                 let ids = rest.split_off(..count).expect("a part of the rest");
                 if let Some(mut cursor) = own_runs.get(&run).map(|strings| strings.cursor()) {
                     let lengths = ids.iter().map(|id| cursor.get((id - bounds.first_of(run)) as usize).len());
                     longest_own_bytes[shard].fetch_max(lengths.max().unwrap_or(0), Relaxed);
                     continue;
                 }
-                let letter = Letter { reply_to: shard, numbers: Packed::new(ids), ..Letter::default() };
-                send(assignment.plan.owners[run.index()], run.index(), letter)?;
+                let batch =
+                    StringBatch { reply_to: shard, numbers: Packed::new(ids), ..StringBatch::default() };
+                send(assignment.plan.owners[run.index()], run.index(), batch)?;
             }
             Ok(())
         })?;
         let mut answered = exchange(assignment, budget, runs(plan).collect(), |(id, run), send| {
-            for (member, Letter { reply_to: shard, numbers, .. }) in
+            for (member, StringBatch { reply_to: shard, numbers, .. }) in
                 asked.get(&id.index()).into_iter().flatten()
             {
                 let mut unanswered = numbers.iter();
                 for strings in run.pieces(numbers.iter().map(|it| (it - bounds.first_of(id)) as usize)) {
                     let numbers = Packed::new(&unanswered.by_ref().take(strings.len()).collect::<Vec<_>>());
-                    send(*member, *shard, Letter { numbers, strings, ..Letter::default() })?;
+                    send(*member, *shard, StringBatch { numbers, strings, ..StringBatch::default() })?;
                 }
             }
             Ok(())
         })?;
         let by_shard = (0..plan.shards.len()).map(|shard| {
-            let mut letters: Vec<Letter> =
+            let mut batches: Vec<StringBatch> =
                 answered.remove(&shard).into_iter().flatten().map(|it| it.1).collect();
-            letters.sort_unstable_by_key(|letter| letter.numbers.get(0));
-            letters
+            batches.sort_unstable_by_key(|batch| batch.numbers.get(0));
+            batches
         });
         let own_runs = own_runs.into_iter().map(|(id, run)| (bounds.first_of(id), run)).collect();
         Ok(Spellings { id_columns, own_runs, by_shard: by_shard.collect(), longest_own_bytes })
     }
 
     pub fn longest_bytes(&self, shard: usize) -> usize {
-        let lengths = self.by_shard[shard].iter().flat_map(|letter| {
-            let mut cursor = letter.strings.cursor();
-            (0..letter.strings.len()).map(move |place| cursor.get(place).len())
+        let lengths = self.by_shard[shard].iter().flat_map(|batch| {
+            let mut cursor = batch.strings.cursor();
+            (0..batch.strings.len()).map(move |place| cursor.get(place).len())
         });
         lengths.fold(self.longest_own_bytes[shard].load(Relaxed), usize::max)
     }
@@ -122,16 +123,16 @@ impl<'a> Spellings<'a> {
         if name != "id" && !self.id_columns.contains(&name) {
             return;
         }
-        let letters = &self.by_shard[shard];
-        let mut cursors: Vec<_> = letters.iter().map(|letter| letter.strings.cursor()).collect();
+        let batches = &self.by_shard[shard];
+        let mut cursors: Vec<_> = batches.iter().map(|batch| batch.strings.cursor()).collect();
         let mut own_cursors = Vec::from_iter(self.own_runs.iter().map(|(_, run)| run.cursor()));
         let mut string_of = |id: u64| {
             let nth = self.own_runs.partition_point(|(first, run)| first + run.len() as u64 <= id);
             let string = match self.own_runs.get(nth).and_then(|&(first, _)| id.checked_sub(first)) {
                 Some(place) => own_cursors[nth].get(place as usize),
                 None => {
-                    let nth = letters.partition_point(|letter| letter.numbers.get(0) <= id) - 1;
-                    cursors[nth].get(letters[nth].numbers.find(0, id).expect("every other id was asked for"))
+                    let nth = batches.partition_point(|batch| batch.numbers.get(0) <= id) - 1;
+                    cursors[nth].get(batches[nth].numbers.find(0, id).expect("every other id was asked for"))
                 }
             };
             String::from_utf8(string.to_vec()).expect("it was read as UTF-8")
@@ -157,13 +158,14 @@ fn ids_in_results(
     shard: usize,
     id_columns: &[&str],
 ) -> Result<Vec<u64>> {
-    let (names, vertices, mut ids) = (plan.shards[shard].names(), plan.shards[shard].ids.len(), Vec::new());
+    let (original_ids, vertices, mut ids) =
+        (plan.shards[shard].original_ids(), plan.shards[shard].ids.len(), Vec::new());
     for first in (0..vertices).step_by(BATCH_VERTICES) {
         let batch = first..vertices.min(first + BATCH_VERTICES);
         let rows = computation.results(shard, batch.clone());
         match rows.vertices {
-            None => ids.extend(names.slice(batch)),
-            Some(indices) => ids.extend(indices.into_iter().map(|nth| names.get(first + nth))),
+            None => ids.extend(original_ids.slice(batch)),
+            Some(indices) => ids.extend(indices.into_iter().map(|nth| original_ids.get(first + nth))),
         }
         for (name, column) in rows.columns {
             match column.items() {

@@ -18,7 +18,7 @@ impl Encoding {
         }
     }
 
-    /// Gives `path` without its extension for gzip or zstd, if it has one.
+    /// Returns `path` without its extension for gzip or zstd, if it has one.
     pub(crate) fn strip_compression(path: &str) -> &str {
         match (Encoding::from_name(path), path.rsplit_once('.')) {
             (Encoding::Gzip | Encoding::Zstd, Some((name, _))) => name,

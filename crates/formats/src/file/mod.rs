@@ -101,7 +101,7 @@ pub(crate) fn damaged(url: &str, encoding: Encoding, detail: impl Display) -> Er
     )
 }
 
-/// Gives the extension in lower case, looking past one for compression.
+/// Returns the extension in lower case, looking past one for compression.
 pub(crate) fn extension(path: &str) -> String {
     let name = Encoding::strip_compression(path);
     name.rsplit_once('.').map_or("", |(_, extension)| extension).to_ascii_lowercase()

@@ -9,7 +9,7 @@ use super::several::{self, LIST_SCHEME};
 use crate::bvgraph::BvGraph;
 use crate::{Error, Result};
 
-/// Gives what [`Listing::files`](super::Listing::files) would, in any order, without judging the files.
+/// Returns what [`Listing::files`](super::Listing::files) would, in any order, without judging the files.
 pub fn find_files(input: &InputSpec) -> Result<Vec<Object>> {
     let recipe = Recipe::from_url(&input.edges)?;
     let mut sets = match recipe.as_ref().map(Recipe::base) {
@@ -24,7 +24,7 @@ pub fn find_files(input: &InputSpec) -> Result<Vec<Object>> {
     Ok(sets.iter().flat_map(FileSet::with_whole_urls).collect())
 }
 
-/// Gives the files, folders and globs that an input names.
+/// Returns the files, folders and globs that an input names.
 pub fn urls_of(input: &InputSpec) -> Vec<String> {
     let places = |url: &String| match Recipe::from_url(url).ok().flatten().as_ref().map(Recipe::base) {
         None => url.strip_prefix(LIST_SCHEME).map_or_else(|| vec![url.clone()], several::places_of),

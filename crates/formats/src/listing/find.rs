@@ -17,7 +17,7 @@ use crate::{Error, Result, Room};
 
 const LOOKS_AT_ONCE: usize = 32;
 
-const LOOP_PATIENCE: Duration = Duration::from_secs(30);
+const LOOP_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct FileSet {
@@ -35,7 +35,7 @@ impl FileSet {
         FileSet::find_among(url).map(|(set, _)| set)
     }
 
-    /// Also gives the objects from which the set was chosen: those under its root that bear on it, or none if `url` is a file.
+    /// Also returns the objects from which the set was chosen: those under its root that bear on it, or none if `url` is a file.
     pub(super) fn find_among(url: &str) -> Result<(FileSet, Vec<Object>)> {
         let set = |root: &str, files| FileSet { url: url.to_owned(), root: root.to_owned(), files };
         let file = match head(url)? {
@@ -94,7 +94,7 @@ impl FileSet {
             || Encoding::from_name(&empty.path) != Encoding::Plain && FileSet::of_file(&url)?.is_none())
     }
 
-    /// Gives the files as they are now, one by one, without those that are gone.
+    /// Returns the files as they are now, one by one, without those that are gone.
     pub(super) fn look_again(&self) -> Result<Vec<Object>> {
         let stores = self.open()?;
         let look = |listed: &Object| {
@@ -112,7 +112,7 @@ impl FileSet {
         pool.install(|| self.files.par_iter().filter_map(look).collect())
     }
 
-    /// Gives a test of whether a visible file would be in the set if it were at some path under the root.
+    /// Returns a test of whether a visible file would be in the set if it were at some path under the root.
     pub(super) fn would_read(&self) -> Result<impl Fn(&str) -> bool> {
         let glob = if self.url == self.root { None } else { split_glob(&self.url)? };
         let glob = glob.map(|(root, pattern)| Glob::new(root, pattern)).transpose()?;
@@ -198,10 +198,10 @@ fn head(url: &str) -> Result<Result<Option<FileSet>, lockstep_store::Error>> {
 fn is_a_lasting_loop(url: &str) -> bool {
     let began = Instant::now();
     while leads_into_a_loop(url) {
-        if Path::new(url).is_symlink() || began.elapsed() > LOOP_PATIENCE {
+        if Path::new(url).is_symlink() || began.elapsed() > LOOP_TIMEOUT {
             return true;
         }
-        thread::sleep(LOOP_PATIENCE / 100);
+        thread::sleep(LOOP_TIMEOUT / 100);
     }
     false
 }
@@ -271,7 +271,7 @@ fn list_for(root: &str, glob: &Glob) -> Result<Vec<Object>> {
     list_from("")
 }
 
-/// Gives the folder before the first wildcard, and the pattern for the paths under it. The name of a folder that
+/// Returns the folder before the first wildcard, and the pattern for the paths under it. The name of a folder that
 /// exists has no wildcards, so a working directory such as `run[1]` is not taken for a pattern.
 pub(super) fn split_glob(url: &str) -> Result<Option<(&str, &str)>> {
     let mut start = 0;

@@ -29,7 +29,7 @@ fn is_within(url: &str, real_url: &str, test: fn(&Glob, &str) -> bool) -> bool {
     path_under(url, real_url).is_some_and(|path| is_visible(path, "")) || by_glob() == Some(true)
 }
 
-/// Gives the real target of each link, at any depth in an input's folder or its glob's root, by which it could have files.
+/// Returns the real target of each link, at any depth in an input's folder or its glob's root, by which it could have files.
 pub fn linked_from(url: &str) -> Vec<String> {
     let call_on = |path: &str| lockstep_store::calls::begin_if_folder(&path.into());
     let find_root = || {

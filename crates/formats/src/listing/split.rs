@@ -1,4 +1,4 @@
-//! The unit in which the input is dealt, read and spooled.
+//! The unit in which the input is assigned, read and spooled.
 
 use std::ops::Range;
 

@@ -27,7 +27,7 @@ impl Stamp {
 }
 
 impl Listing {
-    /// Gives `None` if the split's file is gone, or needs no stamp because it has an ETag or is a prepared graph's.
+    /// Returns `None` if the split's file is gone, or needs no stamp because it has an ETag or is a prepared graph's.
     pub fn stamp(&self, split: &Split) -> Option<Stamp> {
         let url = match self.sets().find(|(content, _)| *content == split.content) {
             Some((_, set)) => set.url_of(&set.files[split.file]),

@@ -7,7 +7,7 @@ use std::io::{self, Write};
 use std::ops::Range;
 
 use super::column::Column;
-use super::row_groups::Field;
+use super::row_groups::ParquetField;
 
 const BUFFER_BYTES: usize = 256 << 10;
 
@@ -22,7 +22,12 @@ impl<W: Write> DelimitedWriter<W> {
         DelimitedWriter { delimiter, buffer: Vec::new(), sink }
     }
 
-    pub(super) fn write(&mut self, fields: &[Field], columns: &[Column<'_>], rows: usize) -> io::Result<()> {
+    pub(super) fn write(
+        &mut self,
+        fields: &[ParquetField],
+        columns: &[Column<'_>],
+        rows: usize,
+    ) -> io::Result<()> {
         for row in 0..rows {
             for (index, (field, &column)) in fields.iter().zip(columns).enumerate() {
                 match field.list_length {

@@ -26,7 +26,7 @@ pub(crate) struct Marker {
 }
 
 impl Marker {
-    /// Gives `None` for a file that is no marker.
+    /// Returns `None` for a file that is no marker.
     pub(crate) fn read(folder: &Store, object: &Object) -> Result<Option<Marker>> {
         let mut bytes = Vec::new();
         folder.read_range(object, 0..object.bytes.min(MOST_BYTES), &mut bytes)?;

@@ -21,7 +21,7 @@ use lockstep_protocol::OutputFormat;
 use self::delimited::DelimitedWriter;
 pub use self::delimited::as_list_item;
 pub use self::read_back::{Part, Values, read_part, read_part_with_strings};
-use self::row_groups::{Field, ParquetWriter};
+use self::row_groups::{ParquetField, ParquetWriter};
 
 /// One of a part's columns after `id`.
 #[derive(Clone, Copy, Debug)]
@@ -39,17 +39,16 @@ impl Head {
 }
 
 /// Writes one part of a job's output: the column `id` and those of the program, in bounded memory.
-pub struct PartWriter<W: Write + Send>(Table<W>);
+pub struct PartWriter<W: Write + Send>(TableWriter<W>);
 
 impl<W: Write + Send> PartWriter<W> {
     pub fn new(format: OutputFormat, ids: ColumnKind, heads: &[Head], sink: W) -> io::Result<Self> {
-        let mut fields = vec![Field { as_deltas: true, ..Field::new("id", ids) }];
-        fields.extend(
-            heads
-                .iter()
-                .map(|head| Field { list_length: head.list_length, ..Field::new(head.name, head.kind) }),
-        );
-        Table::new(format, &fields, sink).map(PartWriter)
+        let mut fields = vec![ParquetField { as_deltas: true, ..ParquetField::new("id", ids) }];
+        fields.extend(heads.iter().map(|head| ParquetField {
+            list_length: head.list_length,
+            ..ParquetField::new(head.name, head.kind)
+        }));
+        TableWriter::new(format, &fields, sink).map(PartWriter)
     }
 
     /// Ids should ascend: the file is then smaller. Panics unless each id has an entry, or a whole list, under each head.
@@ -64,15 +63,15 @@ impl<W: Write + Send> PartWriter<W> {
 }
 
 /// Writes edges as text without a header, or as Parquet with the columns `src`, `dst` and perhaps `weight`.
-pub struct EdgeWriter<W: Write + Send>(Table<W>);
+pub struct EdgeWriter<W: Write + Send>(TableWriter<W>);
 
 impl<W: Write + Send> EdgeWriter<W> {
     pub fn new(format: OutputFormat, weighted: bool, sink: W) -> io::Result<Self> {
         let mut fields = ["src", "dst"]
-            .map(|name| Field { as_deltas: true, ..Field::new(name, ColumnKind::U64) })
+            .map(|name| ParquetField { as_deltas: true, ..ParquetField::new(name, ColumnKind::U64) })
             .to_vec();
-        fields.extend(weighted.then_some(Field::new("weight", ColumnKind::F64)));
-        Table::new(format, &fields, sink).map(EdgeWriter)
+        fields.extend(weighted.then_some(ParquetField::new("weight", ColumnKind::F64)));
+        TableWriter::new(format, &fields, sink).map(EdgeWriter)
     }
 
     /// `weights` is unused if the file has none. Panics unless the columns are equally long.
@@ -86,8 +85,8 @@ impl<W: Write + Send> EdgeWriter<W> {
     }
 }
 
-struct Table<W: Write + Send> {
-    fields: Vec<Field>,
+struct TableWriter<W: Write + Send> {
+    fields: Vec<ParquetField>,
     writer: Writer<W>,
 }
 
@@ -96,8 +95,8 @@ enum Writer<W: Write + Send> {
     Parquet(Box<ParquetWriter<W>>),
 }
 
-impl<W: Write + Send> Table<W> {
-    fn new(format: OutputFormat, fields: &[Field], sink: W) -> io::Result<Self> {
+impl<W: Write + Send> TableWriter<W> {
+    fn new(format: OutputFormat, fields: &[ParquetField], sink: W) -> io::Result<Self> {
         let writer = match format {
             OutputFormat::Tsv => Writer::Delimited(DelimitedWriter::new(b'\t', sink)),
             OutputFormat::Csv => Writer::Delimited(DelimitedWriter::new(b',', sink)),
@@ -105,7 +104,7 @@ impl<W: Write + Send> Table<W> {
                 Writer::Parquet(Box::new(ParquetWriter::new(fields, sink).map_err(into_io)?))
             }
         };
-        Ok(Table { fields: fields.to_vec(), writer })
+        Ok(TableWriter { fields: fields.to_vec(), writer })
     }
 
     fn write(&mut self, columns: &[Column<'_>]) -> io::Result<()> {

@@ -22,7 +22,7 @@ const GROUP_TEXT_BYTES: usize = 4 << 20;
 const GROUP_LIST_ENTRIES: usize = 256 << 10;
 
 #[derive(Clone, Copy)]
-pub(super) struct Field {
+pub(super) struct ParquetField {
     pub(super) name: &'static str,
     pub(super) kind: ColumnKind,
     /// For ids, of which neighbours tend to be near.
@@ -30,9 +30,9 @@ pub(super) struct Field {
     pub(super) list_length: Option<usize>,
 }
 
-impl Field {
-    pub(super) fn new(name: &'static str, kind: ColumnKind) -> Field {
-        Field { name, kind, as_deltas: false, list_length: None }
+impl ParquetField {
+    pub(super) fn new(name: &'static str, kind: ColumnKind) -> ParquetField {
+        ParquetField { name, kind, as_deltas: false, list_length: None }
     }
 
     /// Returns how many entries each row has in this column.
@@ -77,15 +77,15 @@ struct Pending {
 
 pub(super) struct ParquetWriter<W: Write + Send> {
     file: SerializedFileWriter<W>,
-    pending: Vec<(Field, Pending)>,
+    pending: Vec<(ParquetField, Pending)>,
     group_rows: usize,
     pending_rows: usize,
     pending_text_bytes: usize,
 }
 
 impl<W: Write + Send> ParquetWriter<W> {
-    pub(super) fn new(fields: &[Field], sink: W) -> Result<Self> {
-        let types = fields.iter().map(Field::parquet_type).collect::<Result<_>>()?;
+    pub(super) fn new(fields: &[ParquetField], sink: W) -> Result<Self> {
+        let types = fields.iter().map(ParquetField::parquet_type).collect::<Result<_>>()?;
         let schema = Type::group_type_builder("schema").with_fields(types).build()?;
         let mut properties = WriterProperties::builder()
             .set_dictionary_enabled(false)

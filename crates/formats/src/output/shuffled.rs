@@ -1,4 +1,4 @@
-//! Deals a graph's edges to files at random, and shuffles each file, without holding the graph.
+//! Distributes a graph's edges to files at random, and shuffles each file, without holding the graph.
 //!
 //! With `K` copies and `U` [units](super::file_sizes) there are `K * U` places, and each unit has `K` consecutive ones. A
 //! hash of an edge of the base picks the place of its first copy, and each further copy lies `U` places on. Every edge is
@@ -40,8 +40,8 @@ pub(super) fn for_each_file(
         let ends = (first + 2..=own.end).take_while(|&end| sizes.units_of(first..end).len() <= units_at_once);
         let pass = first..ends.last().unwrap_or(first + 1);
         let wanted = sizes.units_of(pass.clone());
-        let deal = |split| deal(recipe, reader, split, sizes.units() as u64, wanted.clone());
-        let by_split = base.par_iter().map(deal).collect::<crate::Result<Vec<_>>>()?;
+        let distribute = |split| distribute(recipe, reader, split, sizes.units() as u64, wanted.clone());
+        let by_split = base.par_iter().map(distribute).collect::<crate::Result<Vec<_>>>()?;
         let shuffle_and_write = |file: usize| {
             let units = sizes.units_of(file..file + 1);
             let units = units.start - wanted.start..units.end - wanted.start;
@@ -56,8 +56,8 @@ pub(super) fn for_each_file(
     Ok(written)
 }
 
-/// Gives the copies of a `split` of the base that belong in each of the `wanted` units.
-fn deal(
+/// Returns the copies of a `split` of the base that belong in each of the `wanted` units.
+fn distribute(
     recipe: &Recipe,
     reader: &Reader,
     split: &Split,

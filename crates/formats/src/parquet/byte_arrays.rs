@@ -18,7 +18,7 @@ pub(super) struct ByteArrays {
     fixed_bytes: Option<usize>,
     dictionary_page: Bytes,
     dictionary: Vec<Entry>,
-    page: Encoded,
+    page: EncodedBytes,
 }
 
 struct Entry {
@@ -28,7 +28,7 @@ struct Entry {
     number: Option<u64>,
 }
 
-enum Encoded {
+enum EncodedBytes {
     /// Each array follows its length, unless all have the given one.
     Plain(Bytes, Option<usize>),
     Indices(Runs),
@@ -55,7 +55,7 @@ impl ByteArrays {
         let is_fixed = column.physical_type() == Type::FIXED_LEN_BYTE_ARRAY;
         // With arrays of no bytes, a short page could claim any number of them.
         let fixed_bytes = is_fixed.then(|| column.type_length().max(1) as usize);
-        let page = Encoded::Plain(Bytes::new(), fixed_bytes);
+        let page = EncodedBytes::Plain(Bytes::new(), fixed_bytes);
         ByteArrays { fixed_bytes, dictionary_page: Bytes::new(), dictionary: Vec::new(), page }
     }
 
@@ -73,24 +73,24 @@ impl ByteArrays {
 
     pub(super) fn begin_page(&mut self, page: Bytes, encoding: Encoding) -> Option<()> {
         self.page = match encoding {
-            Encoding::PLAIN => Encoded::Plain(page, self.fixed_bytes),
+            Encoding::PLAIN => EncodedBytes::Plain(page, self.fixed_bytes),
             Encoding::BYTE_STREAM_SPLIT => {
                 let bytes = self.fixed_bytes.filter(|&bytes| page.len().is_multiple_of(bytes))?;
                 let count = page.len() / bytes;
                 let joined = (0..page.len()).map(|at| page[at % bytes * count + at / bytes]);
-                Encoded::Plain(joined.collect(), self.fixed_bytes)
+                EncodedBytes::Plain(joined.collect(), self.fixed_bytes)
             }
             Encoding::RLE_DICTIONARY | Encoding::PLAIN_DICTIONARY => {
-                Encoded::Indices(Runs::of_indices(page)?)
+                EncodedBytes::Indices(Runs::of_indices(page)?)
             }
             Encoding::DELTA_LENGTH_BYTE_ARRAY => {
                 let lengths = Deltas::new(page)?;
-                Encoded::Joined { strings: lengths.rest()?, lengths }
+                EncodedBytes::Joined { strings: lengths.rest()?, lengths }
             }
             Encoding::DELTA_BYTE_ARRAY => {
                 let prefix_lengths = Deltas::new(page)?;
                 let suffix_lengths = Deltas::new(prefix_lengths.rest()?)?;
-                Encoded::FrontCoded(Box::new(FrontCoded {
+                EncodedBytes::FrontCoded(Box::new(FrontCoded {
                     suffixes: suffix_lengths.rest()?,
                     prefix_lengths,
                     suffix_lengths,
@@ -126,7 +126,7 @@ impl ByteArrays {
     }
 }
 
-impl Encoded {
+impl EncodedBytes {
     /// Both functions are given the index in `into`, and then the string, or its place in the dictionary.
     fn read(
         &mut self,
@@ -135,15 +135,15 @@ impl Encoded {
         mut of_entry: impl FnMut(usize, usize) -> Result<u64, Fault>,
     ) -> Result<(), Fault> {
         match self {
-            Encoded::Plain(strings, bytes) => {
+            EncodedBytes::Plain(strings, bytes) => {
                 read_whole(strings, into, |rest, _| take_plain(rest, *bytes), of_string)
             }
-            Encoded::Joined { lengths, strings } => {
+            EncodedBytes::Joined { lengths, strings } => {
                 lengths.read(into).ok_or_else(Fault::undecodable)?;
                 read_whole(strings, into, |rest, length| take_bytes(rest, length as u32 as usize), of_string)
             }
-            Encoded::FrontCoded(strings) => strings.read(into, of_string),
-            Encoded::Indices(indices) => {
+            EncodedBytes::FrontCoded(strings) => strings.read(into, of_string),
+            EncodedBytes::Indices(indices) => {
                 indices.read(into).ok_or_else(Fault::undecodable)?;
                 for (index, word) in into.iter_mut().enumerate() {
                     *word = of_entry(index, *word as usize)?;

@@ -12,7 +12,7 @@ const BROTLI_BUFFER_BYTES: usize = 32 << 10;
 /// The first seven bits of an extension to Brotli whose window takes up to 1 GiB. Parquet does not have it.
 const BROTLI_LARGE_WINDOW: u8 = 0x11;
 
-/// Gives `None` unless `stored` holds exactly as many bytes as `into` has.
+/// Returns `None` unless `stored` holds exactly as many bytes as `into` has.
 pub(super) fn decompress(codec: Compression, stored: &[u8], into: &mut [u8]) -> Option<()> {
     let bytes = match codec {
         Compression::SNAPPY => snap::raw::Decoder::new().decompress(stored, into).ok()?,

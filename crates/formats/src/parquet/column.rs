@@ -43,7 +43,7 @@ impl Fault {
 }
 
 /// Decodes the values of one physical type. A null has no value. `None` means that the page is damaged.
-pub(super) trait Values {
+pub(super) trait ValueDecoder {
     fn set_dictionary(&mut self, page: Bytes, entries: usize) -> Option<()>;
 
     /// `page` holds at most `rows` values.
@@ -64,7 +64,7 @@ pub(super) enum Nulls {
     Become(u64),
 }
 
-pub(super) struct Column<V> {
+pub(super) struct ColumnReader<V> {
     pages: Box<CheckedPages>,
     values: V,
     allows_nulls: bool,
@@ -76,15 +76,15 @@ pub(super) struct Column<V> {
     words: Vec<u64>,
 }
 
-impl<V: Values> Column<V> {
+impl<V: ValueDecoder> ColumnReader<V> {
     pub(super) fn open(
         file: Window,
         group: &RowGroupMetaData,
         index: usize,
         values: V,
-    ) -> parquet::errors::Result<Column<V>> {
+    ) -> parquet::errors::Result<ColumnReader<V>> {
         let (chunk, rows) = (group.column(index), usize::try_from(group.num_rows())?);
-        Ok(Column {
+        Ok(ColumnReader {
             pages: CheckedPages::new(file, group, index)?,
             values,
             allows_nulls: chunk.column_descr().max_def_level() > 0,

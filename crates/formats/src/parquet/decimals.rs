@@ -10,7 +10,7 @@ use parquet::basic::{ConvertedType, Encoding, Type};
 use parquet::schema::types::ColumnDescriptor;
 
 use super::byte_arrays::ByteArrays;
-use super::column::{Fault, Values, is_flat};
+use super::column::{Fault, ValueDecoder, is_flat};
 use super::numbers::{Number, Numbers};
 
 /// Ten to this power is the greatest that 128 bits hold.
@@ -23,11 +23,11 @@ pub(super) fn holds_decimals(column: &ColumnDescriptor) -> bool {
 }
 
 pub(super) struct Decimals {
-    stored: Stored,
+    stored: StoredDecimals,
     conversion: Conversion,
 }
 
-enum Stored {
+enum StoredDecimals {
     Integers(Numbers),
     Bytes(ByteArrays),
 }
@@ -42,11 +42,13 @@ struct Conversion {
 }
 
 impl Decimals {
-    /// Gives the bits of the nearest `f64`, or else the whole number modulo 2^64.
+    /// Returns the bits of the nearest `f64`, or else the whole number modulo 2^64.
     pub(super) fn new(column: &ColumnDescriptor, gives_floats: bool) -> Decimals {
         let stored = match column.physical_type() {
-            Type::INT32 | Type::INT64 => Stored::Integers(Numbers::new(column, Number::Signed, false)),
-            _ => Stored::Bytes(ByteArrays::new(column)),
+            Type::INT32 | Type::INT64 => {
+                StoredDecimals::Integers(Numbers::new(column, Number::Signed, false))
+            }
+            _ => StoredDecimals::Bytes(ByteArrays::new(column)),
         };
         let scale = column.type_scale().cast_unsigned();
         let conversion =
@@ -84,7 +86,7 @@ impl Conversion {
         }
     }
 
-    /// Gives the same float as the decimal's text would.
+    /// Returns the same float as the decimal's text would.
     fn float(&self, unscaled: i128) -> f64 {
         // A division rounds correctly if both operands are exact (Clinger, 1990).
         if unscaled.unsigned_abs() <= 1 << f64::MANTISSA_DIGITS && self.scale <= 22 {
@@ -96,7 +98,7 @@ impl Conversion {
 
 const AS_STRINGS: &str = "if these are ids, cast them to strings and pass --ids string";
 
-/// Gives `None` if there are no bytes, or the number needs more than 128 bits.
+/// Returns `None` if there are no bytes, or the number needs more than 128 bits.
 fn from_big_endian(bytes: &[u8]) -> Option<i128> {
     if let Ok(bytes) = bytes.try_into() {
         return Some(i128::from_be_bytes(bytes));
@@ -107,31 +109,31 @@ fn from_big_endian(bytes: &[u8]) -> Option<i128> {
     })
 }
 
-impl Values for Decimals {
+impl ValueDecoder for Decimals {
     fn set_dictionary(&mut self, page: Bytes, entries: usize) -> Option<()> {
         match &mut self.stored {
-            Stored::Integers(integers) => integers.set_dictionary(page, entries),
-            Stored::Bytes(arrays) => arrays.set_dictionary(page, entries),
+            StoredDecimals::Integers(integers) => integers.set_dictionary(page, entries),
+            StoredDecimals::Bytes(arrays) => arrays.set_dictionary(page, entries),
         }
     }
 
     fn begin_page(&mut self, page: Bytes, encoding: Encoding, rows: usize) -> Option<()> {
         match &mut self.stored {
-            Stored::Integers(integers) => integers.begin_page(page, encoding, rows),
-            Stored::Bytes(arrays) => arrays.begin_page(page, encoding),
+            StoredDecimals::Integers(integers) => integers.begin_page(page, encoding, rows),
+            StoredDecimals::Bytes(arrays) => arrays.begin_page(page, encoding),
         }
     }
 
     fn read(&mut self, into: &mut [u64]) -> Result<(), Fault> {
         match &mut self.stored {
-            Stored::Integers(integers) => {
+            StoredDecimals::Integers(integers) => {
                 integers.read(into)?;
                 into.iter_mut().enumerate().try_for_each(|(index, word)| {
                     let converted = self.conversion.word(word.cast_signed().into());
                     converted.map(|it| *word = it).map_err(|problem| Fault::Value { index, problem })
                 })
             }
-            Stored::Bytes(arrays) => arrays.read(into, |bytes| {
+            StoredDecimals::Bytes(arrays) => arrays.read(into, |bytes| {
                 let unscaled =
                     from_big_endian(bytes).ok_or("the decimal has over 38 digits; cast the column")?;
                 self.conversion.word(unscaled)
@@ -141,8 +143,8 @@ impl Values for Decimals {
 
     fn skip(&mut self, scratch: &mut [u64]) -> Option<()> {
         match &mut self.stored {
-            Stored::Integers(integers) => integers.skip(scratch),
-            Stored::Bytes(arrays) => arrays.skip(scratch),
+            StoredDecimals::Integers(integers) => integers.skip(scratch),
+            StoredDecimals::Bytes(arrays) => arrays.skip(scratch),
         }
     }
 }

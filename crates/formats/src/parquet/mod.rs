@@ -26,7 +26,7 @@ use lockstep_program::Property;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData};
 use parquet::file::reader::{ChunkReader, Length};
 
-use self::cells::Kind;
+use self::cells::CellKind;
 use self::group::Group;
 pub(crate) use self::guard::guarded;
 pub(crate) use self::nesting::check_nesting;
@@ -133,12 +133,12 @@ impl Footer {
                 request.table.option()
             ))
         };
-        let (kind, what) = Kind::of_ids(request.ids, strings);
+        let (kind, what) = CellKind::of_ids(request.ids, strings);
         let ids = leaf(schema, columns.source, |it| kind.suits(it).then_some(kind));
         let values = |field| match request.values_are_weights {
-            true => leaf(schema, field, |it| Kind::Floats.suits(it).then_some(Kind::Floats))
+            true => leaf(schema, field, |it| CellKind::Floats.suits(it).then_some(CellKind::Floats))
                 .ok_or_else(|| lacks(field, "numbers")),
-            false => leaf(schema, field, Kind::of_initial_values)
+            false => leaf(schema, field, CellKind::of_initial_values)
                 .ok_or_else(|| lacks(field, "integers, decimals or 64-bit floats")),
         };
         Ok(Some((ids.ok_or_else(|| lacks(columns.source, what))?, columns.target.map(values).transpose()?)))

@@ -88,7 +88,7 @@ impl Thrift<'_> {
         Some(Ok(()))
     }
 
-    /// Gives the number of an element's children, and the length of its name.
+    /// Returns the number of an element's children, and the length of its name.
     fn element(&mut self) -> Option<(i64, u64)> {
         let (mut id, mut children, mut name_bytes) = (0, 0, 0);
         loop {
@@ -154,7 +154,7 @@ impl Thrift<'_> {
         }
     }
 
-    /// Gives the type of a struct's next field, and moves `id` on to it.
+    /// Returns the type of a struct's next field, and moves `id` on to it.
     fn field(&mut self, id: &mut i64) -> Option<u8> {
         let byte = self.byte()?;
         match (byte >> 4, byte & 15) {
@@ -165,13 +165,13 @@ impl Thrift<'_> {
         Some(byte & 15)
     }
 
-    /// Gives the number and the type of its items.
+    /// Returns the number and the type of its items.
     fn list(&mut self) -> Option<(u64, u8)> {
         let byte = self.byte()?;
         Some((if byte >> 4 == 15 { self.varint()? } else { (byte >> 4).into() }, byte & 15))
     }
 
-    /// Gives its length.
+    /// Returns its length.
     fn binary(&mut self) -> Option<u64> {
         let bytes = self.varint()?;
         take_bytes(&mut self.0, bytes.try_into().ok()?).map(|_| bytes)

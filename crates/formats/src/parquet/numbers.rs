@@ -6,7 +6,7 @@ use parquet::basic::{ConvertedType, Encoding, LogicalType, Type};
 use parquet::data_type::{DoubleType, FloatType};
 use parquet::schema::types::ColumnDescriptor;
 
-use super::column::{Fault, Values, is_flat};
+use super::column::{Fault, ValueDecoder, is_flat};
 use super::encodings::{Alp, Deltas, Runs};
 use crate::Integer;
 use crate::reader::batch::{Weights, check_weight};
@@ -63,10 +63,10 @@ pub(super) struct Numbers {
     gives_floats: bool,
     /// The stored bits of each entry.
     dictionary: Vec<u64>,
-    page: Encoded,
+    page: EncodedNumbers,
 }
 
-enum Encoded {
+enum EncodedNumbers {
     Plain(Bytes),
     Indices(Runs),
     Deltas(Deltas),
@@ -86,7 +86,7 @@ impl Numbers {
             value_bytes: if matches!(column.physical_type(), Type::INT32 | Type::FLOAT) { 4 } else { 8 },
             gives_floats,
             dictionary: Vec::new(),
-            page: Encoded::Plain(Bytes::new()),
+            page: EncodedNumbers::Plain(Bytes::new()),
         }
     }
 
@@ -98,17 +98,17 @@ impl Numbers {
     /// Leaves the stored bits of each value in the low bytes of its word.
     fn decode(&mut self, into: &mut [u64]) -> Option<()> {
         match &mut self.page {
-            Encoded::Plain(input) => read_plain(input, self.value_bytes, into),
-            Encoded::Deltas(deltas) => deltas.read(into),
-            Encoded::AlpFloats(floats) => floats.read(into, |float| float.to_bits().into()),
-            Encoded::AlpDoubles(doubles) => doubles.read(into, |double| double.to_bits()),
-            Encoded::Indices(indices) => {
+            EncodedNumbers::Plain(input) => read_plain(input, self.value_bytes, into),
+            EncodedNumbers::Deltas(deltas) => deltas.read(into),
+            EncodedNumbers::AlpFloats(floats) => floats.read(into, |float| float.to_bits().into()),
+            EncodedNumbers::AlpDoubles(doubles) => doubles.read(into, |double| double.to_bits()),
+            EncodedNumbers::Indices(indices) => {
                 indices.read(into)?;
                 let dictionary = &self.dictionary[..];
                 into.iter_mut()
                     .try_for_each(|word| dictionary.get(*word as usize).map(|&entry| *word = entry))
             }
-            Encoded::ByteStreams { streams, next } => {
+            EncodedNumbers::ByteStreams { streams, next } => {
                 let values = *next..*next + into.len();
                 *next = values.end;
                 match self.value_bytes {
@@ -120,7 +120,7 @@ impl Numbers {
     }
 }
 
-impl Values for Numbers {
+impl ValueDecoder for Numbers {
     fn set_dictionary(&mut self, mut page: Bytes, entries: usize) -> Option<()> {
         self.dictionary = vec![0; (entries <= page.len() / self.value_bytes).then_some(entries)?];
         read_plain(&mut page, self.value_bytes, &mut self.dictionary)
@@ -128,21 +128,21 @@ impl Values for Numbers {
 
     fn begin_page(&mut self, page: Bytes, encoding: Encoding, rows: usize) -> Option<()> {
         self.page = match encoding {
-            Encoding::PLAIN => Encoded::Plain(page),
+            Encoding::PLAIN => EncodedNumbers::Plain(page),
             Encoding::RLE_DICTIONARY | Encoding::PLAIN_DICTIONARY => {
-                Encoded::Indices(Runs::of_indices(page)?)
+                EncodedNumbers::Indices(Runs::of_indices(page)?)
             }
             Encoding::DELTA_BINARY_PACKED if self.number != Number::Float => {
-                Encoded::Deltas(Deltas::new(page).filter(|deltas| deltas.left() <= rows)?)
+                EncodedNumbers::Deltas(Deltas::new(page).filter(|deltas| deltas.left() <= rows)?)
             }
             Encoding::ALP if self.number == Number::Float => match self.value_bytes {
-                4 => Encoded::AlpFloats(Alp::new(page, rows)?),
-                _ => Encoded::AlpDoubles(Alp::new(page, rows)?),
+                4 => EncodedNumbers::AlpFloats(Alp::new(page, rows)?),
+                _ => EncodedNumbers::AlpDoubles(Alp::new(page, rows)?),
             },
             Encoding::BYTE_STREAM_SPLIT
                 if page.len().is_multiple_of(self.value_bytes) && page.len() / self.value_bytes <= rows =>
             {
-                Encoded::ByteStreams { streams: page, next: 0 }
+                EncodedNumbers::ByteStreams { streams: page, next: 0 }
             }
             _ => return None,
         };

@@ -30,12 +30,12 @@ const DICTIONARY_PAGE: i64 = 2;
 const DICTIONARY_COPIES: u64 = 3;
 
 /// A file that pages are read from.
-pub(crate) trait Source: ChunkReader + 'static {
+pub(crate) trait PageSource: ChunkReader + 'static {
     /// Fails if there is no room for a page that takes so many `bytes`.
     fn admit(&self, bytes: u64) -> Result<()>;
 }
 
-impl Source for Bytes {
+impl PageSource for Bytes {
     fn admit(&self, _: u64) -> Result<()> {
         Ok(())
     }
@@ -46,7 +46,7 @@ impl Source for Bytes {
 struct LastHeader(Arc<Mutex<Vec<u8>>>);
 
 impl LastHeader {
-    /// Gives whether the page is a dictionary, and its decompressed size.
+    /// Returns whether the page is a dictionary, and its decompressed size.
     fn declared(&self) -> Result<(bool, u32)> {
         page_type_and_bytes(&self.0.lock())
             .map(|(kind, bytes)| (kind == DICTIONARY_PAGE, bytes))
@@ -61,13 +61,13 @@ struct Admitting<S> {
     header: LastHeader,
 }
 
-impl<S: Source> Length for Admitting<S> {
+impl<S: PageSource> Length for Admitting<S> {
     fn len(&self) -> u64 {
         self.file.len()
     }
 }
 
-impl<S: Source> ChunkReader for Admitting<S> {
+impl<S: PageSource> ChunkReader for Admitting<S> {
     type T = HeaderReader<S::T>;
 
     fn get_read(&self, start: u64) -> Result<Self::T> {
@@ -110,7 +110,7 @@ pub(crate) struct CheckedPages {
 }
 
 impl CheckedPages {
-    pub(crate) fn new(file: impl Source, group: &RowGroupMetaData, column: usize) -> Result<Box<Self>> {
+    pub(crate) fn new(file: impl PageSource, group: &RowGroupMetaData, column: usize) -> Result<Box<Self>> {
         let (chunk, rows, header) =
             (group.column(column), group.num_rows().try_into()?, LastHeader::default());
         if chunk.compression() == Compression::LZO {

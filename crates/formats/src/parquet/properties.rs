@@ -9,7 +9,7 @@ use parquet::data_type::DataType;
 use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 
 use super::CheckedPages;
-use super::cells::Kind;
+use super::cells::CellKind;
 use super::column::{Fault, Nulls, is_flat};
 use super::decimals::holds_decimals;
 use super::group::Group;
@@ -37,7 +37,7 @@ pub(super) fn find(
         );
         let has_shape =
             if length.is_some() { column.max_rep_level() == 1 && leaves == 1 } else { is_flat(column) };
-        (is_number && has_shape && !holds_decimals(column)).then_some(Kind::Floats)
+        (is_number && has_shape && !holds_decimals(column)).then_some(CellKind::Floats)
     };
     leaf(schema, field, suits).map(|leaf| leaf.index).ok_or_else(|| {
         let shape = length.map_or(String::new(), |length| format!("lists of {length} "));

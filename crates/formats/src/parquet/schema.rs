@@ -6,7 +6,7 @@ use lockstep_protocol::Ids;
 use parquet::file::metadata::{FileMetaData, RowGroupMetaData};
 use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 
-use super::cells::Kind;
+use super::cells::CellKind;
 use super::strings::{holds_bytes, holds_strings};
 use crate::reader::batch::NumberOf;
 use crate::reader::columns::{Columns, Request, Table};
@@ -16,7 +16,7 @@ use crate::reader::names;
 pub(crate) struct Leaf<'a> {
     pub(super) index: usize,
     pub(super) name: &'a str,
-    pub(super) kind: Kind<'a>,
+    pub(super) kind: CellKind<'a>,
 }
 
 pub(super) struct Chosen<'a> {
@@ -53,14 +53,14 @@ pub(super) fn choose_columns<'a>(
         let (name, option) = (names[field], request.table.option());
         format!("column {name:?} does not hold {what}; {remedy}, or choose {option} from {names:?}")
     };
-    let of_kind = |field, kind: Kind<'a>| leaf(schema, field, |it| kind.suits(it).then_some(kind));
+    let of_kind = |field, kind: CellKind<'a>| leaf(schema, field, |it| kind.suits(it).then_some(kind));
     let holds = |field, is_wanted: fn(&ColumnDescriptor) -> bool| {
-        leaf(schema, field, |it| is_wanted(it).then_some(Kind::Integers)).is_some()
+        leaf(schema, field, |it| is_wanted(it).then_some(CellKind::Integers)).is_some()
     };
     let ids_all_hold =
         |is_wanted| [columns.source].iter().chain(&columns.target).all(|&it| holds(it, is_wanted));
     let id = |field| match strings {
-        None => of_kind(field, Kind::Integers).ok_or_else(|| {
+        None => of_kind(field, CellKind::Integers).ok_or_else(|| {
             let remedy = if ids_all_hold(holds_strings) {
                 "pass --ids string"
             } else if ids_all_hold(holds_bytes) {
@@ -70,16 +70,16 @@ pub(super) fn choose_columns<'a>(
             };
             refusal(field, "integers, as vertex ids must", remedy)
         }),
-        Some(number_of) if request.ids == Ids::Binary => of_kind(field, Kind::Bytes(number_of))
+        Some(number_of) if request.ids == Ids::Binary => of_kind(field, CellKind::Bytes(number_of))
             .ok_or_else(|| refusal(field, "raw bytes, as it must with --ids binary", "cast it")),
-        Some(number_of) => of_kind(field, Kind::Strings(number_of)).ok_or_else(|| {
+        Some(number_of) => of_kind(field, CellKind::Strings(number_of)).ok_or_else(|| {
             let remedy =
-                if ids_all_hold(|it| Kind::Integers.suits(it)) { "leave that out" } else { "cast it" };
+                if ids_all_hold(|it| CellKind::Integers.suits(it)) { "leave that out" } else { "cast it" };
             refusal(field, "strings, as it must with --ids string", remedy)
         }),
     };
     let weight = |field| {
-        of_kind(field, Kind::Floats).ok_or_else(|| refusal(field, "numbers, as weights must", "cast it"))
+        of_kind(field, CellKind::Floats).ok_or_else(|| refusal(field, "numbers, as weights must", "cast it"))
     };
     Ok(Chosen {
         source: id(columns.source)?,
@@ -117,7 +117,7 @@ pub(super) fn choose_fields(
     Ok(columns)
 }
 
-/// Gives pandas' description of an index that is a range, or else null.
+/// Returns pandas' description of an index that is a range, or else null.
 fn range_index(metadata: &FileMetaData) -> serde_json::Value {
     let find = || {
         let entry = metadata.key_value_metadata()?.iter().find(|entry| entry.key == "pandas")?;
@@ -135,7 +135,7 @@ pub(super) fn column_names(schema: &SchemaDescriptor) -> Vec<&str> {
 pub(super) fn leaf<'a>(
     schema: &'a SchemaDescriptor,
     field: usize,
-    kind_of: impl Fn(&ColumnDescriptor) -> Option<Kind<'a>>,
+    kind_of: impl Fn(&ColumnDescriptor) -> Option<CellKind<'a>>,
 ) -> Option<Leaf<'a>> {
     let index = (0..schema.num_columns()).find(|&index| schema.get_column_root_idx(index) == field)?;
     let name = schema.root_schema().get_fields()[field].name();

@@ -5,7 +5,7 @@ use parquet::basic::{ConvertedType, Encoding, LogicalType, Type};
 use parquet::schema::types::ColumnDescriptor;
 
 use super::byte_arrays::ByteArrays;
-use super::column::{Fault, Values, is_flat};
+use super::column::{Fault, ValueDecoder, is_flat};
 use crate::reader::batch::NumberOf;
 
 /// Some writers do not mark their strings as such, so bare bytes count too.
@@ -37,7 +37,7 @@ impl<'a> Strings<'a> {
     }
 }
 
-impl Values for Strings<'_> {
+impl ValueDecoder for Strings<'_> {
     fn set_dictionary(&mut self, page: Bytes, entries: usize) -> Option<()> {
         self.stored.set_dictionary(page, entries)
     }

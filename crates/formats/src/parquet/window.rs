@@ -11,7 +11,7 @@ use parquet::errors::{ParquetError, Result};
 use parquet::file::reader::{ChunkReader, Length};
 
 use super::guarded;
-use super::pages::Source;
+use super::pages::PageSource;
 use crate::Error;
 use crate::file::encoding::Encoding;
 use crate::file::{BUCKET_READ_BYTES, FOLDER_READ_BYTES, GLANCE_BYTES, InputFile, damaged};
@@ -129,7 +129,7 @@ impl ChunkReader for Window {
     }
 }
 
-impl Source for Window {
+impl PageSource for Window {
     fn admit(&self, bytes: u64) -> Result<()> {
         self.shared.file.room.admit(self.url(), "a page", bytes).map_err(|error| self.fail(error))
     }

@@ -43,8 +43,8 @@ pub(super) fn survey(format: u32, bytes: Vec<u8>) -> Option<Vec<u8>> {
     if format != 2 {
         return Some(bytes);
     }
-    let ((chunk_bytes, renumbering), cuts) =
+    let ((chunk_bytes, renumbering), partitioning) =
         postcard::take_from_bytes::<(u64, Option<Renumbering>)>(&bytes).ok()?;
     let head = (chunk_bytes, renumbering, renumbering.map(|_| REGIONS), IdType::UNSIGNED);
-    Some([&postcard::to_stdvec(&head).ok()?, cuts].concat())
+    Some([&postcard::to_stdvec(&head).ok()?, partitioning].concat())
 }

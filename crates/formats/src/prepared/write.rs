@@ -159,7 +159,7 @@ impl EdgeCopier<'_> {
         format!("edges-{:05}-{}{EXTENSION}", self.number, self.files.len())
     }
 
-    /// Gives how many the file now has.
+    /// Returns how many the file now has.
     fn end_section(&mut self) -> Result<u64> {
         let (mut bundle, sections) = match self.open.take() {
             Some(open) => open,

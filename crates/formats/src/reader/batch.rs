@@ -10,7 +10,7 @@ use crate::Result;
 /// Rows in every batch but a split's last. Three columns of them stay in the second-level cache.
 pub(crate) const BATCH_ROWS: usize = 8192;
 
-/// Gives `weight` back if it is one that the program `accepts`, and otherwise what is wrong with it.
+/// Returns `weight` back if it is one that the program `accepts`, and otherwise what is wrong with it.
 pub(crate) fn check_weight(weight: f64, accepts: Weights) -> Result<f64, &'static str> {
     if weight.is_nan() {
         Err("is not a number; correct it, or leave it out for a weight of 1")

@@ -16,7 +16,7 @@ impl MinWeight {
         MinWeight { least, wanted }
     }
 
-    /// Gives the weights to read. A negative one is no fault if its edge is left out.
+    /// Returns the weights to read. A negative one is no fault if its edge is left out.
     pub(super) fn weights_to_read(self) -> Weights {
         if self.wanted == Weights::NonNegative && self.least < 0.0 {
             Weights::NonNegative

@@ -159,7 +159,7 @@ impl Reader {
         self.has_mirrored.load(Ordering::Relaxed)
     }
 
-    /// Gives `sink` the rows of `split` in file order, until it breaks. Batches have at most 16,384 rows,
+    /// Returns `sink` the rows of `split` in file order, until it breaks. Batches have at most 16,384 rows,
     /// and their boundaries depend only on the split. `undirected` is left to the caller, who is
     /// then given only one direction of the edges of a symmetric matrix.
     ///

@@ -69,7 +69,7 @@ pub(super) fn identify(top: &[u8], is_whole: bool, extension: &str) -> Option<Ve
     text_format(&first_line.to_ascii_lowercase())
 }
 
-/// Gives `sym`, `asym` or `bip` if the first line is the one with which KONECT opens its files.
+/// Returns `sym`, `asym` or `bip` if the first line is the one with which KONECT opens its files.
 pub(super) fn konect_kind(top: &[u8]) -> Option<&str> {
     let line = top.split(|&byte| byte == b'\n').next()?.strip_prefix(b"%")?;
     match str::from_utf8(line).ok()?.split_whitespace().collect::<Vec<_>>()[..] {

@@ -24,7 +24,7 @@ pub(super) fn is_in_doubt(top: &[u8]) -> bool {
     edges_listed_at_both_ends(top, false).is_some_and(|edges| edges < CONVINCING_EDGES)
 }
 
-/// Gives `None` if anything in `top` breaks the format's rules.
+/// Returns `None` if anything in `top` breaks the format's rules.
 fn edges_listed_at_both_ends(top: &[u8], is_whole: bool) -> Option<usize> {
     let text = if is_whole { top } else { &top[..memchr::memrchr(b'\n', top)?] };
     let lines = text.split_inclusive(|&byte| byte == b'\n').filter(|line| !line.starts_with(b"%"));

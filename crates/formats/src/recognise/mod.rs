@@ -83,7 +83,7 @@ impl Format {
     }
 }
 
-/// Gives as much of a file's start as it takes to judge it, and whether that is all of the file.
+/// Returns as much of a file's start as it takes to judge it, and whether that is all of the file.
 fn telling_top(file: &InputFile, encoding: Encoding, first_bytes: &mut Vec<u8>) -> Result<(Vec<u8>, bool)> {
     let (mut bytes, kept_bytes) = (GLANCE_BYTES, first_bytes.len().max(2 * FOLDER_READ_BYTES as usize));
     loop {
@@ -110,7 +110,7 @@ fn is_nearly_all_comments(text: &[u8]) -> bool {
     rest.map(|line| line.len() as u64).sum::<u64>() < GLANCE_BYTES / 2
 }
 
-/// Gives the first `bytes`. Damage shortens the result and is not reported here, because reading the file reports it.
+/// Returns the first `bytes`. Damage shortens the result and is not reported here, because reading the file reports it.
 pub(crate) fn decoded_top(
     file: &InputFile,
     encoding: Encoding,

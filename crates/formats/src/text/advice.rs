@@ -10,7 +10,7 @@ use lockstep_protocol::{Delimiter, Ids};
 use super::fields::is_list;
 use super::grammar::parse_id;
 use super::lines::Lines;
-use super::problem::{Problem, excerpt};
+use super::problem::{LineProblem, excerpt};
 use super::top;
 use crate::reader::batch::Rows;
 use crate::reader::columns::{Request, Table};
@@ -20,15 +20,15 @@ const DELIMITERS: &[u8] = b"\t|;,^~: \x01";
 
 /// What a trial assumes about the first line.
 #[derive(Clone, Copy, PartialEq)]
-enum FirstLine {
+enum FirstLineGuess {
     AsRequested,
     Row,
     Header,
 }
 
-/// Gives a sentence to follow the `problem`, or nothing. `top` holds the file's first lines.
-pub(super) fn advice(problem: &Problem, top: &[u8], url: &str, request: &Request) -> String {
-    use Problem::*;
+/// Returns a sentence to follow the `problem`, or nothing. `top` holds the file's first lines.
+pub(super) fn advice(problem: &LineProblem, top: &[u8], url: &str, request: &Request) -> String {
+    use LineProblem::*;
     let may_have_strings = match problem {
         NotAnId(_) | IdOutOfRange(_) | Columns(_) | TooFewColumns(..) | Ragged { .. } | List(_) => true,
         UnclearDelimiter(_) | TooManyColumns(..) | FractionalId(_) | NotText => false,
@@ -43,12 +43,12 @@ pub(super) fn advice(problem: &Problem, top: &[u8], url: &str, request: &Request
             let changed = Request { ids, delimiter, ..request.clone() };
             let is_changed = (ids, delimiter) != (request.ids, request.delimiter);
             let reads = |first_line| first_ids(top, url, &changed, first_line).map(|ids| (first_line, ids));
-            let mut readings = match reads(FirstLine::AsRequested) {
+            let mut readings = match reads(FirstLineGuess::AsRequested) {
                 // The trouble lies further down, where only another kind of ids could help.
                 Some(_) if !is_changed && matches!(problem, IdOutOfRange(_)) => break,
                 Some(_) if !is_changed => return String::new(),
                 Some(reading) => vec![reading],
-                None => [FirstLine::Row, FirstLine::Header].into_iter().filter_map(reads).collect(),
+                None => [FirstLineGuess::Row, FirstLineGuess::Header].into_iter().filter_map(reads).collect(),
             };
             // Among numbers, a word is far likelier to be a stray header or total than a vertex.
             let may_be_numbers = ids == request.ids || matches!(problem, IdOutOfRange(_));
@@ -67,22 +67,22 @@ pub(super) fn advice(problem: &Problem, top: &[u8], url: &str, request: &Request
     String::new()
 }
 
-/// Gives the ids of the first row, if all rows in `top` can be read.
-fn first_ids(top: &[u8], url: &str, request: &Request, first_line: FirstLine) -> Option<Vec<String>> {
+/// Returns the ids of the first row, if all rows in `top` can be read.
+fn first_ids(top: &[u8], url: &str, request: &Request, first_line: FirstLineGuess) -> Option<Vec<String>> {
     let mut request = Request { first_choice: OnceLock::new(), ..request.clone() };
-    if first_line != FirstLine::AsRequested {
+    if first_line != FirstLineGuess::AsRequested {
         if request.table != Table::Edges || request.header.is_some() || !request.names.is_empty() {
             return None;
         }
-        request.header = Some(first_line == FirstLine::Header);
+        request.header = Some(first_line == FirstLineGuess::Header);
     }
-    if first_line == FirstLine::Header {
+    if first_line == FirstLineGuess::Header {
         request.names = vec!["position:1".to_owned(), "position:2".to_owned()];
     }
     let mut lines = Lines::of(top);
     let grammar = top::read(&mut lines, u64::MAX, url, &request).ok()??;
     let is_data = |name: &String| is_list(name) || parse_id(name.as_bytes()).is_ok();
-    if first_line == FirstLine::Header && grammar.header.iter().flatten().any(is_data) {
+    if first_line == FirstLineGuess::Header && grammar.header.iter().flatten().any(is_data) {
         return None;
     }
     let (mut rows, mut first) = (Rows::new(), None);
@@ -101,18 +101,18 @@ fn first_ids(top: &[u8], url: &str, request: &Request, first_line: FirstLine) ->
     first
 }
 
-fn describe(request: &Request, changed: &Request, readings: &[(FirstLine, Vec<String>)]) -> String {
+fn describe(request: &Request, changed: &Request, readings: &[(FirstLineGuess, Vec<String>)]) -> String {
     let mut options = Vec::new();
     options.extend((changed.ids != request.ids).then(|| "--ids string".to_owned()));
     options.extend(changed.delimiter.filter(|_| request.delimiter.is_none()).map(|it| match it.byte {
         1 => r"--delimiter $'\x01'".to_owned(),
         _ => format!("--delimiter '{it}'"),
     }));
-    let sentence = |(first_line, ids): &(FirstLine, Vec<String>)| {
+    let sentence = |(first_line, ids): &(FirstLineGuess, Vec<String>)| {
         let (condition, more) = match first_line {
-            FirstLine::AsRequested => ("If", None),
-            FirstLine::Row => ("If there is no header and", Some("--no-header".to_owned())),
-            FirstLine::Header => {
+            FirstLineGuess::AsRequested => ("If", None),
+            FirstLineGuess::Row => ("If there is no header and", Some("--no-header".to_owned())),
+            FirstLineGuess::Header => {
                 ("If there is a header and", Some(format!("--header {}", Table::Edges.option())))
             }
         };

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 
 use super::fields::{Dialect, could_be_header};
-use super::problem::{Problem, excerpt};
+use super::problem::{LineProblem, excerpt};
 use crate::reader::columns::{Request, Table};
 use crate::reader::names;
 use crate::recognise;
@@ -37,7 +37,7 @@ impl Comments {
         self.named.is_none() && self.others.is_empty()
     }
 
-    /// Gives the names of the columns, if a comment has the wanted names and a word for each of `width` columns.
+    /// Returns the names of the columns, if a comment has the wanted names and a word for each of `width` columns.
     pub(super) fn header(&self, width: usize) -> Option<&[String]> {
         self.named.as_ref().map(|(_, names)| &names[..]).filter(|names| names.len() == width)
     }
@@ -48,7 +48,7 @@ impl Comments {
         request: &Request,
         dialect: Dialect,
         width: usize,
-    ) -> Result<(), Problem> {
+    ) -> Result<(), LineProblem> {
         let table = request.table;
         let unclear = match &self.named {
             Some((line, words)) if request.gives_names() && words.len() == width => {
@@ -62,7 +62,7 @@ impl Comments {
             }),
         };
         unclear.map_or(Ok(()), |line| {
-            Err(Problem::Columns(format!(
+            Err(LineProblem::Columns(format!(
                 "the comment {:?} above this line may or may not name its columns; pass {} with positions from 1",
                 excerpt(line),
                 table.option()
@@ -71,15 +71,15 @@ impl Comments {
     }
 
     /// Fails if a comment would be read as a row if it stood below the first.
-    pub(super) fn check_none(&self, could_be_a_row: impl Fn(&[u8]) -> bool) -> Result<(), Problem> {
+    pub(super) fn check_none(&self, could_be_a_row: impl Fn(&[u8]) -> bool) -> Result<(), LineProblem> {
         let row = self.others.iter().find(|line| could_be_a_row(line));
-        row.map_or(Ok(()), |line| Err(Problem::CommentOrRow(excerpt(line))))
+        row.map_or(Ok(()), |line| Err(LineProblem::CommentOrRow(excerpt(line))))
     }
 }
 
-pub(super) fn check_no_mark(comment: &[u8], is_undirected: bool) -> Result<(), Problem> {
+pub(super) fn check_no_mark(comment: &[u8], is_undirected: bool) -> Result<(), LineProblem> {
     recognise::marked_by(comment, is_undirected)
-        .map_or(Ok(()), |what| Err(Problem::Mark(excerpt(comment), what)))
+        .map_or(Ok(()), |what| Err(LineProblem::Mark(excerpt(comment), what)))
 }
 
 /// Whether a comment is a list of columns in another order than that of the `header`, or else than the usual one.

@@ -5,7 +5,7 @@
 
 use memchr::memchr;
 
-use super::problem::{Problem, excerpt};
+use super::problem::{LineProblem, excerpt};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Dialect {
@@ -31,13 +31,13 @@ impl Field<'_> {
 }
 
 impl Dialect {
-    /// Gives `take` each field of `line` with its position, and returns how many there are.
+    /// Returns `take` each field of `line` with its position, and returns how many there are.
     #[inline]
     pub(super) fn split<'a>(
         self,
         line: &'a [u8],
         mut take: impl FnMut(usize, Field<'a>),
-    ) -> Result<usize, Problem> {
+    ) -> Result<usize, LineProblem> {
         let is_spaced = self.delimiter == b' ';
         let (mut rest, mut count) = (if is_spaced { trim_spaces(line) } else { line }, 0);
         loop {
@@ -46,9 +46,9 @@ impl Dialect {
             }
             let field;
             (field, rest) = match (rest.first(), self.quotes) {
-                (Some(b'"'), None) => return Err(Problem::UnclearQuote(excerpt(line))),
+                (Some(b'"'), None) => return Err(LineProblem::UnclearQuote(excerpt(line))),
                 (Some(b'"'), Some(true)) => {
-                    self.quoted_field(rest).ok_or_else(|| Problem::StrayQuote(excerpt(line)))?
+                    self.quoted_field(rest).ok_or_else(|| LineProblem::StrayQuote(excerpt(line)))?
                 }
                 _ => {
                     // Numbers are too short for a vectorised search to pay.
@@ -70,7 +70,7 @@ impl Dialect {
         }
     }
 
-    /// Gives the field that opens `text` with a quote, and the rest from its delimiter on.
+    /// Returns the field that opens `text` with a quote, and the rest from its delimiter on.
     fn quoted_field(self, text: &[u8]) -> Option<(Field<'_>, &[u8])> {
         let (quoted, mut rest) = text.split_at(quoted_bytes(text)?);
         if self.trims && self.delimiter != b' ' {
@@ -98,7 +98,7 @@ impl Dialect {
     }
 
     /// The fields of a line that may be a header.
-    pub(super) fn names(self, line: &[u8]) -> Result<Vec<String>, Problem> {
+    pub(super) fn names(self, line: &[u8]) -> Result<Vec<String>, LineProblem> {
         let mut names = Vec::new();
         self.split(line, |_, field| {
             let name = String::from_utf8_lossy(field.text.trim_ascii());

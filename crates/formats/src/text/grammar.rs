@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use super::comments::{check_no_mark, reorders_columns};
 use super::fields::{Dialect, Field, as_text, is_list, is_null};
-use super::problem::{BadLine, MAX_LINE_BYTES, Problem, excerpt};
+use super::problem::{BadLine, LineProblem, MAX_LINE_BYTES, excerpt};
 use crate::reader::batch::{Rows, Weights, check_weight};
 use crate::reader::columns::{Columns, Request, Table};
 
@@ -88,15 +88,15 @@ impl Grammar {
     }
 
     /// `line` comes without its newline.
-    pub(super) fn parse_line(&self, line: &[u8], rows: &mut Rows) -> Result<(), Problem> {
+    pub(super) fn parse_line(&self, line: &[u8], rows: &mut Rows) -> Result<(), LineProblem> {
         let Some([source, target, weight]) = self.fields_with_numbers(line)? else { return Ok(()) };
         let id = |field: Option<Field>| field.map_or(Ok(0), |field| parse_id(field.text));
         rows.push_numbers(id(source)?, id(target)?, self.weight(weight)?);
         Ok(())
     }
 
-    /// Gives the cells of a row that hold its ids.
-    pub(super) fn ids_in(&self, line: &[u8]) -> Result<Vec<String>, Problem> {
+    /// Returns the cells of a row that hold its ids.
+    pub(super) fn ids_in(&self, line: &[u8]) -> Result<Vec<String>, LineProblem> {
         let ids =
             self.wanted_fields(checked_line(line)?)?.into_iter().take(self.table.id_columns()).flatten();
         Ok(ids.map(|id| String::from_utf8_lossy(id.text).into_owned()).collect())
@@ -115,7 +115,7 @@ impl Grammar {
     pub(super) fn fields_with_numbers<'a>(
         &self,
         line: &'a [u8],
-    ) -> Result<Option<WantedFields<'a>>, Problem> {
+    ) -> Result<Option<WantedFields<'a>>, LineProblem> {
         let line = checked_line(line)?;
         // If the first column may hold text, then `#rust` may be the start of a row.
         let starts_with_id = self.columns.source == 0 || self.columns.target == Some(0);
@@ -127,18 +127,18 @@ impl Grammar {
 
     /// Fails if a comment says that the rows below it are not like those above.
     #[cold]
-    fn check_late_comment(&self, comment: &[u8]) -> Result<(), Problem> {
+    fn check_late_comment(&self, comment: &[u8]) -> Result<(), LineProblem> {
         if !self.has_given_positions
             && reorders_columns(comment, self.header.as_deref(), self.table, self.first_width)
         {
-            return Err(Problem::LateOrder(excerpt(comment), self.table.option()));
+            return Err(LineProblem::LateOrder(excerpt(comment), self.table.option()));
         }
         check_no_mark(comment, self.is_undirected)
     }
 
     /// Every column of [`Self::columns`] has its field, but a weight may be missing.
     #[inline]
-    pub(super) fn wanted_fields<'a>(&self, line: &'a [u8]) -> Result<WantedFields<'a>, Problem> {
+    pub(super) fn wanted_fields<'a>(&self, line: &'a [u8]) -> Result<WantedFields<'a>, LineProblem> {
         let (mut dialect, is_named) = (self.dialect, self.header.is_some());
         let may_mix =
             dialect.delimiter == b' ' || dialect.delimiter == b'\t' && !self.has_strings && !is_named;
@@ -146,7 +146,7 @@ impl Grammar {
             // Lists of numbers mix lines that have tabs with lines that have spaces.
             dialect.delimiter = if line.contains(&b'\t') { b'\t' } else { b' ' };
             if dialect != self.dialect && self.has_strings {
-                return Err(Problem::UnclearDelimiter(excerpt(line)));
+                return Err(LineProblem::UnclearDelimiter(excerpt(line)));
             }
         }
         let Columns { source, target, weight } = self.columns;
@@ -171,21 +171,21 @@ impl Grammar {
             && width < self.full_width
             && (line.starts_with(b" ") || line.trim_ascii_end().windows(2).any(|pair| pair == b"  "));
         if width < self.table.needed_columns() {
-            Err(Problem::TooFewColumns(excerpt(line), self.table.needs()))
+            Err(LineProblem::TooFewColumns(excerpt(line), self.table.needs()))
         } else if has_further_text {
-            Err(Problem::TooManyColumns(excerpt(line), self.table.option()))
+            Err(LineProblem::TooManyColumns(excerpt(line), self.table.option()))
         } else if !self.widths.contains(&width) || may_hide_a_gap && width < self.first_width {
-            Err(Problem::Ragged { line: excerpt(line), found: width, expected: self.first_width })
+            Err(LineProblem::Ragged { line: excerpt(line), found: width, expected: self.first_width })
         } else if may_hide_a_gap && found[1].is_some_and(|it| as_number(it.text).is_some()) {
             // The target could be the weight.
-            Err(Problem::Gap(excerpt(line)))
+            Err(LineProblem::Gap(excerpt(line)))
         } else {
             Ok(found)
         }
     }
 
     /// An empty field is a missing weight.
-    pub(super) fn weight(&self, field: Option<Field<'_>>) -> Result<Option<f64>, Problem> {
+    pub(super) fn weight(&self, field: Option<Field<'_>>) -> Result<Option<f64>, LineProblem> {
         let text = field.map(|field| field.text.trim_ascii()).filter(|text| !text.is_empty());
         text.map(|text| parse_weight(text, self.weights)).transpose()
     }
@@ -194,11 +194,11 @@ impl Grammar {
 /// The source, the target and the weight.
 pub(super) type WantedFields<'a> = [Option<Field<'a>>; 3];
 
-/// Gives `parse_line` the whole lines of `text` until `rows` is full, and returns the bytes that they took.
+/// Returns `parse_line` the whole lines of `text` until `rows` is full, and returns the bytes that they took.
 pub(super) fn parse_each_line(
     text: &[u8],
     rows: &mut Rows,
-    parse_line: impl Fn(&[u8], &mut Rows) -> Result<(), Problem>,
+    parse_line: impl Fn(&[u8], &mut Rows) -> Result<(), LineProblem>,
 ) -> Result<usize, BadLine> {
     let mut start = 0;
     for end in memchr::memchr_iter(b'\n', text) {
@@ -215,23 +215,23 @@ fn as_number(field: &[u8]) -> Option<f64> {
     str::from_utf8(field).ok()?.parse().ok()
 }
 
-pub(super) fn parse_weight(field: &[u8], weights: Weights) -> Result<f64, Problem> {
+pub(super) fn parse_weight(field: &[u8], weights: Weights) -> Result<f64, LineProblem> {
     check_weight(as_number(field).unwrap_or(f64::NAN), weights)
-        .map_err(|fault| Problem::Weight(excerpt(field), fault))
+        .map_err(|fault| LineProblem::Weight(excerpt(field), fault))
 }
 
 /// The line without the carriage return that may end it.
-pub(super) fn checked_line(line: &[u8]) -> Result<&[u8], Problem> {
+pub(super) fn checked_line(line: &[u8]) -> Result<&[u8], LineProblem> {
     if line.len() > MAX_LINE_BYTES {
-        return Err(Problem::TooLong);
+        return Err(LineProblem::TooLong);
     }
     let line = line.strip_suffix(b"\r").unwrap_or(line);
     // In a file whose lines end in a bare CR, all edges but the first would pass for further columns.
     // A block of zeros, which a crash can leave in a file, joins two lines in the same way.
     match memchr::memchr2(b'\r', 0, line).map(|at| line[at]) {
         None => Ok(line),
-        Some(0) => Err(Problem::ZeroByte),
-        Some(_) => Err(Problem::CarriageReturn),
+        Some(0) => Err(LineProblem::ZeroByte),
+        Some(_) => Err(LineProblem::CarriageReturn),
     }
 }
 
@@ -253,7 +253,7 @@ fn starts_with_an_error_value(line: &[u8]) -> bool {
         || is_before_a_number && name.starts_with(b"##")
 }
 
-pub(super) fn parse_id(field: &[u8]) -> Result<i128, Problem> {
+pub(super) fn parse_id(field: &[u8]) -> Result<i128, LineProblem> {
     let append_digit = |id: u64, byte: &u8| {
         let digit = byte.wrapping_sub(b'0');
         if digit < 10 { id.checked_mul(10)?.checked_add(u64::from(digit)) } else { None }
@@ -271,21 +271,21 @@ pub(super) fn with_sign(has_minus: bool, magnitude: u64) -> Option<i128> {
 }
 
 #[cold]
-fn why_not_an_id(field: &[u8]) -> Problem {
-    let Some(text) = as_text(field) else { return Problem::NotText };
+fn why_not_an_id(field: &[u8]) -> LineProblem {
+    let Some(text) = as_text(field) else { return LineProblem::NotText };
     if is_null(text)
         || text.is_empty()
         || text.eq_ignore_ascii_case("nan")
         || starts_with_an_error_value(field)
     {
-        Problem::NullId(excerpt(field))
+        LineProblem::NullId(excerpt(field))
     } else if is_list(text) {
-        Problem::List(excerpt(field))
+        LineProblem::List(excerpt(field))
     } else if text.parse::<f64>().is_err() {
-        Problem::NotAnId(excerpt(field))
+        LineProblem::NotAnId(excerpt(field))
     } else if text.trim_start_matches('-').bytes().all(|byte| byte.is_ascii_digit()) {
-        Problem::IdOutOfRange(excerpt(field))
+        LineProblem::IdOutOfRange(excerpt(field))
     } else {
-        Problem::FractionalId(excerpt(field))
+        LineProblem::FractionalId(excerpt(field))
     }
 }

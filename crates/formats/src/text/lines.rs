@@ -5,7 +5,7 @@
 
 use memchr::{memchr, memrchr};
 
-use super::problem::{MAX_LINE_BYTES, Problem};
+use super::problem::{LineProblem, MAX_LINE_BYTES};
 use super::stream::Stream;
 use crate::{Error, Result};
 
@@ -15,7 +15,7 @@ pub(super) enum Stop {
     /// `offset` lies in the bad line, and counts decoded bytes.
     Line {
         offset: u64,
-        problem: Problem,
+        problem: LineProblem,
     },
 }
 
@@ -95,7 +95,7 @@ impl<'a> Lines<'a> {
         loop {
             let unfinished = self.buffer.len();
             if unfinished > MAX_LINE_BYTES {
-                return Err(Stop::Line { offset: self.buffer_offset, problem: Problem::TooLong });
+                return Err(Stop::Line { offset: self.buffer_offset, problem: LineProblem::TooLong });
             }
             if self.stream.append_to(&mut self.buffer)? == 0 {
                 if unfinished == 0 {

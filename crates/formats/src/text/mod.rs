@@ -21,7 +21,7 @@ use std::mem::take;
 use std::ops::{ControlFlow, Range};
 
 pub(crate) use self::lines::BYTE_ORDER_MARK;
-use self::problem::{BadLine, Problem, excerpt};
+use self::problem::{BadLine, LineProblem, excerpt};
 use lockstep_program::Number;
 
 use self::grammar::{Grammar, parse_each_line, parse_id};
@@ -144,7 +144,7 @@ fn table_row(
     grammar: &Grammar,
     line: &[u8],
     strings: Option<NumberOf<'_>>,
-) -> Result<Option<(i128, Option<Number>)>, Problem> {
+) -> Result<Option<(i128, Option<Number>)>, LineProblem> {
     let fields =
         if strings.is_some() { grammar.fields_with_strings(line) } else { grammar.fields_with_numbers(line) };
     let Some([Some(id), value, _]) = fields? else { return Ok(None) };
@@ -155,10 +155,10 @@ fn table_row(
     Ok(Some((id, value.map(|value| parse_value(value.text.trim_ascii())).transpose()?)))
 }
 
-fn parse_value(field: &[u8]) -> Result<Number, Problem> {
+fn parse_value(field: &[u8]) -> Result<Number, LineProblem> {
     let text = str::from_utf8(field).unwrap_or_default();
     let integer = text.parse().map(Number::U64).or_else(|_| text.parse().map(Number::I64));
-    integer.or_else(|_| text.parse().map(Number::F64)).map_err(|_| Problem::NotAValue(excerpt(field)))
+    integer.or_else(|_| text.parse().map(Number::F64)).map_err(|_| LineProblem::NotAValue(excerpt(field)))
 }
 
 fn lines_from_top<'a>(file: &'a InputFile, first_bytes: Vec<u8>, range: &Range<u64>) -> Lines<'a> {
@@ -218,7 +218,7 @@ fn advise(stop: Stop, file: &InputFile, encoding: Encoding, request: &Request) -
 /// Lines are counted only here, by reading the file again from its top: a split cannot know how many
 /// came before it.
 fn explain(stop: Stop, file: &InputFile, encoding: Encoding) -> Error {
-    let (offset, problem): (u64, Problem) = match stop {
+    let (offset, problem): (u64, LineProblem) = match stop {
         Stop::Line { offset, problem } => (offset, problem),
         Stop::Read(error) => return error,
     };

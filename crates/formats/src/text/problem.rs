@@ -6,7 +6,7 @@ pub(super) const MAX_LINE_BYTES: usize = 1 << 20;
 const MAX_EXCERPT_BYTES: usize = 60;
 
 #[derive(Debug, PartialEq, thiserror::Error)]
-pub(super) enum Problem {
+pub(super) enum LineProblem {
     #[error(
         "{0:?} is not a vertex id, which is a whole number; if this line is a header or a comment, start it with #"
     )]
@@ -115,13 +115,13 @@ pub(super) enum Problem {
     )]
     LateOrder(String, &'static str),
     #[error(transparent)]
-    Declared(#[from] super::declared::problem::Problem),
+    Declared(#[from] super::declared::problem::DeclaredProblem),
 }
 
 #[derive(Debug, PartialEq)]
 pub(super) struct BadLine {
     pub(super) start: usize,
-    pub(super) problem: Problem,
+    pub(super) problem: LineProblem,
 }
 
 /// It ends at the first byte that is not UTF-8. A file that is no text may be a key, and reasons go into logs.

@@ -8,7 +8,7 @@ use lockstep_protocol::Delimiter;
 use super::fields::Field;
 use super::grammar::{Grammar, WantedFields, checked_line};
 use super::lines::BYTE_ORDER_MARK;
-use super::problem::{Problem, excerpt};
+use super::problem::{LineProblem, excerpt};
 use crate::reader::batch::{NumberOf, Rows};
 use crate::reader::names;
 
@@ -19,7 +19,7 @@ impl Grammar {
         line: &[u8],
         number_of: NumberOf<'_>,
         rows: &mut Rows,
-    ) -> Result<(), Problem> {
+    ) -> Result<(), LineProblem> {
         let Some([source, target, weight]) = self.fields_with_strings(line)? else { return Ok(()) };
         let id = |field: Option<Field>| field.map_or(Ok(0), |field| self.string_id(field, line, number_of));
         rows.push(id(source)?, id(target)?, self.weight(weight)?);
@@ -31,27 +31,27 @@ impl Grammar {
     pub(super) fn fields_with_strings<'a>(
         &self,
         line: &'a [u8],
-    ) -> Result<Option<WantedFields<'a>>, Problem> {
+    ) -> Result<Option<WantedFields<'a>>, LineProblem> {
         let line = checked_line(line)?;
         if self.dialect.is_blank(line) {
             return Ok(None);
         }
         if line.starts_with(BYTE_ORDER_MARK) {
-            return Err(Problem::LateByteOrderMark);
+            return Err(LineProblem::LateByteOrderMark);
         }
         let [source, target, weight] = self.wanted_fields(line)?;
         if let Some(header) = &self.header
             && source.is_some_and(|id| is_among(id.text, header))
             && self.dialect.names(line)?.iter().all(|field| is_among(field.as_bytes(), header))
         {
-            return Err(Problem::RepeatedHeader(excerpt(line)));
+            return Err(LineProblem::RepeatedHeader(excerpt(line)));
         }
         if self.refuses_late_headers
             && let (Some(source), Some(target)) = (source, target)
             && self.may_be_names(source.text, target.text)
             && self.is_a_header(&self.dialect.names(line)?)
         {
-            return Err(Problem::LateHeader(excerpt(line)));
+            return Err(LineProblem::LateHeader(excerpt(line)));
         }
         Ok(Some([source, target, weight]))
     }
@@ -63,26 +63,26 @@ impl Grammar {
         field: Field<'_>,
         line: &[u8],
         number_of: NumberOf<'_>,
-    ) -> Result<u64, Problem> {
+    ) -> Result<u64, LineProblem> {
         let (Field { text, is_quoted }, line) = (field, line.strip_suffix(b"\r").unwrap_or(line));
-        match str::from_utf8(text).map_err(|_| Problem::NotText)? {
-            "" => Err(Problem::EmptyId(excerpt(line))),
+        match str::from_utf8(text).map_err(|_| LineProblem::NotText)? {
+            "" => Err(LineProblem::EmptyId(excerpt(line))),
             // MySQL, PostgreSQL and Hive write a null in this way.
-            "\\N" if !is_quoted => Err(Problem::EmptyId(excerpt(line))),
+            "\\N" if !is_quoted => Err(LineProblem::EmptyId(excerpt(line))),
             // A UUID is usually written with hyphens.
             id if self.has_binary_ids => match hex::decode(id.replace('-', "")) {
                 Ok(bytes) if !bytes.is_empty() => Ok(number_of(&hex::encode(bytes))),
-                _ => Err(Problem::NotHexadecimal(excerpt(text))),
+                _ => Err(LineProblem::NotHexadecimal(excerpt(text))),
             },
             "#" | "%" if !is_quoted && self.dialect.delimiter == b' ' => {
-                Err(Problem::LateComment(excerpt(line)))
+                Err(LineProblem::LateComment(excerpt(line)))
             }
-            _ if self.refuses_padding && field.is_padded() => Err(Problem::Padding(
+            _ if self.refuses_padding && field.is_padded() => Err(LineProblem::Padding(
                 excerpt(line),
                 Delimiter { byte: self.dialect.delimiter, is_padded: true },
             )),
             id if self.refuses_tabs && !is_quoted && id.contains('\t') => {
-                Err(Problem::UnclearDelimiter(excerpt(line)))
+                Err(LineProblem::UnclearDelimiter(excerpt(line)))
             }
             id if is_quoted && id.contains('"') => Ok(number_of(&id.replace("\"\"", "\""))),
             id => Ok(number_of(id)),

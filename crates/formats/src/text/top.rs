@@ -7,7 +7,7 @@ use super::fields::{Dialect, could_be_header, possible_delimiters};
 use super::first_row::{self, is_integer};
 use super::grammar::{Grammar, checked_line, is_comment};
 use super::lines::{BYTE_ORDER_MARK, Lines, Stop};
-use super::problem::{Problem, excerpt};
+use super::problem::{LineProblem, excerpt};
 use crate::file::GLANCE_BYTES;
 use crate::file::encoding::Encoding;
 use crate::reader::columns::{Request, Table};
@@ -74,14 +74,14 @@ pub(super) struct FirstLine<'a> {
 
 impl FirstLine<'_> {
     /// Also tells whether the line is a header. `comments` are those above it.
-    pub(super) fn grammar(&self, comments: &Comments) -> Result<(Grammar, bool), Problem> {
+    pub(super) fn grammar(&self, comments: &Comments) -> Result<(Grammar, bool), LineProblem> {
         let (mut grammar, is_header) = self.choose_grammar(comments)?;
         // Lockstep pads nothing that it writes.
         grammar.refuses_padding &= !names::is_named_as_a_part(self.url);
         Ok((grammar, is_header))
     }
 
-    fn choose_grammar(&self, comments: &Comments) -> Result<(Grammar, bool), Problem> {
+    fn choose_grammar(&self, comments: &Comments) -> Result<(Grammar, bool), LineProblem> {
         let FirstLine { line, url, request, .. } = *self;
         let has_strings = request.ids.are_strings();
         let mut dialect = self.dialect_of(line);
@@ -99,13 +99,13 @@ impl FirstLine<'_> {
                 request.by_name(url, &borrowed(&as_header.names(line)?)).map_err(|why| {
                     match below.iter().find(|row| request.is_named_by(&borrowed(row))) {
                         Some(_) if !request.is_named_by(&borrowed(&header)) => {
-                            Problem::AboveHeader(excerpt(line))
+                            LineProblem::AboveHeader(excerpt(line))
                         }
-                        _ => Problem::Columns(why),
+                        _ => LineProblem::Columns(why),
                     }
                 })?;
             if first_row::has_an_index_of_its_own(&borrowed(&header), &below) {
-                request.check_beside_an_index(&header[columns.source]).map_err(Problem::Columns)?;
+                request.check_beside_an_index(&header[columns.source]).map_err(LineProblem::Columns)?;
             }
             dialect.trims = as_header.trims;
             dialect = if dialect.names(line).is_ok() { dialect } else { as_header };
@@ -130,7 +130,8 @@ impl FirstLine<'_> {
                 request.by_position(url, fields.len())
             }
         };
-        let columns = columns.map_err(|why| Problem::Columns(format!("in {:?}, {why}", excerpt(line))))?;
+        let columns =
+            columns.map_err(|why| LineProblem::Columns(format!("in {:?}, {why}", excerpt(line))))?;
         let mut grammar = Grammar::new(request, dialect, columns, fields.len(), in_comment.map(Vec::from));
         if request.table == Table::Edges {
             let widths = below.iter().map(Vec::len).filter(|width| grammar.widths.contains(width));
@@ -151,7 +152,7 @@ impl FirstLine<'_> {
             || !may_be_ids && Dialect { delimiter, quotes: Some(true), trims: true }.is_blank(self.line)
     }
 
-    /// Gives the first whole lines below this one that are neither blank nor comments, without their newlines.
+    /// Returns the first whole lines below this one that are neither blank nor comments, without their newlines.
     fn first_rows(&self) -> impl Iterator<Item = &[u8]> {
         let rows =
             self.below.split_inclusive(|&byte| byte == b'\n').filter_map(|row| row.strip_suffix(b"\n"));
@@ -179,9 +180,9 @@ impl FirstLine<'_> {
             && rows.all(|row| !row.starts_with(b" ") && has_one_more(row))
     }
 
-    fn check_no_index_is_hidden(&self, width: usize) -> Result<(), Problem> {
+    fn check_no_index_is_hidden(&self, width: usize) -> Result<(), LineProblem> {
         if self.may_hide_an_index(width) {
-            return Err(Problem::Columns(format!(
+            return Err(LineProblem::Columns(format!(
                 "the space before {:?} could be the empty name of pandas' index; write the file with index=False, or \
                  remove the space if there is no index",
                 excerpt(self.line.trim_ascii())
@@ -240,7 +241,7 @@ impl FirstLine<'_> {
     }
 
     /// Fails if the first row of a file without names leaves it open whether the ids are in its first columns.
-    fn check_ids_are_first(&self, fields: &[&str], below: &[Vec<String>]) -> Result<(), Problem> {
+    fn check_ids_are_first(&self, fields: &[&str], below: &[Vec<String>]) -> Result<(), LineProblem> {
         let Request { table, names: given, .. } = self.request;
         let why = match table {
             _ if !given.is_empty() || fields.len() <= table.needed_columns() => return Ok(()),
@@ -260,7 +261,7 @@ impl FirstLine<'_> {
             }
             _ => return Ok(()),
         };
-        Err(Problem::Columns(format!(
+        Err(LineProblem::Columns(format!(
             "in {:?}, {why}; pass {} with positions from 1",
             excerpt(self.line),
             table.option()
@@ -284,7 +285,7 @@ impl FirstLine<'_> {
         fields: &[&str],
         below: &[Vec<String>],
         comments: &Comments,
-    ) -> Result<bool, Problem> {
+    ) -> Result<bool, LineProblem> {
         let request = self.request;
         let has_strings = request.ids.are_strings();
         let could_be_a_row = has_strings
@@ -292,7 +293,7 @@ impl FirstLine<'_> {
         let (is_named, is_named_in_comment) =
             (request.is_named_by(fields), comments.header(fields.len()).is_some());
         let doubt = |advice: &str| {
-            Err(Problem::Columns(format!(
+            Err(LineProblem::Columns(format!(
                 "{:?} could be a header or the first row; {advice}",
                 excerpt(self.line)
             )))
@@ -342,7 +343,7 @@ impl FirstLine<'_> {
             && !names::is_named_as_a_part(self.url)
             && first_row::may_give_the_counts(fields, below, may_go_on)
         {
-            return Err(Problem::Counts(excerpt(self.line)));
+            return Err(LineProblem::Counts(excerpt(self.line)));
         }
         let has_a_word = || first_row::has_a_word_above_numbers(fields, &self.id_columns(), below);
         if !has_strings {
@@ -449,7 +450,7 @@ impl FirstLine<'_> {
     }
 
     /// A string id may hold any delimiter, so a row that has several kinds does not show which is the file's.
-    fn delimiter_of_string_row(&self, likeliest: u8) -> Result<u8, Problem> {
+    fn delimiter_of_string_row(&self, likeliest: u8) -> Result<u8, LineProblem> {
         if self.request.table == Table::Vertices {
             let has_one_column = self.request.positions().is_none_or(|positions| positions == [0]);
             let tab_or_comma = possible_delimiters(self.line).into_iter().find(|byte| b"\t,".contains(byte));
@@ -458,7 +459,7 @@ impl FirstLine<'_> {
                 _ if !self.is_named_csv() => Ok(b'\t'),
                 b';' if self.line.starts_with(b"\"") => Ok(b';'),
                 // In a list of one column, a semicolon may be part of an id.
-                b';' if self.most_rows_have(b';') => Err(Problem::UnclearDelimiter(excerpt(self.line))),
+                b';' if self.most_rows_have(b';') => Err(LineProblem::UnclearDelimiter(excerpt(self.line))),
                 _ => Ok(tab_or_comma.unwrap_or(b',')),
             };
         }
@@ -468,7 +469,7 @@ impl FirstLine<'_> {
         if likeliest == b'\t' || others.is_empty() && !may_have_bars {
             return Ok(likeliest);
         }
-        Err(Problem::UnclearDelimiter(excerpt(self.line)))
+        Err(LineProblem::UnclearDelimiter(excerpt(self.line)))
     }
 }
 

@@ -7,7 +7,7 @@ use lockstep_protocol::InputSpec;
 
 use crate::support::{Folder, assert_bad_input, read, read_splits};
 
-/// Gives the number of edges, or the MiB that were refused.
+/// Returns the number of edges, or the MiB that were refused.
 fn read_within(input: &InputSpec, limit_mib: u64) -> Result<usize, u64> {
     let room = Room::new(move |bytes| if bytes <= limit_mib << 20 { Ok(()) } else { Err(bytes) });
     let listing = Listing::list(input).unwrap();

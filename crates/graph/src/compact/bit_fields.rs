@@ -49,7 +49,7 @@ impl Writer<'_> {
     }
 }
 
-/// Gives the field that starts at `bit`. Whatever lies beyond `bytes` reads as zeros.
+/// Returns the field that starts at `bit`. Whatever lies beyond `bytes` reads as zeros.
 #[inline(always)]
 pub fn get(bytes: &[u8], bit: usize, width: u32) -> u64 {
     match bytes.get(bit / 8..bit / 8 + 8) {

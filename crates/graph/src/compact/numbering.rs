@@ -2,9 +2,9 @@
 //!
 //! Ids that lie close together are marked in a bitmap, and an id's number is the count of bits before
 //! its own. If most of its words would be empty, a summary says which are not, and only those are kept.
-//! Ids that are sparser still are dealt into buckets by their leading bits, again and again, until each bucket is
-//! close together or tiny. Real ids are both: dense in clusters, with voids between. Dealing is the
-//! dearer way, so repeats are first weeded out, as far as a small cache notices them.
+//! Ids that are sparser still are distributed into buckets by their leading bits, again and again, until each bucket is
+//! close together or tiny. Real ids are both: dense in clusters, with voids between. Distribution is the
+//! more expensive way, so repeats are first weeded out, as far as a small cache notices them.
 
 use multiversion::multiversion;
 
@@ -20,13 +20,13 @@ pub struct Numbering {
     bitmap: Vec<Word>,
     /// A bit for each word of a sparse bitmap.
     summary: Vec<Word>,
-    /// The buckets of each level of dealing.
+    /// The buckets of each level of distribution.
     levels: Vec<Level>,
-    weeder: Weeder,
+    dedup_cache: DedupCache,
 }
 
 #[derive(Default)]
-struct Weeder {
+struct DedupCache {
     /// By a hash of the id, the last one seen, with its place in `kept`.
     seen: Vec<Entry>,
     kept: Vec<u64>,
@@ -67,7 +67,7 @@ struct Entry {
 const TINY: usize = 20;
 /// More buckets than this at once would outrun the cache and the address translation.
 const MOST_BUCKET_BITS: u32 = 10;
-/// A summary must stay in cache, and cost less to clear and count than dealing would.
+/// A summary must stay in cache, and cost less to clear and count than distribution would.
 const MOST_SUMMARY_WORDS: u64 = 1 << 15;
 const MOST_SUMMARY_WORDS_AN_ID: u64 = 4;
 const SEEN_BITS: u32 = 16;
@@ -103,7 +103,7 @@ impl Numbering {
             self.levels.push(Level::default());
         }
         let mut level = std::mem::take(&mut self.levels[depth]);
-        level.deal(entries, least, most);
+        level.distribute(entries, least, most);
         // Tiny buckets are taken together, which saves a mispredicted branch or two for each.
         let (mut start, mut tiny_from) = (0, 0);
         for &end in &level.ends {
@@ -209,13 +209,13 @@ impl Numbering {
 impl Level {
     /// A counting sort by the leading bits in which the ids differ.
     #[inline(always)]
-    fn deal(&mut self, entries: impl ExactSizeIterator<Item = Entry> + Clone, least: u64, most: u64) {
+    fn distribute(&mut self, entries: impl ExactSizeIterator<Item = Entry> + Clone, least: u64, most: u64) {
         let bucket_bits = (entries.len().ilog2() + 1).min(MOST_BUCKET_BITS);
         let shift = ((most - least).ilog2() + 1).saturating_sub(bucket_bits);
         self.ends.clear();
         self.ends.resize(((most - least) >> shift) as usize + 1, 0);
         self.entries.resize(self.entries.len().max(entries.len()), Entry::default());
-        let (cursors, dealt) = (&mut self.ends[..], &mut self.entries[..]);
+        let (cursors, distributed) = (&mut self.ends[..], &mut self.entries[..]);
         for Entry { id, .. } in entries.clone() {
             cursors[((id - least) >> shift) as usize] += 1;
         }
@@ -225,13 +225,13 @@ impl Level {
         }
         for entry in entries {
             let cursor = &mut cursors[((entry.id - least) >> shift) as usize];
-            dealt[*cursor as usize] = entry;
+            distributed[*cursor as usize] = entry;
             *cursor += 1;
         }
     }
 }
 
-impl Weeder {
+impl DedupCache {
     /// Has no branch that depends on an id, as repeats come without pattern.
     #[inline(always)]
     fn weed(&mut self, ids: &[u64]) {
@@ -288,12 +288,12 @@ fn number_all(numbering: &mut Numbering, ids: &[u64], may_weed: bool) {
         return numbering.numbers.clear();
     }
     let bounds = bounds(ids.iter().copied());
-    let mut weeder = std::mem::take(&mut numbering.weeder);
+    let mut dedup_cache = std::mem::take(&mut numbering.dedup_cache);
     let is_weeded = may_weed && !is_dense(ids.len(), bounds) && ids.len() > 1 << SEEN_BITS;
     if is_weeded {
-        weeder.weed(ids);
+        dedup_cache.weed(ids);
     }
-    let ids = if is_weeded { &weeder.kept } else { ids };
+    let ids = if is_weeded { &dedup_cache.kept } else { ids };
     numbering.numbers.resize(ids.len(), 0);
     numbering.number_entries(
         ids.iter().enumerate().map(|(place, &id)| Entry { id, place: place as u32 }),
@@ -301,10 +301,10 @@ fn number_all(numbering: &mut Numbering, ids: &[u64], may_weed: bool) {
         0,
     );
     if is_weeded {
-        weeder.places.iter_mut().for_each(|place| *place = numbering.numbers[*place as usize]);
-        std::mem::swap(&mut weeder.places, &mut numbering.numbers);
+        dedup_cache.places.iter_mut().for_each(|place| *place = numbering.numbers[*place as usize]);
+        std::mem::swap(&mut dedup_cache.places, &mut numbering.numbers);
     }
-    numbering.weeder = weeder;
+    numbering.dedup_cache = dedup_cache;
 }
 
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt+lzcnt"))]

@@ -19,7 +19,7 @@ const SLACK: usize = 8;
 #[derive(Clone, Copy, Debug, PartialEq)]
 struct Shape {
     len: usize,
-    /// From 1 to 8.
+    /// The number of bytes for each id, from 1 to 8.
     width: usize,
     high_bits: u64,
 }

@@ -16,7 +16,7 @@ const SAMPLE_EVERY: usize = 16;
 const MOST_SAMPLES_BETWEEN_FITS: u64 = 4096;
 
 pub(crate) struct Widths {
-    /// Ascending.
+    /// The three widths that are fitted to the numbers, in ascending order.
     fitted: [u32; 3],
     /// How many samples need each width. Older samples count for less.
     samples: [u64; 65],
@@ -101,7 +101,7 @@ fn encode(fitted: [u32; 3], numbers: &[u64], out: &mut Vec<u8>) {
     out.truncate(end);
 }
 
-/// Gives the selectors of up to four numbers. The `limits` are the largest numbers that fit in the first three widths.
+/// Returns the selectors of up to four numbers. The `limits` are the largest numbers that fit in the first three widths.
 #[inline(always)]
 fn encode_few(numbers: &[u64], limits: [u64; 3], widths: &[u32; 4], writer: &mut Writer) -> u8 {
     let mut selectors = 0;
@@ -114,7 +114,7 @@ fn encode_few(numbers: &[u64], limits: [u64; 3], widths: &[u32; 4], writer: &mut
     selectors
 }
 
-/// Gives how many bits of `fields` it has read.
+/// Returns how many bits of `fields` it has read.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt+lzcnt"))]
 fn decode(widths: [u32; 4], selectors: &[u8], fields: &[u8], numbers: &mut [u64]) -> usize {
     let (mut bit, (fours, rest)) = (0, numbers.as_chunks_mut::<4>());

@@ -1,7 +1,7 @@
-//! Chooses the cuts from samples that are spread over a team, without gathering them anywhere.
+//! A range partitioner. It chooses the splitters from samples that are spread over the members, without gathering them anywhere.
 //!
-//! The team sorts its samples by id, each member taking one range, first to find the hubs and then to
-//! add up costs. The result depends on the samples together, not on who had which, nor on the team's size.
+//! The members sort their samples by id, each taking one range, first to find the hubs and then to
+//! add up costs. The result depends on the samples together, not on who had which, nor on the number of members.
 //!
 //! A vertex is a hub if its edges alone would unbalance a partition. In a graph that is skewed and has no
 //! locality, it is one already if it has more edges than there are partitions: one message to each
@@ -10,7 +10,7 @@
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cuts, Hubs, Sample};
+use crate::{Hubs, Partitioning, Sample};
 
 /// What a vertex costs in a superstep, in edges.
 const VERTEX_COST: u64 = 4;
@@ -24,14 +24,14 @@ const LEAST_LESSER_HUB_EDGES: u64 = 256;
 const BORDER_CANDIDATES: usize = 16;
 
 /// Members that all make the same calls.
-pub trait Team {
+pub trait Communicator {
     type Error;
 
     fn own_index(&self) -> usize;
-    /// Gives every member's note, in order.
+    /// Returns every member's note, in order.
     fn gather<T: Serialize + DeserializeOwned>(&self, note: T) -> Result<Vec<T>, Self::Error>;
-    /// Hands each member its parcel, and gives those handed to this one, in any order.
-    fn scatter<T: Serialize + DeserializeOwned + Send>(&self, parcels: Vec<T>)
+    /// Hands each member its batch, and gives those handed to this one, in any order.
+    fn scatter<T: Serialize + DeserializeOwned + Send>(&self, batches: Vec<T>)
     -> Result<Vec<T>, Self::Error>;
 }
 
@@ -65,59 +65,63 @@ struct Share {
 /// Gives this member's sample again, at another stride. Only its edges are read.
 pub type Resample<'a, E> = &'a dyn Fn(u64) -> Result<Sample, E>;
 
-impl Cuts {
+impl Partitioning {
     /// Cuts so that all partitions cost about the same. Each item of a sample stands for `stride`.
     /// There are hubs only if there is a way to `resample`.
-    pub fn choose<T: Team>(
-        team: &T,
+    pub fn choose<T: Communicator>(
+        communicator: &T,
         own: &Sample,
         stride: u64,
         partitions: u32,
         resample: Option<Resample<T::Error>>,
-    ) -> Result<Cuts, T::Error> {
-        let cut_around = |hubs| cut(team, own, stride, partitions, Hubs::new(hubs));
+    ) -> Result<Partitioning, T::Error> {
+        let cut_around = |hubs| cut(communicator, own, stride, partitions, Hubs::new(hubs));
         let Some(resample) = resample else { return cut_around(Vec::new()) };
-        let samples = sum(team, own.edges.len() as u64)?;
-        let sources = sources_of(team, own)?;
+        let samples = sum(communicator, own.edges.len() as u64)?;
+        let sources = sources_of(communicator, own)?;
         let half_a_partition = samples / (2 * u64::from(partitions));
-        let cuts = cut_around(gather_hubs(team, &sources, half_a_partition.max(LEAST_HUB_SAMPLES))?)?;
+        let partitioning =
+            cut_around(gather_hubs(communicator, &sources, half_a_partition.max(LEAST_HUB_SAMPLES))?)?;
 
-        let is_local =
-            |&&(source, target): &&(u64, u64)| cuts.partition_of(source) == cuts.partition_of(target);
-        let local = sum(team, own.edges.iter().filter(is_local).count() as u64)?;
-        let repeated = sum(team, sources.iter().map(|mark| mark.edges - 1).sum())?;
+        let is_local = |&&(source, target): &&(u64, u64)| {
+            partitioning.partition_of(source) == partitioning.partition_of(target)
+        };
+        let local = sum(communicator, own.edges.iter().filter(is_local).count() as u64)?;
+        let repeated = sum(communicator, sources.iter().map(|mark| mark.edges - 1).sum())?;
         if local * 4 > samples || repeated * 10 < samples {
-            return Ok(cuts);
+            return Ok(partitioning);
         }
         let fine_stride =
             (u64::from(partitions).max(LEAST_LESSER_HUB_EDGES) / LESSER_HUB_SAMPLES).min(stride);
-        let sources = if fine_stride < stride { sources_of(team, &resample(fine_stride)?)? } else { sources };
+        let sources =
+            if fine_stride < stride { sources_of(communicator, &resample(fine_stride)?)? } else { sources };
         let mut least = u64::from(partitions).max(LEAST_LESSER_HUB_EDGES) / fine_stride;
         // Every worker holds something for every hub, which must stay small beside its edges.
-        let count_from = |least| sum(team, sources.iter().filter(|mark| mark.edges >= least).count() as u64);
+        let count_from =
+            |least| sum(communicator, sources.iter().filter(|mark| mark.edges >= least).count() as u64);
         while count_from(least)? > half_a_partition * stride / 2 {
             least *= 2;
         }
-        let finer = cut_around(gather_hubs(team, &sources, least)?)?;
+        let finer = cut_around(gather_hubs(communicator, &sources, least)?)?;
         // Hubs' edges to one vertex cannot be cut apart, so a vertex that most hubs link to may forbid this.
-        let largest = |cuts: &Cuts| cuts.edges().iter().copied().max().unwrap_or(0);
-        Ok(if largest(&finer) <= largest(&cuts) * 3 / 2 { finer } else { cuts })
+        let largest = |partitioning: &Partitioning| partitioning.edges().iter().copied().max().unwrap_or(0);
+        Ok(if largest(&finer) <= largest(&partitioning) * 3 / 2 { finer } else { partitioning })
     }
 
     /// Cuts so that all partitions have about as many vertices, for a job that keeps no edges. The graph's `edges` are shared
     /// out evenly, so that they add up exactly.
-    pub fn by_vertices<T: Team>(
-        team: &T,
+    pub fn by_vertices<T: Communicator>(
+        communicator: &T,
         own: &Sample,
         stride: u64,
         partitions: u32,
         edges: u64,
-    ) -> Result<Cuts, T::Error> {
+    ) -> Result<Partitioning, T::Error> {
         let sample = Sample { edges: Vec::new(), vertices: own.vertices.clone() };
-        let cuts = cut(team, &sample, stride, partitions, Hubs::new(Vec::new()))?;
+        let partitioning = cut(communicator, &sample, stride, partitions, Hubs::new(Vec::new()))?;
         let shares = (0..partitions.into()).map(|nth: u64| (edges + nth) / u64::from(partitions)).collect();
-        let vertices = cuts.by_range(cuts.vertices());
-        Ok(Cuts::new(cuts.bounds.starts, Hubs::new(Vec::new()), shares, vertices, false))
+        let vertices = partitioning.by_range(partitioning.vertices());
+        Ok(Partitioning::new(partitioning.bounds.starts, Hubs::new(Vec::new()), shares, vertices, false))
     }
 
     /// Returns the most hubs that a finer sample could give this graph.
@@ -127,14 +131,22 @@ impl Cuts {
     }
 }
 
-fn cut<T: Team>(team: &T, own: &Sample, stride: u64, partitions: u32, hubs: Hubs) -> Result<Cuts, T::Error> {
+fn cut<T: Communicator>(
+    communicator: &T,
+    own: &Sample,
+    stride: u64,
+    partitions: u32,
+    hubs: Hubs,
+) -> Result<Partitioning, T::Error> {
     let is_hub = |id| hubs.ids().binary_search(&id).is_ok();
     let holder = |&(source, target): &(u64, u64)| if is_hub(source) { target } else { source };
     let vertices = own.vertices.iter().map(|&id| Mark { id, edges: 0, is_vertex: true });
-    let marks = sort_together(team, own.edges.iter().map(holder).map(Mark::edge).chain(vertices).collect())?;
+    let marks =
+        sort_together(communicator, own.edges.iter().map(holder).map(Mark::edge).chain(vertices).collect())?;
 
-    let costs = team.gather(marks.iter().map(Mark::cost).sum::<u64>())?;
-    let (total, mut before): (u64, u64) = (costs.iter().sum(), costs[..team.own_index()].iter().sum());
+    let costs = communicator.gather(marks.iter().map(Mark::cost).sum::<u64>())?;
+    let (total, mut before): (u64, u64) =
+        (costs.iter().sum(), costs[..communicator.own_index()].iter().sum());
     let mut shares: Vec<Share> = Vec::new();
     for mark in &marks {
         before += mark.cost();
@@ -150,46 +162,50 @@ fn cut<T: Team>(team: &T, own: &Sample, stride: u64, partitions: u32, hubs: Hubs
 
     let (mut starts, mut edges, mut vertices) =
         (Vec::new(), vec![0; partitions as usize], vec![0; partitions as usize]);
-    for share in team.gather(shares)?.into_iter().flatten() {
+    for share in communicator.gather(shares)?.into_iter().flatten() {
         starts.resize(share.partition, share.first_id);
         edges[share.partition] += share.edges * stride;
         vertices[share.partition] += share.vertices * stride;
     }
     starts.resize(partitions as usize - 1, u64::MAX);
-    Ok(Cuts::new(starts, hubs, edges, vertices, false))
+    Ok(Partitioning::new(starts, hubs, edges, vertices, false))
 }
 
-fn sum<T: Team>(team: &T, own: u64) -> Result<u64, T::Error> {
-    Ok(team.gather(own)?.iter().sum())
+fn sum<T: Communicator>(communicator: &T, own: u64) -> Result<u64, T::Error> {
+    Ok(communicator.gather(own)?.iter().sum())
 }
 
-fn sources_of<T: Team>(team: &T, own: &Sample) -> Result<Vec<Mark>, T::Error> {
+fn sources_of<T: Communicator>(communicator: &T, own: &Sample) -> Result<Vec<Mark>, T::Error> {
     let mut sources: Vec<u64> = own.edges.iter().map(|&(source, _)| source).collect();
     sources.sort_unstable();
     let mark = |same: &[u64]| Mark { edges: same.len() as u64, ..Mark::edge(same[0]) };
-    sort_together(team, sources.chunk_by(u64::eq).map(mark).collect())
+    sort_together(communicator, sources.chunk_by(u64::eq).map(mark).collect())
 }
 
-fn gather_hubs<T: Team>(team: &T, sources: &[Mark], least_samples: u64) -> Result<Vec<u64>, T::Error> {
+fn gather_hubs<T: Communicator>(
+    communicator: &T,
+    sources: &[Mark],
+    least_samples: u64,
+) -> Result<Vec<u64>, T::Error> {
     let own: Vec<u64> =
         sources.iter().filter(|mark| mark.edges >= least_samples).map(|mark| mark.id).collect();
-    Ok(team.gather(own)?.concat())
+    Ok(communicator.gather(own)?.concat())
 }
 
-/// A sample sort. Gives this member's range of everyone's marks, one for each id.
-fn sort_together<T: Team>(team: &T, own: Vec<Mark>) -> Result<Vec<Mark>, T::Error> {
+/// A sample sort. Returns this member's range of everyone's marks, one for each id.
+fn sort_together<T: Communicator>(communicator: &T, own: Vec<Mark>) -> Result<Vec<Mark>, T::Error> {
     let own = merged(own);
     let offer: Vec<u64> = own.iter().step_by(own.len() / BORDER_CANDIDATES + 1).map(|mark| mark.id).collect();
-    let offers = team.gather(offer)?;
+    let offers = communicator.gather(offer)?;
     let mut candidates = offers.concat();
     candidates.sort_unstable();
     let mut rest = &own[..];
-    let parcel_for = |member: usize| {
+    let batch_for = |member: usize| {
         let border = candidates.get((member + 1) * candidates.len() / offers.len());
         let count = rest.partition_point(|mark| border.is_none_or(|&border| mark.id < border));
         rest.split_off(..count).expect("a part of the rest").to_vec()
     };
-    Ok(merged(team.scatter((0..offers.len()).map(parcel_for).collect())?.concat()))
+    Ok(merged(communicator.scatter((0..offers.len()).map(batch_for).collect())?.concat()))
 }
 
 fn merged(mut marks: Vec<Mark>) -> Vec<Mark> {

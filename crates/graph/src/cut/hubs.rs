@@ -1,4 +1,5 @@
 //! The vertices whose out-edges lie with their targets, and whose messages go to every worker.
+//! This is a hybrid vertex cut, as in PowerLyra: only the vertices of very high degree are cut.
 //!
 //! Every edge of the input is looked up here, in loops that have no branch to mispredict and so keep
 //! many fetches going at once.
@@ -10,7 +11,7 @@ use multiversion::multiversion;
 use crate::compact::numbering::Word;
 use crate::prefetch::{ITEMS_AHEAD, prefetch_at};
 
-/// Ascending. A hub's number is its index.
+/// The hubs of a graph, in ascending order of id. A hub's number is its index.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Hubs {
     ids: Vec<u64>,

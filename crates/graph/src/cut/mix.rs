@@ -1,23 +1,23 @@
 //! Numbers the ranges of ids so that any run of partitions is a fair share of edges *and* of vertices.
 //!
-//! Workers are dealt runs of partitions, and each range costs the same, edges and vertices together.
+//! Workers are assigned runs of partitions, and each range costs the same, edges and vertices together.
 //! But a stretch of dangling pages costs it all in vertices, and its worker would have few edges and much
 //! state. So unlike ranges are shuffled together like packs of cards, each kind staying in id order.
 //!
-//! For a job in which a front moves through the graph, like ranges are *woven* instead: each run is half from
+//! For a job in which a front moves through the graph, like ranges are *interleaved* instead: each run is half from
 //! the lower ids and half from the upper, so that the front keeps more workers busy.
 
 use std::collections::BTreeMap;
 
-/// No worker is dealt fewer at the start, unless over 256 share a graph that is too small to strain them.
+/// No worker is assigned fewer at the start, unless over 256 share a graph that is too small to strain them.
 const RUN: usize = 16;
 
-/// Gives the ranges, whose `edges` and `vertices` are in id order, in the order of their partitions' numbers.
-pub fn order(edges: &[u64], vertices: &[u64], is_woven: bool) -> Vec<usize> {
+/// Returns the ranges, whose `edges` and `vertices` are in id order, in the order of their partitions' numbers.
+pub fn order(edges: &[u64], vertices: &[u64], is_interleaved: bool) -> Vec<usize> {
     let mut order: Vec<usize> = (0..edges.len()).collect();
     // Neighbouring ranges share edges, so they are parted only if that is needed.
     if unevenness(edges) <= 1.1 && unevenness(vertices) <= 1.3 {
-        order.sort_by_key(|&range| if is_woven { range * 2 % edges.len() } else { range });
+        order.sort_by_key(|&range| if is_interleaved { range * 2 % edges.len() } else { range });
         return order;
     }
     let most = edges.iter().copied().max().unwrap_or(0).max(1);
@@ -49,7 +49,7 @@ mod tests {
     }
 
     #[test]
-    fn a_woven_run_has_two_stretches_far_apart() {
+    fn an_interleaved_run_has_two_stretches_far_apart() {
         assert_eq!(order(&[100; 32], &[9; 32], true)[..6], [0, 16, 1, 17, 2, 18]);
     }
 

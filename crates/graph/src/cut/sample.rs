@@ -1,7 +1,7 @@
-//! A thin sample of the input, from which the cuts are chosen.
+//! A thin sample of the input, from which the partitioning is chosen.
 //!
-//! Invariant: a split's sample depends on that split alone, not on who reads it or when. So the cuts
-//! come out the same in every attempt, and can be found again from the input if they are lost.
+//! Invariant: a split's sample depends on that split alone, not on who reads it or when. So the partitioning
+//! comes out the same in every attempt, and can be found again from the input if it is lost.
 
 use multiversion::multiversion;
 
@@ -80,7 +80,7 @@ impl Sampler {
         Sampler { takes_vertices: false, ..Sampler::new(stride, split) }
     }
 
-    /// Gives how many edges and vertices that added to the sample.
+    /// Returns how many edges and vertices that added to the sample.
     pub fn observe(&mut self, chunk: &Chunk) -> usize {
         let before = self.sample.edges.len() + self.sample.vertices.len();
         loop {

@@ -1,5 +1,6 @@
-//! The out-edges of up to 65,536 senders, laid out for the busy superstep.
+//! The out-edges of up to 65,536 senders, laid out for the dense superstep.
 //!
+//! The layout is compressed sparse column (CSC) for the adjacency matrix, which is compressed sparse row (CSR) for its transpose.
 //! A *row* lists the block's edges to one target, as 16-bit sender numbers. The senders' messages are
 //! few enough to stay in a core's own cache once they are fetched. Rows are grouped in *classes* by
 //! length, so that the loop over a row's edges has no surprises for the branch predictor, and within

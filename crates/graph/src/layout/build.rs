@@ -8,7 +8,7 @@ use std::ops::Range;
 use super::gather::Edges;
 use super::transpose::Transposer;
 use crate::route::near::REACH;
-use crate::{Cuts, Numbering, Packed, Partition, Record};
+use crate::{Numbering, Packed, Partition, Partitioning, Record};
 
 const LONGEST_RANGE: u64 = 1 << 22;
 const MOST_EDGES: usize = u32::MAX as usize - 1;
@@ -56,8 +56,12 @@ pub struct Builder {
 
 impl Builder {
     /// Takes the pages of the partition's two [bins](crate::Bin).
-    pub fn build<P: Pages>(&mut self, cuts: &Cuts, [own, from_hubs]: [P; 2]) -> Result<Partition, P::Error> {
-        self.gather(cuts, own, false)?;
+    pub fn build<P: Pages>(
+        &mut self,
+        partitioning: &Partitioning,
+        [own, from_hubs]: [P; 2],
+    ) -> Result<Partition, P::Error> {
+        self.gather(partitioning, own, false)?;
         self.numbering.number(&self.vertices);
         let listed = Packed::new(&self.numbering.distinct);
         self.edges.count_degrees(&mut self.degrees);
@@ -68,10 +72,10 @@ impl Builder {
         let degrees = self.order.iter().map(|&sender| self.degrees[sender as usize]).collect();
         let blocks = self.transposer.blocks(&mut self.edges, &self.order);
 
-        self.gather(cuts, from_hubs, true)?;
+        self.gather(partitioning, from_hubs, true)?;
         self.edges.count_degrees(&mut self.degrees);
         let hub_degrees = Vec::from_iter(self.degrees.iter().copied().map(u64::from));
-        if hub_degrees.len() > cuts.hubs().ids().len() {
+        if hub_degrees.len() > partitioning.hubs().ids().len() {
             return Err(BuildError::Malformed.into());
         }
         Ok(Partition {
@@ -81,13 +85,18 @@ impl Builder {
             hub_blocks: self.transposer.blocks(&mut self.edges, &Vec::from_iter(0..hub_degrees.len() as u32)),
             hub_degrees: Packed::new(&hub_degrees),
             listed,
-            names: None,
+            original_ids: None,
             strings: Default::default(),
         })
     }
 
     /// The sources of edges `from_hubs` are the hubs' numbers.
-    fn gather<P: Pages>(&mut self, cuts: &Cuts, pages: P, from_hubs: bool) -> Result<(), P::Error> {
+    fn gather<P: Pages>(
+        &mut self,
+        partitioning: &Partitioning,
+        pages: P,
+        from_hubs: bool,
+    ) -> Result<(), P::Error> {
         let (Builder { record, edges, vertices, .. }, bytes) = (self, pages.bytes());
         edges.begin(0..0, 0..0);
         vertices.clear();
@@ -100,9 +109,10 @@ impl Builder {
                 }
                 let holders = if from_hubs { &record.rest.targets } else { &record.rest.sources };
                 if let Some(&holder) = holders.first().filter(|_| edges.len() == 0) {
-                    let range = dense_range(cuts, holder, bytes);
+                    let range = dense_range(partitioning, holder, bytes);
                     let window = range.as_ref().filter(|_| record.rest.weights.is_empty()).map(with_reach);
-                    let sources = if from_hubs { Some(0..cuts.hubs().ids().len() as u64) } else { range };
+                    let sources =
+                        if from_hubs { Some(0..partitioning.hubs().ids().len() as u64) } else { range };
                     edges.begin(sources.unwrap_or_default(), window.unwrap_or_default());
                 }
                 edges.add(record).ok_or(BuildError::Malformed)?;
@@ -113,9 +123,12 @@ impl Builder {
 }
 
 /// Returns the range of the partition of a `holder`, if it has few ids beside its edges, which take so many `bytes` in all.
-fn dense_range(cuts: &Cuts, holder: u64, bytes: u64) -> Option<Range<u64>> {
-    let partition = cuts.partition_of(holder);
-    let (range, edges) = (cuts.start_of(partition)..cuts.end_of(partition)?, cuts.edges()[partition.index()]);
+fn dense_range(partitioning: &Partitioning, holder: u64, bytes: u64) -> Option<Range<u64>> {
+    let partition = partitioning.partition_of(holder);
+    let (range, edges) = (
+        partitioning.start_of(partition)..partitioning.end_of(partition)?,
+        partitioning.edges()[partition.index()],
+    );
     (range.end - range.start <= edges.min(bytes).min(LONGEST_RANGE)).then_some(range)
 }
 

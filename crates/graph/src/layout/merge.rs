@@ -5,7 +5,7 @@ use std::convert::Infallible;
 
 use lockstep_protocol::PartitionId;
 
-use crate::{BLOCK_SENDERS, Bin, BuildError, Builder, Chunk, Cuts, Partition, Router};
+use crate::{BLOCK_SENDERS, Bin, BuildError, Builder, Chunk, Partition, Partitioning, Router};
 
 const CHUNK_EDGES: usize = 1 << 14;
 
@@ -13,19 +13,19 @@ impl Builder {
     /// Builds the `partition` again, with one edge for each source and target. A partition without weights gets none.
     pub fn merge_parallel_edges(
         &mut self,
-        cuts: &Cuts,
+        partitioning: &Partitioning,
         partition: Partition,
         merge: fn(f64, f64) -> f64,
     ) -> Result<Partition, BuildError> {
-        let (wanted, mut pages) = (vec![true; cuts.partitions()], [Vec::new(), Vec::new()]);
+        let (wanted, mut pages) = (vec![true; partitioning.partitions()], [Vec::new(), Vec::new()]);
         let mut keep = |bin: Bin, record: &[u8], _| {
             pages[bin.side()].push(record.to_vec());
             Ok::<_, Infallible>(())
         };
-        let (mut router, mut chunk) = (Router::new(cuts, &wanted, 0), Chunk::default());
-        let Partition { senders, blocks, hub_blocks, listed, names, strings, .. } = partition;
+        let (mut router, mut chunk) = (Router::new(partitioning, &wanted, 0), Chunk::default());
+        let Partition { senders, blocks, hub_blocks, listed, original_ids, strings, .. } = partition;
         let sides: [(_, &dyn Fn(usize) -> u64); 2] =
-            [(blocks, &|sender| senders.get(sender)), (hub_blocks, &|hub| cuts.hubs().ids()[hub])];
+            [(blocks, &|sender| senders.get(sender)), (hub_blocks, &|hub| partitioning.hubs().ids()[hub])];
         for (blocks, id_of) in sides {
             for (number, block) in blocks.into_iter().enumerate() {
                 let block = block.view();
@@ -44,6 +44,6 @@ impl Builder {
             }
         }
         let Ok(()) = router.route(&chunk, &mut keep).and_then(|()| router.finish(PartitionId(0), keep));
-        Ok(Partition { listed, names, strings, ..self.build(cuts, pages)? })
+        Ok(Partition { listed, original_ids, strings, ..self.build(partitioning, pages)? })
     }
 }

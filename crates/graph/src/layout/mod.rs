@@ -5,7 +5,7 @@ pub mod build;
 pub mod by_sender;
 mod gather;
 mod merge;
-pub mod names;
+pub mod original_ids;
 pub mod partition;
 mod senders;
 mod transpose;

@@ -6,13 +6,13 @@
 
 use crate::bytes::{put_array, put_count, take_array, take_count};
 use crate::compact::weights;
-use crate::{BLOCK_SENDERS, Block, Names, Packed, Renumbering, Strings};
+use crate::{BLOCK_SENDERS, Block, OriginalIds, Packed, Renumbering, Strings};
 
 #[derive(Debug, Default, PartialEq)]
 pub struct Partition {
     /// The vertices with out-edges, hubs aside. A sender's number is its index here.
     pub senders: Packed,
-    /// Of each sender.
+    /// The out-degree of each sender.
     pub degrees: Vec<u32>,
     /// Block `b` has the edges of the senders from `b * BLOCK_SENDERS` on.
     pub blocks: Vec<Block>,
@@ -23,7 +23,7 @@ pub struct Partition {
     /// The ids in this range that the job lists as vertices.
     pub listed: Packed,
     /// If the graph is renumbered.
-    pub names: Option<Names>,
+    pub original_ids: Option<OriginalIds>,
     /// If the user's ids are strings, a run of them in byte order: the nth partition keeps the nth run,
     /// whichever vertices it has.
     pub strings: Strings,
@@ -36,10 +36,10 @@ impl Partition {
     }
 
     pub fn renumbering(&self) -> Option<Renumbering> {
-        self.names.as_ref().map(|names| names.renumbering)
+        self.original_ids.as_ref().map(|original_ids| original_ids.renumbering)
     }
 
-    /// Those of its own senders.
+    /// Returns the number of edges from the partition's own senders.
     pub fn block_edges(&self) -> u64 {
         self.blocks.iter().map(|block| block.view().senders().len() as u64).sum()
     }
@@ -56,8 +56,9 @@ impl Partition {
         let ids =
             [&self.senders, &self.listed, &self.hub_degrees].map(Packed::heap_bytes).iter().sum::<usize>();
         let blocks = self.blocks.iter().chain(&self.hub_blocks).map(Block::heap_bytes).sum::<usize>();
-        let names = self.names.as_ref().map_or(0, |names| names.by_vertex.heap_bytes());
-        ids + names + self.strings.heap_bytes() + blocks + size_of_val(&*self.degrees)
+        let original_ids =
+            self.original_ids.as_ref().map_or(0, |original_ids| original_ids.by_vertex.heap_bytes());
+        ids + original_ids + self.strings.heap_bytes() + blocks + size_of_val(&*self.degrees)
     }
 
     pub fn put(&self, out: &mut Vec<u8>) {
@@ -80,7 +81,7 @@ impl Partition {
         self.with_weights(|edges| weights::take(input).filter(|weights| [0, edges].contains(&weights.len())))
     }
 
-    /// Gives every edge a weight of 1.
+    /// Returns every edge a weight of 1.
     pub fn with_unit_weights(self) -> Partition {
         self.with_weights(|edges| Some(vec![1.0; edges])).expect("each block is given its weights")
     }
@@ -98,7 +99,7 @@ impl Partition {
     /// Without the strings too, which no prepared graph has.
     pub fn put_unweighted(&self, out: &mut Vec<u8>) {
         [&self.senders, &self.hub_degrees, &self.listed].iter().for_each(|list| list.put(out));
-        Names::put(self.names.as_ref(), out);
+        OriginalIds::put(self.original_ids.as_ref(), out);
         put_array(out, &self.degrees);
         for blocks in [&self.blocks, &self.hub_blocks] {
             put_count(out, blocks.len() as u64);
@@ -113,7 +114,7 @@ impl Partition {
             senders: Packed::take(input)?,
             hub_degrees: Packed::take(input)?,
             listed: Packed::take(input)?,
-            names: Names::take(input)?,
+            original_ids: OriginalIds::take(input)?,
             strings: Strings::default(),
             degrees: take_array(input)?,
             blocks: take_blocks(input)?,

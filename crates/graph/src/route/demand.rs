@@ -7,7 +7,7 @@
 use lockstep_protocol::PartitionId;
 use multiversion::multiversion;
 
-use crate::{Chunk, Cuts};
+use crate::{Chunk, Partitioning};
 
 /// The least and the greatest of a chunk's sources and listed vertices.
 #[derive(Clone, Copy)]
@@ -22,16 +22,17 @@ impl SourceBounds {
     }
 
     /// Returns the fraction of all partitions that the chunk's sources may lie in.
-    pub fn spread(self, cuts: &Cuts) -> f64 {
-        (cuts.range_of(self.least)..cuts.range_of(self.most) + 1).len() as f64 / cuts.partitions() as f64
+    pub fn spread(self, partitioning: &Partitioning) -> f64 {
+        (partitioning.range_of(self.least)..partitioning.range_of(self.most) + 1).len() as f64
+            / partitioning.partitions() as f64
     }
 
     /// Returns the partition that all of the chunk belongs to, if there is one. Input that is sorted by source, as crawls
     /// are, mostly comes in such chunks.
-    pub fn only_partition(self, cuts: &Cuts) -> Option<PartitionId> {
-        let (SourceBounds { least, most }, partition) = (self, cuts.partition_of(self.least));
-        let has_hub = any_between(cuts.hubs().ids(), least, most);
-        (least <= most && partition == cuts.partition_of(most) && !has_hub).then_some(partition)
+    pub fn only_partition(self, partitioning: &Partitioning) -> Option<PartitionId> {
+        let (SourceBounds { least, most }, partition) = (self, partitioning.partition_of(self.least));
+        let has_hub = any_between(partitioning.hubs().ids(), least, most);
+        (least <= most && partition == partitioning.partition_of(most) && !has_hub).then_some(partition)
     }
 }
 
@@ -45,26 +46,26 @@ fn widen(SourceBounds { mut least, mut most }: SourceBounds, ids: &[u64]) -> Sou
 
 /// The partitions that are to be built.
 pub struct Demand<'a> {
-    cuts: &'a Cuts,
+    partitioning: &'a Partitioning,
     /// Their places in the order of ids, ascending.
     ranges: Vec<usize>,
 }
 
 impl<'a> Demand<'a> {
     /// `wanted` has a flag for each partition.
-    pub fn new(cuts: &'a Cuts, wanted: &[bool]) -> Demand<'a> {
-        let is_wanted = |&range: &usize| wanted[cuts.in_id_order()[range].index()];
-        Demand { cuts, ranges: (0..cuts.partitions()).filter(is_wanted).collect() }
+    pub fn new(partitioning: &'a Partitioning, wanted: &[bool]) -> Demand<'a> {
+        let is_wanted = |&range: &usize| wanted[partitioning.in_id_order()[range].index()];
+        Demand { partitioning, ranges: (0..partitioning.partitions()).filter(is_wanted).collect() }
     }
 
-    pub fn cuts(&self) -> &'a Cuts {
-        self.cuts
+    pub fn partitioning(&self) -> &'a Partitioning {
+        self.partitioning
     }
 
     /// Returns false only if a chunk with these bounds has nothing for a wanted partition.
     pub fn may_need(&self, SourceBounds { least, most }: SourceBounds) -> bool {
-        any_between(&self.ranges, self.cuts.range_of(least), self.cuts.range_of(most))
-            || any_between(self.cuts.hubs().ids(), least, most)
+        any_between(&self.ranges, self.partitioning.range_of(least), self.partitioning.range_of(most))
+            || any_between(self.partitioning.hubs().ids(), least, most)
     }
 }
 
@@ -81,7 +82,8 @@ mod tests {
 
     #[test]
     fn a_chunk_is_skipped_only_if_a_router_would_drop_all_of_it() {
-        let cuts = Cuts::new(vec![10, 20, 20, 30], Hubs::new(vec![35]), vec![1; 5], vec![1; 5], true);
+        let partitioning =
+            Partitioning::new(vec![10, 20, 20, 30], Hubs::new(vec![35]), vec![1; 5], vec![1; 5], true);
         let mut skipped = 0;
         for (wanted, first, second) in (0..5).flat_map(|it| (0..1600).map(move |n| (it, n / 40, n % 40))) {
             let wanted = Vec::from_iter((0..5).map(|partition| partition == wanted));
@@ -89,11 +91,11 @@ mod tests {
             let mut both_ways = edges.clone();
             both_ways.add_reversed();
             for chunk in [Chunk { vertices: vec![first, second], ..Chunk::default() }, edges, both_ways] {
-                if !Demand::new(&cuts, &wanted).may_need(SourceBounds::of(&chunk)) {
+                if !Demand::new(&partitioning, &wanted).may_need(SourceBounds::of(&chunk)) {
                     let refuse = |_, _: &[u8], _| -> Result<(), Infallible> { panic!("{chunk:?} is needed") };
-                    let mut router = Router::new(&cuts, &wanted, 0);
+                    let mut router = Router::new(&partitioning, &wanted, 0);
                     let Ok(()) = router.route(&chunk, refuse);
-                    let Ok(()) = router.finish(cuts.in_id_order()[0], refuse);
+                    let Ok(()) = router.finish(partitioning.in_id_order()[0], refuse);
                     skipped += 1;
                 }
             }

@@ -1,4 +1,4 @@
-//! The second stage: each edge goes in a chunk to the partition that the cuts give it.
+//! The second stage: each edge goes in a chunk to the partition that the partitioning gives it.
 
 pub mod chunk;
 pub mod coding;

@@ -14,7 +14,7 @@ use super::coding::{Encoder, distance};
 use crate::compact::ascending::Scale;
 use crate::cut::ranges::Ranges;
 use crate::prefetch::prefetch_at;
-use crate::{Chunk, Cuts, Hubs, SourceBounds};
+use crate::{Chunk, Hubs, Partitioning, SourceBounds};
 
 /// The cache and the address translation keep up with writing to this many places in turn.
 const MOST_GROUPS: usize = 256;
@@ -52,7 +52,7 @@ pub trait Emit<E>: FnMut(Bin, &[u8], usize) -> Result<(), E> {}
 impl<E, F: FnMut(Bin, &[u8], usize) -> Result<(), E>> Emit<E> for F {}
 
 pub struct Router<'a> {
-    cuts: &'a Cuts,
+    partitioning: &'a Partitioning,
     wanted: &'a [bool],
     /// A group has so many ranges, and room for so many edges. Its number is twice that of its coarse range, plus its side.
     group_ranges: usize,
@@ -72,7 +72,7 @@ pub struct Router<'a> {
 /// A group's edges in their new order, and working memory.
 #[derive(Default)]
 struct Sorter {
-    /// By range.
+    /// There is one span for each range of ids.
     spans: Vec<Span>,
     holders: Vec<u64>,
     other_ends: Vec<u64>,
@@ -93,21 +93,23 @@ struct Span {
 impl<'a> Router<'a> {
     /// Edges of partitions that are not `wanted` are dropped. The router takes about `heap_bytes`, brought within
     /// [`Self::heap_bytes`]. With only a few partitions, sorting one group takes up to 4 MiB more.
-    pub fn new(cuts: &'a Cuts, wanted: &'a [bool], heap_bytes: usize) -> Router<'a> {
-        let (sides, useful) = (1 + usize::from(!cuts.hubs().ids().is_empty()), Router::heap_bytes(cuts));
-        let group_ranges = cuts.partitions().div_ceil(MOST_GROUPS);
+    pub fn new(partitioning: &'a Partitioning, wanted: &'a [bool], heap_bytes: usize) -> Router<'a> {
+        let (sides, useful) =
+            (1 + usize::from(!partitioning.hubs().ids().is_empty()), Router::heap_bytes(partitioning));
+        let group_ranges = partitioning.partitions().div_ceil(MOST_GROUPS);
         let is_wanted = |group: &[PartitionId]| [group.iter().any(|partition| wanted[partition.index()]); 2];
-        let is_group_wanted = Vec::from_iter(cuts.in_id_order().chunks(group_ranges).flat_map(is_wanted));
+        let is_group_wanted =
+            Vec::from_iter(partitioning.in_id_order().chunks(group_ranges).flat_map(is_wanted));
         let (groups, edges) =
             (is_group_wanted.len(), heap_bytes.clamp(*useful.start(), *useful.end()) / EDGE_BYTES);
         // Odd, so that the groups' next places do not all compete for the same sets of the cache.
         let group_edges = (edges / (groups / 2 * sides)) | 1;
         Router {
-            cuts,
+            partitioning,
             wanted,
             group_ranges,
             group_edges,
-            coarse_ranges: cuts.bounds.coarser(group_ranges),
+            coarse_ranges: partitioning.bounds.coarser(group_ranges),
             waiting: vec![[0; 2]; groups * group_edges],
             weights: Vec::new(),
             filled: vec![0; groups],
@@ -118,29 +120,31 @@ impl<'a> Router<'a> {
         }
     }
 
-    /// Gives the range from the least that a router takes to the most that is of use to it.
-    pub fn heap_bytes(cuts: &Cuts) -> RangeInclusive<usize> {
+    /// Returns the range from the least that a router takes to the most that is of use to it.
+    pub fn heap_bytes(partitioning: &Partitioning) -> RangeInclusive<usize> {
         let bytes = |each: usize| {
-            (cuts.partitions() * each).clamp(LEAST_WAITING_EDGES, MOST_WAITING_EDGES) * EDGE_BYTES
+            (partitioning.partitions() * each).clamp(LEAST_WAITING_EDGES, MOST_WAITING_EDGES) * EDGE_BYTES
         };
         bytes(LEAST_EDGES_A_PARTITION)..=bytes(MOST_EDGES_A_PARTITION)
     }
 
     /// Calls `emit` with whatever is ready.
     pub fn route<E>(&mut self, input: &Chunk, mut emit: impl Emit<E>) -> Result<(), E> {
-        match SourceBounds::of(input).only_partition(self.cuts) {
+        match SourceBounds::of(input).only_partition(self.partitioning) {
             Some(partition) if self.wanted[partition.index()] => {
                 return emit(Bin::new(partition, false), self.encoder.chunk(input), input.len());
             }
             Some(_) => return Ok(()),
-            None => self.deal(input, &mut emit)?,
+            None => self.distribute(input, &mut emit)?,
         }
 
         let mut vertices = input.vertices.clone();
         vertices.sort_unstable();
         vertices.dedup();
-        for ids in vertices.chunk_by(|&a, &b| self.cuts.partition_of(a) == self.cuts.partition_of(b)) {
-            let partition = self.cuts.partition_of(ids[0]);
+        for ids in
+            vertices.chunk_by(|&a, &b| self.partitioning.partition_of(a) == self.partitioning.partition_of(b))
+        {
+            let partition = self.partitioning.partition_of(ids[0]);
             if self.wanted[partition.index()] {
                 let listed = Chunk { vertices: ids.to_vec(), ..Chunk::default() };
                 emit(Bin::new(partition, false), self.encoder.chunk(&listed), ids.len())?;
@@ -151,15 +155,15 @@ impl<'a> Router<'a> {
 
     /// Calls `emit` with the edges that still wait, from the group of the `first` partition on.
     pub fn finish<E>(mut self, first: PartitionId, mut emit: impl Emit<E>) -> Result<(), E> {
-        let first = 2 * self.coarse_ranges.of(self.cuts.start_of(first));
+        let first = 2 * self.coarse_ranges.of(self.partitioning.start_of(first));
         (first..self.filled.len()).chain(0..first).try_for_each(|group| self.empty(group, &mut emit))
     }
 
-    fn deal<E>(&mut self, input: &Chunk, emit: &mut impl Emit<E>) -> Result<(), E> {
+    fn distribute<E>(&mut self, input: &Chunk, emit: &mut impl Emit<E>) -> Result<(), E> {
         if !input.weights.is_empty() && self.weights.is_empty() {
             self.weights = vec![0.0; self.waiting.len()];
         }
-        self.cuts.hubs().number(&input.sources, &mut self.hub_numbers);
+        self.partitioning.hubs().number(&input.sources, &mut self.hub_numbers);
         for (index, (&source, &target)) in input.sources.iter().zip(&input.targets).enumerate() {
             let hub = self.hub_numbers[index];
             let (holder, other_end) = select_unpredictable(
@@ -188,10 +192,10 @@ impl<'a> Router<'a> {
         let (first, first_range, side) = (group * self.group_edges, group / 2 * self.group_ranges, group % 2);
         let places = first..first + std::mem::take(&mut self.filled[group]) as usize;
         let (edges, weights) = (&self.waiting[places.clone()], self.weights.get(places).unwrap_or_default());
-        self.sorter.find_spans(edges, &self.cuts.bounds, first_range, self.group_ranges);
+        self.sorter.find_spans(edges, &self.partitioning.bounds, first_range, self.group_ranges);
         self.sorter.sort(edges, weights);
         let (Sorter { spans, holders, other_ends, weights, .. }, mut end) = (&self.sorter, 0);
-        for (&partition, span) in self.cuts.in_id_order()[first_range..].iter().zip(spans) {
+        for (&partition, span) in self.partitioning.in_id_order()[first_range..].iter().zip(spans) {
             let places = end..end + span.edges;
             end = places.end;
             if span.edges > 0 && self.wanted[partition.index()] {

@@ -29,7 +29,7 @@ use crate::respond::{self, Head, Response};
 use crate::server::{self, Routes};
 
 /// A cancellation is answered once the job has ended, which takes several calls to the store.
-const CANCEL_PATIENCE: Duration = Duration::from_secs(30);
+const CANCEL_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub fn serve_coordinator(
     listener: TcpListener,
@@ -131,7 +131,7 @@ impl CoordinatorRoutes {
 
     async fn cancel(&self, job: JobId) -> Response {
         let call = |answer| self.coordinator.call(Request::Cancel(job), answer);
-        match await_answer(CANCEL_PATIENCE, call).await {
+        match await_answer(CANCEL_TIMEOUT, call).await {
             Some(Reply::Job { status, .. }) if status.state != JobState::Cancelled => {
                 let message = format!("job {} cannot be cancelled: it has already failed", status.job);
                 respond::error(StatusCode::CONFLICT, &message)

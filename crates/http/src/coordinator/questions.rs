@@ -14,7 +14,7 @@ use tokio::sync::{Notify, oneshot};
 
 use super::discretion::without_content;
 use super::handle::Coordinator;
-use crate::answer::{PATIENCE, await_answer};
+use crate::answer::{TIMEOUT, await_answer};
 use crate::server::pace;
 
 /// The cluster's status holds that of every job, so it costs the machine most.
@@ -50,7 +50,7 @@ impl Questions {
         Questions { about_cluster: start(CLUSTER_GAP), about_jobs: start(JOB_GAP) }
     }
 
-    /// Gives `None` if the machine does not answer in time.
+    /// Returns `None` if the machine does not answer in time.
     pub async fn ask(&self, request: Request, has_token: bool) -> Option<Arc<Told>> {
         let queue = if request == Request::Cluster { &self.about_cluster } else { &self.about_jobs };
         let told = queue.join(request).await.ok()?;
@@ -100,7 +100,7 @@ impl Queue {
 }
 
 async fn put(coordinator: Arc<dyn Coordinator>, request: Request, readers: Vec<Reader>) {
-    if let Some(reply) = await_answer(PATIENCE, |answer| coordinator.call(request, answer)).await {
+    if let Some(reply) = await_answer(TIMEOUT, |answer| coordinator.call(request, answer)).await {
         let told = Arc::new(Told::new(reply));
         readers.into_iter().for_each(|reader| drop(reader.send(told.clone())));
     }

@@ -15,9 +15,9 @@ use crate::answer::Answer;
 type Calls = Receiver<(Request, Answer<Reply>)>;
 
 /// It never answers a probe.
-struct Desk(Sender<(Request, Answer<Reply>)>, parking_lot::Mutex<Vec<Answer<Role>>>);
+struct FakeCoordinator(Sender<(Request, Answer<Reply>)>, parking_lot::Mutex<Vec<Answer<Role>>>);
 
-impl Coordinator for Desk {
+impl Coordinator for FakeCoordinator {
     fn probe(&self, answer: Answer<Role>) {
         self.1.lock().push(answer);
     }
@@ -35,9 +35,9 @@ fn serve() -> (SocketAddr, Calls) {
     // Both ends of every connection are in this process.
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
-    let (listener, (desk, calls)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
+    let (listener, (fake, calls)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
     let address = listener.local_addr().unwrap();
-    serve_coordinator(listener, Token::from_key([0; 32]), Desk(desk, Default::default())).unwrap();
+    serve_coordinator(listener, Token::from_key([0; 32]), FakeCoordinator(fake, Default::default())).unwrap();
     (address, calls)
 }
 

@@ -33,7 +33,7 @@ const ELECT: u32 = 0;
 const FLOOD: u32 = 1;
 /// Labels spread, until none changes.
 const HOOK: u32 = 2;
-/// The pivot's label has just gone along two edges for each vertex, so most have it. Nobody tells a label.
+/// In this phase no vertex sends a label. The pivot's has just gone along two edges of each vertex, so most have it.
 const HUSH: u32 = 3;
 /// Those that still lack it tell their labels. Those that have it will reply if they hear one.
 const CALL: u32 = 4;
@@ -146,7 +146,7 @@ fn stage(vertex: &Vertex<Components>) -> u32 {
     }
 }
 
-/// Gives the vertex's next label. `heard` is the best from its neighbours and its descendants.
+/// Returns the vertex's next label. `heard` is the best from its neighbours and its descendants.
 #[inline(always)]
 fn hook(vertex: &mut Vertex<Components>, order: &Order, heard: u64) -> u64 {
     let own = order.label_of(vertex.id());

@@ -136,7 +136,7 @@ pub struct ResourceArgs {
     #[arg(long, value_name = "DIR")]
     pub scratch: Option<PathBuf>,
     /// The most that a job may keep there [default: what the disk has free]
-    // A limit keeps room for the disk's other users, and lets the coordinator deal each worker only what it can hold. Set
+    // A limit keeps room for the disk's other users, and lets the coordinator assign each worker only what it can hold. Set
     // it if workers share a disk. It is off because no size suits every disk. See journal/larger-than-memory.md.
     #[arg(long = "scratch-limit", value_name = "SIZE", value_parser = values::size_bytes)]
     pub scratch_limit_bytes: Option<u64>,

@@ -66,7 +66,7 @@ impl PrepareArgs {
             checkpoint_every: Some(0),
             ..JobSpec::new(ProgramSpec::named("prepare"), input, output)
         };
-        let layout = builtin::traits(&self.program).map_err(UsageError)?.layout(&spec);
+        let layout = builtin::program_info(&self.program).map_err(UsageError)?.layout(&spec);
         Ok(JobSpec { prepare: Some(layout), ..spec })
     }
 }

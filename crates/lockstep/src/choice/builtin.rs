@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use lockstep_executor::{AnyProgram, Traits, build, build_component_program};
+use lockstep_executor::{AnyProgram, ProgramInfo, build, build_component_program};
 use lockstep_native::Library;
 use lockstep_program::{ComponentProgram, Parameters, Program, Usage};
 use lockstep_programs::{
@@ -34,7 +34,7 @@ pub const NAMES: [&str; 12] = [
 struct Builtin {
     build: fn(&ProgramSpec) -> Result<Arc<dyn AnyProgram>, String>,
     check: fn(BTreeMap<String, String>) -> Result<Usage, String>,
-    traits: Traits,
+    program_info: ProgramInfo,
 }
 
 impl Builtin {
@@ -42,7 +42,7 @@ impl Builtin {
         Builtin {
             build: build::<P>,
             check: |options| Parameters::check(options, P::new),
-            traits: Traits::of::<P>(),
+            program_info: ProgramInfo::of::<P>(),
         }
     }
 
@@ -50,7 +50,7 @@ impl Builtin {
         Builtin {
             build: build_component_program::<C>,
             check: |options| Parameters::check(options, C::new),
-            traits: Traits::of_component_program::<C>(),
+            program_info: ProgramInfo::of_component_program::<C>(),
         }
     }
 
@@ -134,8 +134,8 @@ fn find(spec: &ProgramSpec) -> Result<Arc<dyn AnyProgram>, String> {
 }
 
 /// What a program declares without any options.
-pub fn traits(name: &str) -> Result<Traits, String> {
-    Ok(Builtin::choose(&mut ProgramSpec::named(name))?.traits)
+pub fn program_info(name: &str) -> Result<ProgramInfo, String> {
+    Ok(Builtin::choose(&mut ProgramSpec::named(name))?.program_info)
 }
 
 /// Refuses an unknown program, or a missing, unknown or bad parameter.

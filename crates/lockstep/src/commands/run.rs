@@ -19,7 +19,7 @@ use crate::display::{self, Progress};
 use crate::local::{self, Alarm, ClusterPlan, LocalCluster};
 
 /// How long a job is given to acknowledge its cancellation before the cluster is stopped regardless.
-const CANCEL_PATIENCE: Duration = Duration::from_secs(10);
+const CANCEL_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn run(args: RunArgs<impl Choice>) -> Result<()> {
     let submission = args.job.to_submission()?;
@@ -45,7 +45,7 @@ pub fn check_apart(output_url: &str, report: Option<&Path>, resources: &Resource
     Ok(())
 }
 
-/// Gives the job's last status, once the cluster is gone.
+/// Returns the job's last status, once the cluster is gone.
 pub fn run_locally(
     mut submission: Submission,
     store_url: Option<String>,
@@ -220,7 +220,7 @@ impl Runner {
     /// Cancelling frees the output folder and removes what was staged for it, which killing would not.
     fn cancel(&mut self, latest: &mut JobStatus) {
         display::note("cancelling the job; Ctrl-C stops at once");
-        let mut deadline = Some(Instant::now() + CANCEL_PATIENCE);
+        let mut deadline = Some(Instant::now() + CANCEL_TIMEOUT);
         let mut has_asked = false;
         while !latest.state.has_ended() {
             // A submission that is still on its way has no id to cancel yet.
@@ -235,8 +235,8 @@ impl Runner {
                 });
                 has_asked = true;
             }
-            let patience = deadline.map_or(Duration::MAX, |it| it.saturating_duration_since(Instant::now()));
-            match self.events.recv_timeout(patience) {
+            let timeout = deadline.map_or(Duration::MAX, |it| it.saturating_duration_since(Instant::now()));
+            match self.events.recv_timeout(timeout) {
                 Ok(Event::TooLate) => {
                     display::note("the output is committed, so the job is finishing; Ctrl-C stops at once");
                     deadline = None;

@@ -35,7 +35,7 @@ pub fn warning(what: impl Display) {
     logging::say(Level::WARN, format!("warning: {what}"));
 }
 
-/// Gives a time in UTC, such as `2031-05-04T02:00:00Z`.
+/// Returns a time in UTC, such as `2031-05-04T02:00:00Z`.
 pub fn moment(unix_seconds: f64) -> impl Display {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(unix_seconds as u64))
 }

@@ -5,7 +5,7 @@ use std::fmt::{Debug, Write as _};
 use std::io::{self, Write as _};
 use std::time::SystemTime;
 
-use lockstep_executor::Whereabouts;
+use lockstep_executor::LogContext;
 use lockstep_store::mask_credentials;
 use serde_json::Value;
 use tracing::Level;
@@ -33,7 +33,7 @@ impl Line {
     /// In an executor, every line is about its job.
     pub fn new(level: Level) -> Line {
         let mut fields = Fields::default();
-        if let Some(Whereabouts { job, attempt, superstep, worker }) = Whereabouts::now() {
+        if let Some(LogContext { job, attempt, superstep, worker }) = LogContext::now() {
             let values = [job.into(), attempt.into(), superstep.into(), worker.into()];
             fields.0.extend(FIRST_FIELDS.into_iter().zip(values));
         }

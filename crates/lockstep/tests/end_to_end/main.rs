@@ -13,7 +13,7 @@
 //! | make storage or a clock fail under a job | `StorageRig`: a job runs by itself, but slowly |
 //!
 //! The last two wrap a `Cluster`, and record and judge their jobs alike. They differ in pace: a job that stands still
-//! cannot outrun a fault, but only one that moves shows that outages hold up no superstep. The [`campaign`] deals random faults on
+//! cannot outrun a fault, but only one that moves shows that outages hold up no superstep. The [`campaign`] injects random faults into
 //! a `NetworkRig`. `scripts/test recovery` runs one folder, and `audit/tests.md` says what each test protects.
 
 mod builds;

@@ -126,10 +126,10 @@ fn members_that_all_send_far_more_than_buffers_hold_do_not_deadlock() {
                     for to in (0..members as u32).cycle().take(300) {
                         exchange.send(Rank(to), 1, vec![round * 10 + mesh.rank().0 as u8; 300_001]).unwrap();
                     }
-                    let (crossing, row) = exchange.turn(mesh.rank()).unwrap();
+                    let (second_hop, row) = exchange.turn(mesh.rank()).unwrap();
                     let routes = mesh.routes();
                     let rows = Vec::from_iter((0..routes.rows()).map(|row| Vec::from_iter(routes.row(row))));
-                    assert_eq!(crossing.finish(row).unwrap().0, rows);
+                    assert_eq!(second_hop.finish(row).unwrap().0, rows);
                     assert_eq!(received.into_inner(), 300);
                 }
             });

@@ -13,19 +13,19 @@ use crate::Link;
 pub(super) struct Clock {
     /// The clock is read more often than this while the process runs.
     longest_gap: Duration,
-    state: Mutex<State>,
+    state: Mutex<ClockState>,
     polled_at_nanos: AtomicU64,
 }
 
-struct State {
+struct ClockState {
     read_at: Instant,
-    reading: Reading,
+    reading: ClockReading,
     /// The member is absent from this moment on, unless it polls again before.
     poll_due_at: Instant,
 }
 
 #[derive(Clone, Copy, Default)]
-pub(super) struct Reading {
+pub(super) struct ClockReading {
     pub now: Duration,
     /// This counts a pause in full, since that is how long the peers waited.
     pub absence: Duration,
@@ -33,7 +33,7 @@ pub(super) struct Reading {
     pub standstill: Duration,
 }
 
-impl Reading {
+impl ClockReading {
     /// Tells a link of the time that this member has missed, and returns the present time.
     pub fn apply_to(self, link: &mut Link) -> Duration {
         link.set_absence(self.now, self.absence);
@@ -45,7 +45,8 @@ impl Reading {
 impl Clock {
     pub fn new(longest_gap: Duration) -> Clock {
         let read_at = Instant::now();
-        let state = Mutex::new(State { read_at, reading: Reading::default(), poll_due_at: read_at });
+        let state =
+            Mutex::new(ClockState { read_at, reading: ClockReading::default(), poll_due_at: read_at });
         Clock { longest_gap, state, polled_at_nanos: AtomicU64::new(0) }
     }
 
@@ -53,7 +54,7 @@ impl Clock {
         self.read().now
     }
 
-    pub fn read(&self) -> Reading {
+    pub fn read(&self) -> ClockReading {
         self.advance(&mut self.state.lock())
     }
 
@@ -65,7 +66,7 @@ impl Clock {
         now
     }
 
-    fn advance(&self, state: &mut State) -> Reading {
+    fn advance(&self, state: &mut ClockState) -> ClockReading {
         let before = std::mem::replace(&mut state.read_at, Instant::now());
         state.reading.now += (state.read_at - before).min(self.longest_gap);
         state.reading.standstill += (state.read_at - before).saturating_sub(self.longest_gap);

@@ -97,10 +97,10 @@ impl Finder {
         self.is_used == Some(false)
     }
 
-    /// A look that outlasts `patience` goes on, and the next call picks it up.
-    pub fn look(&mut self, patience: Duration) -> Result<(), Error> {
+    /// A look that outlasts `timeout` goes on, and the next call picks it up.
+    pub fn look(&mut self, timeout: Duration) -> Result<(), Error> {
         let lookup = self.lookup.take().map_or_else(|| self.start_lookup(), Ok)?;
-        match lookup.recv_timeout(patience) {
+        match lookup.recv_timeout(timeout) {
             Ok(found) => found.map(|Sighting { leader, has_log, began }| {
                 self.compare(leader.as_ref(), began);
                 (self.leader, self.is_used) = (leader, self.is_used.max(Some(has_log)));

@@ -13,14 +13,14 @@ use lockstep_control::log;
 use lockstep_protocol::JobId;
 use lockstep_store::Store;
 
-use super::timeouts::STATUS_PATIENCE;
+use super::timeouts::STATUS_TIMEOUT;
 use crate::operations::Operations;
 
 /// A check reads the whole log, which a call that is answered after a short delay should not cause.
 const FIRST_DELAY: Duration = Duration::from_secs(3);
 const INTERVAL: Duration = Duration::from_secs(60);
 
-/// Gives the number of workers with which an open job was submitted, if the store's log can be read in good time.
+/// Returns the number of workers with which an open job was submitted, if the store's log can be read in good time.
 pub fn workers_of_open_job(store_url: &str, job: &JobId) -> Option<u32> {
     let (url, job, (sender, found)) = (store_url.to_owned(), job.clone(), mpsc::channel());
     let look = move || {
@@ -29,7 +29,7 @@ pub fn workers_of_open_job(store_url: &str, job: &JobId) -> Option<u32> {
         ledger.jobs.get(&job).filter(|record| record.stage != Stage::Ended)?.spec.workers
     };
     lockstep_store::start_thread("log", move || sender.send(look())).ok()?;
-    found.recv_timeout(STATUS_PATIENCE).ok()?
+    found.recv_timeout(STATUS_TIMEOUT).ok()?
 }
 
 /// Lasts for one call to the cluster.

@@ -14,7 +14,7 @@ use std::io;
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
-use self::timeouts::{CHANGE_PATIENCE, STATUS_PATIENCE};
+use self::timeouts::{CHANGE_TIMEOUT, STATUS_TIMEOUT};
 use lockstep_protocol::{
     Beacon, ClusterStatus, CodeKind, CoordinatorId, Finding, FromCoordinator, JobHistory, JobId, JobState,
     JobStatus, Reply, Request, SubmissionKey, Submitter, ToCoordinator, VERSION, channel,
@@ -35,10 +35,10 @@ use crate::slow_calls::{COMPLAINT_INTERVAL, FIRST_COMPLAINT, announcing};
 use crate::{Error, connection, host, http};
 
 /// A silent leader may be frozen, and soon replaced, or merely be waiting for a slow store.
-const FIRST_REPLY_PATIENCE: Duration = Duration::from_secs(2);
-const LONGEST_REPLY_PATIENCE: Duration = Duration::from_secs(30);
+const FIRST_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+const LONGEST_REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 
-const LOOKUP_PATIENCE: Duration = Duration::from_secs(1);
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The remedy for a job that is done, but has not left what the user wants.
 pub const RUN_ANEW: &str =
@@ -104,7 +104,7 @@ impl Client {
             *input = pin.store(store);
             Ok(())
         };
-        let reply = self.call_after(prepare, request, Some(CHANGE_PATIENCE));
+        let reply = self.call_after(prepare, request, Some(CHANGE_TIMEOUT));
         // After an error the job may yet be in the log, and need its token and its listing.
         if let Ok(Reply::Refused(_) | Reply::SubmittedBefore(_)) = reply {
             token.into_iter().for_each(Token::remove);
@@ -124,14 +124,14 @@ impl Client {
     }
 
     pub fn cluster_status(&mut self) -> Result<ClusterStatus, Error> {
-        match self.call(Request::Cluster, Some(STATUS_PATIENCE))? {
+        match self.call(Request::Cluster, Some(STATUS_TIMEOUT))? {
             Reply::Cluster { status, .. } => Ok(status),
             other => Err(unexpected(&other)),
         }
     }
 
     pub fn status(&mut self, job: &JobId) -> Result<JobStatus, Error> {
-        self.call_about(job, Request::Status, Some(STATUS_PATIENCE))
+        self.call_about(job, Request::Status, Some(STATUS_TIMEOUT))
     }
 
     /// By the leader that answered the last call, so it asks nobody. Without a job, to the cluster's page.
@@ -142,14 +142,14 @@ impl Client {
     }
 
     pub fn history(&mut self, job: &JobId) -> Result<JobHistory, Error> {
-        match self.call(Request::History(job.clone()), Some(STATUS_PATIENCE))? {
+        match self.call(Request::History(job.clone()), Some(STATUS_TIMEOUT))? {
             Reply::History { history, .. } => Ok(*history),
             Reply::NoSuchJob => Err(Error::NoSuchJob(job.clone())),
             other => Err(unexpected(&other)),
         }
     }
 
-    /// Shows about ten statuses a second until the job has ended. Gives the last, or the one that
+    /// Shows about ten statuses a second until the job has ended. Returns the last, or the one that
     /// `on_status` breaks at. If the store has ever had a coordinator, it waits for one for as long as it takes, and the link follows the leader.
     ///
     /// A job that is done is given with a `reason` if its output is not there: see [`Client::output_fault`].
@@ -182,7 +182,7 @@ impl Client {
                     if first_failure.is_none() {
                         tracing::warn!("cannot yet check the output of job {job}: {why}; trying again");
                     }
-                    if first_failure.get_or_insert_with(Instant::now).elapsed() > CHANGE_PATIENCE {
+                    if first_failure.get_or_insert_with(Instant::now).elapsed() > CHANGE_TIMEOUT {
                         return Ok(Some(format!(
                             "the coordinator cannot check that its output is there: {why}"
                         )));
@@ -195,42 +195,42 @@ impl Client {
 
     /// For a job that is done: whether its input is still the files that it read.
     pub fn check_input(&mut self, job: &JobId) -> Result<Finding, Error> {
-        self.check(Request::CheckInput(job.clone()), Some(CHANGE_PATIENCE))
+        self.check(Request::CheckInput(job.clone()), Some(CHANGE_TIMEOUT))
     }
 
-    fn check(&mut self, request: Request, patience: Option<Duration>) -> Result<Finding, Error> {
-        match self.call(request, patience)? {
+    fn check(&mut self, request: Request, timeout: Option<Duration>) -> Result<Finding, Error> {
+        match self.call(request, timeout)? {
             Reply::Checked(finding) => Ok(finding),
             other => Err(unexpected(&other)),
         }
     }
 
-    /// Gives the job's last status once it has ended: cancelled, or failed if that came first.
+    /// Returns the job's last status once it has ended: cancelled, or failed if that came first.
     /// A job whose output is committed is [`Error::Refused`].
     pub fn cancel(&mut self, job: &JobId) -> Result<JobStatus, Error> {
-        self.call_about(job, Request::Cancel, Some(CHANGE_PATIENCE))
+        self.call_about(job, Request::Cancel, Some(CHANGE_TIMEOUT))
     }
 
     /// Releases a job that an adopted store holds, and returns its status.
     pub fn resume(&mut self, job: &JobId) -> Result<JobStatus, Error> {
-        self.call_about(job, Request::Resume, Some(CHANGE_PATIENCE))
+        self.call_about(job, Request::Resume, Some(CHANGE_TIMEOUT))
     }
 
     fn call_about(
         &mut self,
         job: &JobId,
         request: fn(JobId) -> Request,
-        patience: Option<Duration>,
+        timeout: Option<Duration>,
     ) -> Result<JobStatus, Error> {
-        match self.call(request(job.clone()), patience)? {
+        match self.call(request(job.clone()), timeout)? {
             Reply::Job { status, .. } => Ok(*status),
             Reply::NoSuchJob => Err(Error::NoSuchJob(job.clone())),
             other => Err(unexpected(&other)),
         }
     }
 
-    fn call(&mut self, request: Request, patience: Option<Duration>) -> Result<Reply, Error> {
-        match self.call_after(|_, _| Ok(()), request, patience)? {
+    fn call(&mut self, request: Request, timeout: Option<Duration>) -> Result<Reply, Error> {
+        match self.call_after(|_, _| Ok(()), request, timeout)? {
             Reply::Refused(reason) => Err(Error::Refused(reason)),
             reply => Ok(reply),
         }
@@ -241,7 +241,7 @@ impl Client {
         &mut self,
         prepare: impl FnOnce(&Store, &mut Request) -> Result<(), Error>,
         mut request: Request,
-        patience: Option<Duration>,
+        timeout: Option<Duration>,
     ) -> Result<Reply, Error> {
         let (mut began, mut prepare) = (Instant::now(), Some(prepare));
         let mut trouble = "none has announced itself there".to_owned();
@@ -257,11 +257,10 @@ impl Client {
                     prepare(self.finder.store(), &mut request)?;
                     began += preparing.elapsed();
                 }
-                let reply_patience =
-                    (began.elapsed() / 2).clamp(FIRST_REPLY_PATIENCE, LONGEST_REPLY_PATIENCE);
+                let reply_timeout = (began.elapsed() / 2).clamp(FIRST_REPLY_TIMEOUT, LONGEST_REPLY_TIMEOUT);
                 let beat = Request::Beat(leader.beat);
                 let asked = if self.finder.is_confirmed_for(&request) { &request } else { &beat };
-                match self.exchange(&leader, asked, reply_patience) {
+                match self.exchange(&leader, asked, reply_timeout) {
                     Ok(Reply::Beat { is_current }) => {
                         self.finder.heed(is_current);
                         if self.finder.is_confirmed_for(&request) {
@@ -293,12 +292,12 @@ impl Client {
             if std::mem::replace(&mut has_looked, true) {
                 std::thread::sleep((began.elapsed() / 8).clamp(SHORTEST_RETRY_DELAY, LONGEST_RETRY_DELAY));
             }
-            match self.finder.look(LOOKUP_PATIENCE) {
+            match self.finder.look(LOOKUP_TIMEOUT) {
                 // A call that has no time limit outlasts the renewal of credentials, but no refusal that stays.
                 Err(lockstep_store::Error::Refused(reason))
-                    if patience.is_some()
+                    if timeout.is_some()
                         || self.finder.leader().is_none()
-                        || refused_since.get_or_insert_with(Instant::now).elapsed() > STATUS_PATIENCE =>
+                        || refused_since.get_or_insert_with(Instant::now).elapsed() > STATUS_TIMEOUT =>
                 {
                     return Err(Error::Refused(reason));
                 }
@@ -309,13 +308,13 @@ impl Client {
                 return Err(Error::Refused(format!("no coordinator answers, and {fault}")));
             }
             // A store that has never named a coordinator is more likely a slip than an outage.
-            let patience = match patience {
-                Some(_) if self.finder.leader().is_none() => Some(STATUS_PATIENCE),
-                None if self.finder.is_store_unused() => Some(STATUS_PATIENCE),
-                patience => patience,
+            let timeout = match timeout {
+                Some(_) if self.finder.leader().is_none() => Some(STATUS_TIMEOUT),
+                None if self.finder.is_store_unused() => Some(STATUS_TIMEOUT),
+                timeout => timeout,
             };
             let url = self.finder.store().url();
-            if patience.is_some_and(|patience| began.elapsed() > patience) {
+            if timeout.is_some_and(|timeout| began.elapsed() > timeout) {
                 return Err(Error::Unavailable(delay.unwrap_or_else(|| {
                     format!(
                         "no coordinator answers for the store {url} ({trouble}); check the URL, or start one with \
@@ -343,7 +342,7 @@ impl Client {
         if !is_late || !matches!(request, Request::Submit(..) | Request::Cancel(_)) {
             return None;
         }
-        let Ok(Reply::Obstacle(obstacle)) = self.exchange(leader, &Request::Obstacle, LOOKUP_PATIENCE) else {
+        let Ok(Reply::Obstacle(obstacle)) = self.exchange(leader, &Request::Obstacle, LOOKUP_TIMEOUT) else {
             return None;
         };
         let why = obstacle.unwrap_or_else(|| "still at work on the request".to_owned());
@@ -357,7 +356,7 @@ impl Client {
             Reply::Job { in_doubt: true, .. }
                 | Reply::Cluster { in_doubt: true, .. }
                 | Reply::History { in_doubt: true, .. }
-        ) && self.finder.look(LOOKUP_PATIENCE).is_ok()
+        ) && self.finder.look(LOOKUP_TIMEOUT).is_ok()
             && self.finder.leader().is_none_or(|leader| leader.term != sender.term)
     }
 
@@ -366,13 +365,13 @@ impl Client {
         &mut self,
         leader: &Beacon,
         request: &Request,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<Reply, lockstep_security::Error> {
         let stream = match self.connection.take() {
             Some((coordinator, stream)) if coordinator == leader.coordinator => stream,
-            _ => self.dial(leader, patience)?,
+            _ => self.dial(leader, timeout)?,
         };
-        stream.socket().set_read_timeout(Some(patience))?;
+        stream.socket().set_read_timeout(Some(timeout))?;
         channel::send(&stream, &ToCoordinator::Request(leader.coordinator, Box::new(request.clone())))?;
         let message = channel::receive(&stream).map_err(|error| match error.kind() {
             io::ErrorKind::WouldBlock => io::ErrorKind::TimedOut.into(),
@@ -385,12 +384,12 @@ impl Client {
         Ok(*reply)
     }
 
-    fn dial(&self, leader: &Beacon, patience: Duration) -> Result<Stream, lockstep_security::Error> {
+    fn dial(&self, leader: &Beacon, timeout: Duration) -> Result<Stream, lockstep_security::Error> {
         let keyring = self.finder.keyring();
         let identity =
             keyring.known().ok_or_else(|| io::Error::other("its secret is gone from the store"))?;
-        let socket = connection::dial(&leader.address, FIRST_REPLY_PATIENCE)?;
-        connection::secure(socket, &identity, Introduction::default(), patience)
+        let socket = connection::dial(&leader.address, FIRST_REPLY_TIMEOUT)?;
+        connection::secure(socket, &identity, Introduction::default(), timeout)
             .inspect_err(|failure| keyring.heed(failure))
     }
 }

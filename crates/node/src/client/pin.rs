@@ -6,7 +6,7 @@ use lockstep_control::io::Answer;
 use lockstep_protocol::{Build, InputSpec, PinnedInput, SubmissionKey, SubmittedInput};
 use lockstep_store::{Bytes, Error, Store, cluster};
 
-use super::timeouts::CHANGE_PATIENCE;
+use super::timeouts::CHANGE_TIMEOUT;
 use crate::input;
 use crate::slow_calls::announcing;
 
@@ -45,7 +45,7 @@ impl Pin {
                 Ok(Answer::Denied(why)) => break why,
                 Ok(other) => unreachable!("a listing was answered with {other:?}"),
                 Err(Error::Unavailable(why)) if !is_on_a_disk => break why,
-                Err(outage @ Error::Unavailable(_)) if began.elapsed() > CHANGE_PATIENCE => {
+                Err(outage @ Error::Unavailable(_)) if began.elapsed() > CHANGE_TIMEOUT => {
                     return Err(outage);
                 }
                 Err(Error::Unavailable(why)) => {

@@ -9,7 +9,7 @@ use lockstep_store::{Owned, real_url};
 
 use crate::Error;
 
-/// Gives the output's real URL, or refuses a place where the output could not stay as it was written.
+/// Returns the output's real URL, or refuses a place where the output could not stay as it was written.
 pub(super) fn resolve_output(store_url: &str, spec: &JobSpec) -> Result<String, Error> {
     let output = real_url(&spec.output)?;
     let refuse = |why: &str| Err(Error::Refused(format!("the output {} {why}", spec.output)));

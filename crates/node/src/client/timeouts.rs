@@ -6,10 +6,10 @@ use crate::Error;
 use crate::slow_calls::announcing;
 
 /// Long enough for a standby to take over, at the default failure timeout.
-pub(super) const STATUS_PATIENCE: Duration = Duration::from_secs(15);
+pub(super) const STATUS_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Long enough to outlast a store that is down for a minute.
-pub(super) const CHANGE_PATIENCE: Duration = Duration::from_secs(90);
+pub(super) const CHANGE_TIMEOUT: Duration = Duration::from_secs(90);
 
 pub(super) const SHORTEST_RETRY_DELAY: Duration = Duration::from_millis(2);
 pub(super) const LONGEST_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -22,7 +22,7 @@ pub(super) fn outlast_outage<T>(
     let (began, mut has_complained) = (Instant::now(), false);
     loop {
         match announcing(what.to_owned(), &call) {
-            Err(lockstep_store::Error::Unavailable(why)) if began.elapsed() < CHANGE_PATIENCE => {
+            Err(lockstep_store::Error::Unavailable(why)) if began.elapsed() < CHANGE_TIMEOUT => {
                 if !std::mem::replace(&mut has_complained, true) {
                     tracing::warn!("waiting for {what}: {why}");
                 }

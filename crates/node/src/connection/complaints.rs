@@ -11,9 +11,9 @@ const QUIET: Duration = Duration::from_secs(30);
 
 /// Logs the first of each kind at once, and after that one in a while, with a count of the rest.
 #[derive(Default)]
-pub(crate) struct Complaints(HashMap<Discriminant<Error>, (Instant, u64)>);
+pub(crate) struct RateLimitedLog(HashMap<Discriminant<Error>, (Instant, u64)>);
 
-impl Complaints {
+impl RateLimitedLog {
     pub fn make(&mut self, what: impl Display, why: &Error) {
         match self.0.get_mut(&discriminant(why)) {
             Some((logged_at, unlogged)) if logged_at.elapsed() < QUIET => return *unlogged += 1,

@@ -1,11 +1,11 @@
 //! Messages over TLS, with a thread for each direction, so that a slow peer holds up nobody else.
 //!
-//! A caller comes in at the `port`, and waits in the `lobby` until it has proved to have the `keyring`'s secret.
+//! A caller comes in at the `port`, and waits in the `acceptor` until it has proved to have the `keyring`'s secret.
 
+mod acceptor;
 mod complaints;
+mod connection_table;
 mod keyring;
-mod lobby;
-mod outlets;
 pub(crate) mod port;
 pub(crate) mod priority;
 
@@ -21,28 +21,28 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::{Domain, Socket, Type};
 
-pub(crate) use self::complaints::Complaints;
+pub(crate) use self::complaints::RateLimitedLog;
+pub(crate) use self::connection_table::ConnectionTable;
 pub(crate) use self::keyring::Keyring;
-pub(crate) use self::outlets::Outlets;
 use crate::event_loop::spawn;
 
 /// The machines give up on silent peers much sooner. This only frees the threads of a peer that is gone.
 const STUCK_WRITE: Duration = Duration::from_secs(60);
 
 /// For all of a handshake, however its bytes are spread out.
-pub(crate) const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
-const PROBE_PATIENCE: Duration = Duration::from_secs(1);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How long a probe that has connected waits to be hung up on.
 const PROBE_LINGER: Duration = Duration::from_millis(100);
 
 /// Makes a control connection, whose packets have [`priority`].
-pub(crate) fn dial(address: &str, patience: Duration) -> io::Result<TcpStream> {
+pub(crate) fn dial(address: &str, timeout: Duration) -> io::Result<TcpStream> {
     let connect = |address| {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
         priority::raise(&socket);
-        socket.connect_timeout(&address.into(), patience)?;
+        socket.connect_timeout(&address.into(), timeout)?;
         Ok(socket.into())
     };
     let mut result = Err(io::Error::new(io::ErrorKind::NotFound, "the name has no address"));
@@ -57,7 +57,7 @@ pub(crate) fn dial(address: &str, patience: Duration) -> io::Result<TcpStream> {
 /// A live process waits for a caller to speak. A dying one's port may still accept a connection and then reset
 /// it, and a proxy in front of a dead one accepts it and hangs up.
 pub(crate) fn is_gone(address: &str) -> bool {
-    let heard = dial(address, PROBE_PATIENCE).and_then(|socket| {
+    let heard = dial(address, PROBE_TIMEOUT).and_then(|socket| {
         socket.set_read_timeout(Some(PROBE_LINGER))?;
         socket.peek(&mut [0])
     });
@@ -72,9 +72,9 @@ pub(crate) fn secure(
     socket: TcpStream,
     identity: &Identity,
     introduction: Introduction,
-    patience: Duration,
+    timeout: Duration,
 ) -> Result<Stream, Error> {
-    Ok(Handshake::as_client(identity, socket)?.introducing(introduction).complete(patience)?.stream)
+    Ok(Handshake::as_client(identity, socket)?.introducing(introduction).complete(timeout)?.stream)
 }
 
 /// Runs a connection to its end: until it breaks, or `outgoing` has lost its sender and been sent.

@@ -8,7 +8,7 @@ use lockstep_security::Connection;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::Keyring;
-use super::lobby::Lobby;
+use super::acceptor::Acceptor;
 use crate::Error;
 use crate::event_loop::spawn;
 
@@ -55,8 +55,8 @@ impl Port {
                 tracing::warn!("cannot serve a connection: {error}");
             }
         };
-        Lobby::new(self.listener, keyring)
-            .and_then(|lobby| spawn("accept", move || lobby.run(admit, on_refusal)))
+        Acceptor::new(self.listener, keyring)
+            .and_then(|acceptor| spawn("accept", move || acceptor.run(admit, on_refusal)))
             .map_err(|error| Error::Unavailable(format!("cannot accept connections: {error}")))
     }
 }

@@ -8,23 +8,28 @@ use lockstep_control::coordinator::{Action, Coordinator, Event};
 use lockstep_http::{Answer, Role};
 use lockstep_protocol::{FromCoordinator, Reply};
 
-use super::door::{Door, Input};
-use crate::connection::Outlets;
+use super::event_sender::{EventSender, Input};
+use crate::connection::ConnectionTable;
 use crate::event_loop::Driver;
 use crate::operations::Operations;
 use crate::{Error, host, http};
 
 pub(super) struct CoordinatorDriver {
-    door: Door,
+    event_sender: EventSender,
     operations: Operations,
-    outlets: Outlets<FromCoordinator>,
+    connection_table: ConnectionTable<FromCoordinator>,
     /// The connections within this process, which HTTP makes.
     calls: HashMap<ConnectionId, Answer<Reply>>,
 }
 
 impl CoordinatorDriver {
-    pub fn new(door: Door, operations: Operations) -> CoordinatorDriver {
-        CoordinatorDriver { door, operations, outlets: Outlets::new(), calls: HashMap::new() }
+    pub fn new(event_sender: EventSender, operations: Operations) -> CoordinatorDriver {
+        CoordinatorDriver {
+            event_sender,
+            operations,
+            connection_table: ConnectionTable::new(),
+            calls: HashMap::new(),
+        }
     }
 
     fn send(&mut self, id: ConnectionId, mut message: FromCoordinator) {
@@ -35,7 +40,7 @@ impl CoordinatorDriver {
         }
         match (self.calls.remove(&id), message) {
             (Some(answer), FromCoordinator::Reply(reply)) => answer.give(*reply),
-            (_, message) => self.outlets.send(id, message),
+            (_, message) => self.connection_table.send(id, message),
         }
     }
 }
@@ -45,12 +50,12 @@ impl Driver<Coordinator> for CoordinatorDriver {
 
     fn receive(&mut self, input: Input, coordinator: &Coordinator) -> Option<Event> {
         match input {
-            Input::Opened(id, outlet) => self.outlets.open(id, outlet),
+            Input::Opened(id, connection_sender) => self.connection_table.open(id, connection_sender),
             Input::Called(id, answer) => drop(self.calls.insert(id, answer)),
             Input::Probe(answer) => answer.give(role_of(coordinator)),
             Input::Event(event) => {
                 if let Event::Closed(id) = event {
-                    self.outlets.close(id);
+                    self.connection_table.close(id);
                     self.calls.remove(&id);
                 }
                 return Some(event);
@@ -62,10 +67,11 @@ impl Driver<Coordinator> for CoordinatorDriver {
     fn perform(&mut self, action: Action) -> ControlFlow<Result<(), Error>> {
         match action {
             Action::Send(id, message) => self.send(id, message),
-            Action::Close(id) => self.outlets.close(id),
+            Action::Close(id) => self.connection_table.close(id),
             Action::Perform(id, operation) => {
-                let door = self.door.clone();
-                self.operations.start(operation, move |outcome| door.tell(Event::Answered(id, outcome)));
+                let event_sender = self.event_sender.clone();
+                self.operations
+                    .start(operation, move |outcome| event_sender.tell(Event::Answered(id, outcome)));
             }
             Action::Exit(reason) => return ControlFlow::Break(Err(Error::Refused(reason))),
             Action::Leave => return ControlFlow::Break(Ok(())),

@@ -1,7 +1,7 @@
 //! How a coordinator's process starts.
 
-mod door;
 mod driver;
+mod event_sender;
 
 use std::os::unix::process::parent_id;
 use std::sync::mpsc;
@@ -14,8 +14,8 @@ use lockstep_security::Secret;
 use lockstep_store::Store;
 use lockstep_store::outputs::check_outside;
 
-use self::door::Door;
 use self::driver::CoordinatorDriver;
+use self::event_sender::EventSender;
 use crate::connection::Keyring;
 use crate::connection::port::Port;
 use crate::http::HttpPort;
@@ -95,18 +95,19 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     let coordinator = Coordinator::new(config, host::random(), Tick::default());
 
     let (inputs, inbox) = mpsc::channel();
-    let door = Door::new(inputs);
-    http_port
-        .serve(&secret, |listener, token| lockstep_http::serve_coordinator(listener, token, door.clone()))?;
-    let messenger = door.clone();
+    let event_sender = EventSender::new(inputs);
+    http_port.serve(&secret, |listener, token| {
+        lockstep_http::serve_coordinator(listener, token, event_sender.clone())
+    })?;
+    let messenger = event_sender.clone();
     notice.pass_to(move || messenger.tell(Event::Notice));
     let idle = IDLE_CONNECTION.max(2 * options.failure_timeout);
     let keyring = Keyring::new(store.clone(), Tls::default());
     keyring.adopt(&secret);
-    let driver = CoordinatorDriver::new(door.clone(), operations);
-    let messenger = door.clone();
+    let driver = CoordinatorDriver::new(event_sender.clone(), operations);
+    let messenger = event_sender.clone();
     let on_refusal = move |worker| messenger.tell(Event::Refused(worker));
-    port.accept_all(keyring, move |connection| door.serve(connection.stream, idle), on_refusal)?;
+    port.accept_all(keyring, move |connection| event_sender.serve(connection.stream, idle), on_refusal)?;
     event_loop::run(coordinator, driver, inbox)
 }
 

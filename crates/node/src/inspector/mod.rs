@@ -26,7 +26,7 @@ const REPORT_EVERY: Duration = Duration::from_secs(1);
 
 /// In an outage, an inspector goes on trying for as long as that has lasted, up to this. So the first error is shown at
 /// once, and a long outage does not cost a new process, and new connections, for each try.
-const LONGEST_PATIENCE: Duration = Duration::from_secs(30);
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 static OUTAGES: Mutex<Vec<Outage>> = Mutex::new(Vec::new());
@@ -51,14 +51,14 @@ pub(crate) fn ask(question: Question) -> Outcome {
     command.arg("inspect");
     let encoded = channel::encode(&question);
     let mut outages = OUTAGES.lock();
-    outages.retain(|it| it.last_tried.elapsed() < LONGEST_PATIENCE);
+    outages.retain(|it| it.last_tried.elapsed() < LONGEST_TIMEOUT);
     let began = outages.extract_if(.., |it| it.question == encoded).last().map(|it| it.began);
     drop(outages);
     // A client waits for the files that are found, and asks again by itself.
-    let patience = began.filter(|_| !matches!(question, Question::Find(_)));
-    let patience = patience.map_or(Duration::ZERO, |began| LONGEST_PATIENCE.min(began.elapsed()));
+    let timeout = began.filter(|_| !matches!(question, Question::Find(_)));
+    let timeout = timeout.map_or(Duration::ZERO, |began| LONGEST_TIMEOUT.min(began.elapsed()));
     let limits = Limits::usual(began.is_none() && !matches!(question, Question::Find(_)));
-    let finding = watch::run(command, channel::encode(&(&question, patience)), limits);
+    let finding = watch::run(command, channel::encode(&(&question, timeout)), limits);
     if let Ok(Finding::Unavailable(_)) | Err(Fault::Passing(_)) = finding {
         let now = Instant::now();
         OUTAGES.lock().push(Outage { question: encoded, began: began.unwrap_or(now), last_tried: now });
@@ -89,7 +89,7 @@ pub fn inspect() -> io::Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     // If the machine runs out of memory, let it be this process that goes.
     let _not_allowed = std::fs::write("/proc/self/oom_score_adj", "1000");
-    let (question, patience): (Question, Duration) = channel::receive(io::stdin())?;
+    let (question, timeout): (Question, Duration) = channel::receive(io::stdin())?;
     let tell = |report| channel::send(io::stdout().lock(), &report);
     lockstep_store::start_thread("report", move || {
         while tell(Report::Read(input_bytes_read())).is_ok() {
@@ -98,7 +98,7 @@ pub fn inspect() -> io::Result<()> {
         // The coordinator ended before the signal was asked for.
         std::process::exit(1)
     })?;
-    let deadline = Instant::now() + patience;
+    let deadline = Instant::now() + timeout;
     let mut outcome = answer(&question);
     while matches!(outcome, Err(lockstep_formats::Error::Unavailable(_))) && Instant::now() < deadline {
         thread::sleep(RETRY_DELAY);

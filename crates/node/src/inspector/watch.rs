@@ -232,7 +232,10 @@ mod tests {
     #[test]
     fn a_kill_from_outside_and_a_call_that_never_returns_may_pass() {
         assert!(matches!(fault_of("kill -KILL $$", AMPLE), Fault::Passing(_)));
-        let impatient = Limits { standstill: Duration::from_millis(100), ..AMPLE };
-        assert_eq!(fault_of("exec sleep 600", impatient), Fault::Passing("has had no answer for 0 s".into()));
+        let short_timeout = Limits { standstill: Duration::from_millis(100), ..AMPLE };
+        assert_eq!(
+            fault_of("exec sleep 600", short_timeout),
+            Fault::Passing("has had no answer for 0 s".into())
+        );
     }
 }

@@ -17,12 +17,12 @@ use lockstep_security::{Introduction, Stream};
 use parking_lot::Mutex;
 
 use super::executor::Executor;
-use crate::connection::{self, Complaints, HANDSHAKE_PATIENCE, Keyring, Outlets};
+use crate::connection::{self, ConnectionTable, HANDSHAKE_TIMEOUT, Keyring, RateLimitedLog};
 use crate::event_loop::{Driver, spawn};
 use crate::operations::Operations;
 use crate::{Error, host};
 
-const DIAL_PATIENCE: Duration = Duration::from_secs(2);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[allow(clippy::large_enum_variant, reason = "nearly all are events")]
 pub(super) enum Input {
@@ -36,9 +36,9 @@ pub(super) struct WorkerDriver {
     operations: Operations,
     files: Service,
     keyring: Keyring,
-    complaints: Arc<Mutex<Complaints>>,
+    complaints: Arc<Mutex<RateLimitedLog>>,
     introduction: Introduction,
-    outlets: Outlets<ToCoordinator>,
+    connection_table: ConnectionTable<ToCoordinator>,
     /// Dropping one kills it.
     executors: HashMap<ExecutorId, Executor>,
 }
@@ -59,7 +59,7 @@ impl WorkerDriver {
             keyring,
             complaints,
             introduction,
-            outlets: Outlets::new(),
+            connection_table: ConnectionTable::new(),
             executors,
         }
     }
@@ -70,8 +70,8 @@ impl WorkerDriver {
     }
 
     fn dial(&mut self, id: ConnectionId, address: String) {
-        let (outlet, outgoing) = mpsc::channel();
-        self.outlets.open(id, outlet);
+        let (connection_sender, outgoing) = mpsc::channel();
+        self.connection_table.open(id, connection_sender);
         let (tell, keyring, complaints) = (self.teller(), self.keyring.clone(), self.complaints.clone());
         let introduction = self.introduction.clone();
         let converse = move || {
@@ -145,7 +145,7 @@ impl Driver<Worker> for WorkerDriver {
             Input::Event(event) => {
                 self.files.allow(worker.room_for_files(self.files.memory_bytes()));
                 match event {
-                    Event::Closed(id) => self.outlets.close(id),
+                    Event::Closed(id) => self.connection_table.close(id),
                     Event::Progress(id, _) => {
                         self.update_credentials(id);
                         if let Some(executor) = self.executors.get_mut(&id) {
@@ -162,8 +162,8 @@ impl Driver<Worker> for WorkerDriver {
     fn perform(&mut self, action: Action) -> ControlFlow<Result<(), Error>> {
         match action {
             Action::Dial(id, address) => self.dial(id, address),
-            Action::Send(id, message) => self.outlets.send(id, message),
-            Action::Close(id) => self.outlets.close(id),
+            Action::Send(id, message) => self.connection_table.send(id, message),
+            Action::Close(id) => self.connection_table.close(id),
             Action::Perform(id, operation) => {
                 let tell = self.teller();
                 self.operations.start(operation, move |outcome| tell(Event::Answered(id, outcome)));
@@ -185,14 +185,14 @@ fn connect(
     address: &str,
     introduction: Introduction,
     keyring: &Keyring,
-    complaints: &Mutex<Complaints>,
+    complaints: &Mutex<RateLimitedLog>,
 ) -> io::Result<Stream> {
     let complain =
         |why: &_| complaints.lock().make(format_args!("cannot join the coordinator at {address}"), why);
     let identity = keyring.load().map_err(|error| io::Error::other(error).into());
     let identity = identity.inspect_err(complain)?;
-    let socket = connection::dial(address, DIAL_PATIENCE)?;
-    let secured = connection::secure(socket, &identity, introduction, HANDSHAKE_PATIENCE);
+    let socket = connection::dial(address, DIAL_TIMEOUT)?;
+    let secured = connection::secure(socket, &identity, introduction, HANDSHAKE_TIMEOUT);
     Ok(secured.inspect_err(|failure| {
         keyring.heed(failure);
         if failure.is_refusal() {

@@ -21,7 +21,7 @@ use crate::own_program;
 pub(super) struct Executor {
     /// Taken by the thread that reaps it, so that no signal can go to a pid that is another's by then.
     child: Arc<Mutex<Option<Child>>>,
-    outlet: Sender<(ToExecutor, Option<OwnedFd>)>,
+    connection_sender: Sender<(ToExecutor, Option<OwnedFd>)>,
     /// The credentials that it was last sent.
     credentials: Option<Credentials>,
     /// The size of the worker's checkpoints that it was last sent.
@@ -45,10 +45,10 @@ impl Executor {
                 Ok(set_parent_process_death_signal(Some(Signal::KILL))?)
             })
         };
-        let (outlet, outgoing) = mpsc::channel();
+        let (connection_sender, outgoing) = mpsc::channel();
         let executor = Executor {
             child: Arc::new(Mutex::new(Some(command.spawn()?))),
-            outlet,
+            connection_sender,
             credentials: None,
             kept_bytes: 0,
         };
@@ -95,7 +95,7 @@ impl Executor {
     }
 
     pub fn send(&self, message: ToExecutor, socket: Option<OwnedFd>) {
-        self.outlet.send((message, socket)).ok();
+        self.connection_sender.send((message, socket)).ok();
     }
 }
 

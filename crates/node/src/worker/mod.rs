@@ -23,7 +23,7 @@ use crate::notice::Notice;
 use crate::operations::{Operations, await_store, set_up_store};
 use crate::{Error, event_loop, host};
 
-const HELLO_PATIENCE: Duration = Duration::from_secs(30);
+const HELLO_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug)]
 pub struct WorkerOptions {
@@ -114,7 +114,7 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
         .map_err(|error| Error::Unavailable(error.to_string()))?;
     let served_files = files.clone();
     let keyring = Keyring::new(store, options.tls);
-    let take_call = move |connection: Connection| match connection.take_caller(HELLO_PATIENCE) {
+    let take_call = move |connection: Connection| match connection.take_caller(HELLO_TIMEOUT) {
         Ok(Caller::Executor(call, socket)) => drop(peers.send(Input::Peer(call, socket))),
         Ok(Caller::Files(_, stream)) => served_files.serve(stream),
         Err(_) => {}

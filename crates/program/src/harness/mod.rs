@@ -3,7 +3,7 @@
 //! The engine's own tests hold it to what this gives.
 
 mod changes;
-mod post;
+mod mailboxes;
 mod rows;
 mod state;
 
@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
 
-use self::post::{Post, Sent};
+use self::mailboxes::{Mailboxes, Sent};
 use self::rows::words_of;
 use self::state::{State, add_edge, sort_edges};
 use crate::host::{self, Call, Failure, Given, Neighbourhoods, Superstep};
@@ -85,7 +85,7 @@ pub struct Report<P: Program> {
 }
 
 impl<P: Program> Harness<P> {
-    /// With an empty graph.
+    /// Makes a harness with an empty graph.
     pub fn new(program: P) -> Self {
         Harness {
             program,
@@ -272,7 +272,7 @@ impl<P: Program> Harness<P> {
         }
     }
 
-    /// Calls each vertex that is awake or has mail.
+    /// Calls each vertex that is awake or has messages.
     fn compute(
         &self,
         superstep: &Superstep<P>,
@@ -288,7 +288,7 @@ impl<P: Program> Harness<P> {
             let Some(mut inbox) = inboxes.remove(&id).or((!*halted).then(Vec::new)) else { continue };
             inbox.sort_by(Datum::order);
             let (given, response) = (self.given.get(&id).copied().unwrap_or_default(), responses.get(&id));
-            let mut post = Post {
+            let mut mailboxes = Mailboxes {
                 program,
                 id,
                 given,
@@ -309,7 +309,7 @@ impl<P: Program> Harness<P> {
             };
             let call = Call {
                 superstep,
-                host: &mut post,
+                host: &mut mailboxes,
                 vertex: 0,
                 out_degree: edges.len() as u64,
                 edge: &|nth| {
@@ -320,7 +320,7 @@ impl<P: Program> Harness<P> {
             };
             let outcome = call.run_singly(program, &mut inbox.into_iter());
             if let Some(message) = outcome.to_neighbours {
-                host::Host::send_to_neighbours(&mut post, 0, message);
+                host::Host::send_to_neighbours(&mut mailboxes, 0, message);
             }
             *halted = outcome.halted;
         }

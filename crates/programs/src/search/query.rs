@@ -41,14 +41,14 @@ impl Query {
         })
     }
 
-    /// Only in superstep 0.
+    /// Whether the vertex is a source. This may be called only in superstep 0.
     #[inline]
     pub fn is_source<P: Program>(&self, vertex: &Vertex<P>) -> bool {
         self.has_seeds && vertex.seed_weight().is_some()
             || !self.sources.is_empty() && self.sources.contains(&vertex.id())
     }
 
-    /// Only in superstep 0.
+    /// Whether the vertex is a target. This may be called only in superstep 0.
     #[inline]
     pub fn is_target<P: Program>(&self, vertex: &Vertex<P>) -> bool {
         self.has_targets && vertex.is_target()

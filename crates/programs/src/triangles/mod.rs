@@ -19,7 +19,7 @@ use self::list::{Accounts, List};
 use self::message::Message;
 use crate::neighbours::{Neighbour, neighbours};
 
-/// As LDBC Graphalytics defines it. A vertex's neighbours are the `k` other vertices that it has an edge to or
+/// The local clustering coefficient, as LDBC Graphalytics defines it. A vertex's neighbours are the `k` other vertices that it has an edge to or
 /// from. Its coefficient is the share of the `k(k - 1)` ordered pairs of them that are an edge, or 0 if `k < 2`.
 /// Self-loops and duplicate edges change nothing.
 pub type Clustering = TriangleSearch<true>;

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use lockstep_protocol::{CheckpointId, PartitionId, Trouble};
+use lockstep_protocol::{CheckpointId, FailureReason, PartitionId};
 
-use super::copies::Purpose;
-use super::{Course, Stage};
+use super::Course;
+use super::stage::{Purpose, Rebuild, Stage};
 use crate::inventory::{self, Inventory};
 use crate::kept::Kept;
 use crate::task::Data;
@@ -13,40 +13,6 @@ use crate::transfers::{Arrangement, Item, arrange};
 
 /// Each transfer after the first two is for a copy that turned out damaged, so this many have some other cause.
 const MOST_TRANSFERS: u32 = 5;
-
-/// A build of the partitions that the members lack, and what they can do instead if it fails.
-pub(super) struct Rebuild {
-    pub inventories: Arc<[Inventory]>,
-    /// The store has these of this member's partitions, and building them again does not change them.
-    pub saved: Vec<PartitionId>,
-    /// Whether the members build only because they expect that to be quicker than reading the saved graph.
-    is_optional: bool,
-    /// Whether this member builds beside partitions, which it did not have in the first load.
-    is_crowded: bool,
-}
-
-impl Rebuild {
-    /// Returns the trouble to report. If the next attempt can avoid it, then it says nothing of the job or of its needs.
-    pub fn review<D: Data>(&self, trouble: Trouble, kept: &mut Kept<D>) -> Trouble {
-        // A footprint that the member has not reported as its own is that of all that happened to be resident.
-        let is_overflow = |footprint| self.is_crowded && kept.progress.own.footprint != Some(footprint);
-        let why = match trouble {
-            Trouble::OutOfMemory(footprint) if self.is_optional || is_overflow(footprint) => {
-                "it ran out of memory".to_owned()
-            }
-            Trouble::Fatal(why) | Trouble::Unfit(why) | Trouble::Unreadable { why, .. }
-                if self.is_optional =>
-            {
-                why
-            }
-            trouble => return trouble,
-        };
-        kept.has_failed_to_rebuild = true;
-        Trouble::RebuildFailed(format!(
-            "it could not rebuild the lost partitions, and will get them another way: {why}"
-        ))
-    }
-}
 
 impl<D: Data> Course<D> {
     pub(super) fn is_saved(&self, id: PartitionId) -> bool {
@@ -103,7 +69,7 @@ impl<D: Data> Course<D> {
 
     /// All members do this together, to build all partitions in the memory that the first load had. Returns what they lack then.
     ///
-    /// The input is dealt as in that load too. Survivors would otherwise answer for their own splits and for a share of the
+    /// The input is assigned as in that load too. Survivors would otherwise answer for their own splits and for a share of the
     /// lost ones, and sorting strings and renumbering take memory for each. A spool is still used if its split stays.
     fn drop_graph(&self, all: &[Inventory], kept: &mut Kept<D>) -> Arc<[Inventory]> {
         kept.partitions.keep_only(&[]);
@@ -120,7 +86,7 @@ impl<D: Data> Course<D> {
     fn transfer(&mut self, arrangement: &Arrangement, kept: &mut Kept<D>) -> Stage {
         self.transfers += 1;
         if self.transfers > MOST_TRANSFERS {
-            self.give_up(Trouble::Broken("what its peers send keeps arriving damaged".into()), kept);
+            self.give_up(FailureReason::Broken("what its peers send keeps arriving damaged".into()), kept);
             return Stage::Finished;
         }
         let own = arrangement.transfers.iter().filter(|transfer| transfer.from == self.rank);

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use lockstep_protocol::{CheckpointId, CheckpointName, Orders, SegmentName};
 
-use super::copies::Purpose;
-use super::{Course, Stage};
+use super::Course;
+use super::stage::{Purpose, Stage};
 use crate::kept::Kept;
 use crate::outcome::Outcome;
 use crate::stop::Stopping;
@@ -17,7 +17,7 @@ use crate::task::Data;
 const LEAST_COST: Duration = Duration::from_millis(8);
 
 /// How long writing waits for the last checkpoint to be safe, however little is at stake.
-const LEAST_PATIENCE: Duration = Duration::from_secs(1);
+const LEAST_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl<D: Data> Course<D> {
     /// Whether this member would take a checkpoint at the next barrier, because one is due or for a move.
@@ -61,7 +61,7 @@ impl<D: Data> Course<D> {
         self.checkpoint_at = now;
         kept.schedule.count_checkpoint(now, outcome.cost);
         if self.position().finished {
-            Stage::AwaitLastCheckpoint { id, deadline: now + self.patience_for(id, orders, kept) }
+            Stage::AwaitLastCheckpoint { id, deadline: now + self.timeout_for(id, orders, kept) }
         } else if let Some(stopping) = outcome.stopping {
             self.stop(now, &stopping, kept)
         } else if !kept.replicas.copies_graph
@@ -77,13 +77,11 @@ impl<D: Data> Course<D> {
     }
 
     /// The last checkpoint is worth waiting for only as long as it would save much more, or as a protection usually takes.
-    fn patience_for(&self, last: CheckpointId, orders: &Orders, kept: &Kept<D>) -> Duration {
+    fn timeout_for(&self, last: CheckpointId, orders: &Orders, kept: &Kept<D>) -> Duration {
         let timing = &kept.progress.own.timing;
         let unsafe_supersteps = last.superstep.saturating_sub(orders.safe.map_or(0, |id| id.superstep));
         let pace_micros = timing.superstep_micros.checked_div(timing.supersteps).unwrap_or(0);
         let usual = 2 * kept.schedule.protection_time(orders.protection_time);
-        Duration::from_micros(pace_micros.saturating_mul(unsafe_supersteps) / 2)
-            .max(usual)
-            .max(LEAST_PATIENCE)
+        Duration::from_micros(pace_micros.saturating_mul(unsafe_supersteps) / 2).max(usual).max(LEAST_TIMEOUT)
     }
 }

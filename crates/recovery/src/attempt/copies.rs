@@ -2,34 +2,10 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{PartitionId, Rank};
-
-use super::{Course, Stage};
+use super::Course;
+use super::stage::{Copying, Purpose, Stage};
 use crate::kept::Kept;
-use crate::task::{Data, Outgoing};
-use crate::transfers::Item;
-
-pub(super) struct Copying {
-    pub purpose: Purpose,
-    /// Each partition to send, and the member that is to keep it.
-    pub sends: Vec<(PartitionId, Rank)>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Purpose {
-    /// The members have just found that copies pay.
-    First,
-    /// A new attempt replaces the copies that were lost.
-    Repair,
-    /// Members that are leaving copy whatever would leave with them.
-    HandOver,
-}
-
-impl Copying {
-    pub fn outgoing<D: Data>(&self, kept: &Kept<D>) -> Vec<Outgoing<D>> {
-        self.sends.iter().map(|&(partition, to)| kept.outgoing(Item::Graph(partition), to)).collect()
-    }
-}
+use crate::task::Data;
 
 impl<D: Data> Course<D> {
     /// Copies those of this member's partitions that have no copy.

@@ -14,6 +14,7 @@ mod acquire;
 mod checkpoints;
 mod copies;
 mod moves;
+mod stage;
 mod uploads;
 
 use std::marker::PhantomData;
@@ -21,11 +22,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    AttemptPlan, CheckpointId, JobSetup, Orders, PartitionId, Phase, Position, Rank, SavedFile, Trouble,
+    AttemptPlan, FailureReason, JobSetup, Orders, PartitionId, Phase, Position, Rank, SavedFile,
 };
+use stage::Stage;
 
-use self::acquire::Rebuild;
-use self::copies::Copying;
 use crate::inventory::Inventory;
 use crate::kept::Kept;
 use crate::outcome::Outcome;
@@ -58,35 +58,6 @@ pub struct Course<D: Data> {
     /// When the members last wrote segments, or else when the supersteps began.
     checkpoint_at: Duration,
     data: PhantomData<D>,
-}
-
-/// What the computing thread does next, or is doing.
-enum Stage {
-    Link,
-    Adopt,
-    Exchange,
-    Transfer(Vec<(Item, Rank)>),
-    ReadGraph,
-    ReadPrepared,
-    Build(Rebuild),
-    Plan,
-    Restore,
-    /// The task to restore has been given.
-    Restoring,
-    Superstep,
-    Checkpoint,
-    ConcludeCheckpoint(Outcome),
-    Copy(Copying),
-    ConcludeCopy(Copying, Outcome),
-    AwaitMove {
-        deadline: Duration,
-    },
-    AwaitLastCheckpoint {
-        id: CheckpointId,
-        deadline: Duration,
-    },
-    Write,
-    Finished,
 }
 
 impl<D: Data> Course<D> {
@@ -285,17 +256,17 @@ impl<D: Data> Course<D> {
                 (progress.phase, progress.staged) = (Phase::Finished, staged);
                 self.stage = Stage::Finished;
             }
-            Event::GaveUp(trouble) => self.give_up(trouble, kept),
+            Event::GaveUp(failure) => self.give_up(failure, kept),
             Event::Surveyed(_) | Event::PartitionBuilt(..) | Event::InputTimed(_) | Event::GraphSaved(_) => {}
         }
     }
 
-    fn give_up(&self, trouble: Trouble, kept: &mut Kept<D>) {
-        let trouble = match &self.stage {
-            Stage::Build(rebuild) => rebuild.review(trouble, kept),
-            _ => trouble,
+    fn give_up(&self, failure: FailureReason, kept: &mut Kept<D>) {
+        let failure = match &self.stage {
+            Stage::Build(rebuild) => rebuild.review(failure, kept),
+            _ => failure,
         };
-        kept.announce().trouble = Some(trouble);
+        kept.announce().failure = Some(failure);
     }
 
     fn position(&self) -> Position {

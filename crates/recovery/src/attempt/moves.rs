@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{Orders, PartitionId, STOP_PATIENCE, Stop, Stopped};
+use lockstep_protocol::{Orders, PartitionId, STOP_TIMEOUT, Stop, Stopped};
 
-use super::copies::{Copying, Purpose};
-use super::{Course, Stage};
+use super::Course;
+use super::stage::{Copying, Purpose, Stage};
 use crate::kept::Kept;
 use crate::stop::Stopping;
 use crate::task::Data;
@@ -38,6 +38,6 @@ impl<D: Data> Course<D> {
     pub(super) fn await_move(&self, now: Duration, kept: &mut Kept<D>) -> Stage {
         kept.announce().stopped =
             self.last_stop.map(|id| Stopped { id, superstep: self.position().superstep });
-        Stage::AwaitMove { deadline: now + STOP_PATIENCE }
+        Stage::AwaitMove { deadline: now + STOP_TIMEOUT }
     }
 }

@@ -16,10 +16,10 @@ const MOST_LATE_ATTEMPTS: usize = 4;
 const MOST_LATE_MOVES: usize = 4;
 
 /// A job that has nothing to publish may stop waiting for its output's store after this long.
-const RELEASE_PATIENCE: Duration = seconds(60);
+const RELEASE_TIMEOUT: Duration = seconds(60);
 
 /// A minute, by a clock that runs fast.
-const ABSENTEE_PATIENCE: Duration = seconds(54);
+const ABSENTEE_TIMEOUT: Duration = seconds(54);
 
 /// The status is the one that is logged with the end.
 pub fn job_ended(world: &World, job: &JobFacts, status: &JobStatus) -> Verdict {
@@ -90,7 +90,7 @@ fn fits(job: &JobFacts, memories: &[u64]) -> bool {
 /// That excuses nothing if the workers that it did have were enough.
 fn lacks_absentees(world: &World, job: &JobFacts) -> bool {
     let (Some(start), Some(last)) = (&job.start, job.attempts.last()) else { return false };
-    let has_waited = job.decided_at > Some(last.logged_at + ABSENTEE_PATIENCE);
+    let has_waited = job.decided_at > Some(last.logged_at + ABSENTEE_TIMEOUT);
     let is_uncounted = (start.cluster_workers as usize) < memories(world, job).len();
     world.scenario.theme != Theme::Calm && (is_uncounted || has_waited) && !fits(job, &job.memories_in_sight)
 }
@@ -142,29 +142,30 @@ fn check_attempts(world: &World, job: &JobFacts, calm_since: Duration) -> Verdic
     if let (Theme::Rift, Some(start), Some(last)) = (theme, &job.start, job.attempts.last())
         && world.scenario.jobs.len() == 1
     {
-        // A machine's spares are barred only if the cut links have ended at all of its members.
+        // A machine's spares are excluded only if the cut links have ended at all of its members.
         let barred = |[ends, others]: &[Vec<String>; 2]| {
             let seemed_faulty = job.attempts.iter().any(|attempt| {
-                let is_seated = |name: &String| attempt.roster.seats.iter().any(|it| it.worker.name == *name);
-                ends.iter().any(is_seated) && !others.iter().any(is_seated)
+                let is_member =
+                    |name: &String| attempt.assignment.members.iter().any(|it| it.worker.name == *name);
+                ends.iter().any(is_member) && !others.iter().any(is_member)
             });
             if seemed_faulty { others.len() } else { 0 }
         };
         let lost = evictions + world.checks.twice_cut.borrow().iter().map(barred).max().unwrap_or(0);
         let due = (start.workers as usize).min(memories(world, job).len().saturating_sub(lost));
-        let members = last.roster.seats.len();
+        let members = last.assignment.members.len();
         ensure!(members >= due, "evictions leave {members} members, where {due} could have stayed");
     }
     Ok(())
 }
 
-/// What was written after the job's fate was decided may be a sleeper's, which nobody can wait for.
+/// What was written after the job's fate was decided may be a zombie's, which nobody can wait for.
 fn check_leftovers(world: &World, job: &JobFacts) -> Verdict {
     let (Some(decided_at), Some((_, ended_at))) = (job.decided_at, job.end) else {
         return Err("the job has not ended".to_owned());
     };
     let key = format!("{:016x}", job.key.0);
-    let gave_up = job.commit.is_none() && ended_at > decided_at + RELEASE_PATIENCE;
+    let gave_up = job.commit.is_none() && ended_at > decided_at + RELEASE_TIMEOUT;
     let beside_output = world.storage.list(&output::companions(world, job));
     let beside_output = beside_output.into_iter().filter(|(path, _)| path.contains(&key) && !gave_up);
     for (path, stored) in world.storage.list(&job.folder).into_iter().chain(beside_output) {
@@ -172,7 +173,7 @@ fn check_leftovers(world: &World, job: &JobFacts) -> Verdict {
             stored.written_at > decided_at && world.scenario.theme != Theme::Calm,
             "{path} is left behind"
         );
-        world.see(Seen::SleeperLeftFile);
+        world.see(Seen::ZombieLeftFile);
     }
     Ok(())
 }

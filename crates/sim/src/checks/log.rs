@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lockstep_control::ledger::{Entry, JobEvent, Roster, Seat, Start};
+use lockstep_control::ledger::{Assignment, Entry, JobEvent, MemberRecord, Start};
 use lockstep_control::log;
 use lockstep_protocol::{Attempt, Checkpoint, CheckpointId, JobKey, JobSpec, PartitionId, SavedFile, Term};
 
@@ -105,9 +105,9 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
     );
     let is_of_ending = is_of_ending || (is_of_commit && job.commit.is_some() && !job.is_stopping);
     ensure!(job.is_active() || is_of_ending, "{event:?} is logged after the job's fate was decided");
-    if let JobEvent::Attempt { roster, .. } | JobEvent::Move { roster, .. } = &event {
-        let only_job = |seat: &Seat| world.scenario.only_job_on(&seat.worker.machine);
-        let other = roster.seats.iter().filter_map(only_job).find(|id| **id != plan.id);
+    if let JobEvent::Attempt { assignment, .. } | JobEvent::Move { assignment, .. } = &event {
+        let only_job = |member: &MemberRecord| world.scenario.only_job_on(&member.worker.machine);
+        let other = assignment.members.iter().filter_map(only_job).find(|id| **id != plan.id);
         ensure!(other.is_none(), "an attempt has a worker that serves only {other:?}");
     }
     match event {
@@ -123,25 +123,25 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             job.reference = graph.reference();
             ensure!(job.start.replace(start).is_none(), "the job starts twice");
         }
-        JobEvent::Attempt { roster, resume_from, reason } => {
+        JobEvent::Attempt { assignment, resume_from, reason } => {
             scheduling::check_preemption(world, job, reason.as_deref())?;
             let term = world.checks.logs.borrow()[plan.cluster].term;
             segments::check_choice(world, job, term, resume_from)
                 .map_err(|it| format!("an attempt is to resume from {resume_from:?}, but {it}"))?;
-            check_roster(job, &plan.spec, &roster)?;
-            check_succession(world, job, &roster)?;
-            wide::check_attempt(world, job, &roster)?;
+            check_assignment(job, &plan.spec, &assignment)?;
+            check_succession(world, job, &assignment)?;
+            wide::check_attempt(world, job, &assignment)?;
             world.see(if job.attempts.is_empty() { Seen::Started } else { Seen::Rollback });
-            job.attempts.push(AttemptFacts::next(world, job, roster, None, resume_from));
+            job.attempts.push(AttemptFacts::next(world, job, assignment, None, resume_from));
         }
-        JobEvent::Move { roster, superstep, .. } => {
-            check_roster(job, &plan.spec, &roster)?;
-            wide::check_attempt(world, job, &roster)?;
+        JobEvent::Move { assignment, superstep, .. } => {
+            check_assignment(job, &plan.spec, &assignment)?;
+            wide::check_attempt(world, job, &assignment)?;
             let stop = Some(CheckpointId { attempt: Attempt(job.attempts.len() as u32), superstep });
             let term = world.checks.logs.borrow()[plan.cluster].term;
             segments::check_choice(world, job, term, stop)
                 .map_err(|it| format!("a move is to resume from {stop:?}, but {it}"))?;
-            let attempt = AttemptFacts::next(world, job, roster, Some(superstep), stop);
+            let attempt = AttemptFacts::next(world, job, assignment, Some(superstep), stop);
             moves::check_move(world, job, &attempt)?;
             job.attempts.push(attempt);
         }
@@ -153,8 +153,11 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
                 .last_mut()
                 .filter(|_| job.start.take().is_some())
                 .ok_or("a queued job is queued again")?;
-            let has_member =
-                last.roster.seats.iter().any(|it| world.checks.reach.is_led(world, it.worker.incarnation));
+            let has_member = last
+                .assignment
+                .members
+                .iter()
+                .any(|it| world.checks.reach.is_led(world, it.worker.incarnation));
             ensure!(!has_member, "a job is queued again, although a worker of its build is left");
             last.has_paused = true;
             (job.graph, job.checkpoints, job.newest_ever_stored) = Default::default();
@@ -261,62 +264,64 @@ pub fn computing(executor: &Process, key: JobKey, attempt: Attempt) {
     }
     let jobs = world.checks.jobs.borrow();
     let job = jobs.values().find(|job| job.key == key).expect("its attempt is in the log");
-    let roster = &job.attempts[attempt.0 as usize - 1].roster;
+    let assignment = &job.attempts[attempt.0 as usize - 1].assignment;
     let start = job.start.as_ref().expect("an attempt comes after the start");
-    let (owners, least) = (roster.seats.len(), least_owners(&world.scenario.jobs[job.index].spec, start));
+    let (owners, least) =
+        (assignment.members.len(), least_owners(&world.scenario.jobs[job.index].spec, start));
     if owners < least as usize {
         judge(world, Err(format!("attempt {attempt} computes on {owners} members, and needs {least}")));
     }
 }
 
-fn check_roster(job: &JobFacts, spec: &JobSpec, roster: &Roster) -> Verdict {
+fn check_assignment(job: &JobFacts, spec: &JobSpec, assignment: &Assignment) -> Verdict {
     let start = job.start.as_ref().ok_or("an attempt comes before the start")?;
-    let members = roster.seats.len() as u32;
-    let owners = BTreeSet::from_iter(roster.owners.iter());
+    let members = assignment.members.len() as u32;
+    let owners = BTreeSet::from_iter(assignment.owners.iter());
     ensure!(owners.len() as u32 == members, "a member owns no partition");
     let workers = spec.workers.unwrap_or(start.workers);
     let least = least_owners(spec, start);
     // A job that has not said how many workers it wants may take more for their memory.
-    let is_tight = roster.seats.iter().any(|seat| seat.worker.memory_bytes < AMPLE_MEMORY_BYTES);
+    let is_tight = assignment.members.iter().any(|member| member.worker.memory_bytes < AMPLE_MEMORY_BYTES);
     let workers = if spec.workers.is_none() && is_tight { start.partitions } else { workers };
     ensure!(
         (least..=workers).contains(&members),
         "an attempt has {members} members, not {least} to {workers}"
     );
-    ensure!(roster.owners.len() as u32 == start.partitions, "not every partition has an owner");
-    let names: BTreeSet<_> = roster.seats.iter().map(|seat| &seat.worker.name).collect();
-    ensure!(names.len() == roster.seats.len(), "a worker has two ranks");
+    ensure!(assignment.owners.len() as u32 == start.partitions, "not every partition has an owner");
+    let names: BTreeSet<_> = assignment.members.iter().map(|member| &member.worker.name).collect();
+    ensure!(names.len() == assignment.members.len(), "a worker has two ranks");
     let build = job.start.as_ref().ok_or("a job has an attempt before its start")?.build;
     ensure!(
-        roster.seats.iter().all(|it| it.worker.build == build),
+        assignment.members.iter().all(|it| it.worker.build == build),
         "a member has another build than the job"
     );
     Ok(())
 }
 
 /// A rollback disturbs the survivors as little as it can.
-fn check_succession(world: &World, job: &JobFacts, roster: &Roster) -> Verdict {
-    let seats = &roster.seats;
-    let names: BTreeSet<_> = seats.iter().map(|seat| &seat.worker.name).collect();
-    let Some(before) = job.attempts.last().map(|attempt| &attempt.roster.seats) else { return Ok(()) };
-    let is_ample =
-        |roster: &Roster| roster.seats.iter().all(|it| it.worker.memory_bytes == AMPLE_MEMORY_BYTES);
-    let first = &job.attempts[0].roster;
+fn check_succession(world: &World, job: &JobFacts, assignment: &Assignment) -> Verdict {
+    let members = &assignment.members;
+    let names: BTreeSet<_> = members.iter().map(|member| &member.worker.name).collect();
+    let Some(before) = job.attempts.last().map(|attempt| &attempt.assignment.members) else { return Ok(()) };
+    let is_ample = |assignment: &Assignment| {
+        assignment.members.iter().all(|it| it.worker.memory_bytes == AMPLE_MEMORY_BYTES)
+    };
+    let first = &job.attempts[0].assignment;
     let has_moved_by_speed = world.times_seen(Seen::MovedForSpeed) > 0;
-    if job.attempts.iter().all(|attempt| attempt.roster.seats.len() == seats.len())
+    if job.attempts.iter().all(|attempt| attempt.assignment.members.len() == members.len())
         && is_ample(first)
         && !has_moved_by_speed
     {
         // Sums are taken by rank, so this is what keeps PageRank's bits.
-        ensure!(roster.owners == first.owners, "workers are replaced one for one, but partitions move");
+        ensure!(assignment.owners == first.owners, "workers are replaced one for one, but partitions move");
     }
-    if seats.len() < before.len() {
+    if members.len() < before.len() {
         world.see(Seen::SpreadOverSurvivors);
-        let is_new = |(new, old): &(&Seat, &Seat)| new.worker.name != old.worker.name;
-        let moved = seats.iter().zip(before).filter(is_new);
+        let is_new = |(new, old): &(&MemberRecord, &MemberRecord)| new.worker.name != old.worker.name;
+        let moved = members.iter().zip(before).filter(is_new);
         let displaced = moved.filter(|(_, old)| names.contains(&old.worker.name)).count();
         ensure!(displaced == 0 || !is_ample(first), "{displaced} survivors lose a rank that is still there");
-    } else if seats.iter().zip(before).any(|(new, old)| new.worker.name != old.worker.name) {
+    } else if members.iter().zip(before).any(|(new, old)| new.worker.name != old.worker.name) {
         world.see(Seen::SpareTookOver);
     }
     Ok(())

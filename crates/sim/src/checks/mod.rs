@@ -5,7 +5,7 @@
 //!
 //! | Module | Checked |
 //! |---|---|
-//! | `log` | At each entry: leadership, attempts, checkpoints, the commit. At each superstep: the attempt's team |
+//! | `log` | At each entry: leadership, attempts, checkpoints, the commit. At each superstep: the attempt's worker set |
 //! | `moves` | When a move is logged, and while its attempt begins |
 //! | `output` | At each change to an output folder |
 //! | `segments` | When a checkpoint is called safe, stored, released, deleted, chosen or restored, and when a worker leaves |
@@ -42,7 +42,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lockstep_control::ledger::{Commit, Roster, Start};
+use lockstep_control::ledger::{Assignment, Commit, Start};
 use lockstep_protocol::{
     Attempt, AttemptPlan, Checkpoint, CheckpointId, CoordinatorId, Incarnation, JobKey, JobState, Phase,
     Progress, Rank, SavedFile,
@@ -53,7 +53,7 @@ pub use self::load::{Load, Measure, coordinator_hears, coordinator_says, linked,
 pub use self::log::computing;
 pub use self::moves::loading;
 pub use self::permits::{Mover, Transfer};
-pub use self::replies::Witness;
+pub use self::replies::ReplyChecker;
 pub use self::restore::check_losses;
 pub use self::segments::{Releases, directing, file_written, restoring};
 use crate::coverage::Seen;
@@ -146,7 +146,7 @@ struct Participant {
 }
 
 struct AttemptFacts {
-    roster: Roster,
+    assignment: Assignment,
     /// The checkpoint that its entry names.
     resume_from: Option<CheckpointId>,
     /// This is set when the first member begins it.
@@ -174,13 +174,13 @@ impl AttemptFacts {
     fn next(
         world: &World,
         job: &JobFacts,
-        roster: Roster,
+        assignment: Assignment,
         moved_at: Option<u64>,
         resume_from: Option<CheckpointId>,
     ) -> AttemptFacts {
         let shown_before = job.attempts.last().map_or(0, |before| before.shown_as.0);
         AttemptFacts {
-            roster,
+            assignment,
             resume_from,
             author: None,
             logged_at: world.now(),
@@ -206,7 +206,7 @@ impl AttemptFacts {
     }
 
     fn has_member(&self, worker: Incarnation) -> bool {
-        self.roster.seats.iter().any(|seat| seat.worker.incarnation == worker)
+        self.assignment.members.iter().any(|member| member.worker.incarnation == worker)
     }
 }
 
@@ -241,8 +241,9 @@ impl Checks {
     /// The names of the members of the first job's newest attempt.
     pub fn members(&self) -> Vec<String> {
         let jobs = self.jobs.borrow();
-        let seats = jobs.get(&0).and_then(|job| job.attempts.last()).map_or(&[][..], |it| &it.roster.seats);
-        seats.iter().map(|seat| seat.worker.name.clone()).collect()
+        let members =
+            jobs.get(&0).and_then(|job| job.attempts.last()).map_or(&[][..], |it| &it.assignment.members);
+        members.iter().map(|member| member.worker.name.clone()).collect()
     }
 
     /// Picks a staged or a published file of the first job to spoil. Once all parts have been published, a leader may be
@@ -328,13 +329,13 @@ fn check_beginning(
     );
     let logged = attempts.get_mut(..plan.attempt.0 as usize).and_then(|so_far| so_far.split_last_mut());
     let Some((logged, earlier)) = logged.filter(|(logged, _)| {
-        logged.roster.owners == plan.owners
-            && logged.roster.seats[rank.index()].worker.name == format!("worker{}", member.host.0)
+        logged.assignment.owners == plan.owners
+            && logged.assignment.members[rank.index()].worker.name == format!("worker{}", member.host.0)
             && logged.resume_from == plan.resume_from.as_ref().map(|it| it.checkpoint.id())
     }) else {
         return Err("that is not the log's".to_owned());
     };
-    let worker = logged.roster.seats[rank.index()].worker.incarnation;
+    let worker = logged.assignment.members[rank.index()].worker.incarnation;
     if let Some(missed) = earlier.iter().rposition(|attempt| !attempt.has_member(worker)) {
         let took_part =
             |attempt: &AttemptFacts| attempt.participants.values().any(|it| it.process == member.process);

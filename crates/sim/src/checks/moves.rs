@@ -13,13 +13,13 @@ pub(super) fn check_move(world: &World, job: &JobFacts, next: &AttemptFacts) -> 
     let has_stopped =
         |rank| before.stops.iter().any(|&(it, superstep)| (it, Some(superstep)) == (rank, next.moved_at));
     ensure!(
-        before.participants.len() == before.roster.seats.len()
+        before.participants.len() == before.assignment.members.len()
             && before.participants.keys().copied().all(has_stopped),
         "a move at superstep {:?} is logged, but not all members have stopped there",
         next.moved_at
     );
     let has_only_members_of = |one: &AttemptFacts, other: &AttemptFacts| {
-        one.roster.seats.iter().all(|seat| other.has_member(seat.worker.incarnation))
+        one.assignment.members.iter().all(|member| other.has_member(member.worker.incarnation))
     };
     let kind = match (has_only_members_of(before, next), has_only_members_of(next, before)) {
         (false, _) => Seen::MovedFromLeaver,
@@ -52,7 +52,7 @@ fn is_unharmed_move(world: &World, job: &JobFacts, index: usize) -> bool {
     let attempt = &job.attempts[index];
     let keeps_executors = || {
         let before = &job.attempts[index - 1];
-        let is_staying = |rank: usize| attempt.has_member(before.roster.seats[rank].worker.incarnation);
+        let is_staying = |rank: usize| attempt.has_member(before.assignment.members[rank].worker.incarnation);
         let mut staying = before.participants.iter().filter(|(rank, _)| is_staying(rank.index()));
         staying.all(|(_, member)| attempt.participants.values().any(|it| it.process == member.process))
     };

@@ -85,7 +85,7 @@ pub fn before_change(world: &World, path: &str, bytes: Option<&[u8]>, source: Op
     let (folder, name) = path.rsplit_once('/').expect("paths are absolute");
     let mut jobs = world.checks.jobs.borrow_mut();
     if folder.contains("/.") {
-        // It could come back after the staging is deleted, for a sleeper to publish.
+        // It could come back after the staging is deleted, for a zombie to publish.
         let is_rewritten = bytes.is_some() && jobs.values().any(|job| job.committed_paths.contains(path));
         ensure!(!is_rewritten, "{path} is written after it was committed");
         return Ok(());

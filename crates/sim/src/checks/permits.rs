@@ -66,11 +66,11 @@ impl Transfer {
             Mover::Member(attempt, rank) => {
                 let current = job.attempts.last().filter(|_| job.attempts.len() == attempt.0 as usize);
                 // The transfer may be of a larger attempt of this number, which the log has lost.
-                let seat = current.and_then(|it| it.roster.seats.get(rank.index()));
+                let member = current.and_then(|it| it.assignment.members.get(rank.index()));
                 let is_dismissed = |it: &Incarnation| {
                     current.is_some_and(|it| it.has_paused) && !world.checks.reach.is_staying(*it)
                 };
-                seat.map(|seat| seat.worker.incarnation).filter(|it| !is_dismissed(it))
+                member.map(|member| member.worker.incarnation).filter(|it| !is_dismissed(it))
             }
         };
         worker.is_some_and(|worker| world.checks.reach.has_lasted_since(world, worker, self.wanted_at))

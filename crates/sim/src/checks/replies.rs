@@ -13,7 +13,7 @@ use crate::world::{World, seconds};
 const HALTING_TIME: Duration = seconds(1);
 
 /// Follows one client's dealings over one job.
-pub struct Witness {
+pub struct ReplyChecker {
     job: usize,
     /// When the request went out, the job was in the log.
     was_logged: bool,
@@ -26,9 +26,16 @@ pub struct Witness {
     restores: u64,
 }
 
-impl Witness {
-    pub fn new(job: usize) -> Witness {
-        Witness { job, was_logged: false, last: None, paused_since: None, doubted_term: None, restores: 0 }
+impl ReplyChecker {
+    pub fn new(job: usize) -> ReplyChecker {
+        ReplyChecker {
+            job,
+            was_logged: false,
+            last: None,
+            paused_since: None,
+            doubted_term: None,
+            restores: 0,
+        }
     }
 
     pub fn asks(&mut self, world: &World) {
@@ -126,7 +133,7 @@ impl Witness {
 fn ran_unattended(world: &World, job: &JobFacts, paused: &JobStatus) -> bool {
     let mut attempts = job.attempts.iter().filter(|attempt| attempt.may_show_as(paused.attempt));
     attempts.next_back().is_some_and(|attempt| {
-        let mut members = attempt.roster.seats.iter().map(|seat| seat.worker.incarnation);
+        let mut members = attempt.assignment.members.iter().map(|it| it.worker.incarnation);
         !attempt.has_paused
             && paused.workers.is_empty()
             && !members.any(|member| world.checks.reach.has_lasted_since(world, member, attempt.logged_at))

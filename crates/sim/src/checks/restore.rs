@@ -1,6 +1,6 @@
 //! When the store goes back to an earlier copy, so does the checks' account of its log.
 
-use lockstep_protocol::{Checkpoint, Directive, Duty, FromCoordinator, SavedFile};
+use lockstep_protocol::{Checkpoint, Directive, FromCoordinator, JobDirective, SavedFile};
 
 use super::log::LogFacts;
 use super::{Checks, judge};
@@ -18,7 +18,10 @@ pub struct Backup {
 /// No fault but a restore takes a saved file before it is logged. A leader that misses one otherwise has met a bug, which saving
 /// again would hide. One that has been deposed may miss what its successor has logged, or no longer needs.
 pub fn check_losses(world: &World, message: &FromCoordinator) {
-    let FromCoordinator::Directive(Directive { duty: Some(Duty { job: key, orders, .. }), .. }) = message
+    let FromCoordinator::Directive(Directive {
+        job_directive: Some(JobDirective { job: key, orders, .. }),
+        ..
+    }) = message
     else {
         return;
     };
@@ -35,7 +38,7 @@ pub fn check_losses(world: &World, message: &FromCoordinator) {
 }
 
 impl Checks {
-    /// Gives `None` unless the job has started.
+    /// Returns `None` unless the job has started.
     pub fn back_up(&self) -> Option<Backup> {
         let jobs = self.jobs.borrow();
         let job = jobs.get(&0).filter(|job| job.start.is_some())?;
@@ -43,7 +46,7 @@ impl Checks {
         Some(Backup { log, attempts, graph: job.graph.clone(), checkpoints: job.checkpoints.clone() })
     }
 
-    /// Gives false, and does nothing, once the job's fate is decided: a restore cannot take its output back.
+    /// Returns false, and does nothing, once the job's fate is decided: a restore cannot take its output back.
     pub fn restore(&self, backup: Backup) -> bool {
         let mut jobs = self.jobs.borrow_mut();
         let Some(job) = jobs.get_mut(&0).filter(|job| job.is_active()) else { return false };

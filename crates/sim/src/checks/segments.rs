@@ -138,7 +138,7 @@ pub fn file_written(worker: &Process, FileName { segment, fragment }: FileName) 
     let (world, id) = (&worker.world, segment.checkpoint.id());
     let mut jobs = world.checks.jobs.borrow_mut();
     let Some(job) = jobs.values_mut().find(|job| job.has_taken(segment.checkpoint)) else { return };
-    let members = job.attempts[id.attempt.0 as usize - 1].roster.seats.len();
+    let members = job.attempts[id.attempt.0 as usize - 1].assignment.members.len();
     let new = || Written {
         hosts: vec![BTreeSet::new(); members],
         counts: [0; 2],
@@ -279,8 +279,8 @@ pub(super) fn check_recency(world: &World, job: &mut JobFacts, id: CheckpointId)
         && !job.has_damaged_state
         && world.checks.logs.borrow()[0].term_began < since
         && attempt
-            .roster
-            .seats
+            .assignment
+            .members
             .iter()
             .all(|it| reach.has_followed_since(world, it.worker.incarnation, since))
         && attempt.participants.values().all(|it| reach.is_spared_since(world, it.host, since));
@@ -308,12 +308,12 @@ pub(super) fn check_sweep(world: &World, job: &JobFacts, path: &str) -> Verdict 
 
 /// A coordinator is about to send this.
 pub fn directing(world: &World, coordinator: &Process, message: &FromCoordinator) {
-    let FromCoordinator::Directive(Directive { term, duty, files, .. }) = message else { return };
+    let FromCoordinator::Directive(Directive { term, job_directive, files, .. }) = message else { return };
     let leads =
         world.checks.logs.borrow().iter().any(|log| (log.leader, log.term) == (Some(coordinator.id), *term));
     let mut jobs = world.checks.jobs.borrow_mut();
     for job in jobs.values_mut().filter(|job| job.is_active() && leads) {
-        let orders = duty.filter(|it| it.job == job.key).map(|duty| duty.orders);
+        let orders = job_directive.filter(|it| it.job == job.key).map(|job_directive| job_directive.orders);
         if let Some(safe) = orders.and_then(|it| it.safe).filter(|&it| job.descends_from(it))
             && job.segments.safe.is_none_or(|(before, _)| safe > before)
         {
@@ -391,7 +391,7 @@ fn is_readable(job: &JobFacts, id: CheckpointId, disks: &[Rc<Disk>]) -> bool {
     }
     sound.retain(|(_, code), files| files.len() >= code.map_or(1, |code| code.data.into()));
     let ranks = BTreeSet::from_iter(sound.keys().map(|(rank, _)| rank));
-    ranks.len() == job.attempts[id.attempt.0 as usize - 1].roster.seats.len()
+    ranks.len() == job.attempts[id.attempt.0 as usize - 1].assignment.members.len()
 }
 
 /// A member is about to restore this checkpoint, or to start from superstep 0.
@@ -469,7 +469,7 @@ impl Checks {
     }
 
     /// Returns the members' hosts for each job whose present attempt has a checkpoint that is on several.
-    pub fn teams_with_copies(&self) -> Vec<Vec<Host>> {
+    pub fn worker_sets_with_copies(&self) -> Vec<Vec<Host>> {
         let jobs = self.jobs.borrow();
         let attempts = jobs.values().filter_map(|job| job.attempts.last()).filter(|it| it.has_spread);
         attempts.map(|attempt| attempt.participants.values().map(|member| member.host).collect()).collect()

@@ -1,9 +1,9 @@
-//! On a wide cluster, where an attempt is dear, each fault costs few of them, and none but its victims.
+//! On a wide cluster, where an attempt is expensive, each fault costs few of them, and none but its victims.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
-use lockstep_control::ledger::Roster;
+use lockstep_control::ledger::Assignment;
 
 use super::{JobFacts, Verdict};
 use crate::coverage::Seen;
@@ -32,14 +32,16 @@ pub fn check_takeover(world: &World) -> Verdict {
     Ok(())
 }
 
-pub fn check_attempt(world: &World, job: &JobFacts, roster: &Roster) -> Verdict {
+pub fn check_attempt(world: &World, job: &JobFacts, assignment: &Assignment) -> Verdict {
     let Some(before) = job.attempts.last().filter(|_| world.scenario.theme == Theme::Wide) else {
         return Ok(());
     };
     let allowance = &world.checks.allowance;
     allowance.attempts.set(allowance.attempts.get().checked_sub(1).ok_or("a fault costs too many attempts")?);
-    let stay: BTreeSet<_> = roster.seats.iter().map(|seat| &seat.worker.name).collect();
-    for name in before.roster.seats.iter().map(|seat| &seat.worker.name).filter(|name| !stay.contains(name)) {
+    let stay: BTreeSet<_> = assignment.members.iter().map(|member| &member.worker.name).collect();
+    for name in
+        before.assignment.members.iter().map(|member| &member.worker.name).filter(|name| !stay.contains(name))
+    {
         ensure!(allowance.victims.borrow().contains(name), "{name} is sound, but is left out");
     }
     Ok(())

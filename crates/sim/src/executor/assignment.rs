@@ -9,13 +9,13 @@ use lockstep_net::Routes;
 use lockstep_protocol::{Attempt, AttemptPlan, PartitionId, Permit, Progress, Rank};
 use lockstep_recovery::{Member, Need, Next};
 
-use super::{Data, Error, Event, Line, Neighbour, REPORT_EVERY, Result};
+use super::{ControlChannel, Data, Error, Event, Neighbour, REPORT_EVERY, Result};
 use crate::Seen;
 use crate::checks::{self, Mover, Transfer};
 use crate::world::until;
 
 pub struct Assignment {
-    pub line: Rc<Line>,
+    pub control_channel: Rc<ControlChannel>,
     pub plan: Arc<AttemptPlan>,
     pub rank: Rank,
     /// This member's, ascending.
@@ -34,16 +34,16 @@ pub struct Assignment {
 }
 
 impl Assignment {
-    pub fn new(line: Rc<Line>, plan: Arc<AttemptPlan>, rank: Rank) -> Assignment {
+    pub fn new(control_channel: Rc<ControlChannel>, plan: Arc<AttemptPlan>, rank: Rank) -> Assignment {
         let routes = Routes::new(plan.machines.clone(), plan.rows);
         if routes.rows() > 1 && routes.machine_size(rank) != routes.machine_size(Rank(0)) {
-            line.process.world.see(Seen::RelayedOnUnevenMachines);
+            control_channel.process.world.see(Seen::RelayedOnUnevenMachines);
         }
         let neighbours = routes.neighbours(rank).map(|peer| Neighbour::new(&routes, rank, peer)).collect();
         let owned = (0..).map(PartitionId).zip(&*plan.owners).filter(|(_, owner)| **owner == rank);
         Assignment {
             partitions: owned.map(|(id, _)| id).collect(),
-            line,
+            control_channel,
             plan,
             rank,
             routes,
@@ -71,7 +71,7 @@ impl Assignment {
 
     /// Changes what the next regular report will say.
     pub fn report(&self, change: impl FnOnce(&mut Progress)) {
-        let Line { process, member, report_by, .. } = &*self.line;
+        let ControlChannel { process, member, report_by, .. } = &*self.control_channel;
         if let Some(progress) = member.borrow_mut().progress_of(self.plan.attempt) {
             change(progress);
         }
@@ -85,15 +85,15 @@ impl Assignment {
     pub fn tell(&self, event: Event) {
         // Another thread may have work now.
         if !matches!(event, Event::Stepped { .. }) {
-            self.line.process.wake();
+            self.control_channel.process.wake();
         }
-        self.line.drive(|member, now| member.handle(now, self.plan.attempt, event));
+        self.control_channel.drive(|member, now| member.handle(now, self.plan.attempt, event));
         self.check_progress();
         self.report(|_| {});
     }
 
     fn check_progress(&self) {
-        let Line { process, member, job, .. } = &*self.line;
+        let ControlChannel { process, member, job, .. } = &*self.control_channel;
         if let Some(progress) = member.borrow_mut().progress_of(self.plan.attempt) {
             checks::progress_shown(process, job.key, self.rank, progress);
         }
@@ -104,12 +104,12 @@ impl Assignment {
         &self,
         mut poll: impl FnMut(&mut Member<Data>, Duration, Attempt) -> Next<T>,
     ) -> Option<T> {
-        until(|| match self.line.drive(|member, now| poll(member, now, self.plan.attempt)) {
+        until(|| match self.control_channel.drive(|member, now| poll(member, now, self.plan.attempt)) {
             Next::Run(work) => Some(Some(work)),
             Next::Wait(deadline) => {
                 // A member that has waited for the store reports its stop without an event.
                 self.check_progress();
-                deadline.map(|deadline| self.line.process.has_reached(deadline));
+                deadline.map(|deadline| self.control_channel.process.has_reached(deadline));
                 None
             }
             Next::Over => Some(None),
@@ -122,14 +122,14 @@ impl Assignment {
     }
 
     pub async fn sleep(&self, duration: Duration) -> Result<()> {
-        let process = &self.line.process;
+        let process = &self.control_channel.process;
         let deadline = process.now() + duration;
         self.wait_for(|| process.has_reached(deadline).then_some(())).await
     }
 
     /// Takes between half of `longest` and all of it.
     pub async fn work_for(&self, longest: Duration) -> Result<()> {
-        let world = &self.line.process.world;
+        let world = &self.control_channel.process.world;
         self.sleep(longest - world.dice.up_to(world.scenario.skew.min(longest / 2))).await
     }
 
@@ -150,7 +150,7 @@ impl Assignment {
         ),
         transfer: impl AsyncFnOnce(Duration) -> Result<T>,
     ) -> Result<T> {
-        let process = &self.line.process;
+        let process = &self.control_channel.process;
         let mut wanted_at = process.world.now();
         let permit = self.next(|member, _, attempt| {
             if !member.progress().wants_permit {
@@ -161,7 +161,7 @@ impl Assignment {
         let permit = permit.await;
         let result = async {
             let permit = permit.ok_or(Error::Interrupted)?;
-            let (job, attempt, rank) = (self.line.job.key, self.plan.attempt, self.rank);
+            let (job, attempt, rank) = (self.control_channel.job.key, self.plan.attempt, self.rank);
             let _in_progress = process
                 .world
                 .checks
@@ -170,24 +170,27 @@ impl Assignment {
             transfer(process.world.dice.up_to(process.world.scenario.transfer_time)).await
         };
         let result = result.await;
-        self.line.drive(|member, _| release(member, self.plan.attempt, result.is_ok().into()));
+        self.control_channel.drive(|member, _| release(member, self.plan.attempt, result.is_ok().into()));
         result
     }
 
     pub async fn retry<T>(&self, need: Need, work: impl AsyncFn() -> Result<T>) -> Result<T> {
-        let (line, attempt) = (&self.line, self.plan.attempt);
-        let mut retry = line.drive(|member, now| member.begin_retry(now, need));
+        let (control_channel, attempt) = (&self.control_channel, self.plan.attempt);
+        let mut retry = control_channel.drive(|member, now| member.begin_retry(now, need));
         let result = loop {
             let why = match work().await {
                 Err(Error::Unavailable(why)) => why,
                 result => break result,
             };
-            let pause = line.drive(|member, now| member.handle_outage(now, attempt, &mut retry, &why));
-            if let Err(interrupted) = self.sleep(pause / 2 + line.process.world.dice.up_to(pause)).await {
+            let pause =
+                control_channel.drive(|member, now| member.handle_outage(now, attempt, &mut retry, &why));
+            if let Err(interrupted) =
+                self.sleep(pause / 2 + control_channel.process.world.dice.up_to(pause)).await
+            {
                 break Err(interrupted);
             }
         };
-        line.drive(|member, _| member.end_retry(attempt, retry));
+        control_channel.drive(|member, _| member.end_retry(attempt, retry));
         result
     }
 }

@@ -4,12 +4,12 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use lockstep_control::io::{Operation, StoreCall};
-use lockstep_protocol::{Activity, Part, PartitionId, Position, Seal, Staged, Totals, Trouble};
+use lockstep_protocol::{Activity, FailureReason, Part, PartitionId, Position, Seal, Staged, Totals};
 use lockstep_recovery::inventory::{self, Inventory, Numbering};
 use lockstep_recovery::{Item, Member, Need, Outcome, Task};
 use lockstep_store::Error as StoreError;
 
-use super::{Assignment, Data, Error, Event, Line, Result, replicas, save};
+use super::{Assignment, ControlChannel, Data, Error, Event, Result, replicas, save};
 use crate::checks;
 use crate::coverage::Seen;
 use crate::graph::{File, Graph};
@@ -33,8 +33,8 @@ pub struct Executor {
 }
 
 impl Executor {
-    pub fn new(line: &Line) -> Executor {
-        let (world, setup) = (line.process.world.clone(), &line.job);
+    pub fn new(control_channel: &ControlChannel) -> Executor {
+        let (world, setup) = (control_channel.process.world.clone(), &control_channel.job);
         let job = world.scenario.job_of(&setup.spec);
         let last_superstep = world.scenario.jobs[job].last_superstep;
         let graph = Graph { job: setup.key, vertices: setup.partitions, last_superstep };
@@ -42,11 +42,12 @@ impl Executor {
     }
 
     pub async fn run(&mut self, assignment: &Rc<Assignment>) -> Result<()> {
-        let (began, mut state) = (assignment.line.process.now(), File { superstep: 0, vertices: Vec::new() });
+        let (began, mut state) =
+            (assignment.control_channel.process.now(), File { superstep: 0, vertices: Vec::new() });
         while let Some(task) = assignment.next(Member::poll_task).await {
             let event = self.perform(assignment, task, &mut state).await?;
             if let Event::Restored(_) = event {
-                let micros = (assignment.line.process.now() - began).as_micros() as u64;
+                let micros = (assignment.control_channel.process.now() - began).as_micros() as u64;
                 assignment
                     .report(|progress| progress.own.timing.activity_micros[Activity::Read as usize] = micros);
             }
@@ -62,10 +63,10 @@ impl Executor {
         state: &mut File,
     ) -> Result<Event> {
         if let Task::ReadGraph { .. } | Task::ReadPrepared { .. } | Task::Build(_) = task {
-            checks::loading(&assignment.line.process, self.graph.job, assignment.plan.attempt);
+            checks::loading(&assignment.control_channel.process, self.graph.job, assignment.plan.attempt);
         }
         if let Task::Superstep | Task::Write = task {
-            checks::computing(&assignment.line.process, self.graph.job, assignment.plan.attempt);
+            checks::computing(&assignment.control_channel.process, self.graph.job, assignment.plan.attempt);
         }
         Ok(match task {
             Task::Link => {
@@ -107,7 +108,7 @@ impl Executor {
             Task::Restore => {
                 *state = self.restore(assignment).await?;
                 self.world.see(Seen::MemberRunning);
-                assignment.line.process.spawn(save::run_uploads(assignment.clone(), self.graph));
+                assignment.control_channel.process.spawn(save::run_uploads(assignment.clone(), self.graph));
                 Event::Restored(self.position(assignment, state))
             }
             Task::Superstep => {
@@ -116,7 +117,7 @@ impl Executor {
             }
             Task::Checkpoint(segment) => {
                 assignment.is_saving_checkpoint.set(true);
-                let disk = &assignment.line.disk;
+                let disk = &assignment.control_channel.disk;
                 assignment.is_saving_checkpoint.set(true);
                 assignment.work_for(self.world.scenario.copy_time).await?;
                 assignment.is_saving_checkpoint.set(false);
@@ -165,29 +166,29 @@ impl Executor {
     }
 
     async fn build(&mut self, assignment: &Assignment, inventories: &[Inventory]) -> Result<Event> {
-        let began = assignment.line.process.now();
+        let began = assignment.control_channel.process.now();
         self.read_input(assignment).await?;
         self.numbering = Some(NUMBERING);
         assignment.tell(Event::Surveyed(NUMBERING));
         self.admit(assignment)?;
-        let shuffle_began = assignment.line.process.now();
+        let shuffle_began = assignment.control_channel.process.now();
         assignment.barrier().await?;
         let wanted = inventory::wanted(inventories, &assignment.plan.owners, NUMBERING);
         for id in assignment.partitions().filter(|id| wanted[id.index()]) {
             assignment.tell(Event::PartitionBuilt(id, id));
         }
-        let now = assignment.line.process.now();
+        let now = assignment.control_channel.process.now();
         Ok(Event::Built { rebuilding: now - began, shuffling: now - shuffle_began })
     }
 
     async fn open_input(&self, assignment: &Assignment) -> Result<()> {
-        let Line { process, job, resources, .. } = &*assignment.line;
+        let ControlChannel { process, job, resources, .. } = &*assignment.control_channel;
         self.world.see(Seen::InputRead);
         let read = async || {
             let listing =
                 storage::get(process, &resources.store_url, &job.listing).await.map_err(of_store)?;
             storage::perform(process, Operation::CheckInput(listing)).await.map_err(|error| match error {
-                StoreError::Refused(change) => Error::Trouble(Trouble::Fatal(change)),
+                StoreError::Refused(change) => Error::FailureReason(FailureReason::Fatal(change)),
                 error => of_store(error),
             })
         };
@@ -196,8 +197,8 @@ impl Executor {
 
     async fn read_input(&self, assignment: &Assignment) -> Result<()> {
         self.open_input(assignment).await?;
-        if assignment.line.node.scratch_faults.get() > 0 {
-            return Err(Error::Trouble(Trouble::Unfit("its scratch disk is full".to_owned())));
+        if assignment.control_channel.node.scratch_faults.get() > 0 {
+            return Err(Error::FailureReason(FailureReason::Unfit("its scratch disk is full".to_owned())));
         }
         assignment.work_for(self.plan().load_time).await?;
         assignment.report(|progress| progress.loaded_fraction = 0.5);
@@ -208,16 +209,21 @@ impl Executor {
         assignment.report(|progress| progress.own.footprint = Some(FOOTPRINT));
         let need_bytes =
             FOOTPRINT.fixed_bytes + assignment.partitions().count() as u64 * FOOTPRINT.partition_bytes;
-        if need_bytes > assignment.line.resources.memory_bytes {
+        if need_bytes > assignment.control_channel.resources.memory_bytes {
             self.world.see(Seen::OutOfMemory);
-            return Err(Error::Trouble(Trouble::OutOfMemory(FOOTPRINT)));
+            return Err(Error::FailureReason(FailureReason::OutOfMemory(FOOTPRINT)));
         }
         Ok(())
     }
 
     async fn restore(&self, assignment: &Assignment) -> Result<File> {
         let resumed_from = assignment.plan.resume_from.as_ref().map(|from| from.checkpoint.id());
-        checks::restoring(&assignment.line.process, self.graph.job, assignment.plan.attempt, resumed_from);
+        checks::restoring(
+            &assignment.control_channel.process,
+            self.graph.job,
+            assignment.plan.attempt,
+            resumed_from,
+        );
         let state = match &assignment.plan.resume_from {
             Some(from) => save::fetch(assignment, from).await?,
             None => File {
@@ -230,10 +236,10 @@ impl Executor {
     }
 
     async fn step(&self, assignment: &Assignment, state: &mut File) -> Result<Event> {
-        let began = assignment.line.process.now();
+        let began = assignment.control_channel.process.now();
         self.work_on_superstep(assignment).await?;
         let sent = state.vertices.iter_mut().flat_map(|vertex| self.graph.compute(state.superstep, vertex));
-        let vote = assignment.line.drive(|member, now| member.vote(now, assignment.plan.attempt));
+        let vote = assignment.control_channel.drive(|member, now| member.vote(now, assignment.plan.attempt));
         let owner = |&(target, _): &(PartitionId, u64)| assignment.plan.owners[target.index()];
         let (messages, is_unanimous) = assignment.round(sent.collect(), owner, vote, |a, b| a && b).await?;
         for (target, message) in messages {
@@ -246,14 +252,14 @@ impl Executor {
         assignment.report(|progress| {
             progress.own.timing.supersteps += 1;
             progress.own.timing.superstep_micros +=
-                (assignment.line.process.now() - began).as_micros() as u64;
+                (assignment.control_channel.process.now() - began).as_micros() as u64;
         });
         Ok(Event::Stepped { position: self.position(assignment, state), is_unanimous })
     }
 
     /// Where speeds count, a superstep takes longer with more partitions and on a slow host, and is reported so.
     async fn work_on_superstep(&self, assignment: &Assignment) -> Result<()> {
-        let Line { process, node, .. } = &*assignment.line;
+        let ControlChannel { process, node, .. } = &*assignment.control_channel;
         if !self.world.scenario.has_speeds() {
             return assignment.work_for(self.plan().superstep_time).await;
         }
@@ -269,14 +275,14 @@ impl Executor {
     }
 
     fn position(&self, assignment: &Assignment, state: &File) -> Position {
-        checks::state_reached(&assignment.line.process, self.graph.job, state);
+        checks::state_reached(&assignment.control_channel.process, self.graph.job, state);
         let finished = state.superstep > self.graph.last_superstep;
         let totals = Totals { vertices: self.graph.vertices.into(), ..Totals::default() };
         Position { superstep: state.superstep, finished, totals }
     }
 
     async fn write(&self, assignment: &Assignment, state: &File) -> Result<Staged> {
-        let Line { process, job, .. } = &*assignment.line;
+        let ControlChannel { process, job, .. } = &*assignment.control_channel;
         let (attempt, first, tries) = (assignment.plan.attempt, state.vertices[0].id.0, Cell::new(0));
         let put = async || {
             tries.update(|count| count + 1);
@@ -303,7 +309,7 @@ impl Executor {
 
 pub fn of_store(error: StoreError) -> Error {
     match error {
-        StoreError::Refused(reason) => Error::Trouble(Trouble::Refused(reason)),
+        StoreError::Refused(reason) => Error::FailureReason(FailureReason::Refused(reason)),
         _ => Error::Unavailable(error.to_string()),
     }
 }

@@ -12,7 +12,7 @@ use crate::coverage::Seen;
 use crate::world::Process;
 use crate::world::network::Received;
 
-pub struct Connection {
+pub struct PeerConnection {
     process: Rc<Process>,
     socket: PeerSocket,
     arrived: VecDeque<u8>,
@@ -34,10 +34,10 @@ enum Fault {
     HeldUntil(Duration),
 }
 
-impl Connection {
-    pub fn new(process: &Rc<Process>, socket: PeerSocket) -> Connection {
+impl PeerConnection {
+    pub fn new(process: &Rc<Process>, socket: PeerSocket) -> PeerConnection {
         let (process, arrived) = (process.clone(), VecDeque::new());
-        Connection { process, socket, arrived, is_closed: false, sound_bytes: usize::MAX, fault: None }
+        PeerConnection { process, socket, arrived, is_closed: false, sound_bytes: usize::MAX, fault: None }
     }
 
     /// Makes this connection fail within its next `most_bytes`.
@@ -98,7 +98,7 @@ impl Connection {
     }
 }
 
-impl Wire for Connection {
+impl Wire for PeerConnection {
     fn read_onto(&mut self, buffer: &mut Vec<u8>, most_bytes: usize) -> io::Result<usize> {
         if !self.is_readable() {
             return Err(ErrorKind::WouldBlock.into());

@@ -8,10 +8,10 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lockstep_net::{Budget, Dialler, Frame, Header, Leg, Link, Path, Routes, Timers, accusations};
-use lockstep_protocol::{PeerHello, Rank, Trouble};
+use lockstep_net::{Budget, Dialler, Frame, Header, Hop, Link, Path, Routes, Timers, accusations};
+use lockstep_protocol::{FailureReason, PeerHello, Rank};
 
-use super::connection::Connection;
+use super::connection::PeerConnection;
 use super::{Assignment, Error, Result};
 use crate::coverage::Seen;
 use crate::world::millis;
@@ -34,7 +34,7 @@ pub enum PeerMessage {
 
 pub struct Neighbour {
     pub rank: Rank,
-    pub leg: Leg,
+    pub hop: Hop,
     /// Whether the member would take a frame from this neighbour.
     pub is_read: Cell<bool>,
     pub end: RefCell<Option<End>>,
@@ -45,7 +45,7 @@ pub struct Neighbour {
 pub struct End {
     pub link: Link,
     /// This is `None` after the connection has broken.
-    pub connection: Option<Connection>,
+    pub connection: Option<PeerConnection>,
     /// When the link must next be written and judged.
     due_at: Duration,
     /// If the link [is lazy](crate::scenario::LinkPlan::are_lazy), the period of its ticks.
@@ -59,7 +59,7 @@ impl Neighbour {
     pub fn new(routes: &Routes, own: Rank, rank: Rank) -> Neighbour {
         Neighbour {
             rank,
-            leg: routes.leg(own, rank).expect("neighbours have a link"),
+            hop: routes.hop(own, rank).expect("neighbours have a link"),
             is_read: Cell::new(false),
             end: RefCell::default(),
             dialler: Dialler::new(own, rank).into(),
@@ -121,9 +121,9 @@ impl End {
 impl Assignment {
     pub fn connect(self: &Rc<Self>) {
         for neighbour in self.in_turn().filter(|it| it.dialler.borrow().dials_first()) {
-            self.line.process.spawn(self.clone().keep_dialling(neighbour.rank));
+            self.control_channel.process.spawn(self.clone().keep_dialling(neighbour.rank));
         }
-        self.line.process.spawn(self.clone().run_in_background());
+        self.control_channel.process.spawn(self.clone().run_in_background());
     }
 
     pub fn accept(self: &Rc<Self>, hello: PeerHello, socket: PeerSocket) {
@@ -134,9 +134,9 @@ impl Assignment {
             return;
         }
         let this = self.clone();
-        self.line.process.spawn(async move {
+        self.control_channel.process.spawn(async move {
             socket.send(PeerMessage::Welcome);
-            if socket.next(&this.line.process, this.timeout()).await.is_some() {
+            if socket.next(&this.control_channel.process, this.timeout()).await.is_some() {
                 this.install(from, number, socket);
             }
         });
@@ -144,7 +144,7 @@ impl Assignment {
 
     /// Lazy links ping too seldom to tell.
     pub fn silent_peers(&self) -> Option<Vec<Rank>> {
-        let process = &self.line.process;
+        let process = &self.control_channel.process;
         let is_heard =
             |it: &Neighbour| it.end.borrow().as_ref().is_some_and(|end| !end.link.is_silent(process.now()));
         accusations(self.neighbours.iter().map(|it| (it.rank, is_heard(it))))
@@ -153,20 +153,20 @@ impl Assignment {
 
     pub fn retire_links(&self) {
         for (rank, end) in self.neighbours.iter().filter_map(|it| Some((it.rank, it.end.take()?))) {
-            end.connection.iter().for_each(Connection::shut_down);
-            self.line.stale_links.borrow_mut().push((rank, end, None));
+            end.connection.iter().for_each(PeerConnection::shut_down);
+            self.control_channel.stale_links.borrow_mut().push((rank, end, None));
         }
     }
 
     pub async fn wait_until_linked(&self) -> Result<()> {
-        let process = &self.line.process;
+        let process = &self.control_channel.process;
         let unlinked = || self.in_turn().filter(|it| it.end.borrow().is_none()).map(|it| it.rank);
         while let Some(missing) = unlinked().next() {
             let (before, deadline) = (unlinked().count(), process.now() + self.timeout());
             let has_grown = || unlinked().count() < before;
             self.wait_for(|| (has_grown() || process.has_reached(deadline)).then_some(())).await?;
             if !has_grown() {
-                return Err(Error::Trouble(Trouble::Unreachable(missing)));
+                return Err(Error::FailureReason(FailureReason::Unreachable(missing)));
             }
         }
         crate::checks::linked(&process.world, self.neighbours.len());
@@ -174,20 +174,20 @@ impl Assignment {
     }
 
     async fn keep_dialling(self: Rc<Self>, peer: Rank) {
-        let (mut patience, mut pause) = (self.timeout() / 8, millis(1));
-        while !self.dial(peer, patience).await && self.sleep(pause).await.is_ok() {
-            (patience, pause) = (self.timeout(), (pause * 2).min(self.timeout() / 10));
+        let (mut timeout, mut pause) = (self.timeout() / 8, millis(1));
+        while !self.dial(peer, timeout).await && self.sleep(pause).await.is_ok() {
+            (timeout, pause) = (self.timeout(), (pause * 2).min(self.timeout() / 10));
         }
     }
 
     /// Returns whether the call was answered.
-    async fn dial(&self, peer: Rank, patience: Duration) -> bool {
+    async fn dial(&self, peer: Rank, timeout: Duration) -> bool {
         let (process, neighbour) =
-            (&self.line.process, self.neighbour(peer).expect("only neighbours are called"));
+            (&self.control_channel.process, self.neighbour(peer).expect("only neighbours are called"));
         let socket = process.world.network.workers.dial(process, &self.plan.addresses[&peer]);
         let number = neighbour.dialler.borrow_mut().next_number();
         socket.send(PeerMessage::Hello(self.hello(self.rank, peer, number)));
-        let is_answered = socket.next(process, patience).await.is_some();
+        let is_answered = socket.next(process, timeout).await.is_some();
         if is_answered
             && neighbour.end.borrow().as_ref().is_none_or(|end| end.is_in_doubt(process.now(), peer))
         {
@@ -198,7 +198,8 @@ impl Assignment {
     }
 
     fn install(&self, peer: Rank, number: u64, socket: PeerSocket) {
-        let (process, neighbour) = (&self.line.process, self.neighbour(peer).expect("only neighbours call"));
+        let (process, neighbour) =
+            (&self.control_channel.process, self.neighbour(peer).expect("only neighbours call"));
         let (now, mut dialler) = (process.now(), neighbour.dialler.borrow_mut());
         if self.check().is_err() || !dialler.would_accept(number) {
             return;
@@ -223,7 +224,7 @@ impl Assignment {
                 was_replaced_in_frame: false,
             }
         });
-        let (mut connection, dice) = (Connection::new(process, socket), &process.world.dice);
+        let (mut connection, dice) = (PeerConnection::new(process, socket), &process.world.dice);
         if process.world.scenario.links.are_faulty
             && end.replacements < MOST_DOOMED_CONNECTIONS
             && dice.one_in(2)
@@ -237,9 +238,9 @@ impl Assignment {
 
     /// Delayed bytes come now, which is the worst moment: the peer may already be sending them again.
     fn leave_connection(&self, end: &mut End) {
-        let (world, held_before) = (&self.line.process.world, end.link.demand().held_bytes);
-        if end.connection.as_mut().is_some_and(Connection::release) {
-            end.read(self.line.process.now());
+        let (world, held_before) = (&self.control_channel.process.world, end.link.demand().held_bytes);
+        if end.connection.as_mut().is_some_and(PeerConnection::release) {
+            end.read(self.control_channel.process.now());
             if end.link.demand().held_bytes > held_before {
                 world.see(Seen::OldConnectionDeliveredLate);
             }
@@ -255,7 +256,7 @@ impl Assignment {
     }
 
     async fn run_in_background(self: Rc<Self>) {
-        let process = &self.line.process;
+        let process = &self.control_channel.process;
         let poll_unless_polled = || {
             let is_due =
                 !process.world.scenario.links.are_lazy || process.has_reached(self.links_due_at.get());
@@ -265,7 +266,9 @@ impl Assignment {
             }
             for peer in self.redials.take() {
                 let this = self.clone();
-                self.line.process.spawn(async move { _ = this.dial(peer, this.timeout() / 2).await });
+                self.control_channel
+                    .process
+                    .spawn(async move { _ = this.dial(peer, this.timeout() / 2).await });
             }
             None::<()>
         };
@@ -273,13 +276,13 @@ impl Assignment {
     }
 
     pub fn read_links(&self) {
-        let now = self.line.process.now();
+        let now = self.control_channel.process.now();
         self.neighbours.iter().for_each(|it| it.end.borrow_mut().iter_mut().for_each(|end| end.read(now)));
     }
 
     /// Grants credit, writes what is due, and asks for the connections that are in doubt to be replaced.
     pub fn write_links(&self) {
-        let (process, timers) = (&self.line.process, self.timers());
+        let (process, timers) = (&self.control_channel.process, self.timers());
         let now = process.now();
         let mut next_due_at = now + 10 * self.timeout();
         self.grant(now);
@@ -310,7 +313,7 @@ impl Assignment {
     }
 
     fn grant(&self, now: Duration) {
-        if !self.line.process.world.scenario.links.has_scarce_credit {
+        if !self.control_channel.process.world.scenario.links.has_scarce_credit {
             return;
         }
         let demands = self.neighbours.iter().filter_map(|it| Some(it.end.borrow().as_ref()?.link.demand()));
@@ -320,7 +323,7 @@ impl Assignment {
             let Some(end) = end.as_mut() else { continue };
             let is_starved = neighbour.is_read.get() && !end.link.has_frame();
             if let bytes @ 1.. = budget.grant(&mut group, end.link.demand(), is_starved) {
-                self.line.process.world.see(Seen::CreditGranted);
+                self.control_channel.process.world.see(Seen::CreditGranted);
                 end.link.grant(now, bytes);
                 end.due_at = now;
             }
@@ -329,7 +332,7 @@ impl Assignment {
 
     /// Where credit is ample, the standing credit covers any frame, so nothing needs to be granted.
     fn budget(&self) -> Budget {
-        let is_scarce = self.line.process.world.scenario.links.has_scarce_credit;
+        let is_scarce = self.control_channel.process.world.scenario.links.has_scarce_credit;
         let buffer_bytes = if is_scarce { SCARCE_BUFFER_BYTES } else { AMPLE_BUFFER_BYTES };
         let mut budget = Budget::within_machine(self.neighbours.len(), buffer_bytes);
         budget.standing_bytes = if is_scarce { SCARCE_STANDING_BYTES } else { buffer_bytes };
@@ -337,7 +340,7 @@ impl Assignment {
     }
 
     fn hello(&self, from: Rank, to: Rank, number: u64) -> PeerHello {
-        let (job, attempt, author) = (self.line.job.key, self.plan.attempt, self.plan.author);
+        let (job, attempt, author) = (self.control_channel.job.key, self.plan.attempt, self.plan.author);
         PeerHello { job, attempt, author, from, to, is_ready: true, number }
     }
 
@@ -357,6 +360,6 @@ impl Assignment {
     }
 
     pub fn timeout(&self) -> Duration {
-        self.line.job.failure_timeout
+        self.control_channel.job.failure_timeout
     }
 }

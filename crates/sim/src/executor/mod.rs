@@ -19,7 +19,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_net::Frame;
-use lockstep_protocol::{AttemptPlan, JobSetup, PeerHello, Progress, Rank, Resources, ToExecutor, Trouble};
+use lockstep_protocol::{
+    AttemptPlan, FailureReason, JobSetup, PeerHello, Progress, Rank, Resources, ToExecutor,
+};
 use lockstep_recovery::Member;
 
 use self::assignment::Assignment;
@@ -42,7 +44,7 @@ pub enum FromWorker {
 enum Error {
     Interrupted,
     Unavailable(String),
-    Trouble(Trouble),
+    FailureReason(FailureReason),
 }
 
 type Result<T> = std::result::Result<T, Error>;
@@ -50,7 +52,7 @@ type Result<T> = std::result::Result<T, Error>;
 type Event = lockstep_recovery::Event<Data>;
 
 /// What an executor's threads share.
-struct Line {
+struct ControlChannel {
     node: Rc<Node>,
     /// Its worker's.
     disk: Rc<Disk>,
@@ -64,7 +66,7 @@ struct Line {
     stale_links: RefCell<Vec<(Rank, End, Option<Frame>)>>,
 }
 
-impl Line {
+impl ControlChannel {
     /// Calls the state machine with the time. If a report is then urgent, the thread that sends it gets a turn.
     fn drive<T>(&self, call: impl FnOnce(&mut Member<Data>, Duration) -> T) -> T {
         let mut member = self.member.borrow_mut();
@@ -78,7 +80,7 @@ impl Line {
 }
 
 struct Listener {
-    line: Rc<Line>,
+    control_channel: Rc<ControlChannel>,
     worker: Socket<Progress, FromWorker>,
     current: Option<Rc<Assignment>>,
     /// The attempt that the computation has yet to turn to.
@@ -96,7 +98,7 @@ async fn serve(node: Rc<Node>, disk: Rc<Disk>, process: Rc<Process>, worker: Soc
     else {
         return process.kill();
     };
-    let line = Rc::new(Line {
+    let control_channel = Rc::new(ControlChannel {
         node,
         disk,
         process: process.clone(),
@@ -106,10 +108,10 @@ async fn serve(node: Rc<Node>, disk: Rc<Disk>, process: Rc<Process>, worker: Soc
         report_by: Cell::default(),
         stale_links: RefCell::default(),
     });
-    process.spawn(probe::watch(line.clone()));
+    process.spawn(probe::watch(control_channel.clone()));
     let next = Rc::default();
-    process.spawn(run_attempts(Executor::new(&line), Rc::clone(&next)));
-    let mut listener = Listener { line, worker, current: None, next, early_calls: Vec::new() };
+    process.spawn(run_attempts(Executor::new(&control_channel), Rc::clone(&next)));
+    let mut listener = Listener { control_channel, worker, current: None, next, early_calls: Vec::new() };
     until(|| listener.take_turn()).await;
     process.kill();
 }
@@ -121,32 +123,34 @@ async fn run_attempts(mut executor: Executor, next: Rc<Cell<Option<Rc<Assignment
 }
 
 async fn run_attempt(executor: &mut Executor, assignment: &Rc<Assignment>) {
-    let trouble = match executor.run(assignment).await {
+    let failure = match executor.run(assignment).await {
         Ok(()) | Err(Error::Interrupted) => return,
-        Err(Error::Trouble(trouble)) => trouble,
-        Err(Error::Unavailable(why)) => Trouble::Broken(why),
+        Err(Error::FailureReason(failure)) => failure,
+        Err(Error::Unavailable(why)) => FailureReason::Broken(why),
     };
-    assignment.line.process.trace(format_args!("gives up: {trouble:?}"));
-    assignment.tell(Event::GaveUp(trouble));
+    assignment.control_channel.process.trace(format_args!("gives up: {failure:?}"));
+    assignment.tell(Event::GaveUp(failure));
 }
 
 impl Listener {
-    /// Gives `Some` once the worker is gone.
+    /// Returns `Some` once the worker is gone.
     fn take_turn(&mut self) -> Option<()> {
-        let line = self.line.clone();
-        while let Some(received) = self.worker.receive(&line.process) {
+        let control_channel = self.control_channel.clone();
+        while let Some(received) = self.worker.receive(&control_channel.process) {
             let Received::Message(message) = received else { return Some(()) };
             self.heed(message);
         }
-        if line.member.borrow().is_report_urgent() || line.process.has_reached(line.report_by.get()) {
+        if control_channel.member.borrow().is_report_urgent()
+            || control_channel.process.has_reached(control_channel.report_by.get())
+        {
             let silent_peers = self.current.as_ref().and_then(|current| current.silent_peers());
-            self.worker.send(Progress { silent_peers, ..line.member.borrow_mut().take_report() });
+            self.worker.send(Progress { silent_peers, ..control_channel.member.borrow_mut().take_report() });
             // The real one repeats itself ten times a second, which would take most of a run's time.
-            let scenario = &line.process.world.scenario;
+            let scenario = &control_channel.process.world.scenario;
             let is_frequent = scenario.has_one_silence || scenario.has_bad_control_connections;
-            let pause = if is_frequent { REPORT_EVERY } else { line.job.failure_timeout / 5 };
-            line.report_by.set(line.process.now() + pause);
-            line.process.has_reached(line.report_by.get());
+            let pause = if is_frequent { REPORT_EVERY } else { control_channel.job.failure_timeout / 5 };
+            control_channel.report_by.set(control_channel.process.now() + pause);
+            control_channel.process.has_reached(control_channel.report_by.get());
         }
         None
     }
@@ -155,7 +159,7 @@ impl Listener {
         match message {
             FromWorker::Instruction(ToExecutor::Begin(plan, rank)) => self.begin(plan, rank),
             FromWorker::Instruction(ToExecutor::Orders(orders)) => {
-                self.line.member.borrow_mut().handle_orders(orders)
+                self.control_channel.member.borrow_mut().handle_orders(orders)
             }
             FromWorker::Call(hello, link) => self.early_calls.push((hello, link)),
             FromWorker::Instruction(_) => {}
@@ -164,23 +168,23 @@ impl Listener {
         for (hello, link) in self.early_calls.extract_if(.., |(it, _)| it.attempt <= current.plan.attempt) {
             current.accept(hello, link);
         }
-        if !self.line.member.borrow().is_live(current.plan.attempt) {
+        if !self.control_channel.member.borrow().is_live(current.plan.attempt) {
             current.abandon();
         }
     }
 
     fn begin(&mut self, plan: Arc<AttemptPlan>, rank: Rank) {
-        let line = &self.line;
-        if !line.member.borrow_mut().handle_begin(plan.clone(), rank) {
+        let control_channel = &self.control_channel;
+        if !control_channel.member.borrow_mut().handle_begin(plan.clone(), rank) {
             return;
         }
-        line.process.trace(format_args!("begins attempt {} at rank {rank}", plan.attempt));
-        crate::checks::attempt_begun(&line.process, line.job.key, &plan, rank);
+        control_channel.process.trace(format_args!("begins attempt {} at rank {rank}", plan.attempt));
+        crate::checks::attempt_begun(&control_channel.process, control_channel.job.key, &plan, rank);
         if let Some(older) = self.current.take() {
             older.abandon();
             older.retire_links();
         }
-        let assignment = Rc::new(Assignment::new(line.clone(), plan, rank));
+        let assignment = Rc::new(Assignment::new(control_channel.clone(), plan, rank));
         assignment.connect();
         self.next.set(Some(assignment.clone()));
         self.current = Some(assignment);

@@ -7,13 +7,13 @@ use crate::coverage::Seen;
 
 /// A holder whose scratch disk is full keeps only some of the copies.
 pub async fn copy(assignment: &Assignment, outgoing: Vec<Outgoing<Data>>) -> Result<Event> {
-    let (node, world) = (&assignment.line.node, &assignment.line.process.world);
+    let (node, world) = (&assignment.control_channel.node, &assignment.control_channel.process.world);
     world.see(if outgoing.is_empty() { Seen::CopyBegun } else { Seen::GraphCopyBegun });
     exchange(assignment, outgoing, || node.scratch_faults.get() == 0 || world.dice.one_in(2)).await
 }
 
 pub async fn transfer(assignment: &Assignment, outgoing: Vec<Outgoing<Data>>) -> Result<Event> {
-    assignment.line.process.world.see(Seen::TransferBegun);
+    assignment.control_channel.process.world.see(Seen::TransferBegun);
     exchange(assignment, outgoing, || true).await
 }
 
@@ -22,7 +22,7 @@ async fn exchange(
     outgoing: Vec<Outgoing<Data>>,
     has_room: impl Fn() -> bool,
 ) -> Result<Event> {
-    let world = &assignment.line.process.world;
+    let world = &assignment.control_channel.process.world;
     let sent = outgoing.into_iter().map(|Outgoing { item, to, source }| match source {
         Source::Survey => (to, item, Item::Survey),
         Source::Partition(partition) => (to, item, Item::Graph(partition)),

@@ -1,6 +1,6 @@
-//! Rounds of two legs, with a real [`Barrier`] accounting for every frame of each.
+//! Rounds of two hops, with a real [`Barrier`] accounting for every frame of each.
 //!
-//! The real mesh closes an attempt's links when the next begins, which is a first fence against sleepers.
+//! The real mesh closes an attempt's links when the next begins, which is a first fence against zombies.
 //! This one goes on reading them, and holds each stale frame back until the new attempt is in the same
 //! round. So the attempt number on a frame is all that keeps it out.
 
@@ -8,8 +8,8 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lockstep_net::{Arrival, Barrier, Frame, Header, Kind, Leg, Path};
-use lockstep_protocol::{Attempt, CoordinatorId, JobKey, Rank, Trouble};
+use lockstep_net::{Arrival, Barrier, Frame, Header, Hop, Kind, Path};
+use lockstep_protocol::{Attempt, CoordinatorId, FailureReason, JobKey, Rank};
 use lockstep_recovery::inventory::Inventory;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -21,7 +21,7 @@ use crate::coverage::Seen;
 struct Round<'a, M, N> {
     member: &'a Assignment,
     number: u32,
-    /// By leg, as are the notes that have come by it.
+    /// By hop, as are the notes that have come by it.
     barriers: [Barrier; 2],
     notes: [Vec<N>; 2],
     /// For this member, or to be passed on by it.
@@ -45,16 +45,16 @@ impl Assignment {
     ) -> Result<(Vec<M>, N)> {
         self.check()?;
         let number = self.rounds.replace(self.rounds.get() + 1);
-        let barrier = |leg| {
-            let peers = self.neighbours.iter().filter(|it| it.leg == leg).map(|it| it.rank);
+        let barrier = |hop| {
+            let peers = self.neighbours.iter().filter(|it| it.hop == hop).map(|it| it.rank);
             Barrier::new(self.plan.attempt, number, peers)
         };
-        let barriers = [Leg::Along, Leg::Across].map(barrier);
+        let barriers = [Hop::Along, Hop::Across].map(barrier);
         let mut round = Round { member: self, number, barriers, notes: Default::default(), held: messages };
         self.neighbours.iter().for_each(|it| it.is_read.set(true));
-        for leg in [Leg::Along, Leg::Across] {
-            round.run(leg, &destination, &note).await?;
-            note = round.notes[leg as usize].drain(..).fold(note, &merge);
+        for hop in [Hop::Along, Hop::Across] {
+            round.run(hop, &destination, &note).await?;
+            note = round.notes[hop as usize].drain(..).fold(note, &merge);
         }
         Ok((round.held, note))
     }
@@ -82,8 +82,8 @@ struct Exchange {
 impl Assignment {
     /// Returns all members' inventories, by rank.
     pub async fn all_gather(&self, inventory: Inventory) -> Result<Arc<[Inventory]>> {
-        let Exchanges(exchanges) = &self.line.process.world.exchanges;
-        let key = (self.line.job.key, self.plan.attempt, self.plan.author, self.rounds.get());
+        let Exchanges(exchanges) = &self.control_channel.process.world.exchanges;
+        let key = (self.control_channel.job.key, self.plan.attempt, self.plan.author, self.rounds.get());
         exchanges.borrow_mut().entry(key).or_default().given.insert(self.rank, inventory);
         self.barrier().await?;
         let mut exchanges = exchanges.borrow_mut();
@@ -95,44 +95,44 @@ impl Assignment {
 }
 
 impl<M: Plain, N: Plain> Round<'_, M, N> {
-    async fn run(&mut self, leg: Leg, destination: impl Fn(&M) -> Rank, note: &N) -> Result<()> {
+    async fn run(&mut self, hop: Hop, destination: impl Fn(&M) -> Rank, note: &N) -> Result<()> {
         let member = self.member;
-        let hop = |message: &M| member.routes.next_hop(member.rank, destination(message));
-        let mut leaving: Vec<_> = self.held.drain(..).map(|message| (hop(&message), message)).collect();
-        for to in member.in_turn().filter(|it| it.leg == leg) {
-            let barrier = &mut self.barriers[leg as usize];
+        let next_hop = |message: &M| member.routes.next_hop(member.rank, destination(message));
+        let mut leaving: Vec<_> = self.held.drain(..).map(|message| (next_hop(&message), message)).collect();
+        for to in member.in_turn().filter(|it| it.hop == hop) {
+            let barrier = &mut self.barriers[hop as usize];
             let batch: Vec<M> =
-                leaving.extract_if(.., |(hop, _)| *hop == to.rank).map(|(_, it)| it).collect();
+                leaving.extract_if(.., |(next_hop, _)| *next_hop == to.rank).map(|(_, it)| it).collect();
             if !batch.is_empty() {
                 send(member, to, barrier.data_for(to.rank, batch.len() as u64), &batch);
             }
             // A member may have links to several in another row, of whom one speaks for it.
-            let speaks = leg == Leg::Along || member.routes.relay(member.rank, to.rank) == member.rank;
+            let speaks = hop == Hop::Along || member.routes.relay(member.rank, to.rank) == member.rank;
             send(member, to, barrier.end_for(to.rank), &speaks.then_some(note));
         }
         self.held.extend(leaving.into_iter().map(|(_, message)| message));
         member.is_in_round.set(true);
-        let ended = member.wait_for(|| self.pump(leg).map(|is_over| is_over.then_some(())).transpose()).await;
+        let ended = member.wait_for(|| self.pump(hop).map(|is_over| is_over.then_some(())).transpose()).await;
         member.is_in_round.set(false);
         ended?
     }
 
     fn awaits(&self, peer: &Neighbour) -> bool {
-        self.barriers[peer.leg as usize].awaits(peer.rank)
+        self.barriers[peer.hop as usize].awaits(peer.rank)
     }
 
     fn take(&mut self, from: &Neighbour, Frame { header, payload, .. }: Frame) -> Result<()> {
-        match self.barriers[from.leg as usize].handle(from.rank, header).map_err(broken)? {
+        match self.barriers[from.hop as usize].handle(from.rank, header).map_err(broken)? {
             Arrival::Data => self.held.extend(decode::<Vec<M>>(&payload)?),
-            Arrival::Note => self.notes[from.leg as usize].extend(decode::<Option<N>>(&payload)?),
+            Arrival::Note => self.notes[from.hop as usize].extend(decode::<Option<N>>(&payload)?),
             Arrival::Discard => {}
         }
         Ok(())
     }
 
-    /// Returns whether `leg` has opened and all that was sent on it has left. The links of both legs are read in either.
-    fn pump(&mut self, leg: Leg) -> Result<bool> {
-        let (member, now) = (self.member, self.member.line.process.now());
+    /// Returns whether `hop` has opened and all that was sent on it has left. The links of both hops are read in either.
+    fn pump(&mut self, hop: Hop) -> Result<bool> {
+        let (member, now) = (self.member, self.member.control_channel.process.now());
         self.read_stale()?;
         member.read_links();
         for peer in &member.neighbours {
@@ -147,17 +147,17 @@ impl<M: Plain, N: Plain> Round<'_, M, N> {
             let (has_backlog, is_unreachable) =
                 peer.with_end(|end| (end.link.unsent_bytes() > 0, end.link.is_unreachable(now)));
             if is_unreachable && (has_backlog || peer.is_read.get()) {
-                return Err(Error::Trouble(Trouble::Unreachable(peer.rank)));
+                return Err(Error::FailureReason(FailureReason::Unreachable(peer.rank)));
             }
-            has_left &= !has_backlog || peer.leg != leg;
+            has_left &= !has_backlog || peer.hop != hop;
         }
-        Ok(has_left && self.barriers[leg as usize].is_open())
+        Ok(has_left && self.barriers[hop as usize].is_open())
     }
 
     fn read_stale(&mut self) -> Result<()> {
-        let (member, process, round) = (self.member, &self.member.line.process, self.number);
+        let (member, process, round) = (self.member, &self.member.control_channel.process, self.number);
         let mut outcome = Ok(());
-        member.line.stale_links.borrow_mut().retain_mut(|(from, end, next)| {
+        member.control_channel.stale_links.borrow_mut().retain_mut(|(from, end, next)| {
             while let Some(from) = member.neighbour(*from).filter(|it| outcome.is_ok() && self.awaits(it)) {
                 end.read(process.now());
                 *next = next.take().or_else(|| end.take(process.now()));
@@ -176,9 +176,9 @@ impl<M: Plain, N: Plain> Round<'_, M, N> {
 }
 
 fn send(member: &Assignment, to: &Neighbour, header: Header, content: &impl Serialize) {
-    let (process, world) = (&member.line.process, &member.line.process.world);
+    let (process, world) = (&member.control_channel.process, &member.control_channel.process.world);
     let mut copies = 1;
-    if header.kind == Kind::Data && member.line.node.garbles_a_frame.take() {
+    if header.kind == Kind::Data && member.control_channel.node.garbles_a_frame.take() {
         world.see(Seen::FrameGarbled);
         world.checks.garbled_at.borrow_mut().push(world.now());
         copies = world.dice.pick(&[0, 2]);
@@ -194,5 +194,5 @@ fn decode<T: DeserializeOwned>(payload: &[u8]) -> Result<T> {
 }
 
 fn broken(error: impl ToString) -> Error {
-    Error::Trouble(Trouble::Broken(error.to_string()))
+    Error::FailureReason(FailureReason::Broken(error.to_string()))
 }

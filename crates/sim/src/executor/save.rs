@@ -3,12 +3,12 @@
 use std::rc::Rc;
 
 use lockstep_control::io::StoreCall;
-use lockstep_protocol::{PartitionId, ResumeFrom, SavedFile, SegmentToRead, Trouble};
+use lockstep_protocol::{FailureReason, PartitionId, ResumeFrom, SavedFile, SegmentToRead};
 use lockstep_recovery::{Member, Need, Upload};
 use lockstep_store::Error as StoreError;
 
 use super::attempt::of_store;
-use super::{Assignment, Error, Event, Line, Result};
+use super::{Assignment, ControlChannel, Error, Event, Result};
 use crate::coverage::Seen;
 use crate::graph::{File, Graph, Vertex};
 use crate::world::storage;
@@ -20,14 +20,14 @@ pub async fn run_uploads(assignment: Rc<Assignment>, graph: Graph) {
         let event = upload(&assignment, path, &File { superstep: 0, vertices }).await.map(Event::GraphSaved);
         match event {
             Ok(event) => assignment.tell(event),
-            Err(Error::Trouble(trouble)) => return assignment.tell(Event::GaveUp(trouble)),
+            Err(Error::FailureReason(failure)) => return assignment.tell(Event::GaveUp(failure)),
             Err(_) => {}
         }
     }
 }
 
 async fn upload(assignment: &Assignment, path: String, file: &File) -> Result<SavedFile> {
-    let Line { process, resources, .. } = &*assignment.line;
+    let ControlChannel { process, resources, .. } = &*assignment.control_channel;
     let put = async || {
         let call = StoreCall::Put(file.encode().into());
         storage::call(process, &resources.store_url, &path, call).await.map_err(of_store)
@@ -36,7 +36,7 @@ async fn upload(assignment: &Assignment, path: String, file: &File) -> Result<Sa
     Ok(SavedFile { path, partitions: file.partitions(), bytes: 1 })
 }
 
-/// Gives those of the `missing` partitions that are saved and sound.
+/// Returns those of the `missing` partitions that are saved and sound.
 pub async fn read_graph(
     assignment: &Assignment,
     missing: &[PartitionId],
@@ -48,7 +48,7 @@ pub async fn read_graph(
             Some(file) => {
                 found.extend(file.vertices.iter().map(|it| it.id).filter(|id| missing.contains(id)))
             }
-            None => assignment.line.process.world.see(Seen::DamagedGraphRead),
+            None => assignment.control_channel.process.world.see(Seen::DamagedGraphRead),
         }
     }
     Ok(found)
@@ -59,7 +59,7 @@ pub async fn fetch(
     assignment: &Assignment,
     ResumeFrom { checkpoint, segments }: &ResumeFrom,
 ) -> Result<File> {
-    let Line { process, disk, .. } = &*assignment.line;
+    let ControlChannel { process, disk, .. } = &*assignment.control_channel;
     let (mut vertices, mut stored) = (Vec::new(), Vec::new());
     for SegmentToRead { rank, partitions, sources } in segments {
         let content = disk.fetch(process, checkpoint.segment(*rank), sources).await;
@@ -68,14 +68,16 @@ pub async fn fetch(
             (Some(content), _) => vertices.extend(&content.vertices),
             (None, Some(path)) => stored.push(SavedFile { path, partitions: partitions.clone(), bytes: 1 }),
             (None, None) => {
-                return Err(Error::Trouble(Trouble::SegmentUnreadable(format!(
+                return Err(Error::FailureReason(FailureReason::SegmentUnreadable(format!(
                     "no source has segment {rank}"
                 ))));
             }
         }
     }
     process.world.see(if stored.is_empty() { Seen::RestoredFromMemory } else { Seen::RestoredFromStore });
-    let damaged = || Error::Trouble(Trouble::CheckpointDamaged("a file is missing or truncated".to_owned()));
+    let damaged = || {
+        Error::FailureReason(FailureReason::CheckpointDamaged("a file is missing or truncated".to_owned()))
+    };
     for file in read(assignment, &stored).await? {
         vertices.extend(file.ok_or_else(damaged)?.vertices);
     }
@@ -88,7 +90,7 @@ pub async fn fetch(
 
 /// A damaged file gives `None`.
 async fn read(assignment: &Assignment, files: &[SavedFile]) -> Result<Vec<Option<File>>> {
-    let Line { process, resources, .. } = &*assignment.line;
+    let ControlChannel { process, resources, .. } = &*assignment.control_channel;
     if files.is_empty() {
         return Ok(Vec::new());
     }

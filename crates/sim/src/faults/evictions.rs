@@ -26,12 +26,12 @@ impl Saboteur {
         world.await_seeing(&self.process, Seen::PeerCheckpointShown, seconds(60)).await;
         let (members, mut keepers) = (world.checks.members(), self.workers().to_vec());
         keepers.sort_by_key(|it| !members.contains(&it.name));
-        let sleepers =
+        let zombies =
             Vec::from_iter(keepers[..3].iter().flat_map(|it| [it.process(), it.executor()]).flatten());
         world.see(Seen::WorkerPaused);
-        sleepers.iter().for_each(|process| process.pause());
+        zombies.iter().for_each(|process| process.pause());
         world.await_seeing(&self.process, Seen::InputRead, seconds(90)).await;
-        sleepers.iter().for_each(|process| process.resume());
+        zombies.iter().for_each(|process| process.resume());
         if !world.checks.members().is_empty() {
             self.kill(vec![self.some_members(1)[0].clone()]).await;
         }

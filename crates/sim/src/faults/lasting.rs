@@ -14,7 +14,7 @@ impl Saboteur {
     /// Freezes a node and starts another in its place. It wakes at some point in the next job's life.
     pub(super) async fn sleep_into_next_job(&self) {
         let (world, dice) = (self.world(), self.dice());
-        // Writes that land late give a sleeper more to find.
+        // Writes that land late give a zombie more to find.
         if dice.one_in(4) {
             let saboteur = self.clone();
             self.process.spawn(async move { saboteur.afflict_outputs().await });
@@ -39,7 +39,7 @@ impl Saboteur {
 
     async fn freeze_until_next_job(&self, victim: &Rc<Node>) {
         let (world, dice) = (self.world(), self.dice());
-        let sleepers = victim.freeze();
+        let zombies = victim.freeze();
         victim.start_at_new_port();
         if world.times_seen(Seen::OutputEmptied) == 0 {
             world.await_seeing(&self.process, Seen::OutputEmptied, seconds(120)).await;
@@ -48,9 +48,9 @@ impl Saboteur {
             await_moment(&self.process).await;
         }
         world.see(Seen::WokeIntoNextJob);
-        sleepers.iter().for_each(|process| process.resume());
+        zombies.iter().for_each(|process| process.resume());
         self.process.sleep(2 * world.scenario.failure_timeout).await;
-        sleepers.iter().for_each(|process| process.kill());
+        zombies.iter().for_each(|process| process.kill());
     }
 
     async fn afflict_outputs(&self) {

@@ -83,7 +83,7 @@ impl Saboteur {
             | Theme::Unled
             | Theme::Restore => (0, 0),
             Theme::Peers => (dice.among(1..=2), 3),
-            Theme::Sleeper => (dice.among(0..=1), 2),
+            Theme::Zombie => (dice.among(0..=1), 2),
             Theme::Faults if world.scenario.starves_jobs => (0, 0),
             Theme::Faults => (dice.among(1..=4), 3),
         };
@@ -106,7 +106,7 @@ impl Saboteur {
             self.process.spawn(self.clone().lose_parts());
         }
         match world.scenario.theme {
-            Theme::Sleeper => self.sleep_into_next_job().await,
+            Theme::Zombie => self.sleep_into_next_job().await,
             Theme::Rift => self.open_rift().await,
             Theme::Divide => self.divide_coordinators().await,
             Theme::Disks => self.lose_disks().await,

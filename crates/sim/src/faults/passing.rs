@@ -70,10 +70,10 @@ impl Saboteur {
         self.world().see(if is_coordinator { Seen::CoordinatorPaused } else { Seen::WorkerPaused });
         let both = [victim.process(), victim.executor()];
         let which = if is_coordinator { 0..1 } else { self.dice().pick(&[0..2, 0..2, 0..1, 1..2]) };
-        let sleepers: Vec<&Rc<Process>> = both[which].iter().flatten().collect();
-        sleepers.iter().for_each(|process| process.pause());
+        let zombies: Vec<&Rc<Process>> = both[which].iter().flatten().collect();
+        zombies.iter().for_each(|process| process.pause());
         self.process.sleep(self.duration()).await;
-        sleepers.iter().for_each(|process| process.resume());
+        zombies.iter().for_each(|process| process.resume());
     }
 
     async fn partition(&self) {

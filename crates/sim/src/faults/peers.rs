@@ -47,7 +47,7 @@ impl Saboteur {
             }
             9..=10 => self.damage_copies().await,
             11 => self.fill_scratch_for_a_while().await,
-            12 => self.bring_back_sleepers().await,
+            12 => self.bring_back_zombies().await,
             13 => self.interrupt_uploads().await,
             14 => self.replace_leaders().await,
             15..=16 => self.kill_in_turn().await,
@@ -142,11 +142,10 @@ impl Saboteur {
 
     /// Some workers sleep until the job has gone on without them. They wake with their old snapshots and copies
     /// just as all the others die.
-    async fn bring_back_sleepers(&self) {
-        let (sleepers, others): (Vec<_>, Vec<_>) =
+    async fn bring_back_zombies(&self) {
+        let (zombies, others): (Vec<_>, Vec<_>) =
             self.workers().iter().cloned().partition(|_| self.dice().one_in(2));
-        let processes =
-            Vec::from_iter(sleepers.iter().flat_map(|it| [it.process(), it.executor()]).flatten());
+        let processes = Vec::from_iter(zombies.iter().flat_map(|it| [it.process(), it.executor()]).flatten());
         self.world().see(Seen::WorkerPaused);
         processes.iter().for_each(|process| process.pause());
         self.world().await_seeing(&self.process, Seen::Rollback, seconds(10)).await;

@@ -10,12 +10,14 @@ impl Saboteur {
     pub(super) async fn starve_jobs(&self) {
         let (world, dice, timeout) = (self.world(), self.dice(), self.world().scenario.failure_timeout);
         let deadline = world.now() + seconds(30);
-        while world.checks.teams_with_copies().len() < world.scenario.jobs.len() && world.now() < deadline {
+        while world.checks.worker_sets_with_copies().len() < world.scenario.jobs.len()
+            && world.now() < deadline
+        {
             self.process.sleep(millis(100)).await;
         }
         self.process.sleep(dice.at_any_scale(seconds(4))).await;
-        let teams = world.checks.teams_with_copies();
-        let victims = self.workers_on(&Vec::from_iter(teams.iter().map(|hosts| dice.pick(hosts))));
+        let worker_sets = world.checks.worker_sets_with_copies();
+        let victims = self.workers_on(&Vec::from_iter(worker_sets.iter().map(|hosts| dice.pick(hosts))));
         world.see(Seen::WorkerKilled);
         victims.iter().for_each(|victim| victim.kill());
         if world.scenario.has_exodus {

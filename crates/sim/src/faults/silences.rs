@@ -35,10 +35,10 @@ impl Saboteur {
             // The second pause would be too long if the first had not come before it.
             _ => {
                 for length in [millis(850), millis(1500)] {
-                    let sleepers = Vec::from_iter(victim.process().into_iter().chain(victim.executor()));
-                    sleepers.iter().for_each(|sleeper| sleeper.pause());
+                    let zombies = Vec::from_iter(victim.process().into_iter().chain(victim.executor()));
+                    zombies.iter().for_each(|zombie| zombie.pause());
                     self.process.sleep(length).await;
-                    sleepers.iter().for_each(|sleeper| sleeper.resume());
+                    zombies.iter().for_each(|zombie| zombie.resume());
                     self.process.sleep(seconds(1)).await;
                 }
             }

@@ -82,10 +82,10 @@ impl Saboteur {
                 Loss::KeepersKilled => victim.kill(),
                 Loss::Frozen => {
                     world.see(Seen::WorkerPaused);
-                    let (sleepers, process) = (victim.freeze(), self.process.clone());
+                    let (zombies, process) = (victim.freeze(), self.process.clone());
                     self.process.spawn(async move {
                         process.sleep(seconds(30)).await;
-                        sleepers.iter().for_each(|sleeper| sleeper.resume());
+                        zombies.iter().for_each(|zombie| zombie.resume());
                     });
                 }
                 // It still reaches the coordinator, so only its neighbours' word tells against it.

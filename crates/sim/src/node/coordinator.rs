@@ -13,7 +13,7 @@ use super::{Answers, Clock, Node, Notice};
 use crate::world::network::{Listener, Received, Socket};
 use crate::world::{Process, until};
 
-struct Driver {
+struct CoordinatorDriver {
     machine: Coordinator,
     process: Rc<Process>,
     clock: Clock,
@@ -48,7 +48,7 @@ pub fn start(node: &Node, process: &Rc<Process>, address: String) {
         store_id: Default::default(),
         unix_time_at_zero: Default::default(),
     };
-    let mut driver = Driver {
+    let mut driver = CoordinatorDriver {
         machine: Coordinator::new(config, world.dice.seed(), clock.now()),
         process: process.clone(),
         clock,
@@ -66,7 +66,7 @@ pub fn start(node: &Node, process: &Rc<Process>, address: String) {
     }));
 }
 
-impl Driver {
+impl CoordinatorDriver {
     fn hand_over_events(&mut self) {
         let (now, process) = (self.clock.now(), &self.process);
         if self.notice.take(&self.process) {

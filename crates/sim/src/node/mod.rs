@@ -137,7 +137,7 @@ impl Node {
         });
     }
 
-    /// Gives the process that it went to.
+    /// Returns the process that it went to.
     pub fn give_notice(&self) -> Option<Rc<Process>> {
         self.notice.borrow().is_pending.set(true);
         self.process().inspect(|process| {

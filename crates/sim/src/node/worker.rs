@@ -21,7 +21,7 @@ use crate::scenario::ZONES;
 use crate::world::network::{Listener, Received, Socket, socket_pair};
 use crate::world::{Process, until};
 
-struct Driver {
+struct WorkerDriver {
     machine: Worker,
     node: Rc<Node>,
     process: Rc<Process>,
@@ -40,10 +40,10 @@ struct Driver {
     /// Those whose greeting has yet to come.
     callers: Vec<PeerSocket>,
     coordinators: BTreeMap<ConnectionId, Socket<ToCoordinator, FromCoordinator>>,
-    executors: BTreeMap<ExecutorId, Executor>,
+    executors: BTreeMap<ExecutorId, ExecutorHandle>,
 }
 
-struct Executor {
+struct ExecutorHandle {
     process: Rc<Process>,
     channel: Socket<FromWorker, Progress>,
 }
@@ -72,7 +72,7 @@ pub fn start(node: &Rc<Node>, disk: Rc<Disk>, address: String, memory_bytes: u64
         build,
         only_job,
     };
-    let mut driver = Driver {
+    let mut driver = WorkerDriver {
         machine: Worker::new(config, world.dice.seed(), clock.now()),
         node: node.clone(),
         process: process.clone(),
@@ -97,7 +97,7 @@ pub fn start(node: &Rc<Node>, disk: Rc<Disk>, address: String, memory_bytes: u64
     }));
 }
 
-impl Driver {
+impl WorkerDriver {
     fn hand_over_events(&mut self) {
         let now = self.clock.now();
         let mut handle = |event| self.machine.handle(now, event);
@@ -239,7 +239,7 @@ impl Driver {
         let (channel, to_worker) = socket_pair(world, host, host);
         executor::start(&self.node, &self.disk, &process, to_worker);
         self.node.executor.replace(Some(process.clone()));
-        self.executors.insert(id, Executor { process, channel });
+        self.executors.insert(id, ExecutorHandle { process, channel });
         self.process.wake();
     }
 

@@ -141,9 +141,9 @@ impl World {
         }
     }
 
-    /// Waits for the next time that `event` is seen, or for `patience` at most.
-    pub async fn await_seeing(&self, process: &Process, event: Seen, patience: Duration) {
-        let (before, deadline) = (self.times_seen(event), process.now() + patience);
+    /// Waits for the next time that `event` is seen, or for `timeout` at most.
+    pub async fn await_seeing(&self, process: &Process, event: Seen, timeout: Duration) {
+        let (before, deadline) = (self.times_seen(event), process.now() + timeout);
         self.watchers.borrow_mut().push((event, process.alarm.clone()));
         until(|| (self.times_seen(event) > before || process.has_reached(deadline)).then_some(())).await;
     }

@@ -164,9 +164,9 @@ impl<Out, In> Socket<Out, In> {
         None
     }
 
-    /// The next message, unless the connection closes or `patience` runs out first.
-    pub async fn next(&self, reader: &Process, patience: Duration) -> Option<In> {
-        let deadline = reader.now() + patience;
+    /// The next message, unless the connection closes or `timeout` runs out first.
+    pub async fn next(&self, reader: &Process, timeout: Duration) -> Option<In> {
+        let deadline = reader.now() + timeout;
         super::until(|| match self.receive(reader) {
             Some(Received::Message(message)) => Some(Some(message)),
             Some(Received::Closed) => Some(None),

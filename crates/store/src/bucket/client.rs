@@ -16,7 +16,7 @@ use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use parking_lot::Mutex;
 
 use super::azure;
-use super::manners::{Manners, RETRY_LIMIT};
+use super::middleware::{Middleware, RETRY_LIMIT};
 use crate::url::Provider;
 
 /// A bucket's URL, and the settings that override the environment.
@@ -32,7 +32,7 @@ pub(super) struct Client {
     pub s3: Option<AmazonS3>,
     /// These are set if the provider is Azure.
     pub azure_credentials: Option<AzureCredentialProvider>,
-    pub manners: Manners,
+    pub middleware: Middleware,
     /// Whether its session token is from the environment.
     pub has_fixed_token: bool,
 }
@@ -66,7 +66,7 @@ fn build(
     // Enough to step over a stale connection or a stray 500. Outages are the caller's to ride out.
     let retry = RetryConfig { max_retries: 2, retry_timeout: RETRY_LIMIT, ..Default::default() };
 
-    let (manners, mut s3, mut azure_credentials) = (Manners::new(provider), None, None);
+    let (middleware, mut s3, mut azure_credentials) = (Middleware::new(provider), None, None);
     let (api, pages) = match provider {
         Provider::Amazon => {
             let builder = AmazonS3Builder::new().with_client_options(options).with_retry(retry);
@@ -74,14 +74,15 @@ fn build(
             // One request. The library's other way, a multipart copy, reads the source in one request and
             // commits in another, so a process that slept between them could publish a deleted source.
             let one_request = S3CopyIfNotExists::Header("if-none-match".to_owned(), "*".to_owned());
-            let builder = builder.with_copy_if_not_exists(one_request).with_http_connector(manners.clone());
+            let builder =
+                builder.with_copy_if_not_exists(one_request).with_http_connector(middleware.clone());
             in_both_roles(s3.insert(builder.with_url(bucket_url).build()?).clone())
         }
         Provider::Google => {
             let builder =
                 GoogleCloudStorageBuilder::from_env().with_client_options(options).with_retry(retry);
             let builder = configure(builder, "GOOGLE_", overrides, GoogleCloudStorageBuilder::with_config)?;
-            in_both_roles(builder.with_http_connector(manners.clone()).with_url(bucket_url).build()?)
+            in_both_roles(builder.with_http_connector(middleware.clone()).with_url(bucket_url).build()?)
         }
         Provider::Azure => {
             let builder = MicrosoftAzureBuilder::from_env().with_client_options(options).with_retry(retry);
@@ -95,14 +96,14 @@ fn build(
                         .to_owned(),
                 ));
             }
-            let client = builder.with_http_connector(manners.clone()).with_url(bucket_url).build()?;
+            let client = builder.with_http_connector(middleware.clone()).with_url(bucket_url).build()?;
             azure_credentials = Some(client.credentials().clone());
             in_both_roles(client)
         }
     };
     let has_fixed_token =
         settings(overrides).any(|(name, _)| name == "AWS_SESSION_TOKEN" || name == "AWS_TOKEN");
-    Ok(Client { api, pages, s3, azure_credentials, manners, has_fixed_token })
+    Ok(Client { api, pages, s3, azure_credentials, middleware, has_fixed_token })
 }
 
 fn in_both_roles(

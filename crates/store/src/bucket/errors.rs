@@ -8,7 +8,7 @@ use std::iter::successors;
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::{Error as Cause, RetryError};
 
-use super::manners::NoCredentials;
+use super::middleware::NoCredentials;
 use crate::{Error, Result, mask_credentials};
 
 pub(super) const LIST: &str = "list";
@@ -40,7 +40,7 @@ const PASSING: [&str; 17] = [
 const FULL: [&str; 3] = ["QuotaExceeded", "XMinioAdminBucketQuotaExceeded", "XMinioStorageFull"];
 const EXPIRED: [&str; 2] = ["ExpiredToken", "TokenRefreshRequired"];
 const NO_BUCKET: [&str; 2] = ["NoSuchBucket", "ContainerNotFound"];
-/// The codes of a 403 that credentials can mend. Any other, such as that of an archived object, speaks for itself.
+/// The codes of a 403 that credentials can fix. Any other, such as that of an archived object, speaks for itself.
 const UNAUTHORISED: [&str; 11] = [
     "AccessDenied",
     "AuthenticationFailed",

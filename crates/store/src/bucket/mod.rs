@@ -7,7 +7,7 @@ mod azure;
 mod client;
 mod erasure;
 mod errors;
-mod manners;
+mod middleware;
 mod odd_keys;
 mod pending;
 mod prefix_listing;

@@ -30,7 +30,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::errors::{WRITE, ignore_absence};
-use super::manners::completing_only_if_absent;
+use super::middleware::completing_only_if_absent;
 use super::remote::{Remote, Work, new_write_id, with_write_id, write_id};
 use super::upload_listing;
 use crate::backend::Existing;
@@ -79,7 +79,7 @@ impl Record {
         Ok(uploads.iter().any(|upload| upload.upload_id == self.upload_id))
     }
 
-    /// Gives whether the object at `target` is this upload's, or `None` if there is no object.
+    /// Returns whether the object at `target` is this upload's, or `None` if there is no object.
     async fn is_published(&self, target: &Remote) -> Result<Option<bool>> {
         match target.head().await {
             Err(Error::NotFound(_)) => Ok(None),
@@ -96,7 +96,7 @@ pub(crate) fn is_record(path: &str) -> bool {
     path.rsplit('/').nth(1) == Some(RECORDS)
 }
 
-/// Gives the write id that the upload whose record is at `place` will have.
+/// Returns the write id that the upload whose record is at `place` will have.
 pub(super) async fn origin(place: &Remote) -> Result<String> {
     Ok(Record::read(place).await?.write_id)
 }
@@ -113,7 +113,7 @@ pub(super) struct PendingUpload {
 }
 
 impl PendingUpload {
-    /// Gives the upload with the path that its record will have, or `None` if this server needs a copy instead.
+    /// Returns the upload with the path that its record will have, or `None` if this server needs a copy instead.
     pub async fn begin(
         remote_at: impl Fn(&str) -> Result<Remote>,
         folder: &str,

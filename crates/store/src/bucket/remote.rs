@@ -84,11 +84,11 @@ impl Remote {
     /// A proxy that has lost its server finds no object either. So a 404 that may be a proxy's counts only if the
     /// same comes again after a listing, which such a proxy fails.
     pub async fn read(&self, options: GetOptions) -> Result<GetResult> {
-        let (api, manners) = (&self.client.api, &self.client.manners);
+        let (api, middleware) = (&self.client.api, &self.client.middleware);
         let try_once = || self.ask(errors::READ, api.get_opts(&self.key, options.clone()));
-        let doubts_before = manners.doubtful_absences();
+        let doubts_before = middleware.doubtful_absences();
         match try_once().await {
-            Err(Error::NotFound(_)) if manners.doubtful_absences() != doubts_before => {
+            Err(Error::NotFound(_)) if middleware.doubtful_absences() != doubts_before => {
                 match self.ask(errors::LIST, api.list(Some(&self.key)).try_next()).await {
                     Err(error) if matches!(error.clone().after_contact(), Error::Unavailable(_)) => {
                         Err(error)
@@ -180,7 +180,7 @@ impl Remote {
 
     async fn until_server_is_silent(&self) {
         let began = Instant::now();
-        let silence = || began.max(self.client.manners.last_reply()).elapsed();
+        let silence = || began.max(self.client.middleware.last_reply()).elapsed();
         while silence() < SILENCE_LIMIT {
             sleep(PROBE_INTERVAL).await;
             if silence() >= PROBE_INTERVAL {

@@ -74,7 +74,7 @@ impl BucketUpload {
     }
 
     /// A server that restarted, or that completed the upload and lost its reply, no longer knows the
-    /// upload. Writing the object again mends both.
+    /// upload. Writing the object again fixes both.
     fn forgotten_upload_may_pass(&self, error: Error) -> Error {
         match error {
             Error::NotFound(_) => {

@@ -65,7 +65,7 @@ impl Walk<'_, '_> {
         Ok(self.look_at(folder)?.filter(Metadata::is_dir).as_ref().map(identity))
     }
 
-    /// Walks a directory until whatever it misses there has been deleted. Gives false if the directory has vanished itself.
+    /// Walks a directory until whatever it misses there has been deleted. Returns false if the directory has vanished itself.
     fn descend(&mut self, folder: &str, mut known_as: Identity) -> Result<bool> {
         let kept = self.objects.len();
         for _ in 0..MOST_WALKS {
@@ -90,7 +90,7 @@ impl Walk<'_, '_> {
         )))
     }
 
-    /// Gives the paths that vanished before they were described, or `None` if the directory did before it was read.
+    /// Returns the paths that vanished before they were described, or `None` if the directory did before it was read.
     fn visit(&mut self, folder: &str) -> Result<Option<Vec<String>>> {
         let Some(names) = names_in(Path::new(&join(self.root, folder)))? else { return Ok(None) };
         let mut missed = Vec::new();
@@ -135,7 +135,7 @@ impl Walk<'_, '_> {
     }
 }
 
-/// Gives `None` if there is no such directory.
+/// Returns `None` if there is no such directory.
 fn entries_in(directory: &Path, most: usize) -> Result<Option<Vec<DirEntry>>> {
     match fs::read_dir(directory).and_then(|entries| entries.take(most).collect()) {
         Ok(entries) => Ok(Some(entries)),

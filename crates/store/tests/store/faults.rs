@@ -37,14 +37,14 @@ fn publish_with_a_pause(content: &'static str, meanwhile: impl FnOnce(&Store)) -
     let Proxied { proxy, store, direct } = proxied_bucket();
     direct.put("staged", content.into()).unwrap();
     proxy.hold_requests(is_put);
-    let sleeper = thread::spawn(move || store.publish("staged", "out"));
+    let zombie = thread::spawn(move || store.publish("staged", "out"));
     while !proxy.requests().iter().any(|line| is_put(line)) {
-        assert!(!sleeper.is_finished(), "the copy was never sent");
+        assert!(!zombie.is_finished(), "the copy was never sent");
         thread::sleep(Duration::from_millis(1));
     }
     meanwhile(&direct);
     proxy.heal();
-    (sleeper.join().unwrap().unwrap_err(), direct)
+    (zombie.join().unwrap().unwrap_err(), direct)
 }
 
 #[test]

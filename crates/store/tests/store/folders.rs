@@ -55,9 +55,9 @@ fn a_write_that_runs_out_of_room_fails_and_leaves_no_file() {
 #[test]
 fn deleting_a_folder_takes_unfinished_files_and_directories_too() {
     let (folder, store) = folder();
-    let sleeper = store.writer("staging/attempt-1/part").unwrap();
+    let zombie = store.writer("staging/attempt-1/part").unwrap();
     store.delete_folder("staging/attempt-1").unwrap();
-    assert_fails!(sleeper.finish(), Unavailable);
+    assert_fails!(zombie.finish(), Unavailable);
     store.remove_folder_if_empty("staging").unwrap();
     assert!(names_in(folder.path()).is_empty());
 }

@@ -40,11 +40,11 @@ fn a_deletion_that_reaches_the_bucket_late_spares_the_part_that_has_been_publish
     proxy.hold_requests(move |line| {
         line.starts_with("DELETE") && line.contains("/out/part") && sender.send(()).is_ok()
     });
-    let sleeper = thread::spawn(move || store.unpublish("staging/7/eraser", "out/part"));
+    let zombie = thread::spawn(move || store.unpublish("staging/7/eraser", "out/part"));
     held.recv().unwrap();
     direct.put("out/part", "part".into()).unwrap();
     proxy.heal();
-    assert_fails!(sleeper.join().unwrap(), AlreadyExists);
+    assert_fails!(zombie.join().unwrap(), AlreadyExists);
     assert_eq!(direct.get("out/part").unwrap(), "part");
 }
 

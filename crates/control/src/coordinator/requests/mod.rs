@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{Finding, JobHistory, JobId, JobState, Reply, Request};
 use lockstep_store::Error;
-use submission::Ruling;
+use submission::SubmissionDecision;
 pub(super) use view::View;
 
 use crate::action::{Outbox, reply};
@@ -27,7 +27,7 @@ use crate::{ConnectionId, Tick, fingerprint};
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How long an answer waits for proof that we lead, before it goes out as in doubt.
-const PROOF_PATIENCE: Duration = Duration::from_secs(1);
+const PROOF_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct Requests {
     io: Io,
@@ -38,7 +38,7 @@ struct Caller {
     request: Request,
     needs_proof: bool,
     since: Tick,
-    vetting: Option<submission::Vetting>,
+    validation: Option<submission::Validation>,
     recalling: Option<Task<Result<JobHistory, Error>>>,
     checking: Option<Task<Finding>>,
     ticket: Option<Ticket>,
@@ -56,7 +56,7 @@ impl Requests {
                 request,
                 needs_proof,
                 since: self.io.now(),
-                vetting: None,
+                validation: None,
                 recalling: None,
                 checking: None,
                 ticket: None,
@@ -80,16 +80,16 @@ impl Requests {
         })
     }
 
-    /// Gives one submission at most, so that each is judged with all before it in the ledger.
+    /// Returns one submission at most, so that each is judged with all before it in the ledger.
     pub fn step(&mut self, view: &View, log: &mut Log, outbox: &mut Outbox) -> Option<Entry> {
         let mut submission = None;
         self.callers.retain(|connection, caller| {
             let answer = match caller.rule(&self.io, view, log) {
-                Ruling::Wait => None,
-                Ruling::Tell(answer) if caller.needs_proof => caller.prove(&self.io, log, answer),
-                Ruling::Tell(answer) => Some(answer),
-                Ruling::TellIfStillLeading(answer) => caller.is_confirmed(log).then_some(answer),
-                Ruling::Log(entry) => {
+                SubmissionDecision::Wait => None,
+                SubmissionDecision::Tell(answer) if caller.needs_proof => caller.prove(&self.io, log, answer),
+                SubmissionDecision::Tell(answer) => Some(answer),
+                SubmissionDecision::TellIfStillLeading(answer) => caller.is_confirmed(log).then_some(answer),
+                SubmissionDecision::Log(entry) => {
                     submission.get_or_insert(entry);
                     None
                 }
@@ -108,9 +108,8 @@ fn with_doubt_told(mut answer: Reply) -> Reply {
         Reply::Cluster { status, in_doubt: true } => &mut status.jobs[..],
         _ => &mut [],
     };
-    let troubled =
-        statuses.iter_mut().filter(|it| matches!(it.state, JobState::Paused | JobState::Recovering));
-    for reason in troubled.filter_map(|status| status.reason.as_mut()) {
+    let failed = statuses.iter_mut().filter(|it| matches!(it.state, JobState::Paused | JobState::Recovering));
+    for reason in failed.filter_map(|status| status.reason.as_mut()) {
         reason.push_str(
             "; this may be out of date, since the coordinator cannot see in the store that it still leads",
         );
@@ -139,10 +138,10 @@ impl Caller {
         }
         // A leader that is in doubt already waits too: it may just have woken, with the store at hand.
         *in_doubt = true;
-        io.has_reached(self.since + PROOF_PATIENCE).then_some(answer)
+        io.has_reached(self.since + PROOF_TIMEOUT).then_some(answer)
     }
 
-    fn rule(&mut self, io: &Io, view: &View, log: &Log) -> Ruling {
+    fn rule(&mut self, io: &Io, view: &View, log: &Log) -> SubmissionDecision {
         let ledger = log.ledger();
         let id = match &self.request {
             Request::Submit(id, spec, submitter, input) => {
@@ -150,19 +149,19 @@ impl Caller {
                     Some(record)
                         if record.submission == submitter.key && submission::awaits_pin(view, record) =>
                     {
-                        Ruling::Wait
+                        SubmissionDecision::Wait
                     }
                     Some(record) if !submission::is_retry(record, *submitter) => {
-                        Ruling::Tell(submission::rule_again(view, record, spec, submitter.key))
+                        SubmissionDecision::Tell(submission::rule_again(view, record, spec, submitter.key))
                     }
-                    Some(record) if record.stage != Stage::Ended => Ruling::Wait,
+                    Some(record) if record.stage != Stage::Ended => SubmissionDecision::Wait,
                     _ => submission::rule(
                         io,
                         view,
                         ledger,
                         (id, spec, *submitter, input),
                         self.since,
-                        &mut self.vetting,
+                        &mut self.validation,
                     ),
                 };
             }
@@ -170,10 +169,10 @@ impl Caller {
             Request::Obstacle => {
                 let unpinned = || view.job(ledger.open_records().find(|it| it.awaits_pin())?).reason;
                 let listing = || unpinned().map(|why| format!("listing the input of a new job: {why}"));
-                return Ruling::Tell(Reply::Obstacle(log.obstacle().or_else(listing)));
+                return SubmissionDecision::Tell(Reply::Obstacle(log.obstacle().or_else(listing)));
             }
             Request::Cluster => {
-                return Ruling::Tell(Reply::Cluster {
+                return SubmissionDecision::Tell(Reply::Cluster {
                     status: view.cluster(ledger),
                     in_doubt: view.in_doubt,
                 });
@@ -186,11 +185,13 @@ impl Caller {
             | Request::CheckOutput(id)
             | Request::CheckInput(id) => id,
         };
-        let Some(record) = ledger.jobs.get(id) else { return Ruling::TellIfStillLeading(Reply::NoSuchJob) };
+        let Some(record) = ledger.jobs.get(id) else {
+            return SubmissionDecision::TellIfStillLeading(Reply::NoSuchJob);
+        };
         if record.is_held
             && let Some(entry) = held::entry_for(&self.request, record, view.config.unix_seconds(io))
         {
-            return Ruling::Log(entry);
+            return SubmissionDecision::Log(entry);
         }
         let is_open = record.stage != Stage::Ended;
         let is_stuck = || view.jobs.iter().any(|job| job.id() == id && job.is_stuck());
@@ -204,12 +205,14 @@ impl Caller {
             Request::CheckOutput(_) => self.rule_check(|| fingerprint::check_output(io, record)),
             Request::CheckInput(_) => self.rule_check(|| fingerprint::check_input(io, record)),
             // The Python package looks for "its output is committed", and then waits for the job's end.
-            Request::Cancel(_) if is_too_late() => {
-                Ruling::Tell(Reply::Refused(format!("job {id} cannot be cancelled: its output is committed")))
+            Request::Cancel(_) if is_too_late() => SubmissionDecision::Tell(Reply::Refused(format!(
+                "job {id} cannot be cancelled: its output is committed"
+            ))),
+            Request::Cancel(_) if is_open => SubmissionDecision::Wait,
+            Request::Watch(_) if is_open && !io.has_reached(self.since + WATCH_INTERVAL) => {
+                SubmissionDecision::Wait
             }
-            Request::Cancel(_) if is_open => Ruling::Wait,
-            Request::Watch(_) if is_open && !io.has_reached(self.since + WATCH_INTERVAL) => Ruling::Wait,
-            _ => Ruling::Tell(Reply::Job {
+            _ => SubmissionDecision::Tell(Reply::Job {
                 status: Box::new(view.job(record)),
                 in_doubt: view.in_doubt && is_open,
             }),
@@ -217,30 +220,37 @@ impl Caller {
     }
 
     /// A deposed leader may not know yet that the job is done, so its failure to check is not final.
-    fn rule_check(&mut self, start: impl FnOnce() -> Task<Finding>) -> Ruling {
+    fn rule_check(&mut self, start: impl FnOnce() -> Task<Finding>) -> SubmissionDecision {
         match self.checking.get_or_insert_with(start).poll().cloned() {
-            None => Ruling::Wait,
-            Some(unknown @ Finding::Unknown(_)) => Ruling::TellIfStillLeading(Reply::Checked(unknown)),
-            Some(finding) => Ruling::Tell(Reply::Checked(finding)),
+            None => SubmissionDecision::Wait,
+            Some(unknown @ Finding::Unknown(_)) => {
+                SubmissionDecision::TellIfStillLeading(Reply::Checked(unknown))
+            }
+            Some(finding) => SubmissionDecision::Tell(Reply::Checked(finding)),
         }
     }
 
-    fn rule_history(&mut self, io: &Io, view: &View, record: &JobRecord) -> Ruling {
-        let tell = |history, in_doubt| Ruling::Tell(Reply::History { history: Box::new(history), in_doubt });
+    fn rule_history(&mut self, io: &Io, view: &View, record: &JobRecord) -> SubmissionDecision {
+        let tell = |history, in_doubt| {
+            SubmissionDecision::Tell(Reply::History { history: Box::new(history), in_doubt })
+        };
         if let Some(job) = view.jobs.iter().find(|job| *job.id() == record.id) {
             return tell(job.history(view.membership), view.in_doubt);
         }
         let recall = || history::recall(io, &view.config.store_url, record);
-        let past = match view.historians.iter().find(|historian| *historian.job() == record.id) {
-            Some(historian) => Some(Ok(historian.history(None, view.membership))),
-            None => self.recalling.get_or_insert_with(recall).poll().cloned(),
-        };
+        let past =
+            match view.history_recorders.iter().find(|history_recorder| *history_recorder.job() == record.id)
+            {
+                Some(history_recorder) => Some(Ok(history_recorder.history(None, view.membership))),
+                None => self.recalling.get_or_insert_with(recall).poll().cloned(),
+            };
         match past {
-            None => Ruling::Wait,
+            None => SubmissionDecision::Wait,
             Some(Ok(history)) => tell(history::conclude(history, &record.tally.status), false),
-            Some(Err(error)) => {
-                Ruling::Tell(Reply::Refused(format!("cannot read the history of job {}: {error}", record.id)))
-            }
+            Some(Err(error)) => SubmissionDecision::Tell(Reply::Refused(format!(
+                "cannot read the history of job {}: {error}",
+                record.id
+            ))),
         }
     }
 }

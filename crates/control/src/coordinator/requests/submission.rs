@@ -15,11 +15,11 @@ use crate::ledger::{Entry, JobRecord, Ledger, Stage};
 use crate::log::check_readable;
 use crate::output::{Output, claim};
 
-/// If the output's store is too slow to vet, the job is accepted, and its claim has the last word.
-const VETTING_PATIENCE: Duration = Duration::from_secs(2);
+/// If the output's store is too slow to validate, the job is accepted, and its claim has the last word.
+const VALIDATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The look at a new job's output.
-pub(super) type Vetting = Task<Result<(), Error>>;
+pub(super) type Validation = Task<Result<(), Error>>;
 
 /// Whether a job that is in the log is not yet acknowledged, since the coordinator is listing its input. An outage of a
 /// bucket holds no submitter up, because no other files can appear in the bucket's place.
@@ -38,7 +38,7 @@ pub(super) fn is_retry(record: &JobRecord, submitter: Submitter) -> bool {
     submitter.may_retry && submitter.key != record.submission && has_stopped
 }
 
-/// For an id that is in the log already.
+/// Decides on a submission whose id is in the log already.
 pub(super) fn rule_again(
     view: &View,
     record: &JobRecord,
@@ -67,22 +67,22 @@ pub(super) fn rule(
         &SubmittedInput,
     ),
     since: Tick,
-    vetting: &mut Option<Vetting>,
-) -> Ruling {
+    validation: &mut Option<Validation>,
+) -> SubmissionDecision {
     let checked = id.check().and(check_worker_counts(spec.workers, spec.min_workers));
     let output = match checked.and(Output::at(&spec.output)) {
         Ok(output) => output,
-        Err(reason) => return Ruling::Tell(Reply::Refused(reason)),
+        Err(reason) => return SubmissionDecision::Tell(Reply::Refused(reason)),
     };
     if let Err(reason) = check_room(config, ledger, spec) {
-        return Ruling::TellIfStillLeading(Reply::Refused(reason));
+        return SubmissionDecision::TellIfStillLeading(Reply::Refused(reason));
     }
     let output = output.submitted_as(submission);
     let needs_token = output.is_on_a_disk() && !has_left_token;
-    let vet = |io| claim::vet(io, output, needs_token);
-    match vetting.get_or_insert_with(|| Task::start(io, vet)).poll() {
-        Some(Err(error)) => Ruling::TellIfStillLeading(Reply::Refused(error.to_string())),
-        None if needs_token || !io.has_reached(since + VETTING_PATIENCE) => Ruling::Wait,
+    let validate = |io| claim::validate(io, output, needs_token);
+    match validation.get_or_insert_with(|| Task::start(io, validate)).poll() {
+        Some(Err(error)) => SubmissionDecision::TellIfStillLeading(Reply::Refused(error.to_string())),
+        None if needs_token || !io.has_reached(since + VALIDATION_TIMEOUT) => SubmissionDecision::Wait,
         _ => {
             let entry = Entry::Submitted {
                 id: id.clone(),
@@ -95,8 +95,8 @@ pub(super) fn rule(
                 cluster_workers: membership.unlogged_size(ledger),
             };
             match check_readable(&entry) {
-                Ok(()) => Ruling::Log(entry),
-                Err(reason) => Ruling::Tell(Reply::Refused(reason)),
+                Ok(()) => SubmissionDecision::Log(entry),
+                Err(reason) => SubmissionDecision::Tell(Reply::Refused(reason)),
             }
         }
     }
@@ -119,7 +119,7 @@ fn check_room(config: &Config, ledger: &Ledger, spec: &JobSpec) -> Result<(), St
     Ok(())
 }
 
-pub(super) enum Ruling {
+pub(super) enum SubmissionDecision {
     Wait,
     Tell(Reply),
     TellIfStillLeading(Reply),

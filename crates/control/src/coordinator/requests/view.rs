@@ -12,7 +12,7 @@ use crate::config::Config;
 use crate::coordinator::retention::Retention;
 use crate::describe;
 use crate::job::Job;
-use crate::job::history::Historian;
+use crate::job::history::HistoryRecorder;
 use crate::ledger::{JobRecord, Ledger};
 use crate::membership::Membership;
 
@@ -25,8 +25,8 @@ pub(crate) struct View<'a> {
     pub membership: &'a Membership,
     pub jobs: &'a [Job],
     pub retention: &'a Retention,
-    /// Of jobs that have just ended.
-    pub historians: &'a [Historian],
+    /// The histories of jobs that have just ended.
+    pub history_recorders: &'a [HistoryRecorder],
     pub in_doubt: bool,
     pub peak_store_transfers: u32,
 }
@@ -48,7 +48,7 @@ impl View<'_> {
     pub(super) fn cluster(&self, ledger: &Ledger) -> ClusterStatus {
         let job_of: BTreeMap<_, _> = ledger
             .open_records()
-            .flat_map(|job| job.seats().iter().map(|seat| (seat.worker.incarnation, &job.id)))
+            .flat_map(|job| job.members().iter().map(|member| (member.worker.incarnation, &job.id)))
             .collect();
         let worker_status = |worker: &WorkerInfo| WorkerStatus {
             name: worker.name.clone(),

@@ -3,7 +3,7 @@
 //! Invariant: a report counts only if it names this attempt and comes from the very process that the
 //! log gave the rank to.
 
-mod briefing;
+mod member_plans;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,30 +11,31 @@ use std::time::Duration;
 
 use lockstep_net::Routes;
 use lockstep_protocol::{
-    Assignment, Attempt, CheckpointId, CheckpointName, Duty, Incarnation, JobSetup, Orders, Part, Permit,
-    Phase, Progress, Rank, SavedFile, SegmentName, Sources, Stop, Trouble, Wait, Work, WorkerInfo,
+    Assignment, Attempt, CheckpointId, CheckpointName, FailureReason, Incarnation, JobDirective, JobSetup,
+    Orders, Part, Permit, Phase, Progress, Rank, SavedFile, SegmentName, Sources, Stop, Wait, Work,
+    WorkerInfo,
 };
 use lockstep_store::bundle;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::briefing::Briefing;
-pub(super) use self::briefing::number_machines;
+use self::member_plans::MemberPlans;
+pub(super) use self::member_plans::number_machines;
 use crate::Tick;
 use crate::config::Config;
 use crate::io::Io;
-use crate::ledger::{JobRecord, Plan, Seat};
+use crate::ledger::{JobRecord, MemberRecord, Plan};
 use crate::membership::{Liveness, Membership};
 use crate::output::Output;
 use crate::periods::{beat_interval, longest_report_gap, wait_report_limit};
-use crate::permits::{Transfer, Wish};
+use crate::permits::{PermitRequest, Transfer};
 
 pub(crate) struct LiveAttempt {
     io: Io,
     setup: Arc<JobSetup>,
     plan: Arc<Plan>,
     shown: Attempt,
-    briefing: Briefing,
-    seats: Vec<Seat>,
+    member_plans: MemberPlans,
+    members: Vec<MemberRecord>,
     ranks: FxHashMap<Incarnation, Rank>,
     /// Indexed by rank. A lost member's last report stays: what it made durable still counts.
     heard: Vec<Option<Heard>>,
@@ -45,12 +46,12 @@ pub(crate) struct LiveAttempt {
     /// The newest checkpoint that the workers have all of, and the superstep of the newest that is protected.
     local: Option<CheckpointId>,
     protected: Option<u64>,
-    /// The members that have notice and are needed no more. They get no duty, and so exit.
+    /// The members that have notice and are needed no more. They get no job directive, and so exit.
     dismissed: FxHashSet<Incarnation>,
     /// The member that wrote a part which is not in the staging folder as it was written, and what is wrong.
     rejected: Option<(Rank, String)>,
     /// The members that are asked whether the input has changed.
-    pub(super) input_witnesses: Vec<Rank>,
+    pub(super) input_checkers: Vec<Rank>,
     /// By path, whether another worker has found sound a stored segment that a member calls corrupt.
     pub(super) second_opinions: BTreeMap<String, bool>,
     /// The paths of files that members have saved and the store no longer has.
@@ -73,7 +74,7 @@ struct Heard {
     work: Work,
     at: Tick,
     moved_at: Tick,
-    /// For how long it had not moved when it last reported as sound, or first reported trouble.
+    /// For how long it had not moved when it last reported as sound, or first reported a failure.
     stalled_for: Duration,
     /// When its wait was last other than in the report before. A worker repeats a stopped executor's last word.
     wait_changed_at: Tick,
@@ -99,18 +100,24 @@ impl LiveAttempt {
             failure_timeout: config.failure_timeout,
         };
         let exchange = record.spec.exchange.or(logged.plan.exchange);
-        let briefing = Briefing::new(logged.plan.clone(), &logged.seats, start.estimated_edges, exchange);
+        let member_plans =
+            MemberPlans::new(logged.plan.clone(), &logged.members, start.estimated_edges, exchange);
         LiveAttempt {
             io: io.clone(),
             setup: Arc::new(setup),
             plan: logged.plan.clone(),
             shown: record.shown_attempt(logged.plan.attempt),
-            briefing,
+            member_plans,
             local: None,
             protected: None,
-            seats: logged.seats.clone(),
-            ranks: logged.seats.iter().map(|seat| seat.worker.incarnation).zip((0..).map(Rank)).collect(),
-            heard: logged.seats.iter().map(|_| None).collect(),
+            members: logged.members.clone(),
+            ranks: logged
+                .members
+                .iter()
+                .map(|member| member.worker.incarnation)
+                .zip((0..).map(Rank))
+                .collect(),
+            heard: logged.members.iter().map(|_| None).collect(),
             orders: Orders {
                 attempt: logged.plan.attempt,
                 halt: logged.paused_for.is_some(),
@@ -120,7 +127,7 @@ impl LiveAttempt {
             halting_since: None,
             dismissed: FxHashSet::default(),
             rejected: None,
-            input_witnesses: Vec::new(),
+            input_checkers: Vec::new(),
             second_opinions: BTreeMap::new(),
             lost_files: FxHashSet::default(),
             missed_calls: BTreeMap::new(),
@@ -147,14 +154,14 @@ impl LiveAttempt {
             return self.io.step_shortly();
         };
         let position = |progress: &Progress| (progress.phase, progress.superstep, progress.loaded_fraction);
-        if heard.work.progress.trouble.is_none() {
-            if work.progress.trouble.is_none() && position(&work.progress) != position(&heard.work.progress) {
+        if heard.work.progress.failure.is_none() {
+            if work.progress.failure.is_none() && position(&work.progress) != position(&heard.work.progress) {
                 heard.moved_at = now;
             }
             heard.stalled_for = now - heard.moved_at;
         }
         if work.progress.wait != heard.work.progress.wait {
-            if now - heard.wait_changed_at > wait_report_limit(self.seats.len() as u32) {
+            if now - heard.wait_changed_at > wait_report_limit(self.members.len() as u32) {
                 heard.steady_since = now;
             }
             heard.wait_changed_at = now;
@@ -172,48 +179,54 @@ impl LiveAttempt {
         }
     }
 
-    pub fn seats(&self) -> &[Seat] {
-        &self.seats
+    pub fn members(&self) -> &[MemberRecord] {
+        &self.members
     }
 
     /// A new leader holds this back for a while, until it has heard where the checkpoint's segments are.
     pub fn assignment(&self, worker: Incarnation) -> Option<Assignment> {
         let rank = *self.ranks.get(&worker)?;
-        if !self.briefing.has_all_sources() && self.io.now() < self.known_since + self.setup.failure_timeout {
+        if !self.member_plans.has_all_sources()
+            && self.io.now() < self.known_since + self.setup.failure_timeout
+        {
             return None;
         }
-        let member_since = self.seats[rank.index()].since;
-        let plan = Arc::new(self.briefing.plan_for(rank, &self.seats));
+        let member_since = self.members[rank.index()].since;
+        let plan = Arc::new(self.member_plans.plan_for(rank, &self.members));
         Some(Assignment { setup: self.setup.clone(), plan, rank, member_since })
     }
 
-    pub fn duty(&self, worker: Incarnation, permit_for: impl Fn(Transfer) -> Option<Permit>) -> Option<Duty> {
+    pub fn job_directive(
+        &self,
+        worker: Incarnation,
+        permit_for: impl Fn(Transfer) -> Option<Permit>,
+    ) -> Option<JobDirective> {
         let rank = *self.ranks.get(&worker).filter(|_| !self.dismissed.contains(&worker))?;
         let transfer = self.work(rank).map_or(0, |work| work.transfer);
         let permit = permit_for(self.transfer(rank, transfer));
         let stop = self.stop.as_ref().map(|it| Stop { id: it.id, is_leaving: it.leavers.contains(&rank) });
         let graph = self.progress(rank).map_or(&[][..], |progress| &progress.graph);
         let lost_graph_file = graph.iter().find(|file| self.has_lost(file)).map(SavedFile::path_hash);
-        Some(Duty {
+        Some(JobDirective {
             job: self.setup.key,
             orders: Orders { permit, stop, lost_graph_file, ..self.orders },
             transfer,
-            checks_input: self.input_witnesses.contains(&rank),
+            checks_input: self.input_checkers.contains(&rank),
         })
     }
 
-    pub fn wish(&self, rank: Rank) -> Option<Wish> {
+    pub fn permit_request(&self, rank: Rank) -> Option<PermitRequest> {
         let work = self.work(rank).filter(|work| work.progress.wants_permit)?;
         Some((self.transfer(rank, work.transfer), work.permit))
     }
 
     /// A member that was given up early may well be alive, so it keeps its permit until its attempt is replaced.
-    pub fn wishes(&self, membership: &Membership) -> impl Iterator<Item = Wish> {
+    pub fn permit_requests(&self, membership: &Membership) -> impl Iterator<Item = PermitRequest> {
         let is_gone = |rank| {
             self.is_dismissed(rank)
                 || (self.is_lost(rank, membership) && !membership.is_given_up(self.worker(rank).incarnation))
         };
-        self.ranks().filter_map(move |rank| self.wish(rank).filter(|_| !is_gone(rank)))
+        self.ranks().filter_map(move |rank| self.permit_request(rank).filter(|_| !is_gone(rank)))
     }
 
     pub fn rank_of(&self, worker: Incarnation) -> Option<Rank> {
@@ -244,7 +257,7 @@ impl LiveAttempt {
     }
 
     pub(super) fn set_sources(&mut self, sources: Vec<Sources>) {
-        self.briefing.sources = sources;
+        self.member_plans.sources = sources;
     }
 
     pub(super) fn order_stop(&mut self, stop: Option<StopOrder>) {
@@ -291,7 +304,7 @@ impl LiveAttempt {
         }
         self.orders.halt = true;
         let Some(since) = self.halting_since else { return true };
-        let due = since + longest_report_gap(self.seats.len() as u32);
+        let due = since + longest_report_gap(self.members.len() as u32);
         let has_reported = |rank| self.work(rank).is_some_and(|work| work.halted) && self.io.has_reached(due);
         if self.ranks().all(|rank| self.is_lost(rank, membership) || has_reported(rank))
             || self.io.has_reached(due + beat_interval(self.setup.failure_timeout))
@@ -337,7 +350,7 @@ impl LiveAttempt {
         /// A restore takes everybody's files, and one or two roll calls may miss those of a single member.
         const EXCUSED_CALLS: u32 = 2;
         let missed = self.missed_calls.values().copied().min();
-        let fewest = missed.filter(|_| self.missed_calls.len() >= self.seats().len()).unwrap_or(0);
+        let fewest = missed.filter(|_| self.missed_calls.len() >= self.members().len()).unwrap_or(0);
         self.missed_calls
             .iter()
             .filter(move |(_, calls)| **calls > fewest + EXCUSED_CALLS)
@@ -381,7 +394,7 @@ impl LiveAttempt {
     }
 
     pub(super) fn ranks(&self) -> impl Iterator<Item = Rank> + use<> {
-        (0..self.seats.len() as u32).map(Rank)
+        (0..self.members.len() as u32).map(Rank)
     }
 
     pub(super) fn name(&self, rank: Rank) -> &str {
@@ -389,7 +402,7 @@ impl LiveAttempt {
     }
 
     pub(super) fn worker(&self, rank: Rank) -> &WorkerInfo {
-        &self.seats[rank.index()].worker
+        &self.members[rank.index()].worker
     }
 
     pub(super) fn is_lost(&self, rank: Rank, membership: &Membership) -> bool {
@@ -416,12 +429,12 @@ impl LiveAttempt {
     }
 
     pub(super) fn routes(&self) -> &Routes {
-        &self.briefing.routes
+        &self.member_plans.routes
     }
 
     /// The number of each rank's machine. The numbers begin at 0 and have no gaps.
     pub(super) fn machines(&self) -> &[u32] {
-        &self.briefing.machines
+        &self.member_plans.machines
     }
 
     pub(super) fn machine_count(&self) -> usize {
@@ -460,12 +473,12 @@ impl LiveAttempt {
         self.ranks().filter_map(|rank| Some((rank, self.work(rank)?)))
     }
 
-    pub(super) fn troubles(&self) -> impl Iterator<Item = (Rank, &Trouble)> {
-        self.reports().filter_map(|(rank, work)| Some((rank, work.progress.trouble.as_ref()?)))
+    pub(super) fn failures(&self) -> impl Iterator<Item = (Rank, &FailureReason)> {
+        self.reports().filter_map(|(rank, work)| Some((rank, work.progress.failure.as_ref()?)))
     }
 
     pub(super) fn ran_out_of_memory(&self) -> bool {
-        self.troubles().any(|(_, trouble)| matches!(trouble, Trouble::OutOfMemory(_)))
+        self.failures().any(|(_, failure)| matches!(failure, FailureReason::OutOfMemory(_)))
     }
 
     /// Whether a member ran out of memory while loading by what happened to be resident, and not by its own footprint.
@@ -473,15 +486,15 @@ impl LiveAttempt {
         let mut loading =
             self.reports().map(|(_, work)| &work.progress).filter(|it| it.phase < Phase::Running);
         loading.any(
-            |it| matches!(it.trouble, Some(Trouble::OutOfMemory(need)) if it.own.footprint != Some(need)),
+            |it| matches!(it.failure, Some(FailureReason::OutOfMemory(need)) if it.own.footprint != Some(need)),
         )
     }
 
-    /// Gives the superstep in which a member ran out of memory, if it had got beyond loading.
+    /// Returns the superstep in which a member ran out of memory, if it had got beyond loading.
     pub(super) fn outgrew_memory_in(&self) -> Option<u64> {
         let mut computing =
             self.reports().map(|(_, work)| &work.progress).filter(|it| it.phase >= Phase::Running);
-        computing.find(|it| matches!(it.trouble, Some(Trouble::OutOfMemory(_)))).map(|it| it.superstep)
+        computing.find(|it| matches!(it.failure, Some(FailureReason::OutOfMemory(_)))).map(|it| it.superstep)
     }
 
     /// Whether another leader began this attempt, and some member has yet to report to us.
@@ -501,12 +514,14 @@ impl LiveAttempt {
     /// Returns the members that could not get the checkpoint from the workers, or that call it damaged although no copy in
     /// the store can be to blame.
     pub(super) fn failed_readers(&self) -> impl Iterator<Item = Rank> {
-        let has_failed = |trouble: &Trouble| match trouble {
-            Trouble::SegmentUnreadable(_) => true,
-            Trouble::CheckpointDamaged(_) => self.plan.resume_from.is_some() && self.plan.restore.is_none(),
+        let has_failed = |failure: &FailureReason| match failure {
+            FailureReason::SegmentUnreadable(_) => true,
+            FailureReason::CheckpointDamaged(_) => {
+                self.plan.resume_from.is_some() && self.plan.restore.is_none()
+            }
             _ => false,
         };
-        self.troubles().filter(move |(_, trouble)| has_failed(trouble)).map(|(rank, _)| rank)
+        self.failures().filter(move |(_, failure)| has_failed(failure)).map(|(rank, _)| rank)
     }
 
     /// Returns each member that calls the checkpoint damaged, with the stored segment and its path if that has failed a checksum.
@@ -514,8 +529,8 @@ impl LiveAttempt {
     pub(super) fn complaints_of_damage(
         &self,
     ) -> impl Iterator<Item = (Rank, Option<(SegmentName, &String)>)> {
-        self.troubles().filter_map(|(rank, trouble)| {
-            let Trouble::CheckpointDamaged(why) = trouble else { return None };
+        self.failures().filter_map(|(rank, failure)| {
+            let FailureReason::CheckpointDamaged(why) = failure else { return None };
             // A stored checkpoint has its files in the order of their ranks.
             let mut files = (0..).map(Rank).zip(self.plan.restore.iter().flat_map(|it| &it.files));
             let corrupt = files
@@ -532,7 +547,7 @@ impl LiveAttempt {
             .find(|(_, path)| !self.second_opinions.contains_key(*path))
     }
 
-    /// Gives the member that keeps a copy of each of this one's partitions, in their order.
+    /// Returns the member that keeps a copy of each of this one's partitions, in their order.
     pub(super) fn holders(&self, owner: Rank) -> Vec<Rank> {
         self.routes().holders(owner, self.partition_count(owner), |_| true)
     }
@@ -568,9 +583,9 @@ impl LiveAttempt {
         self.furthest().and_then(|it| Some(it.last_superstep?.saturating_sub(it.superstep)))
     }
 
-    /// By rank.
+    /// Returns how many partitions each rank owns.
     pub(super) fn partition_counts(&self) -> Vec<u32> {
-        let mut counts = vec![0; self.seats.len()];
+        let mut counts = vec![0; self.members.len()];
         self.plan.owners.iter().for_each(|owner| counts[owner.index()] += 1);
         counts
     }

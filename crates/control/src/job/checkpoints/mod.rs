@@ -1,16 +1,16 @@
-//! Which saved files go in the log. `roll_call` says whether they are in the store, and `sweeper` when they may go.
+//! Which saved files go in the log. `saved_file_check` says whether they are in the store, and `garbage_collector` when they may go.
 //!
 //! Invariant: a checkpoint is logged only when the files of one snapshot, which one attempt took at one barrier, hold every
 //! partition's state. It needs no saved graph, since what the store lacks of that is built from the input again.
 
-mod roll_call;
-mod sweeper;
+mod garbage_collector;
+mod saved_file_check;
 
 use lockstep_protocol::{Checkpoint, PartitionId, SavedFile};
 use rustc_hash::FxHashSet;
 
-pub(super) use self::roll_call::{Findings, RollCall, look};
-pub(super) use self::sweeper::Sweeper;
+pub(super) use self::garbage_collector::GarbageCollector;
+pub(super) use self::saved_file_check::{Findings, SavedFileCheck, look};
 use crate::job::attempt::LiveAttempt;
 use crate::ledger::{JobEvent, JobRecord};
 

@@ -57,7 +57,7 @@ impl<'a> Catalogue<'a> {
     pub fn checkpoints(&self) -> BTreeSet<CheckpointName> {
         let names = self.reports().flat_map(|(_, files)| &files.checkpoints).map(|kept| kept.name);
         let mut names = BTreeSet::from_iter(names);
-        names.retain(|&name| self.record.ancestor_of(name).is_some());
+        names.retain(|&name| !self.record.has_abandoned(name));
         names
     }
 
@@ -70,7 +70,7 @@ impl<'a> Catalogue<'a> {
         self.census(name).is_some_and(|census| census.ranks().all(|rank| census.is_readable(rank)))
     }
 
-    /// Whether the workers that stay would have all of a checkpoint after losing [`Self::tolerance`] machines.
+    /// Whether the workers that stay would have all of a checkpoint after losing [`Self::tolerated_machine_losses`] machines.
     pub fn is_protected(&self, name: CheckpointName) -> bool {
         self.census(name).is_some_and(|census| census.ranks().all(|rank| census.is_protected(rank)))
     }
@@ -97,8 +97,8 @@ impl<'a> Catalogue<'a> {
         self.reports().any(|(_, files)| files.of(name).is_some_and(|kept| !kept.fragments.is_empty()))
     }
 
-    pub fn tolerance(&self) -> usize {
-        self.placement.tolerance()
+    pub fn tolerated_machine_losses(&self) -> usize {
+        self.placement.tolerated_machine_losses()
     }
 
     /// Returns the newest checkpoint in the store.

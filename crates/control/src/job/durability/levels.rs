@@ -8,7 +8,7 @@ pub(super) struct Levels {
     pub local: Option<CheckpointName>,
     pub protected: Option<CheckpointName>,
     /// How many machines may be lost without that one. It is 0 if at most one worker stays.
-    pub tolerance: usize,
+    pub tolerated_machine_losses: usize,
 }
 
 #[derive(Clone, Copy, PartialEq)]

@@ -9,15 +9,19 @@
 //! | Protected | The loss of some machines, disks included | `protection` |
 //! | Stored | The loss of all workers | `upload`, and an entry in the log |
 //!
+//! To *release* a checkpoint is to let all workers delete it for good. To *shed* one is to delete one worker's files of it.
+//! In an `Option<CheckpointName>`, `None` is the job's start, and sorts before every checkpoint.
+//!
 //! Invariant: a checkpoint is released only when the log has abandoned it, or a later one has reached its level on the workers.
 //! A released checkpoint is never chosen, and one that has been chosen is not released. A worker whose disk is needed for
 //! messages is told to shed its own files of one checkpoint at a time, the least useful first. That counts as a loss like any other.
 
-mod absentees;
 mod catalogue;
-mod hurry;
+mod holder_wait;
+mod interval_limit;
 mod levels;
 mod protection;
+mod resumption;
 mod retention;
 mod second_opinion;
 mod upload;
@@ -31,19 +35,19 @@ use lockstep_protocol::{
 };
 use rustc_hash::FxHashMap;
 
-use self::absentees::Absentees;
 use self::catalogue::{Catalogue, Role};
-use self::hurry::Hurry;
+use self::holder_wait::HolderWait;
+use self::interval_limit::IntervalLimit;
 use self::levels::{Levels, Urgency};
 use self::protection::Protection;
-use self::retention::Retention;
+use self::retention::CheckpointRetention;
 use self::upload::Uploader;
-use super::staffing::Exclusions;
+use super::placement::Exclusions;
 use crate::Tick;
 use crate::io::Io;
 use crate::job::attempt::LiveAttempt;
 use crate::job::context::Context;
-use crate::ledger::{JobRecord, Roster, Stage};
+use crate::ledger::{JobRecord, Stage};
 use crate::membership::Liveness;
 use crate::periods::review_gap;
 
@@ -74,11 +78,11 @@ pub(super) struct Durability {
     last_local: Option<CheckpointName>,
     /// The checkpoints that entries on their way to the log may name.
     proposed: BTreeSet<Option<CheckpointName>>,
-    retention: Retention,
+    retention: CheckpointRetention,
     protection: Protection,
     uploader: Uploader,
-    hurry: Hurry,
-    absentees: Absentees,
+    interval_limit: IntervalLimit,
+    holder_wait: HolderWait,
     is_waiting: bool,
     is_finished: bool,
     orders: FxHashMap<Incarnation, FileOrders>,
@@ -120,11 +124,11 @@ impl Durability {
     pub fn begin_attempt(&mut self, record: &JobRecord, over: Option<&LiveAttempt>) {
         let logged = record.attempt.as_ref().expect("the job has an attempt");
         if !logged.is_move {
-            self.hurry.roll_back(logged.plan.first_superstep());
+            self.interval_limit.roll_back(logged.plan.first_superstep());
         }
-        self.last_protected.take_if(|(name, _)| record.ancestor_of(*name).is_none());
+        self.last_protected.take_if(|(name, _)| record.has_abandoned(*name));
         self.last_local = logged.plan.resumed_name().filter(|_| over.is_some());
-        (self.proposed, self.absentees, self.is_finished, self.next_review) = Default::default();
+        (self.proposed, self.holder_wait, self.is_finished, self.next_review) = Default::default();
     }
 
     /// Works out the workers' orders from their latest reports, and tells the `attempt` what its members need to know.
@@ -147,7 +151,7 @@ impl Durability {
         });
         self.next_review = context.io.now() + review_gap(catalogue.workers.len() as u32);
         let checkpoints = self.unreleased(&catalogue);
-        self.measure(&catalogue, &checkpoints);
+        self.update_levels(&catalogue, &checkpoints);
         self.orders.clear();
         // Nothing is spent on a checkpoint that the entry on its way to the log abandons.
         let is_doomed =
@@ -167,28 +171,30 @@ impl Durability {
             self.orders.insert(worker.incarnation, FileOrders { release, shed, is_needed, ..orders });
         }
         if let Some(attempt) = attempt.as_mut() {
-            self.brief(attempt, record, exclusions, context);
+            self.update_attempt(attempt, record, exclusions, context);
             if let Some((worker, order)) = second_opinion::seek(&catalogue, attempt) {
                 self.orders.entry(worker).or_default().verify = Some(order);
             }
         }
     }
 
-    /// Returns them oldest first.
+    /// Returns the checkpoints that have not been released, oldest first.
     fn unreleased(&self, catalogue: &Catalogue) -> Vec<CheckpointName> {
         catalogue.checkpoints().into_iter().filter(|&name| !self.retention.has_released(name)).collect()
     }
 
-    fn measure(&mut self, catalogue: &Catalogue, checkpoints: &[CheckpointName]) {
-        let tolerance = catalogue.tolerance();
+    fn update_levels(&mut self, catalogue: &Catalogue, checkpoints: &[CheckpointName]) {
+        let tolerated_machine_losses = catalogue.tolerated_machine_losses();
         let local = checkpoints.iter().copied().rfind(|&name| catalogue.is_readable(name));
         let may_be_protected =
-            |name| Some(name) <= local && (tolerance == 0 || catalogue.has_fragments(name));
+            |name| Some(name) <= local && (tolerated_machine_losses == 0 || catalogue.has_fragments(name));
         let protected =
             checkpoints.iter().copied().rfind(|&it| may_be_protected(it) && catalogue.is_protected(it));
-        self.levels = Levels { local, protected, tolerance };
+        self.levels = Levels { local, protected, tolerated_machine_losses };
         self.last_local = self.last_local.max(local);
-        if let Some(name) = protected.filter(|&name| tolerance > 0 && Some(name) > self.last_protected()) {
+        if let Some(name) =
+            protected.filter(|&name| tolerated_machine_losses > 0 && Some(name) > self.last_protected())
+        {
             let holders = catalogue.reports().filter(|(_, files)| files.of(name).is_some());
             self.last_protected = Some((name, holders.map(|(worker, _)| worker.clone()).collect()));
         }
@@ -208,7 +214,7 @@ impl Durability {
         let (record, levels, now) = (catalogue.record, self.levels, context.io.now());
         let longest_interval = match record.spec.checkpoint_every {
             Some(_) => Duration::ZERO,
-            None => self.hurry.longest_interval().unwrap_or(Duration::MAX),
+            None => self.interval_limit.longest_interval().unwrap_or(Duration::MAX),
         };
         let is_leaving = |worker| context.membership.liveness(worker) == Liveness::Leaving;
         let has_leavers = catalogue.workers.iter().copied().any(is_leaving);
@@ -236,7 +242,7 @@ impl Durability {
                 }
             }
             // An upload is dropped for a newer one only if the workers cannot be relied on to keep that.
-            let is_exposed = levels.tolerance == 0 || is_waiting || (is_paused && has_leavers);
+            let is_exposed = levels.tolerated_machine_losses == 0 || is_waiting || (is_paused && has_leavers);
             let urgency = if is_exposed { urgency } else { Urgency::Routine };
             let uploads = self.uploader.step(
                 context.io,
@@ -270,12 +276,13 @@ impl Durability {
         self.retention.advance(local, wanted.copied());
     }
 
-    /// It is never one that an attempt resumes from, or may be about to.
+    /// Chooses which of these checkpoints to shed. It is never one that an attempt resumes from, or may be about to.
     fn least_useful(
         &self,
         names: &[CheckpointName],
         resumed_from: Option<CheckpointName>,
     ) -> Option<CheckpointName> {
+        // The uses are in falling order of importance, and `false` sorts first.
         let by_use =
             [self.uploader.target(), self.last_protected(), self.protection.target(), self.levels.local];
         let spare = names
@@ -316,12 +323,10 @@ impl Durability {
                 || (!is_safe && is_readable_or_awaited)
         };
         let names = files.checkpoints.iter().map(|kept| kept.name);
-        names
-            .filter(|&it| record.ancestor_of(it).is_some() && !self.retention.has_released(it))
-            .any(is_needed)
+        names.filter(|&it| !record.has_abandoned(it) && !self.retention.has_released(it)).any(is_needed)
     }
 
-    fn brief(
+    fn update_attempt(
         &mut self,
         attempt: &mut LiveAttempt,
         record: &JobRecord,
@@ -330,13 +335,14 @@ impl Durability {
     ) {
         // The next attempt goes back to what its entry names, whatever has been protected since.
         let is_chosen = |name: &CheckpointName| self.proposed.iter().all(|&it| it >= Some(*name));
-        let protected = self.levels.protected.filter(|name| self.levels.tolerance > 0 && is_chosen(name));
+        let protected =
+            self.levels.protected.filter(|name| self.levels.tolerated_machine_losses > 0 && is_chosen(name));
         let safe = protected.map(CheckpointName::id).max(record.newest_checkpoint());
-        self.hurry.observe(context.io.now(), attempt, protected.or(self.levels.local));
+        self.interval_limit.observe(context.io.now(), attempt, protected.or(self.levels.local));
         attempt.note_levels(self.levels.local.map(CheckpointName::id), protected.map(|name| name.superstep));
         attempt.order_checkpoints(
             safe,
-            self.hurry.longest_interval(),
+            self.interval_limit.longest_interval(),
             self.protection.last_took,
             self.uploader.target().is_some(),
         );
@@ -355,75 +361,6 @@ impl Durability {
             let sources = census.iter().flat_map(|it| it.ranks().map(|rank| sources_of(it, rank))).collect();
             attempt.set_sources(sources);
         }
-    }
-
-    /// Chooses the newest checkpoint of the job's lineage that the members of `roster` can read. `stored` is the store's
-    /// newest once the entry is logged, and `unreadable` is one to pass over.
-    /// `stake` gives the time that it takes to redo the work since a superstep.
-    pub fn choose(
-        &mut self,
-        (record, attempt): (&JobRecord, &LiveAttempt),
-        (roster, exclusions): (&Roster, &Exclusions),
-        [stored, unreadable]: [Option<CheckpointName>; 2],
-        stake: impl Fn(u64) -> Duration,
-        context: &Context,
-    ) -> Resumption {
-        let is_seated = |worker: &WorkerInfo| roster.seats.iter().any(|seat| seat.worker == *worker);
-        let role_of =
-            |it: &_| if exclusions.is_cut_off(it) && !is_seated(it) { Role::Excluded } else { Role::Source };
-        let catalogue = Catalogue::new(record, context.membership, role_of);
-        let is_passed_over = |name| unreadable == Some(name);
-        let mut candidates = self.unreleased(&catalogue).into_iter().filter(|&name| !is_passed_over(name));
-        let on_workers = candidates.rfind(|&name| catalogue.is_readable(name));
-        let choice = on_workers.max(stored);
-        let is_for_cut_off = choice < self.levels.local.filter(|&name| !is_passed_over(name));
-        let expected = self.last_protected().or(self.last_local).max(attempt.plan().resumed_name());
-        let expected = expected.filter(|&it| !is_passed_over(it));
-        // A new leader that has found no checkpoint cannot tell what the absent workers have.
-        let is_inherited = attempt.is_inherited() && record.spec.checkpoint_every != Some(0);
-        let may_have_more = is_inherited && self.last_local.is_none();
-        let newest = catalogue.checkpoints().pop_last();
-        let mut stake = stake(choice.map_or(0, |name| name.superstep));
-        // Nor may it know how far the job had come, or how long a superstep takes.
-        if let Some(newest) = newest.filter(|_| is_inherited && attempt.furthest().is_none()) {
-            let kept = choice.map_or(0, |name| name.superstep) as f64 / newest.superstep as f64;
-            let age = self
-                .job_age
-                .saturating_sub(self.inherited_at.map_or(Duration::ZERO, |at| context.io.now() - at));
-            stake = stake.max(age.mul_f64((1.0 - kept).max(0.0)));
-        }
-        let members = || attempt.seats().iter().map(|seat| &seat.worker);
-        // A dead member is not expected back for a checkpoint that is only local, unless others have been restarted with it.
-        let are_returning = choice < newest.filter(|&it| !is_passed_over(it))
-            && catalogue.reports().any(|(worker, files)| {
-                let has_segment =
-                    newest.and_then(|it| files.of(it)).is_some_and(|it| !it.segments.is_empty());
-                has_segment
-                    && attempt.rank_of(worker.incarnation).is_none()
-                    && members().any(|member| member.name == worker.name)
-            });
-        let is_short = choice < expected || may_have_more;
-        let holders = self.last_protected.iter().filter(|_| is_short).flat_map(|(_, holders)| holders);
-        let awaited = match is_short || are_returning {
-            true => self.absentees.await_any(members().chain(holders), (stake, are_returning), context),
-            false => None,
-        };
-        // Without a member's word, the workers in sight may all have old disks.
-        let is_unsure = may_have_more || choice < newest || attempt.reports().next().is_none();
-        let wait = if is_inherited && is_unsure && context.membership.awaits_others_than(members()) {
-            "a new coordinator is waiting to hear which checkpoints the workers have".to_owned()
-        } else if let Some(name) = awaited {
-            format!(
-                "waiting a moment for worker {name}, which may have the only copy of part of the newest checkpoint"
-            )
-        } else if is_for_cut_off && self.absentees.await_cut_off(stake, context) {
-            "waiting a moment for the workers that are cut off to pass the newest checkpoint on".to_owned()
-        } else {
-            self.proposed.extend(context.is_log_ready.then_some(choice));
-            return Resumption::From(choice);
-        };
-        self.is_waiting = true;
-        Resumption::Wait(wait)
     }
 }
 

@@ -7,14 +7,14 @@ use std::collections::BTreeSet;
 use lockstep_protocol::CheckpointName;
 
 #[derive(Default)]
-pub(super) struct Retention {
+pub(super) struct CheckpointRetention {
     /// The newest checkpoint that has been readable. Later ones may still be arriving.
     horizon: Option<CheckpointName>,
     /// The checkpoints before the horizon that are not released.
     kept: BTreeSet<CheckpointName>,
 }
 
-impl Retention {
+impl CheckpointRetention {
     pub fn has_released(&self, name: CheckpointName) -> bool {
         Some(name) < self.horizon && !self.kept.contains(&name)
     }
@@ -33,8 +33,9 @@ mod tests {
     #[test]
     fn a_checkpoint_stays_released_although_it_is_wanted_again() {
         let name = |superstep| CheckpointName { superstep, ..CheckpointName::default() };
-        let mut retention = Retention::default();
-        let released = |retention: &Retention| [1, 2, 3, 4].map(|it| retention.has_released(name(it)));
+        let mut retention = CheckpointRetention::default();
+        let released =
+            |retention: &CheckpointRetention| [1, 2, 3, 4].map(|it| retention.has_released(name(it)));
         retention.advance(name(3), [name(1)].into_iter());
         assert_eq!(released(&retention), [false, true, false, false]);
         retention.advance(name(1), [name(2)].into_iter());

@@ -16,10 +16,10 @@ use crate::job::attempt::LiveAttempt;
 use crate::job::input;
 use crate::ledger::JobRecord;
 
-const MOST_WITNESSES: usize = 3;
+const MOST_CHECKERS: usize = 3;
 
 /// A member that has not answered within so many failure timeouts has no say.
-const WITNESS_TIMEOUTS: u32 = 6;
+const CHECKER_TIMEOUTS: u32 = 6;
 
 pub(super) struct InputCheck {
     own: Task<Result<(), Error>>,
@@ -48,11 +48,11 @@ impl InputCheck {
         };
         let by_machine =
             BTreeMap::from_iter(attempt.ranks().map(|rank| (&attempt.worker(rank).machine, rank)));
-        let witnesses: Vec<Rank> = by_machine.into_values().take(MOST_WITNESSES).collect();
-        let views = Vec::from_iter(witnesses.iter().filter_map(|&rank| attempt.work(rank)?.input_view));
-        let deadline = *self.asked_at.get_or_insert(io.now()) + config.failure_timeout * WITNESS_TIMEOUTS;
-        let is_over = views.len() == witnesses.len() || io.has_reached(deadline);
-        attempt.input_witnesses = witnesses;
+        let checkers: Vec<Rank> = by_machine.into_values().take(MOST_CHECKERS).collect();
+        let views = Vec::from_iter(checkers.iter().filter_map(|&rank| attempt.work(rank)?.input_view));
+        let deadline = *self.asked_at.get_or_insert(io.now()) + config.failure_timeout * CHECKER_TIMEOUTS;
+        let is_over = views.len() == checkers.len() || io.has_reached(deadline);
+        attempt.input_checkers = checkers;
         let changed = views.iter().filter(|it| **it == InputView::Changed).count();
         let is_refuted = changed < 2 && views.contains(&InputView::AsListed);
         if is_refuted { Some(Ok(())) } else { fault }.filter(|_| is_over)

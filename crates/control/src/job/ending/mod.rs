@@ -13,7 +13,7 @@
 
 mod input_check;
 mod precommit;
-mod recognition;
+mod receipt_check;
 
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ use lockstep_protocol::JobState;
 use lockstep_store::Error;
 
 pub(super) use self::precommit::Precommit;
-pub(super) use self::recognition::Recognition;
+pub(super) use self::receipt_check::ReceiptCheck;
 use super::status::Meter;
 use crate::Tick;
 use crate::io::{Io, Streak, Task};
@@ -30,20 +30,20 @@ use crate::ledger::{JobEvent, JobRecord, Stage};
 use crate::output::marker::Marker;
 use crate::output::publication::{self, Escape, Publication, Setback};
 use crate::output::receipt::Receipt;
-use crate::output::retraction::{self, Cause};
+use crate::output::retraction::{self, RetractionCause};
 use crate::output::tenure::Tenure;
 use crate::output::{Output, claim, commit};
-use crate::scheduler::Release;
+use crate::scheduler::Preemption;
 
 /// How long a job that has nothing to publish waits for its output's store. Its claim then stays behind,
 /// for the next job to find stale.
-const RELEASE_PATIENCE: Duration = Duration::from_secs(75);
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(75);
 
 /// How long a committed job tries to clean up while its storage refuses that.
-const REFUSAL_PATIENCE: Duration = Duration::from_secs(20);
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// How long a committed job keeps its workers from other jobs while its output holds it up.
-const YIELD_PATIENCE: Duration = Duration::from_secs(60);
+const YIELD_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Storage that has lost parts of so many outputs of one job will not keep the next.
 const MOST_COMMITS: u32 = 5;
@@ -98,9 +98,9 @@ impl Ending {
             meter.obstruct(publication.obstacle());
             let since = *self.committed_since.get_or_insert(io.now());
             let Some(result) = result else {
-                let is_in_the_way = context.turn.release != Release::No && !record.seats().is_empty();
-                return (is_in_the_way && io.has_reached(since + YIELD_PATIENCE))
-                    .then_some(JobEvent::Yielded);
+                let is_in_the_way =
+                    context.queue_position.release != Preemption::No && !record.members().is_empty();
+                return (is_in_the_way && io.has_reached(since + YIELD_TIMEOUT)).then_some(JobEvent::Yielded);
             };
             return Some(result.unwrap_or_else(|error| JobEvent::failure(error.to_string())));
         }
@@ -124,8 +124,7 @@ impl Ending {
             return None;
         }
         let release = self.release.get_or_insert_with(|| release(io, record));
-        let is_over =
-            release.poll().is_some() || (!was_committed && io.has_reached(since + RELEASE_PATIENCE));
+        let is_over = release.poll().is_some() || (!was_committed && io.has_reached(since + RELEASE_TIMEOUT));
         meter.obstruct(release.obstacle());
         is_over.then_some(JobEvent::Ended)
     }
@@ -148,7 +147,9 @@ fn start_publishing(
                 commit::replace_marker(&io, &tenure, commit.clone(), &receipt).await.map(JobEvent::Committed)
             }
             Setback::Loss(loss) if !is_last_commit => {
-                retraction::plan(&io, &tenure, &commit, Cause::Loss(loss)).await.map(JobEvent::Retracting)
+                retraction::plan(&io, &tenure, &commit, RetractionCause::Loss(loss))
+                    .await
+                    .map(JobEvent::Retracting)
             }
             Setback::Loss(loss) | Setback::NoMarker(loss) => Err(tenure.output.incomplete(&loss)),
         };
@@ -157,7 +158,7 @@ fn start_publishing(
                 if retraction::carry_out(&io, &tenure, &commit, &retraction).await? {
                     return Ok(JobEvent::Retracted);
                 }
-                let cause = Cause::Unfinished(retraction);
+                let cause = RetractionCause::Unfinished(retraction);
                 retraction::plan(&io, &tenure, &commit, cause).await.map(JobEvent::Retracting)
             }
             Stage::Verified(parts) => {
@@ -189,7 +190,7 @@ fn release(io: &Io, record: &JobRecord) -> Task<()> {
     let (key, submission) = (record.key, Some(record.submission));
     Task::start(io, |io| async move {
         let mut refusals = Streak::default();
-        let is_final = |_: &Error| !was_committed || refusals.exceeds(&io, true, REFUSAL_PATIENCE);
+        let is_final = |_: &Error| !was_committed || refusals.exceeds(&io, true, REFUSAL_TIMEOUT);
         if let Err(error) = io.retry_unless(is_final, || claim::release(&io, &output, key, submission)).await
         {
             tracing::warn!("leaving the claim on the output behind: {error}");

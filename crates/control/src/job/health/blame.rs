@@ -1,7 +1,7 @@
-//! Whether a member's trouble is the fault of its worker, or of the job and its files.
+//! Whether a member's failure is the fault of its worker, or of the job and its files.
 //!
-//! One rule covers every [`Kind`] of trouble. The worker is blamed, and its partitions go elsewhere: it is excluded for a
-//! time, or it changes ranks with another member if the job cannot spare it. The job is blamed only if the trouble has
+//! One rule covers every [`Kind`] of failure. The worker is blamed, and its partitions go elsewhere: it is excluded for a
+//! time, or it changes ranks with another member if the job cannot spare it. The job is blamed only if the failure has
 //! followed it to other *sites*, or if the cluster has never had a second site. Otherwise it pauses until it gets one.
 //!
 //! A site is a machine, or a worker if no other machine could help the job. Busy and absent workers count.
@@ -13,10 +13,10 @@ use lockstep_protocol::{Attempt, PartitionId, Rank, WorkerInfo};
 use super::verdict::{Eviction, Verdict};
 use crate::job::attempt::LiveAttempt;
 use crate::job::context::Context;
-use crate::job::staffing::{Crowding, Prospects};
+use crate::job::placement::{Crowding, Placer};
 use crate::ledger::{JobRecord, Tally};
 
-/// Two sites may have the same fault, so trouble has followed the job only at a third, unless they are all that it has.
+/// Two sites may have the same fault, so a failure has followed the job only at a third, unless they are all that it has.
 const LEAST_SITES: usize = 3;
 
 /// A job that cannot do without a faulty site tries it this often before it may give up.
@@ -51,7 +51,7 @@ pub(super) enum Kind {
 }
 
 impl Kind {
-    /// Whether a worker is convicted only by a second attempt with this trouble.
+    /// Whether a worker is convicted only by a second attempt with this failure.
     fn may_be_chance(self) -> bool {
         matches!(self, Kind::Breakdown | Kind::FailedRead)
     }
@@ -66,7 +66,7 @@ impl Kind {
         }
     }
 
-    /// Trouble at so many sites has followed the job, however many are left. Machines often lose a mount or fill up together.
+    /// A failure at so many sites has followed the job, however many are left. Machines often lose a mount or fill up together.
     fn most_sites(self) -> usize {
         match self {
             Kind::ChangedInput | Kind::DamagedInput => 2,
@@ -76,13 +76,13 @@ impl Kind {
     }
 }
 
-/// The workers that have had one kind of trouble since the job last advanced.
+/// The workers that have had one kind of failure since the job last advanced.
 pub(super) struct Blame {
     kind: Kind,
-    /// By name.
+    /// The suspects are keyed by name.
     suspects: BTreeMap<String, Suspect>,
     attempts: BTreeSet<Attempt>,
-    /// The job's seconds of recovery at which trouble that might have passed is taken to last.
+    /// The job's seconds of recovery at which a failure that might have passed is taken to last.
     gives_up_at: Option<f64>,
     /// The partitions that have been on the machine of every crash. The program may crash on one of them anywhere.
     suspect_partitions: Option<BTreeSet<PartitionId>>,
@@ -95,7 +95,7 @@ struct Suspect {
     has_swapped: bool,
 }
 
-/// How far the trouble has spread.
+/// How far the failure has spread.
 #[derive(PartialEq)]
 enum Extent {
     /// Other sites may be free of it.
@@ -112,43 +112,43 @@ impl Blame {
         Blame { kind, suspects, attempts, gives_up_at: None, suspect_partitions: None }
     }
 
-    /// Whether the trouble has recurred in so many attempts before this one that the workers are no longer to blame.
+    /// Whether the failure has recurred in so many attempts before this one that the workers are no longer to blame.
     pub fn has_recurred_before(&self, attempt: Attempt) -> bool {
         self.attempts.range(..attempt).count() >= self.kind.least_attempts()
     }
 
-    /// Whether the trouble has been confirmed by enough sites or, if there `is_one_site`, by enough attempts.
+    /// Whether the failure has been confirmed by enough sites or, if there `is_one_site`, by enough attempts.
     pub fn is_confirmed(&self, sites: Sites, is_one_site: bool) -> bool {
         sites.of_all(self.suspects()).len() >= self.kind.most_sites()
             || (is_one_site && self.attempts.len() >= self.kind.least_attempts())
     }
 
-    /// This is called once for each attempt that is over, with the members that have had this kind of trouble in it.
+    /// This is called once for each attempt that is over, with the members that have had this kind of failure in it.
     /// The error is the number of attempts after which the job must fail.
     pub fn judge(
         &mut self,
-        troubled: &[Eviction],
-        prospects: &Prospects,
+        failed: &[Eviction],
+        placer: &Placer,
         (has_loaded, tally): (bool, &Tally),
     ) -> Result<Verdict, usize> {
-        let (kind, Prospects { record, attempt, context, .. }) = (self.kind, prospects);
+        let (kind, Placer { record, attempt, context, .. }) = (self.kind, placer);
         let evict = |evictions| {
-            let crowding = Some(Crowding { members: attempt.seats().len(), is_certain: true });
+            let crowding = Some(Crowding { members: attempt.members().len(), is_certain: true });
             let crowding = crowding.filter(|_| kind == Kind::Overflow);
             Ok(Verdict { evictions, excludes_machines: kind == Kind::Crash, crowding, ..Verdict::default() })
         };
-        // Messages that fill the disks of a short-handed team may fit once it is whole again.
-        if troubled.is_empty() || (kind == Kind::Overflow && !prospects.could_be_whole()) {
-            return evict(troubled.to_vec());
+        // Messages that fill the disks of a short-handed worker set may fit once it is whole again.
+        if failed.is_empty() || (kind == Kind::Overflow && !placer.could_be_whole()) {
+            return evict(failed.to_vec());
         }
-        let convicts = self.convict(troubled.iter().cloned(), attempt);
+        let convicts = self.convict(failed.iter().cloned(), attempt);
         let is_excluded = |worker: &WorkerInfo| {
             let mut convicts = convicts.iter().map(|&(rank, _)| attempt.worker(rank));
             convicts.any(|it| it == worker || (kind == Kind::Crash && it.machine == worker.machine))
         };
-        let can_spare = prospects.can_do_without(is_excluded);
-        let sites = Sites { are_machines: self.has_second_machine(prospects) };
-        let extent = self.extent(sites, prospects, can_spare);
+        let can_spare = placer.can_do_without(is_excluded);
+        let sites = Sites { are_machines: self.has_second_machine(placer) };
+        let extent = self.extent(sites, placer, can_spare);
 
         let may_pass = match kind {
             Kind::Refusal => has_loaded,
@@ -170,10 +170,10 @@ impl Blame {
                 self.has_waited(record, tally) && (has_retried || context.config.ephemeral.is_some())
             }
         };
-        if must_fail || (kind == Kind::Crash && self.is_own_crash(sites, prospects, tally, is_excluded)) {
+        if must_fail || (kind == Kind::Crash && self.is_own_crash(sites, placer, tally, is_excluded)) {
             return Err(self.attempts.len());
         }
-        let swaps = if can_spare { Vec::new() } else { self.swap(&convicts, sites, prospects) };
+        let swaps = if can_spare { Vec::new() } else { self.swap(&convicts, sites, placer) };
         match extent {
             _ if !swaps.is_empty() => Ok(Verdict { swaps, ..Verdict::default() }),
             // An exclusion would only delay the remaining attempts.
@@ -182,13 +182,13 @@ impl Blame {
         }
     }
 
-    /// Counts the members' trouble, once for each attempt. Returns those whose trouble is no chance.
+    /// Counts the members' failures, once for each attempt. Returns those whose failure cannot be put down to chance.
     pub fn convict(
         &mut self,
-        troubled: impl IntoIterator<Item = Eviction>,
+        failed: impl IntoIterator<Item = Eviction>,
         attempt: &LiveAttempt,
     ) -> Vec<Eviction> {
-        let (mut convicts, now) = (Vec::from_iter(BTreeMap::from_iter(troubled)), attempt.plan().attempt);
+        let (mut convicts, now) = (Vec::from_iter(BTreeMap::from_iter(failed)), attempt.plan().attempt);
         convicts.retain(|&(rank, _)| {
             self.attempts.insert(now);
             let worker = attempt.worker(rank).clone();
@@ -210,32 +210,32 @@ impl Blame {
     }
 
     /// Whether the job has run on two machines, or a second one could take the convicts' place once it is free or back.
-    fn has_second_machine(&self, prospects: &Prospects) -> bool {
-        let Prospects { record, attempt, context, .. } = *prospects;
-        let members = attempt.seats().iter().map(|seat| &seat.worker);
+    fn has_second_machine(&self, placer: &Placer) -> bool {
+        let Placer { record, attempt, context, .. } = *placer;
+        let members = attempt.members().iter().map(|member| &member.worker);
         let machines = Sites { are_machines: true }.of_all(members.chain(self.suspects()));
         let others =
             context.membership.joined_for(record).filter(|it| attempt.rank_of(it.incarnation).is_none());
         let context = &Context { free: others.collect(), ..context.clone() };
         let would_do = context.free.iter().any(|it| !machines.contains(&*it.machine))
-            && Prospects { context, ..*prospects }
+            && Placer { context, ..*placer }
                 .can_do_without(|it| self.convicts().any(|convict| convict.name == it.name));
         machines.len() > 1
             || would_do
-            || (has_absentees(prospects) && context.membership.has_had_several_machines())
+            || (has_absentees(placer) && context.membership.has_had_several_machines())
     }
 
-    fn extent(&self, sites: Sites, prospects: &Prospects, can_spare: bool) -> Extent {
-        let Prospects { record, attempt, context, .. } = *prospects;
+    fn extent(&self, sites: Sites, placer: &Placer, can_spare: bool) -> Extent {
+        let Placer { record, attempt, context, .. } = *placer;
         let convicted = sites.of_all(self.convicts());
         if convicted.len() == 1 {
             let mut workers =
                 context.membership.joined_for(record).filter(|it| it.build == record.started().build);
-            let has_other = workers.any(|it| !convicted.contains(sites.of(it))) || has_absentees(prospects);
+            let has_other = workers.any(|it| !convicted.contains(sites.of(it))) || has_absentees(placer);
             return if has_other { Extent::Local } else { Extent::OnlySite };
         }
-        let spares = prospects.newcomers(usize::MAX, &|_| can_spare);
-        let at_hand = sites.of_all(attempt.seats().iter().map(|seat| &seat.worker).chain(&spares));
+        let spares = placer.newcomers(usize::MAX, &|_| can_spare);
+        let at_hand = sites.of_all(attempt.members().iter().map(|member| &member.worker).chain(&spares));
         let untried = at_hand.difference(&convicted).count();
         let is_at_most = convicted.len() >= LEAST_SITES && convicted.len() > untried;
         match !convicted.is_empty() && (untried == 0 || is_at_most || self.is_confirmed(sites, false)) {
@@ -244,7 +244,7 @@ impl Blame {
         }
     }
 
-    /// A job gives trouble as long to pass as it has worked, if it has any of that work to keep.
+    /// A job gives a failure as long to pass as it has worked, if it has any of that work to keep.
     fn has_waited(&mut self, record: &JobRecord, tally: &Tally) -> bool {
         let seconds = tally.status.seconds;
         let timeout = match (record.newest_checkpoint(), tally.has_local_checkpoints) {
@@ -260,11 +260,11 @@ impl Blame {
     fn is_own_crash(
         &mut self,
         sites: Sites,
-        prospects: &Prospects,
+        placer: &Placer,
         tally: &Tally,
         has_crashed: impl Fn(&WorkerInfo) -> bool,
     ) -> bool {
-        let Prospects { record, attempt, .. } = *prospects;
+        let Placer { record, attempt, .. } = *placer;
         let is_suspect = |id: &PartitionId| {
             has_crashed(attempt.worker(attempt.plan().owners[id.index()]))
                 && self.suspect_partitions.as_ref().is_none_or(|earlier| earlier.contains(id))
@@ -277,12 +277,12 @@ impl Blame {
         !sites.are_machines || (self.attempts.len() >= MOST_CRASHES && (has_cleared_none || has_nothing))
     }
 
-    /// A worker that has changed ranks and had the same trouble again is at fault itself, so each does that once.
+    /// A worker that has changed ranks and had the same failure again is at fault itself, so each does that once.
     fn swap(
         &mut self,
         convicts: &[Eviction],
         sites: Sites,
-        Prospects { attempt, .. }: &Prospects,
+        Placer { attempt, .. }: &Placer,
     ) -> Vec<[Rank; 2]> {
         let convicted = sites.of_all(self.convicts());
         let partners =
@@ -300,7 +300,7 @@ impl Blame {
 }
 
 /// Whether workers that the cluster has had, or that the job has asked for, may yet come.
-fn has_absentees(Prospects { record, context, .. }: &Prospects) -> bool {
+fn has_absentees(Placer { record, context, .. }: &Placer) -> bool {
     let expected = context.membership.most_workers().max(record.started().workers);
     context.config.ephemeral.is_none() && context.membership.joined().count() < expected as usize
 }

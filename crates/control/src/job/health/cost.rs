@@ -40,14 +40,14 @@ impl Rollback {
         // Only an attempt that began with a rollback shows what the next would take.
         let is_rollback = attempt.plan().resume_from.is_some() && !attempt.is_inherited();
         Rollback {
-            members: attempt.seats().len() as u32,
+            members: attempt.members().len() as u32,
             last_took: pace.computing_since().filter(|_| is_rollback).map(|it| it - attempt.known_since()),
             supersteps_to_redo: furthest.map_or(0, |it| it.superstep.saturating_sub(saved)),
             supersteps_left: attempt.supersteps_left(),
         }
     }
 
-    /// Gives its cost in seconds, if supersteps then take `pace` seconds.
+    /// Returns its cost in seconds, if supersteps then take `pace` seconds.
     pub fn seconds(&self, pace: f64) -> f64 {
         let restart = (RESTART_PER_MEMBER * self.members).max(self.last_took.unwrap_or_default());
         restart.as_secs_f64() + self.supersteps_to_redo as f64 * pace

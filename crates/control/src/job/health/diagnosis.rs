@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lockstep_protocol::{Phase, Trouble, Work};
+use lockstep_protocol::{FailureReason, Phase, Work};
 use lockstep_store::Error;
 
 use super::backoff::Backoff;
@@ -29,7 +29,7 @@ use crate::job::attempt::LiveAttempt;
 use crate::job::checkpoints::{self, Findings};
 use crate::job::context::Context;
 use crate::job::input;
-use crate::job::staffing::{Crowding, Exclusions, Prospects};
+use crate::job::placement::{Crowding, Exclusions, Placer};
 use crate::job::status::Meter;
 use crate::ledger::JobRecord;
 
@@ -46,7 +46,7 @@ const WAVE_GAP_PER_MEMBER: Duration = Duration::from_micros(500);
 /// Traffic stops, and with it the evidence of slowness, up to two failure timeouts before a broken link is judged.
 const SUSPICION_TIMEOUTS: u32 = 3;
 
-/// A job has stalled once its members' own troubles have ended so many attempts without progress.
+/// A job has stalled once its members' own failures have ended so many attempts without progress.
 const STALLING_ATTEMPTS: u32 = 3;
 
 #[derive(Default)]
@@ -58,7 +58,7 @@ pub(super) struct Diagnosis {
     /// The furthest superstep, and that of the furthest checkpoint, in any attempt.
     frontier: (Option<u64>, Option<u64>),
     /// This and the next four are since the job last advanced.
-    troubled_attempts: u32,
+    failed_attempts: u32,
     has_failed_to_rebuild: bool,
     input_faults: InputFaults,
     links: BrokenLinks,
@@ -102,8 +102,8 @@ impl Diagnosis {
         let search = self.search_for_missing_files(attempt, context, meter);
         // The input may be needed only because a member is mistaken about the saved graph.
         if search.as_ref().is_ok_and(Vec::is_empty)
-            && let Some((rank, Trouble::Fatal(reason))) =
-                attempt.troubles().find(|(_, it)| matches!(it, Trouble::Fatal(_)))
+            && let Some((rank, FailureReason::Fatal(reason))) =
+                attempt.failures().find(|(_, it)| matches!(it, FailureReason::Fatal(_)))
         {
             return Health::Hopeless(format!("{reason} (on worker {})", attempt.name(rank)));
         }
@@ -113,7 +113,8 @@ impl Diagnosis {
         if let Some(reason) = record.paused_for() {
             return Health::Over(reason.clone());
         }
-        let lack_listing = attempt.troubles().filter(|(_, it)| matches!(it, Trouble::ListingDamaged(_)));
+        let lack_listing =
+            attempt.failures().filter(|(_, it)| matches!(it, FailureReason::ListingDamaged(_)));
         let mut lack_listing = Vec::from_iter(lack_listing.map(|(rank, _)| rank));
         if !lack_listing.is_empty() {
             let restore = |io| input::Original::of(context.config, record).restore_listing(io);
@@ -140,10 +141,10 @@ impl Diagnosis {
         mistaken.extend(lack_listing.into_iter().map(|rank| (rank, what.to_owned())));
         let cut_off = self.store_silence.cut_off(io.now(), record, attempt, context);
         let mut evidence = Evidence::gather(attempt, &cut_off, handover, context.membership);
-        evidence.own_trouble = mistaken
+        evidence.own_failure = mistaken
             .first()
             .map(|(rank, what)| format!("worker {} {what}", attempt.name(*rank)))
-            .or(evidence.own_trouble);
+            .or(evidence.own_failure);
         if !mistaken.is_empty() {
             // What the members have met in the input on that account tells against none of them, nor against the job.
             (evidence.refusals, evidence.breakdowns, evidence.failed_rebuilds) = Default::default();
@@ -167,21 +168,21 @@ impl Diagnosis {
             return Health::Failing(reason);
         }
         if evidence.has_input_fault {
-            let prospects = Prospects { record, attempt, exclusions, footprint: meter.footprint(), context };
-            match self.input_faults.judge(io, &prospects) {
+            let placer = Placer { record, attempt, exclusions, footprint: meter.footprint(), context };
+            match self.input_faults.judge(io, &placer) {
                 Ok(verdict) => verdict.impose(exclusions, attempt),
                 Err(health) => return health,
             }
         }
-        let crowding = Some(Crowding { members: attempt.seats().len(), is_certain: false });
+        let crowding = Some(Crowding { members: attempt.members().len(), is_certain: false });
         let unfit = Verdict { evictions: evidence.unfit.clone(), crowding, ..Verdict::default() };
         let mut verdicts = vec![unfit];
         let slow_machines = slow_links.recent_suspects(io.now(), timeout * SUSPICION_TIMEOUTS);
         let was_outage = silences.was_shared(io.now(), timeout);
-        let prospects = Prospects { record, attempt, exclusions, footprint: meter.footprint(), context };
+        let placer = Placer { record, attempt, exclusions, footprint: meter.footprint(), context };
         if suspects_newcomers
             && !was_outage
-            && let Some(verdict) = self.newcomers.blame(&evidence.links, &prospects)
+            && let Some(verdict) = self.newcomers.blame(&evidence.links, &placer)
         {
             verdicts.push(verdict);
         } else if links_persist
@@ -200,7 +201,7 @@ impl Diagnosis {
         if !evidence.refusals.is_empty() {
             self.computed_at_refusal = computed;
         }
-        self.troubled_attempts += u32::from(evidence.own_trouble.is_some());
+        self.failed_attempts += u32::from(evidence.own_failure.is_some());
         // A breakdown may take the members' note of a failed rebuild with it, and must not count twice for that.
         self.has_failed_to_rebuild &= evidence.breakdowns.is_empty();
         // The next attempt avoids what a rebuild has failed on, so that is a breakdown only if it recurs.
@@ -208,18 +209,18 @@ impl Diagnosis {
             evidence.breakdowns.append(&mut evidence.failed_rebuilds);
         }
         let has_loaded = record.tally.loaded || self.frontier != (None, None);
-        for (kind, troubled) in [
+        for (kind, failed) in [
             (Kind::Refusal, &evidence.refusals),
             (Kind::Breakdown, &evidence.breakdowns),
             (Kind::Crash, &evidence.crashes),
             (Kind::Overflow, &evidence.overflows),
         ] {
-            let prospects = Prospects { record, attempt, exclusions, footprint: meter.footprint(), context };
+            let placer = Placer { record, attempt, exclusions, footprint: meter.footprint(), context };
             let blame = self.blames.entry(kind).or_insert_with(|| Blame::new(kind));
-            match blame.judge(troubled, &prospects, (has_loaded, meter.tally())) {
+            match blame.judge(failed, &placer, (has_loaded, meter.tally())) {
                 Ok(verdict) => verdict.impose(exclusions, attempt),
                 Err(attempts) => {
-                    let reason = explain_failure(kind, &troubled[0], attempts, attempt);
+                    let reason = explain_failure(kind, &failed[0], attempts, attempt);
                     return self.verdict.insert(Health::Hopeless(reason)).clone();
                 }
             }
@@ -236,10 +237,10 @@ impl Diagnosis {
     }
 
     pub fn has_stalled(&self) -> bool {
-        self.troubled_attempts >= STALLING_ATTEMPTS
+        self.failed_attempts >= STALLING_ATTEMPTS
     }
 
-    /// For an attempt that has no symptom.
+    /// Ends an attempt that has no symptom.
     pub fn end_attempt(&mut self, reason: String) {
         self.verdict = Some(Health::Over(reason));
     }
@@ -253,12 +254,12 @@ impl Diagnosis {
         meter: &mut Meter,
     ) -> Result<Vec<Eviction>, Health> {
         let complaints = Vec::from_iter(attempt.reports().filter_map(|(rank, Work { progress, .. })| {
-            match &progress.trouble {
-                Some(Trouble::CheckpointMissing(_)) => Some((rank, Missed::Checkpoint)),
-                Some(Trouble::CodeMissing { path, why }) => Some((rank, Missed::Code { path, why })),
+            match &progress.failure {
+                Some(FailureReason::CheckpointMissing(_)) => Some((rank, Missed::Checkpoint)),
+                Some(FailureReason::CodeMissing { path, why }) => Some((rank, Missed::Code { path, why })),
                 _ => progress
                     .graph_missed_by
-                    .filter(|it| progress.phase == Phase::Loading && it.index() < attempt.seats().len())
+                    .filter(|it| progress.phase == Phase::Loading && it.index() < attempt.members().len())
                     .map(|it| (it, Missed::Graph)),
             }
         }));
@@ -315,7 +316,7 @@ impl Diagnosis {
             self.blames.remove(&Kind::Refusal);
         }
         if std::mem::replace(&mut self.frontier, frontier) != frontier {
-            (self.troubled_attempts, self.has_failed_to_rebuild, self.links, self.misreads) =
+            (self.failed_attempts, self.has_failed_to_rebuild, self.links, self.misreads) =
                 Default::default();
             self.blames.retain(|&kind, _| kind == Kind::Refusal);
         }
@@ -334,9 +335,9 @@ impl Diagnosis {
         if evidence.lost.len() != self.losses.0 {
             self.losses = (evidence.lost.len(), now);
         }
-        let wave_gap = LONG_SETTLE.max(WAVE_GAP_PER_MEMBER * attempt.seats().len() as u32);
+        let wave_gap = LONG_SETTLE.max(WAVE_GAP_PER_MEMBER * attempt.members().len() as u32);
         let is_aftershock = attempt.plan().attempt.0 > 1 && since - attempt.known_since() < wave_gap;
-        let patience = if evidence.anyone_in_doubt {
+        let wait = if evidence.anyone_in_doubt {
             timeout
         } else if links_persist {
             timeout / 5
@@ -351,7 +352,7 @@ impl Diagnosis {
         } else {
             SETTLE
         };
-        since + patience
+        since + wait
     }
 }
 

@@ -1,6 +1,6 @@
-//! What is wrong with an attempt at one moment: its members' troubles, and their standing with the coordinator.
+//! What is wrong with an attempt at one moment: its members' failures, and their standing with the coordinator.
 
-use lockstep_protocol::{InputFault, Phase, Rank, Trouble};
+use lockstep_protocol::{FailureReason, InputFault, Phase, Rank};
 
 use super::handover::Handover;
 use super::links::Complaint;
@@ -14,8 +14,8 @@ pub(super) struct Evidence {
     pub lost: Vec<Rank>,
     /// How many of those are still there, but leaving.
     leaving: usize,
-    /// The first trouble that a member has with itself rather than with a peer.
-    pub own_trouble: Option<String>,
+    /// The first failure that a member has with itself rather than with a peer.
+    pub own_failure: Option<String>,
     pub unfit: Vec<Eviction>,
     pub breakdowns: Vec<Eviction>,
     pub failed_rebuilds: Vec<Eviction>,
@@ -39,20 +39,24 @@ impl Evidence {
         membership: &Membership,
     ) -> Evidence {
         let mut evidence = Evidence::default();
-        for (rank, trouble) in attempt.troubles().filter(|(rank, _)| !attempt.is_lost(*rank, membership)) {
-            evidence.add_trouble(attempt, rank, trouble);
+        for (rank, failure) in attempt.failures().filter(|(rank, _)| !attempt.is_lost(*rank, membership)) {
+            evidence.add_failure(attempt, rank, failure);
         }
         for &rank in cut_off_from_store {
-            evidence.add_trouble(attempt, rank, &Trouble::Unfit("it cannot reach the store".to_owned()));
+            evidence.add_failure(
+                attempt,
+                rank,
+                &FailureReason::Unfit("it cannot reach the store".to_owned()),
+            );
         }
         for rank in attempt.savers_elsewhere() {
             let why = "what it saves does not reach the store, so it may see an old copy of that";
-            evidence.add_trouble(attempt, rank, &Trouble::Unfit(why.to_owned()));
+            evidence.add_failure(attempt, rank, &FailureReason::Unfit(why.to_owned()));
         }
         if let Some((rank, progress)) = attempt.unreconciled() {
             let (sent, received) = (progress.totals.messages_sent, progress.totals.messages_received);
             let mismatch = format!("{sent} messages were sent, but {received} received");
-            evidence.add_trouble(attempt, rank, &Trouble::Broken(mismatch.clone()));
+            evidence.add_failure(attempt, rank, &FailureReason::Broken(mismatch.clone()));
             // The counts are the whole job's, so they tell against no member more than another.
             evidence.breakdowns =
                 attempt.ranks().map(|rank| (rank, format!("broke down: {mismatch}"))).collect();
@@ -65,12 +69,12 @@ impl Evidence {
             evidence
                 .breakdowns
                 .extend(attempt.ranks().filter(is_suspect).map(|rank| (rank, format!("broke down: {flaw}"))));
-            evidence.own_trouble.get_or_insert(flaw);
+            evidence.own_failure.get_or_insert(flaw);
         }
-        for (rank, seat) in attempt.ranks().zip(attempt.seats()) {
+        for (rank, member) in attempt.ranks().zip(attempt.members()) {
             let has_finished =
                 attempt.progress(rank).is_some_and(|progress| progress.phase == Phase::Finished);
-            match membership.liveness(&seat.worker) {
+            match membership.liveness(&member.worker) {
                 Liveness::Lost if !has_finished || !evidence.links.is_empty() => evidence.lost.push(rank),
                 Liveness::Leaving
                     if (handover.lets_leavers_go() && !has_finished) || !evidence.links.is_empty() =>
@@ -87,55 +91,56 @@ impl Evidence {
         evidence.was_halted = attempt.reports().any(|(_, work)| work.halted);
         evidence.only_links = !evidence.links.is_empty()
             && evidence.lost.is_empty()
-            && evidence.own_trouble.is_none()
+            && evidence.own_failure.is_none()
             && !evidence.was_halted;
         evidence
     }
 
-    fn add_trouble(&mut self, attempt: &LiveAttempt, rank: Rank, trouble: &Trouble) {
+    fn add_failure(&mut self, attempt: &LiveAttempt, rank: Rank, failure: &FailureReason) {
         let mut has_broken_down = false;
-        let what = match trouble {
-            Trouble::Unreachable(peer) if peer.index() < attempt.seats().len() => {
+        let what = match failure {
+            FailureReason::Unreachable(peer) if peer.index() < attempt.members().len() => {
                 return self.links.push((rank, *peer));
             }
-            Trouble::Unreachable(peer) => {
+            FailureReason::Unreachable(peer) => {
                 has_broken_down = true;
                 format!("complains of rank {peer}, which does not exist")
             }
-            Trouble::Fatal(why) | Trouble::Broken(why) | Trouble::ListingDamaged(why) => {
+            FailureReason::Fatal(why) | FailureReason::Broken(why) | FailureReason::ListingDamaged(why) => {
                 has_broken_down = true;
                 format!("broke down: {why}")
             }
-            Trouble::RebuildFailed(why) => {
+            FailureReason::RebuildFailed(why) => {
                 self.failed_rebuilds.push((rank, format!("broke down: {why}")));
                 format!("broke down: {why}")
             }
-            Trouble::Crashed(why) => {
+            FailureReason::Crashed(why) => {
                 self.crashes.push((rank, format!("broke down: {why}")));
                 format!("broke down: {why}")
             }
-            Trouble::Refused(why) | Trouble::Unreadable { fault: InputFault::Denied, why, .. } => {
+            FailureReason::Refused(why)
+            | FailureReason::Unreadable { fault: InputFault::Denied, why, .. } => {
                 self.refusals.push((rank, format!("was refused: {why}")));
                 format!("was refused: {why}")
             }
-            Trouble::Unreadable { why, .. } => {
+            FailureReason::Unreadable { why, .. } => {
                 self.has_input_fault = true;
                 format!("cannot read the input: {why}")
             }
-            Trouble::Overflow(why) => {
+            FailureReason::Overflow(why) => {
                 let what = format!("has too little scratch space: {why}");
                 self.overflows.push((rank, what.clone()));
                 what
             }
             // The diagnosis looks for these files, and so knows whether the member is at fault.
-            Trouble::CheckpointMissing(why) => format!("found the checkpoint damaged: {why}"),
-            Trouble::SegmentUnreadable(why) => format!("cannot read the checkpoint: {why}"),
-            Trouble::CodeMissing { why, .. } => format!("broke down: {why}"),
-            Trouble::CheckpointDamaged(why) => {
+            FailureReason::CheckpointMissing(why) => format!("found the checkpoint damaged: {why}"),
+            FailureReason::SegmentUnreadable(why) => format!("cannot read the checkpoint: {why}"),
+            FailureReason::CodeMissing { why, .. } => format!("broke down: {why}"),
+            FailureReason::CheckpointDamaged(why) => {
                 has_broken_down = attempt.plan().resume_from.is_none();
                 format!("found the checkpoint damaged: {why}")
             }
-            Trouble::OutOfMemory(footprint) => {
+            FailureReason::OutOfMemory(footprint) => {
                 let held = attempt.plan().owners.iter().filter(|owner| **owner == rank).count() as u64;
                 let worker = attempt.worker(rank);
                 // If by its own figures it has room, no other placement follows from them.
@@ -147,12 +152,12 @@ impl Evidence {
                 };
                 format!("has too little {lacking} for {held} partitions")
             }
-            Trouble::Unfit(why) => {
+            FailureReason::Unfit(why) => {
                 self.unfit.push((rank, format!("is unfit: {why}")));
                 format!("is unfit: {why}")
             }
         };
-        self.own_trouble.get_or_insert_with(|| format!("worker {} {what}", attempt.name(rank)));
+        self.own_failure.get_or_insert_with(|| format!("worker {} {what}", attempt.name(rank)));
         self.breakdowns.extend(has_broken_down.then_some((rank, what)));
     }
 
@@ -170,7 +175,7 @@ impl Evidence {
         let link = |&(reporter, named): &Complaint| {
             format!("worker {} cannot reach worker {}", attempt.name(reporter), attempt.name(named))
         };
-        loss.or_else(|| self.own_trouble.clone())
+        loss.or_else(|| self.own_failure.clone())
             .or_else(|| self.links.first().map(link))
             .or_else(|| self.was_halted.then(|| "an earlier coordinator paused the job".to_owned()))
     }

@@ -12,13 +12,13 @@ use lockstep_protocol::{Phase, Rank};
 use super::verdict::Departure;
 use crate::Tick;
 use crate::job::pace::Pace;
-use crate::job::staffing::Prospects;
+use crate::job::placement::Placer;
 use crate::periods::SIGNAL_SPREAD;
 
 /// One part in this many of a worker's notice is kept for its files to leave, and so is not spent waiting for a barrier.
 const SHARE_FOR_FILES: u32 = 4;
 
-/// Of one attempt. The first notice sets the time for any that follow.
+/// How far one attempt is with handing over the partitions of members that are leaving. The first notice sets the time for any that follow.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) enum Handover {
     #[default]
@@ -40,8 +40,8 @@ pub(super) enum Goal {
 }
 
 impl Handover {
-    pub fn step(&mut self, prospects: &Prospects, pace: &Pace) {
-        let Prospects { attempt, context, .. } = *prospects;
+    pub fn step(&mut self, placer: &Placer, pace: &Pace) {
+        let Placer { attempt, context, .. } = *placer;
         let leavers = Vec::from_iter(attempt.leavers(context.membership));
         let (since, longest_wait) = match (*self, leavers.first()) {
             (Handover::Waiting { since, longest_wait, .. }, _) => (since, longest_wait),
@@ -57,7 +57,7 @@ impl Handover {
             }
             _ => return,
         };
-        *self = match goal(prospects, &leavers, pace, longest_wait)
+        *self = match goal(placer, &leavers, pace, longest_wait)
             .filter(|_| !context.io.has_reached(since + longest_wait))
         {
             Some(goal) => Handover::Waiting { since, longest_wait, goal },
@@ -74,21 +74,21 @@ impl Handover {
     }
 
     /// Workers that were signalled together leave by one move. If they prove to be too many, none should be made.
-    pub fn departure(self, prospects: &Prospects) -> Option<Departure> {
+    pub fn departure(self, placer: &Placer) -> Option<Departure> {
         let Handover::Waiting { since, goal: Goal::Move, .. } = self else { return None };
-        let leavers: Vec<Rank> = prospects.attempt.leavers(prospects.context.membership).collect();
-        let first = prospects.attempt.name(*leavers.first()?);
+        let leavers: Vec<Rank> = placer.attempt.leavers(placer.context.membership).collect();
+        let first = placer.attempt.name(*leavers.first()?);
         let reason = match leavers.len() - 1 {
             0 => format!("worker {first} is leaving"),
             others => format!("worker {first} and {others} more are leaving"),
         };
-        prospects.context.io.has_reached(since + SIGNAL_SPREAD).then_some(Departure { leavers, reason })
+        placer.context.io.has_reached(since + SIGNAL_SPREAD).then_some(Departure { leavers, reason })
     }
 }
 
 /// Returns what the attempt can still achieve with the `leavers`, if anything.
-fn goal(prospects: &Prospects, leavers: &[Rank], pace: &Pace, longest_wait: Duration) -> Option<Goal> {
-    let Prospects { record, attempt, .. } = *prospects;
+fn goal(placer: &Placer, leavers: &[Rank], pace: &Pace, longest_wait: Duration) -> Option<Goal> {
+    let Placer { record, attempt, .. } = *placer;
     let is_barrier_near = match attempt.furthest_phase() {
         // An attempt that a move has begun is about to compute, whereas any other may load for long.
         Phase::Loading => record.moved_at().is_some(),
@@ -97,7 +97,7 @@ fn goal(prospects: &Prospects, leavers: &[Rank], pace: &Pace, longest_wait: Dura
     };
     if !is_barrier_near {
         None
-    } else if prospects.can_move_without(leavers) {
+    } else if placer.can_move_without(leavers) {
         Some(Goal::Move)
     } else {
         (record.spec.checkpoint_every != Some(0) && !attempt.has_stopped()).then_some(Goal::Checkpoint)

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lockstep_protocol::{InputFault, Rank, Trouble, WorkerInfo};
+use lockstep_protocol::{FailureReason, InputFault, Rank, WorkerInfo};
 use lockstep_store::split_url;
 
 use super::blame::{Blame, Kind, Sites};
@@ -15,7 +15,7 @@ use super::verdict::{Eviction, Health, Verdict};
 use crate::Tick;
 use crate::io::{Io, Task};
 use crate::job::attempt::LiveAttempt;
-use crate::job::staffing::Prospects;
+use crate::job::placement::Placer;
 
 const LONGEST_OUTAGE: Duration = Duration::from_secs(15 * 60);
 
@@ -54,20 +54,19 @@ impl InputFaults {
     /// Forgets all faults once an attempt has lasted, and computes.
     pub fn observe(&mut self, now: Tick, attempt: &LiveAttempt, failure_timeout: Duration) {
         let has_lasted = self.outage_began.is_some() && now >= attempt.known_since() + failure_timeout;
-        if has_lasted && attempt.all_compute() && attempt.troubles().next().is_none() {
+        if has_lasted && attempt.all_compute() && attempt.failures().next().is_none() {
             *self = InputFaults::default();
         }
     }
 
     /// Judges an attempt whose evidence is in. The error is the attempt's health if it is not to be replaced now.
-    pub fn judge(&mut self, io: &Io, prospects: &Prospects) -> Result<Verdict, Health> {
-        let new = complaints(prospects.attempt);
+    pub fn judge(&mut self, io: &Io, placer: &Placer) -> Result<Verdict, Health> {
+        let new = complaints(placer.attempt);
         let Some(first) = new.first() else { return Ok(Verdict::default()) };
-        let (all, sites) = ([&self.earlier[..], &new].concat(), Sites::of_cluster(prospects));
-        let elsewhere = sites.avoid(&all, prospects);
+        let (all, sites) = ([&self.earlier[..], &new].concat(), Sites::of_cluster(placer));
+        let elsewhere = sites.avoid(&all, placer);
         let is_last_word = !sites.are_machines && elsewhere.is_none();
-        if let Some(proven) = new.iter().find(|it| self.is_proven(it, prospects.attempt, sites, is_last_word))
-        {
+        if let Some(proven) = new.iter().find(|it| self.is_proven(it, placer.attempt, sites, is_last_word)) {
             return Err(Health::Hopeless(proven.reason()));
         }
         let began = *self.outage_began.get_or_insert(io.now());
@@ -80,7 +79,7 @@ impl InputFaults {
         }
         let pause = self.pause.get_or_insert_with(|| {
             let timeouts = 2u32.saturating_pow(self.pauses).min(LONGEST_PAUSE_TIMEOUTS);
-            let length = prospects.context.config.failure_timeout * timeouts;
+            let length = placer.context.config.failure_timeout * timeouts;
             let missing = (first.fault == InputFault::Missing).then(|| first.url.clone());
             // The only machine's second reading is all that a damaged file still lacks.
             let can_go_on = elsewhere.is_some() || (!sites.are_machines && missing.is_none());
@@ -130,37 +129,37 @@ impl Complaint {
 
 /// A denial is judged like any other refusal by storage, so it is not among these.
 fn complaints(attempt: &LiveAttempt) -> Vec<Complaint> {
-    let complaint = |(rank, trouble): (Rank, &Trouble)| match trouble.clone() {
-        Trouble::Unreadable { url, fault, why } if fault != InputFault::Denied => {
+    let complaint = |(rank, failure): (Rank, &FailureReason)| match failure.clone() {
+        FailureReason::Unreadable { url, fault, why } if fault != InputFault::Denied => {
             Some(Complaint { rank, worker: attempt.worker(rank).clone(), url, fault, why })
         }
         _ => None,
     };
-    attempt.troubles().filter_map(complaint).collect()
+    attempt.failures().filter_map(complaint).collect()
 }
 
 impl Sites {
-    fn of_cluster(Prospects { record, attempt, context, .. }: &Prospects) -> Sites {
+    fn of_cluster(Placer { record, attempt, context, .. }: &Placer) -> Sites {
         let workers =
-            context.membership.joined_for(record).chain(attempt.seats().iter().map(|it| &it.worker));
+            context.membership.joined_for(record).chain(attempt.members().iter().map(|it| &it.worker));
         Sites { are_machines: BTreeSet::from_iter(workers.map(|it| &it.machine)).len() > 1 }
     }
 
     /// Returns how the next attempt can have the files read at a site that has not complained, if it can.
-    fn avoid(&self, complaints: &[Complaint], prospects: &Prospects) -> Option<Verdict> {
-        let attempt = prospects.attempt;
+    fn avoid(&self, complaints: &[Complaint], placer: &Placer) -> Option<Verdict> {
+        let attempt = placer.attempt;
         let at_site_of =
             |worker: &WorkerInfo| complaints.iter().rfind(|it| self.of(&it.worker) == self.of(worker));
         let struck = attempt.ranks().filter_map(|rank| Some((rank, at_site_of(attempt.worker(rank))?)));
-        if prospects.can_do_without(|worker| at_site_of(worker).is_some()) {
+        if placer.can_do_without(|worker| at_site_of(worker).is_some()) {
             let eviction =
                 |(rank, it): (Rank, &Complaint)| (rank, format!("cannot read the input: {}", it.why));
             let evictions: Vec<Eviction> = struck.map(eviction).collect();
             return Some(Verdict { evictions, excludes_machines: self.are_machines, ..Verdict::default() });
         }
-        // Splits are dealt by rank, so a member that changes ranks with a reader gives the second opinion.
-        let readers = attempt.troubles().filter(|(_, it)| {
-            matches!(it, Trouble::Unreadable { fault: InputFault::Changed | InputFault::Damaged, .. })
+        // Splits are assigned by rank, so a member that changes ranks with a reader gives the second opinion.
+        let readers = attempt.failures().filter(|(_, it)| {
+            matches!(it, FailureReason::Unreadable { fault: InputFault::Changed | InputFault::Damaged, .. })
         });
         let others = attempt.ranks().filter(|&rank| at_site_of(attempt.worker(rank)).is_none());
         let swaps = Vec::from_iter(readers.zip(others).map(|((reader, _), other)| [reader, other]));

@@ -1,6 +1,6 @@
 //! Whether broken links are worth another try, and if not, which of their ends to evict.
 //!
-//! The workers of a machine share its network link. So they count as one witness, and they go together when the
+//! The workers of a machine share its network link. So they count as one observer, and they go together when the
 //! fault is not that of a single one.
 
 use std::collections::BTreeSet;
@@ -9,11 +9,11 @@ use std::time::Duration;
 use lockstep_protocol::{Incarnation, Rank};
 
 use super::loss;
-use super::slow_links::testimony::Machine;
+use super::slow_links::observations::Machine;
 use super::verdict::Verdict;
 use super::vertex_cover::{small_vertex_cover, vertex_cover};
 use crate::job::attempt::LiveAttempt;
-use crate::job::staffing::Exclusions;
+use crate::job::placement::Exclusions;
 use crate::periods::{heartbeat_interval, report_gap};
 
 const MOST_RETRIES: u32 = 2;
@@ -84,7 +84,7 @@ impl BrokenLinks {
         caution: u32,
     ) -> bool {
         // A member's last advance is heard of only with its next report, which makes its stall look that much shorter.
-        let members = attempt.seats().len() as u32;
+        let members = attempt.members().len() as u32;
         let least_stall = timeout * 3 / 4 - report_gap(members).min(heartbeat_interval(timeout, members));
         let has_had_its_chance = |&link: &Complaint| {
             attempt.stalled_for(link.0) > least_stall || self.broken.contains(&ends(attempt, link))
@@ -94,8 +94,8 @@ impl BrokenLinks {
             self.lasting.iter().any(|(a, b)| ends.contains(&a.worker) || ends.contains(&b.worker))
         };
         let is_named_by_most = |&link: &Complaint| {
-            let (witnesses, peers) = witnesses(link, complaints, attempt);
-            witnesses >= 2 && 2 * witnesses > peers
+            let (observers, peers) = observers(link, complaints, attempt);
+            observers >= 2 && 2 * observers > peers
         };
         (self.retries >= MOST_RETRIES || complaints.iter().any(has_had_its_chance))
             && (self.retries + 1 >= caution
@@ -116,7 +116,7 @@ impl BrokenLinks {
             End { worker: worker.incarnation, machine: worker.machine.clone() }
         };
         // A member names only the first peer that it misses, so one that hears nobody accuses a sound one.
-        // A complaint that no other witness bears out, though one could, is turned on the one that made it.
+        // If another observer could confirm a complaint and none does, the one that made it is the suspect.
         // But if only one end is on a machine that its peers have found slow, they have borne the complaint out.
         // An attempt that has only just begun has no such finding, but the retransmissions of its handshakes and
         // pings show as well which end is on a lossy machine.
@@ -130,7 +130,7 @@ impl BrokenLinks {
             }
             let lossy = (0..2).filter(|&nth| is_suspect[nth] && is_lossy[nth]);
             self.lossy.extend(lossy.map(|nth| end([reporter, named][nth]).worker));
-            match (is_suspect, witnesses((reporter, named), complaints, attempt)) {
+            match (is_suspect, observers((reporter, named), complaints, attempt)) {
                 ([false, true], _) => (end(reporter), end(named)),
                 ([false, false] | [true, true], (1, 2..))
                     if names_smaller_accuser((reporter, named), complaints, attempt) =>
@@ -142,7 +142,7 @@ impl BrokenLinks {
             }
         }));
         self.needs_every_machine |=
-            attempt.seats().iter().any(|seat| self.evicted_machines.contains(&seat.worker.machine));
+            attempt.members().iter().any(|member| self.evicted_machines.contains(&member.worker.machine));
         let machines =
             if self.needs_every_machine { Vec::new() } else { faulty_machines(&self.lasting, attempt) };
         self.evicted_machines.extend(machines.iter().map(|&machine| machine.to_owned()));
@@ -174,11 +174,11 @@ impl BrokenLinks {
     }
 }
 
-/// How many witnesses make this complaint, and how many could. They are machines, and the complaint is of a machine,
+/// How many observers make this complaint, and how many could. They are machines, and the complaint is of a machine,
 /// if the link crosses the network and a third machine can bear it out. Otherwise they are workers.
 ///
-/// A member complains only of a peer that it is waiting for, so one that merely misses the same peer is a witness too.
-fn witnesses(
+/// A member complains only of a peer that it is waiting for, so one that merely misses the same peer is an observer too.
+fn observers(
     (reporter, named): Complaint,
     complaints: &[Complaint],
     attempt: &LiveAttempt,
@@ -192,7 +192,7 @@ fn witnesses(
     let links = complaints.iter().copied().chain(missed);
     if machines <= 2 || machine(reporter) == machine(named) {
         let alike = links.filter(|link| link.1 == named);
-        return (BTreeSet::from_iter(alike).len(), attempt.seats().len() - 1);
+        return (BTreeSet::from_iter(alike).len(), attempt.members().len() - 1);
     }
     let alike = links.filter(|link| machine(link.1) == machine(named));
     (BTreeSet::from_iter(alike.map(|link| machine(link.0))).len(), machines - 1)
@@ -214,7 +214,7 @@ fn names_smaller_accuser(
     let is_reverse =
         |link: &&Complaint| (machine(link.0), machine(link.1)) == (machine(named), machine(reporter));
     involved(named, reporter) < involved(reporter, named)
-        && complaints.iter().find(is_reverse).is_some_and(|&link| witnesses(link, complaints, attempt).0 == 1)
+        && complaints.iter().find(is_reverse).is_some_and(|&link| observers(link, complaints, attempt).0 == 1)
 }
 
 /// The machines that explain the links which cross the network, and that have several workers at fault. If those have
@@ -225,7 +225,8 @@ fn faulty_machines<'a>(links: &'a BTreeSet<(End, End)>, attempt: &LiveAttempt) -
     machines.retain(|machine| {
         let broken = Vec::from_iter(crossing().filter(|(_, end)| end.machine == *machine));
         let at_fault = BTreeSet::from_iter(broken.iter().map(|(_, end)| end.worker));
-        let mut members = attempt.seats().iter().map(|seat| &seat.worker).filter(|it| it.machine == *machine);
+        let mut members =
+            attempt.members().iter().map(|member| &member.worker).filter(|it| it.machine == *machine);
         // A worker that has been evicted alone explains its own links, so together they count as one.
         let is_member = |worker: Incarnation| attempt.rank_of(worker).is_some();
         let count = broken.iter().filter(|(_, end)| is_member(end.worker)).count()

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_protocol::{Comparison, Packets};
 
-use super::slow_links::testimony::Machine;
+use super::slow_links::observations::Machine;
 use crate::job::attempt::LiveAttempt;
 use crate::job::pace::median;
 
@@ -78,7 +78,7 @@ impl MachineLoss {
     }
 }
 
-/// Gives the machines that have lossy paths with over two thirds of their peers, and with at least two.
+/// Returns the machines that have lossy paths with over two thirds of their peers, and with at least two.
 pub(super) fn lossy(paths: &Paths, is_inbound: bool) -> BTreeMap<Machine, Comparison> {
     let mut by_machine: BTreeMap<Machine, Vec<(Machine, Packets)>> = BTreeMap::new();
     let mut by_peer: BTreeMap<Machine, Vec<f64>> = BTreeMap::new();
@@ -92,9 +92,9 @@ pub(super) fn lossy(paths: &Paths, is_inbound: bool) -> BTreeMap<Machine, Compar
         share(packets) >= Some(LEAST_SHARE.max(TIMES_THE_USUAL * usual[&peer]))
     };
     let is_accused = |own: &[(Machine, Packets)]| {
-        let witnesses = own.iter().filter(is_lossy).count();
+        let observers = own.iter().filter(is_lossy).count();
         let retransmitted: u64 = own.iter().map(|(_, packets)| packets.retransmitted).sum();
-        witnesses >= 2 && 3 * witnesses > 2 * own.len() && retransmitted >= LEAST_RETRANSMITTED
+        observers >= 2 && 3 * observers > 2 * own.len() && retransmitted >= LEAST_RETRANSMITTED
     };
     let accused: BTreeSet<Machine> =
         by_machine.iter().filter(|(_, own)| is_accused(own)).map(|(&it, _)| it).collect();
@@ -108,7 +108,7 @@ pub(super) fn lossy(paths: &Paths, is_inbound: bool) -> BTreeMap<Machine, Compar
 mod tests {
     use super::*;
 
-    /// Gives the machines that are found lossy inwards and outwards, when each path has sent 1,000 packets.
+    /// Returns the machines that are found lossy inwards and outwards, when each path has sent 1,000 packets.
     fn named(machines: u32, retransmitted: impl Fn(Machine, Machine) -> u64) -> [Vec<Machine>; 2] {
         let pairs = (0..machines).flat_map(|from| (0..machines).map(move |to| (from, to)));
         let path = |(from, to)| ((from, to), Packets { sent: 1_000, retransmitted: retransmitted(from, to) });

@@ -37,7 +37,7 @@ impl Misreads {
         (self.findings, self.reading) = Default::default();
     }
 
-    /// Gives the members that have misread a file, or `None` while the leader reads. It reads one file at a time.
+    /// Returns the members that have misread a file, or `None` while the leader reads. It reads one file at a time.
     pub fn examine(&mut self, io: &Io, store_url: &str, attempt: &LiveAttempt) -> Option<Vec<Eviction>> {
         let checkpoint = attempt.plan().resumed_name().map(|name| name.id());
         if self.checkpoint != checkpoint {
@@ -45,7 +45,7 @@ impl Misreads {
         }
         let eviction = |rank| (rank, "is unfit: it has twice failed to read the checkpoint".to_owned());
         let repeaters = self.failed_reads.convict(attempt.failed_readers().map(eviction), attempt);
-        if !repeaters.is_empty() && attempt.failed_readers().count() < attempt.seats().len().max(2) {
+        if !repeaters.is_empty() && attempt.failed_readers().count() < attempt.members().len().max(2) {
             return Some(repeaters);
         }
         self.findings.extend(Task::take_result(&mut self.reading));

@@ -14,7 +14,7 @@
 //! | Has just come, and cannot reach the others | `newcomers` | By the `diagnosis` | If the job can spare it |
 //! | Is far slower than the rest | The job's mover | By a move, if the job can spare it | Yes |
 //! | Is on a machine with a slow or lossy link | `slow_links` | By a move, if the job can spare it | Yes, with its machine |
-//! | Cannot reach the input or the output | `stranded` | Only if the job can spare it | Yes |
+//! | Cannot reach the input or the output | `unreachable_files` | Only if the job can spare it | Yes |
 //!
 //! An eviction for slowness must be worth its `cost`, and those that do not help become rarer by `backoff`.
 //!
@@ -36,7 +36,7 @@ mod newcomers;
 mod silence;
 mod slow_links;
 mod store_silence;
-mod stranded;
+mod unreachable_files;
 mod verdict;
 mod vertex_cover;
 
@@ -53,16 +53,16 @@ use self::diagnosis::Diagnosis;
 use self::handover::Handover;
 use self::silence::Silences;
 use self::slow_links::SlowLinks;
-use self::stranded::Stranded;
+use self::unreachable_files::UnreachableFiles;
 pub(super) use self::verdict::{Departure, Health, Verdict};
 use super::pace::Pace;
-use super::staffing::{Exclusions, Prospects};
+use super::placement::{Exclusions, Placer};
 use super::status::{Congestion, Meter};
 use crate::Tick;
 use crate::io::Io;
 use crate::job::attempt::LiveAttempt;
 use crate::job::context::Context;
-use crate::ledger::{JobRecord, Seat};
+use crate::ledger::{JobRecord, MemberRecord};
 
 /// Members that are evicted for slowness have as long to leave by a move as a rollback would cost, and at least this.
 const LEAST_TIME_TO_LEAVE: Duration = Duration::from_secs(2);
@@ -78,7 +78,7 @@ pub(super) struct Monitor {
     /// Evicted members that may yet leave by a move, and until when.
     evicted: Option<(Departure, Tick)>,
     slow_links: SlowLinks,
-    stranded: Stranded,
+    unreachable_files: UnreachableFiles,
     backoff: Backoff,
     exclusions: Exclusions,
 }
@@ -88,22 +88,24 @@ impl Monitor {
         Monitor { checkup: record.spec.checkup.as_ref().map(|_| Checkup::default()), ..Monitor::default() }
     }
 
-    pub fn begin_attempt(&mut self, seats: &[Seat]) {
+    pub fn begin_attempt(&mut self, members: &[MemberRecord]) {
         self.diagnosis.begin_attempt();
         self.handover = Handover::default();
         self.silences.begin_attempt();
         self.evicted = None;
         self.slow_links.begin_attempt();
-        self.stranded.begin_attempt();
+        self.unreachable_files.begin_attempt();
         self.exclusions.swaps.clear();
-        seats.iter().for_each(|seat| self.exclusions.lift(seat.worker.incarnation, &seat.worker.machine));
+        members
+            .iter()
+            .for_each(|member| self.exclusions.lift(member.worker.incarnation, &member.worker.machine));
     }
 
     pub fn exclusions(&self) -> &Exclusions {
         &self.exclusions
     }
 
-    /// Whether attempt after attempt has ended without progress, for the members' own troubles.
+    /// Whether attempt after attempt has ended without progress, for the members' own failures.
     pub fn has_stalled(&self) -> bool {
         self.diagnosis.has_stalled()
     }
@@ -136,7 +138,7 @@ impl Monitor {
     }
 
     /// Ends the attempt so that the workers can be assigned anew, unless it is over already.
-    pub fn preempt(&mut self, record: &JobRecord, reason: String) {
+    pub fn end_for_reassignment(&mut self, record: &JobRecord, reason: String) {
         if record.paused_for().is_none() && self.diagnosis.is_sound() {
             self.diagnosis.end_attempt(reason);
         }
@@ -150,22 +152,17 @@ impl Monitor {
         pace: &Pace,
         meter: &mut Meter,
     ) -> Health {
-        let prospects = Prospects {
-            record,
-            attempt,
-            exclusions: &self.exclusions,
-            footprint: meter.footprint(),
-            context,
-        };
-        self.handover.step(&prospects, pace);
+        let placer =
+            Placer { record, attempt, exclusions: &self.exclusions, footprint: meter.footprint(), context };
+        self.handover.step(&placer, pace);
         if let Some((departure, _)) = self.evicted.take_if(|(_, deadline)| context.io.has_reached(*deadline))
         {
             self.diagnosis.end_attempt(departure.reason);
         }
         match &mut self.checkup {
-            Some(checkup) => checkup.examine(&prospects, meter),
+            Some(checkup) => checkup.examine(&placer, meter),
             None => {
-                self.silences.examine(&prospects);
+                self.silences.examine(&placer);
                 let sanctions = (&mut self.exclusions, &mut self.backoff);
                 let observations = (self.handover, &self.slow_links, &self.silences);
                 self.diagnosis.examine(record, attempt, observations, sanctions, context, meter)
@@ -173,15 +170,15 @@ impl Monitor {
         }
     }
 
-    /// Gives the members that are to leave by a move now, if the job can go on without them.
-    pub fn departure(&self, prospects: &Prospects) -> Option<Departure> {
+    /// Returns the members that are to leave by a move now, if the job can go on without them.
+    pub fn departure(&self, placer: &Placer) -> Option<Departure> {
         let evicted = self.evicted.as_ref().map(|(departure, _)| departure.clone());
         let join = |one: Departure, other: Departure| Departure {
             leavers: Vec::from_iter(BTreeSet::from_iter([one.leavers, other.leavers].concat())),
             reason: one.reason,
         };
-        let departure = self.handover.departure(prospects).into_iter().chain(evicted).reduce(join);
-        departure.filter(|departure| prospects.can_move_without(&departure.leavers))
+        let departure = self.handover.departure(placer).into_iter().chain(evicted).reduce(join);
+        departure.filter(|departure| placer.can_move_without(&departure.leavers))
     }
 
     /// Evicts members of an attempt that is sound, if the job is better off without them and can go on at once.
@@ -201,12 +198,12 @@ impl Monitor {
             return;
         }
         self.backoff.review(now, pace, timeout);
-        let prospects = Prospects { record, attempt, exclusions: &self.exclusions, footprint, context };
+        let placer = Placer { record, attempt, exclusions: &self.exclusions, footprint, context };
         let caution = self.backoff.caution_for_slowness();
-        if let Some(verdict) = self.slow_links.examine(now, &prospects, pace, caution) {
+        if let Some(verdict) = self.slow_links.examine(now, &placer, pace, caution) {
             self.backoff.count_eviction(now, verdict.pace);
             self.evict_for_slowness(context.io, &verdict, record, attempt, pace);
-        } else if let Some(evictions) = self.stranded.examine(&prospects) {
+        } else if let Some(evictions) = self.unreachable_files.examine(&placer) {
             let verdict = Verdict { evictions, ..Verdict::default() };
             verdict.impose(&mut self.exclusions, attempt);
             verdict.reason(attempt).into_iter().for_each(|reason| self.diagnosis.end_attempt(reason));
@@ -227,10 +224,10 @@ impl Monitor {
         verdict.impose(&mut self.exclusions, attempt);
         let rollback =
             Rollback::of(record, attempt, pace).seconds(pace.usual().unwrap_or_default().as_secs_f64());
-        let patience = LEAST_TIME_TO_LEAVE.max(Duration::from_secs_f64(rollback));
-        if attempt.all_compute() && verdict.pace.is_none_or(|pace| 2.0 * pace <= patience.as_secs_f64()) {
+        let timeout = LEAST_TIME_TO_LEAVE.max(Duration::from_secs_f64(rollback));
+        if attempt.all_compute() && verdict.pace.is_none_or(|pace| 2.0 * pace <= timeout.as_secs_f64()) {
             let leavers = verdict.evictions.iter().map(|&(rank, _)| rank).collect();
-            self.evicted = Some((Departure { leavers, reason }, io.now() + patience));
+            self.evicted = Some((Departure { leavers, reason }, io.now() + timeout));
         } else {
             self.diagnosis.end_attempt(reason);
         }

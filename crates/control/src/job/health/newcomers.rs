@@ -10,7 +10,7 @@ use lockstep_protocol::{Incarnation, Rank};
 use super::links::Complaint;
 use super::verdict::Verdict;
 use crate::job::attempt::LiveAttempt;
-use crate::job::staffing::Prospects;
+use crate::job::placement::Placer;
 
 #[derive(Default)]
 pub(super) struct Newcomers {
@@ -27,7 +27,7 @@ impl Newcomers {
 
     pub fn observe(&mut self, attempt: &LiveAttempt) {
         if !self.has_linked && attempt.furthest().is_some() {
-            self.veterans = attempt.seats().iter().map(|seat| seat.worker.incarnation).collect();
+            self.veterans = attempt.members().iter().map(|member| member.worker.incarnation).collect();
             self.has_linked = true;
         }
     }
@@ -37,11 +37,11 @@ impl Newcomers {
         complaints.iter().any(|&(a, b)| self.is_veteran(a, attempt) != self.is_veteran(b, attempt))
     }
 
-    /// Gives no verdict if the fault may as well be a veteran's, or if the job cannot go on without these newcomers.
-    pub fn blame(&self, complaints: &[Complaint], prospects: &Prospects) -> Option<Verdict> {
+    /// Returns no verdict if the fault may as well be a veteran's, or if the job cannot go on without these newcomers.
+    pub fn blame(&self, complaints: &[Complaint], placer: &Placer) -> Option<Verdict> {
         let (mut veterans, mut newcomers) = (BTreeSet::new(), BTreeSet::new());
         for &(a, b) in complaints {
-            let (veteran, newcomer) = match [a, b].map(|rank| self.is_veteran(rank, prospects.attempt)) {
+            let (veteran, newcomer) = match [a, b].map(|rank| self.is_veteran(rank, placer.attempt)) {
                 [true, true] => return None,
                 [true, false] => (a, b),
                 [false, true] => (b, a),
@@ -52,12 +52,10 @@ impl Newcomers {
         }
         let newcomers = Vec::from_iter(newcomers);
         let eviction = |&rank| (rank, "cannot reach the workers that the job had before it".to_owned());
-        (veterans.len() >= self.veterans.len().clamp(1, 2) && prospects.can_spare(&newcomers)).then(|| {
-            Verdict {
-                evictions: newcomers.iter().map(eviction).collect(),
-                are_cut_off: true,
-                ..Verdict::default()
-            }
+        (veterans.len() >= self.veterans.len().clamp(1, 2) && placer.can_spare(&newcomers)).then(|| Verdict {
+            evictions: newcomers.iter().map(eviction).collect(),
+            are_cut_off: true,
+            ..Verdict::default()
         })
     }
 

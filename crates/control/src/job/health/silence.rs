@@ -2,12 +2,12 @@
 //!
 //! A member is given up early only when neither the coordinator nor any of its peers hears from it. As in Rapid
 //! (Suresh et al., 2018) that takes the word of many peers, and as in Lifeguard (Dadgar et al., 2018) the wait is
-//! shorter the more of them agree. The workers of a machine share its link and its cores, so they are one witness.
+//! shorter the more of them agree. The workers of a machine share its link and its cores, so they are one observer.
 //!
 //! | The member's reports are overdue, and | It is given up after |
 //! |---|---|
-//! | Most witnesses miss it, and at least two | The suspicion timeout |
-//! | Fewer witnesses miss it, and the rest cannot tell | The mean of that and the failure timeout |
+//! | Most observers miss it, and at least two | The suspicion timeout |
+//! | Fewer observers miss it, and the rest cannot tell | The mean of that and the failure timeout |
 //! | Some peer still hears it, or none can tell | The failure timeout, by the `membership` |
 //!
 //! As in an accrual failure detector, the suspicion timeout grows with the silences that have lately ended by
@@ -21,7 +21,7 @@ use lockstep_protocol::{Incarnation, Rank, WorkerInfo};
 
 use crate::Tick;
 use crate::job::attempt::LiveAttempt;
-use crate::job::staffing::Prospects;
+use crate::job::placement::Placer;
 use crate::membership::Liveness;
 use crate::periods::longest_report_gap;
 
@@ -55,8 +55,8 @@ pub(super) struct Silences {
 }
 
 /// What the peers of an overdue member say of it.
-struct Testimony {
-    witnesses: usize,
+struct PeerReports {
+    observers: usize,
     accusers: usize,
     /// Whether some peer still hears it.
     is_heard: bool,
@@ -81,11 +81,11 @@ impl Silences {
         std::mem::take(&mut self.given_up)
     }
 
-    pub fn examine(&mut self, prospects: &Prospects) {
-        let Prospects { attempt, context, .. } = *prospects;
+    pub fn examine(&mut self, placer: &Placer) {
+        let Placer { attempt, context, .. } = *placer;
         let (io, now, timeout) = (context.io, context.io.now(), context.config.failure_timeout);
-        self.count_false_alarms(now, prospects);
-        self.observe(now, prospects);
+        self.count_false_alarms(now, placer);
+        self.observe(now, placer);
 
         let (mut expired, mut missed_by_most) = (BTreeSet::new(), BTreeSet::new());
         // Most reports that are overdue are only a little late.
@@ -98,18 +98,18 @@ impl Silences {
         let accused = BTreeSet::from_iter(accusations.flatten());
         self.has_suspects = false;
         for (&rank, &overdue) in self.overdue.iter().filter(|(rank, _)| accused.contains(rank)) {
-            let Testimony { witnesses, accusers, is_heard } = Testimony::gather(attempt, rank, is_absent);
+            let PeerReports { observers, accusers, is_heard } = PeerReports::gather(attempt, rank, is_absent);
             self.has_suspects |= accusers > 0;
             if accusers == 0 || is_heard {
                 continue;
             }
-            let mut patience = self.suspicion_timeout(now, attempt.worker(rank), prospects);
-            if accusers >= 2 && 2 * accusers > witnesses {
+            let mut wait = self.suspicion_timeout(now, attempt.worker(rank), placer);
+            if accusers >= 2 && 2 * accusers > observers {
                 missed_by_most.insert(rank);
             } else {
-                patience = (patience + timeout) / 2;
+                wait = (wait + timeout) / 2;
             }
-            if patience < timeout && io.has_reached(now + patience.saturating_sub(overdue)) {
+            if wait < timeout && io.has_reached(now + wait.saturating_sub(overdue)) {
                 expired.insert(rank);
             }
         }
@@ -122,7 +122,7 @@ impl Silences {
             missed_by_most.iter().filter(|rank| machines.contains(&attempt.machines()[rank.index()])),
         );
         // A job that would only pause does better to wait, since the members may yet wake.
-        if prospects.can_spare(&Vec::from_iter(expired.iter().copied())) {
+        if placer.can_spare(&Vec::from_iter(expired.iter().copied())) {
             for rank in expired {
                 let (worker, overdue) =
                     (attempt.worker(rank), self.overdue.remove(&rank).unwrap_or_default());
@@ -133,13 +133,13 @@ impl Silences {
         }
     }
 
-    fn suspicion_timeout(&self, now: Tick, worker: &WorkerInfo, prospects: &Prospects) -> Duration {
-        let config = prospects.context.config;
+    fn suspicion_timeout(&self, now: Tick, worker: &WorkerInfo, placer: &Placer) -> Duration {
+        let config = placer.context.config;
         let on_machine = self.by_machine.get(&worker.machine).map_or(Duration::ZERO, |it| it.get(now));
         let learned = (on_machine * MARGIN).max(self.false_alarms.get(now) * FALSE_ALARM_MARGIN);
         let learned = learned.max(self.shared.get(now) * MARGIN);
-        let edges = prospects.record.start.as_ref().map_or(0, |start| start.estimated_edges);
-        let by_size = edges as f64 / prospects.attempt.seats().len() as f64 / EDGES_A_SECOND;
+        let edges = placer.record.start.as_ref().map_or(0, |start| start.estimated_edges);
+        let by_size = edges as f64 / placer.attempt.members().len() as f64 / EDGES_A_SECOND;
         learned
             .max(Duration::from_secs_f64(by_size))
             .max(config.suspicion_timeout)
@@ -147,9 +147,9 @@ impl Silences {
     }
 
     /// Finds the members that are overdue, and learns from those that were and are no longer.
-    fn observe(&mut self, now: Tick, prospects: &Prospects) {
-        let Prospects { attempt, context, .. } = *prospects;
-        let gap = longest_report_gap(attempt.seats().len() as u32);
+    fn observe(&mut self, now: Tick, placer: &Placer) {
+        let Placer { attempt, context, .. } = *placer;
+        let gap = longest_report_gap(attempt.members().len() as u32);
         let overdue = |rank| {
             let overdue = now - (attempt.alive_at(rank)? + gap);
             (!overdue.is_zero() && !attempt.is_lost(rank, context.membership)).then_some((rank, overdue))
@@ -157,7 +157,7 @@ impl Silences {
         let before = std::mem::replace(&mut self.overdue, attempt.ranks().filter_map(overdue).collect());
         let mut longest_first = Vec::from_iter(self.overdue.values().copied());
         longest_first.sort_unstable_by(|a, b| b.cmp(a));
-        if let Some(&shared) = longest_first.get(attempt.seats().len() / 2) {
+        if let Some(&shared) = longest_first.get(attempt.members().len() / 2) {
             self.shared.note(now, shared, context.config.failure_timeout * MEMORY_TIMEOUTS);
             self.shared_at = self.shared_at.max((shared > context.config.failure_timeout / 2).then_some(now));
         }
@@ -172,8 +172,8 @@ impl Silences {
     }
 
     /// An alarm was false if the worker is back before the failure timeout would have given it up.
-    fn count_false_alarms(&mut self, now: Tick, prospects: &Prospects) {
-        let (membership, timeout) = (prospects.context.membership, prospects.context.config.failure_timeout);
+    fn count_false_alarms(&mut self, now: Tick, placer: &Placer) {
+        let (membership, timeout) = (placer.context.membership, placer.context.config.failure_timeout);
         self.absent.retain(|(_, due_at)| now - *due_at < timeout);
         let is_back = |(worker, _): &mut (WorkerInfo, Tick)| membership.liveness(worker) == Liveness::Present;
         for (_, due_at) in self.absent.extract_if(.., is_back) {
@@ -182,26 +182,26 @@ impl Silences {
     }
 }
 
-impl Testimony {
+impl PeerReports {
     /// A peer `is_absent` if it is lost or its own reports are long overdue. Its last word then counts neither way.
-    fn gather(attempt: &LiveAttempt, subject: Rank, is_absent: impl Fn(Rank) -> bool) -> Testimony {
+    fn gather(attempt: &LiveAttempt, subject: Rank, is_absent: impl Fn(Rank) -> bool) -> PeerReports {
         let machine = |rank: Rank| attempt.machines()[rank.index()];
         let is_one_machine = attempt.routes().is_one_machine();
-        let witness = |peer: Rank| if is_one_machine { peer.0 } else { machine(peer) };
-        let (mut witnesses, mut accusers, mut is_heard) = (BTreeSet::new(), BTreeSet::new(), false);
+        let observer = |peer: Rank| if is_one_machine { peer.0 } else { machine(peer) };
+        let (mut observers, mut accusers, mut is_heard) = (BTreeSet::new(), BTreeSet::new(), false);
         for peer in attempt.routes().neighbours(subject) {
-            // A machine that is silent as a whole is no witness against its own workers.
+            // A machine that is silent as a whole does not count as an observer of its own workers.
             if is_one_machine || !is_absent(peer) || machine(peer) != machine(subject) {
-                witnesses.insert(witness(peer));
+                observers.insert(observer(peer));
             }
             let progress = attempt.progress(peer).filter(|_| !is_absent(peer));
             match progress.and_then(|progress| progress.silent_peers.as_ref()) {
-                Some(silent_peers) if silent_peers.contains(&subject) => _ = accusers.insert(witness(peer)),
+                Some(silent_peers) if silent_peers.contains(&subject) => _ = accusers.insert(observer(peer)),
                 Some(_) => is_heard = true,
                 None => {}
             }
         }
-        Testimony { witnesses: witnesses.len(), accusers: accusers.len(), is_heard }
+        PeerReports { observers: observers.len(), accusers: accusers.len(), is_heard }
     }
 }
 

@@ -33,7 +33,7 @@ impl StoreSilence {
             attempt.reports().filter(move |(_, work)| is_silent(&work.progress)).map(|(rank, _)| rank)
         };
         let spares = context.free.iter().filter(|worker| worker.build == record.started().build).count();
-        let others = attempt.seats().len() - silent_for(timeout).count() + spares;
+        let others = attempt.members().len() - silent_for(timeout).count() + spares;
         if others < record.started().min_workers as usize {
             self.was_scarce_at = now;
         }

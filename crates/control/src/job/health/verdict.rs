@@ -3,7 +3,7 @@
 use lockstep_protocol::{Rank, WorkerInfo};
 
 use crate::job::attempt::LiveAttempt;
-use crate::job::staffing::{Crowding, Exclusions};
+use crate::job::placement::{Crowding, Exclusions};
 
 #[derive(Clone)]
 pub(crate) enum Health {
@@ -21,7 +21,7 @@ pub(crate) enum Health {
 /// Members that are to leave by a move.
 #[derive(Clone)]
 pub(crate) struct Departure {
-    /// Ascending.
+    /// The ranks are in ascending order.
     pub leavers: Vec<Rank>,
     pub reason: String,
 }
@@ -39,7 +39,7 @@ pub(crate) struct Verdict {
     pub are_cut_off: bool,
     /// The seconds that a superstep takes with them, if they go for slowing supersteps down.
     pub pace: Option<f64>,
-    /// This is set if they may do in a larger team.
+    /// This is set if they may do in a larger worker set.
     pub crowding: Option<Crowding>,
     /// Each of these pairs of members changes ranks.
     pub swaps: Vec<[Rank; 2]>,

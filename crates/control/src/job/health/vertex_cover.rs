@@ -29,10 +29,10 @@ fn cover_of_at_most<M: Copy + Ord>(size: usize, links: &[(M, M)]) -> Option<Vec<
 pub(super) fn vertex_cover<M: Copy + Ord>(mut links: Vec<(M, M)>) -> Vec<M> {
     let mut cover = Vec::new();
     loop {
-        let mut blame: BTreeMap<M, Blame<M>> = BTreeMap::new();
+        let mut blame: BTreeMap<M, Cover<M>> = BTreeMap::new();
         for &(reporter, named) in &links {
             for (member, partner) in [(reporter, named), (named, reporter)] {
-                let blame = blame.entry(member).or_insert(Blame {
+                let blame = blame.entry(member).or_insert(Cover {
                     partners: BTreeSet::new(),
                     links: 0,
                     times_named: 0,
@@ -42,7 +42,7 @@ pub(super) fn vertex_cover<M: Copy + Ord>(mut links: Vec<(M, M)>) -> Vec<M> {
                 blame.times_named += u32::from(member == named);
             }
         }
-        let is_certain = |it: &Blame<M>| {
+        let is_certain = |it: &Cover<M>| {
             it.partners.len() > 1 && it.partners.iter().any(|partner| blame[partner].partners.len() == 1)
         };
         let worst = blame.iter().max_by_key(|(_, it)| (is_certain(it), it.links, it.times_named));
@@ -52,7 +52,7 @@ pub(super) fn vertex_cover<M: Copy + Ord>(mut links: Vec<(M, M)>) -> Vec<M> {
     }
 }
 
-struct Blame<M> {
+struct Cover<M> {
     partners: BTreeSet<M>,
     links: u32,
     times_named: u32,

@@ -15,22 +15,22 @@ const TERM_DIGITS: usize = 10;
 
 /// The place of one job's histories.
 #[derive(Clone)]
-pub(super) struct Shelf {
+pub(super) struct HistoryStore {
     store_url: String,
     job: JobId,
     key: JobKey,
 }
 
-impl Shelf {
-    pub fn of(store_url: &str, record: &JobRecord) -> Shelf {
-        Shelf { store_url: store_url.to_owned(), job: record.id.clone(), key: record.key }
+impl HistoryStore {
+    pub fn of(store_url: &str, record: &JobRecord) -> HistoryStore {
+        HistoryStore { store_url: store_url.to_owned(), job: record.id.clone(), key: record.key }
     }
 
     pub fn job(&self) -> &JobId {
         &self.job
     }
 
-    /// Gives the checksum, and the whole object.
+    /// Returns the checksum, and the whole object.
     pub fn encode(&self, history: &JobHistory) -> (u64, Vec<u8>) {
         seal(self.key.0, history)
     }

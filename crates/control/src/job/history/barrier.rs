@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lockstep_net::Leg;
+use lockstep_net::Hop;
 use lockstep_protocol::{BarrierStatus, Rank};
 
 use crate::Tick;
@@ -40,7 +40,7 @@ pub fn status(attempt: &LiveAttempt, now: Tick) -> Option<BarrierStatus> {
 }
 
 pub fn awaited(attempt: &LiveAttempt, now: Tick) -> Option<Awaited> {
-    let trust = wait_report_limit(attempt.seats().len() as u32);
+    let trust = wait_report_limit(attempt.members().len() as u32);
     let superstep = |rank| attempt.progress(rank).map_or(0, |progress| progress.superstep);
     let furthest = attempt.furthest().map_or(0, |progress| progress.superstep);
     let wait = |rank| {
@@ -50,14 +50,14 @@ pub fn awaited(attempt: &LiveAttempt, now: Tick) -> Option<Awaited> {
     for (member, (wait, heard_at)) in attempt.ranks().filter_map(|rank| Some((rank, wait(rank)?))) {
         // Reports are of different moments. A peer that is known to be past the superstep holds it up no more.
         let is_behind =
-            |peer: &&Rank| peer.index() < attempt.seats().len() && superstep(**peer) <= superstep(member);
+            |peer: &&Rank| peer.index() < attempt.members().len() && superstep(**peer) <= superstep(member);
         let block = |&peer| Block { member, peer, lasted: wait.lasted, heard_at };
         blocks.extend(wait.peers.iter().filter(is_behind).map(block));
     }
 
     // A relay may be blocked without having said so yet.
     let has_had_its_say = |block: &Block| {
-        attempt.routes().leg(block.member, block.peer) == Some(Leg::Along)
+        attempt.routes().hop(block.member, block.peer) == Some(Hop::Along)
             || block.lasted > trust
             || attempt.heard_at(block.peer).is_some_and(|at| at + block.lasted >= block.heard_at)
     };

@@ -9,7 +9,7 @@ const MOST_EVENTS: usize = 512;
 /// So many of the first are kept when other events than checkpoints must go.
 const KEPT_FROM_THE_START: usize = 64;
 
-/// With no more than the time and the place.
+/// Returns an event with no more than the time and the place.
 pub fn moment_of(status: &JobStatus) -> HistoryEvent {
     HistoryEvent {
         at_seconds: status.seconds.total,

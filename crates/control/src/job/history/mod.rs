@@ -15,7 +15,7 @@ use lockstep_protocol::{
 };
 use lockstep_store::Error;
 
-use self::archive::Shelf;
+use self::archive::HistoryStore;
 use super::status::Meter;
 use crate::Tick;
 use crate::io::{Io, Task};
@@ -26,11 +26,11 @@ use crate::membership::Membership;
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// An ended job's history is forgotten if the store will not take it for this long.
-const SAVE_PATIENCE: Duration = Duration::from_secs(120);
+const SAVE_TIMEOUT: Duration = Duration::from_secs(120);
 
-pub(crate) struct Historian {
+pub(crate) struct HistoryRecorder {
     io: Io,
-    shelf: Shelf,
+    history_store: HistoryStore,
     term: Term,
     /// A checkup leaves nothing in the store.
     is_kept: bool,
@@ -54,17 +54,23 @@ pub(crate) struct Historian {
     has_news: bool,
 }
 
-impl Historian {
-    pub fn new(io: &Io, store_url: &str, term: Term, record: &JobRecord, is_inherited: bool) -> Historian {
-        let shelf = Shelf::of(store_url, record);
+impl HistoryRecorder {
+    pub fn new(
+        io: &Io,
+        store_url: &str,
+        term: Term,
+        record: &JobRecord,
+        is_inherited: bool,
+    ) -> HistoryRecorder {
+        let history_store = HistoryStore::of(store_url, record);
         let inherit = |io: Io| {
-            let shelf = shelf.clone();
-            async move { io.persist(|| shelf.read(&io)).await.ok().flatten() }
+            let history_store = history_store.clone();
+            async move { io.persist(|| history_store.read(&io)).await.ok().flatten() }
         };
-        let mut historian = Historian {
+        let mut history_recorder = HistoryRecorder {
             io: io.clone(),
             inheritance: is_inherited.then(|| Task::start(io, inherit)),
-            shelf,
+            history_store,
             term,
             is_kept: record.spec.checkup.is_none(),
             history: JobHistory::default(),
@@ -78,12 +84,12 @@ impl Historian {
             ending_since: None,
             has_news: false,
         };
-        historian.note_log(record, None);
-        historian
+        history_recorder.note_log(record, None);
+        history_recorder
     }
 
     pub fn job(&self) -> &JobId {
-        self.shelf.job()
+        self.history_store.job()
     }
 
     pub fn history(&self, attempt: Option<&LiveAttempt>, membership: &Membership) -> JobHistory {
@@ -129,7 +135,7 @@ impl Historian {
         if self.is_time_to_save() {
             self.save();
         }
-        let has_given_up = self.ending_since.is_none_or(|since| self.io.now() - since > SAVE_PATIENCE);
+        let has_given_up = self.ending_since.is_none_or(|since| self.io.now() - since > SAVE_TIMEOUT);
         self.is_kept && (self.has_news || self.saving.is_some()) && !has_given_up
     }
 
@@ -206,9 +212,9 @@ impl Historian {
 
     fn save(&mut self) {
         (self.next_save, self.has_news) = (self.io.now() + SAVE_INTERVAL, false);
-        let (checksum, bytes) = self.shelf.encode(&self.history);
+        let (checksum, bytes) = self.history_store.encode(&self.history);
         if self.saved_checksum != Some(checksum) {
-            let put = self.shelf.write(&self.io, self.term, bytes);
+            let put = self.history_store.write(&self.io, self.term, bytes);
             self.saving = Some(Task::start(&self.io, |_| async move { put.await.ok().map(|_| checksum) }));
         }
     }
@@ -216,8 +222,8 @@ impl Historian {
 
 /// Reads what was saved of a job that has ended. One that is missing or damaged is empty.
 pub(crate) fn recall(io: &Io, store_url: &str, record: &JobRecord) -> Task<Result<JobHistory, Error>> {
-    let shelf = Shelf::of(store_url, record);
-    Task::start(io, |io| async move { Ok(shelf.read(&io).await?.unwrap_or_default()) })
+    let history_store = HistoryStore::of(store_url, record);
+    Task::start(io, |io| async move { Ok(history_store.read(&io).await?.unwrap_or_default()) })
 }
 
 /// Adds a job's end. That is in the log, so no history has to be saved after it.

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use lockstep_protocol::WorkerInfo;
 
-use super::balance::{self, Candidate};
+use super::balance::{self, MoveCandidate};
 use crate::job::attempt::LiveAttempt;
-use crate::job::staffing::{Exclusions, Prospects};
+use crate::job::placement::{Exclusions, Placer};
 
 /// The job waits for more arrivals for as long as a move costs, within these bounds.
 const SHORTEST_GATHERING: Duration = Duration::from_millis(250);
@@ -42,23 +42,26 @@ impl Joiners {
         exclusions.evictions_of(worker).max(self.admissions.get(&worker.name).map_or(0, |it| *it))
     }
 
-    /// Gives the workers to take in now, and the quotas of the members followed by theirs. `candidates` gives the
+    /// Returns the workers to take in now, and the quotas of the members followed by theirs. `candidates` gives the
     /// attempt's members followed by some workers, and `cost` is that of a move.
     pub fn examine(
         &mut self,
-        prospects: &Prospects,
-        candidates: impl Fn(&[WorkerInfo]) -> Vec<Candidate>,
+        placer: &Placer,
+        candidates: impl Fn(&[WorkerInfo]) -> Vec<MoveCandidate>,
         cost: Duration,
     ) -> Option<(Vec<WorkerInfo>, Vec<u32>)> {
-        let Prospects { record, attempt, exclusions, context, .. } = *prospects;
-        let vacancies = (record.started().workers as usize).saturating_sub(attempt.seats().len());
+        let Placer { record, attempt, exclusions, context, .. } = *placer;
+        let replacement = (record.started().workers as usize).saturating_sub(attempt.members().len());
         let is_kept = |worker: &WorkerInfo| context.membership.only_job(worker) == Some(&record.id);
-        if vacancies == 0 || (context.turn.is_blocked && !context.free.iter().any(|it| is_kept(it))) {
+        if replacement == 0
+            || (context.queue_position.is_blocked && !context.free.iter().any(|it| is_kept(it)))
+        {
             return None;
         }
         let weigh = |is_eligible: &dyn Fn(&WorkerInfo) -> bool| {
-            let may_join = |it: &WorkerInfo| is_eligible(it) && (!context.turn.is_blocked || is_kept(it));
-            let workers = Some(prospects.newcomers(vacancies, &may_join)).filter(|it| !it.is_empty())?;
+            let may_join =
+                |it: &WorkerInfo| is_eligible(it) && (!context.queue_position.is_blocked || is_kept(it));
+            let workers = Some(placer.newcomers(replacement, &may_join)).filter(|it| !it.is_empty())?;
             let candidates = candidates(&workers);
             let quotas = balance::quotas(&candidates, 0.0)?;
             Some((gain(attempt, &candidates, &quotas)?, workers, quotas))
@@ -79,13 +82,14 @@ impl Joiners {
         // A job whose length is unknown is expected to run for as long again.
         let supersteps_left = attempt.supersteps_left().unwrap_or(superstep);
         let gathering = cost.clamp(SHORTEST_GATHERING, LONGEST_GATHERING);
-        let are_gathered = workers.len() == vacancies || context.membership.arrivals_have_stopped(gathering);
+        let are_gathered =
+            workers.len() == replacement || context.membership.arrivals_have_stopped(gathering);
         (gain * supersteps_left as f64 > cost.as_secs_f64() && are_gathered).then_some((workers, quotas))
     }
 }
 
-/// Gives the seconds by which the quotas would shorten a superstep, if enough of them have been measured.
-fn gain(attempt: &LiveAttempt, candidates: &[Candidate], quotas: &[u32]) -> Option<f64> {
+/// Returns the seconds by which the quotas would shorten a superstep, if enough of them have been measured.
+fn gain(attempt: &LiveAttempt, candidates: &[MoveCandidate], quotas: &[u32]) -> Option<f64> {
     let busy_seconds = |rank| {
         let progress = attempt.progress(rank)?;
         let supersteps = progress.superstep.saturating_sub(attempt.plan().first_superstep());

@@ -4,7 +4,7 @@
 //! leader then logs the next attempt as a move, and its members find that checkpoint as they would after a loss.
 //!
 //! Invariant: no answer depends on what is decided here. A move is an attempt like any other, so the worst that a fault
-//! can do is to make it resume from an older checkpoint. Members wait for [`STOP_PATIENCE`] at most, and an order that
+//! can do is to make it resume from an older checkpoint. Members wait for [`STOP_TIMEOUT`] at most, and an order that
 //! cannot be followed up is withdrawn. While the move is being appended to the log, the job leaves the order as it is.
 //!
 //! | Module | Subject |
@@ -25,21 +25,21 @@ mod speeds;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lockstep_protocol::{Phases, Rank, STOP_PATIENCE, WorkerInfo};
+use lockstep_protocol::{Phases, Rank, STOP_TIMEOUT, WorkerInfo};
 
-use self::balance::Candidate;
+use self::balance::MoveCandidate;
 use self::joiners::Joiners;
-use self::relief::{Relief, Remedy};
+use self::relief::{Relief, StragglerAction};
 use self::restart::Restart;
 use super::attempt::{StopOrder, number_machines};
 use super::health::Departure;
 use super::health::cost::RESTART_PER_MEMBER;
 use super::pace::Pace;
-use super::staffing::Prospects;
+use super::placement::Placer;
 use crate::Tick;
 use crate::io::Io;
 use crate::job::attempt::LiveAttempt;
-use crate::ledger::Roster;
+use crate::ledger::Assignment;
 
 /// Until a move has been measured, it is taken to cost this many times what the attempt took to link, plan and restore.
 const UNMEASURED_COST_FACTOR: f64 = 1.5;
@@ -55,10 +55,10 @@ pub(super) enum Step {
     Evict(Vec<(Rank, f64)>),
     /// The attempt is to end for this reason, so that the next one has more workers.
     Restart(String),
-    /// The members are to stop, and the workers of this roster are spoken for. Once all have stopped at one
+    /// The members are to stop, and the workers of this assignment are spoken for. Once all have stopped at one
     /// superstep, the move is to be logged.
     Stop {
-        roster: Roster,
+        assignment: Assignment,
         reason: String,
         stopped_at: Option<u64>,
     },
@@ -93,7 +93,7 @@ enum Purpose {
     /// deadline, since the members may have computed on.
     Snapshot { deadline: Tick },
     /// Nobody leaves. Either there are joiners, or there are new slownesses by rank.
-    Balance { roster: Roster, joiners: Vec<WorkerInfo>, slownesses: Option<Vec<f64>>, deadline: Tick },
+    Balance { assignment: Assignment, joiners: Vec<WorkerInfo>, slownesses: Option<Vec<f64>>, deadline: Tick },
 }
 
 impl Mover {
@@ -104,7 +104,7 @@ impl Mover {
         self.last_barrier_at.take_if(|_| !is_move);
     }
 
-    /// Gives what the members are to be told.
+    /// Returns what the members are to be told.
     pub fn stop_order(&self) -> Option<StopOrder> {
         let Order { id, purpose, reason, .. } = self.order.as_ref()?;
         let leavers = match purpose {
@@ -123,16 +123,16 @@ impl Mover {
     /// This is called while the attempt is sound.
     pub fn step(
         &mut self,
-        prospects: &Prospects,
+        placer: &Placer,
         pace: &Pace,
         departure: Option<Departure>,
         snapshot_reason: Option<String>,
     ) -> Step {
-        let Prospects { record, attempt, context, .. } = *prospects;
+        let Placer { record, attempt, context, .. } = *placer;
         let io = context.io;
         if !attempt.all_compute() {
             self.withdraw();
-            return self.restart_for_joiners(io, prospects).map_or(Step::Nothing, Step::Restart);
+            return self.restart_for_joiners(io, placer).map_or(Step::Nothing, Step::Restart);
         }
         self.restart.observe(attempt, pace);
         if self.order.is_none() {
@@ -149,7 +149,7 @@ impl Mover {
         match snapshot_reason {
             Some(reason) if ordered_until.is_none_or(|deadline| io.has_reached(deadline)) => {
                 self.failed_orders = ordered_until.map_or(0, |_| self.failed_orders + 1);
-                let deadline = deadline(io, pace, STOP_PATIENCE * (4 << self.failed_orders.min(8)));
+                let deadline = deadline(io, pace, STOP_TIMEOUT * (4 << self.failed_orders.min(8)));
                 self.give_order(io, Purpose::Snapshot { deadline }, reason);
             }
             None if ordered_until.is_some() => self.order = None,
@@ -157,17 +157,17 @@ impl Mover {
         }
         let anyone_leaves = attempt.leavers(context.membership).next().is_some();
         let may_order = self.order.is_none() && io.now() >= self.next_order && !anyone_leaves;
-        if may_order && !self.order_intake(io, prospects, pace) && !record.spec.repeatable {
-            let (members, cost) = (|| candidates(prospects, &[], |_| 1.0), self.cost(attempt));
-            match self.relief.examine(io.now(), prospects, members, cost) {
-                Some(Remedy::Evict(stragglers)) => return Step::Evict(stragglers),
-                Some(Remedy::Rebalance { slownesses, quotas }) => {
-                    self.order_relief(prospects, pace, slownesses, &quotas)
+        if may_order && !self.order_intake(io, placer, pace) && !record.spec.repeatable {
+            let (members, cost) = (|| candidates(placer, &[], |_| 1.0), self.cost(attempt));
+            match self.relief.examine(io.now(), placer, members, cost) {
+                Some(StragglerAction::Evict(stragglers)) => return Step::Evict(stragglers),
+                Some(StragglerAction::Rebalance { slownesses, quotas }) => {
+                    self.order_relief(placer, pace, slownesses, &quotas)
                 }
                 None => {}
             }
         }
-        self.follow_up(io, prospects, pace).unwrap_or(Step::Nothing)
+        self.follow_up(io, placer, pace).unwrap_or(Step::Nothing)
     }
 
     fn cost(&self, attempt: &LiveAttempt) -> Duration {
@@ -175,7 +175,7 @@ impl Mover {
             let reports = || attempt.reports().map(|(_, work)| &work.progress);
             let phases = Phases::default().with_attempt(reports().map(|it| &it.own.timing));
             let known = Duration::from_secs_f64(phases.link + phases.plan + phases.restore);
-            known.mul_f64(UNMEASURED_COST_FACTOR).max(RESTART_PER_MEMBER * attempt.seats().len() as u32)
+            known.mul_f64(UNMEASURED_COST_FACTOR).max(RESTART_PER_MEMBER * attempt.members().len() as u32)
         })
     }
 
@@ -193,31 +193,30 @@ impl Mover {
     }
 
     /// Returns the reason for a restart, if there are joiners that are worth one.
-    fn restart_for_joiners(&mut self, io: &Io, prospects: &Prospects) -> Option<String> {
-        let is_untried = |worker: &WorkerInfo| self.joiners.setbacks(worker, prospects.exclusions) == 0;
-        let joiners =
-            self.restart.examine(prospects, io.now() - prospects.attempt.known_since(), &is_untried)?;
+    fn restart_for_joiners(&mut self, io: &Io, placer: &Placer) -> Option<String> {
+        let is_untried = |worker: &WorkerInfo| self.joiners.setbacks(worker, placer.exclusions) == 0;
+        let joiners = self.restart.examine(placer, io.now() - placer.attempt.known_since(), &is_untried)?;
         self.joiners.count_admissions(&joiners);
         Some(describe_joiners(&joiners))
     }
 
     /// Says whether there were joiners that are worth a move.
-    fn order_intake(&mut self, io: &Io, prospects: &Prospects, pace: &Pace) -> bool {
-        let (relief, cost) = (&self.relief, self.cost(prospects.attempt));
+    fn order_intake(&mut self, io: &Io, placer: &Placer, pace: &Pace) -> bool {
+        let (relief, cost) = (&self.relief, self.cost(placer.attempt));
         let with = |joiners: &[WorkerInfo]| {
-            candidates(prospects, joiners, |it| relief.assumed_slowness(it.incarnation))
+            candidates(placer, joiners, |it| relief.assumed_slowness(it.incarnation))
         };
-        let Some((joiners, quotas)) = self.joiners.examine(prospects, with, cost) else {
+        let Some((joiners, quotas)) = self.joiners.examine(placer, with, cost) else {
             return false;
         };
         let reason = describe_joiners(&joiners);
-        let (roster, deadline) = (roster(prospects, &joiners, &quotas), deadline(io, pace, cost));
-        self.give_order(io, Purpose::Balance { roster, joiners, slownesses: None, deadline }, reason);
+        let (assignment, deadline) = (assignment(placer, &joiners, &quotas), deadline(io, pace, cost));
+        self.give_order(io, Purpose::Balance { assignment, joiners, slownesses: None, deadline }, reason);
         true
     }
 
-    fn order_relief(&mut self, prospects: &Prospects, pace: &Pace, slownesses: Vec<f64>, quotas: &[u32]) {
-        let (io, attempt) = (prospects.context.io, prospects.attempt);
+    fn order_relief(&mut self, placer: &Placer, pace: &Pace, slownesses: Vec<f64>, quotas: &[u32]) {
+        let (io, attempt) = (placer.context.io, placer.attempt);
         let held = attempt.partition_counts();
         let change = |rank: &Rank| quotas[rank.index()].abs_diff(held[rank.index()]);
         let rank = attempt.ranks().max_by_key(change).expect("an attempt has members");
@@ -231,39 +230,40 @@ impl Mover {
                 format!("worker {name} is {:.1} times as fast as the others", slowness.recip())
             }
         };
-        let (roster, deadline) = (roster(prospects, &[], quotas), deadline(io, pace, self.cost(attempt)));
+        let (assignment, deadline) =
+            (assignment(placer, &[], quotas), deadline(io, pace, self.cost(attempt)));
         let purpose =
-            Purpose::Balance { roster, joiners: Vec::new(), slownesses: Some(slownesses), deadline };
+            Purpose::Balance { assignment, joiners: Vec::new(), slownesses: Some(slownesses), deadline };
         self.give_order(io, purpose, reason);
     }
 
-    fn follow_up(&mut self, io: &Io, prospects: &Prospects, pace: &Pace) -> Option<Step> {
-        let (order, attempt) = (self.order.as_mut()?, prospects.attempt);
-        let roster = match &order.purpose {
-            Purpose::Departure(leavers) => prospects.roster_without(leavers),
+    fn follow_up(&mut self, io: &Io, placer: &Placer, pace: &Pace) -> Option<Step> {
+        let (order, attempt) = (self.order.as_mut()?, placer.attempt);
+        let assignment = match &order.purpose {
+            Purpose::Departure(leavers) => placer.assignment_without(leavers),
             Purpose::Snapshot { .. } => return None,
-            Purpose::Balance { roster, joiners, deadline, .. } => {
-                let are_free = joiners.iter().all(|joiner| prospects.context.free.contains(&joiner));
-                (are_free && !io.has_reached(*deadline)).then(|| roster.clone())
+            Purpose::Balance { assignment, joiners, deadline, .. } => {
+                let are_free = joiners.iter().all(|joiner| placer.context.free.contains(&joiner));
+                (are_free && !io.has_reached(*deadline)).then(|| assignment.clone())
             }
         };
-        let Some(roster) = roster else {
+        let Some(assignment) = assignment else {
             tracing::info!(
                 event = "move_withdrawn",
                 "a move is called off; it was ordered because {}",
                 order.reason
             );
-            self.next_order = io.now() + STOP_PATIENCE * ((1 << self.failed_orders.min(8)) - 1);
+            self.next_order = io.now() + STOP_TIMEOUT * ((1 << self.failed_orders.min(8)) - 1);
             (self.order, self.last_barrier_at, self.failed_orders) = (None, None, self.failed_orders + 1);
             return None;
         };
         // A member that has been given notice since the order, or has lost its connection, has handed nothing over.
         // The move waits until a new order names it, or it is back, or it is lost.
-        let seated = BTreeSet::from_iter(roster.seats.iter().map(|seat| seat.worker.incarnation));
-        let left_out = attempt.ranks().filter(|&rank| !seated.contains(&attempt.worker(rank).incarnation));
+        let assigned = BTreeSet::from_iter(assignment.members.iter().map(|member| member.worker.incarnation));
+        let left_out = attempt.ranks().filter(|&rank| !assigned.contains(&attempt.worker(rank).incarnation));
         let is_named =
             |rank| matches!(&order.purpose, Purpose::Departure(leavers) if leavers.contains(&rank));
-        let names_all_that_go = left_out.chain(attempt.leavers(prospects.context.membership)).all(is_named);
+        let names_all_that_go = left_out.chain(attempt.leavers(placer.context.membership)).all(is_named);
         let stopped_at = attempt.stopped_at(order.id).filter(|_| names_all_that_go);
         // The entry is proposed in every step until it is logged.
         if stopped_at.is_some() && !std::mem::replace(&mut order.is_followed_up, true) {
@@ -273,7 +273,7 @@ impl Mover {
                 slownesses.iter().for_each(|slownesses| self.relief.assume(attempt, slownesses));
             }
         }
-        Some(Step::Stop { roster, reason: order.reason.clone(), stopped_at })
+        Some(Step::Stop { assignment, reason: order.reason.clone(), stopped_at })
     }
 }
 
@@ -286,35 +286,35 @@ fn describe_joiners(joiners: &[WorkerInfo]) -> String {
 
 fn deadline(io: &Io, pace: &Pace, cost: Duration) -> Tick {
     let superstep = pace.usual().max(pace.recent()).unwrap_or_default();
-    io.now() + superstep * STOP_SUPERSTEPS + cost + STOP_PATIENCE
+    io.now() + superstep * STOP_SUPERSTEPS + cost + STOP_TIMEOUT
 }
 
-/// Gives the attempt's members, by rank, followed by the joiners.
+/// Returns the attempt's members, by rank, followed by the joiners.
 fn candidates(
-    prospects: &Prospects,
+    placer: &Placer,
     joiners: &[WorkerInfo],
     slowness: impl Fn(&WorkerInfo) -> f64,
-) -> Vec<Candidate> {
-    let workers = prospects.attempt.seats().iter().map(|seat| &seat.worker).chain(joiners);
-    let held = prospects.attempt.partition_counts().into_iter().chain(std::iter::repeat(0));
+) -> Vec<MoveCandidate> {
+    let workers = placer.attempt.members().iter().map(|member| &member.worker).chain(joiners);
+    let held = placer.attempt.partition_counts().into_iter().chain(std::iter::repeat(0));
     let machines = number_machines(workers.clone());
-    let candidate = |((worker, held), &machine): ((&WorkerInfo, u32), &u32)| Candidate {
+    let candidate = |((worker, held), &machine): ((&WorkerInfo, u32), &u32)| MoveCandidate {
         machine: machine as usize,
         held,
-        capacity: prospects.room_of(worker).max(held),
+        capacity: placer.room_of(worker).max(held),
         slowness: slowness(worker),
     };
     workers.zip(held).zip(&*machines).map(candidate).collect()
 }
 
 /// Members keep their ranks, and the joiners follow them.
-fn roster(prospects: &Prospects, joiners: &[WorkerInfo], quotas: &[u32]) -> Roster {
-    let attempt = prospects.attempt;
+fn assignment(placer: &Placer, joiners: &[WorkerInfo], quotas: &[u32]) -> Assignment {
+    let attempt = placer.attempt;
     let owners = Vec::from_iter(attempt.plan().owners.iter().map(|owner| owner.index()));
-    let owners = balance::assign(&owners, &candidates(prospects, joiners, |_| 1.0), quotas);
-    let workers = attempt.seats().iter().map(|seat| &seat.worker).chain(joiners);
-    Roster {
-        seats: workers.map(|worker| prospects.next_seat(worker)).collect(),
+    let owners = balance::assign(&owners, &candidates(placer, joiners, |_| 1.0), quotas);
+    let workers = attempt.members().iter().map(|member| &member.worker).chain(joiners);
+    Assignment {
+        members: workers.map(|worker| placer.next_member(worker)).collect(),
         owners: owners.into_iter().map(|owner| Rank(owner as u32)).collect(),
     }
 }

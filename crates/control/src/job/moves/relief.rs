@@ -12,12 +12,12 @@ use std::time::Duration;
 
 use lockstep_protocol::{Incarnation, Phase, Rank};
 
-use super::balance::{self, Candidate};
-use super::speeds::{COARSE_FACTOR, Effort, Speeds, Window, round_to};
+use super::balance::{self, MoveCandidate};
+use super::speeds::{COARSE_FACTOR, Effort, SpeedWindow, Speeds, round_to};
 use crate::Tick;
 use crate::job::attempt::LiveAttempt;
 use crate::job::health::cost::{Loss, are_few};
-use crate::job::staffing::Prospects;
+use crate::job::placement::Placer;
 
 /// A speed has lasted when it shows in this many windows in a row.
 const WINDOWS_IN_A_ROW: usize = 3;
@@ -44,7 +44,7 @@ const MOST_DOUBLINGS: u32 = 5;
 const CALM_COSTS: u32 = 20;
 const SHORTEST_CALM: Duration = Duration::from_secs(15);
 
-pub(super) enum Remedy {
+pub(super) enum StragglerAction {
     /// The partitions are assigned anew by these slownesses, which are by rank.
     Rebalance { slownesses: Vec<f64>, quotas: Vec<u32> },
     /// These members leave. Each comes with its slowness.
@@ -77,7 +77,7 @@ impl Relief {
 
     /// This is called once a move by these slownesses is on its way to the log.
     pub fn assume(&mut self, attempt: &LiveAttempt, slownesses: &[f64]) {
-        let workers = attempt.seats().iter().map(|seat| seat.worker.incarnation);
+        let workers = attempt.members().iter().map(|member| member.worker.incarnation);
         self.assumed = workers.zip(slownesses.iter().copied()).filter(|&(_, it)| it != 1.0).collect();
     }
 
@@ -85,22 +85,22 @@ impl Relief {
     pub fn examine(
         &mut self,
         now: Tick,
-        prospects: &Prospects,
-        members: impl FnOnce() -> Vec<Candidate>,
+        placer: &Placer,
+        members: impl FnOnce() -> Vec<MoveCandidate>,
         cost: Duration,
-    ) -> Option<Remedy> {
-        let (attempt, caution) = (prospects.attempt, self.caution(now, cost));
+    ) -> Option<StragglerAction> {
+        let (attempt, caution) = (placer.attempt, self.caution(now, cost));
         let recent = WINDOWS_IN_A_ROW * caution as usize;
         if !self.speeds.observe(now, recent, || efforts(attempt)) {
             return None;
         }
         let assumed =
-            Vec::from_iter(attempt.seats().iter().map(|it| self.assumed_slowness(it.worker.incarnation)));
+            Vec::from_iter(attempt.members().iter().map(|it| self.assumed_slowness(it.worker.incarnation)));
         let (windows, mut members) = (self.speeds.latest(recent), members());
         for (member, slowness) in members.iter_mut().zip(self.speeds.estimate(recent, &assumed)) {
             member.slowness = slowness;
         }
-        let stragglers = stragglers(&members, prospects, self.evicted);
+        let stragglers = stragglers(&members, placer, self.evicted);
         let mut staying = members.clone();
         stragglers.iter().for_each(|(rank, _)| staying[rank.index()].capacity = 0);
         let quotas = balance::quotas(&staying, LOAD_TOLERANCE)
@@ -113,7 +113,7 @@ impl Relief {
         let is_more_uneven =
             members.iter().zip(&assumed).any(|(it, &was)| deviation(it.slowness) > deviation(was));
         let gains_much =
-            |(gain, window): (&f64, &Window)| *gain >= window.pace * LEAST_GAIN_FOR_UNEVEN_SHARES;
+            |(gain, window): (&f64, &SpeedWindow)| *gain >= window.pace * LEAST_GAIN_FOR_UNEVEN_SHARES;
         if delay < pace * LEAST_GAIN || (is_more_uneven && !gains.iter().zip(windows).all(gains_much)) {
             (self.lost_seconds, self.straggling) = (self.lost_seconds / 2.0, 0);
             return None;
@@ -131,12 +131,15 @@ impl Relief {
         (self.speeds, self.lost_seconds, self.straggling) = Default::default();
         self.evicted += stragglers.len();
         Some(match stragglers.is_empty() {
-            true => Remedy::Rebalance { slownesses: members.iter().map(|it| it.slowness).collect(), quotas },
-            false => Remedy::Evict(stragglers),
+            true => StragglerAction::Rebalance {
+                slownesses: members.iter().map(|it| it.slowness).collect(),
+                quotas,
+            },
+            false => StragglerAction::Evict(stragglers),
         })
     }
 
-    /// Gives how many times the usual evidence a move needs now.
+    /// Returns how many times the usual evidence a move needs now.
     fn caution(&mut self, now: Tick, cost: Duration) -> u32 {
         let calm_period = SHORTEST_CALM.max(cost * CALM_COSTS) * (1 << self.doublings);
         if now - self.calm_since >= calm_period {
@@ -146,7 +149,7 @@ impl Relief {
     }
 }
 
-/// Gives every member's effort, if all are computing.
+/// Returns every member's effort, if all are computing.
 fn efforts(attempt: &LiveAttempt) -> Option<Vec<Effort>> {
     let effort = |(rank, partitions)| {
         let progress = attempt.progress(rank).filter(|it| it.phase == Phase::Running)?;
@@ -160,17 +163,17 @@ fn efforts(attempt: &LiveAttempt) -> Option<Vec<Effort>> {
     attempt.ranks().zip(attempt.partition_counts()).map(effort).collect()
 }
 
-/// Gives the members that should hold nothing, if the job can go on without them.
-fn stragglers(members: &[Candidate], prospects: &Prospects, evicted_before: usize) -> Vec<(Rank, f64)> {
-    let slownesses = prospects.attempt.ranks().zip(members.iter().map(|member| member.slowness));
+/// Returns the members that should hold nothing, if the job can go on without them.
+fn stragglers(members: &[MoveCandidate], placer: &Placer, evicted_before: usize) -> Vec<(Rank, f64)> {
+    let slownesses = placer.attempt.ranks().zip(members.iter().map(|member| member.slowness));
     let slow = Vec::from_iter(slownesses.filter(|&(_, slowness)| slowness >= STRAGGLER_SLOWNESS));
     if slow.is_empty() || !are_few(evicted_before + slow.len(), members.len()) {
         return Vec::new();
     }
     // If the next slowest would take their place, all of them are better relieved together.
-    let (theirs, others): (Vec<&Candidate>, Vec<_>) =
+    let (theirs, others): (Vec<&MoveCandidate>, Vec<_>) =
         members.iter().partition(|it| it.slowness >= STRAGGLER_SLOWNESS);
-    let load = |member: &Candidate| member.load(member.held);
+    let load = |member: &MoveCandidate| member.load(member.held);
     if theirs.into_iter().map(load).fold(f64::MAX, f64::min)
         < others.into_iter().map(load).fold(0.0, f64::max) * COARSE_FACTOR
     {
@@ -179,18 +182,18 @@ fn stragglers(members: &[Candidate], prospects: &Prospects, evicted_before: usiz
     let their_speed: f64 = slow.iter().map(|(_, slowness)| slowness.recip()).sum();
     let is_negligible =
         their_speed <= NEGLIGIBLE_SHARE * members.iter().map(|it| it.slowness.recip()).sum::<f64>();
-    let without_them = prospects.roster_without(&Vec::from_iter(slow.iter().map(|&(rank, _)| rank)));
+    let without_them = placer.assignment_without(&Vec::from_iter(slow.iter().map(|&(rank, _)| rank)));
     match without_them {
-        Some(roster) if is_negligible || roster.seats.len() >= members.len() => slow,
+        Some(assignment) if is_negligible || assignment.members.len() >= members.len() => slow,
         _ => Vec::new(),
     }
 }
 
-/// Gives the seconds by which the quotas would have shortened each superstep of the window.
+/// Returns the seconds by which the quotas would have shortened each superstep of the window.
 ///
 /// Some of a member's time does not shrink with its share, so one that holds little seems slower than it is. It gets
 /// the benefit of that doubt, or it could never have its partitions back.
-fn gain(window: &Window, members: &[Candidate], assumed: &[f64], quotas: &[u32]) -> f64 {
+fn gain(window: &SpeedWindow, members: &[MoveCandidate], assumed: &[f64], quotas: &[u32]) -> f64 {
     let time = |index: usize| match assumed[index] > members[index].slowness {
         true => round_to(members[index].slowness, window.partition_times[index], COARSE_FACTOR),
         false => window.partition_times[index],

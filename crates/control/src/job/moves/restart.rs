@@ -9,7 +9,7 @@ use lockstep_protocol::{Phases, WorkerInfo};
 
 use crate::job::attempt::LiveAttempt;
 use crate::job::pace::Pace;
-use crate::job::staffing::Prospects;
+use crate::job::placement::Placer;
 use crate::membership::WAVE_GAP;
 
 /// After a shorter load a move is cheap too, and users see no rollback.
@@ -25,26 +25,30 @@ impl Restart {
     /// This is called while the members compute.
     pub fn observe(&mut self, attempt: &LiveAttempt, pace: &Pace) {
         if let Some((supersteps, each)) = attempt.supersteps_left().zip(pace.usual()) {
-            self.worker_seconds_left = supersteps as f64 * each.as_secs_f64() * attempt.seats().len() as f64;
+            self.worker_seconds_left =
+                supersteps as f64 * each.as_secs_f64() * attempt.members().len() as f64;
         }
     }
 
     /// Returns the joiners, if they would save more time than the attempt would lose. It has been loading for so long.
     pub fn examine(
         &self,
-        prospects: &Prospects,
+        placer: &Placer,
         loading: Duration,
         is_untried: &dyn Fn(&WorkerInfo) -> bool,
     ) -> Option<Vec<WorkerInfo>> {
-        let Prospects { record, attempt, context, .. } = *prospects;
-        let members = attempt.seats().len();
-        let vacancies = (record.started().workers as usize).saturating_sub(members);
-        if vacancies == 0 || loading < LEAST_LOADING || attempt.furthest().is_some() || attempt.is_inherited()
+        let Placer { record, attempt, context, .. } = *placer;
+        let members = attempt.members().len();
+        let replacement = (record.started().workers as usize).saturating_sub(members);
+        if replacement == 0
+            || loading < LEAST_LOADING
+            || attempt.furthest().is_some()
+            || attempt.is_inherited()
         {
             return None;
         }
-        let joiners = prospects.newcomers(vacancies, is_untried);
-        let are_gathered = joiners.len() == vacancies || context.membership.arrivals_have_stopped(WAVE_GAP);
+        let joiners = placer.newcomers(replacement, is_untried);
+        let are_gathered = joiners.len() == replacement || context.membership.arrivals_have_stopped(WAVE_GAP);
 
         // Loading is expected to last as long again. The input that has been read stays in the spools.
         let seconds_left = loading.as_secs_f64() + self.worker_seconds_left / members as f64;
@@ -52,6 +56,7 @@ impl Restart {
         let phases =
             Phases::default().with_attempt(attempt.reports().map(|(_, work)| &work.progress.own.timing));
         let lost_seconds = (loading.as_secs_f64() - phases.read).max(0.0);
-        (are_gathered && !context.turn.is_blocked && gained_seconds > lost_seconds).then_some(joiners)
+        (are_gathered && !context.queue_position.is_blocked && gained_seconds > lost_seconds)
+            .then_some(joiners)
     }
 }

@@ -37,14 +37,14 @@ pub(super) struct Effort {
 }
 
 /// Members' reports are of different ages, so all times are in seconds for one superstep.
-pub(super) struct Window {
+pub(super) struct SpeedWindow {
     pub supersteps: f64,
     pub pace: f64,
     /// The time that the median member is busy with one partition.
     pub partition_seconds: f64,
     /// By rank, how many times that each member takes for one of its partitions, however much work they are.
     pub partition_times: Vec<f64>,
-    /// By rank. The median member has 1.
+    /// The slowness of each rank. The median member has 1.
     slownesses: Vec<f64>,
     /// By rank, the seconds for a unit of work.
     work_times: Vec<f64>,
@@ -55,7 +55,7 @@ pub(super) struct Speeds {
     /// When the open window began, and the counters at that time.
     open: Option<(Tick, Vec<Effort>)>,
     /// Oldest first.
-    windows: Vec<Window>,
+    windows: Vec<SpeedWindow>,
 }
 
 impl Speeds {
@@ -72,7 +72,7 @@ impl Speeds {
         }
         let Some(efforts) = efforts() else { return false };
         if let Some((began, before)) = &self.open {
-            let Some(window) = Window::between(before, &efforts, now - *began) else { return false };
+            let Some(window) = SpeedWindow::between(before, &efforts, now - *began) else { return false };
             self.windows.push(window);
         }
         self.open = Some((now, efforts));
@@ -80,17 +80,17 @@ impl Speeds {
         self.windows.len() >= recent
     }
 
-    pub fn latest(&self, recent: usize) -> &[Window] {
+    pub fn latest(&self, recent: usize) -> &[SpeedWindow] {
         &self.windows[self.windows.len() - recent..]
     }
 
-    /// Gives the slownesses by which the members' shares should be set.
+    /// Returns the slownesses by which the members' shares should be set.
     ///
     /// The `assumed` ones, by which the shares were last set, stand until all `recent` windows contradict one of them
     /// in the same direction. This hysteresis keeps noise from moving partitions. If partitions are then to move
     /// anyway, smaller differences count too, provided that they have been seen for longer.
     pub fn estimate(&self, recent: usize, assumed: &[f64]) -> Vec<f64> {
-        let of = |member: usize, windows: &[Window]| {
+        let of = |member: usize, windows: &[SpeedWindow]| {
             Vec::from_iter(windows.iter().map(|it| it.slownesses[member]))
         };
         let factor = (SWINGS * self.mean_swing()).exp().max(COARSE_FACTOR);
@@ -113,12 +113,12 @@ impl Speeds {
         (0..assumed.len()).map(estimate).collect()
     }
 
-    /// Gives the mean change of a member's speed from one window to the next, as the logarithm of a factor. A change
+    /// Returns the mean change of a member's speed from one window to the next, as the logarithm of a factor. A change
     /// that follows the work, or that leaves the time the same, is none.
     fn mean_swing(&self) -> f64 {
         let mut swings = Vec::new();
         for [before, after] in self.windows.array_windows() {
-            let swing = |time: fn(&Window, usize) -> f64, member| {
+            let swing = |time: fn(&SpeedWindow, usize) -> f64, member| {
                 (time(after, member) / time(before, member)).ln().abs()
             };
             swings.extend((0..before.work_times.len()).map(|member| {
@@ -131,9 +131,9 @@ impl Speeds {
     }
 }
 
-impl Window {
-    /// Gives `None` if the window is too short to judge by.
-    fn between(before: &[Effort], after: &[Effort], length: Duration) -> Option<Window> {
+impl SpeedWindow {
+    /// Returns `None` if the window is too short to judge by.
+    fn between(before: &[Effort], after: &[Effort], length: Duration) -> Option<SpeedWindow> {
         let pairs = || before.iter().zip(after);
         if pairs().any(|(before, after)| after.superstep < before.superstep + WINDOW_SUPERSTEPS) {
             return None;
@@ -156,7 +156,7 @@ impl Window {
         let slowness = |(&time, for_work): (&f64, &f64)| median(vec![1.0, time, for_work / work_seconds]);
         let slownesses = partition_times.iter().zip(&for_work).map(slowness).collect();
         let pace = length.as_secs_f64() / supersteps;
-        Some(Window {
+        Some(SpeedWindow {
             supersteps,
             pace,
             partition_seconds,
@@ -167,7 +167,7 @@ impl Window {
     }
 }
 
-/// Gives `expected` if `measured` differs from it by less than the factor.
+/// Returns `expected` if `measured` differs from it by less than the factor.
 pub(super) fn round_to(expected: f64, measured: f64, factor: f64) -> f64 {
     if expected.max(measured) < expected.min(measured) * factor { expected } else { measured }
 }

@@ -16,11 +16,11 @@ use crate::log;
 const UNCERTAINTY: Duration = Duration::from_secs(3);
 
 /// For how long after the takeover a job's end waits for the store's dates.
-const PATIENCE: Duration = Duration::from_secs(20);
+const TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(crate) struct InheritedAge {
     io: Io,
-    /// In real time.
+    /// When this leader took the job over, in real time.
     taken_over_at: Tick,
     /// Gives the age at that moment.
     inquiry: Task<Option<Duration>>,
@@ -46,10 +46,10 @@ impl InheritedAge {
 
     /// Whether the store had not answered at the last poll, and is still worth waiting for.
     pub fn is_awaited(&self) -> bool {
-        !self.is_answered && self.io.clock().real - self.taken_over_at < PATIENCE
+        !self.is_answered && self.io.clock().real - self.taken_over_at < TIMEOUT
     }
 
-    /// Gives the job's present age, once the store has answered.
+    /// Returns the job's present age, once the store has answered.
     pub fn poll(&mut self) -> Option<Duration> {
         let age = *self.inquiry.poll()?;
         self.is_answered = true;

@@ -39,11 +39,11 @@ impl EventLogger {
         EventLogger { state: JobState::Queued, checkpoint, next_checkpoint_line: Tick::default() }
     }
 
-    /// Only for an attempt that this leader has logged.
+    /// Logs the start of an attempt. Call this only for an attempt that this leader has logged.
     pub fn log_attempt(&mut self, record: &JobRecord) {
         let Some(logged) = &record.attempt else { return };
         self.next_checkpoint_line = Tick::default();
-        let (attempt, workers) = (record.shown_attempt(logged.plan.attempt).0, logged.seats.len());
+        let (attempt, workers) = (record.shown_attempt(logged.plan.attempt).0, logged.members.len());
         let restored = logged.plan.first_superstep();
         if let (Some(superstep), Some(reason)) = (record.moved_at(), &logged.reason) {
             return tracing::info!(

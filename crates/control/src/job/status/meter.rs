@@ -6,15 +6,15 @@
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Checkpoint, CheckupStatus, Footprint, JobState, JobStatus, MemberStatus, Phase, Phases, Rank, Summary,
-    Trouble, seconds,
+    Checkpoint, CheckupStatus, FailureReason, Footprint, JobState, JobStatus, MemberStatus, Phase, Phases,
+    Rank, Summary, seconds,
 };
 
 use super::event_logger;
 use crate::Tick;
 use crate::io::Io;
 use crate::job::attempt::LiveAttempt;
-use crate::job::staffing::{cut_to_fit, more_threads_bytes};
+use crate::job::placement::{cut_to_fit, more_threads_bytes};
 use crate::ledger::{JobEvent, JobRecord, Stage, Tally};
 use crate::membership::Membership;
 use crate::output::receipt::Receipt;
@@ -211,10 +211,10 @@ impl Meter {
             input_bytes += progress
                 .own
                 .input_bytes_read
-                .saturating_sub(attempt.seats()[rank.index()].input_bytes_before);
+                .saturating_sub(attempt.members()[rank.index()].input_bytes_before);
             loaded += progress.loaded_fraction;
-            let footprint = match progress.trouble {
-                Some(Trouble::OutOfMemory(footprint)) => Some(footprint),
+            let footprint = match progress.failure {
+                Some(FailureReason::OutOfMemory(footprint)) => Some(footprint),
                 _ => progress.own.footprint,
             };
             let footprint = footprint.map(|it| Footprint {
@@ -222,7 +222,7 @@ impl Meter {
                 ..it
             });
             self.tally.footprint = self.tally.footprint.into_iter().chain(footprint).reduce(Footprint::max);
-            if !matches!(progress.trouble, Some(Trouble::OutOfMemory(_))) {
+            if !matches!(progress.failure, Some(FailureReason::OutOfMemory(_))) {
                 self.admitted = self.admitted.into_iter().chain(footprint).reduce(Footprint::max);
             }
         }
@@ -247,7 +247,8 @@ impl Meter {
         status.phases = Phases { publish: status.phases.publish, ..before.with_attempt(timings) };
         status.input_bytes_read = status.input_bytes_read.max(input_bytes);
         self.tally.loaded |= attempt.common_phase() >= Phase::Running;
-        status.loaded_fraction = if self.tally.loaded { 1.0 } else { loaded / attempt.seats().len() as f64 };
+        status.loaded_fraction =
+            if self.tally.loaded { 1.0 } else { loaded / attempt.members().len() as f64 };
     }
 
     /// A checkpoint is proposed in every step until it is logged, and counts once.
@@ -275,7 +276,7 @@ impl Meter {
         (self.tally.status.state, self.tally.status.reason) = (state, reason);
     }
 
-    /// For an attempt that is sound.
+    /// Shows the progress of an attempt that is sound.
     pub fn show_progress(&mut self, record: &JobRecord, attempt: &LiveAttempt) {
         let logged = record.attempt.as_ref().expect("a live attempt is in the log");
         if attempt.is_being_taken_over() {
@@ -308,9 +309,9 @@ impl Meter {
     }
 
     /// Adds what a sound attempt waits for to the reason that [`Meter::show_progress`] has given.
-    pub fn show_holdup(&mut self, holdup: Option<String>) {
+    pub fn show_stall(&mut self, stall: Option<String>) {
         let reason = &mut self.tally.status.reason;
-        *reason = reason.take().into_iter().chain(holdup).reduce(|why, holdup| format!("{why}; {holdup}"));
+        *reason = reason.take().into_iter().chain(stall).reduce(|why, stall| format!("{why}; {stall}"));
     }
 
     /// A job that has lost members is not running, even if its step has not looked at them, as when it is being cancelled.
@@ -322,7 +323,7 @@ impl Meter {
         }
     }
 
-    /// For an attempt that is not sound.
+    /// Shows why an attempt is not sound.
     pub fn show_recovery(&mut self, record: &JobRecord, attempt: &LiveAttempt, reason: String) {
         self.tally.loaded |= attempt.furthest().is_some();
         let (seconds, [compute, write]) =
@@ -348,7 +349,7 @@ impl Meter {
         self.spend(age.saturating_sub(self.age()));
     }
 
-    /// For a job that needs its workers no more.
+    /// Shows the state of a job that needs its workers no more.
     pub fn show_ending(&mut self, record: &JobRecord) {
         self.is_publishing = record.commit.is_some() && record.may_compute();
         if let Some(superstep) = self.halted_superstep.filter(|_| record.commit.is_none()) {
@@ -360,7 +361,7 @@ impl Meter {
         }
     }
 
-    /// For a job whose commit has been taken back.
+    /// Resumes the metering of a job whose commit has been taken back.
     pub fn reopen(&mut self) {
         self.tally.status.workers.clear();
     }
@@ -377,7 +378,7 @@ impl Meter {
         self.show(JobState::Writing, None);
     }
 
-    /// For what is in the coordinator's own way. It lasts for this step.
+    /// Shows what is in the coordinator's own way. It lasts for this step.
     pub fn obstruct(&mut self, obstacle: Option<String>) {
         self.is_held_up_here |= obstacle.is_some();
         self.show_obstacle(obstacle);

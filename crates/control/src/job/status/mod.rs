@@ -2,15 +2,15 @@
 
 mod age;
 mod bottleneck;
+mod checkpoint_obstacle;
 mod description;
 pub(crate) mod event_logger;
-mod holdup;
 mod meter;
-mod unsaved;
+mod stall;
 
 pub(super) use self::age::InheritedAge;
+pub(super) use self::checkpoint_obstacle::CheckpointObstacle;
 pub use self::description::describe;
 pub(super) use self::event_logger::EventLogger;
-pub(super) use self::holdup::{Congestion, Holdup, list};
 pub(super) use self::meter::Meter;
-pub(super) use self::unsaved::Unsaved;
+pub(super) use self::stall::{Congestion, StallExplainer, list};

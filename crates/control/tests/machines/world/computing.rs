@@ -63,7 +63,7 @@ impl ComputingJob {
         }
     }
 
-    /// Gives the number of partitions that a worker holds.
+    /// Returns the number of partitions that a worker holds.
     pub fn share(&self, worker: usize) -> usize {
         self.world.executors.get(&worker).map_or(0, partitions_of)
     }

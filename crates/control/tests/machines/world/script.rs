@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use lockstep_control::GRACE;
 use lockstep_protocol::{
-    AttemptPlan, InputSpec, JobId, JobSpec, JobState, JobStatus, OutputFormat, Part, Phase, ProgramSpec,
-    Reply, Request, SavedFile, Seal, Staged, SubmissionKey, Submitter, Trouble,
+    AttemptPlan, FailureReason, InputSpec, JobId, JobSpec, JobState, JobStatus, OutputFormat, Part, Phase,
+    ProgramSpec, Reply, Request, SavedFile, Seal, Staged, SubmissionKey, Submitter,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -192,8 +192,8 @@ impl World {
         }
     }
 
-    pub fn complain(&mut self, worker: usize, trouble: Trouble) {
-        self.executor(worker).progress.trouble = Some(trouble);
+    pub fn complain(&mut self, worker: usize, failure: FailureReason) {
+        self.executor(worker).progress.failure = Some(failure);
     }
 
     pub fn advance_to(&mut self, superstep: u64) {

@@ -18,7 +18,7 @@ const CRASHES: [(c_int, &str); 6] = [
     (libc::SIGTRAP, "crashed with a trap"),
     (libc::SIGABRT, "aborted"),
 ];
-/// In place of a signal.
+/// This stands for a call of `exit`, in place of a signal.
 const EXIT: c_int = 0;
 /// Added to a signal that points at the machine.
 const OF_THE_MACHINE: c_int = 1 << 16;

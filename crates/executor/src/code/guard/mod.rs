@@ -7,7 +7,7 @@
 //! Pages use whatever memory the budget leaves, so they go to scratch before any program is said to have run out.
 
 mod crash;
-mod stay;
+mod timer;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -15,17 +15,17 @@ use std::time::Duration;
 use std::{fs, io, thread};
 
 use lockstep_engine::{Caller, Pager};
-use lockstep_protocol::{CodeKind, Footprint, JobSetup, Phase, Progress, Resources, Share, Trouble};
+use lockstep_protocol::{CodeKind, FailureReason, Footprint, JobSetup, Phase, Progress, Resources, Share};
 
-use self::stay::Stay;
-use crate::member::{Event, Line};
+use self::timer::CallTimer;
+use crate::member::{ControlChannel, Event};
 use crate::memory;
 
 const TICK: Duration = Duration::from_millis(25);
 const DEFAULT_VERTEX_TIMEOUT: Duration = Duration::from_secs(300);
 
-/// What a chore may take beyond the timeout for each of the worker's edges and vertices: many times what the engine needs.
-const CHORE_MICROS_AN_EDGE: u64 = 1;
+/// What a call scope may take beyond the timeout for each of the worker's edges and vertices: many times what the engine needs.
+const CALL_SCOPE_MICROS_AN_EDGE: u64 = 1;
 
 /// The limit is often all that the machine has, and then the kernel would strike first. So a call that has
 /// itself taken this part of the limit is stopped that much sooner.
@@ -39,35 +39,40 @@ pub type PagerCell = Arc<OnceLock<Arc<Pager>>>;
 
 struct Guard {
     pager: PagerCell,
-    line: Arc<Line>,
+    control_channel: Arc<ControlChannel>,
     vertex_timeout: Duration,
     limit_bytes: u64,
     is_library: bool,
     /// The most edges and vertices that this member has had. A new attempt reports none while the last one's are freed.
     most_items: u64,
     /// By thread.
-    stays: BTreeMap<i32, Stay>,
+    timers: BTreeMap<i32, CallTimer>,
 }
 
-pub fn start(line: Arc<Line>, job: &JobSetup, resources: &Resources, pager: PagerCell) -> io::Result<()> {
+pub fn start(
+    control_channel: Arc<ControlChannel>,
+    job: &JobSetup,
+    resources: &Resources,
+    pager: PagerCell,
+) -> io::Result<()> {
     // If the machine runs out of memory all the same, let it be this process that goes.
     let _not_allowed = fs::write("/proc/self/oom_score_adj", "1000");
     let vertex_timeout = job.spec.vertex_timeout.unwrap_or(DEFAULT_VERTEX_TIMEOUT);
     let is_library = job.spec.program.code.is_some_and(|code| code.kind != CodeKind::Executable);
     let mut guard = Guard {
         pager,
-        line,
+        control_channel,
         vertex_timeout,
         limit_bytes: resources.memory_bytes,
         is_library,
         most_items: 0,
-        stays: BTreeMap::new(),
+        timers: BTreeMap::new(),
     };
     lockstep_store::start_thread("guard", move || {
         loop {
             thread::sleep(TICK);
-            if let Some(trouble) = guard.look() {
-                return guard.line.say_last(trouble);
+            if let Some(failure) = guard.look() {
+                return guard.control_channel.say_last(failure);
             }
         }
     })?;
@@ -77,52 +82,59 @@ pub fn start(line: Arc<Line>, job: &JobSetup, resources: &Resources, pager: Page
 }
 
 impl Guard {
-    fn look(&mut self) -> Option<Trouble> {
+    fn look(&mut self) -> Option<FailureReason> {
         if let Some(crash) = crash::first() {
-            let trouble = if crash.may_be_the_machines { Trouble::Crashed } else { Trouble::Fatal };
-            return Some(trouble(self.tell(Some(crash.thread), crash.what)));
+            let failure =
+                if crash.may_be_the_machines { FailureReason::Crashed } else { FailureReason::Fatal };
+            return Some(failure(self.tell(Some(crash.thread), crash.what)));
         }
         let resident_bytes = memory::private_resident_bytes();
         self.follow_calls(resident_bytes);
-        self.overdue_call().or_else(|| self.excess_memory(resident_bytes)).map(Trouble::Fatal)
+        self.overdue_call().or_else(|| self.excess_memory(resident_bytes)).map(FailureReason::Fatal)
     }
 
     fn follow_calls(&mut self, resident_bytes: u64) {
         for caller in Caller::all() {
-            match (caller.call(), self.stays.get_mut(&caller.thread)) {
-                (Some(call), Some(stay)) if stay.call == call => stay.extend(caller, TICK),
-                (Some(call), _) => drop(self.stays.insert(caller.thread, Stay::new(call, resident_bytes))),
-                (None, _) => drop(self.stays.remove(&caller.thread)),
+            match (caller.call(), self.timers.get_mut(&caller.thread)) {
+                (Some(call), Some(timer)) if timer.call == call => timer.extend(caller, TICK),
+                (Some(call), _) => {
+                    _ = self.timers.insert(caller.thread, CallTimer::new(call, resident_bytes))
+                }
+                (None, _) => drop(self.timers.remove(&caller.thread)),
             }
         }
     }
 
     fn overdue_call(&mut self) -> Option<String> {
-        let Share { edges, vertices, .. } = self.line.state.lock().member.progress().own;
+        let Share { edges, vertices, .. } = self.control_channel.state.lock().member.progress().own;
         self.most_items = self.most_items.max(edges + vertices);
-        let chore_time = Duration::from_micros(self.most_items * CHORE_MICROS_AN_EDGE);
-        let chore_timeout = self.vertex_timeout.saturating_add(chore_time);
-        let timeout =
-            |stay: &Stay| if stay.call.chore.is_some() { chore_timeout } else { self.vertex_timeout };
-        let (&thread, stay) = self.stays.iter().find(|(_, stay)| stay.length() > timeout(stay))?;
-        let whence = stay.call.chore.map_or(String::new(), |chore| format!(" from {}", chore.callees()));
+        let call_scope_time = Duration::from_micros(self.most_items * CALL_SCOPE_MICROS_AN_EDGE);
+        let call_scope_timeout = self.vertex_timeout.saturating_add(call_scope_time);
+        let timeout = |timer: &CallTimer| {
+            if timer.call.call_scope.is_some() { call_scope_timeout } else { self.vertex_timeout }
+        };
+        let (&thread, timer) = self.timers.iter().find(|(_, timer)| timer.length() > timeout(timer))?;
+        let whence = timer
+            .call
+            .call_scope
+            .map_or(String::new(), |call_scope| format!(" from {}", call_scope.callees()));
         let deed = format!("did not return{whence} within {:?}", self.vertex_timeout);
         Some(self.tell(Some(thread), &deed) + "; if it needs longer, raise --vertex-timeout")
     }
 
     fn excess_memory(&self, resident_bytes: u64) -> Option<String> {
         let margin_bytes = self.limit_bytes / MARGINS_IN_LIMIT;
-        let is_suspect = |stay: &Stay| {
-            stay.call.chore.is_none()
-                && stay.has_computed()
-                && stay.first_resident_bytes + margin_bytes < resident_bytes
+        let is_suspect = |timer: &CallTimer| {
+            timer.call.call_scope.is_none()
+                && timer.has_computed()
+                && timer.first_resident_bytes + margin_bytes < resident_bytes
         };
-        let suspects = self.stays.iter().filter(|(_, stay)| is_suspect(stay));
-        let culprit = suspects.max_by_key(|(_, stay)| stay.length()).map(|(&thread, _)| thread);
+        let suspects = self.timers.iter().filter(|(_, timer)| is_suspect(timer));
+        let culprit = suspects.max_by_key(|(_, timer)| timer.length()).map(|(&thread, _)| thread);
         let allowed_bytes = self.limit_bytes - if culprit.is_some() { margin_bytes } else { 0 };
         // Loading is the engine's own work, which keeps to a budget.
-        let is_excess =
-            resident_bytes > allowed_bytes && self.line.state.lock().member.progress().phase > Phase::Loading;
+        let is_excess = resident_bytes > allowed_bytes
+            && self.control_channel.state.lock().member.progress().phase > Phase::Loading;
         if !is_excess {
             return None;
         }
@@ -150,17 +162,17 @@ impl Guard {
         Some(self.tell(culprit, &deed) + "; if it needs more, raise --memory or --workers")
     }
 
-    /// Gives the attempt up, so that the coordinator deals the partitions anew or pauses the job. The checkpoints stay here.
+    /// Gives the attempt up, so that the coordinator assigns the partitions anew or pauses the job. The checkpoints stay here.
     fn ask_for(&self, bytes: u64) {
-        self.line.drive(|member, now| {
-            let Progress { attempt, phase, own, trouble, .. } = member.progress();
-            let (Some(footprint), None, true) = (own.footprint, trouble, *phase > Phase::Loading) else {
+        self.control_channel.drive(|member, now| {
+            let Progress { attempt, phase, own, failure, .. } = member.progress();
+            let (Some(footprint), None, true) = (own.footprint, failure, *phase > Phase::Loading) else {
                 return;
             };
             let partition_bytes =
                 bytes.saturating_sub(footprint.fixed_bytes).div_ceil(member.owned_partitions().max(1) as u64);
-            let trouble = Trouble::OutOfMemory(Footprint { partition_bytes, ..footprint });
-            member.handle(now, *attempt, Event::GaveUp(trouble));
+            let failure = FailureReason::OutOfMemory(Footprint { partition_bytes, ..footprint });
+            member.handle(now, *attempt, Event::GaveUp(failure));
         });
     }
 
@@ -168,7 +180,7 @@ impl Guard {
         let caller = Caller::all().into_iter().find(|caller| Some(caller.thread) == thread);
         caller
             .and_then(|it| it.tell(deed))
-            .unwrap_or_else(|| format!("the program {deed} {}", self.line.place()))
+            .unwrap_or_else(|| format!("the program {deed} {}", self.control_channel.place()))
     }
 }
 
@@ -180,31 +192,31 @@ mod tests {
     use crate::member::fixture;
 
     /// Looks at a member of two partitions that computes in a process which is far over its limit. Returns the reason for
-    /// which the job fails, and the trouble that the member reports.
-    fn look(is_library: bool) -> (Option<String>, Option<Trouble>) {
-        let (line, plan) = fixture::job_on([Rank(0); 2]);
-        line.drive(|member, _| {
+    /// which the job fails, and the failure that the member reports.
+    fn look(is_library: bool) -> (Option<String>, Option<FailureReason>) {
+        let (control_channel, plan) = fixture::job_on([Rank(0); 2]);
+        control_channel.drive(|member, _| {
             member.handle_begin(plan, Rank(0));
             let progress = member.progress_of(Attempt(1)).unwrap();
             (progress.phase, progress.own.footprint) = (Phase::Running, Some(Footprint::default()));
         });
         let guard = Guard {
             pager: PagerCell::default(),
-            line,
+            control_channel,
             vertex_timeout: Duration::MAX,
             limit_bytes: 1000,
             is_library,
             most_items: 0,
-            stays: BTreeMap::new(),
+            timers: BTreeMap::new(),
         };
         let reason = guard.excess_memory(memory::private_resident_bytes());
-        (reason, guard.line.drive(|member, _| member.progress().trouble.clone()))
+        (reason, guard.control_channel.drive(|member, _| member.progress().failure.clone()))
     }
 
     #[test]
     fn the_engines_excess_memory_ends_only_the_attempt_of_a_library_and_asks_for_more() {
-        let (reason, trouble) = look(true);
-        assert!(matches!(trouble, Some(Trouble::OutOfMemory(need)) if 2 * need.partition_bytes > 1000));
+        let (reason, failure) = look(true);
+        assert!(matches!(failure, Some(FailureReason::OutOfMemory(need)) if 2 * need.partition_bytes > 1000));
         assert_eq!(reason, None);
         assert!(look(false).0.is_some_and(|reason| reason.contains("ran out of its worker's")));
     }

@@ -10,7 +10,7 @@ use lockstep_formats::prepared::StringReader;
 use lockstep_formats::{Batch, IdsSeen, Listing, NumberOf, ReadAhead, Reader, Split, Stamp};
 use lockstep_graph::{Chunk, Sample, Strings};
 use lockstep_program::Weights;
-use lockstep_protocol::{JobSetup, PartitionId, Trouble};
+use lockstep_protocol::{FailureReason, JobSetup, PartitionId};
 use lockstep_store::Store;
 use parking_lot::Mutex;
 
@@ -130,7 +130,7 @@ impl Input {
         self.listing.check_edge_count(edges >> u32::from(self.both_ways)).map_err(failure::of_input)
     }
 
-    /// Of a split that this member has read.
+    /// Returns the hash of a split that this member has read.
     pub fn digest(&self, split: usize) -> u64 {
         self.first_reads.lock()[&split].0
     }
@@ -147,7 +147,7 @@ impl Input {
     }
 
     /// Hands each chunk of a split from number `first` on to `take`, once, even through outages.
-    /// Gives its string ids, if it has such.
+    /// Returns its string ids, if it has such.
     pub fn read(
         &self,
         assignment: &Assignment,
@@ -224,7 +224,7 @@ pub fn has_undirected_program(job: &JobSetup, both_ways: bool) -> bool {
 }
 
 pub fn read_listing(store: &Store, job: &JobSetup) -> Result<Listing> {
-    let damaged = |why| Error::Trouble(Trouble::ListingDamaged(why));
+    let damaged = |why| Error::FailureReason(FailureReason::ListingDamaged(why));
     let bytes = store.get(&job.listing).map_err(|error| match error {
         lockstep_store::Error::NotFound(_) => {
             damaged(format!("the job's list of input files is gone: {error}"))

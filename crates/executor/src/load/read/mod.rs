@@ -1,8 +1,8 @@
-//! The first stage of loading: the input's splits are dealt to members (`deal.rs`), and each parses its own
+//! The first stage of loading: the input's splits are assigned to members (`assign.rs`), and each parses its own
 //! once (`input.rs`) into spools (`spool.rs`), from which all later stages replay them.
 
 mod adopted;
-mod deal;
+mod assign;
 mod digest;
 mod input;
 mod spool;
@@ -10,7 +10,7 @@ mod spooled_strings;
 mod string_ids;
 
 pub use self::adopted::Adopted;
-pub use self::deal::splits_for;
+pub use self::assign::splits_for;
 pub use self::input::{has_undirected_program, read_listing};
-pub use self::spool::{Counts, Replayed, SpoolMap, Spools, evict_spool};
+pub use self::spool::{Replayed, SplitCounts, SpoolMap, Spools, evict_spool};
 pub use self::string_ids::StringNumbers;

@@ -1,6 +1,6 @@
 //! The splits that this member has read, kept packed on scratch.
 //!
-//! A spool lets the cuts be chosen before any edge is sent, without parsing twice or holding the edges
+//! A spool lets the partitioning be chosen before any edge is sent, without parsing twice or holding the edges
 //! twice. After a loss it also lets a survivor send its edges again without going back to the input.
 //! It is only a cache: if scratch is full or spoilt, or the spool has been [evicted](evict_spool), the split is read from
 //! the input again.
@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use lockstep_engine::{Extent, Result, Scratch, parallel_map};
 use lockstep_formats::ReadAhead;
-use lockstep_graph::{Chunk, Cuts, Demand, Encoder, Record, Sample, Sampler, SourceBounds};
+use lockstep_graph::{Chunk, Demand, Encoder, Partitioning, Record, Sample, Sampler, SourceBounds};
 use lockstep_program::Weights;
 use lockstep_protocol::{InputWeights, JobSetup, PartitionId};
 use lockstep_recovery::InputCosts;
@@ -23,10 +23,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::adopted::{Adopted, SpooledChunk, free_unshared};
-use super::deal;
+use super::assign;
 use super::input::{Input, UseChunk};
 use super::spooled_strings::SpooledStrings;
-use crate::load::progress::{READING, Stretch};
+use crate::load::progress::{ProgressRange, READING};
 use crate::member::{Assignment, Need};
 use crate::memory::Budget;
 use crate::scratch_margin::has_room_for_spools;
@@ -57,7 +57,7 @@ pub struct Spools {
 #[derive(Default)]
 pub struct Spool {
     /// As it is on scratch, where a chunk has weights only if it had in the input.
-    counts: Counts,
+    counts: SplitCounts,
     weighted_edges: u64,
     weights: InputWeights,
     /// At the guessed stride, unless that took too much.
@@ -95,9 +95,9 @@ pub enum Replayed<'a> {
     Unread(PartitionId, SpooledChunk),
 }
 
-/// Of some splits.
+/// How much some splits hold together.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Counts {
+pub struct SplitCounts {
     pub edges: u64,
     /// Ids in `--vertices`.
     pub listed: u64,
@@ -105,9 +105,9 @@ pub struct Counts {
     pub digest: u64,
 }
 
-impl Sum for Counts {
-    fn sum<I: Iterator<Item = Counts>>(all: I) -> Counts {
-        all.fold(Counts::default(), |a, b| Counts {
+impl Sum for SplitCounts {
+    fn sum<I: Iterator<Item = SplitCounts>>(all: I) -> SplitCounts {
+        all.fold(SplitCounts::default(), |a, b| SplitCounts {
             edges: a.edges + b.edges,
             listed: a.listed + b.listed,
             chunk_bytes: a.chunk_bytes + b.chunk_bytes,
@@ -185,7 +185,7 @@ impl Spools {
         }
     }
 
-    /// Deals the input's splits, given those that each member has `spooled`, and gives this member's, all spooled.
+    /// Assigns the input's splits, given those that each member has `spooled`, and gives this member's, all spooled.
     /// A split once begun is finished even if the attempt is not, so that a loss elsewhere makes this member read
     /// nothing twice.
     pub fn fill(&mut self, assignment: &Assignment, spooled: &[&[usize]]) -> Result<Vec<usize>> {
@@ -195,12 +195,13 @@ impl Spools {
         }
         self.by_split.lock().values().for_each(|spool| spool.is_shuffled.store(false, Ordering::Relaxed));
         let costs = self.input().split_costs();
-        let splits = deal::splits_for(assignment.mesh.rank(), &costs, spooled, &assignment.plan.owners);
+        let splits = assign::splits_for(assignment.mesh.rank(), &costs, spooled, &assignment.plan.owners);
         let unread: Vec<usize> =
             splits.iter().copied().filter(|split| !self.by_split.lock().contains_key(split)).collect();
         let readers = if self.input().is_remote() { self.budget.bucket_readers() } else { 1 };
         let runs = self.input().runs(&unread, readers);
-        let (stretch, sampled) = (Stretch::new(assignment, READING, unread.len()), AtomicUsize::new(0));
+        let (progress_range, sampled) =
+            (ProgressRange::new(assignment, READING, unread.len()), AtomicUsize::new(0));
         let begun = Instant::now();
         let read = overlap::on_threads(readers.min(runs.len()), || {
             parallel_map(runs, |spooler: &mut Spooler, run| {
@@ -208,7 +209,7 @@ impl Spools {
                 run.iter().try_for_each(|&split| {
                     let spool = self.read(assignment, split, spooler, &sampled)?;
                     self.by_split.lock().insert(split, Arc::new(spool));
-                    stretch.step();
+                    progress_range.step();
                     Ok(())
                 })
             })
@@ -218,11 +219,11 @@ impl Spools {
     }
 
     /// A rebuild reads a split again if its spool is not whole and its rows are spread over the lost partitions.
-    pub fn input_costs(&self, cuts: &Cuts) -> InputCosts {
+    pub fn input_costs(&self, partitioning: &Partitioning) -> InputCosts {
         let spools = Vec::from_iter(self.by_split.lock().values().cloned());
         let spread_of_evicted = |spool: &Arc<Spool>| {
             let evicted = &spool.bounds[spool.extents.lock().len()..];
-            evicted.iter().map(|bounds| bounds.spread(cuts)).fold(0.0, f64::max)
+            evicted.iter().map(|bounds| bounds.spread(partitioning)).fold(0.0, f64::max)
         };
         let fraction = match spools.len() {
             0 => 1.0,
@@ -285,17 +286,17 @@ impl Spools {
         Ok(spool)
     }
 
-    /// Of some spooled `splits` together.
-    pub fn counts(&self, splits: &[usize]) -> Counts {
+    /// Returns the counts of some spooled `splits` together.
+    pub fn counts(&self, splits: &[usize]) -> SplitCounts {
         let by_split = self.by_split.lock();
         let with_weights = |Spool { counts, weighted_edges, .. }: &Spool| {
             let added = if self.keep_weights() { counts.edges - weighted_edges } else { 0 };
-            Counts { chunk_bytes: counts.chunk_bytes + added * size_of::<f64>() as u64, ..*counts }
+            SplitCounts { chunk_bytes: counts.chunk_bytes + added * size_of::<f64>() as u64, ..*counts }
         };
         splits.iter().map(|split| with_weights(&by_split[split])).sum()
     }
 
-    /// Of some spooled `splits` together.
+    /// Returns the kind of weights of some spooled `splits` together.
     pub fn input_weights(&self, splits: &[usize]) -> InputWeights {
         let by_split = self.by_split.lock();
         splits.iter().map(|split| by_split[split].weights).max().unwrap_or_default()
@@ -386,7 +387,7 @@ impl Spools {
             let replayed = extents.get(number).and_then(|stored| {
                 let demand = demand.filter(|_| stored.is_weighted || !self.keep_weights());
                 let extent = stored.extent.clone();
-                match demand.and_then(|demand| bounds.only_partition(demand.cuts())) {
+                match demand.and_then(|demand| bounds.only_partition(demand.partitioning())) {
                     Some(id) if assignment.plan.owners[id.index()] == assignment.mesh.rank() => {
                         Some(Replayed::Unread(
                             id,

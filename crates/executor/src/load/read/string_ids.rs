@@ -21,7 +21,7 @@ pub struct StringNumbers(Option<BTreeMap<usize, Page>>);
 pub struct SplitNumbers(Option<Vec<u64>>);
 
 impl StringNumbers {
-    /// Also gives the runs of strings that this member's partitions keep. All members call this together,
+    /// Also returns the runs of strings that this member's partitions keep. All members call this together,
     /// with the spooled `splits` that they answer for.
     pub fn agree(
         assignment: &Assignment,

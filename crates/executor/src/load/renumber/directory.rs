@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use lockstep_engine::{Error, Result};
-use lockstep_graph::{Chunk, Cuts, Names, Packed, Renumbering};
+use lockstep_graph::{Chunk, OriginalIds, Packed, Partitioning, Renumbering};
 use lockstep_protocol::PartitionId;
 
 use super::index::Index;
 use super::recent::Recent;
+use crate::all_to_all::{AllToAll, RecordBatches, Stop, hash};
 use crate::load::{Share, TakeChunk};
-use crate::post::{Parcels, Post, Stop, hash};
 
 pub struct Directory {
     /// By home: names, and the new id of each.
@@ -23,7 +23,7 @@ pub struct Renumbered<'a> {
     splits: BTreeMap<usize, NewIds>,
 }
 
-/// Of one split.
+/// The new ids of the vertices in one split.
 #[derive(Default)]
 struct NewIds {
     /// For each chunk, its three lists of ids, packed.
@@ -33,14 +33,14 @@ struct NewIds {
 
 /// By home, the numbers there of the names whose new ids the members want, labelled with where to answer.
 ///
-/// A member deals its splits in lots, one for each of its homes, which is where the answers go. Those from any
+/// A member assigns its splits in lots, one for each of its homes, which is where the answers go. Those from any
 /// one home come in the order of the questions, so they need not repeat the names.
-pub struct Questions(Vec<Parcels<1>>);
+pub struct Questions(Vec<RecordBatches<1>>);
 
 impl Questions {
     /// Asks for every name in `share`, and adds to its home's index any that is not there yet.
-    pub fn ask(post: &Post, share: Share, indexes: &mut [Index]) -> Result<Questions, Stop> {
-        let names = post.step(post.own.iter().enumerate(), |(nth, &home), outbox| {
+    pub fn ask(all_to_all: &AllToAll, share: Share, indexes: &mut [Index]) -> Result<Questions, Stop> {
+        let names = all_to_all.step(all_to_all.own.iter().enumerate(), |(nth, &home), outbox| {
             outbox.set_label(home as u64)?;
             let mut recent = Recent::new();
             let mut ask = |chunk: &Chunk| {
@@ -48,13 +48,13 @@ impl Questions {
                     .into_iter()
                     .try_for_each(|names| recent.note(names).iter().try_for_each(|&name| outbox.send([name])))
             };
-            Ok(lot(post, share, nth).try_for_each(|split| (share.replay)(split, &mut ask))?)
+            Ok(lot(all_to_all, share, nth).try_for_each(|split| (share.replay)(split, &mut ask))?)
         })?;
-        let numbers = post.map(indexes.iter_mut().zip(names.mail), |(index, names)| {
-            post.admit(names.records() * 4)?;
-            let (mut questions, mut numbers, mut column) = (Parcels::default(), Vec::new(), Vec::new());
-            names.for_each_parcel(|asker, [names]| {
-                index.add(post, names, &mut numbers)?;
+        let numbers = all_to_all.map(indexes.iter_mut().zip(names.delivered), |(index, names)| {
+            all_to_all.admit(names.records() * 4)?;
+            let (mut questions, mut numbers, mut column) = (RecordBatches::default(), Vec::new(), Vec::new());
+            names.for_each_batch(|asker, [names]| {
+                index.add(all_to_all, names, &mut numbers)?;
                 column.clear();
                 column.extend(numbers.iter().map(|&number| u64::from(number)));
                 questions.add_columns(asker, [&column]);
@@ -68,58 +68,63 @@ impl Questions {
 
 impl Directory {
     /// `ids` are the new ones, by home and by number in that home's index.
-    pub fn new(post: &Post, indexes: Vec<Index>, ids: Vec<Vec<u64>>) -> Result<Directory, Stop> {
-        let homes = post.map(indexes.into_iter().zip(ids), |(index, ids)| {
-            post.admit(ids.len() as u64 * 8)?;
+    pub fn new(all_to_all: &AllToAll, indexes: Vec<Index>, ids: Vec<Vec<u64>>) -> Result<Directory, Stop> {
+        let homes = all_to_all.map(indexes.into_iter().zip(ids), |(index, ids)| {
+            all_to_all.admit(ids.len() as u64 * 8)?;
             Ok((index, Packed::new(&ids)))
         })?;
         let own = homes.iter().flat_map(entries).map(|(name, id)| hash(hash(name, 0), id));
-        let sum = post.mesh.all_reduce(own.fold(0, u64::wrapping_add), u64::wrapping_add)?;
+        let sum = all_to_all.mesh.all_reduce(own.fold(0, u64::wrapping_add), u64::wrapping_add)?;
         Ok(Directory { homes, renumbering: Renumbering(sum) })
     }
 
     /// Answers the `questions` that were asked for `share`.
     pub fn renumber<'a>(
         &self,
-        post: &Post,
+        all_to_all: &AllToAll,
         share: Share<'a>,
         Questions(questions): Questions,
     ) -> Result<Renumbered<'a>, Stop> {
-        let asked = post.own.iter().zip(&self.homes).zip(questions);
-        let answers = post.step(asked, |((&home, (_, ids)), questions), outbox| {
+        let asked = all_to_all.own.iter().zip(&self.homes).zip(questions);
+        let answers = all_to_all.step(asked, |((&home, (_, ids)), questions), outbox| {
             outbox.set_label(home as u64)?;
             let mut answers = Vec::new();
-            Ok(questions.for_each_parcel(|asker, [numbers]| {
+            Ok(questions.for_each_batch(|asker, [numbers]| {
                 answers.clear();
                 answers.extend(numbers.iter().map(|&number| ids.get(number as usize)));
                 outbox.send_columns(asker as usize, [&answers])
             })?)
         })?;
 
-        let lots = post.map(answers.mail.into_iter().enumerate(), |(nth, answers)| {
-            post.admit(answers.records() * 16)?;
-            let mut by_home = vec![Vec::<u64>::new(); post.homes()];
-            answers.for_each_parcel(|home, [more]| {
+        let lots = all_to_all.map(answers.delivered.into_iter().enumerate(), |(nth, answers)| {
+            all_to_all.admit(answers.records() * 16)?;
+            let mut by_home = vec![Vec::<u64>::new(); all_to_all.homes()];
+            answers.for_each_batch(|home, [more]| {
                 by_home.get_mut(home as usize).map(|ids| ids.extend(more)).ok_or_else(Error::malformed_frame)
             })?;
             drop(answers);
             let mut by_home: Vec<_> = by_home.into_iter().map(Vec::into_iter).collect();
-            let answer = |name| by_home[post.home_of(name)].next().ok_or_else(changed_split);
-            pack_new_ids(post, share, lot(post, share, nth), answer)
+            let answer = |name| by_home[all_to_all.home_of(name)].next().ok_or_else(changed_split);
+            pack_new_ids(all_to_all, share, lot(all_to_all, share, nth), answer)
         })?;
         Ok(Renumbered { original: share, splits: lots.into_iter().flatten().collect() })
     }
 
-    /// Gives the names of the vertices of each of this member's partitions. `cuts` are of the new ids.
-    pub fn into_names(self, post: &Post, cuts: &Cuts) -> Result<BTreeMap<PartitionId, Names>, Stop> {
-        let sent = post.step(self.homes, |home, outbox| {
-            Ok(entries(&home)
-                .try_for_each(|(name, id)| outbox.send_to(cuts.partition_of(id).index(), [id, name]))?)
+    /// Returns the names of the vertices of each of this member's partitions. `partitioning` is of the new ids.
+    pub fn into_original_ids(
+        self,
+        all_to_all: &AllToAll,
+        partitioning: &Partitioning,
+    ) -> Result<BTreeMap<PartitionId, OriginalIds>, Stop> {
+        let sent = all_to_all.step(self.homes, |home, outbox| {
+            Ok(entries(&home).try_for_each(|(name, id)| {
+                outbox.send_to(partitioning.partition_of(id).index(), [id, name])
+            })?)
         })?;
-        let names = post.map(post.own.iter().zip(sent.mail), |(&partition, entries)| {
-            post.admit(entries.records() * 32)?;
+        let names = all_to_all.map(all_to_all.own.iter().zip(sent.delivered), |(&partition, entries)| {
+            all_to_all.admit(entries.records() * 32)?;
             let names: Vec<u64> = entries.sorted()?.into_iter().map(|[_, name]| name).collect();
-            let names = Names { renumbering: self.renumbering, by_vertex: Packed::new(&names) };
+            let names = OriginalIds { renumbering: self.renumbering, by_vertex: Packed::new(&names) };
             Ok((PartitionId(partition as u32), names))
         })?;
         Ok(names.into_iter().collect())
@@ -154,13 +159,13 @@ impl Renumbered<'_> {
     }
 }
 
-fn lot(post: &Post, share: Share, nth: usize) -> impl Iterator<Item = usize> {
-    share.splits.iter().copied().skip(nth).step_by(post.own.len())
+fn lot(all_to_all: &AllToAll, share: Share, nth: usize) -> impl Iterator<Item = usize> {
+    share.splits.iter().copied().skip(nth).step_by(all_to_all.own.len())
 }
 
 /// Goes through a `lot` as [`Questions::ask`] did, and takes an `answer` wherever that asked a question.
 fn pack_new_ids(
-    post: &Post,
+    all_to_all: &AllToAll,
     share: Share,
     lot: impl Iterator<Item = usize>,
     mut answer: impl FnMut(u64) -> Result<u64>,
@@ -170,7 +175,7 @@ fn pack_new_ids(
     let pack_split = |split| {
         let mut new_ids = NewIds::default();
         (share.replay)(split, &mut |chunk| {
-            has_room = has_room && post.admit(chunk.len() as u64 * 10).is_ok();
+            has_room = has_room && all_to_all.admit(chunk.len() as u64 * 10).is_ok();
             for names in lists(chunk).into_iter().filter(|_| has_room) {
                 answers.clear();
                 recent.note(names).iter().try_for_each(|&name| answer(name).map(|id| answers.push(id)))?;

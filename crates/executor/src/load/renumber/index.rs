@@ -2,7 +2,7 @@
 
 use lockstep_engine::{Error, Result};
 
-use crate::post::{Parcels, Post, Stop, hash};
+use crate::all_to_all::{AllToAll, RecordBatches, Stop, hash};
 
 const TABLE_SALT: u64 = 2;
 const FREE: u32 = u32::MAX;
@@ -25,8 +25,8 @@ impl Index {
     ///
     /// A lookup is two dependent loads that miss the cache. So all first loads are made together, and then all
     /// second ones, and only the ids that are not in their first place are looked up singly.
-    pub fn add(&mut self, post: &Post, ids: &[u64], numbers: &mut Vec<u32>) -> Result<(), Stop> {
-        self.reserve(post, ids.len())?;
+    pub fn add(&mut self, all_to_all: &AllToAll, ids: &[u64], numbers: &mut Vec<u32>) -> Result<(), Stop> {
+        self.reserve(all_to_all, ids.len())?;
         numbers.clear();
         numbers.extend(ids.iter().map(|&id| self.table[self.first_place(id)]));
         let last = self.ids.len().saturating_sub(1);
@@ -45,7 +45,7 @@ impl Index {
         Ok(())
     }
 
-    /// Of an id that must have been added.
+    /// Returns the dense number of an id that must have been added.
     #[inline]
     pub fn number(&self, id: u64) -> Result<usize> {
         let number = if self.table.is_empty() { FREE } else { self.table[self.place(id)] };
@@ -53,20 +53,20 @@ impl Index {
     }
 
     /// Of `[id, value]` for some of the ids. The others get 0.
-    pub fn by_number(&self, records: &Parcels<2>) -> Result<Vec<u64>> {
+    pub fn by_number(&self, records: &RecordBatches<2>) -> Result<Vec<u64>> {
         let mut values = vec![0; self.ids.len()];
         records.for_each(|_, [id, value]| self.number(id).map(|number| values[number] = value))?;
         Ok(values)
     }
 
-    fn reserve(&mut self, post: &Post, more: usize) -> Result<(), Stop> {
+    fn reserve(&mut self, all_to_all: &AllToAll, more: usize) -> Result<(), Stop> {
         let places = (2 * (self.ids.len() + more)).next_power_of_two().max(LEAST_PLACES);
         if places <= self.table.len() {
             return Ok(());
         }
         u32::try_from(places).map_err(|_| Stop::NoRoom)?;
         // The table, and the ids that will fill half of it.
-        post.admit(places as u64 * 8)?;
+        all_to_all.admit(places as u64 * 8)?;
         self.table = vec![FREE; places];
         self.ids.reserve_exact(places / 2 - self.ids.len());
         for (number, &id) in (0..).zip(&self.ids) {

@@ -8,8 +8,8 @@ use lockstep_graph::Packed;
 use serde::{Deserialize, Serialize};
 
 use super::index::Index;
+use crate::all_to_all::{AllToAll, RecordBatches, Stop};
 use crate::load::Share;
-use crate::post::{Parcels, Post, Stop};
 
 /// A node with more neighbours, such as a depot, is a short cut between places that are far apart. No cell
 /// grows through it.
@@ -18,7 +18,7 @@ pub const MOST_NEIGHBOURS: usize = 64;
 const LINK_BYTES: u64 = 64;
 
 pub struct Level {
-    /// By home.
+    /// The nodes at each of this member's homes.
     pub nodes: Vec<Nodes>,
     pub census: Census,
 }
@@ -27,7 +27,7 @@ pub struct Nodes {
     pub index: Index,
     /// How many vertices each stands for. Empty if they are the vertices.
     vertices: Vec<u64>,
-    /// In the level below.
+    /// What each node consists of in the level below.
     members: Members,
 }
 
@@ -40,14 +40,14 @@ pub struct Links {
 /// What makes the next level, by home.
 pub struct Cells {
     /// `[cell, cell]`.
-    pub links: Vec<Parcels<2>>,
+    pub links: Vec<RecordBatches<2>>,
     pub members: Vec<Members>,
 }
 
 /// `[cell, the round in which a node joined it, that node, its vertices]`.
-pub type Members = Parcels<4>;
+pub type Members = RecordBatches<4>;
 
-/// Of all homes together.
+/// The size of a level, over all homes.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Census {
     pub vertices: u64,
@@ -56,11 +56,11 @@ pub struct Census {
 }
 
 /// By home, `[node, the first of its vertices' new ids]`.
-pub type FirstIds = Vec<Parcels<2>>;
+pub type FirstIds = Vec<RecordBatches<2>>;
 
 impl Level {
-    pub fn of_vertices(post: &Post, share: Share) -> Result<(Level, Vec<Links>), Stop> {
-        let links = post.step(share.splits, |&split, outbox| {
+    pub fn of_vertices(all_to_all: &AllToAll, share: Share) -> Result<(Level, Vec<Links>), Stop> {
+        let links = all_to_all.step(share.splits, |&split, outbox| {
             Ok((share.replay)(split, &mut |chunk| {
                 for (&source, &target) in chunk.sources.iter().zip(&chunk.targets) {
                     outbox.send([source, target])?;
@@ -69,34 +69,45 @@ impl Level {
                 chunk.vertices.iter().try_for_each(|&id| outbox.send([id, id]))
             })?)
         })?;
-        Level::new(post, links.mail, post.own.iter().map(|_| Parcels::default()).collect())
+        Level::new(
+            all_to_all,
+            links.delivered,
+            all_to_all.own.iter().map(|_| RecordBatches::default()).collect(),
+        )
     }
 
-    pub fn of_cells(post: &Post, Cells { links, members }: Cells) -> Result<(Level, Vec<Links>), Stop> {
-        Level::new(post, links, members)
+    pub fn of_cells(
+        all_to_all: &AllToAll,
+        Cells { links, members }: Cells,
+    ) -> Result<(Level, Vec<Links>), Stop> {
+        Level::new(all_to_all, links, members)
     }
 
     /// A top level, whose cells are only to be lined up.
-    pub fn of_unlinked_cells(post: &Post, members: Vec<Members>) -> Result<Level, Stop> {
-        let links = post.map(&members, |members| {
-            post.admit(members.records() * 16)?;
-            let mut links = Parcels::default();
-            members.for_each_parcel(|_, [cells, ..]| {
+    pub fn of_unlinked_cells(all_to_all: &AllToAll, members: Vec<Members>) -> Result<Level, Stop> {
+        let links = all_to_all.map(&members, |members| {
+            all_to_all.admit(members.records() * 16)?;
+            let mut links = RecordBatches::default();
+            members.for_each_batch(|_, [cells, ..]| {
                 links.add_columns(0, [cells, cells]);
                 Ok::<_, Error>(())
             })?;
             Ok(links)
         })?;
-        Ok(Level::new(post, links, members)?.0)
+        Ok(Level::new(all_to_all, links, members)?.0)
     }
 
     /// A link from a node to itself only says that there is such a node.
-    fn new(post: &Post, links: Vec<Parcels<2>>, members: Vec<Members>) -> Result<(Level, Vec<Links>), Stop> {
-        let homes = post.map(links.into_iter().zip(members), |(links, members)| {
-            post.admit(links.records() * LINK_BYTES)?;
+    fn new(
+        all_to_all: &AllToAll,
+        links: Vec<RecordBatches<2>>,
+        members: Vec<Members>,
+    ) -> Result<(Level, Vec<Links>), Stop> {
+        let homes = all_to_all.map(links.into_iter().zip(members), |(links, members)| {
+            all_to_all.admit(links.records() * LINK_BYTES)?;
             u32::try_from(links.records())
                 .map_err(|_| Error::fatal("a partition has 2^32 edges or more; use more workers"))?;
-            let (index, links) = Links::new(post, links)?;
+            let (index, links) = Links::new(all_to_all, links)?;
             let mut vertices = vec![0; if members.records() > 0 { index.ids().len() } else { 0 }];
             members
                 .for_each(|_, [node, _, _, more]| index.number(node).map(|node| vertices[node] += more))?;
@@ -105,19 +116,21 @@ impl Level {
         let each_node = homes.iter().flat_map(|(nodes, links)| {
             (0..nodes.len()).map(|node| Census::of(nodes.vertices(node), links.of(node).len() > 0))
         });
-        let census = post.mesh.all_reduce(each_node.fold(Census::default(), Census::add), Census::add)?;
+        let census =
+            all_to_all.mesh.all_reduce(each_node.fold(Census::default(), Census::add), Census::add)?;
         tracing::debug!(?census, "a level of cells");
         let (nodes, links) = homes.into_iter().unzip();
         Ok((Level { nodes, census }, links))
     }
 
     /// Gives the nodes runs of ids home after home, which is in no order of the graph's.
-    pub fn line_up(&self, post: &Post) -> Result<FirstIds, Stop> {
+    pub fn line_up(&self, all_to_all: &AllToAll) -> Result<FirstIds, Stop> {
         let total = |nodes: &Nodes| (0..nodes.len()).map(|node| nodes.vertices(node)).sum::<u64>();
-        let own: Vec<(usize, u64)> = post.own.iter().copied().zip(self.nodes.iter().map(total)).collect();
-        let all = post.mesh.all_gather(own)?.concat();
-        post.map(post.own.iter().zip(&self.nodes), |(&home, nodes)| {
-            post.admit(nodes.len() as u64 * 40)?;
+        let own: Vec<(usize, u64)> =
+            all_to_all.own.iter().copied().zip(self.nodes.iter().map(total)).collect();
+        let all = all_to_all.mesh.all_gather(own)?.concat();
+        all_to_all.map(all_to_all.own.iter().zip(&self.nodes), |(&home, nodes)| {
+            all_to_all.admit(nodes.len() as u64 * 40)?;
             let mut runs: Vec<[u64; 2]> =
                 nodes.index.ids().iter().enumerate().map(|(node, &id)| [id, nodes.vertices(node)]).collect();
             runs.sort_unstable();
@@ -125,7 +138,7 @@ impl Level {
             for [_, length] in &mut runs {
                 next += std::mem::replace(length, next);
             }
-            let mut first_ids = Parcels::default();
+            let mut first_ids = RecordBatches::default();
             first_ids.add(&runs);
             Ok(first_ids)
         })
@@ -133,9 +146,9 @@ impl Level {
 
     /// Divides each node's run of ids among its members, from the seed outwards, so that a cut through the
     /// run leaves a core and a ring rather than confetti.
-    pub fn hand_down(self, post: &Post, first_ids: FirstIds) -> Result<FirstIds, Stop> {
-        let step = post.step(self.nodes.into_iter().zip(first_ids), |(nodes, first_ids), outbox| {
-            post.admit(nodes.members.records() * 40)?;
+    pub fn hand_down(self, all_to_all: &AllToAll, first_ids: FirstIds) -> Result<FirstIds, Stop> {
+        let step = all_to_all.step(self.nodes.into_iter().zip(first_ids), |(nodes, first_ids), outbox| {
+            all_to_all.admit(nodes.members.records() * 40)?;
             let mut next_ids = nodes.index.by_number(&first_ids)?;
             for [node, _, member, vertices] in nodes.members.sorted()? {
                 let next_id = &mut next_ids[nodes.index.number(node)?];
@@ -144,7 +157,7 @@ impl Level {
             }
             Ok(())
         })?;
-        Ok(step.mail)
+        Ok(step.delivered)
     }
 }
 
@@ -160,11 +173,11 @@ impl Nodes {
 
 impl Links {
     /// Groups `[node, neighbour]` by node, each neighbour once. A node with too many keeps none.
-    fn new(post: &Post, links: Parcels<2>) -> Result<(Index, Links), Stop> {
+    fn new(all_to_all: &AllToAll, links: RecordBatches<2>) -> Result<(Index, Links), Stop> {
         let (mut index, mut numbered) = (Index::default(), Vec::with_capacity(links.records() as usize));
         let mut numbers = Vec::new();
-        links.for_each_parcel(|_, [ids, neighbours]| {
-            index.add(post, ids, &mut numbers)?;
+        links.for_each_batch(|_, [ids, neighbours]| {
+            index.add(all_to_all, ids, &mut numbers)?;
             numbered.extend(numbers.iter().copied().zip(neighbours.iter().copied()));
             Ok::<_, Stop>(())
         })?;

@@ -18,42 +18,42 @@ mod regions;
 use std::collections::BTreeMap;
 
 use lockstep_engine::Result;
-use lockstep_graph::{Cuts, Names, Sample};
+use lockstep_graph::{OriginalIds, Partitioning, Sample};
 use lockstep_net::Mesh;
 use lockstep_protocol::{Activity, Layout, PartitionId};
 
 pub use self::directory::Renumbered;
 use self::directory::{Directory, Questions};
-use super::progress::{RENUMBERING, Stretch};
-use super::survey::{Grouping, Survey, Surveyor};
+use super::progress::{ProgressRange, RENUMBERING};
+use super::survey::{RenumberingMethod, Survey, Surveyor};
 use super::{Share, TakeChunk};
+use crate::all_to_all::{AllToAll, Stop};
 use crate::memory::{self, Asker, Budget};
-use crate::post::{Post, Stop};
 
 pub struct Outcome<'a> {
     pub survey: Survey,
     pub share: Renumbered<'a>,
     /// Of this member's partitions.
-    pub names: BTreeMap<PartitionId, Names>,
+    pub original_ids: BTreeMap<PartitionId, OriginalIds>,
 }
 
 /// Which of the groupings that the `layout` allows is worth its cost over so many `supersteps`, if any. All members
 /// call this together, each with its memory limit and its `sample` and `share` of the graph, and get the same answer.
-pub fn prospect(
+pub fn choose_method(
     mesh: &Mesh,
     layout: Layout,
     supersteps: u64,
     memory_bytes: u64,
-    cuts: &Cuts,
+    partitioning: &Partitioning,
     sample: &Sample,
     share: Share,
-) -> Result<Option<Grouping>> {
-    if layout.regions && regions::would_pay(mesh, cuts, sample, share)? {
-        return Ok(Some(Grouping::Regions));
+) -> Result<Option<RenumberingMethod>> {
+    if layout.regions && regions::would_pay(mesh, partitioning, sample, share)? {
+        return Ok(Some(RenumberingMethod::Regions));
     }
-    let pays =
-        layout.communities && communities::would_pay(mesh, supersteps, memory_bytes, cuts, sample, share)?;
-    Ok(pays.then_some(Grouping::Communities))
+    let pays = layout.communities
+        && communities::would_pay(mesh, supersteps, memory_bytes, partitioning, sample, share)?;
+    Ok(pays.then_some(RenumberingMethod::Communities))
 }
 
 /// All members call this together. All get `None` if any has too little memory, unless the renumbering
@@ -61,26 +61,27 @@ pub fn prospect(
 pub fn run<'a>(
     surveyor: &Surveyor<'a>,
     earlier: &Survey,
-    grouping: Grouping,
+    method: RenumberingMethod,
     is_needed: bool,
 ) -> Result<Option<Outcome<'a>>> {
     let Surveyor { assignment, budget, .. } = surveyor;
     assignment.begin(Activity::Regions);
-    let [edges, vertices] = [earlier.cuts.edges(), earlier.cuts.vertices()].map(|it| it.iter().sum::<u64>());
+    let [edges, vertices] =
+        [earlier.partitioning.edges(), earlier.partitioning.vertices()].map(|it| it.iter().sum::<u64>());
     // About how many records are sent in all, for the progress bar.
-    let (records, sought, cost) = match grouping {
-        Grouping::Regions => (8 * edges + 4 * vertices, "regions", "take many more supersteps"),
-        Grouping::Communities => (4 * edges + 4 * vertices, "communities", "have slower supersteps"),
+    let (records, sought, cost) = match method {
+        RenumberingMethod::Regions => (8 * edges + 4 * vertices, "regions", "take many more supersteps"),
+        RenumberingMethod::Communities => (4 * edges + 4 * vertices, "communities", "have slower supersteps"),
     };
-    let stretch = Stretch::new(assignment, RENUMBERING, records as usize);
+    let progress_range = ProgressRange::new(assignment, RENUMBERING, records as usize);
     let budget = if is_needed { **budget } else { budget.with_margin_for_recovery() };
     let asker = Asker::new(&budget, assignment);
     let has_room = |bytes| asker.has_room(bytes);
-    let on_step = |records| stretch.advance(records as usize);
-    let post = Post::new(&assignment.mesh, &assignment.plan.owners, &has_room, &on_step);
+    let on_step = |records| progress_range.advance(records as usize);
+    let all_to_all = AllToAll::new(&assignment.mesh, &assignment.plan.owners, &has_room, &on_step);
     // Each step frees about as much as the next takes, and fresh pages would cost a sixth of the time.
     memory::keep_freed_memory();
-    let outcome = renumber(&post, surveyor, earlier, grouping);
+    let outcome = renumber(&all_to_all, surveyor, earlier, method);
     memory::free_eagerly();
     match outcome {
         Ok(outcome) => Ok(Some(outcome)),
@@ -98,33 +99,38 @@ pub fn run<'a>(
     }
 }
 
-fn find(post: &Post, share: Share, grouping: Grouping, edges: u64) -> Result<(Directory, Questions), Stop> {
-    match grouping {
-        Grouping::Regions => regions::find(post, share),
-        Grouping::Communities => communities::find(post, share, edges),
+fn find(
+    all_to_all: &AllToAll,
+    share: Share,
+    method: RenumberingMethod,
+    edges: u64,
+) -> Result<(Directory, Questions), Stop> {
+    match method {
+        RenumberingMethod::Regions => regions::find(all_to_all, share),
+        RenumberingMethod::Communities => communities::find(all_to_all, share, edges),
     }
 }
 
 fn renumber<'a>(
-    post: &Post,
+    all_to_all: &AllToAll,
     surveyor: &Surveyor<'a>,
     earlier: &Survey,
-    grouping: Grouping,
+    method: RenumberingMethod,
 ) -> Result<Outcome<'a>, Stop> {
     let share = surveyor.share;
-    let (directory, questions) = find(post, share, grouping, surveyor.edges()?)?;
-    let renumbered = directory.renumber(post, share, questions)?;
+    let (directory, questions) = find(all_to_all, share, method, surveyor.edges()?)?;
+    let renumbered = directory.renumber(all_to_all, share, questions)?;
     let survey = match earlier.renumbering == Some(directory.renumbering) {
         true => earlier.clone(),
         false => {
             let replay = |split, take: TakeChunk| renumbered.replay(split, take);
-            surveyor.of_renumbered(Share { replay: &replay, ..share }, directory.renumbering, grouping)?
+            surveyor.of_renumbered(Share { replay: &replay, ..share }, directory.renumbering, method)?
         }
     };
-    let names = directory.into_names(post, &survey.cuts)?;
+    let original_ids = directory.into_original_ids(all_to_all, &survey.partitioning)?;
     // The new ids are held until the shuffle is over.
-    post.admit_all(Budget::least_shuffle_bytes(surveyor.assignment, &survey.cuts))?;
-    Ok(Outcome { survey, share: renumbered, names })
+    all_to_all.admit_all(Budget::least_shuffle_bytes(surveyor.assignment, &survey.partitioning))?;
+    Ok(Outcome { survey, share: renumbered, original_ids })
 }
 
 #[cfg(test)]

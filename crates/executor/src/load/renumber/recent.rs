@@ -10,7 +10,7 @@ const PLACE_BITS: u32 = 15;
 pub struct Recent {
     names: Vec<u64>,
     ids: Vec<u64>,
-    /// Of the last list that was noted.
+    /// The ids of the last list that were not in the cache.
     missed: Vec<u64>,
     is_miss: Vec<bool>,
 }
@@ -23,7 +23,7 @@ impl Recent {
         Recent { names, ids: vec![0; 1 << PLACE_BITS], missed: Vec::new(), is_miss: Vec::new() }
     }
 
-    /// Gives those of the `names` that miss. Hits and misses alternate at random, so nothing branches on them.
+    /// Returns those of the `names` that miss. Hits and misses alternate at random, so nothing branches on them.
     pub fn note(&mut self, names: &[u64]) -> &[u64] {
         self.missed.resize(names.len(), 0);
         self.is_miss.resize(names.len(), false);

@@ -6,9 +6,9 @@ use lockstep_graph::{Alone, Chunk, Renumbering, Sampler};
 use lockstep_protocol::Exchange::{self, Direct, Relayed};
 use lockstep_protocol::Rank;
 
-use super::Grouping::{Communities, Regions};
+use super::RenumberingMethod::{Communities, Regions};
 use super::*;
-use crate::post::{draw, hash};
+use crate::all_to_all::{draw, hash};
 
 const PARTITIONS: u32 = 24;
 const SPLITS: usize = 10;
@@ -92,15 +92,15 @@ fn splits_of(edges: &[(u64, u64)]) -> Vec<Chunk> {
 }
 
 #[derive(Clone, Copy)]
-struct Team {
+struct Cluster {
     members: usize,
     exchange: Exchange,
     threads: usize,
-    grouping: Grouping,
+    method: RenumberingMethod,
 }
 
-const THREE: Team = Team { members: 3, exchange: Direct, threads: 1, grouping: Regions };
-const THREE_FOR_COMMUNITIES: Team = Team { grouping: Communities, ..THREE };
+const THREE: Cluster = Cluster { members: 3, exchange: Direct, threads: 1, method: Regions };
+const THREE_FOR_COMMUNITIES: Cluster = Cluster { method: Communities, ..THREE };
 
 #[derive(Debug, Default, PartialEq)]
 struct Found {
@@ -108,10 +108,10 @@ struct Found {
     /// The splits under the new ids.
     splits: BTreeMap<usize, Chunk>,
     /// By new id.
-    names: Vec<u64>,
+    original_ids: Vec<u64>,
 }
 
-impl Team {
+impl Cluster {
     /// Gives each member's result.
     fn run<T: Send>(self, splits: &[Chunk], member: impl Fn(&Mesh, Share) -> T + Sync) -> Vec<T> {
         let meshes = Mesh::on_loopback(self.members, self.exchange, Duration::from_secs(60)).unwrap();
@@ -130,20 +130,21 @@ impl Team {
         (0..PARTITIONS).map(|partition| Rank(partition * 7 % self.members as u32)).collect()
     }
 
-    /// Also gives how many steps that took.
+    /// Also returns how many steps that took.
     fn renumber(self, splits: &[Chunk]) -> (Found, u64) {
         let (owners, steps) = (self.owners(), AtomicU64::new(0));
         let count_step = |_| _ = steps.fetch_add(1, Ordering::Relaxed);
         let parts = self.run(splits, |mesh, share| {
-            renumber(&Post::new(mesh, &owners, &|_| true, &count_step), share, self.grouping, splits).unwrap()
+            renumber(&AllToAll::new(mesh, &owners, &|_| true, &count_step), share, self.method, splits)
+                .unwrap()
         });
-        let (mut all, mut names) = (Found::default(), BTreeMap::new());
+        let (mut all, mut original_ids) = (Found::default(), BTreeMap::new());
         for (part, part_names) in parts {
             all.renumberings.extend(part.renumberings);
             all.splits.extend(part.splits);
-            names.extend(part_names);
+            original_ids.extend(part_names);
         }
-        all.names = names.into_values().flatten().collect();
+        all.original_ids = original_ids.into_values().flatten().collect();
         (all, steps.into_inner() / self.members as u64)
     }
 
@@ -152,15 +153,16 @@ impl Team {
     }
 
     fn would_pay_within(self, supersteps: u64, memory_bytes: u64, edges: Edges) -> bool {
-        let cuts = Alone::cut(&chunk_of(&edges), 4, PARTITIONS, true);
+        let partitioning = Alone::cut(&chunk_of(&edges), 4, PARTITIONS, true);
         let answers = self.run(&splits_of(&edges), |mesh, share| {
             let mut sampler = Sampler::new(4, 0);
             let mut observe = |chunk: &Chunk| Ok(_ = sampler.observe(chunk));
             share.splits.iter().try_for_each(|&split| (share.replay)(split, &mut observe)).unwrap();
-            let (regions, communities) = (self.grouping == Regions, self.grouping == Communities);
+            let (regions, communities) = (self.method == Regions, self.method == Communities);
             let layout = Layout { both_ways: false, split_hubs: true, regions, communities };
-            prospect(mesh, layout, supersteps, memory_bytes, &cuts, &sampler.finish(), share).unwrap()
-                == Some(self.grouping)
+            choose_method(mesh, layout, supersteps, memory_bytes, &partitioning, &sampler.finish(), share)
+                .unwrap()
+                == Some(self.method)
         });
         assert!(answers.iter().all(|&answer| answer == answers[0]));
         answers[0]
@@ -169,34 +171,39 @@ impl Team {
 
 /// One member's part, with its names by the first id of their range.
 fn renumber(
-    post: &Post,
+    all_to_all: &AllToAll,
     share: Share,
-    grouping: Grouping,
+    method: RenumberingMethod,
     all_splits: &[Chunk],
 ) -> Result<(Found, BTreeMap<u64, Vec<u64>>), Stop> {
     let edges = all_splits.iter().map(|split| split.sources.len() as u64).sum();
-    let (directory, questions) = find(post, share, grouping, edges)?;
-    let renumbered = directory.renumber(post, share, questions)?;
+    let (directory, questions) = find(all_to_all, share, method, edges)?;
+    let renumbered = directory.renumber(all_to_all, share, questions)?;
     let mut found = Found { renumberings: [directory.renumbering].into(), ..Found::default() };
     for &split in share.splits {
         renumbered.replay(split, &mut |chunk| Ok(_ = found.splits.insert(split, chunk.clone())))?;
     }
-    let cuts = Alone::cut(&chunk_of(&chain(12_000)), 1, PARTITIONS, false);
-    let names = directory.into_names(post, &cuts)?.into_iter();
-    Ok((found, names.map(|(id, names)| (cuts.start_of(id), names.by_vertex.iter().collect())).collect()))
+    let partitioning = Alone::cut(&chunk_of(&chain(12_000)), 1, PARTITIONS, false);
+    let original_ids = directory.into_original_ids(all_to_all, &partitioning)?.into_iter();
+    Ok((
+        found,
+        original_ids
+            .map(|(id, original_ids)| (partitioning.start_of(id), original_ids.by_vertex.iter().collect()))
+            .collect(),
+    ))
 }
 
 #[test]
 fn every_vertex_gets_one_id_and_its_name_leads_back() {
-    for team in [THREE, THREE_FOR_COMMUNITIES] {
+    for cluster in [THREE, THREE_FOR_COMMUNITIES] {
         let splits = mixture();
-        let (found, _) = team.renumber(&splits);
-        assert_eq!(found.names.len(), 10_001 + 3000 + 2000 + 1 + 2);
-        let names = |ids: &[u64]| ids.iter().map(|&id| found.names[id as usize]).collect();
+        let (found, _) = cluster.renumber(&splits);
+        assert_eq!(found.original_ids.len(), 10_001 + 3000 + 2000 + 1 + 2);
+        let original_ids = |ids: &[u64]| ids.iter().map(|&id| found.original_ids[id as usize]).collect();
         let named = found.splits.values().map(|split| Chunk {
-            sources: names(&split.sources),
-            targets: names(&split.targets),
-            vertices: names(&split.vertices),
+            sources: original_ids(&split.sources),
+            targets: original_ids(&split.targets),
+            vertices: original_ids(&split.vertices),
             ..Chunk::default()
         });
         assert!(named.eq(splits));
@@ -210,12 +217,12 @@ fn the_ids_do_not_depend_on_members_routes_threads_or_splits() {
     assert_eq!(expected.renumberings.len(), 1);
     for (members, exchange, threads) in [(1, Direct, 1), (2, Direct, 3), (11, Relayed, 2)] {
         assert!(
-            Team { members, exchange, threads, ..THREE }.renumber(&splits).0 == expected,
+            Cluster { members, exchange, threads, ..THREE }.renumber(&splits).0 == expected,
             "{members} members"
         );
     }
     splits.reverse();
-    assert_eq!(THREE.renumber(&splits).0.names, expected.names);
+    assert_eq!(THREE.renumber(&splits).0.original_ids, expected.original_ids);
     splits.pop();
     assert_ne!(THREE.renumber(&splits).0.renumberings, expected.renumberings);
 }
@@ -227,10 +234,12 @@ fn communities_do_not_depend_on_members_routes_threads_or_the_order_of_edges() {
     let (expected, _) = THREE_FOR_COMMUNITIES.renumber(&splits);
     assert_eq!(expected.renumberings.len(), 1);
     for (members, exchange, threads) in [(1, Direct, 1), (2, Direct, 3), (11, Relayed, 2)] {
-        let team = Team { members, exchange, threads, grouping: Communities };
-        assert!(team.renumber(&splits).0 == expected, "{members} members");
+        let cluster = Cluster { members, exchange, threads, method: Communities };
+        assert!(cluster.renumber(&splits).0 == expected, "{members} members");
     }
-    assert!(THREE_FOR_COMMUNITIES.renumber(&splits_of(&shuffled(edges))).0.names == expected.names);
+    assert!(
+        THREE_FOR_COMMUNITIES.renumber(&splits_of(&shuffled(edges))).0.original_ids == expected.original_ids
+    );
 }
 
 #[test]
@@ -251,13 +260,13 @@ fn no_member_is_sent_much_more_than_another_for_a_hub_or_for_one_great_community
     let leaves = (1000..150_000).flat_map(|leaf| [(leaf, 999), (999, leaf), (leaf, leaf % 997)]);
     let core = (0..997).flat_map(|vertex| (0..5).map(move |target| (vertex, target)));
     let splits = splits_of(&shuffled(scrambled(leaves.chain(core).collect())));
-    let team = Team { members: 8, ..THREE_FOR_COMMUNITIES };
-    let owners = team.owners();
-    let asked = team.run(&splits, |mesh, share| {
+    let cluster = Cluster { members: 8, ..THREE_FOR_COMMUNITIES };
+    let owners = cluster.owners();
+    let asked = cluster.run(&splits, |mesh, share| {
         let bytes = AtomicU64::new(0);
         let has_room = |more| bytes.fetch_add(more, Ordering::Relaxed) < u64::MAX;
         let edges = splits.iter().map(|split| split.len() as u64).sum();
-        find(&Post::new(mesh, &owners, &has_room, &drop), share, Communities, edges).unwrap();
+        find(&AllToAll::new(mesh, &owners, &has_room, &drop), share, Communities, edges).unwrap();
         bytes.into_inner()
     });
     assert!(*asked.iter().max().unwrap() < asked.iter().min().unwrap() * 3 / 2, "{asked:?}");
@@ -281,16 +290,16 @@ fn whenever_one_member_lacks_room_all_stop_and_the_mesh_stays_in_order() {
     refuse_room_ever_later(crawl(16_000), Communities);
 }
 
-fn refuse_room_ever_later(edges: Edges, grouping: Grouping) {
-    let (splits, team) =
-        (splits_of(&scrambled(edges)), Team { members: 5, exchange: Relayed, threads: 2, grouping });
-    let owners = team.owners();
+fn refuse_room_ever_later(edges: Edges, method: RenumberingMethod) {
+    let (splits, cluster) =
+        (splits_of(&scrambled(edges)), Cluster { members: 5, exchange: Relayed, threads: 2, method });
+    let owners = cluster.owners();
     for granted in 0.. {
         let asked = AtomicU64::new(0);
-        let outcomes = team.run(&splits, |mesh, share| {
+        let outcomes = cluster.run(&splits, |mesh, share| {
             let has_room = |_| mesh.rank() != Rank(3) || asked.fetch_add(1, Ordering::Relaxed) < granted;
             let outcome =
-                renumber(&Post::new(mesh, &owners, &has_room, &drop), share, grouping, &splits).map(drop);
+                renumber(&AllToAll::new(mesh, &owners, &has_room, &drop), share, method, &splits).map(drop);
             assert_eq!(mesh.all_reduce(1, |a, b| a + b), Ok(5));
             outcome
         });

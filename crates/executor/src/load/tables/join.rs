@@ -10,7 +10,7 @@ use lockstep_protocol::MissingIds;
 use rustc_hash::FxHashSet;
 
 use super::rows::number_in;
-use crate::post::{Parcels, Post, Step, Stop};
+use crate::all_to_all::{AllToAll, RecordBatches, Step, Stop};
 use crate::strings::{Record, Rules};
 
 /// Each member holds the ids of a table of up to so many rows, in about 1 MiB.
@@ -33,7 +33,7 @@ impl<T> Default for Joined<T> {
 
 /// The rows for the vertices of one shard.
 pub struct Matches {
-    records: Parcels<3>,
+    records: RecordBatches<3>,
     vertices: usize,
 }
 
@@ -48,8 +48,8 @@ impl Matches {
     }
 
     /// Returns an item for each, in ascending order of vertex.
-    pub fn sorted<T>(&self, post: &Post, item: impl Fn(u32, Number) -> T) -> Result<Vec<T>, Stop> {
-        post.admit(self.records.records() * (size_of::<(u32, Number)>() + size_of::<T>()) as u64)?;
+    pub fn sorted<T>(&self, all_to_all: &AllToAll, item: impl Fn(u32, Number) -> T) -> Result<Vec<T>, Stop> {
+        all_to_all.admit(self.records.records() * (size_of::<(u32, Number)>() + size_of::<T>()) as u64)?;
         let mut all = Vec::with_capacity(self.records.records() as usize);
         self.for_each(|vertex, number| all.push((vertex, number)))?;
         all.sort_unstable_by_key(|&(vertex, _)| vertex);
@@ -60,47 +60,55 @@ impl Matches {
 /// `rows` have come to their homes, and their senders have found some ids to be missing already. This member's homes
 /// are in the order of its shards.
 pub fn join<T: Send>(
-    post: &Post,
+    all_to_all: &AllToAll,
     plan: &Plan,
     rows: Step<MissingIds, 3>,
     rules: &Rules,
-    finish: impl Fn(&Post, usize, Matches) -> Result<T, Stop> + Sync,
+    finish: impl Fn(&AllToAll, usize, Matches) -> Result<T, Stop> + Sync,
 ) -> Result<Joined<T>, Stop> {
-    let listed = (rows.records_sent <= SHORT_TABLE_ROWS).then(|| all_ids(post, &rows.mail)).transpose()?;
-    let questions = post.step(&plan.shards, |shard, outbox| {
+    let listed =
+        (rows.records_sent <= SHORT_TABLE_ROWS).then(|| all_ids(all_to_all, &rows.delivered)).transpose()?;
+    let questions = all_to_all.step(&plan.shards, |shard, outbox| {
         outbox.set_label(shard.id.0.into())?;
-        let names = shard.names().iter().zip(0..);
-        let mut wanted = names.filter(|(name, _)| listed.as_ref().is_none_or(|ids| ids.contains(name)));
+        let original_ids = shard.original_ids().iter().zip(0..);
+        let mut wanted =
+            original_ids.filter(|(name, _)| listed.as_ref().is_none_or(|ids| ids.contains(name)));
         Ok(wanted.try_for_each(|(name, vertex)| outbox.send([name, vertex]))?)
     })?;
-    let answers = post.step(rows.mail.into_iter().zip(questions.mail), |(rows, questions), outbox| {
-        post.admit(rows.records() * (size_of::<Record>() as u64 + 1))?;
-        let mut rows = rows.sorted()?;
-        rules.remove_repeats(&mut rows, |id| plan.signedness.number(id).to_string())?;
-        let mut is_found = vec![false; rows.len()];
-        questions.for_each(|asker, [name, vertex]| match rows.binary_search_by_key(&name, |row| row[0]) {
-            Ok(row) => {
-                is_found[row] = true;
-                outbox.send_to(asker as usize, [vertex, rows[row][1], rows[row][2]])
-            }
-            Err(_) => Ok(()),
-        })?;
-        let those = |found| rows.iter().zip(&is_found).filter(move |row| *row.1 == found).map(|row| *row.0);
-        let mut missing = MissingIds::default();
-        those(false).for_each(|row| missing.add(plan.signedness.number(row[0])));
-        Ok((missing, combine_all::<f64, Sum<f64>>(those(true).map(|row| number_in(row).into()))))
-    })?;
-    let by_shard = post.map(plan.shards.iter().zip(answers.mail), |(shard, records)| {
-        finish(post, shard.ids.len(), Matches { records, vertices: shard.ids.len() })
+    let answers = all_to_all.step(
+        rows.delivered.into_iter().zip(questions.delivered),
+        |(rows, questions), outbox| {
+            all_to_all.admit(rows.records() * (size_of::<Record>() as u64 + 1))?;
+            let mut rows = rows.sorted()?;
+            rules.remove_repeats(&mut rows, |id| plan.signedness.number(id).to_string())?;
+            let mut is_found = vec![false; rows.len()];
+            questions.for_each(|asker, [name, vertex]| {
+                match rows.binary_search_by_key(&name, |row| row[0]) {
+                    Ok(row) => {
+                        is_found[row] = true;
+                        outbox.send_to(asker as usize, [vertex, rows[row][1], rows[row][2]])
+                    }
+                    Err(_) => Ok(()),
+                }
+            })?;
+            let those =
+                |found| rows.iter().zip(&is_found).filter(move |row| *row.1 == found).map(|row| *row.0);
+            let mut missing = MissingIds::default();
+            those(false).for_each(|row| missing.add(plan.signedness.number(row[0])));
+            Ok((missing, combine_all::<f64, Sum<f64>>(those(true).map(|row| number_in(row).into()))))
+        },
+    )?;
+    let by_shard = all_to_all.map(plan.shards.iter().zip(answers.delivered), |(shard, records)| {
+        finish(all_to_all, shard.ids.len(), Matches { records, vertices: shard.ids.len() })
     })?;
     let (missing, sums): (Vec<_>, Vec<_>) = answers.results.into_iter().unzip();
     let missing = missing.into_iter().chain(rows.results).fold(MissingIds::default(), MissingIds::merge);
     let own = (missing, sums.into_iter().sum::<f64>());
-    let (missing, sum) = post.mesh.all_reduce(own, |a, b| (a.0.merge(b.0), a.1 + b.1))?;
+    let (missing, sum) = all_to_all.mesh.all_reduce(own, |a, b| (a.0.merge(b.0), a.1 + b.1))?;
     Ok(Joined { by_shard, missing, count: answers.records_sent, sum })
 }
 
-fn all_ids(post: &Post, rows: &[Parcels<3>]) -> Result<FxHashSet<u64>, Stop> {
-    let own = post.map(rows, |rows| Ok(Vec::from_iter(rows.sorted()?.iter().map(|row| row[0]))))?;
-    Ok(post.mesh.all_gather(own.concat())?.into_iter().flatten().collect())
+fn all_ids(all_to_all: &AllToAll, rows: &[RecordBatches<3>]) -> Result<FxHashSet<u64>, Stop> {
+    let own = all_to_all.map(rows, |rows| Ok(Vec::from_iter(rows.sorted()?.iter().map(|row| row[0]))))?;
+    Ok(all_to_all.mesh.all_gather(own.concat())?.into_iter().flatten().collect())
 }

@@ -14,8 +14,8 @@ use lockstep_protocol::{MissingIds, VertexTable};
 
 use self::join::{Joined, Matches, join};
 use self::rows::Rows;
+use crate::all_to_all::{AllToAll, Outbox, Stop};
 use crate::memory::{self, Asker};
-use crate::post::{Outbox, Post, Stop};
 use crate::strings;
 
 /// The vertices of each shard that are seeds, with their weights.
@@ -24,15 +24,16 @@ type Seeds = Vec<Vec<(u32, f64)>>;
 impl Tables<'_> {
     /// Also returns the seeds that were passed over.
     pub fn read(&self) -> Result<(InitialValues, MissingIds)> {
-        let initial = self.join(VertexTable::Initial, |post, vertices, matches| {
-            post.admit(vertices as u64 * InitialValues::VERTEX_BYTES)?;
+        let initial = self.join(VertexTable::Initial, |all_to_all, vertices, matches| {
+            all_to_all.admit(vertices as u64 * InitialValues::VERTEX_BYTES)?;
             let mut values = vec![None; vertices];
             matches.for_each(|vertex, number| values[vertex as usize] = Some(number))?;
             Ok(values)
         })?;
         let (seeds, missing_seeds) = self.seeds()?;
-        let targets =
-            self.join(VertexTable::Targets, |post, _, matches| matches.sorted(post, |vertex, _| vertex))?;
+        let targets = self.join(VertexTable::Targets, |all_to_all, _, matches| {
+            matches.sorted(all_to_all, |vertex, _| vertex)
+        })?;
         if let Some(table) = self.job.spec.input.targets.as_ref().filter(|_| targets.missing.count > 0) {
             return Err(Error::fatal(format!("{} has {}; remove such targets", table.url, targets.missing)));
         }
@@ -43,8 +44,8 @@ impl Tables<'_> {
     pub fn seeds(&self) -> Result<(Seeds, MissingIds)> {
         let Some(table) = &self.job.spec.input.seeds else { return Ok(Default::default()) };
         let Joined { mut by_shard, missing, count, sum } = self
-            .join(VertexTable::Seeds, |post, _, matches| {
-                matches.sorted(post, |vertex, weight| (vertex, f64::from(weight)))
+            .join(VertexTable::Seeds, |all_to_all, _, matches| {
+                matches.sorted(all_to_all, |vertex, weight| (vertex, f64::from(weight)))
             })?;
         let why = match (count, missing.count) {
             (0, 0) => "has no rows".to_owned(),
@@ -65,28 +66,28 @@ impl Tables<'_> {
     fn join<T: Send>(
         &self,
         table: VertexTable,
-        finish: impl Fn(&Post, usize, Matches) -> Result<T, Stop> + Sync,
+        finish: impl Fn(&AllToAll, usize, Matches) -> Result<T, Stop> + Sync,
     ) -> Result<Joined<T>> {
         let Tables { assignment, budget, plan, .. } = *self;
         let Some(rows) = Rows::open(self, table)? else { return Ok(Joined::default()) };
         let asker = Asker::new(budget, assignment);
         let has_room = |bytes| asker.has_room(bytes);
-        let post = Post::new(&assignment.mesh, &assignment.plan.owners, &has_room, &|_| {});
+        let all_to_all = AllToAll::new(&assignment.mesh, &assignment.plan.owners, &has_room, &|_| {});
         let homed = if self.job.spec.input.ids.are_strings() {
             let read = |split| rows.read_strings(split);
             let numbered = strings::look_up(assignment, budget, plan, rows.own_splits(), read, &rows.rules)?;
-            post.step(numbered, |(records, missing), outbox: &mut Outbox<3>| {
+            all_to_all.step(numbered, |(records, missing), outbox: &mut Outbox<3>| {
                 records.into_iter().try_for_each(|record| outbox.send(record))?;
                 Ok(missing)
             })
         } else {
-            post.step(rows.own_splits(), |split, outbox| {
+            all_to_all.step(rows.own_splits(), |split, outbox| {
                 Ok(rows.read(split, &mut |record| outbox.send(record))?)
             })
         };
         let joined =
-            homed.and_then(|homed| join(&post, plan, homed, &rows.rules, finish)).and_then(|joined| {
-                post.map(rows.own_splits(), |split| Ok(rows.check_unchanged(split)?)).map(|_| joined)
+            homed.and_then(|homed| join(&all_to_all, plan, homed, &rows.rules, finish)).and_then(|joined| {
+                all_to_all.map(rows.own_splits(), |split| Ok(rows.check_unchanged(split)?)).map(|_| joined)
             });
         memory::free_eagerly();
         joined.map_err(|stop| match stop {

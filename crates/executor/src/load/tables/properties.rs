@@ -16,10 +16,10 @@ use parking_lot::Mutex;
 
 use super::context::Tables;
 use super::rows::own_splits;
+use crate::all_to_all::{AllToAll, Outbox, Stop};
 use crate::load::read::read_listing;
 use crate::member::Need;
 use crate::memory::{self, Asker, Decoders};
-use crate::post::{Outbox, Post, Stop};
 use crate::storage::failure;
 use crate::strings::{self, Rules, Table};
 
@@ -119,19 +119,19 @@ impl<'a> PropertyRows<'a> {
         let Tables { assignment, budget, plan, .. } = *self.tables;
         let asker = Asker::new(budget, assignment);
         let has_room = |bytes| asker.has_room(bytes);
-        let post = Post::new(&assignment.mesh, &assignment.plan.owners, &has_room, &|_| {});
+        let all_to_all = AllToAll::new(&assignment.mesh, &assignment.plan.owners, &has_room, &|_| {});
         let by_split = Mutex::new(BTreeMap::new());
         let read = |split| {
             let table = self.read(split, &mut |_| Ok(()))?;
             budget.admit_on_each_thread(assignment, (table.count() * 4 * size_of::<u64>()) as u64)?;
             by_split.lock().insert(split, (vec![u64::MAX; table.count()], table.digest()));
-            let record = |number| [number, post.own[0] as u64, (split as u64) << 32 | number];
+            let record = |number| [number, all_to_all.own[0] as u64, (split as u64) << 32 | number];
             let records = (0..table.count() as u64).map(record).collect();
             Ok((table, records))
         };
         let rules = Rules { url: String::new(), values: None, counts_missing: false, keeps_repeats: true };
         let found = strings::look_up(assignment, budget, plan, splits, read, &rules)?;
-        let answers = post.step(found, |(records, _), outbox: &mut Outbox<2>| {
+        let answers = all_to_all.step(found, |(records, _), outbox: &mut Outbox<2>| {
             Ok(records
                 .into_iter()
                 .try_for_each(|[number, home, asked]| outbox.send_to(home as usize, [number, asked]))?)
@@ -141,7 +141,7 @@ impl<'a> PropertyRows<'a> {
             Stop::Failed(error) => error,
             Stop::NoRoom => asker.give_up(),
         })?;
-        for answers in answers.mail {
+        for answers in answers.delivered {
             answers.for_each(|_, [number, asked]| {
                 let place = by_split
                     .get_mut(&((asked >> 32) as usize))

@@ -72,7 +72,7 @@ impl<'a> Rows<'a> {
         Ok((table.into_inner(), records))
     }
 
-    /// For when all members have read their splits. If none has changed since, they are of one version of the files.
+    /// Checks that a split has not changed, once all members have read theirs. If none has changed since, they are of one version of the files.
     pub fn check_unchanged(&self, split: usize) -> Result<()> {
         let (stamp, _) = self.first_reads.lock()[&split];
         let is_touched = self.reader.stamp(&self.splits[split]).is_some_and(|now| Some(now) != stamp);

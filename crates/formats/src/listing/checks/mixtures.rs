@@ -84,7 +84,7 @@ pub(in crate::listing) fn check_apart(edges: &FileSet, other: &FileSet, role: Ro
     }
 }
 
-/// Gives the first two files that have the same key.
+/// Returns the first two files that have the same key.
 fn first_pair<'a, K: Hash + Eq>(
     files: &[&'a Object],
     key: impl Fn(&'a Object) -> Option<K>,
@@ -93,7 +93,7 @@ fn first_pair<'a, K: Hash + Eq>(
     files.iter().find_map(|&file| Some((seen.insert(key(file)?, file)?, file)))
 }
 
-/// Gives the path without the endings that a backup, compression or another format would add or change.
+/// Returns the path without the endings that a backup, compression or another format would add or change.
 fn stem(path: &str) -> &str {
     fn strip<'a>(path: &'a str, endings: &[&str]) -> &'a str {
         endings.iter().find_map(|ending| path.strip_suffix(ending)).unwrap_or(path)

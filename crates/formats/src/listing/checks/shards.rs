@@ -18,7 +18,7 @@ static SHARD: LazyLock<Regex> = LazyLock::new(|| {
 /// What the names of one writer's shards share: their start, the number of shards, and their extension.
 type Family<'a> = (&'a str, &'a str, String);
 
-/// Gives a shard's family, its folder, its number and the end of its name.
+/// Returns a shard's family, its folder, its number and the end of its name.
 fn shard(path: &str) -> Option<(Family<'_>, &str, usize, &str)> {
     let (_, [folder, start, number, count, end]) = SHARD.captures(path)?.extract();
     (number.len() == count.len()).then_some((

@@ -17,7 +17,7 @@ use crate::{Error, Result};
 /// every file of a log shows what it is.
 const SAMPLED_NAMES: usize = 100;
 
-struct Kind {
+struct TableKind {
     name: &'static str,
     /// The folder at the table's top that holds the log.
     log_folder: &'static str,
@@ -27,26 +27,26 @@ struct Kind {
     remedy: &'static str,
 }
 
-const KINDS: [Kind; 4] = [
-    Kind {
+const KINDS: [TableKind; 4] = [
+    TableKind {
         name: "a Delta Lake table",
         log_folder: "_delta_log",
         log_file: None,
         remedy: "Pass deltalake's DeltaTable(path) to Lockstep's Python package as the edges, or write its rows as plain Parquet outside the table",
     },
-    Kind {
+    TableKind {
         name: "an Iceberg table",
         log_folder: "metadata",
         log_file: Some(is_iceberg_metadata),
         remedy: "Pass PyIceberg's table to Lockstep's Python package as the edges, or write its rows as plain Parquet outside the table",
     },
-    Kind {
+    TableKind {
         name: "a Hudi table",
         log_folder: ".hoodie",
         log_file: None,
         remedy: "Write spark.read.format(\"hudi\").load(path) as plain Parquet outside the table",
     },
-    Kind {
+    TableKind {
         name: "the output of Spark Structured Streaming",
         log_folder: "_spark_metadata",
         log_file: None,
@@ -67,7 +67,7 @@ fn is_iceberg_metadata(name: &str) -> bool {
     is_version && name.contains(".metadata.json")
 }
 
-impl Kind {
+impl TableKind {
     fn is_log_file(&self, name: &str) -> bool {
         self.log_file.is_none_or(|passes| passes(name))
     }
@@ -76,7 +76,7 @@ impl Kind {
         let (url, table) = (set.url.trim_end_matches('/'), table.trim_end_matches('/'));
         let subject =
             if url == table { url.to_owned() } else { format!("{url} has files of {table}, which") };
-        let Kind { name, log_folder, remedy, .. } = self;
+        let TableKind { name, log_folder, remedy, .. } = self;
         Error::BadInput(format!(
             "{subject} is {name}. Only the log in {log_folder}/ says which of its files and rows are current. \
              Lockstep does not read that log, so it would also read deleted and uncommitted rows. {remedy}"
@@ -146,7 +146,7 @@ fn ancestors(urls: &[String]) -> BTreeMap<String, Vec<String>> {
     above
 }
 
-/// Gives the folders of a set on disk without symbolic links, because a link may lead into a table.
+/// Returns the folders of a set on disk without symbolic links, because a link may lead into a table.
 fn real_folders(set: &FileSet, root: &str) -> Vec<String> {
     let folders: BTreeSet<&str> = set.files.iter().map(|file| split_path(&file.path).0).collect();
     let real = folders.into_iter().filter_map(|folder| fs::canonicalize(Path::new(root).join(folder)).ok());

@@ -1,12 +1,12 @@
 //! Graphs of the 9th DIMACS challenge: comments `c`, one line `p sp N M`, and then M arcs `a U V W`.
 
-use super::problem::Problem;
+use super::problem::DeclaredProblem;
 use super::syntax::{Entry, Sizes, Syntax, Wanted, whole_number, words};
 use crate::reader::batch::Weights;
 use crate::text::grammar::parse_weight;
 use crate::text::lines::{Lines, Stop};
 use crate::text::portable::number;
-use crate::text::problem::Problem as LineProblem;
+use crate::text::problem::LineProblem;
 
 /// Only `sp` is read. The others are recognised so that they are refused and not taken for lists of edges.
 const PROBLEM_KINDS: [&[u8]; 7] = [b"sp", b"edge", b"col", b"max", b"min", b"asn", b"tw"];
@@ -27,7 +27,7 @@ impl Syntax for Dimacs {
         Ok(Dimacs(wanted.weights))
     }
 
-    fn parse_sizes(line: &[u8]) -> Result<Sizes, Problem> {
+    fn parse_sizes(line: &[u8]) -> Result<Sizes, DeclaredProblem> {
         let advice = match split_problem_line(line) {
             Some((b"sp", sizes)) => return Ok(sizes),
             Some(_) => {
@@ -36,7 +36,7 @@ impl Syntax for Dimacs {
             }
             None => "if this is no DIMACS file, do not end its name in .gr",
         };
-        Err(Problem::unexpected("p sp VERTICES ARCS", line, advice))
+        Err(DeclaredProblem::unexpected("p sp VERTICES ARCS", line, advice))
     }
 
     fn parse_common_entry<'a>(&self, text: &'a [u8]) -> Option<(Entry, &'a [u8])> {
@@ -55,7 +55,7 @@ impl Syntax for Dimacs {
             return Ok(([source, target], weight.transpose()?));
         }
         let expected = "a SOURCE TARGET WEIGHT, or c and a comment";
-        Err(Problem::unexpected(expected, line, "correct or remove the line").into())
+        Err(DeclaredProblem::unexpected(expected, line, "correct or remove the line").into())
     }
 
     fn starts_entry(byte: u8) -> bool {

@@ -17,9 +17,9 @@ use self::syntax::{Entry, Sizes, Syntax, skip_lines_while};
 pub(crate) use self::syntax::{Wanted, whole_number, words};
 use memchr::memchr;
 
-use self::problem::Problem;
+use self::problem::DeclaredProblem;
 use super::lines::{BYTE_ORDER_MARK, Lines, Stop};
-use super::problem::{BadLine, Problem as LineProblem};
+use super::problem::{BadLine, LineProblem};
 use super::stream::Stream;
 use super::{explain, read_rows, skip_to};
 use crate::file::encoding::Encoding;
@@ -121,13 +121,13 @@ fn read_top<S: Syntax>(lines: &mut Lines<'_>, wanted: Wanted) -> Result<(S, Size
     let sizes @ Sizes { vertices, entries } =
         S::parse_sizes(lines.peek_line()?).map_err(|problem| problem.at(offset))?;
     if vertices.saturating_sub(entries.saturating_mul(2)) > MOST_ISOLATED {
-        return Err(Problem::TooManyVertices { vertices, entries }.at(offset));
+        return Err(DeclaredProblem::TooManyVertices { vertices, entries }.at(offset));
     }
     lines.skip_line()?;
     Ok((syntax, sizes))
 }
 
-/// Reads the lines that start before `end`, and counts their entries. Gives `None` if the sink had enough.
+/// Reads the lines that start before `end`, and counts their entries. Returns `None` if the sink had enough.
 fn read_entries<S: Syntax>(
     syntax: &S,
     sizes: &Sizes,
@@ -166,7 +166,7 @@ fn parse_lines<S: Syntax>(syntax: &S, sizes: &Sizes, text: &[u8], rows: &mut Row
         let bad = |problem| BadLine { start, problem };
         let Some((ends, weight)) = take_line(syntax, &mut rest).map_err(bad)? else { continue };
         if let Some(&id) = ends.iter().find(|id| !(1..=sizes.vertices).contains(id)) {
-            return Err(bad(Problem::Undeclared { id, vertices: sizes.vertices }.into()));
+            return Err(bad(DeclaredProblem::Undeclared { id, vertices: sizes.vertices }.into()));
         }
         rows.push(ends[0], ends[1], weight);
     }

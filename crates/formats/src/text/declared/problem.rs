@@ -1,7 +1,7 @@
 //! What can be wrong with a line of a file that declares its sizes.
 
 #[derive(Debug, PartialEq, thiserror::Error)]
-pub(crate) enum Problem {
+pub(crate) enum DeclaredProblem {
     #[error("expected {expected}, not {found:?}; {advice}")]
     Unexpected { expected: &'static str, found: String, advice: &'static str },
     #[error("{vertices} vertices are too many for {entries} edges; correct this line")]

@@ -126,7 +126,7 @@ fn parse_common_lines<const SIGNED: bool>(
     let (mut taken, mut id_bits) = (0, 0);
     for (&end, (source, target)) in ends.iter().zip(slots) {
         let end = base + usize::from(end);
-        let Some(window) = Window::around(text, start) else { break };
+        let Some(window) = LineWindow::around(text, start) else { break };
         let Some((mut ids, minuses, weight)) = window.parse::<SIGNED>(end - start, grammar) else { break };
         if SIGNED {
             // Half of all hashed ids are negative, so this must not branch on a sign.
@@ -154,18 +154,18 @@ fn parse_common_lines<const SIGNED: bool>(
 
 /// The bytes around the start of a line. Positions count from that start.
 #[derive(Clone, Copy)]
-struct Window<'a>(&'a [u8; WINDOW_BYTES]);
+struct LineWindow<'a>(&'a [u8; WINDOW_BYTES]);
 
-impl<'a> Window<'a> {
-    fn around(text: &'a [u8], start: usize) -> Option<Window<'a>> {
-        text.get(start.wrapping_sub(LEAD_BYTES)..)?.first_chunk().map(Window)
+impl<'a> LineWindow<'a> {
+    fn around(text: &'a [u8], start: usize) -> Option<LineWindow<'a>> {
+        text.get(start.wrapping_sub(LEAD_BYTES)..)?.first_chunk().map(LineWindow)
     }
 
     fn line(self) -> &'a [u8; LINE_BYTES] {
         self.0.last_chunk().expect("a window ends with its line")
     }
 
-    /// Gives the ids without their signs, whether each has a minus, and the weight. `newline` is the position of
+    /// Returns the ids without their signs, whether each has a minus, and the weight. `newline` is the position of
     /// the line's end.
     #[target_feature(enable = "avx2,bmi1,popcnt")]
     fn parse<const SIGNED: bool>(
@@ -228,7 +228,7 @@ impl<'a> Window<'a> {
         Some((ids, minuses, Some(weight)))
     }
 
-    /// Gives `None` unless the line has as many fields as the grammar allows, and they can be counted by their
+    /// Returns `None` unless the line has as many fields as the grammar allows, and they can be counted by their
     /// delimiters alone.
     #[target_feature(enable = "avx2,bmi1,popcnt")]
     fn end_of_third_field(self, target_end: usize, end: usize, grammar: &Grammar) -> Option<usize> {

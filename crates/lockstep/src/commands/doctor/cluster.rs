@@ -11,14 +11,14 @@ use lockstep_protocol::{
 use lockstep_store::{Owned, Store};
 use parking_lot::Mutex;
 
-use super::examination::{Examination, TIDYING_PATIENCE, within};
+use super::examination::{Examination, TIDYING_TIMEOUT, within};
 use super::progress::Activity;
 use crate::args::DoctorArgs;
 use crate::display;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// For a cluster that has only just been started.
-const WORKER_PATIENCE: Duration = Duration::from_secs(3);
+const WORKER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Notes in `shared` all that it learns. Its lock is never held during a request.
 pub(super) fn check(
@@ -67,11 +67,11 @@ pub(super) fn check(
         thread::sleep(POLL_INTERVAL);
     };
     // The coordinator deletes this too, but the cluster may be stopped as soon as we have ended.
-    within(TIDYING_PATIENCE, move || store.delete_own(&status.job.folder(), Owned::Checkup)).ok();
+    within(TIDYING_TIMEOUT, move || store.delete_own(&status.job.folder(), Owned::Checkup)).ok();
     Ok(())
 }
 
-/// Gives what is wrong with a checkup that has ended, beyond what the checkup itself says.
+/// Returns what is wrong with a checkup that has ended, beyond what the checkup itself says.
 fn verdict(args: &DoctorArgs, present: Vec<String>, status: &JobStatus) -> Option<Problem> {
     if status.state == JobState::Done {
         return absentees(args.workers, present, status);
@@ -82,16 +82,16 @@ fn verdict(args: &DoctorArgs, present: Vec<String>, status: &JobStatus) -> Optio
 }
 
 /// If the coordinator does not answer, it ends the checkup by itself once the time limit has passed.
-pub(super) fn cancel(url: &str, job: JobId, patience: Duration) {
+pub(super) fn cancel(url: &str, job: JobId, timeout: Duration) {
     let url = url.to_owned();
-    within(patience, move || Client::connect(&url)?.cancel(&job)).ok();
+    within(timeout, move || Client::connect(&url)?.cancel(&job)).ok();
 }
 
-/// Gives the first status that shows a worker of any build.
+/// Returns the first status that shows a worker of any build.
 fn await_workers(client: &mut Client, url: &str) -> Result<ClusterStatus> {
     let (mut cluster, began) = (client.cluster_status()?, Instant::now());
     while cluster.workers.is_empty() && cluster.refused_workers.is_empty() {
-        if began.elapsed() > WORKER_PATIENCE {
+        if began.elapsed() > WORKER_TIMEOUT {
             bail!("the cluster has no workers; start some with `lockstep worker --store {url}`");
         }
         thread::sleep(POLL_INTERVAL);

@@ -19,7 +19,7 @@ pub(super) const WATCH_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) const LONGEST_RESERVE: Duration = Duration::from_secs(5);
 
 /// For cancelling after an interrupt, and for deleting. The coordinator sees either through without us.
-pub(super) const TIDYING_PATIENCE: Duration = Duration::from_secs(10);
+pub(super) const TIDYING_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// All that is known so far.
 #[derive(Default)]
@@ -77,10 +77,10 @@ impl Examination {
 
 /// Leaves `work` behind if it takes longer.
 pub(super) fn within<T: Send + 'static>(
-    patience: Duration,
+    timeout: Duration,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> io::Result<Option<T>> {
     let (sender, outcome) = mpsc::channel();
     start_thread("within", move || sender.send(work()))?;
-    Ok(outcome.recv_timeout(patience).ok())
+    Ok(outcome.recv_timeout(timeout).ok())
 }

@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use self::examination::{Examination, LONGEST_RESERVE, Stop, TIDYING_PATIENCE, WATCH_INTERVAL, within};
+use self::examination::{Examination, LONGEST_RESERVE, Stop, TIDYING_TIMEOUT, WATCH_INTERVAL, within};
 use self::report::StoreReport;
 use anyhow::{Result, anyhow, bail};
 use lockstep_protocol::{JobId, Times};
@@ -23,11 +23,11 @@ use lockstep_store::{Store, start_thread};
 use parking_lot::Mutex;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use self::progress::Progress;
+use self::progress::CheckupProgress;
 use crate::args::DoctorArgs;
 use crate::display;
 
-const STORE_PATIENCE: Duration = Duration::from_secs(30);
+const STORE_TIMEOUT: Duration = Duration::from_secs(30);
 const LATENCY_REQUESTS: usize = 9;
 
 pub fn doctor(args: DoctorArgs) -> Result<()> {
@@ -43,7 +43,7 @@ pub fn doctor(args: DoctorArgs) -> Result<()> {
         move || sender.send(examine(&args, time_left, &shared))
     })?;
 
-    let mut progress = Progress::default();
+    let mut progress = CheckupProgress::default();
     let (outcome, stop) = loop {
         progress.show(began.elapsed(), &args, &shared.lock().activity);
         match outcome.recv_timeout(WATCH_INTERVAL) {
@@ -57,8 +57,8 @@ pub fn doctor(args: DoctorArgs) -> Result<()> {
     // The lock is never released, so that the other thread cannot submit a checkup after we have looked for one to cancel.
     let mut examination = shared.lock();
     if let Some(job) = examination.report.job.clone().filter(|_| !examination.has_checkup_ended()) {
-        let patience = args.time_limit.saturating_sub(began.elapsed() + WATCH_INTERVAL);
-        cluster::cancel(&args.store.url, job, patience.min(TIDYING_PATIENCE));
+        let timeout = args.time_limit.saturating_sub(began.elapsed() + WATCH_INTERVAL);
+        cluster::cancel(&args.store.url, job, timeout.min(TIDYING_TIMEOUT));
     }
     let report = std::mem::take(&mut *examination).into_report(&args, stop, outcome.err());
     std::mem::forget(examination);
@@ -97,8 +97,8 @@ fn try_store(url: &str, ignore_fstab: bool, id: &JobId) -> Result<StoreReport> {
         let samples = store.time_small_requests(&path, LATENCY_REQUESTS);
         store.delete(&path).and(samples)
     };
-    let samples = within(STORE_PATIENCE, trial)?.ok_or_else(|| {
-        anyhow!("the store {url} has not answered in {STORE_PATIENCE:?}; check the URL and the way there")
+    let samples = within(STORE_TIMEOUT, trial)?.ok_or_else(|| {
+        anyhow!("the store {url} has not answered in {STORE_TIMEOUT:?}; check the URL and the way there")
     })?;
     let (writes, reads) = samples?.into_iter().unzip();
     Ok(StoreReport { small_writes: Times::of(writes), small_reads: Times::of(reads) })

@@ -37,7 +37,7 @@ impl Activity {
         }
     }
 
-    /// Gives words that can follow "while".
+    /// Returns words that can follow "while".
     pub fn describe(&self, args: &DoctorArgs) -> String {
         let status = match self {
             Activity::TryingStore => return "trying the store from here".to_owned(),
@@ -75,7 +75,7 @@ impl Activity {
         heard_at.map(|at| at.elapsed()).filter(|&silence| silence >= NOTABLE_SILENCE)
     }
 
-    /// Gives a number that grows with each step, so that a new step can be shown at once.
+    /// Returns a number that grows with each step, so that a new step can be shown at once.
     fn stage(&self) -> u32 {
         match self {
             Activity::TryingStore => 0,
@@ -101,12 +101,12 @@ fn position(args: &DoctorArgs, CheckupPosition { steps_done, round }: CheckupPos
 
 /// Writes a line for each new step, and one every [`LINE_INTERVAL`] while a step lasts.
 #[derive(Default)]
-pub(super) struct Progress {
+pub(super) struct CheckupProgress {
     /// The stage and the time of the last line.
     last_line: Option<(u32, Duration)>,
 }
 
-impl Progress {
+impl CheckupProgress {
     pub fn show(&mut self, elapsed: Duration, args: &DoctorArgs, activity: &Activity) {
         let stage = activity.stage();
         if self.last_line.is_none_or(|(shown, at)| shown != stage || elapsed >= at + LINE_INTERVAL) {

@@ -27,7 +27,7 @@ fn build_of(lockstep_crate: &Path, toolchain: &str) -> Build {
     Inputs::of(lockstep_crate).unwrap().fingerprint(toolchain).unwrap().parse().unwrap()
 }
 
-/// Gives the build that the copy has while this file has one more line.
+/// Returns the build that the copy has while this file has one more line.
 fn build_with_edit(site: &Site, file: &str) -> Build {
     let original = fs::read_to_string(site.path(file)).unwrap();
     site.write(file, format!("{original}\n"));

@@ -79,7 +79,7 @@ fn generate(place: &Place, graph: &str, url: &str) -> EdgeFiles {
     EdgeFiles { url: url.into(), sources: [made["source"].to_string()].into_iter().chain(others).collect() }
 }
 
-/// Also gives the jobs whose outputs are still being watched, each with the place of its record.
+/// Also returns the jobs whose outputs are still being watched, each with the place of its record.
 pub fn run(place: &Arc<Place>, errands: Vec<Errand>) -> (Vec<Record>, Vec<(usize, Job)>) {
     let (mut records, mut by_output) = (Vec::new(), BTreeMap::<String, (usize, Job)>::new());
     for Errand { order, clean, must_keep_bits } in errands {

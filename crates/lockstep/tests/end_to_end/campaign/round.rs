@@ -80,7 +80,7 @@ pub fn play(suite: Suite, seed: u64) -> Round {
         thread::sleep(suite.tick());
     }
 
-    // Every sleeper is awake by now, and has had its chance to do harm once it has joined again.
+    // Every zombie is awake by now, and has had its chance to do harm once it has joined again.
     let mut listed: Vec<_> = place.await_cluster(|status| status.workers.len() == workers).jobs;
     listed.sort_by(|a, b| a.job.cmp(&b.job));
     let (mut records, mut violations) = (Vec::new(), Vec::new());

@@ -235,7 +235,7 @@ fn a_checkup_outlives_its_coordinator() {
     assert_eq!(healthy(doctor).workers, 3);
 }
 
-/// Gives the proxies in front of two workers.
+/// Returns the proxies in front of two workers.
 fn start_pair(cluster: &mut Cluster) -> [Proxy; 2] {
     cluster.add_coordinator("--failure-timeout 60s");
     let fronts = ["w0", "w1"].map(|name| {
@@ -248,7 +248,7 @@ fn start_pair(cluster: &mut Cluster) -> [Proxy; 2] {
     fronts
 }
 
-/// Gives a doctor that is past the first timed rounds of an exchange and has half of its time left, on a link that is
+/// Returns a doctor that is past the first timed rounds of an exchange and has half of its time left, on a link that is
 /// too slow for it to finish. Where a busy host lets none get that far in time, the next has twice as long.
 fn start_slow_exchange(cluster: &Cluster, fronts: &[Proxy; 2]) -> Process {
     for seconds in [10, 20, 40, 80] {

@@ -3,7 +3,7 @@
 use super::{Caller, word_after};
 use crate::support::{Cluster, ENDLESS, Process, Site, eventually, graphs};
 
-/// Gives the path of the link in `text`, once it has been found to work.
+/// Returns the path of the link in `text`, once it has been found to work.
 #[track_caller]
 fn follow_link(text: &str) -> String {
     let url = word_after("Watch at http://", text).unwrap_or_else(|| panic!("no link in {text:?}"));

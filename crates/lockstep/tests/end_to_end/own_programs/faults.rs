@@ -24,7 +24,7 @@ fn submit(cluster: &Cluster, options: &str) -> String {
     spawn(&cluster.site, &binary("faulty"), &line).finish().succeeded().stdout.trim().into()
 }
 
-/// Gives the executor that has come to the vertex.
+/// Returns the executor that has come to the vertex.
 fn await_lingering(site: &Site) -> Pid {
     let path = site.path("lingering");
     let read = || fs::read_to_string(&path).ok()?.strip_suffix('\n')?.parse().ok();
@@ -34,7 +34,7 @@ fn await_lingering(site: &Site) -> Pid {
 }
 
 /// One in which a pause of some seconds costs no worker.
-fn patient_cluster(site: &Site, workers: usize) -> Cluster {
+fn cluster_with_long_timeout(site: &Site, workers: usize) -> Cluster {
     let mut cluster = Cluster::new(site, "store");
     cluster.add_coordinator("--failure-timeout 60s");
     (0..workers).for_each(|number| cluster.add_worker(&format!("w{number}"), "--threads 1"));
@@ -159,7 +159,7 @@ fn a_users_binary_that_is_killed_within_a_call_is_recovered() {
 #[test]
 fn a_users_binary_outlasts_the_sigterm_that_is_meant_for_its_worker() {
     let site = site();
-    let cluster = patient_cluster(&site, 1);
+    let cluster = cluster_with_long_timeout(&site, 1);
     let job = submit(&cluster, "--fault linger");
     signal(await_lingering(&site), Signal::TERM);
     site.write("go-on", "");
@@ -169,7 +169,7 @@ fn a_users_binary_outlasts_the_sigterm_that_is_meant_for_its_worker() {
 #[test]
 fn a_pause_within_a_call_does_not_count_towards_its_time_limit() {
     let site = site();
-    let cluster = patient_cluster(&site, 1);
+    let cluster = cluster_with_long_timeout(&site, 1);
     let job = submit(&cluster, "--fault linger --vertex-timeout 2s");
     let executor = await_lingering(&site);
     // The guard looks at the call both before the pause and after it.
@@ -187,7 +187,7 @@ fn a_call_that_waits_for_a_paused_peer_is_not_taken_for_stuck() {
     let site = site();
     let to_the_peer = Graph(vec![(19439, 0); 30]);
     site.write("edges.tsv", graphs::chain(3000).renamed(|id| id * 7).and(to_the_peer).tsv());
-    let cluster = patient_cluster(&site, 2);
+    let cluster = cluster_with_long_timeout(&site, 2);
     // That is 24 MB, which no socket holds.
     let job = submit(&cluster, "--fault linger --then-send 100000 --no-combiner --vertex-timeout 2s");
     let sender = await_lingering(&site);

@@ -56,7 +56,7 @@ fn between_machines_values_are_compressed_and_a_repeatable_job_rounds_none() {
     assert!(bytes[1] < bytes[0] / 2 && bytes[3] < bytes[0] / 4, "{bytes:?}");
 }
 
-/// Most edges of this graph have a slot to themselves, so the histories are a large share of its memory.
+/// Most edges of this graph have a mirror to themselves, so the histories are a large share of its memory.
 const SCATTERED: &str = "pagerank --iterations 3 --input generated:road?side=1000&ids=scrambled";
 
 #[test]

@@ -70,7 +70,7 @@ fn all_24_cases_pass_on_a_cluster() {
     }
 }
 
-/// Each line has a vertex and then its targets. Gives lines of vertices, and of edges.
+/// Each line has a vertex and then its targets. Returns lines of vertices, and of edges.
 fn from_adjacency_lists(text: &str) -> (String, String) {
     let (mut vertices, mut edges) = (String::new(), String::new());
     for mut ids in text.lines().map(str::split_whitespace) {

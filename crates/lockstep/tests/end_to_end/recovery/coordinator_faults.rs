@@ -37,7 +37,7 @@ fn a_standby_takes_over_a_running_job() {
             Loss::CutOff => rig.cut_off("c0"),
         }
         rig.await_log("c1", "leading in term 2");
-        // A sleeper wakes while the job still runs, and believes that it leads.
+        // A zombie wakes while the job still runs, and believes that it leads.
         rig.signal("c0", Target::Parent, Signal::CONT);
         job.finish_with_the_same_bits();
     });

@@ -15,7 +15,7 @@ const SELDOM: &str = "--checkpoint-every 1000";
 /// A job waits for a hand-over only as long as it has at stake, and this much is plenty on a busy machine.
 const STAKE_SECONDS: f64 = 8.0;
 
-fn patient_rig(storage: Storage, workers: usize) -> NetworkRig {
+fn rig_with_long_timeout(storage: Storage, workers: usize) -> NetworkRig {
     NetworkRig::with_timeout(storage, workers, Duration::from_secs(3600)).with_graph()
 }
 
@@ -69,7 +69,7 @@ fn a_job_with_much_at_stake_saves_it_before_its_workers_leave() {
 }
 
 fn a_spare_goes_on_from_the_notice() {
-    let mut rig = patient_rig(Bucket, 4);
+    let mut rig = rig_with_long_timeout(Bucket, 4);
     let mut job = rig.submit("job", PAGERANK, [2, 3], SELDOM);
     let before = hold_with_much_at_stake(&job);
     give_notice(&rig, &["w1"], Target::Both);
@@ -84,7 +84,7 @@ fn a_spare_goes_on_from_the_notice() {
 }
 
 fn survivors_go_on_from_the_notice() {
-    let mut rig = patient_rig(Folder, 6);
+    let mut rig = rig_with_long_timeout(Folder, 6);
     let mut job = rig.submit("job", CHECKSUM, [2, 5], SELDOM);
     let before = hold_with_much_at_stake(&job);
     // The last is the spare.
@@ -104,7 +104,7 @@ fn survivors_go_on_from_the_notice() {
 }
 
 fn a_new_cluster_goes_on_from_the_notice() {
-    let mut rig = patient_rig(Folder, 2);
+    let mut rig = rig_with_long_timeout(Folder, 2);
     let mut job = rig.submit("job", CHECKSUM, [2, 2], SELDOM);
     let before = hold_with_much_at_stake(&job);
     give_notice(&rig, &["w0", "w1"], Target::Both);
@@ -123,7 +123,7 @@ fn a_new_cluster_goes_on_from_the_notice() {
 }
 
 fn a_worker_finishes_its_part() {
-    let mut rig = patient_rig(Bucket, 3);
+    let mut rig = rig_with_long_timeout(Bucket, 3);
     rig.hold_writes("w1", "/staging-");
     let mut job = rig.submit("job", CHECKSUM, [2, 3], "");
     hold_with_much_at_stake(&job);
@@ -137,7 +137,7 @@ fn a_worker_finishes_its_part() {
 }
 
 fn a_handover_that_is_cut_short_is_a_plain_loss(signal: Signal) {
-    let mut rig = patient_rig(Bucket, 3);
+    let mut rig = rig_with_long_timeout(Bucket, 3);
     rig.hold_writes("w1", "/checkpoints/");
     // Otherwise a peer would upload the worker's segment for it.
     ["w0", "w2"].into_iter().for_each(|peer| rig.network().block_files("w1", peer));
@@ -156,7 +156,7 @@ fn a_handover_that_is_cut_short_is_a_plain_loss(signal: Signal) {
 
 #[test]
 fn a_worker_that_is_loading_is_let_go_without_waiting_for_the_load() {
-    let mut rig = patient_rig(Folder, 3);
+    let mut rig = rig_with_long_timeout(Folder, 3);
     let mut job = rig.submit("job", CHECKSUM, [2, 3], "");
     job.hold_while_loading();
     give_notice(&rig, &["w1"], Target::Both);
@@ -167,7 +167,7 @@ fn a_worker_that_is_loading_is_let_go_without_waiting_for_the_load() {
 
 #[test]
 fn a_worker_without_a_job_or_without_a_coordinator_leaves_at_once() {
-    let mut rig = patient_rig(Folder, 3);
+    let mut rig = rig_with_long_timeout(Folder, 3);
     let job = rig.submit("job", CHECKSUM, [2, 2], "");
     job.advance_until(|status| status.superstep > 0);
     give_notice(&rig, &["w2"], Target::Both);
@@ -203,7 +203,7 @@ fn a_process_that_is_given_notice_while_it_installs_its_handler_exits_with_succe
 #[test]
 fn a_leader_that_is_given_notice_gives_way_to_a_standby_without_a_rollback() {
     side_by_side([Folder, Bucket], |storage| {
-        let mut rig = patient_rig(storage, 2);
+        let mut rig = rig_with_long_timeout(storage, 2);
         rig.add_standby();
         let mut job = rig.submit("job", CHECKSUM, [2, 2], "--checkpoint-every 10");
         job.advance_past_checkpoint(10);

@@ -23,7 +23,7 @@ mod replicas;
 mod settling;
 mod shared_memory;
 mod silence;
-mod sleepers;
 mod slow_links;
 pub mod writing;
 mod yielding;
+mod zombies;

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use lockstep_protocol::{Attempt, EventKind, JobState, JobStatus, STOP_PATIENCE};
+use lockstep_protocol::{Attempt, EventKind, JobState, JobStatus, STOP_TIMEOUT};
 
 use crate::support::Storage::{Bucket, Folder};
 use crate::support::network_rig::{
@@ -199,7 +199,7 @@ fn a_worker_that_has_recovered_its_speed_gets_its_partitions_back() {
     assert_only_moved(&has_share(0.4..1.0));
 }
 
-/// The points of a move at which a fault is dealt.
+/// The points of a move at which a fault is injected.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Moment {
     /// The members have the order to stop, and have yet to reach the barrier.
@@ -282,7 +282,7 @@ fn members_compute_on_while_a_move_cannot_be_logged_and_the_late_move_counts_as_
 
 #[test]
 fn members_that_have_stopped_compute_on_when_their_coordinator_is_frozen() {
-    let mut rig = NetworkRig::with_timeout(Bucket, 3, 100 * STOP_PATIENCE).with_graph();
+    let mut rig = NetworkRig::with_timeout(Bucket, 3, 100 * STOP_TIMEOUT).with_graph();
     let mut job = rig.submit("job", CHECKSUM, [2, 3], NEVER_SAVED);
     job.advance_until(|status| status.superstep >= 3);
     give_notice(&rig, &job, &["w1"]);
@@ -292,7 +292,7 @@ fn members_that_have_stopped_compute_on_when_their_coordinator_is_frozen() {
     let opened_at = Instant::now();
     rig.network().set_gate_open(true);
     rig.await_write("w0", "/staging-");
-    assert!(opened_at.elapsed() >= STOP_PATIENCE, "the members never stopped");
+    assert!(opened_at.elapsed() >= STOP_TIMEOUT, "the members never stopped");
     assert!(rig.signal("c0", Target::Parent, Signal::CONT));
     job.finish();
     rig.await_exit("w1").succeeded();

@@ -40,7 +40,7 @@ fn hold_at(moment: Moment, rig: &NetworkRig, program: (&str, &str)) -> (Job, Vec
     (job, members)
 }
 
-/// Gives the members that the job ends without.
+/// Returns the members that the job ends without.
 #[track_caller]
 fn finish_without(mut job: Job, members: &[String]) -> Vec<String> {
     let report = job.finish();

@@ -178,7 +178,7 @@ fn a_loss_while_writing_repeats_no_superstep_though_the_store_has_no_checkpoint(
     );
 }
 
-/// Runs a job until the store has a checkpoint and takes no more files, and the peers have a newer one. Gives the store's.
+/// Runs a job until the store has a checkpoint and takes no more files, and the peers have a newer one. Returns the store's.
 pub(super) fn outrun_the_store(rig: &NetworkRig, workers: [u32; 2]) -> (Job, u64) {
     let job = rig.submit("job", CHECKSUM, workers, "--checkpoint-every 10");
     job.advance_past_checkpoint(10);
@@ -235,7 +235,7 @@ fn the_files_of_a_worker_that_wakes_after_the_job_went_on_are_not_used() {
     let mut rig = NetworkRig::start(Bucket, 5);
     let (mut job, stored) = outrun_the_store(&rig, [2, 5]);
     let before = job.statuses.latest().unwrap();
-    // With the sleeper's files, the checkpoint that the job is about to abandon would be whole again.
+    // With the zombie's files, the checkpoint that the job is about to abandon would be whole again.
     assert!(rig.signal("w1", Target::Both, Signal::STOP));
     rig.lose_with_disks(&["w2", "w3"]);
     job.until(|status| status.attempt > before.attempt && status.workers.len() == 2);

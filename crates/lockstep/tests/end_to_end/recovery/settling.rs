@@ -54,14 +54,14 @@ fn a_worker_that_wakes_with_messages_held_back_changes_nothing() {
     let rig = start(Folder, 3);
     let mut job = rig.submit("job", TREE, [2, 3], "--checkpoint-every 2");
     let before = hold_midway(&job);
-    let sleeper = &before.workers[0].name;
-    assert!(rig.signal(sleeper, Target::Both, Signal::STOP));
+    let zombie = &before.workers[0].name;
+    assert!(rig.signal(zombie, Target::Both, Signal::STOP));
     job.until(|status| status.attempt > before.attempt);
     job.advance_by(256, |status| status.state == JobState::Running && status.superstep >= before.superstep);
-    assert!(rig.signal(sleeper, Target::Both, Signal::CONT));
+    assert!(rig.signal(zombie, Target::Both, Signal::CONT));
     rig.await_workers(3);
     let report = job.finish_with_the_same_rows();
-    assert!(report.attempt == Attempt(2) && !names(&report).contains(&&**sleeper), "{report:?}");
+    assert!(report.attempt == Attempt(2) && !names(&report).contains(&&**zombie), "{report:?}");
 }
 
 #[test]

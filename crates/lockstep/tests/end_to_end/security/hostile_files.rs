@@ -7,7 +7,7 @@ use rustix::process::kill_process;
 use crate::support::storage_rig::{FOLDER, in_each_case};
 use crate::support::{Cluster, Process, Signal, Site, graphs};
 
-/// Gives the reason.
+/// Returns the reason.
 #[track_caller]
 fn assert_fails(cluster: &Cluster, job: &str) -> String {
     let job = cluster.submit(&format!("{job} --output out"));

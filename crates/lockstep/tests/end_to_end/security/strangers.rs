@@ -124,7 +124,7 @@ fn another_clusters_processes_cannot_join_submit_cancel_or_look_and_both_sides_s
 #[test]
 fn a_worker_of_another_version_cannot_join_or_link_though_it_has_the_secret_and_both_sides_say_why() {
     const OTHER: u32 = VERSION ^ 1;
-    const PATIENCE: Duration = Duration::from_secs(120);
+    const TIMEOUT: Duration = Duration::from_secs(120);
     let (rig, job) = running_job();
     let why = format!("it speaks protocol {OTHER}, and this process {VERSION}");
     let [ours, theirs] = ["store", "other"].map(|name| rig.place.store(name));
@@ -135,8 +135,8 @@ fn a_worker_of_another_version_cannot_join_or_link_though_it_has_the_secret_and_
     for (node, greeting) in NODES.into_iter().zip(greetings(&rig)) {
         for _ in 0..20 {
             let knock = Handshake::as_client(&identity, TcpStream::connect(rig.port(node)).unwrap()).unwrap();
-            let mut stream = &knock.introducing(other()).complete(PATIENCE).unwrap().stream;
-            stream.socket().set_read_timeout(Some(PATIENCE)).unwrap();
+            let mut stream = &knock.introducing(other()).complete(TIMEOUT).unwrap().stream;
+            stream.socket().set_read_timeout(Some(TIMEOUT)).unwrap();
             let _it_may_have_hung_up = stream.write_all(&greeting).and_then(|()| stream.flush());
             let answer = stream.read(&mut [0]).map_err(|error| error.kind());
             assert!(!matches!(answer, Ok(1) | Err(ErrorKind::WouldBlock)), "{answer:?} from {node}");
@@ -153,7 +153,7 @@ fn a_worker_of_another_version_cannot_join_or_link_though_it_has_the_secret_and_
     let worker = rig.place.site.spawn("worker --store other");
     front.set_nonblocking(true).unwrap();
     let (call, _) = eventually(|| front.accept().map_err(|error| error.to_string()));
-    let _answered = Handshake::as_server(&identity, call).unwrap().introducing(other()).complete(PATIENCE);
+    let _answered = Handshake::as_server(&identity, call).unwrap().introducing(other()).complete(TIMEOUT);
     worker.await_log(&why);
     assert_undisturbed(&rig, job);
 }

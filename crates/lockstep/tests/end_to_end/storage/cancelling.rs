@@ -4,7 +4,7 @@ use lockstep_protocol::JobState::{self, *};
 
 use crate::support::storage_rig::*;
 
-/// Gives a job that cannot leave `state` by itself.
+/// Returns a job that cannot leave `state` by itself.
 fn hold_in(state: JobState, rig: &mut StorageRig) -> Job {
     rig.start("", if state == Queued { 0 } else { 2 });
     if state == Loading {

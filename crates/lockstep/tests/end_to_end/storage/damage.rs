@@ -58,7 +58,7 @@ pub fn start_and_freeze(rig: &mut StorageRig) -> (Job, [u64; 2]) {
     (job, checkpoints)
 }
 
-/// Gives the status from just before.
+/// Returns the status from just before.
 pub fn lose(rig: &mut StorageRig, job: &Job, loss: Loss) -> JobStatus {
     let before = rig.cluster.status(&job.id);
     match loss {

@@ -124,7 +124,7 @@ impl Process {
         self.await_exit()
     }
 
-    /// Gives the process the usual time for each thing that it prints, and not for all of its work.
+    /// Returns the process the usual time for each thing that it prints, and not for all of its work.
     #[track_caller]
     pub fn finish_in_steps(mut self) -> Outcome {
         while !self.has_exited() {

@@ -44,7 +44,7 @@ impl StatusRecorder {
         self.poller.latest()
     }
 
-    /// Gives the first status for which `wanted` holds, beginning with the one that the last call gave.
+    /// Returns the first status for which `wanted` holds, beginning with the one that the last call gave.
     /// Fails the test if the job ends without one.
     #[track_caller]
     pub fn until(&self, wanted: impl FnMut(&JobStatus) -> bool) -> JobStatus {

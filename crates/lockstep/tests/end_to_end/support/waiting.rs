@@ -6,17 +6,17 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 /// Reaching this means a hang, not a slow machine.
-const PATIENCE: Duration = Duration::from_secs(180);
+const TIMEOUT: Duration = Duration::from_secs(180);
 const POLL_INTERVAL: Duration = Duration::from_millis(3);
 
 /// Repeats `probe` until it succeeds. If it never does, the test fails with what it last said.
 #[track_caller]
 pub fn eventually<T>(mut probe: impl FnMut() -> Result<T, String>) -> T {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         match probe() {
             Ok(found) => return found,
-            Err(why_not) => assert!(Instant::now() < deadline, "after {PATIENCE:?}: {why_not}"),
+            Err(why_not) => assert!(Instant::now() < deadline, "after {TIMEOUT:?}: {why_not}"),
         }
         thread::sleep(POLL_INTERVAL);
     }
@@ -25,7 +25,7 @@ pub fn eventually<T>(mut probe: impl FnMut() -> Result<T, String>) -> T {
 /// Runs cases at the same time, since they mostly wait. A failure names its case.
 ///
 /// At most one runs for each core. Each has a cluster, and too many of those keep each other's processes from running
-/// for a failure timeout, which is a fault that no case means to deal.
+/// for a failure timeout, which is a fault that no case means to inject.
 pub fn side_by_side<Case: std::fmt::Debug + Send>(
     cases: impl IntoIterator<Item = Case>,
     run: impl Fn(Case) + Sync,

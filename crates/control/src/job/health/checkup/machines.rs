@@ -1,6 +1,6 @@
 //! Names the machines whose links are slow or lossy during a checkup.
 //!
-//! A machine is found slow from the same testimony of its peers that a job weighs. A job judges that
+//! A machine is found slow from the same observations of its peers that a job weighs. A job judges that
 //! window by window and weighs the cost of a rollback. A checkup judges all of its exchanges at once.
 
 use std::collections::BTreeMap;
@@ -9,8 +9,8 @@ use std::time::Duration;
 use lockstep_protocol::{CheckupStatus, CheckupStep, Comparison, MachineFault, Packets};
 
 use super::super::loss;
-use super::super::slow_links::testimony::{Flow, Machine, Path, TOLERANCE, Testimony};
-use super::super::slow_links::testimony_so_far;
+use super::super::slow_links::observations::{Flow, Machine, Observations, Path, TOLERANCE};
+use super::super::slow_links::observations_so_far;
 use crate::Tick;
 use crate::job::attempt::LiveAttempt;
 use crate::job::pace::median;
@@ -26,14 +26,14 @@ const LEAST_DELAY_SHARE: f64 = 0.25;
 const SHORTEST_TRANSIT_SECONDS: f64 = 0.001;
 
 #[derive(Default)]
-pub(super) struct Survey {
+pub(super) struct MachineCheck {
     next_review: Tick,
     /// The time that the members have spent on exchanges, and up to when it is counted if they still are.
     exchanging: Duration,
     counted_to: Option<Tick>,
 }
 
-impl Survey {
+impl MachineCheck {
     pub fn update(
         &mut self,
         now: Tick,
@@ -51,10 +51,10 @@ impl Survey {
         }
         self.next_review = now + REVIEW_INTERVAL;
 
-        let (testimony, paths) = (testimony_so_far(attempt, self.exchanging), loss::packets(attempt));
-        let [mut slow_in, slow_out] = [true, false].map(|is_inbound| slow(&testimony, is_inbound));
+        let (observations, paths) = (observations_so_far(attempt, self.exchanging), loss::packets(attempt));
+        let [mut slow_in, slow_out] = [true, false].map(|is_inbound| slow(&observations, is_inbound));
         slow_in.retain(|machine, _| {
-            !slow_out.contains_key(machine) || !only_acknowledges_late(&testimony, *machine)
+            !slow_out.contains_key(machine) || !only_acknowledges_late(&observations, *machine)
         });
         let [lossy_in, lossy_out] = [true, false].map(|is_inbound| loss::lossy(&paths, is_inbound));
         let mut faults: BTreeMap<Machine, MachineFault> = BTreeMap::new();
@@ -74,27 +74,27 @@ impl Survey {
 
 /// A machine that sends slowly also acknowledges late, so its peers find it slow in both directions. Only the machine
 /// itself can tell that their bytes arrived much sooner than they learnt of it.
-fn only_acknowledges_late(testimony: &Testimony, machine: Machine) -> bool {
+fn only_acknowledges_late(observations: &Observations, machine: Machine) -> bool {
     let longest = |is_wanted: &dyn Fn(&Path) -> bool| {
-        testimony
+        observations
             .flows
             .iter()
             .filter(|(path, _)| is_wanted(path))
             .map(|(_, flow)| flow.seconds)
             .fold(0.0, f64::max)
     };
-    let arriving = longest(&|path| path.witness == machine && !path.is_outbound);
+    let arriving = longest(&|path| path.observer == machine && !path.is_outbound);
     2.0 * arriving < longest(&|path| path.subject == machine && path.is_outbound)
 }
 
-/// Gives the machines that their peers find slow in one direction, and that have held the exchanges up.
-fn slow(testimony: &Testimony, is_inbound: bool) -> BTreeMap<Machine, Comparison> {
-    // What comes in at a machine is outbound for its witnesses.
-    let flows = testimony.flows.iter().filter(|(path, _)| path.is_outbound == is_inbound);
-    let one_way = Testimony {
-        seconds: testimony.seconds,
+/// Returns the machines that their peers find slow in one direction, and that have held the exchanges up.
+fn slow(observations: &Observations, is_inbound: bool) -> BTreeMap<Machine, Comparison> {
+    // What comes in at a machine is outbound for its observers.
+    let flows = observations.flows.iter().filter(|(path, _)| path.is_outbound == is_inbound);
+    let one_way = Observations {
+        seconds: observations.seconds,
         flows: flows.map(|(&path, &flow)| (path, flow)).collect(),
-        ..Testimony::default()
+        ..Observations::default()
     };
     let (peers, mut delays) = (one_way.peers(), BTreeMap::<Machine, Vec<f64>>::new());
     for excess in one_way.excesses(&one_way).iter().filter(|it| it.beyond(TOLERANCE) > 0.0) {
@@ -113,14 +113,14 @@ fn slow(testimony: &Testimony, is_inbound: bool) -> BTreeMap<Machine, Comparison
     for (path, flow) in &one_way.flows {
         let total = totals.entry(path.subject).or_default();
         total.bytes += flow.bytes;
-        if !accused.contains_key(&path.witness) {
+        if !accused.contains_key(&path.observer) {
             total.seconds = total.seconds.max(flow.seconds);
         }
     }
     // Bytes that need no grant arrive before their receiver knows of them, and then only the other end has timed them.
-    for (path, flow) in testimony.flows.iter().filter(|(path, _)| path.is_outbound != is_inbound) {
-        let is_sound = [path.witness, path.subject].iter().all(|machine| !accused.contains_key(machine));
-        if let Some(total) = totals.get_mut(&path.witness).filter(|_| is_sound) {
+    for (path, flow) in observations.flows.iter().filter(|(path, _)| path.is_outbound != is_inbound) {
+        let is_sound = [path.observer, path.subject].iter().all(|machine| !accused.contains_key(machine));
+        if let Some(total) = totals.get_mut(&path.observer).filter(|_| is_sound) {
             total.seconds = total.seconds.max(flow.seconds);
         }
     }

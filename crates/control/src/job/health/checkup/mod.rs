@@ -9,16 +9,16 @@ mod machines;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lockstep_protocol::{Findings, MachineFault, Phase, Problem, Rank, Trouble};
+use lockstep_protocol::{FailureReason, Findings, MachineFault, Phase, Problem, Rank};
 
-use self::machines::Survey;
+use self::machines::MachineCheck;
 use super::verdict::Health;
 use super::vertex_cover::vertex_cover;
 use crate::Tick;
 use crate::io::Io;
 use crate::job::attempt::LiveAttempt;
 use crate::job::history::barrier;
-use crate::job::staffing::Prospects;
+use crate::job::placement::Placer;
 use crate::job::status::{Meter, list};
 use crate::ledger::JobRecord;
 
@@ -46,12 +46,12 @@ pub(super) struct Checkup {
     /// One that has come back since is no less at fault.
     lost: BTreeSet<Rank>,
     failing_since: Option<Tick>,
-    survey: Survey,
+    survey: MachineCheck,
 }
 
 impl Checkup {
-    pub fn examine(&mut self, prospects: &Prospects, meter: &mut Meter) -> Health {
-        let Prospects { record, attempt, context, .. } = *prospects;
+    pub fn examine(&mut self, placer: &Placer, meter: &mut Meter) -> Health {
+        let Placer { record, attempt, context, .. } = *placer;
         let io = context.io;
         self.lost.extend(attempt.ranks().filter(|&rank| attempt.is_lost(rank, context.membership)));
         let is_unfinished = attempt.common_phase() < Phase::Finished;
@@ -62,7 +62,7 @@ impl Checkup {
         }
         status.waiting_for = awaited(attempt, io.now());
         self.survey.update(io.now(), record, attempt, status, !is_unfinished || overdue.is_some());
-        if !self.lost.is_empty() || attempt.troubles().next().is_some() {
+        if !self.lost.is_empty() || attempt.failures().next().is_some() {
             // A member or a link that has stopped looks slow to its peers, and is named for what it is.
             status.machines.iter_mut().for_each(|fault| (fault.slow_in, fault.slow_out) = (None, None));
             status.machines.retain(|fault| fault.lossy_in.or(fault.lossy_out).is_some());
@@ -76,7 +76,7 @@ impl Checkup {
             return Health::Hopeless(reason);
         }
         if is_unfinished {
-            if self.lost.is_empty() && attempt.troubles().next().is_none() {
+            if self.lost.is_empty() && attempt.failures().next().is_none() {
                 return Health::Sound;
             }
             // The far end of a link, or the loss of a frozen worker, takes up to a timeout longer to show.
@@ -101,8 +101,8 @@ impl Checkup {
             problems = blame(attempt, unheard, "far too slow");
         }
         if problems.is_empty() {
-            let troubles = attempt.troubles().map(|(rank, trouble)| (rank, what_of(trouble)));
-            problems = grouped(attempt, troubles, |who, what| {
+            let failures = attempt.failures().map(|(rank, failure)| (rank, what_of(failure)));
+            problems = grouped(attempt, failures, |who, what| {
                 format!("on {who}, {what}; look for an overloaded machine or network, or ask for fewer bytes")
             });
         }
@@ -111,13 +111,14 @@ impl Checkup {
     }
 
     fn is_down(&self, attempt: &LiveAttempt, rank: Rank) -> bool {
-        let trouble = attempt.progress(rank).and_then(|progress| progress.trouble.as_ref());
-        self.lost.contains(&rank) || matches!(trouble, Some(Trouble::Broken(_) | Trouble::Unfit(_)))
+        let failure = attempt.progress(rank).and_then(|progress| progress.failure.as_ref());
+        self.lost.contains(&rank)
+            || matches!(failure, Some(FailureReason::Broken(_) | FailureReason::Unfit(_)))
     }
 
     fn workers_down(&self, attempt: &LiveAttempt) -> Vec<Problem> {
-        let how = |rank| match attempt.progress(rank).and_then(|progress| progress.trouble.as_ref()) {
-            Some(trouble) if !self.lost.contains(&rank) => (rank, what_of(trouble)),
+        let how = |rank| match attempt.progress(rank).and_then(|progress| progress.failure.as_ref()) {
+            Some(failure) if !self.lost.contains(&rank) => (rank, what_of(failure)),
             _ => (rank, "the coordinator lost touch".to_owned()),
         };
         grouped(attempt, attempt.ranks().filter(|&rank| self.is_down(attempt, rank)).map(how), |who, how| {
@@ -128,8 +129,8 @@ impl Checkup {
     fn broken_links(&self, attempt: &LiveAttempt, machines: &[MachineFault]) -> Vec<Problem> {
         let unlinked =
             all_findings(attempt).flat_map(|(rank, it)| it.unlinked.iter().map(move |&peer| (rank, peer)));
-        let broken = attempt.troubles().filter_map(|(rank, trouble)| match trouble {
-            Trouble::Unreachable(peer) => Some((rank, *peer)),
+        let broken = attempt.failures().filter_map(|(rank, failure)| match failure {
+            FailureReason::Unreachable(peer) => Some((rank, *peer)),
             _ => None,
         });
         let is_unexplained = |&(a, b): &(Rank, Rank)| !self.is_down(attempt, a) && !self.is_down(attempt, b);
@@ -157,7 +158,7 @@ fn awaited(attempt: &LiveAttempt, now: Tick) -> Vec<String> {
     // A member behind a slow link waits for all its peers as they wait for it, but it has by far the most waiters.
     let mut waiters: BTreeMap<&str, usize> = BTreeMap::new();
     let peers = attempt.ranks().filter_map(|rank| attempt.wait(rank)).flat_map(|(wait, _)| &wait.peers);
-    for &peer in peers.filter(|peer| peer.index() < attempt.seats().len()) {
+    for &peer in peers.filter(|peer| peer.index() < attempt.members().len()) {
         *waiters.entry(attempt.name(peer)).or_default() += 1;
     }
     let count = |name: &String| waiters.get(name.as_str()).copied().unwrap_or_default();
@@ -233,11 +234,12 @@ fn names(attempt: &LiveAttempt, ranks: &[Rank]) -> Vec<String> {
     ranks.iter().map(|&rank| attempt.name(rank).to_owned()).collect()
 }
 
-fn what_of(trouble: &Trouble) -> String {
-    match trouble {
-        Trouble::Fatal(what) | Trouble::Broken(what) | Trouble::Unfit(what) | Trouble::Refused(what) => {
-            what.clone()
-        }
+fn what_of(failure: &FailureReason) -> String {
+    match failure {
+        FailureReason::Fatal(what)
+        | FailureReason::Broken(what)
+        | FailureReason::Unfit(what)
+        | FailureReason::Refused(what) => what.clone(),
         other => format!("{other:?}"),
     }
 }

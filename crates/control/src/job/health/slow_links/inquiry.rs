@@ -1,4 +1,4 @@
-//! Decides from the latest windows of testimony which machines hold a job up.
+//! Decides from the latest windows of observations which machines hold a job up.
 //!
 //! A narrow link is slow for all of its peers at once. A lossy one stalls one connection after another, and most of
 //! its peers have their turn only over some seconds. So spans of several lengths are judged, which all end now.
@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::testimony::{Excess, Machine, TOLERANCE, Testimony};
+use super::observations::{Excess, Machine, Observations, TOLERANCE};
 use crate::job::health::cost::Loss;
 use crate::job::pace::median;
 
@@ -19,10 +19,10 @@ const MOST_EXCESSES_IN_A_WINDOW: usize = 512;
 /// However many supersteps end in a window, the background keeps some of it.
 const MOST_HALVINGS: u64 = 4;
 
-/// A witness accuses a machine whose excess is this many times that of its median peer.
+/// An observer accuses a machine whose excess is this many times that of its median peer.
 const CONTRAST: f64 = 3.0;
 
-/// The excess must also be the witness's part of this share of the time, divided among the machine's peers.
+/// The excess must also be the observer's part of this share of the time, divided among the machine's peers.
 const NOTABLE_SHARE: f64 = 0.25;
 
 /// The accused hold the job up if the others wait for them for this share of the time, beyond that tolerance.
@@ -31,8 +31,8 @@ const DELAY_SHARE: f64 = 0.3;
 /// Among many connections a few are always stalled, so one excess is overlooked for this many machines.
 const MACHINES_FOR_EACH_OUTLIER: usize = 10;
 
-/// Machines are proven slow once they have held the job up in this many windows, and their witnesses have said so this
-/// many times in all. A few witnesses agree by chance more easily than many, so they must agree for longer.
+/// Machines are proven slow once they have held the job up in this many windows, and their observers have said so this
+/// many times in all. A few observers agree by chance more easily than many, so they must agree for longer.
 const LEAST_WINDOWS: usize = 4;
 const LEAST_ACCUSATIONS: usize = 16;
 
@@ -76,9 +76,9 @@ pub(super) struct Finding {
 
 #[derive(Default)]
 pub(super) struct Inquiry {
-    /// All testimony since the attempt began to load, or to compute. Its weight halves with each superstep, since
+    /// All observations since the attempt began to load, or to compute. Their weight halves with each superstep, since
     /// the machine with the most bytes to move may change from one to the next.
-    background: Testimony,
+    background: Observations,
     /// The newest comes first.
     windows: VecDeque<Window>,
     /// The most bytes a second that each machine has carried in each direction, in any window of the loading.
@@ -87,23 +87,28 @@ pub(super) struct Inquiry {
 
 impl Inquiry {
     /// Takes in a window, and gives a finding for each span that has one.
-    pub fn hear(&mut self, testimony: &Testimony, circumstances: Circumstances) -> Vec<Finding> {
+    pub fn hear(&mut self, observations: &Observations, circumstances: Circumstances) -> Vec<Finding> {
         let before = self.windows.front().and_then(|window| window.circumstances.superstep);
         if before.is_none() && circumstances.superstep.is_some() {
-            self.background = Testimony::default();
+            self.background = Observations::default();
         }
         let supersteps =
             circumstances.superstep.zip(before).map_or(0, |(now, then)| now.saturating_sub(then));
-        self.background.extend(testimony);
-        let mut excesses = testimony.excesses(&self.background);
+        self.background.extend(observations);
+        let mut excesses = observations.excesses(&self.background);
         if circumstances.superstep.is_none() {
-            let busy = self.busy_machines(testimony);
+            let busy = self.busy_machines(observations);
             excesses.retain(|excess| !busy.contains(&excess.subject));
         }
         self.background.scale(0.5f64.powi(supersteps.min(MOST_HALVINGS) as i32));
         excesses.truncate(MOST_EXCESSES_IN_A_WINDOW);
         self.windows.truncate(MOST_WINDOWS - 1);
-        self.windows.push_front(Window { seconds: testimony.seconds, supersteps, circumstances, excesses });
+        self.windows.push_front(Window {
+            seconds: observations.seconds,
+            supersteps,
+            circumstances,
+            excesses,
+        });
 
         let windows = &*self.windows.make_contiguous();
         if !windows.iter().take(2).any(|window| window.is_held_up_by(|_| true, 0)) {
@@ -116,7 +121,7 @@ impl Inquiry {
         let (mut totals, mut added) = (BTreeMap::new(), 0);
         let judge = |length| {
             for excess in windows[added..length].iter().flat_map(|window| &window.excesses) {
-                *totals.entry((excess.witness, excess.subject)).or_default() += excess.notable_seconds();
+                *totals.entry((excess.observer, excess.subject)).or_default() += excess.notable_seconds();
             }
             added = length;
             judge(windows, length, &totals, &peers)
@@ -128,10 +133,10 @@ impl Inquiry {
     ///
     /// Loading gives each machine very different traffic from one moment to the next. Light traffic passes in bursts, far
     /// faster than a link can sustain, so beside it any full link would seem slow.
-    fn busy_machines(&mut self, testimony: &Testimony) -> BTreeSet<Machine> {
-        let mut rates = testimony.bytes();
+    fn busy_machines(&mut self, observations: &Observations) -> BTreeSet<Machine> {
+        let mut rates = observations.bytes();
         for (&end, rate) in &mut rates {
-            *rate /= testimony.seconds;
+            *rate /= observations.seconds;
             let peak = self.peaks.entry(end).or_default();
             *peak = peak.max(*rate);
         }
@@ -141,7 +146,7 @@ impl Inquiry {
     }
 }
 
-/// Judges the span of the first `length` windows. `totals` has its excess seconds by witness and subject.
+/// Judges the span of the first `length` windows. `totals` has its excess seconds by observer and subject.
 fn judge(
     history: &[Window],
     length: usize,
@@ -151,7 +156,7 @@ fn judge(
     let span = &history[..length];
     let seconds: f64 = span.iter().map(|window| window.seconds).sum();
     let accused = accusations(totals, peers, seconds);
-    let witnesses = *accused.values().max()?;
+    let observers = *accused.values().max()?;
     let (is_accused, outliers) = (|it| accused.contains_key(&it), peers.len() / MACHINES_FOR_EACH_OUTLIER);
     let delays = span.iter().map(|window| window.delays(is_accused, outliers, TOLERANCE));
     let (intolerable, unexplained) = delays.fold((0.0, 0.0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
@@ -173,7 +178,7 @@ fn judge(
     }
     let usual = span.last()?.circumstances.usual;
     let is_long_enough = seconds >= (usual.unwrap_or_default() * LEAST_SUPERSTEPS).as_secs_f64();
-    let proof = LEAST_WINDOWS.max(LEAST_ACCUSATIONS.div_ceil(witnesses));
+    let proof = LEAST_WINDOWS.max(LEAST_ACCUSATIONS.div_ceil(observers));
     let stalled: f64 = history.iter().map(|window| window.delays(is_accused, outliers, TOLERANCE).1).sum();
     let stalled_share = stalled / history.iter().map(|window| window.seconds).sum::<f64>();
     let proof = proof as f64 * (stalled_share / HARMLESS_SHARE).max(1.0);
@@ -197,19 +202,19 @@ fn accusations(
     peers: &BTreeMap<Machine, usize>,
     seconds: f64,
 ) -> BTreeMap<Machine, usize> {
-    let mut witnesses = BTreeMap::new();
-    for (&witness, &count) in peers {
-        let own = totals.range((witness, 0)..(witness + 1, 0));
+    let mut observers = BTreeMap::new();
+    for (&observer, &count) in peers {
+        let own = totals.range((observer, 0)..(observer + 1, 0));
         let all = own.clone().map(|(_, &excess)| excess).chain(std::iter::repeat(0.0)).take(count);
         let typical = median(all.collect());
         for (&(_, subject), &excess) in own {
             let is_notable =
                 excess >= (seconds * NOTABLE_SHARE / peers_of(peers, subject) as f64).max(typical * CONTRAST);
-            *witnesses.entry(subject).or_default() += usize::from(is_notable);
+            *observers.entry(subject).or_default() += usize::from(is_notable);
         }
     }
-    witnesses.retain(|&machine, &mut count| count >= 2 && 2 * count > peers_of(peers, machine));
-    witnesses
+    observers.retain(|&machine, &mut count| count >= 2 && 2 * count > peers_of(peers, machine));
+    observers
 }
 
 fn peers_of(peers: &BTreeMap<Machine, usize>, machine: Machine) -> usize {
@@ -222,7 +227,7 @@ impl Window {
     fn delays(&self, is_accused: impl Fn(Machine) -> bool, outliers: usize, tolerance: f64) -> (f64, f64) {
         let heard = self.excesses.iter();
         let theirs = heard.clone().find(|it| is_accused(it.subject));
-        let others = heard.filter(|it| !is_accused(it.subject) && !is_accused(it.witness)).nth(outliers);
+        let others = heard.filter(|it| !is_accused(it.subject) && !is_accused(it.observer)).nth(outliers);
         // Traffic that is in transit while the members compute costs nothing.
         let cost = |excess: Option<&Excess>| {
             excess.map_or(0.0, |it| it.beyond(tolerance).min(self.seconds)) * self.circumstances.blocked_share

@@ -2,11 +2,11 @@
 //!
 //! Members report the bytes and the time in transit on each of their links. The coordinator cuts these counters into
 //! windows of time rather than of supersteps, since a lossy link can make one superstep take minutes, and loading has
-//! none. The `testimony` of a window shows which traffic took longer than it should have, and the `inquiry` finds the
+//! none. The `observations` of a window show which traffic took longer than it should have, and the `inquiry` finds the
 //! machines that explain this.
 
 mod inquiry;
-pub(super) mod testimony;
+pub(super) mod observations;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,14 +14,14 @@ use std::time::Duration;
 use lockstep_protocol::{LinkUse, Rank, Transit};
 
 use self::inquiry::{Circumstances, Finding, Inquiry};
-use self::testimony::{Flow, Machine, Path, Testimony};
+use self::observations::{Flow, Machine, Observations, Path};
 use super::cost::{Rollback, are_few};
 use super::verdict::Verdict;
 use crate::Tick;
 use crate::job::attempt::LiveAttempt;
 use crate::job::checkpoints::is_graph_saved;
 use crate::job::pace::Pace;
-use crate::job::staffing::Prospects;
+use crate::job::placement::Placer;
 use crate::job::status::Congestion;
 use crate::periods::report_gap;
 
@@ -59,10 +59,10 @@ impl SlowLinks {
     pub fn observe(&mut self, now: Tick, attempt: &LiveAttempt, pace: &Pace) {
         let blocked = attempt.ranks().filter(|&rank| attempt.wait(rank).is_some()).count();
         let (looked_at, blocked_seconds) = self.blocked;
-        let share = blocked as f64 / attempt.seats().len() as f64;
+        let share = blocked as f64 / attempt.members().len() as f64;
         self.blocked = (now, blocked_seconds + (now - looked_at).as_secs_f64() * share);
         let length = self.window_began.map(|began| now - began);
-        if length.is_some_and(|length| length < WINDOW.max(2 * report_gap(attempt.seats().len() as u32))) {
+        if length.is_some_and(|length| length < WINDOW.max(2 * report_gap(attempt.members().len() as u32))) {
             return;
         }
         self.window_began = Some(now);
@@ -73,17 +73,17 @@ impl SlowLinks {
                 self.counters.entry((rank, link.peer)).or_insert(*link);
             }
         }
-        let testimony = self.take_testimony(attempt, length.unwrap_or_default());
+        let observations = self.take_observations(attempt, length.unwrap_or_default());
         if length.is_none() {
             return;
         }
-        self.busiest = testimony.busiest().filter(|&(_, share)| share >= BUSY_SHARE).map(|(path, _)| path);
+        self.busiest = observations.busiest().filter(|&(_, share)| share >= BUSY_SHARE).map(|(path, _)| path);
         let circumstances = Circumstances {
-            blocked_share: blocked_seconds / testimony.seconds,
+            blocked_share: blocked_seconds / observations.seconds,
             superstep: attempt.furthest().map(|progress| progress.superstep),
             usual: pace.usual(),
         };
-        self.findings = self.inquiry.hear(&testimony, circumstances);
+        self.findings = self.inquiry.hear(&observations, circumstances);
         self.suspected_at.extend(self.findings.iter().flat_map(|it| &it.machines).map(|&it| (it, now)));
         if circumstances.superstep.is_none() {
             let losses = self.findings.iter().map(|finding| finding.loss.total);
@@ -98,7 +98,7 @@ impl SlowLinks {
                 machines: finding.machines.iter().copied().map(name).collect(),
                 is_proven: finding.strength > 0,
             }),
-            None => self.busiest.map(|path| Congestion::Between([path.witness, path.subject].map(name))),
+            None => self.busiest.map(|path| Congestion::Between([path.observer, path.subject].map(name))),
         }
     }
 
@@ -107,23 +107,15 @@ impl SlowLinks {
         self.suspected_at.iter().filter(|&(_, &at)| now - at <= period).map(|(&it, _)| it).collect()
     }
 
-    pub fn examine(
-        &mut self,
-        now: Tick,
-        prospects: &Prospects,
-        pace: &Pace,
-        caution: u32,
-    ) -> Option<Verdict> {
-        let (attempt, machines) = (prospects.attempt, prospects.attempt.machines());
+    pub fn examine(&mut self, now: Tick, placer: &Placer, pace: &Pace, caution: u32) -> Option<Verdict> {
+        let (attempt, machines) = (placer.attempt, placer.attempt.machines());
         let is_worth = |finding: &Finding| {
-            let mut rollback = Rollback::of(prospects.record, attempt, pace);
+            let mut rollback = Rollback::of(placer.record, attempt, pace);
             if pace.usual().is_none() || attempt.furthest().is_none() {
                 // The next attempt would have to do again all that this one has done.
                 let lost = Duration::from_secs_f64(finding.loss.total);
                 rollback.last_took = Some((now - attempt.known_since()).saturating_sub(lost));
-            } else if prospects.record.newest_checkpoint().is_none()
-                || !is_graph_saved(prospects.record, attempt)
-            {
+            } else if placer.record.newest_checkpoint().is_none() || !is_graph_saved(placer.record, attempt) {
                 // It would have to load the input again.
                 let loading = pace.computing_since().map(|since| since - attempt.known_since());
                 let lost = Duration::from_secs_f64(self.lost_while_loading);
@@ -141,7 +133,7 @@ impl SlowLinks {
         // The one with the most machines may save a second rollback.
         let finding = proven.rev().max_by_key(|finding| finding.machines.len())?;
         let names = Vec::from_iter(finding.machines.iter().map(|&machine| machine_name(attempt, machine)));
-        if !prospects.can_do_without(|worker| names.contains(&&*worker.machine)) {
+        if !placer.can_do_without(|worker| names.contains(&&*worker.machine)) {
             return None;
         }
         self.evicted += names.len();
@@ -155,16 +147,16 @@ impl SlowLinks {
         Some(Verdict { evictions, excludes_machines: true, pace, ..Verdict::default() })
     }
 
-    /// Gives the traffic that members have reported since the last call.
-    fn take_testimony(&mut self, attempt: &LiveAttempt, length: Duration) -> Testimony {
-        let mut testimony = Testimony { seconds: length.as_secs_f64(), ..Testimony::default() };
+    /// Returns the traffic that members have reported since the last call.
+    fn take_observations(&mut self, attempt: &LiveAttempt, length: Duration) -> Observations {
+        let mut observations = Observations { seconds: length.as_secs_f64(), ..Observations::default() };
         let (machines, mut links) = (attempt.machines(), Vec::new());
         for (rank, work) in attempt.reports() {
-            let (witness, saved) = (machines[rank.index()], work.progress.background_bytes);
+            let (observer, saved) = (machines[rank.index()], work.progress.background_bytes);
             let before = self.background_bytes.insert(rank, saved).unwrap_or(saved);
-            *testimony.saved_bytes.entry(witness).or_default() += saved.saturating_sub(before) as f64;
+            *observations.saved_bytes.entry(observer).or_default() += saved.saturating_sub(before) as f64;
             for link in &work.progress.links {
-                if machines.get(link.peer.index()).is_none_or(|&it| it == witness) {
+                if machines.get(link.peer.index()).is_none_or(|&it| it == observer) {
                     continue;
                 }
                 let before = self.counters.insert((rank, link.peer), *link);
@@ -174,27 +166,27 @@ impl SlowLinks {
                         bytes: now.bytes.saturating_sub(before.bytes) as f64,
                         seconds: now.micros.saturating_sub(before.micros) as f64 / 1e6,
                     });
-                links.push(LinkTraffic { witness, peer: link.peer, flows });
+                links.push(LinkTraffic { observer, peer: link.peer, flows });
             }
         }
         let is_paused = paused_members(&links, machines);
-        for LinkTraffic { witness, peer, flows } in links {
+        for LinkTraffic { observer, peer, flows } in links {
             for (is_outbound, flow) in [true, false].into_iter().zip(flows) {
-                let path = Path { witness, is_outbound, subject: machines[peer.index()] };
-                let sum = testimony.flows.entry(path).or_default();
+                let path = Path { observer, is_outbound, subject: machines[peer.index()] };
+                let sum = observations.flows.entry(path).or_default();
                 sum.bytes += flow.bytes;
                 if !is_paused[peer.index()] {
                     sum.seconds = sum.seconds.max(flow.seconds);
                 }
             }
         }
-        testimony
+        observations
     }
 }
 
-/// What a member on the machine `witness` has measured on one link in one window, to the peer and from it.
+/// What a member on the machine `observer` has measured on one link in one window, to the peer and from it.
 struct LinkTraffic {
-    witness: Machine,
+    observer: Machine,
     peer: Rank,
     flows: [Flow; 2],
 }
@@ -213,12 +205,12 @@ fn paused_members(links: &[LinkTraffic], machines: &[Machine]) -> Vec<bool> {
     members().map(|(machine, is_silent)| is_silent && heard.contains(machine)).collect()
 }
 
-/// Gives all the traffic that members have reported in this attempt, as if it had taken `length`.
-pub(super) fn testimony_so_far(attempt: &LiveAttempt, length: Duration) -> Testimony {
-    SlowLinks::default().take_testimony(attempt, length)
+/// Returns all the traffic that members have reported in this attempt, as if it had taken `length`.
+pub(super) fn observations_so_far(attempt: &LiveAttempt, length: Duration) -> Observations {
+    SlowLinks::default().take_observations(attempt, length)
 }
 
 fn machine_name(attempt: &LiveAttempt, machine: Machine) -> &str {
     let rank = attempt.machines().iter().position(|&it| it == machine).expect("every machine has a member");
-    &attempt.seats()[rank].worker.machine
+    &attempt.members()[rank].worker.machine
 }

@@ -12,7 +12,7 @@ const NEARLY_LEVEL: f64 = 0.9;
 
 /// A member of the attempt that is being planned.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Candidate {
+pub(super) struct MoveCandidate {
     /// The numbers begin at 0 and have no gaps.
     pub machine: usize,
     /// A newcomer holds none.
@@ -23,7 +23,7 @@ pub(super) struct Candidate {
     pub slowness: f64,
 }
 
-impl Candidate {
+impl MoveCandidate {
     pub fn load(&self, partitions: u32) -> f64 {
         f64::from(partitions) * self.slowness
     }
@@ -35,7 +35,7 @@ impl Candidate {
 
 /// Gives each candidate's number of partitions, or `None` if they lack the room. The highest load exceeds the lowest
 /// possible by the share `tolerance` at most, which saves moving many partitions for the last few percent.
-pub(super) fn quotas(candidates: &[Candidate], tolerance: f64) -> Option<Vec<u32>> {
+pub(super) fn quotas(candidates: &[MoveCandidate], tolerance: f64) -> Option<Vec<u32>> {
     let partitions: u32 = candidates.iter().map(|it| it.held).sum();
     let level = lowest_level(candidates, partitions)? * (1.0 + tolerance);
     let limits = Vec::from_iter(candidates.iter().map(|it| it.most_within(level)));
@@ -65,7 +65,7 @@ pub(super) fn quotas(candidates: &[Candidate], tolerance: f64) -> Option<Vec<u32
 }
 
 /// Finds by bisection the lowest load within which all partitions fit.
-fn lowest_level(candidates: &[Candidate], partitions: u32) -> Option<f64> {
+fn lowest_level(candidates: &[MoveCandidate], partitions: u32) -> Option<f64> {
     let fits = |level| {
         candidates.iter().map(|it| u64::from(it.most_within(level))).sum::<u64>() >= partitions.into()
     };
@@ -80,7 +80,7 @@ fn lowest_level(candidates: &[Candidate], partitions: u32) -> Option<f64> {
 
 /// The machine of a member that gives partitions up is nearest, since what moves within it adds no traffic. Otherwise neighbouring ranks
 /// usually hold neighbouring ranges.
-fn distances_to_givers(candidates: &[Candidate], quotas: &[u32]) -> Vec<(bool, usize)> {
+fn distances_to_givers(candidates: &[MoveCandidate], quotas: &[u32]) -> Vec<(bool, usize)> {
     let givers = Vec::from_iter((0..quotas.len()).filter(|&index| quotas[index] < candidates[index].held));
     let mut has_giver = vec![false; candidates.len()];
     givers.iter().for_each(|&index| has_giver[candidates[index].machine] = true);
@@ -97,7 +97,7 @@ fn distances_to_givers(candidates: &[Candidate], quotas: &[u32]) -> Vec<(bool, u
 ///
 /// A member keeps the partitions that it gives up until all have arrived. If it lacks the memory for those together
 /// with the ones that it takes, machines are disregarded, and then no member both gives and takes.
-pub(super) fn assign(owners: &[usize], candidates: &[Candidate], quotas: &[u32]) -> Vec<usize> {
+pub(super) fn assign(owners: &[usize], candidates: &[MoveCandidate], quotas: &[u32]) -> Vec<usize> {
     let next = assign_by_machine(owners, candidates, quotas);
     let mut during_move = Vec::from_iter(candidates.iter().map(|it| it.held));
     owners.iter().zip(&next).filter(|(from, to)| from != to).for_each(|(_, &to)| during_move[to] += 1);
@@ -109,7 +109,7 @@ pub(super) fn assign(owners: &[usize], candidates: &[Candidate], quotas: &[u32])
 
 /// Traffic between machines depends on how contiguous their ranges are, so the partitions are first assigned to
 /// machines, and then within each machine to its members.
-fn assign_by_machine(owners: &[usize], candidates: &[Candidate], quotas: &[u32]) -> Vec<usize> {
+fn assign_by_machine(owners: &[usize], candidates: &[MoveCandidate], quotas: &[u32]) -> Vec<usize> {
     let machine_count = candidates.iter().map(|it| it.machine + 1).max().unwrap_or(0);
     let mut members = vec![Vec::new(); machine_count];
     candidates.iter().enumerate().for_each(|(index, it)| members[it.machine].push(index));

@@ -5,8 +5,8 @@ fn even(members: usize, each: usize) -> Vec<usize> {
 }
 
 /// Consecutive members share a machine, and those that own nothing are newcomers.
-fn candidates(owners: &[usize], slownesses: &[f64], on_each_machine: usize) -> Vec<Candidate> {
-    let candidate = |(index, &slowness)| Candidate {
+fn candidates(owners: &[usize], slownesses: &[f64], on_each_machine: usize) -> Vec<MoveCandidate> {
+    let candidate = |(index, &slowness)| MoveCandidate {
         machine: index / on_each_machine,
         held: owners.iter().filter(|&&owner| owner == index).count() as u32,
         capacity: u32::MAX,

@@ -9,10 +9,10 @@ use std::hint::select_unpredictable;
 use lockstep_engine::Result;
 use lockstep_graph::Chunk;
 
+use crate::all_to_all::{AllToAll, Outbox, RecordBatches, Stop, hash};
 use crate::load::Share;
 use crate::load::renumber::filter::Filter;
 use crate::load::renumber::index::Index;
-use crate::post::{Outbox, Parcels, Post, Stop, hash};
 
 /// With the vertex's own label, the labels of so many links fill a cache line.
 pub const MOST_LINKS: usize = 15;
@@ -34,26 +34,26 @@ pub struct Targets {
     ids: [u64; MOST_LINKS],
 }
 
-/// Gives `[source, target]` by home. A source may have more than [`MOST_LINKS`] among them.
-pub fn sample(post: &Post, share: Share, edges: u64) -> Result<Vec<Parcels<2>>, Stop> {
-    let popular = find_popular(post, share, edges)?;
-    let step = post.step(share.splits, |&split, outbox| {
+/// Returns `[source, target]` by home. A source may have more than [`MOST_LINKS`] among them.
+pub fn sample(all_to_all: &AllToAll, share: Share, edges: u64) -> Result<Vec<RecordBatches<2>>, Stop> {
+    let popular = find_popular(all_to_all, share, edges)?;
+    let step = all_to_all.step(share.splits, |&split, outbox| {
         let mut links = Vec::new();
-        Ok((share.replay)(split, &mut |chunk| send_links(post, chunk, &popular, &mut links, outbox))?)
+        Ok((share.replay)(split, &mut |chunk| send_links(all_to_all, chunk, &popular, &mut links, outbox))?)
     })?;
-    Ok(step.mail)
+    Ok(step.delivered)
 }
 
 /// Numbers the sources among one home's `links`, and gives the targets of each.
-pub fn choose(post: &Post, links: Parcels<2>) -> Result<(Index, Vec<Targets>), Stop> {
+pub fn choose(all_to_all: &AllToAll, links: RecordBatches<2>) -> Result<(Index, Vec<Targets>), Stop> {
     let (mut index, mut chosen) = (Index::default(), Vec::<Targets>::new());
     let (mut runs, mut numbers) = (Vec::new(), Vec::new());
-    links.for_each_parcel(|_, [sources, targets]| {
+    links.for_each_batch(|_, [sources, targets]| {
         let same = || sources.chunk_by(|a, b| a == b);
         runs.clear();
         runs.extend(same().map(|run| run[0]));
-        index.add(post, &runs, &mut numbers)?;
-        post.admit(((index.ids().len() - chosen.len()) * size_of::<Targets>()) as u64)?;
+        index.add(all_to_all, &runs, &mut numbers)?;
+        all_to_all.admit(((index.ids().len() - chosen.len()) * size_of::<Targets>()) as u64)?;
         chosen.resize(index.ids().len(), Targets::default());
         let mut targets = targets.iter();
         for (run, &number) in same().zip(&numbers) {
@@ -96,10 +96,10 @@ fn link_key(source: u64) -> impl Fn(u64) -> u64 {
 
 /// There are at most about twice [`POPULAR_FRACTION`] for each partition, and every member learns of all.
 /// The few other vertices that pass the filter lose their links too, which costs only a little locality.
-fn find_popular(post: &Post, share: Share, edges: u64) -> Result<Filter, Stop> {
-    let degree = edges / (post.homes() as u64).max(LEAST_PARTITIONS) / POPULAR_FRACTION;
+fn find_popular(all_to_all: &AllToAll, share: Share, edges: u64) -> Result<Filter, Stop> {
+    let degree = edges / (all_to_all.homes() as u64).max(LEAST_PARTITIONS) / POPULAR_FRACTION;
     let threshold = u64::MAX / (degree.max(LEAST_POPULAR_DEGREE) / POPULAR_SAMPLES);
-    let ends = post.step(share.splits, |&split, outbox| {
+    let ends = all_to_all.step(share.splits, |&split, outbox| {
         Ok((share.replay)(split, &mut |chunk| {
             let edges = chunk.sources.iter().zip(&chunk.targets);
             edges
@@ -109,18 +109,18 @@ fn find_popular(post: &Post, share: Share, edges: u64) -> Result<Filter, Stop> {
                 .try_for_each(|(&source, &target)| outbox.send([source]).and_then(|()| outbox.send([target])))
         })?)
     })?;
-    let own = post.map(ends.mail, |ends| {
-        post.admit(ends.records() * 8)?;
+    let own = all_to_all.map(ends.delivered, |ends| {
+        all_to_all.admit(ends.records() * 8)?;
         let ends = ends.sorted()?;
         let frequent = ends.chunk_by(|a, b| a == b).filter(|same| same.len() as u64 >= POPULAR_SAMPLES);
         Ok(Vec::from_iter(frequent.map(|same| same[0][0])))
     })?;
-    Ok(Filter::new(post.mesh.all_gather(own.concat())?.concat().into_iter()))
+    Ok(Filter::new(all_to_all.mesh.all_gather(own.concat())?.concat().into_iter()))
 }
 
 /// Of consecutive edges with one source, only those are sent that it might keep. `links` is working memory.
 fn send_links(
-    post: &Post,
+    all_to_all: &AllToAll,
     chunk: &Chunk,
     popular: &Filter,
     links: &mut Vec<[u64; 2]>,
@@ -138,7 +138,7 @@ fn send_links(
             let key = link_key(source);
             run.select_nth_unstable_by_key(MOST_LINKS, |&[_, target]| key(target));
         }
-        let home = post.home_of(source);
+        let home = all_to_all.home_of(source);
         run.iter().take(MOST_LINKS).try_for_each(|&link| outbox.send_to(home, link))?;
     }
     Ok(())

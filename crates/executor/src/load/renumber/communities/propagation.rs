@@ -12,8 +12,8 @@ use lockstep_graph::Packed;
 use multiversion::multiversion;
 
 use super::links::{self, MOST_LINKS};
+use crate::all_to_all::{AllToAll, Outbox, RecordBatches, Stop, hash};
 use crate::load::renumber::index::Index;
-use crate::post::{Outbox, Parcels, Post, Stop, hash};
 
 /// In a sweep, every vertex votes once.
 const MOST_SWEEPS: usize = 8;
@@ -23,20 +23,20 @@ const PLACES_A_CHANGE: u64 = 20;
 const TURNS: usize = 4;
 const TIE_SALT: u64 = 8;
 const PLACES: usize = MOST_LINKS + 1;
-/// Of a place that is not in use.
+/// The label of a place that is not in use.
 const BLANK: Label = 0;
 
 /// The vertex's own label comes first.
 type Ballot = [Label; PLACES];
 
-/// At one home. The *voters* are the vertices with links, and have the lowest numbers.
+/// The state of label propagation at one home. The *voters* are the vertices with links, and have the lowest numbers.
 struct Electorate {
     home: usize,
     index: Index,
     ballots: Vec<Ballot>,
     listeners: Listeners,
     /// `[place, label]`, not yet entered in the ballots.
-    changes: Vec<Parcels<2>>,
+    changes: Vec<RecordBatches<2>>,
 }
 
 /// For each voter, the places at any home that hold its label.
@@ -49,15 +49,16 @@ struct Listeners {
 }
 
 /// Gives, by home, the vertices that `links` name and the label of each.
-pub fn run(post: &Post, links: Vec<Parcels<2>>) -> Result<Vec<(Index, Vec<Label>)>, Stop> {
-    let subscriptions = post.step(post.own.iter().zip(links), |(&home, links), outbox| {
-        Electorate::new(post, home, links, outbox)
+pub fn run(all_to_all: &AllToAll, links: Vec<RecordBatches<2>>) -> Result<Vec<(Index, Vec<Label>)>, Stop> {
+    let subscriptions = all_to_all.step(all_to_all.own.iter().zip(links), |(&home, links), outbox| {
+        Electorate::new(all_to_all, home, links, outbox)
     })?;
     let mut homes = subscriptions.results;
-    let requests = post.step(homes.iter_mut().zip(subscriptions.mail), |(home, subscriptions), outbox| {
-        home.enrol(post, subscriptions, outbox)
-    })?;
-    post.map(homes.iter_mut().zip(&requests.mail), |(home, requests)| {
+    let requests = all_to_all
+        .step(homes.iter_mut().zip(subscriptions.delivered), |(home, subscriptions), outbox| {
+            home.enrol(all_to_all, subscriptions, outbox)
+        })?;
+    all_to_all.map(homes.iter_mut().zip(&requests.delivered), |(home, requests)| {
         Ok(requests.for_each(|_, [place, _]| home.enter(place, BLANK))?)
     })?;
 
@@ -67,8 +68,8 @@ pub fn run(post: &Post, links: Vec<Parcels<2>>) -> Result<Vec<(Index, Vec<Label>
         let (tie_salt, mut changes) = (hash(sweep as u64, TIE_SALT) as Label, 0);
         for turn in 0..TURNS {
             let voting = homes.iter_mut().filter(|it| it.home % TURNS == turn);
-            let step = post.step(voting, |home, outbox| Ok(home.vote(tie_salt, outbox)?))?;
-            homes.iter_mut().zip(step.mail).for_each(|(home, changes)| home.changes.push(changes));
+            let step = all_to_all.step(voting, |home, outbox| Ok(home.vote(tie_salt, outbox)?))?;
+            homes.iter_mut().zip(step.delivered).for_each(|(home, changes)| home.changes.push(changes));
             changes += step.records_sent;
         }
         tracing::debug!(sweep, changes, places, "propagated labels");
@@ -77,17 +78,18 @@ pub fn run(post: &Post, links: Vec<Parcels<2>>) -> Result<Vec<(Index, Vec<Label>
         }
     }
 
-    let answers = post.step(homes.into_iter().zip(requests.mail), |(home, requests), outbox| {
-        post.admit((home.index.ids().len() * size_of::<Label>()) as u64)?;
-        let labels = Vec::from_iter(home.ballots.iter().map(|ballot| ballot[0]));
-        requests.for_each(|asker, [place, vertex]| {
-            let &label = labels.get(place as usize / PLACES).ok_or_else(Error::malformed_frame)?;
-            outbox.send_to(asker as usize, [vertex, label.into()])
+    let answers =
+        all_to_all.step(homes.into_iter().zip(requests.delivered), |(home, requests), outbox| {
+            all_to_all.admit((home.index.ids().len() * size_of::<Label>()) as u64)?;
+            let labels = Vec::from_iter(home.ballots.iter().map(|ballot| ballot[0]));
+            requests.for_each(|asker, [place, vertex]| {
+                let &label = labels.get(place as usize / PLACES).ok_or_else(Error::malformed_frame)?;
+                outbox.send_to(asker as usize, [vertex, label.into()])
+            })?;
+            Ok((home.index, labels))
         })?;
-        Ok((home.index, labels))
-    })?;
-    post.map(answers.results.into_iter().zip(answers.mail), |((index, mut labels), answers)| {
-        post.admit(answers.records() * 8 + (index.ids().len() * size_of::<Label>()) as u64)?;
+    all_to_all.map(answers.results.into_iter().zip(answers.delivered), |((index, mut labels), answers)| {
+        all_to_all.admit(answers.records() * 8 + (index.ids().len() * size_of::<Label>()) as u64)?;
         labels.resize(index.ids().len(), BLANK);
         follow_voters(&answers, &mut labels)?;
         Ok((index, labels))
@@ -96,9 +98,14 @@ pub fn run(post: &Post, links: Vec<Parcels<2>>) -> Result<Vec<(Index, Vec<Label>
 
 impl Electorate {
     /// Sends `[target, place]` for each link that it keeps.
-    fn new(post: &Post, home: usize, links: Parcels<2>, outbox: &mut Outbox<2>) -> Result<Electorate, Stop> {
-        let (index, chosen) = links::choose(post, links)?;
-        post.admit((chosen.len() * size_of::<Ballot>()) as u64)?;
+    fn new(
+        all_to_all: &AllToAll,
+        home: usize,
+        links: RecordBatches<2>,
+        outbox: &mut Outbox<2>,
+    ) -> Result<Electorate, Stop> {
+        let (index, chosen) = links::choose(all_to_all, links)?;
+        all_to_all.admit((chosen.len() * size_of::<Ballot>()) as u64)?;
         let mut ballots = Vec::with_capacity(chosen.len());
         outbox.set_label(home as u64)?;
         for (voter, (&name, targets)) in index.ids().iter().zip(&chosen).enumerate() {
@@ -114,14 +121,19 @@ impl Electorate {
     }
 
     /// Notes who listens to each voter. Any other vertex sends `[place, its number]` to its listeners instead.
-    fn enrol(&mut self, post: &Post, subscriptions: Parcels<2>, outbox: &mut Outbox<2>) -> Result<(), Stop> {
-        let (voters, home_bits) = (self.ballots.len(), post.homes().next_power_of_two().ilog2());
-        post.admit(subscriptions.records() * 32 + voters as u64 * 4)?;
+    fn enrol(
+        &mut self,
+        all_to_all: &AllToAll,
+        subscriptions: RecordBatches<2>,
+        outbox: &mut Outbox<2>,
+    ) -> Result<(), Stop> {
+        let (voters, home_bits) = (self.ballots.len(), all_to_all.homes().next_power_of_two().ilog2());
+        all_to_all.admit(subscriptions.records() * 32 + voters as u64 * 4)?;
         u32::try_from(subscriptions.records()).map_err(|_| Stop::NoRoom)?;
         let mut numbered = Vec::with_capacity(subscriptions.records() as usize);
         let mut numbers = Vec::new();
-        subscriptions.for_each_parcel(|listener, [targets, places]| {
-            self.index.add(post, targets, &mut numbers)?;
+        subscriptions.for_each_batch(|listener, [targets, places]| {
+            self.index.add(all_to_all, targets, &mut numbers)?;
             numbered.extend(
                 numbers.iter().copied().zip(places.iter().map(|place| place << home_bits | listener)),
             );
@@ -201,7 +213,7 @@ fn count_votes(ballots: &mut [Ballot], tie_salt: Label) -> Vec<usize> {
 }
 
 /// Gives each vertex in `answers`, which are `[vertex, label]`, its most frequent label among them.
-fn follow_voters(answers: &Parcels<2>, labels: &mut [Label]) -> Result<()> {
+fn follow_voters(answers: &RecordBatches<2>, labels: &mut [Label]) -> Result<()> {
     let mut pairs = Vec::with_capacity(answers.records() as usize);
     answers.for_each(|_, [vertex, label]| {
         pairs.push(vertex << Label::BITS | label);

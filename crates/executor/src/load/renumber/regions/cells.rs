@@ -7,8 +7,8 @@
 
 use lockstep_engine::Error;
 
+use crate::all_to_all::{AllToAll, Outbox, RecordBatches, Stop, draw};
 use crate::load::renumber::level::{Cells, Level, Links, Nodes};
-use crate::post::{Outbox, Parcels, Post, Stop, draw};
 
 /// Far enough that on a plane hardly any node is out of reach of the first seeds.
 const FIRST_WAVE_ROUNDS: u8 = 24;
@@ -17,7 +17,7 @@ const LATER_WAVE_ROUNDS: u8 = 4;
 const WAVE_BITS: u32 = 2;
 const FREE: u8 = 0;
 
-/// At one home.
+/// The growth of the cells at one home.
 struct Growth<'a> {
     nodes: &'a Nodes,
     links: Links,
@@ -25,56 +25,62 @@ struct Growth<'a> {
     joined: Vec<u8>,
     cells: Vec<u64>,
     /// Links between cells.
-    borders: Parcels<2>,
+    borders: RecordBatches<2>,
 }
 
 /// The cells have about `cell_vertices` each, where the graph allows.
-pub fn grow(post: &Post, level: &Level, links: Vec<Links>, cell_vertices: u64) -> Result<Cells, Stop> {
-    let mut homes = post.map(level.nodes.iter().zip(links), |(nodes, links)| {
-        post.admit(nodes.len() as u64 * 16)?;
+pub fn grow(
+    all_to_all: &AllToAll,
+    level: &Level,
+    links: Vec<Links>,
+    cell_vertices: u64,
+) -> Result<Cells, Stop> {
+    let mut homes = all_to_all.map(level.nodes.iter().zip(links), |(nodes, links)| {
+        all_to_all.admit(nodes.len() as u64 * 16)?;
         // Filled, so that the memory is taken now that there is room for it.
         let (joined, cells) = (vec![FREE; nodes.len()], nodes.index.ids().to_vec());
-        Ok(Growth { nodes, links, joined, cells, borders: Parcels::default() })
+        Ok(Growth { nodes, links, joined, cells, borders: RecordBatches::default() })
     })?;
 
-    let mut mail: Vec<Parcels<2>> = homes.iter().map(|_| Parcels::default()).collect();
+    let mut delivered: Vec<RecordBatches<2>> = homes.iter().map(|_| RecordBatches::default()).collect();
     let mut round = FREE;
     for wave in 0..=cell_vertices.next_power_of_two().ilog2().div_ceil(WAVE_BITS) {
         let mut vertices_a_seed = Some((cell_vertices >> (wave * WAVE_BITS)).max(1));
         for _ in 0..if wave == 0 { FIRST_WAVE_ROUNDS } else { LATER_WAVE_ROUNDS } {
             round += 1;
             let sowing = vertices_a_seed.take();
-            let step = post.step(homes.iter_mut().zip(mail), |(home, mail), outbox| {
-                post.admit(mail.records() * 64)?;
-                let mut joiners = home.hear(mail, round)?;
+            let step = all_to_all.step(homes.iter_mut().zip(delivered), |(home, delivered), outbox| {
+                all_to_all.admit(delivered.records() * 64)?;
+                let mut joiners = home.hear(delivered, round)?;
                 joiners.extend(sowing.into_iter().flat_map(|spacing| home.sow(spacing, round)));
                 Ok(home.tell(&joiners, outbox)?)
             })?;
-            mail = step.mail;
+            delivered = step.delivered;
             if step.records_sent == 0 {
                 break;
             }
         }
     }
 
-    let members = post.step(&homes, |Growth { nodes, joined, cells, .. }, outbox| {
+    let members = all_to_all.step(&homes, |Growth { nodes, joined, cells, .. }, outbox| {
         let member =
             |node: usize| [cells[node], joined[node].into(), nodes.index.ids()[node], nodes.vertices(node)];
         Ok((0..nodes.len()).try_for_each(|node| outbox.send(member(node)))?)
     })?;
-    let links = post.step(homes, |Growth { nodes, cells, borders, .. }, outbox| {
+    let links = all_to_all.step(homes, |Growth { nodes, cells, borders, .. }, outbox| {
         let mut seeds = cells.iter().zip(nodes.index.ids()).filter(|(cell, id)| cell == id);
         seeds.try_for_each(|(&cell, _)| outbox.send([cell, cell]))?;
         Ok(borders.for_each(|_, border| outbox.send(border))?)
     })?;
-    Ok(Cells { links: links.mail, members: members.mail })
+    Ok(Cells { links: links.delivered, members: members.delivered })
 }
 
 impl Growth<'_> {
     /// Takes `[node, a neighbour's cell]`, and gives the nodes that join a cell.
-    fn hear(&mut self, mail: Parcels<2>, round: u8) -> Result<Vec<u32>, Error> {
-        let (mut joiners, mut heard) = (Vec::new(), Vec::with_capacity(mail.records() as usize));
-        mail.for_each(|_, [id, cell]| self.nodes.index.number(id).map(|node| heard.push((node, cell))))?;
+    fn hear(&mut self, delivered: RecordBatches<2>, round: u8) -> Result<Vec<u32>, Error> {
+        let (mut joiners, mut heard) = (Vec::new(), Vec::with_capacity(delivered.records() as usize));
+        delivered
+            .for_each(|_, [id, cell]| self.nodes.index.number(id).map(|node| heard.push((node, cell))))?;
         for &(node, cell) in &heard {
             if self.joined[node] == FREE {
                 (self.joined[node], self.cells[node]) = (round, cell);

@@ -8,13 +8,13 @@
 //! which spreads a moving front over all workers. The rounds grow with the logarithm of the graph.
 
 mod cells;
-mod prospect;
+mod cost_estimate;
 
-pub use self::prospect::would_pay;
+pub use self::cost_estimate::would_pay;
 use super::directory::{Directory, Questions};
 use super::level::Level;
+use crate::all_to_all::{AllToAll, Stop};
 use crate::load::Share;
-use crate::post::{Post, Stop};
 
 /// Or one for each partition, if that is more. On a plane, a shortest path crosses a few times the square
 /// root of this many borders, whatever the size of the graph.
@@ -26,32 +26,32 @@ const LEVEL_BITS: u32 = 7;
 const MOST_LEVELS: usize = 12;
 
 /// All members call this together.
-pub fn find(post: &Post, share: Share) -> Result<(Directory, Questions), Stop> {
-    let (mut level, mut links) = Level::of_vertices(post, share)?;
-    let regions = REGIONS.max(post.homes() as u64);
+pub fn find(all_to_all: &AllToAll, share: Share) -> Result<(Directory, Questions), Stop> {
+    let (mut level, mut links) = Level::of_vertices(all_to_all, share)?;
+    let regions = REGIONS.max(all_to_all.homes() as u64);
     let region_vertices = (level.census.vertices / regions).max(LEAST_REGION_VERTICES);
     let mut below = Vec::new();
     while below.len() < MOST_LEVELS
         && let Some(cell_vertices) = next_cell_vertices(&level, region_vertices)
     {
-        let cells = cells::grow(post, &level, links, cell_vertices)?;
+        let cells = cells::grow(all_to_all, &level, links, cell_vertices)?;
         let above;
-        (above, links) = Level::of_cells(post, cells)?;
+        (above, links) = Level::of_cells(all_to_all, cells)?;
         below.push(std::mem::replace(&mut level, above));
     }
     drop(links);
 
-    let mut first_ids = level.line_up(post)?;
+    let mut first_ids = level.line_up(all_to_all)?;
     while let Some(lower) = below.pop() {
-        first_ids = std::mem::replace(&mut level, lower).hand_down(post, first_ids)?;
+        first_ids = std::mem::replace(&mut level, lower).hand_down(all_to_all, first_ids)?;
     }
     let mut indexes = Vec::from_iter(level.nodes.into_iter().map(|nodes| nodes.index));
-    let ids = post.map(indexes.iter().zip(first_ids), |(index, ids)| {
-        post.admit(index.ids().len() as u64 * 8)?;
+    let ids = all_to_all.map(indexes.iter().zip(first_ids), |(index, ids)| {
+        all_to_all.admit(index.ids().len() as u64 * 8)?;
         Ok(index.by_number(&ids)?)
     })?;
-    let questions = Questions::ask(post, share, &mut indexes)?;
-    Ok((Directory::new(post, indexes, ids)?, questions))
+    let questions = Questions::ask(all_to_all, share, &mut indexes)?;
+    Ok((Directory::new(all_to_all, indexes, ids)?, questions))
 }
 
 /// How large the cells of `level`'s nodes should be, to reach a region's size by even steps. Nodes

@@ -30,7 +30,7 @@ const BUFFER_BYTES: usize = 256 << 10;
 /// Only data frames make a read this long, so its middle is within one.
 const BULK_BYTES: usize = 1000;
 /// It is for the processes to give up on each other, not for the network.
-const PATIENCE: Duration = Duration::MAX;
+const TIMEOUT: Duration = Duration::MAX;
 
 /// From one process to another, by their names.
 type Route = (String, String);
@@ -94,7 +94,7 @@ impl Network {
         }
     }
 
-    /// Gives the address that the process of this name, listening at `target`, should advertise.
+    /// Returns the address that the process of this name, listening at `target`, should advertise.
     pub fn front(self: &Arc<Self>, name: &str, target: SocketAddr, is_coordinator: bool) -> SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let (address, network, name) = (listener.local_addr().unwrap(), self.clone(), name.to_owned());
@@ -219,7 +219,7 @@ impl Network {
         if let Some(stall) = self.take_stall(&to) {
             return stall.detain(caller);
         }
-        let caller = Handshake::as_server(&self.identity, caller)?.complete(PATIENCE)?;
+        let caller = Handshake::as_server(&self.identity, caller)?.complete(TIMEOUT)?;
         let (from, ends, is_link) = match to_coordinator {
             true => self
                 .put_through_to_coordinator(caller, &to, target)
@@ -249,7 +249,7 @@ impl Network {
         Ok(())
     }
 
-    /// Gives the caller's name, and the two ends, between which its first message has passed.
+    /// Returns the caller's name, and the two ends, between which its first message has passed.
     fn put_through_to_coordinator(
         &self,
         caller: Connection,
@@ -270,7 +270,7 @@ impl Network {
         to: &str,
         target: SocketAddr,
     ) -> io::Result<(String, [Stream; 2], bool)> {
-        let (call, socket) = match caller.take_caller(PATIENCE)? {
+        let (call, socket) = match caller.take_caller(TIMEOUT)? {
             Caller::Executor(call, socket) => (call, socket),
             Caller::Files(from, _)
                 if self.state.lock().files_blocked.contains(&(from.clone(), to.into())) =>
@@ -278,22 +278,22 @@ impl Network {
                 return Err(io::ErrorKind::ConnectionRefused.into());
             }
             Caller::Files(from, caller) => {
-                let callee = self.dial(&from, to, target)?.ask_for_files(&from, PATIENCE)?;
+                let callee = self.dial(&from, to, target)?.ask_for_files(&from, TIMEOUT)?;
                 let ends = [caller, callee].map(|end| end.with_buffers(BUFFER_BYTES));
                 ends.iter().try_for_each(|end| end.socket().set_read_timeout(None))?;
                 return Ok((from, ends, false));
             }
         };
-        let seat = (call.hello.job, call.hello.attempt, call.hello.from);
-        let from = self.state.lock().members.get(&seat).cloned().ok_or(io::ErrorKind::InvalidData)?;
-        let callee = self.dial(&from, to, target)?.call(&self.identity, call.hello, PATIENCE)?;
-        let caller = Stream::answer(&self.identity, call, socket, PATIENCE)?;
+        let member_key = (call.hello.job, call.hello.attempt, call.hello.from);
+        let from = self.state.lock().members.get(&member_key).cloned().ok_or(io::ErrorKind::InvalidData)?;
+        let callee = self.dial(&from, to, target)?.call(&self.identity, call.hello, TIMEOUT)?;
+        let caller = Stream::answer(&self.identity, call, socket, TIMEOUT)?;
         Ok((from, [caller.with_buffers(BUFFER_BYTES), callee.with_buffers(BUFFER_BYTES)], true))
     }
 
     fn dial(&self, from: &str, to: &str, target: SocketAddr) -> io::Result<Connection> {
         self.await_route(&(from.into(), to.into()));
-        Ok(Handshake::as_client(&self.identity, TcpStream::connect(target)?)?.complete(PATIENCE)?)
+        Ok(Handshake::as_client(&self.identity, TcpStream::connect(target)?)?.complete(TIMEOUT)?)
     }
 
     fn carry(
@@ -371,8 +371,8 @@ impl Network {
         loop {
             let message = channel::receive(from)?;
             if let FromCoordinator::Directive(Directive { assignment: Some(assignment), .. }) = &message {
-                let seat = (assignment.setup.key, assignment.plan.attempt, assignment.rank);
-                self.state.lock().members.insert(seat, route.1.clone());
+                let member_key = (assignment.setup.key, assignment.plan.attempt, assignment.rank);
+                self.state.lock().members.insert(member_key, route.1.clone());
             }
             self.await_passage(route, to);
             channel::send(to, &message)?;
@@ -393,7 +393,7 @@ impl Network {
         self.await_route(route);
     }
 
-    /// Gives how many bytes may pass.
+    /// Returns how many bytes may pass.
     fn await_throttle(&self, route: &Route) -> usize {
         const TURNS_PER_SECOND: u32 = 20;
         let Some(&bytes_per_second) = self.state.lock().throttles.get(route) else { return usize::MAX };
@@ -401,7 +401,7 @@ impl Network {
         bytes_per_second / TURNS_PER_SECOND as usize
     }
 
-    /// Gives how many bytes may pass.
+    /// Returns how many bytes may pass.
     fn await_gate(&self, (from, to): &Route, used_tick: &mut u64) -> usize {
         let (mut state, deadline) = (self.state.lock(), Instant::now() + TRICKLE_INTERVAL);
         let is_open =

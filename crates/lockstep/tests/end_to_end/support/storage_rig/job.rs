@@ -66,7 +66,7 @@ impl StorageRig {
         Job { recorded: RecordedJob::start(&self.cluster.site, &self.cluster.store, &id, output), question }
     }
 
-    /// Holds all further uploads of checkpoints, once two are complete. Gives the supersteps of those two.
+    /// Holds all further uploads of checkpoints, once two are complete. Returns the supersteps of those two.
     #[track_caller]
     pub fn freeze_checkpoints(&self, job: &Job) -> [u64; 2] {
         let first = job.until_checkpoint().checkpoint_superstep;

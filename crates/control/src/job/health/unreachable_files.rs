@@ -1,0 +1,121 @@
+//! Finds members that cannot reach the job's files, or whose calls do not return, when the fault is their own.
+//!
+//! That others do not complain proves nothing, as they may have finished before an outage began. So the
+//! coordinator tries the same storage itself, and blames only those that still wait long after it got through.
+
+use lockstep_protocol::{Phase, Rank};
+use lockstep_store::Error;
+
+use super::blame::{Blame, Kind};
+use super::verdict::Eviction;
+use crate::Tick;
+use crate::io::Task;
+use crate::job::attempt::LiveAttempt;
+use crate::job::input;
+use crate::job::placement::Placer;
+use crate::output::commit;
+use crate::output::tenure::Tenure;
+
+/// At the default failure timeout, this outlasts a request that was sent into an outage that has since ended.
+const WAIT_TIMEOUTS: u32 = 12;
+
+/// When more than one member in so many waits, and not all on one of several machines, the storage is the likelier cause.
+/// Up to half may still be suspects if spares can take their places, since a mistake then leaves the job no smaller.
+const MEMBERS_FOR_EACH_SUSPECT: usize = 8;
+
+#[derive(Default)]
+pub(super) struct UnreachableFiles {
+    inquiry: Option<StorageProbe>,
+    /// The furthest phase, and the superstep of the furthest checkpoint in the store, in any attempt.
+    frontier: (Phase, Option<u64>),
+    /// The members that have been evicted since the frontier last moved.
+    stalls: Option<Blame>,
+}
+
+struct StorageProbe {
+    /// The members that have waited ever since the probe began.
+    suspects: Vec<Rank>,
+    trial: Task<Result<(), Error>>,
+    got_through_at: Option<Tick>,
+}
+
+impl UnreachableFiles {
+    pub fn begin_attempt(&mut self) {
+        self.inquiry = None;
+    }
+
+    pub fn examine(&mut self, placer: &Placer) -> Option<Vec<Eviction>> {
+        let Placer { record, attempt, context, .. } = *placer;
+        let saved = record.newest_checkpoint().map(|id| id.superstep);
+        let frontier = (attempt.furthest_phase().max(self.frontier.0), saved.max(self.frontier.1));
+        if std::mem::replace(&mut self.frontier, frontier) != frontier {
+            self.stalls = None;
+        }
+        let stalls = self.stalls.get_or_insert_with(|| Blame::new(Kind::Stall));
+        // If the replacements get stuck too, the fault is in a file that they take over.
+        let is_general = stalls.has_recurred_before(record.next_attempt());
+        let waiting: Vec<Rank> = attempt.ranks().filter(|&rank| obstacle(attempt, rank).is_some()).collect();
+        self.inquiry.take_if(|inquiry| {
+            inquiry.suspects.retain(|rank| waiting.contains(rank));
+            inquiry.suspects.is_empty()
+        });
+        let members = attempt.members().len();
+        let are_few = || {
+            waiting.len() <= members.div_ceil(MEMBERS_FOR_EACH_SUSPECT)
+                || waiting.len()
+                    <= placer.newcomers(members / 2, &|it| !placer.exclusions.is_excluded(it)).len()
+        };
+        let routes = attempt.routes();
+        let share_a_machine =
+            !routes.is_one_machine() && waiting.iter().all(|&it| routes.share_a_machine(waiting[0], it));
+        if waiting.is_empty() || (!share_a_machine && !are_few()) || is_general {
+            self.inquiry = None;
+            return None;
+        }
+        let inquiry = self.inquiry.get_or_insert_with(|| StorageProbe {
+            trial: try_storage(placer),
+            suspects: waiting,
+            got_through_at: None,
+        });
+        inquiry.trial.poll()?.as_ref().ok()?;
+        let since = *inquiry.got_through_at.get_or_insert(context.io.now());
+        let timeout = context.config.failure_timeout * WAIT_TIMEOUTS;
+        let is_proven = context.io.has_reached(since + timeout) && context.store_contact > timeout;
+        let evictions = inquiry.suspects.iter().map(|&rank| eviction(attempt, rank));
+        (is_proven && placer.can_spare(&inquiry.suspects)).then(|| stalls.convict(evictions, attempt))
+    }
+}
+
+fn eviction(attempt: &LiveAttempt, rank: Rank) -> Eviction {
+    let why = obstacle(attempt, rank).unwrap_or_default();
+    (rank, format!("alone cannot reach the job's files: {why}"))
+}
+
+/// Returns what keeps a member from storage, if that could be its own fault.
+///
+/// Want of room is not: the coordinator's small write may fit where a part does not, and a rollback would need more room
+/// still. But a quota may be one worker's, if all others have finished writing.
+fn obstacle(attempt: &LiveAttempt, rank: Rank) -> Option<&str> {
+    let progress = attempt.progress(rank).filter(|it| it.phase < Phase::Finished)?;
+    let has_finished = |other| attempt.progress(other).is_some_and(|it| it.phase == Phase::Finished);
+    let is_last = || attempt.ranks().all(|other| other == rank || has_finished(other));
+    let may_be_own = |why: &&str| {
+        let why = why.to_lowercase();
+        !why.contains("no space left") && (!why.contains("quota") || is_last())
+    };
+    let obstacles = [&progress.waiting_for, &progress.unanswered, &progress.cannot_save];
+    obstacles.into_iter().filter_map(Option::as_deref).find(may_be_own)
+}
+
+/// Ends once the coordinator has reached what the members need in their present phase.
+fn try_storage(Placer { record, attempt, context, .. }: &Placer) -> Task<Result<(), Error>> {
+    let (io, config) = (context.io, context.config);
+    if attempt.furthest_phase() == Phase::Loading {
+        return Task::start(io, |io| input::Original::of(config, record).check_unchanged(io));
+    }
+    let tenure = Tenure::of(config, record);
+    Task::start(io, |io| async move {
+        commit::stage_marker(&io, &tenure, None).await?;
+        commit::check_still_free(io, tenure).await.map(drop)
+    })
+}

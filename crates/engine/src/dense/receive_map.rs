@@ -1,0 +1,516 @@
+//! Where the mirrors of several members meet: at the shard that they are for, or at a relay on the way.
+//!
+//! Invariant: the senders' batches are folded in the order of their [turns](turn_of), whenever they arrive. That is about the
+//! order in which they are sent, so a member that is short of memory can fold most of them as they come, with the same bits.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::sync::Arc;
+
+use lockstep_graph::Ascending;
+use lockstep_net::{Loan, Routes};
+use lockstep_program::{Combiner, Datum, Program};
+use lockstep_protocol::Rank;
+use parking_lot::Mutex;
+
+use super::lane::page_kind;
+use crate::bits::Set;
+use crate::cache::{LINE_BYTES, STREAM_AHEAD_BYTES, prefetch_past};
+use crate::coding::{Decoder, History, open_body};
+use crate::frames::{self, Lane, MessageBatch};
+use crate::{Error, Page, PageBuffer, PageKind, Pager, Reservation, Result};
+
+/// A group has at least this many mirrors, so that its page is worth a read.
+const LEAST_GROUP_MIRRORS: usize = if cfg!(test) { 1 } else { 1 << 15 };
+/// It also has a mirror for one in this many places, since folding it brings all their totals into the cache.
+const PLACES_A_GROUP_MIRROR: usize = 2;
+/// The batches of fewer groups take no more memory than their totals and one group do, so they are not folded early.
+const LEAST_EARLY_GROUPS: usize = 4;
+
+thread_local! {
+    /// Its buffers are kept from one group to the next.
+    static DECODER: Cell<Decoder> = Cell::default();
+}
+
+/// The ids that members' mirrors in one partition stand for, as they come in while a plan is made.
+#[derive(Default)]
+pub(crate) struct MirrorLists(Vec<MirrorList>);
+
+struct MirrorList {
+    from: Rank,
+    turn: u64,
+    len: usize,
+    /// This holds an [`Ascending`].
+    ids: Page,
+}
+
+/// What the mirrors of each member stand for.
+pub(crate) struct ReceiveMaps {
+    /// These are in the order of their turns.
+    groups: Vec<Group>,
+}
+
+/// Some receive maps whose turns follow each other, and which are folded together.
+struct Group {
+    receive_maps: Vec<ReceiveMap>,
+    /// This holds the low 16 bits of each mirror's *place*, which is a shard's vertex or a relay's own mirror. Places ascend within a receive map.
+    places: Page,
+}
+
+struct ReceiveMap {
+    from: Rank,
+    /// These count within its group.
+    mirrors: Range<usize>,
+    /// For each value of a place's high bits, this counts the receive map's mirrors whose places have that value or a lower one.
+    ends: Vec<u32>,
+    history: Mutex<History>,
+}
+
+/// One superstep's, for one partition.
+#[derive(Default)]
+pub(crate) struct MessageBatches {
+    /// These are in the order of their ranks.
+    waiting: Vec<Delivered>,
+    /// So many of the first groups have been folded already, and had so many messages. All their mirrors had one.
+    folded_groups: usize,
+    folded_messages: u64,
+}
+
+/// A batch that waits to be folded.
+pub(crate) struct Delivered {
+    from: Rank,
+    pub batch: MessageBatch,
+    body: Body,
+}
+
+enum Body {
+    InFrame(Arc<(Vec<u8>, Reservation)>),
+    Lent(Arc<Loan>),
+    OnScratch(Page),
+}
+
+/// What folding some batches has come to.
+pub(crate) struct Folded {
+    /// Before combining.
+    pub messages: u64,
+    /// Whether every mirror of every receive map had a message.
+    pub all_full: bool,
+}
+
+/// Returns when a member's batches are folded at the `own` one. Each member serves the rows after its own and then the ranks
+/// after its own, so the nearest earlier ones come first.
+pub(crate) fn turn_of(routes: &Routes, from: Rank, own: Rank) -> u64 {
+    let before = |from: u32, own: u32| u64::from(own.wrapping_sub(from).wrapping_sub(1));
+    before(routes.row_of(from) as u32, routes.row_of(own) as u32) << 32 | before(from.0, own.0)
+}
+
+impl MirrorLists {
+    /// `coded` is an [`Ascending`] of so many ids.
+    pub fn push(&mut self, from: Rank, turn: u64, len: usize, coded: Page) {
+        let place = self.0.partition_point(|list| list.turn <= turn);
+        self.0.insert(place, MirrorList { from, turn, len, ids: coded });
+    }
+
+    pub fn ids(&self) -> usize {
+        self.0.iter().map(|list| list.len).sum()
+    }
+
+    pub fn read_ahead(&self) {
+        self.0.iter().for_each(|list| _ = list.ids.read_ahead());
+    }
+
+    /// Appends all lists to `ids`, in the order of their turns.
+    pub fn append_to(&self, ids: &mut Vec<u64>, buffer: &mut PageBuffer) -> Result<()> {
+        self.read_ahead();
+        for list in &self.0 {
+            Ascending::borrow(&mut list.ids.read(buffer)?)
+                .expect("it was checked when it came")
+                .append_to(ids);
+        }
+        Ok(())
+    }
+}
+
+impl ReceiveMaps {
+    /// `places` has one for each id of the `lists`.
+    pub fn new(lists: &MirrorLists, places: &[u32], pager: &Arc<Pager>) -> Result<ReceiveMaps> {
+        let runs = Vec::from_iter(lists.0.iter().map(|list| (list.from, list.len)));
+        ReceiveMaps::of_runs(&runs, places, pager, Lane::Main)
+    }
+
+    /// Each of the `runs` has a sender, and its number of the `places`.
+    fn of_runs(
+        runs: &[(Rank, usize)],
+        mut places: &[u32],
+        pager: &Arc<Pager>,
+        lane: Lane,
+    ) -> Result<ReceiveMaps> {
+        let (mut groups, mut receive_maps, mut end, mut last_place) = (Vec::new(), Vec::new(), 0, 0);
+        for (nth, &(from, len)) in runs.iter().enumerate() {
+            end += len;
+            let own = &places[end - len..end];
+            let highs = 0..own.last().map_or(0, |last| (last >> 16) + 1);
+            let ends = highs.map(|high| own.partition_point(|place| place >> 16 <= high) as u32).collect();
+            receive_maps.push(ReceiveMap { from, mirrors: end - len..end, ends, history: Mutex::default() });
+            last_place = own.last().map_or(0, |&place| place as usize).max(last_place);
+            if end >= LEAST_GROUP_MIRRORS.max(last_place / PLACES_A_GROUP_MIRROR) || nth + 1 == runs.len() {
+                let own = places.split_off(..std::mem::take(&mut end)).expect("each mirror has a place");
+                let places = pager.keep(page_kind(lane), Vec::from_iter(own.iter().map(|&it| it as u16)))?;
+                groups.push(Group { receive_maps: std::mem::take(&mut receive_maps), places });
+            }
+        }
+        Ok(ReceiveMaps { groups })
+    }
+
+    /// Hands each receive map's sender and places to `visit`.
+    pub fn visit(&self, mut visit: impl FnMut(Rank, &[u32])) -> Result<()> {
+        let (mut buffer, mut places) = (PageBuffer::default(), Vec::new());
+        self.groups.iter().for_each(|group| _ = group.places.read_ahead());
+        for group in &self.groups {
+            let lows: &[u16] = group.places.read_as(&mut buffer)?;
+            for receive_map in &group.receive_maps {
+                places.clear();
+                receive_map.places(lows).for_each(|run| places.extend(run));
+                visit(receive_map.from, &places);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the receive maps of each lane. `lane_of` says whether a place stands for a sink, and what it becomes in its lane.
+    pub fn divide(
+        &self,
+        lane_of: impl Fn(u32) -> (bool, u32),
+        pager: &Arc<Pager>,
+    ) -> Result<[ReceiveMaps; 2]> {
+        let mirrors = self.mirrors().map(|(_, mirrors)| mirrors).sum();
+        let (mut places, mut runs, mut ends) =
+            ([vec![0; mirrors], vec![0; mirrors]], [Vec::new(), Vec::new()], [0; 2]);
+        self.visit(|from, old_places| {
+            let ([main, to_sinks], [mut others, mut sinks]) = (&mut places, ends);
+            for (is_sink, place) in old_places.iter().map(|&place| lane_of(place)) {
+                (main[others], to_sinks[sinks]) = (place, place);
+                (others, sinks) = (others + usize::from(!is_sink), sinks + usize::from(is_sink));
+            }
+            for ((runs, end), new_end) in runs.iter_mut().zip(&mut ends).zip([others, sinks]) {
+                let len = new_end - std::mem::replace(end, new_end);
+                runs.extend((len > 0).then_some((from, len)));
+            }
+        })?;
+        let of = |lane: Lane| {
+            let nth = lane as usize;
+            ReceiveMaps::of_runs(&runs[nth], &places[nth][..ends[nth]], pager, lane)
+        };
+        Ok([of(Lane::Main)?, of(Lane::Sinks)?])
+    }
+
+    /// Returns the pages that folding the `batches` reads.
+    pub fn pages_for<'a>(&'a self, batches: &'a MessageBatches) -> impl Iterator<Item = &'a Page> {
+        let bodies = batches.waiting.iter().filter_map(|delivered| match &delivered.body {
+            Body::InFrame(_) | Body::Lent(_) => None,
+            Body::OnScratch(page) => Some(page),
+        });
+        let groups = if batches.waiting.is_empty() { &[] } else { &self.groups[batches.folded_groups..] };
+        groups.iter().map(|group| &group.places).chain(bodies)
+    }
+
+    /// Whether there are as many `batches` as can come in one superstep: one from each member that has mirrors here.
+    pub fn are_all_in(&self, batches: &MessageBatches) -> bool {
+        batches.waiting.len() == self.groups.iter().map(|group| group.receive_maps.len()).sum::<usize>()
+    }
+
+    /// Returns each member that has mirrors here, with their number.
+    pub fn mirrors(&self) -> impl Iterator<Item = (Rank, usize)> {
+        self.groups
+            .iter()
+            .flat_map(|group| &group.receive_maps)
+            .map(|receive_map| (receive_map.from, receive_map.mirrors.len()))
+    }
+
+    /// Returns whether [`Self::fold_early`] would fold any of the `batches`.
+    pub fn can_fold_early(&self, batches: &MessageBatches) -> bool {
+        self.groups.len() >= LEAST_EARLY_GROUPS
+            && self.groups.get(batches.folded_groups).is_some_and(|it| it.is_filled_by(batches))
+    }
+
+    /// Begins to read the places of the next group that the `batches` need, if the `others` have had more groups folded.
+    pub fn read_ahead_if_behind(&self, batches: &MessageBatches, others: &MessageBatches) {
+        let next =
+            self.groups.get(batches.folded_groups).filter(|_| batches.folded_groups < others.folded_groups);
+        next.filter(|_| self.groups.len() >= LEAST_EARLY_GROUPS).inspect(|group| group.places.read_next());
+    }
+
+    /// Folds the next groups into `combined`, as far as the `batches` fill them. [`Self::fold`] must go on with the same array.
+    pub fn fold_early<P: Program>(
+        &self,
+        batches: &mut MessageBatches,
+        combined: &mut [P::Message],
+        buffers: &mut [PageBuffer; 2],
+    ) -> Result<()> {
+        while self.can_fold_early(batches) {
+            let group = &self.groups[batches.folded_groups];
+            batches.folded_messages += group.fold::<P>(batches, combined, None, buffers)?;
+            batches.folded_groups += 1;
+        }
+        Ok(())
+    }
+
+    /// Folds the rest of the `batches` into `combined`. Unless all were full, adds the places that they reached to `has_message`.
+    pub fn fold<P: Program>(
+        &self,
+        mut batches: MessageBatches,
+        combined: &mut [P::Message],
+        has_message: &mut Set,
+        buffers: &mut [PageBuffer; 2],
+    ) -> Result<Folded> {
+        let (folded, rest) = self.groups.split_at(batches.folded_groups);
+        let all_full = rest.iter().all(|group| group.is_filled_by(&batches));
+        for group in folded.iter().filter(|_| !all_full) {
+            let lows = group.places.read_as(&mut buffers[0])?;
+            let places = group.receive_maps.iter().flat_map(|receive_map| receive_map.places(lows)).flatten();
+            places.for_each(|place| has_message.insert(place as usize));
+        }
+        let mut messages = batches.folded_messages;
+        for group in rest {
+            messages +=
+                group.fold::<P>(&mut batches, combined, (!all_full).then_some(has_message), buffers)?;
+        }
+        batches.waiting.is_empty().then_some(Folded { messages, all_full }).ok_or_else(Error::malformed_frame)
+    }
+}
+
+impl Group {
+    /// Returns whether the `batches` have a message for each of its mirrors.
+    fn is_filled_by(&self, batches: &MessageBatches) -> bool {
+        let entries_from = |from| batches.find(from).map(|index| batches.waiting[index].batch.entries);
+        self.receive_maps
+            .iter()
+            .rev()
+            .all(|receive_map| entries_from(receive_map.from) == Some(receive_map.mirrors.len()))
+    }
+
+    /// Removes its own from the `batches` and folds them. Returns how many messages they stood for.
+    fn fold<P: Program>(
+        &self,
+        batches: &mut MessageBatches,
+        combined: &mut [P::Message],
+        mut has_message: Option<&mut Set>,
+        [places_buffer, body_buffer]: &mut [PageBuffer; 2],
+    ) -> Result<u64> {
+        if self.receive_maps.iter().all(|receive_map| batches.find(receive_map.from).is_none()) {
+            return Ok(0);
+        }
+        let all_places: &[u16] = self.places.read_as(places_buffer)?;
+        let (mut messages, mut decoder) = (0, DECODER.take());
+        for receive_map in &self.receive_maps {
+            let Some(index) = batches.find(receive_map.from) else { continue };
+            let Delivered { batch, body, .. } = batches.waiting.remove(index);
+            let body = match &body {
+                Body::InFrame(frame) => &frame.0[batch.body],
+                Body::Lent(frame) => &frame[batch.body],
+                Body::OnScratch(page) => page.read(body_buffer)?,
+            };
+            let (places, mut history) =
+                (&all_places[receive_map.mirrors.clone()], receive_map.history.lock());
+            open_body::<P::Message>(body, (batch.entries, places.len()), &mut history, &mut decoder)
+                .and_then(|input| {
+                    fold_body::<P>(
+                        input,
+                        batch.entries,
+                        (places, &receive_map.ends),
+                        combined,
+                        has_message.as_deref_mut(),
+                    )
+                })
+                .ok_or_else(Error::malformed_frame)?;
+            messages += batch.messages;
+        }
+        DECODER.set(decoder);
+        Ok(messages)
+    }
+}
+
+impl ReceiveMap {
+    /// Returns its places in runs, given the `lows` of its group.
+    fn places(&self, lows: &[u16]) -> impl Iterator<Item = impl Iterator<Item = u32>> {
+        let (lows, mut start) = (&lows[self.mirrors.clone()], 0);
+        (0..).zip(&self.ends).map(move |(high, &end): (u32, _)| {
+            let lows = &lows[std::mem::replace(&mut start, end as usize)..end as usize];
+            lows.iter().map(move |&low| high << 16 | u32::from(low))
+        })
+    }
+}
+
+/// Folds a plain body with so many `entries`. There must be `has_message` unless it has one for each of the `places`.
+#[inline]
+fn fold_body<P: Program>(
+    mut input: &[u8],
+    entries: usize,
+    (places, ends): (&[u16], &[u32]),
+    combined: &mut [P::Message],
+    mut has_message: Option<&mut Set>,
+) -> Option<()> {
+    if entries == places.len() {
+        let mut start = 0;
+        for (first, &end) in (0..).step_by(1 << 16).zip(ends) {
+            let (places, combined) = (&places[start..end as usize], &mut combined[first..]);
+            let (groups, rest) = places.as_chunks::<8>();
+            for places in groups {
+                prefetch_past(places, STREAM_AHEAD_BYTES);
+                (0..size_of::<[P::Message; 8]>())
+                    .step_by(LINE_BYTES)
+                    .for_each(|line| prefetch_past(input, STREAM_AHEAD_BYTES + line));
+                let mut messages: [P::Message; 8] = Default::default();
+                Datum::decode_all(&mut input, &mut messages)?;
+                let places: [u64; 2] = bytemuck::cast(*places);
+                for (nth, message) in messages.iter_mut().enumerate() {
+                    P::Combiner::combine(
+                        &mut combined[usize::from((places[nth / 4] >> (nth % 4 * 16)) as u16)],
+                        std::mem::take(message),
+                    );
+                }
+            }
+            for &place in rest {
+                P::Combiner::combine(&mut combined[usize::from(place)], Datum::decode(&mut input)?);
+            }
+            if let Some(has_message) = &mut has_message {
+                places.iter().for_each(|&place| has_message.insert(first + usize::from(place)));
+            }
+            start = end as usize;
+        }
+        return Some(());
+    }
+    let (has_message, mut high, mut last) = (has_message?, 0, 0);
+    for mirror in input.split_off(..entries.checked_mul(4)?)?.as_chunks().0 {
+        last = Some(u32::from_le_bytes(*mirror)).filter(|&mirror| mirror >= last)?;
+        while *ends.get(high)? <= last {
+            high += 1;
+        }
+        let place = high << 16 | usize::from(places[last as usize]);
+        P::Combiner::combine(&mut combined[place], Datum::decode(&mut input)?);
+        has_message.insert(place);
+    }
+    Some(())
+}
+
+impl Delivered {
+    /// Returns the batches of a `BY_MIRROR` frame that stays in its sender's memory.
+    pub fn all_lent(from: Rank, frame: Loan) -> Option<Vec<Delivered>> {
+        let (batches, frame) = (frames::batches(&frame)?.into_iter(), Arc::new(frame));
+        Some(batches.map(|batch| Delivered { from, batch, body: Body::Lent(frame.clone()) }).collect())
+    }
+
+    /// Returns the batches of a `BY_MIRROR` frame. If memory has no room for the frame, each gets a page on scratch, since they are read at different times.
+    pub fn all(from: Rank, frame: Vec<u8>, pager: &Arc<Pager>) -> Result<Vec<Delivered>> {
+        let batches = frames::batches(&frame).ok_or_else(Error::malformed_frame)?.into_iter();
+        let Some(reservation) = pager.reserve(PageKind::Messages, frame.capacity() as u64)? else {
+            let spill = |batch: MessageBatch| {
+                let body = Body::OnScratch(pager.write(PageKind::Messages, &frame[batch.body.clone()])?);
+                Ok(Delivered { from, batch, body })
+            };
+            return batches.map(spill).collect();
+        };
+        let frame = Arc::new((frame, reservation));
+        Ok(batches.map(|batch| Delivered { from, batch, body: Body::InFrame(frame.clone()) }).collect())
+    }
+}
+
+impl MessageBatches {
+    pub fn push(&mut self, batch: Delivered) {
+        self.waiting.insert(self.waiting.partition_point(|it| it.from <= batch.from), batch);
+    }
+
+    /// Returns whether none has arrived.
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty() && self.folded_groups == 0
+    }
+
+    fn find(&self, from: Rank) -> Option<usize> {
+        self.waiting.binary_search_by_key(&from, |batch| batch.from).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_programs::{Checksum, PageRank};
+    use lockstep_protocol::PartitionId;
+
+    use super::*;
+
+    #[test]
+    fn full_and_listed_batches_reach_places_beyond_16_bits_from_memory_and_from_scratch() {
+        let places = [3, 65_535, 65_536, 200_000, 200_001];
+        for (listed, allowance_bytes) in [(&[][..], u64::MAX), (&[], 0), (&[1, 3, 4], 0), (&[2], u64::MAX)] {
+            let (pager, mut lists) = (Pager::new(std::env::temp_dir()), MirrorLists::default());
+            pager.allow(allowance_bytes).unwrap();
+            lists.push(Rank(0), 0, places.len(), pager.keep(PageKind::Temporary, vec![0u8]).unwrap());
+            let reached = match listed {
+                [] => places.to_vec(),
+                _ => Vec::from_iter(listed.iter().map(|&mirror: &u32| places[mirror as usize])),
+            };
+            let mut frame = vec![frames::BY_MIRROR];
+            let put_plain = |body: &mut Vec<u8>| {
+                body.push(0);
+                u32::encode_all(listed, body);
+                reached.iter().for_each(|&place| u64::from(place).encode(body));
+                Ok(())
+            };
+            frames::put_batch(&mut frame, (PartitionId(0), frames::Lane::Main), 9, reached.len(), put_plain)
+                .unwrap();
+            let batches = MessageBatches {
+                waiting: Delivered::all(Rank(0), frame, &pager).unwrap(),
+                ..MessageBatches::default()
+            };
+            let (receive_maps, mut combined) =
+                (ReceiveMaps::new(&lists, &places, &pager).unwrap(), vec![0; 200_002]);
+            receive_maps
+                .fold::<Checksum>(batches, &mut combined, &mut Set::none(200_002), &mut Default::default())
+                .unwrap();
+            let filled = (0..).zip(combined).filter(|&(_, total)| total != 0);
+            assert!(filled.eq(reached.iter().map(|&place| (place, u64::from(place)))), "{listed:?}");
+        }
+    }
+
+    #[test]
+    fn batches_that_are_folded_as_they_come_give_the_same_bits_and_reach_the_same_vertices() {
+        let (pager, mut lists) = (Pager::new(std::env::temp_dir()), MirrorLists::default());
+        let (routes, unread) =
+            (Routes::new([0; 4].into(), 1), pager.keep(PageKind::Temporary, vec![0u8]).unwrap());
+        (0..4)
+            .map(Rank)
+            .for_each(|from| lists.push(from, turn_of(&routes, from, Rank(2)), 2, unread.clone()));
+        let receive_maps = ReceiveMaps::new(&lists, &[0, 1, 0, 2, 0, 3, 0, 4], &pager).unwrap();
+        assert!(receive_maps.mirrors().map(|(from, _)| from.0).eq([1, 0, 3, 2]));
+        // The small values count only if they are added after both large ones.
+        let values = [1e20, -1e20, 2.0, 1.0];
+        for (order, early_groups, total, reached) in [
+            (&[1, 0, 3, 2][..], 4, 3.0, &[][..]),
+            (&[2, 3, 0, 1], 4, 3.0, &[]),
+            (&[2, 1, 0], 2, 2.0, &[0, 1, 2, 4]),
+            (&[3], 0, 1.0, &[0, 3]),
+        ] {
+            let (mut batches, mut combined, mut has_message) =
+                (MessageBatches::default(), [0.0; 5], Set::none(5));
+            let buffers = &mut Default::default();
+            for &from in order {
+                let mut frame = vec![frames::BY_MIRROR];
+                let put_plain = |body: &mut Vec<u8>| {
+                    body.push(0);
+                    f64::encode_all(&[values[from as usize]; 2], body);
+                    Ok(())
+                };
+                frames::put_batch(&mut frame, (PartitionId(0), Lane::Main), 5, 2, put_plain).unwrap();
+                batches.push(Delivered::all(Rank(from), frame, &pager).unwrap().remove(0));
+                receive_maps.fold_early::<PageRank>(&mut batches, &mut combined, buffers).unwrap();
+            }
+            assert_eq!(batches.waiting.len(), order.len() - early_groups);
+            let folded =
+                receive_maps.fold::<PageRank>(batches, &mut combined, &mut has_message, buffers).unwrap();
+            assert_eq!(
+                (combined[0], folded.messages, folded.all_full),
+                (total, 5 * order.len() as u64, order.len() == 4)
+            );
+            assert!(has_message.ascending().eq(reached.iter().copied()), "{order:?}");
+        }
+    }
+}

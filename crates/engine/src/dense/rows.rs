@@ -1,0 +1,185 @@
+//! Runs of a block's rows, and the mirrors that their totals are folded into.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytemuck::{Pod, Zeroable};
+use lockstep_graph::{BlockView, Partitioning, Rows, words};
+use lockstep_program::{Combiner, Program};
+use lockstep_protocol::PartitionId;
+
+use super::totals::{Pass, Source};
+use crate::cache::prefetch_all;
+use crate::{Page, PageBuffer, PageKind, Pager, Result};
+
+/// Rows are totalled so many at a time, and then folded into their mirrors. Two short loops overlap more of their
+/// loads than one long one does.
+const CHUNK_ROWS: usize = 256;
+
+/// Returns a block's rows in ascending runs, each of one class and with the partition of its targets.
+pub fn by_partition(
+    block: BlockView,
+    partitioning: &Partitioning,
+) -> impl Iterator<Item = (PartitionId, Rows)> {
+    block.classes().flat_map(move |mut rest| {
+        std::iter::from_fn(move || {
+            let partition = partitioning.partition_of(block.targets.get(rest.range().next()?));
+            let rows = partitioning.end_of(partition).map_or(rest, |end| block.split(rest, end).0);
+            Some((partition, rest.take_first(rows.range().len())))
+        })
+    })
+}
+
+/// Some rows of one class.
+pub struct Piece {
+    /// This is the number of their block or tile.
+    pub source: u32,
+    pub rows: Range<usize>,
+}
+
+/// A piece whose rows' mirrors all lie among the 65,536 from a multiple of that.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct Span {
+    source: u32,
+    first_row: u32,
+    later_rows: u16,
+    high_mirror_bits: u16,
+}
+
+impl Span {
+    #[inline]
+    pub fn source(&self) -> usize {
+        self.source as usize
+    }
+
+    #[inline]
+    pub fn rows(&self) -> Range<usize> {
+        self.first_row as usize..self.first_row as usize + usize::from(self.later_rows) + 1
+    }
+
+    #[inline]
+    pub fn first_mirror(&self) -> usize {
+        usize::from(self.high_mirror_bits) << 16
+    }
+}
+
+/// Some rows, each with the mirror that it is folded into. It is read in place from a page.
+#[derive(Clone, Copy)]
+pub struct RowMap<'a> {
+    spans: &'a [Span],
+    /// The mirror of each row, counted from its span's first, span after span.
+    mirrors: &'a [u16],
+}
+
+impl<'a> RowMap<'a> {
+    /// `mirrors` has one for each row, piece after piece. They ascend within a piece, as targets do.
+    pub fn write(pieces: Vec<Piece>, mirrors: &[u32], pager: &Arc<Pager>, kind: PageKind) -> Result<Page> {
+        let (mut later_mirrors, mut spans) = (mirrors, Vec::new());
+        for Piece { source, rows } in pieces {
+            let mut mirrors = later_mirrors.split_off(..rows.len()).expect("a mirror for each row");
+            while let Some(high) = mirrors.first().map(|mirror| mirror >> 16) {
+                let (first_row, count) = (
+                    (rows.end - mirrors.len()) as u32,
+                    mirrors.partition_point(|mirror| mirror >> 16 == high),
+                );
+                let later_rows =
+                    u16::try_from(count - 1).expect("the rows of a piece have different mirrors");
+                spans.push(Span { source, first_row, later_rows, high_mirror_bits: high as u16 });
+                mirrors = &mirrors[count..];
+            }
+        }
+        let mut out = Vec::with_capacity((size_of_val(&*spans) + 2 * mirrors.len()) / size_of::<u64>() + 4);
+        words::put(&mut out, &spans);
+        words::put(&mut out, &Vec::from_iter(mirrors.iter().map(|&mirror| mirror as u16)));
+        pager.keep(kind, out)
+    }
+
+    pub fn read(page: &Page, buffer: &'a mut PageBuffer) -> Result<RowMap<'a>> {
+        let input = &mut page.read_as(buffer)?;
+        Ok(RowMap { spans: words::take(input), mirrors: words::take(input) })
+    }
+
+    /// Returns each span with its rows' mirrors, which are counted from its first.
+    #[inline]
+    pub fn iter(self) -> impl Iterator<Item = (&'a Span, &'a [u16])> {
+        let mut mirrors = self.mirrors;
+        self.spans
+            .iter()
+            .map(move |span| (span, mirrors.split_off(..span.rows().len()).expect("a mirror for each row")))
+    }
+
+    /// Divides the map into those of each block or tile.
+    #[inline]
+    pub fn by_source(self) -> impl Iterator<Item = (usize, RowMap<'a>)> {
+        let mut mirrors = self.mirrors;
+        self.spans.chunk_by(|a, b| a.source == b.source).map(move |spans| {
+            let rows = spans.iter().map(|span| span.rows().len()).sum();
+            (
+                spans[0].source(),
+                RowMap { spans, mirrors: mirrors.split_off(..rows).expect("a mirror for each row") },
+            )
+        })
+    }
+
+    /// Returns the mirrors of some ascending `rows`, if the map has all rows of one block, in order.
+    pub fn mirrors_of(self, rows: &[u32]) -> impl Iterator<Item = u32> {
+        let mut spans = self.spans;
+        rows.iter().map(move |&row| {
+            let is_before = |span: &Span| span.rows().end <= row as usize;
+            if is_before(&spans[0]) {
+                spans = &spans[spans.partition_point(is_before)..];
+            }
+            spans[0].first_mirror() as u32 + u32::from(self.mirrors[row as usize])
+        })
+    }
+
+    /// Folds the rows, which must all be of the `source`, into their mirrors' `totals`. `scratch` is working memory.
+    pub fn fold<P: Program, K: Pass<P>>(
+        self,
+        program: &P,
+        source: &Source<P::Message>,
+        totals: &mut [K::Total],
+        scratch: &mut Vec<K::Total>,
+    ) {
+        scratch.resize_with(CHUNK_ROWS, Default::default);
+        source.load_for(self.spans.iter().map(|span| source.rows(span.rows())));
+        for (span, mirrors) in self.iter() {
+            let totals = &mut totals[span.first_mirror()..];
+            for (rows, mirrors) in source.rows(span.rows()).chunks(CHUNK_ROWS).zip(mirrors.chunks(CHUNK_ROWS))
+            {
+                prefetch_all(mirrors, 0);
+                K::totals(program, source, rows, &mut scratch[..mirrors.len()]);
+                let rows = &mut scratch[..];
+                scatter::<_, K::Combiner>(move |row| move_out(&mut rows[row]), mirrors, totals);
+            }
+        }
+    }
+}
+
+/// Takes what owns memory, and copies anything else, which saves a store.
+#[inline(always)]
+fn move_out<T: Clone + Default>(item: &mut T) -> T {
+    if std::mem::needs_drop::<T>() { std::mem::take(item) } else { item.clone() }
+}
+
+/// Folds the total of each `row`, which is asked for by its index, into that of its mirror.
+///
+/// Eight mirrors are loaded before the first total is stored, because a processor may hold a load back behind earlier stores.
+#[inline(never)]
+pub fn scatter<T, C: Combiner<T>>(mut row: impl FnMut(usize) -> T, mirrors: &[u16], totals: &mut [T]) {
+    let (groups, rest) = mirrors.as_chunks::<8>();
+    for (group, mirrors) in groups.iter().enumerate() {
+        let mirrors: [u64; 2] = bytemuck::cast(*mirrors);
+        // The check of the highest row's index then covers the others.
+        for nth in (0..8).rev() {
+            C::combine(
+                &mut totals[usize::from((mirrors[nth / 4] >> (nth % 4 * 16)) as u16)],
+                row(group * 8 + nth),
+            );
+        }
+    }
+    for (nth, &mirror) in rest.iter().enumerate() {
+        C::combine(&mut totals[usize::from(mirror)], row(groups.len() * 8 + nth));
+    }
+}

@@ -1,0 +1,216 @@
+//! The units of a dense superstep's work.
+//!
+//! A *stripe* is all of this member's rows whose targets lie in some neighbouring partitions. One thread
+//! folds its rows into its mirrors, which are few enough to stay in cache, and sends them, a frame to each
+//! relay (in a direct exchange, each owner). A mirror receives its rows in the order of their blocks, so where stripes are cut has no effect
+//! on the result.
+
+use std::ops::Range;
+
+use lockstep_graph::BlockView;
+use lockstep_net::{Round, SharedMemory};
+use lockstep_program::{Datum, Program};
+use lockstep_protocol::{PartitionId, Rank};
+
+use super::outgoing::OutgoingValues;
+use super::totals::{Pass, Source};
+use crate::coding::{Encoder, Filled, PLAIN, SenderState};
+use crate::frames::{BY_MIRROR, LENT, Lane, begin_batch, put_batch};
+use crate::partition::BlockPage;
+use crate::{Caller, Error, Page, PageBuffer, ReadAhead, Result};
+
+/// With 8-byte messages this many mirrors take 512 KiB, which is a small second-level cache. A stripe has more only if
+/// one partition does. Fewer would mean smaller frames, and shorter runs of bins.
+pub const STRIPE_MIRRORS: u64 = 1 << 16;
+
+pub(crate) struct Stripe {
+    /// This holds a [`RowMap`](super::rows::RowMap).
+    pub rows: Page,
+    /// These have the rows of the blocks that are dense in this stripe.
+    pub tiles: Vec<Tile>,
+    pub mirrors: usize,
+    /// The mirrors of each partition, with those for one relay together.
+    pub send_maps: Vec<SendMap>,
+}
+
+pub(crate) struct SendMap {
+    pub relay: Rank,
+    pub partition: PartitionId,
+    lane: Lane,
+    pub mirrors: Range<usize>,
+    pub edges: u64,
+    coding: SenderState,
+}
+
+/// Some rows of one block, without their targets.
+#[derive(Clone)]
+pub(crate) struct Tile {
+    pub shard: u32,
+    pub block: u32,
+    pub edges: BlockPage,
+}
+
+impl Tile {
+    pub fn read<'a>(&self, ahead: &ReadAhead, buffer: &'a mut PageBuffer) -> Result<BlockView<'a>> {
+        ahead.reach(self.edges.page());
+        self.edges.read(buffer)
+    }
+}
+
+/// What all stripes of one superstep work from.
+pub(crate) struct Sending<'a, P: Program> {
+    pub program: &'a P,
+    pub broadcasts: &'a [OutgoingValues<P::Message>],
+    pub round: &'a Round<'a, Error>,
+    pub shared_memory: &'a SharedMemory,
+    pub encoder: Encoder<'a>,
+}
+
+impl<'a, P: Program> Sending<'a, P> {
+    /// `edges` are those of the `tile`.
+    pub fn source<'b>(&'b self, tile: &Tile, edges: BlockView<'b>) -> Source<'b, P::Message> {
+        Source::new(edges, tile.block as usize, &self.broadcasts[tile.shard as usize])
+    }
+
+    /// A frame that is coded is small, and takes the link.
+    fn send(&self, to: Rank, messages: u64, frame: Vec<u8>) -> Result<()> {
+        if self.encoder.codes_for(to) || !self.lend(to, messages, &[&frame])? {
+            Caller::waiting(|| self.round.send(to, messages, frame))?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the frame that has these `pieces` could be sent through shared memory.
+    fn lend(&self, to: Rank, messages: u64, pieces: &[&[u8]]) -> Result<bool> {
+        let Some(ticket) = self.shared_memory.lend(to, pieces) else { return Ok(false) };
+        let (frame, bytes) = ([&[LENT], &ticket[..]].concat(), pieces.iter().map(|piece| piece.len()).sum());
+        Caller::waiting(|| self.round.send_reference(to, messages, frame, bytes)).map(|()| true)
+    }
+
+    /// Sends the `totals` of some `send_maps` without coding them, and copies them only once.
+    fn send_plain(
+        &self,
+        to: Rank,
+        messages: u64,
+        send_maps: &[SendMap],
+        totals: &[P::Message],
+    ) -> Result<()> {
+        let (mut heads, mut bodies) = (Vec::new(), Vec::new());
+        for &SendMap { partition, lane, ref mirrors, edges, .. } in send_maps {
+            let (start, body) = (heads.len(), Datum::encoded(&totals[mirrors.clone()]));
+            let put_kind = |head: &mut Vec<u8>| {
+                head.push(PLAIN);
+                Ok(())
+            };
+            begin_batch(&mut heads, (partition, lane), edges, mirrors.len(), put_kind, body.len())?;
+            bodies.push((start..heads.len(), body));
+        }
+        let mut pieces = vec![&[BY_MIRROR][..]];
+        pieces.extend(bodies.iter().flat_map(|(head, body)| [&heads[head.clone()], body]));
+        if !self.lend(to, messages, &pieces)? {
+            Caller::waiting(|| self.round.send(to, messages, pieces.concat()))?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether a pass of this kind goes over the tile.
+    pub fn includes<K: Pass<P>>(&self, tile: &Tile) -> bool {
+        K::includes(&self.broadcasts[tile.shard as usize])
+    }
+}
+
+/// Returns the `send_maps` in runs that each have one relay.
+pub(crate) fn by_relay(send_maps: &[SendMap]) -> impl Iterator<Item = (Rank, &[SendMap])> {
+    send_maps.chunk_by(|a, b| a.relay == b.relay).map(|send_maps| (send_maps[0].relay, send_maps))
+}
+
+/// Returns a bound on the size of a frame that has a plain message for every mirror of the `send_maps`.
+pub(crate) fn frame_bytes(send_maps: &[SendMap], message_bytes: usize) -> usize {
+    1 + send_maps.iter().map(|send_map| 32 + send_map.mirrors.len() * message_bytes).sum::<usize>()
+}
+
+impl SendMap {
+    pub fn new(
+        relay: Rank,
+        (partition, lane): (PartitionId, Lane),
+        mirrors: Range<usize>,
+        edges: u64,
+    ) -> SendMap {
+        SendMap { relay, partition, lane, mirrors, edges, coding: SenderState::default() }
+    }
+
+    /// Appends a batch with the `entries` of the `listed` mirrors, or of all if none are listed.
+    fn put<M: Datum>(
+        &self,
+        encoder: &Encoder,
+        messages: u64,
+        listed: &[u32],
+        entries: &[M],
+        frame: &mut Vec<u8>,
+    ) -> Result<()> {
+        let filled = Filled { mirrors: self.mirrors.len(), listed };
+        put_batch(frame, (self.partition, self.lane), messages, entries.len(), |body| {
+            encoder.put_body(self.relay, &self.coding, filled, entries, body)
+        })
+    }
+}
+
+impl Stripe {
+    /// Sends the mirrors' `totals`, in a superstep in which every sender sent.
+    pub fn send_all<P: Program>(&self, sending: &Sending<P>, totals: &[P::Message]) -> Result<()> {
+        for (relay, send_maps) in by_relay(&self.send_maps) {
+            let messages = send_maps.iter().map(|send_map| send_map.edges).sum();
+            if !sending.encoder.codes_for(relay) {
+                sending.send_plain(relay, messages, send_maps, totals)?;
+                continue;
+            }
+            // Growing a frame step by step is slow in a heap that has many holes.
+            let mut frame = Vec::with_capacity(frame_bytes(send_maps, size_of::<P::Message>()));
+            frame.push(BY_MIRROR);
+            for send_map in send_maps {
+                send_map.put(
+                    &sending.encoder,
+                    send_map.edges,
+                    &[],
+                    &totals[send_map.mirrors.clone()],
+                    &mut frame,
+                )?;
+            }
+            sending.send(relay, messages, frame)?;
+        }
+        Ok(())
+    }
+
+    /// Sends those of the mirrors' `totals` that count any message.
+    pub fn send_masked<P: Program>(
+        &self,
+        sending: &Sending<P>,
+        totals: &mut [(P::Message, u64)],
+    ) -> Result<()> {
+        let (mut mirrors, mut entries) = (Vec::new(), Vec::new());
+        for (relay, send_maps) in by_relay(&self.send_maps) {
+            let (mut frame, mut frame_messages) = (vec![BY_MIRROR], 0);
+            for send_map in send_maps {
+                let mut messages = 0;
+                for (mirror, (total, count)) in
+                    (0..).zip(&mut totals[send_map.mirrors.clone()]).filter(|(_, total)| total.1 > 0)
+                {
+                    mirrors.push(mirror);
+                    entries.push(std::mem::take(total));
+                    messages += *count;
+                }
+                if messages > 0 {
+                    let mirrors = if entries.len() < send_map.mirrors.len() { &mirrors[..] } else { &[] };
+                    send_map.put(&sending.encoder, messages, mirrors, &entries, &mut frame)?;
+                }
+                frame_messages += messages;
+                mirrors.clear();
+                entries.clear();
+            }
+            if frame_messages > 0 {
+                sending.send(relay, frame_messages, frame)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,111 @@
+//! Records of `K` numbers each, packed by column while they travel or wait.
+
+use lockstep_engine::{Error, Result};
+use lockstep_graph::Packed;
+use lockstep_graph::bytes::{put_count, take_count};
+
+/// Pages double up to this size. Small ones of one size are never copied, and leave no holes when they are freed.
+const PAGE_BYTES: usize = 64 << 10;
+
+/// A series of batches, each a label and some records.
+#[derive(Default)]
+pub struct RecordBatches<const K: usize> {
+    /// Each holds whole batches.
+    pages: Vec<Vec<u8>>,
+    records: u64,
+}
+
+/// Appends one batch to `out`. `column` is working memory.
+pub fn pack<const K: usize>(label: u64, records: &[[u64; K]], column: &mut Vec<u64>, out: &mut Vec<u8>) {
+    put_count(out, label);
+    for field in 0..K {
+        column.clear();
+        column.extend(records.iter().map(|record| record[field]));
+        Packed::put_ids(column, out);
+    }
+}
+
+/// As [`pack`], for `columns` of equal length.
+pub fn pack_columns<const K: usize>(label: u64, columns: [&[u64]; K], out: &mut Vec<u8>) {
+    put_count(out, label);
+    columns.iter().for_each(|column| Packed::put_ids(column, out));
+}
+
+impl<const K: usize> RecordBatches<K> {
+    pub fn records(&self) -> u64 {
+        self.records
+    }
+
+    pub fn add(&mut self, records: &[[u64; K]]) {
+        let mut batch = Vec::new();
+        pack(0, records, &mut Vec::new(), &mut batch);
+        self.add_packed(&batch, records.len() as u64);
+    }
+
+    pub fn add_columns(&mut self, label: u64, columns: [&[u64]; K]) {
+        // Each column has a short head, and its last id is written as a whole word.
+        pack_columns(label, columns, self.page_for(K * (8 * columns[0].len() + 40)));
+        self.records += columns[0].len() as u64;
+    }
+
+    pub fn add_packed(&mut self, batch: &[u8], records: u64) {
+        self.page_for(batch.len()).extend_from_slice(batch);
+        self.records += records;
+    }
+
+    fn page_for(&mut self, bytes: usize) -> &mut Vec<u8> {
+        if self.pages.last().is_none_or(|page| page.capacity() - page.len() < bytes) {
+            let last_bytes = self.pages.last().map_or(0, Vec::capacity);
+            self.pages.push(Vec::with_capacity((2 * last_bytes).min(PAGE_BYTES).max(bytes)));
+        }
+        self.pages.last_mut().expect("just made sure")
+    }
+
+    /// Hands `take` each record with its batch's label, in the order in which they were added.
+    #[inline]
+    pub fn for_each<E: From<Error>>(
+        &self,
+        mut take: impl FnMut(u64, [u64; K]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.for_each_batch(|label, columns| {
+            (0..columns[0].len())
+                .try_for_each(|nth| take(label, std::array::from_fn(|field| columns[field][nth])))
+        })
+    }
+
+    /// As [`Self::for_each`], but hands over a batch's records together, by column.
+    #[inline]
+    pub fn for_each_batch<E: From<Error>>(
+        &self,
+        mut take: impl FnMut(u64, &[Vec<u64>; K]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut columns = [const { Vec::new() }; K];
+        for mut input in self.pages.iter().map(Vec::as_slice) {
+            while !input.is_empty() {
+                let label = unpack(&mut input, &mut columns).ok_or_else(Error::malformed_frame)?;
+                take(label, &columns)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn sorted(&self) -> Result<Vec<[u64; K]>> {
+        let mut records = Vec::with_capacity(self.records as usize);
+        self.for_each(|_, record| {
+            records.push(record);
+            Ok::<_, Error>(())
+        })?;
+        records.sort_unstable();
+        Ok(records)
+    }
+}
+
+/// Returns the label.
+fn unpack<const K: usize>(input: &mut &[u8], columns: &mut [Vec<u64>; K]) -> Option<u64> {
+    let label = take_count(input)?;
+    for column in &mut *columns {
+        column.clear();
+        Packed::take_ids(input, column)?;
+    }
+    columns.iter().all(|column| column.len() == columns[0].len()).then_some(label)
+}
