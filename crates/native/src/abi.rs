@@ -13,7 +13,7 @@
 use std::ffi::{CStr, c_char};
 
 /// Goes up with any change that a library compiled before it would misread.
-pub const VERSION: u64 = 5;
+pub const VERSION: u64 = 6;
 
 pub type Word = u64;
 

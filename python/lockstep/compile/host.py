@@ -33,7 +33,7 @@ from .emitter import (
     describe,
 )
 
-VERSION = 5
+VERSION = 6
 Call = IntEnum(
     "Call",
     "SUPERSTEP VERTEX_COUNT OUT_DEGREE PARAMETERS AGGREGATED AGGREGATE VALUE MESSAGE OUTGOING "
