@@ -22,8 +22,8 @@ def test_the_spanning_forest_weighs_what_networkxs_does(cluster: Connection) -> 
     forest = nx.minimum_spanning_tree(graph)
     trees = [(tree, forest.subgraph(tree).size("weight")) for tree in nx.connected_components(forest)]
     expected = {vertex: weight for tree, weight in trees for vertex in tree}
-    result = cluster.run(example("spanning_forest"), graph)
-    assert result.to_dict() == example("spanning_forest").run_uncompiled(graph) == expected
+    with cluster.run(example("spanning_forest"), graph) as result:
+        assert result.to_dict() == example("spanning_forest").run_uncompiled(graph) == expected
 
 
 class Seen(NamedTuple):
@@ -112,8 +112,8 @@ def test_a_program_with_a_priority_cannot_change_the_graph(tmp_path: Path) -> No
 def test_louvain_is_as_good_as_networkxs(
     cluster: Connection, graph: Any, weight: Any, resolution: float
 ) -> None:
-    result = cluster.louvain(graph, weighted=bool(weight), resolution=resolution)
-    groups = nx.utils.groups(result.to_dict())
+    with cluster.louvain(graph, weighted=bool(weight), resolution=resolution) as result:
+        groups = nx.utils.groups(result.to_dict())
     assert all(label == min(it) and nx.is_connected(graph.subgraph(it)) for label, it in groups.items())
     found = nx.community.modularity(graph, groups.values(), weight, resolution)
     assert result.aggregators["modularity"] == pytest.approx(found)
