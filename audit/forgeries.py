@@ -5,6 +5,7 @@ A lie raises LookupError if the record has nothing for it to change.
 
 import copy
 import math
+from collections.abc import Callable
 
 from records import ENDED, SUCCESS
 
@@ -320,6 +321,22 @@ def staged(job, kind):
     return [event for event in job.events if event["kind"] == kind]
 
 
+def around_an_upgrade(*statuses: tuple[float, str, int], queued_at: float = 0) -> Callable:
+    """The upgrade is from 10 s to 12 s. Each status has its time, its state and the supersteps redone."""
+
+    def lie(record):
+        own = {"kind": "status", "job": "own", "attempt": 1, "moves": 0}
+        record.events[:] = [
+            {"kind": "settings", "at": 0, "max_queued_jobs": 0},
+            {"kind": "submit", "job": "own", "asked": 0, "at": 0},
+            {"kind": "cluster", "at": queued_at, "jobs": {"own": "queued"}},
+            *({**own, "at": at, "state": state, "supersteps_redone": count} for at, state, count in statuses),
+        ]
+        add_fault(record, "upgrade", 10, 12, back_to=0)
+
+    return lie
+
+
 def overlook_a_freeze(job):
     stage("freeze")(job)
     staged(job, "status")[-1]["attempt"] = 1
@@ -539,7 +556,12 @@ LIES = {
     ],
     "emptied disks show no checkpoint": [show_a_checkpoint_on_empty_disks],
     "SIGTERM costs no rollback": [stage("SIGTERM", rollback={"to_superstep": 50})],
-    "only a rollback redoes supersteps": [after_a_move(supersteps_redone=1)],
+    "only a rollback redoes supersteps": [
+        after_a_move(supersteps_redone=1),
+        around_an_upgrade((5, "done", 0), (15, "done", 1)),
+        around_an_upgrade((5, "queued", 0), (15, "running", 1)),
+        around_an_upgrade((5, "running", 1)),
+    ],
     "the superstep falls only with a rollback": [after_a_move(superstep=-1), repeat_a_superstep],
     "a job has no more than its --workers": [take_in_too_many],
     "a repeatable job is not moved by speed": [
@@ -648,7 +670,12 @@ LIES = {
     ],
     "a stranger is shut out": [add_to("stranger", asked=-30, address="a:1", tries="idle", was_closed=False)],
     "no secret is in a log": [lambda cluster: having(cluster, "logs").update(with_secrets=["c0.log"])],
-    "the queue is bounded": [overfill_the_queue],
+    "the queue is bounded": [
+        overfill_the_queue,
+        around_an_upgrade((5, "done", 0), queued_at=15),
+        around_an_upgrade((5, "queued", 0), queued_at=15),
+        around_an_upgrade((5, "running", 0), queued_at=2),
+    ],
     "transfers are bounded": [
         raise_the_peak,
         blame_a_zombie(excess=2),

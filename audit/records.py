@@ -14,6 +14,8 @@ SHARED_KINDS = ["fault", "settings", "executors"]
 # A fault that has been undone can still be the reason for a verdict: three failure timeouts, and a margin.
 VERDICT_TIMEOUTS = 4
 DEFAULT_FAILURE_TIMEOUT_SECONDS = 5
+# A job that was queued this shortly before its coordinators stopped may have started unseen.
+UNSEEN_START_SECONDS = 1
 
 
 class Events:
@@ -54,6 +56,7 @@ class Job(Events):
         self.name, workers = name, []
         for status in self.of("status"):
             workers = status.setdefault("workers", workers)
+        self.statuses_ever_shown = self.of("status")
         restores = [it for it in self.of("fault") if "back_to" in it]
         super().__init__(it for it in self.events if not any(takes_back(fault, it) for fault in restores))
 
@@ -79,6 +82,17 @@ class Job(Events):
         """Returns the upgrades of the cluster that came after its first submission."""
         submitted = min((it.get("asked", 0) for it in self.of("submit")), default=math.inf)
         return [it for it in self.of("fault") if it["what"] == "upgrade" and it["until"] > submitted]
+
+    def requeued_at(self) -> float:
+        """Returns when an upgrade found it started and unfinished, or infinity if none did."""
+        ends = [it["at"] for it in self.statuses_ever_shown if it["state"] in ENDED]
+        ended = min([*ends, self.last("wait").get("report", {}).get("ended_unix_seconds") or math.inf])
+        for upgrade in self.upgrades():
+            shown = [it for it in self.statuses_ever_shown if it["at"] <= upgrade["until"]]
+            was_watched = any(it["at"] < upgrade["at"] - UNSEEN_START_SECONDS for it in shown)
+            if ended > upgrade["at"] and not (was_watched and all(it["state"] == "queued" for it in shown)):
+                return upgrade["at"]
+        return math.inf
 
     def was_damaged(self, by):
         """If so, a checkpoint may give way to the one before."""

@@ -90,10 +90,11 @@ def logs_keep_secrets(cluster):
 
 def queue_is_bounded(cluster):
     """A migration puts the jobs that had started back into the queue, whatever its bound."""
-    migrated = {name for name, job in cluster.jobs.items() if job.upgrades()}
+    requeued_at = {name: job.requeued_at() for name, job in cluster.jobs.items()}
     bound = cluster.last("settings").get("max_queued_jobs", math.inf)
     for view in cluster.of("cluster"):
-        if sum(state == "queued" for name, state in view["jobs"].items() if name not in migrated) > bound:
+        queued = [name for name, state in view["jobs"].items() if state == "queued"]
+        if sum(view["at"] < requeued_at.get(name, math.inf) for name in queued) > bound:
             yield str(view)
 
 

@@ -3,6 +3,7 @@
 import itertools
 import math
 import re
+from collections.abc import Iterator
 
 from records import ENDED, brief
 
@@ -245,11 +246,17 @@ def drain_costs_no_rollback(job):
 
 
 def only_rollbacks_redo_supersteps(job):
+    """A migration begins a started job's attempts anew, and counts all that it had computed as redone."""
+    for upgrade in job.upgrades()[:1]:
+        yield from redone_without_rollback([it for it in job.statuses_ever_shown if it["at"] < upgrade["at"]])
+    yield from redone_without_rollback(job.of("status"), was_requeued=job.requeued_at() < math.inf)
+
+
+def redone_without_rollback(statuses: list[dict], was_requeued: bool = False) -> Iterator[str]:
     """A rollback is counted before its attempt runs, so the count stands still from then until the next."""
-    statuses = [it for it in job.of("status") if "moves" in it]
-    # A migration begins a job's attempts anew, and counts all that the earlier release has computed.
-    first_running, first_attempt = {}, None if job.upgrades() else 1
-    for status in statuses:
+    first_running: dict[int, dict] = {}
+    first_attempt = None if was_requeued else 1
+    for status in (it for it in statuses if "moves" in it):
         start = first_running.get(
             status["attempt"], {"supersteps_redone": 0 if status["attempt"] == first_attempt else math.inf}
         )
