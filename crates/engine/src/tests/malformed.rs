@@ -13,13 +13,21 @@ use lockstep_protocol::{FailureReason, PartitionId, Rank};
 use super::cluster::paged;
 use super::cluster::partition;
 use super::snapshot::Snapshot;
-use super::{graph, program};
+use super::{Edge, graph, program};
 use crate::barrier::StepReport;
 use crate::{Error, InitialValues, Pager, Plan, PlanRoom, Result, Settings, Spill, erase, frames};
 
-/// Member 0 has all of the graph.
+fn small_graph() -> Vec<Edge> {
+    graph()[2990..3020].to_vec()
+}
+
 fn plan(mesh: &Mesh) -> Result<Arc<Plan>> {
-    let (partitioning, mut partitions) = partition::<PageRank>(&graph()[2990..3020], |_| None);
+    plan_of(&small_graph(), mesh)
+}
+
+/// Member 0 has all of the graph.
+fn plan_of(edges: &[Edge], mesh: &Mesh) -> Result<Arc<Plan>> {
+    let (partitioning, mut partitions) = partition::<PageRank>(edges, |_| None);
     let owners = vec![Rank(0); partitions.len()];
     partitions.retain(|_| mesh.rank() == Rank(0));
     let room =
@@ -35,7 +43,7 @@ fn plan(mesh: &Mesh) -> Result<Arc<Plan>> {
     .map(Arc::new)
 }
 
-fn start(mesh: &Mesh) -> Result<Box<dyn crate::Computation>> {
+fn start(edges: &[Edge], mesh: &Mesh) -> Result<Box<dyn crate::Computation>> {
     let (spill, initial) = (Arc::new(Spill::new(std::env::temp_dir())), InitialValues::default());
     let settings = Settings {
         loader: None,
@@ -47,16 +55,20 @@ fn start(mesh: &Mesh) -> Result<Box<dyn crate::Computation>> {
         initial,
         links: Default::default(),
     };
-    erase(program::<PageRank>(&[])).start(plan(mesh)?, settings)
+    erase(program::<PageRank>(&[])).start(plan_of(edges, mesh)?, settings)
 }
 
 /// How the first superstep ends for a member whose one peer acts so.
 fn error_beside(peer: impl Fn(&Mesh) -> Result<()> + Sync) -> Option<Error> {
+    error_on(&small_graph(), peer)
+}
+
+fn error_on(edges: &[Edge], peer: impl Fn(&Mesh) -> Result<()> + Sync) -> Option<Error> {
     let meshes = Mesh::on_loopback(2, Direct, Duration::from_secs(60)).unwrap();
     let pool = || rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
     thread::scope(|scope| {
         scope.spawn(|| pool().install(|| peer(&meshes[1])));
-        pool().install(|| start(&meshes[0]).and_then(|mut it| it.step(&meshes[0], &|| false)).err())
+        pool().install(|| start(edges, &meshes[0]).and_then(|mut it| it.step(&meshes[0], &|| false)).err())
     })
 }
 
@@ -96,30 +108,35 @@ fn mirrors_must_come_to_their_owner_or_its_relay() {
 
 #[test]
 fn a_report_must_name_only_hubs_that_there_are() {
-    for partition in [0, 1_000_000] {
-        let peer = |mesh: &Mesh| {
-            plan(mesh)?;
+    let edges = &graph();
+    let (partitioning, _) = partition::<PageRank>(edges, |_| None);
+    let mut partitions = (0..partitioning.partitions() as u32).map(PartitionId);
+    // A batch lists its hubs by number only if some of the partition's hubs are silent.
+    let shared =
+        partitions.find(|&it| partitioning.hubs_in(it).len() >= 2).expect("a partition has two hubs");
+    let error_for = |partition, hub: u32| {
+        error_on(edges, |mesh| {
+            plan_of(edges, mesh)?;
             let mut report = StepReport { aggregate: vec![0; 64], ..StepReport::default() };
-            frames::put_batch(
-                &mut report.from_hubs,
-                (PartitionId(partition), frames::Lane::Main),
-                0,
-                1,
-                |body| {
-                    (crate::coding::PLAIN, 1_000_000u32, 0.5f64).encode(body);
-                    Ok(())
-                },
-            )?;
-            mesh.round(&|_, _, _| Result::Ok(())).turn(report).map(drop)
-        };
-        assert_eq!(error_beside(peer), Some(Error::malformed_frame()));
+            frames::put_batch(&mut report.from_hubs, (partition, frames::Lane::Main), 0, 1, |body| {
+                (crate::coding::PLAIN, hub, 0.5f64).encode(body);
+                Ok(())
+            })?;
+            let (crossing, row) = mesh.round(&|_, _, _| Result::Ok(())).turn(report)?;
+            crossing.finish(StepReport::merge::<PageRank>(row)?.0).map(drop)
+        })
+    };
+    let hubs = partitioning.hubs_in(shared).len() as u32;
+    assert_eq!(error_for(shared, hubs - 1), None);
+    for (partition, hub) in [(shared, hubs), (shared, 1_000_000), (PartitionId(1_000_000), 0)] {
+        assert_eq!(error_for(partition, hub), Some(Error::malformed_frame()));
     }
 }
 
 #[test]
 fn saved_state_that_names_a_vertex_beyond_its_partition_is_a_damaged_checkpoint() {
     let mesh = &Mesh::on_loopback(1, Direct, Duration::from_secs(60)).unwrap()[0];
-    let mut computation = start(mesh).unwrap();
+    let mut computation = start(&small_graph(), mesh).unwrap();
     let snapshot = Snapshot::of(&mut *computation, mesh).unwrap();
     let mut restore = |bit: u8, page: &[u8]| {
         // The flags follow the values. All vertices are awake, which takes one byte. In its place comes a bitmap of one
@@ -144,7 +161,7 @@ fn saved_state_that_names_a_vertex_beyond_its_partition_is_a_damaged_checkpoint(
 #[test]
 fn saved_state_whose_blocks_are_each_sound_but_are_not_of_one_snapshot_is_a_damaged_checkpoint() {
     let mesh = &Mesh::on_loopback(1, Direct, Duration::from_secs(60)).unwrap()[0];
-    let mut computation = start(mesh).unwrap();
+    let mut computation = start(&small_graph(), mesh).unwrap();
     let snapshot = Snapshot::of(&mut *computation, mesh).unwrap();
     // Here no vertex is awake.
     let other = snapshot.with_last_blocks(&plan(mesh).unwrap(), |plain| plain[0] = 0);
