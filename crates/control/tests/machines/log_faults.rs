@@ -62,8 +62,9 @@ fn a_paused_job_of_another_build_holds_up_no_other_and_resumes_once_its_build_is
 
 #[test]
 fn a_job_whose_build_stays_away_says_so_and_runs_again_under_any_leader() {
-    for loses_leader in [false, true] {
-        let mut world = upgraded_to(!lockstep_protocol::VERSION);
+    let protocols = [lockstep_protocol::VERSION, !lockstep_protocol::VERSION];
+    for (protocol, loses_leader) in protocols.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut world = upgraded_to(protocol);
         world.assert_job(Paused, 1, "it will soon run again from its input");
         assert_eq!(world.submit("newer", spec("newer", 2)), Reply::Submitted);
         world.run(8 * TIMEOUT);
