@@ -63,6 +63,9 @@ struct Options {
     /// Have workers return with all of a checkpoint that the job has given up, which it must not resume from
     #[arg(long, group = "suite")]
     abandonment: bool,
+    /// Damage the newest checkpoint in the store and all files on workers, so that the job needs the one before
+    #[arg(long, group = "suite")]
+    fallback: bool,
     /// Take a member from each of several jobs for long, so that the younger must save their checkpoints and yield
     #[arg(long, group = "suite")]
     rivals: bool,
@@ -106,6 +109,7 @@ fn main() -> ExitCode {
         Options { hung_write: true, .. } => Scale::HungWrite,
         Options { full_disks: true, .. } => Scale::FullDisks,
         Options { abandonment: true, .. } => Scale::Abandonment,
+        Options { fallback: true, .. } => Scale::Fallback,
         Options { divide: true, .. } => Scale::Divide,
         Options { crowd: true, .. } => Scale::Crowd,
         Options { priorities: true, .. } => Scale::Priorities,

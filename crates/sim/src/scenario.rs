@@ -59,6 +59,8 @@ pub enum Scale {
     FullDisks,
     /// One job, whose silent members return with a checkpoint just after it has gone back behind that.
     Abandonment,
+    /// One job, whose newest checkpoint is damaged both in the store and on its workers.
+    Fallback,
     /// One job, whose leader freezes just as it has dropped loading members that have notice. They compute on without it.
     Unled,
     /// One job that needs every worker, while each coordinator is cut off from some of them.
@@ -137,6 +139,8 @@ pub enum Theme {
     HungWrite,
     /// See [`Scale::Abandonment`].
     Abandonment,
+    /// See [`Scale::Fallback`].
+    Fallback,
     /// See [`Scale::Unled`].
     Unled,
     /// See [`Scale::FullDisks`].
@@ -236,6 +240,12 @@ impl Scenario {
             Scale::HungWrite => Scenario::eviction(dice, Theme::HungWrite),
             Scale::FullDisks => Scenario::eviction(dice, Theme::FullDisks),
             Scale::Abandonment => Scenario::eviction(dice, Theme::Abandonment),
+            Scale::Fallback => {
+                let mut scenario = Scenario { theme: Theme::Fallback, ..Scenario::peers(dice) };
+                let job = &mut scenario.jobs[0];
+                (job.spec.checkpoint_every, job.last_superstep) = (Some(2), 40);
+                Scenario { transfer_time: millis(1), store_bytes_per_second: None, ..scenario }
+            }
             Scale::Unled => {
                 let mut scenario = Scenario::eviction(dice, Theme::Unled);
                 let (cluster, job) = (&mut scenario.clusters[0], &mut scenario.jobs[0]);

@@ -68,6 +68,7 @@ fn every_promise_holds_in_ten_thousand_runs_that_take_every_path() {
     // These runs have no priorities, so only a job that has passed another is preempted.
     // No job may lose its output after its commit here. The races for outputs have those that do.
     // Restores have runs of their own too, and so have lost records, without which no upload is an orphan.
+    // So has the fallback to an older checkpoint, because here the workers nearly always have the newest.
     let usual = Seen::ALL.iter().filter(|event| {
         ![
             Seen::DiskLost,
@@ -78,6 +79,7 @@ fn every_promise_holds_in_ten_thousand_runs_that_take_every_path() {
             Seen::LostRaceToPublish,
             Seen::StoreRestored,
             Seen::OrphanAborted,
+            Seen::FellBackOneCheckpoint,
         ]
         .contains(event)
     });
@@ -230,6 +232,16 @@ fn workers_that_return_with_a_checkpoint_which_the_job_has_given_up_do_not_bring
     let failures = Vec::from_iter(summary.failures.iter().map(ToString::to_string));
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert!(summary.coverage.count(Seen::PeerCheckpointLost) > 50, "{}", summary.coverage);
+}
+
+#[test]
+fn a_job_whose_newest_checkpoint_is_damaged_everywhere_falls_back_to_the_one_before() {
+    let summary = run_all(0..100, Scale::Fallback);
+    let failures = Vec::from_iter(summary.failures.iter().map(ToString::to_string));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    for event in [Seen::FellBackOneCheckpoint, Seen::RestoredFromStore, Seen::Done] {
+        assert!(summary.coverage.count(event) > 50, "{}", summary.coverage);
+    }
 }
 
 #[test]

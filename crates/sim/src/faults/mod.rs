@@ -4,6 +4,7 @@ mod control_connections;
 mod disks;
 mod divide;
 mod evictions;
+mod fallback;
 mod lasting;
 mod lost_parts;
 mod notice;
@@ -80,6 +81,7 @@ impl Saboteur {
             | Theme::HungWrite
             | Theme::FullDisks
             | Theme::Abandonment
+            | Theme::Fallback
             | Theme::Unled
             | Theme::Restore => (0, 0),
             Theme::Peers => (dice.among(1..=2), 3),
@@ -115,6 +117,7 @@ impl Saboteur {
             Theme::HungWrite => self.hang_a_write().await,
             Theme::FullDisks => self.fill_disks().await,
             Theme::Abandonment => self.bring_back_an_abandoned_checkpoint().await,
+            Theme::Fallback => self.damage_the_newest_checkpoint().await,
             Theme::Unled => self.leave_dropped_members_unled().await,
             Theme::Restore => self.restore_store().await,
             Theme::Storm => self.storm().await,

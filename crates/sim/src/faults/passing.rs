@@ -178,10 +178,6 @@ impl Saboteur {
             world.storage.tamper(&path, truncated.filter(|_| dice.one_in(2)), world.now());
             world.checks.damaged.borrow_mut().insert(path);
         }
-        // The store's checkpoints are read only if the workers' files fail too.
-        if dice.one_in(8) {
-            world.checks.damage_files(|| true);
-        }
         self.kill(vec![self.worker()]).await;
     }
 
