@@ -85,8 +85,9 @@ GRAPH_FILES = {
     "roads": "road --side 600 --files 3 --format csv",
     "chain": "chain --length 200000 --format parquet",
 }
-# A seed may leave a search's source without any edge. This makes it a vertex all the same.
-SOURCES = "--vertices chain --vertex-column 1 --source"
+# Under every seed, page 131072 has links, and junctions 7200 to 7203 and 180300 are on fast roads.
+# The other pages may have no edge, so the chain makes them vertices all the same.
+WEB_SOURCES = "--vertices chain --vertex-column 1 --source 0,1,2,3,131072"
 # These take seconds to load and to write. A round of `phases` draws among all, and one of `scratch` has one.
 LARGE_JOBS = [
     "pagerank --iterations 80 --damping 0.99 --input sorted",
@@ -96,9 +97,9 @@ LARGE_JOBS = [
     "checksum --iterations 80 --input sorted",
     "checksum --iterations 60 --input shuffled",
     "checksum --iterations 8 --no-combiner --input sorted",
-    f"sssp {SOURCES} 0,1,2,3 --predecessors --input roads",
-    f"sssp {SOURCES} 0,1,2,3 --undirected --nearest --input sorted",
-    f"bfs {SOURCES} 0,180300 --each-source --max-distance 400 --input roads",
+    "sssp --source 7200,7201,7202,7203 --predecessors --input roads",
+    f"sssp {WEB_SOURCES} --undirected --nearest --input sorted",
+    "bfs --source 7200,180300 --each-source --max-distance 400 --input roads",
     "wcc --sizes --input shuffled",
     "louvain --input shuffled",
     "louvain --input roads",
