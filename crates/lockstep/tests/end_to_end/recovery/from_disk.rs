@@ -8,17 +8,18 @@ use crate::support::storage_rig::{FOLDER, STAGING, StorageRig, in_each_case};
 use crate::support::{Limits, Signal};
 
 const MACHINES: usize = 8;
-const QUESTION: &str = "pagerank --iterations 12 --input generated:web?scale=16&ids=random&copies=16";
+const QUESTION: &str = "pagerank --iterations 12 --input generated:web?scale=16&ids=random&copies=48";
 
-/// Returns the `advice`, but with somewhat less scratch space than a trial on so many `workers` has been refused for.
-fn with_too_little_scratch(rig: &StorageRig, advice: Limits, workers: usize) -> Limits {
+/// Returns what is advised for so many workers, but with hardly more scratch space than admits the job.
+fn with_least_scratch(rig: &StorageRig, workers: usize) -> Limits {
+    let advice = Limits::TINY.advice_for(&rig.cluster.site, QUESTION, workers);
     let with = |mebibytes| Limits { scratch_mebibytes: Some(mebibytes), ..advice };
     let is_enough = |&mebibytes: &u64| {
         let cluster = with(mebibytes).start(&rig.cluster.site, &format!("store-{mebibytes}"), workers);
         let job = cluster.submit(&format!("{QUESTION} --output trial --workers {workers}"));
         cluster.await_status(&job, |status| status.state.has_ended()).state == JobState::Done
     };
-    with((2..).map(|step| 8 * step).find(is_enough).expect("the advice is enough") - 10)
+    with((6..).map(|step| 8 * step).find(is_enough).expect("the advice is enough") + 4)
 }
 
 fn add_machine(rig: &mut StorageRig, number: usize, limits: Limits) {
@@ -28,17 +29,14 @@ fn add_machine(rig: &mut StorageRig, number: usize, limits: Limits) {
 #[test]
 fn a_quarter_of_the_machines_is_spread_over_the_rest_or_waited_for_if_their_disks_are_too_small() {
     in_each_case([(FOLDER, true), (FOLDER, false)], |rig, survivors_have_room| {
-        let workers = if survivors_have_room { MACHINES - 2 } else { MACHINES };
-        let advice = Limits::TINY.advice_for(&rig.cluster.site, QUESTION, workers);
-        let limits =
-            if survivors_have_room { advice } else { with_too_little_scratch(rig, advice, MACHINES - 2) };
-        // The two that are lost together and their successors have room for whatever the others cannot hold.
-        let limits_of =
-            |number| if [1, 2, MACHINES + 1, MACHINES + 2].contains(&number) { advice } else { limits };
+        let limits = match survivors_have_room {
+            true => Limits::TINY.advice_for(&rig.cluster.site, QUESTION, MACHINES - 2),
+            false => with_least_scratch(rig, MACHINES),
+        };
         rig.set_brake(Duration::from_millis(100));
         rig.worker_tap.hold_writes(STAGING);
         rig.start("", 0);
-        (0..MACHINES).for_each(|number| add_machine(rig, number, limits_of(number)));
+        (0..MACHINES).for_each(|number| add_machine(rig, number, limits));
         rig.cluster.await_workers(MACHINES);
         let output = format!("--output {}/results/out", rig.volume.url());
         let job = rig
@@ -74,16 +72,13 @@ fn a_quarter_of_the_machines_is_spread_over_the_rest_or_waited_for_if_their_disk
                 |status: &JobStatus| status.reason.iter().any(|it| it.contains("of scratch space"));
             rig.cluster.await_status(&job, |status| status.state == JobState::Paused && lacks_room(status));
         }
-        (MACHINES + 1..MACHINES + 3).for_each(|number| add_machine(rig, number, limits_of(number)));
+        (MACHINES + 1..MACHINES + 3).for_each(|number| add_machine(rig, number, limits));
         rig.release_brake();
         rig.worker_tap.heal();
 
         let report = rig.cluster.await_done(&job);
         rig.cluster.site.lockstep(&format!("verify {QUESTION} {output}")).succeeded();
-        for worker in &report.workers {
-            let alone = JobStatus { workers: vec![worker.clone()], ..report.clone() };
-            limits_of(worker.name[1..].parse().unwrap()).assert_kept(&alone);
-        }
+        limits.assert_kept(&report);
         assert!(report.supersteps_redone < 12, "{report:?}");
     });
 }
