@@ -122,8 +122,8 @@ fn a_report_must_name_only_hubs_that_there_are() {
                 (crate::coding::PLAIN, hub, 0.5f64).encode(body);
                 Ok(())
             })?;
-            let (crossing, row) = mesh.round(&|_, _, _| Result::Ok(())).turn(report)?;
-            crossing.finish(StepReport::merge::<PageRank>(row)?.0).map(drop)
+            let (second_hop, row) = mesh.round(&|_, _, _| Result::Ok(())).turn(report)?;
+            second_hop.finish(StepReport::merge::<PageRank>(row)?.0).map(drop)
         })
     };
     let hubs = partitioning.hubs_in(shared).len() as u32;
