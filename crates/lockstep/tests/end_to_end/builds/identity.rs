@@ -47,7 +47,7 @@ fn a_change_in_any_shipped_crate_or_dependency_or_in_the_compiler_gives_another_
         let edited = build_with_edit(&site, &format!("crates/{name}/Cargo.toml"));
         assert_eq!(edited != original, is_shipped, "the manifest of {name}");
     }
-    assert_ne!(build_with_edit(&site, "crates/engine/src/slots/rows.rs").source, original.source);
+    assert_ne!(build_with_edit(&site, "crates/engine/src/dense/rows.rs").source, original.source);
 
     let with_other_dependencies = [
         build_with_edit(&site, "Cargo.lock"),
