@@ -267,7 +267,8 @@ fn a_job_and_its_resumed_copy_that_publish_at_once_never_mark_a_mixture_of_their
             statuses.iter().any(|it| it.state == JobState::Done).then_some(()).ok_or(format!("{statuses:?}"))
         });
         rig.cluster.site.lockstep(&format!("verify {}", rig.question("out"))).succeeded();
-        job.output.assert_sound();
+        // They share their staging folder too, which the one that fails removes.
+        job.output.assert_sound_once_marked();
     });
 }
 

@@ -63,6 +63,16 @@ impl OutputWatcher {
         check_listings(&listings).unwrap_or_else(|broken| panic!("{}: {broken}", self.folder.url()));
         listings.pop().unwrap()
     }
+
+    /// As [`Self::assert_sound`], for a job that may lose a staged part and so take its commit back before `_SUCCESS`.
+    #[track_caller]
+    pub fn assert_sound_once_marked(&self) {
+        let listings = self.listings();
+        let first = listings.iter().position(|it| it.contains_key(SUCCESS)).expect("the output is marked");
+        for run in listings[..first].chunks(1).chain([&listings[first..]]) {
+            check_listings(run).unwrap_or_else(|broken| panic!("{}: {broken}", self.folder.url()));
+        }
+    }
 }
 
 /// A folder holds parts and an empty `_SUCCESS` alone, no file changes or goes, and none follows `_SUCCESS`.
