@@ -15,7 +15,7 @@ use crate::support::{ENDLESS, Process, Signal, Site, eventually, signal};
 const COMPANIONS: &str = "results/.out.lockstep";
 
 fn missing_token(status: &JobStatus) -> Option<&Path> {
-    Some(Path::new(status.reason.as_ref()?.split_once("make the empty file ")?.1))
+    Some(Path::new(status.reason.as_ref()?.split_once("make the empty file ")?.1.split("; ").next()?))
 }
 
 /// Waits until the job says that it lacks its token, and makes that as its status advises.
@@ -268,7 +268,10 @@ fn a_job_and_its_resumed_copy_that_publish_at_once_never_mark_a_mixture_of_their
         });
         rig.cluster.site.lockstep(&format!("verify {}", rig.question("out"))).succeeded();
         // They share their staging folder too, which the one that fails removes.
-        job.output.assert_sound_once_marked();
+        let logs = [&rig.cluster, &copy].map(|cluster| cluster.coordinators[0].log());
+        let is_retraction =
+            |line: &&str| line.contains("is written again") && line.contains("event=recovering");
+        job.output.assert_sound_but_for(logs.iter().flat_map(|it| it.lines()).filter(is_retraction).count());
     });
 }
 

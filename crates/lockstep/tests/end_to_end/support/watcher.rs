@@ -64,13 +64,37 @@ impl OutputWatcher {
         listings.pop().unwrap()
     }
 
-    /// As [`Self::assert_sound`], for a job that may lose a staged part and so take its commit back before `_SUCCESS`.
+    /// As [`Self::assert_sound`], but so many commits may have been taken back before `_SUCCESS`.
+    /// All the parts of such a commit must go before any other comes.
     #[track_caller]
-    pub fn assert_sound_once_marked(&self) {
-        let listings = self.listings();
-        let first = listings.iter().position(|it| it.contains_key(SUCCESS)).expect("the output is marked");
-        for run in listings[..first].chunks(1).chain([&listings[first..]]) {
-            check_listings(run).unwrap_or_else(|broken| panic!("{}: {broken}", self.folder.url()));
+    pub fn assert_sound_but_for(&self, retractions: usize) {
+        let mut listings = self.listings();
+        // In a bucket, a short notice replaces a part that is being removed. It counts as that part until it has gone.
+        for nth in (1..listings.len()).filter(|_| retractions > 0 && !self.folder.is_local()) {
+            let [before, after] = listings.get_disjoint_mut([nth - 1, nth]).unwrap();
+            let is_marked = after.contains_key(SUCCESS);
+            for (name, file) in after.iter_mut().filter(|(_, it)| !is_marked && (1..100).contains(&it.bytes))
+            {
+                *file = before.get(name).unwrap_or(file).clone();
+            }
+        }
+        let is_within = |a: &Listing, b: &Listing| a.iter().all(|(name, file)| b.get(name) == Some(file));
+        let overlap = |a: &Listing, b: &Listing| a.iter().any(|(name, file)| b.get(name) == Some(file));
+        let commits = Vec::from_iter(listings.chunk_by(overlap).filter(|it| !it[0].is_empty()));
+        let (last, retracted) = commits.split_last().expect("the output has files");
+        assert!(retracted.len() <= retractions && last.last() == listings.last(), "{listings:?}");
+        check_listings(last).unwrap();
+        for commit in retracted {
+            let rising = commit.chunk_by(is_within).next().expect("a commit has a listing");
+            // A poll can miss the last parts to come, so the first listing that has lost some may also have gained some.
+            let falling = &commit[rising.len()..];
+            let mut peak = rising[rising.len() - 1].clone();
+            peak.extend(falling.first().cloned().unwrap_or_default());
+            assert!(
+                !peak.contains_key(SUCCESS) && falling.is_sorted_by(|a, b| is_within(b, a)),
+                "{commit:?}"
+            );
+            check_listings(&[rising, &[peak]].concat()).unwrap();
         }
     }
 }
