@@ -68,7 +68,8 @@ impl OutputWatcher {
     /// All the parts of such a commit must go before any other comes.
     #[track_caller]
     pub fn assert_sound_but_for(&self, retractions: usize) {
-        let mut listings = self.listings();
+        let seen = self.listings();
+        let mut listings = seen.clone();
         // In a bucket, a short notice replaces a part that is being removed. It counts as that part until it has gone.
         for nth in (1..listings.len()).filter(|_| retractions > 0 && !self.folder.is_local()) {
             let [before, after] = listings.get_disjoint_mut([nth - 1, nth]).unwrap();
@@ -83,7 +84,7 @@ impl OutputWatcher {
         let commits = Vec::from_iter(listings.chunk_by(overlap).filter(|it| !it[0].is_empty()));
         let (last, retracted) = commits.split_last().expect("the output has files");
         assert!(retracted.len() <= retractions && last.last() == listings.last(), "{listings:?}");
-        check_listings(last).unwrap();
+        check_listings(&seen[seen.len() - last.len()..]).unwrap();
         for commit in retracted {
             let rising = commit.chunk_by(is_within).next().expect("a commit has a listing");
             // A poll can miss the last parts to come, so the first listing that has lost some may also have gained some.
