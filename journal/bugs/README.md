@@ -6,7 +6,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Open
 
-None.
+- [A worker with a billion edges on scratch passes `--memory`](large-share-passes-its-memory-limit.md)
 
 ## Lost data
 
