@@ -161,8 +161,8 @@ impl Mesh {
     /// much of that they will take. With nothing lent they take 12 MiB at most, and up to a frame for each link.
     pub fn lend_memory(&self, spare_bytes: u64) -> u64 {
         // Two buffers keep what was sent on each hop. Two hold what came from this machine and from the others,
-        // and the standing credits of those two groups can bring as much again.
-        const BUFFERS: u64 = 6;
+        // and the standing credits of those two groups can bring as much again. The last is for ciphertext.
+        const BUFFERS: u64 = 7;
         let more_bytes = (spare_bytes / BUFFERS).min(MOST_BUFFER_BYTES - LEAST_BUFFER_BYTES);
         self.0.transport.resize_buffers(LEAST_BUFFER_BYTES + more_bytes);
         more_bytes * BUFFERS

@@ -38,9 +38,11 @@ impl Records {
         &self.bytes[self.used_bytes..]
     }
 
-    fn emptied(&mut self) -> &mut Vec<u8> {
+    /// Also frees the memory of a time when the buffers were much larger than `buffer_bytes`.
+    fn emptied(&mut self, buffer_bytes: usize) -> &mut Vec<u8> {
         self.used_bytes = 0;
         self.bytes.clear();
+        self.bytes.shrink_to(2 * buffer_bytes);
         &mut self.bytes
     }
 }
@@ -67,13 +69,18 @@ impl Stream {
             .with_buffers(DEFAULT_BUFFER_BYTES)
     }
 
-    /// Sets how much ciphertext one system call may move. About as much is held in each direction.
+    /// See [`Self::resize_buffers`].
     pub fn with_buffers(mut self, bytes: usize) -> Stream {
+        self.resize_buffers(bytes);
+        self
+    }
+
+    /// Sets how much ciphertext one system call may move. About as much is held in each direction.
+    pub fn resize_buffers(&mut self, bytes: usize) {
         if let Some(cipher) = &mut self.cipher {
             cipher.buffer_bytes = bytes;
             cipher.session.get_mut().set_buffer_limit(Some(bytes));
         }
-        self
     }
 
     pub fn socket(&self) -> &TcpStream {
@@ -125,7 +132,7 @@ impl Cipher {
             }
             drop(session);
             // An end that was forged is no worse than any other: messages and frames have lengths.
-            if receive(socket, received.emptied(), self.buffer_bytes)? == 0 {
+            if receive(socket, received.emptied(self.buffer_bytes), self.buffer_bytes)? == 0 {
                 return Ok(0);
             }
         }
@@ -135,7 +142,7 @@ impl Cipher {
     fn write(&self, socket: &TcpStream, plaintext: &[IoSlice]) -> io::Result<usize> {
         let mut unsent = self.unsent.lock();
         send(socket, &mut unsent)?;
-        let (mut session, records) = (self.session.lock(), unsent.emptied());
+        let (mut session, records) = (self.session.lock(), unsent.emptied(self.buffer_bytes));
         let taken_bytes = session.writer().write_vectored(plaintext)?;
         // Only what the kernel does not take at once is copied. An error will come again when that is sent.
         let _or_later = session.write_tls(&mut WithoutWaiting(socket));

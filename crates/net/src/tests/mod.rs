@@ -361,3 +361,27 @@ fn a_call_from_another_attempt_of_the_same_number_is_not_answered() {
     let answer = crate::connect::answer(&meshes[call.hello.to.index()].0, call, socket);
     assert_eq!(answer.map_err(|error| error.kind()), Err(std::io::ErrorKind::InvalidData));
 }
+
+#[test]
+fn frames_arrive_whole_while_the_buffers_grow_and_shrink() {
+    const FRAMES: u64 = 90;
+    let payload = |nth: u64| Vec::from_iter((0..400_001).map(|index| ((index + nth) % 251) as u8));
+    clear_and_encrypted(|tls| {
+        on_each(tls, (3, Direct), Duration::from_secs(60), |mesh| {
+            let received = AtomicU64::new(0);
+            let receive = |_, nth, bytes: Vec<u8>| {
+                assert!(bytes == payload(nth));
+                received.fetch_add(1, Ordering::Relaxed);
+                Ok::<_, Error>(())
+            };
+            let exchange = mesh.round(&receive);
+            for nth in 0..FRAMES {
+                let spare_bytes = [0, 1 << 30, 1 << 20, 100 << 20][nth as usize / 5 % 4];
+                assert!(mesh.lend_memory(spare_bytes) <= spare_bytes);
+                exchange.send(Rank(nth as u32 % 3), nth, payload(nth)).unwrap();
+            }
+            exchange.finish().unwrap();
+            assert_eq!(received.into_inner(), FRAMES);
+        });
+    });
+}

@@ -38,12 +38,20 @@ struct Records {
 }
 
 impl Connection {
-    /// The connection buffers about `buffer_bytes` in each direction.
     pub fn new(stream: Stream, buffer_bytes: usize) -> io::Result<Connection> {
         stream.socket().set_nonblocking(true)?;
-        let records = Records { content_bytes: buffer_bytes.min(MOST_RECORD_BYTES), ..Records::default() };
-        let records = stream.is_unprotected().then(|| Box::new(records));
-        Ok(Connection { stream: stream.with_buffers(buffer_bytes), records, unordered_packets: 0 })
+        let records = stream.is_unprotected().then(Box::default);
+        let mut connection = Connection { stream, records, unordered_packets: 0 };
+        connection.resize_buffers(buffer_bytes);
+        Ok(connection)
+    }
+
+    /// Lets the connection buffer about so many `bytes` in each direction, and move as many in one system call.
+    pub fn resize_buffers(&mut self, bytes: usize) {
+        self.stream.resize_buffers(bytes);
+        if let Some(records) = &mut self.records {
+            records.content_bytes = bytes.min(MOST_RECORD_BYTES);
+        }
     }
 
     pub fn socket(&self) -> &TcpStream {

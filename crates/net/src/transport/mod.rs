@@ -31,8 +31,10 @@ use crate::frame::Path;
 use crate::link::{Budget, Dialler, Link, Timers, Wire};
 use crate::{Frame, Header, Interrupt};
 
-/// What all connections together may hold of ciphertext, in each direction.
+/// What all connections together may hold of ciphertext, in each direction, while the buffers have their least size.
 const CIPHERTEXT_BYTES: usize = 2 << 20;
+/// With this much, a connection moves the largest segment and its header in one system call.
+const MOST_CONNECTION_BYTES: usize = 257 << 10;
 /// What all links together may have received without acknowledging it at once. It is well below the least buffer,
 /// so that a sender whose queue is full never waits for a delayed acknowledgement.
 const UNACKNOWLEDGED_BYTES: u64 = 1 << 20;
@@ -142,8 +144,20 @@ impl Transport {
         self.buffer_bytes.store(bytes, Relaxed);
         for (index, peer) in self.peers.iter().enumerate() {
             let standing_bytes = self.budget(peer.is_remote).standing_bytes;
-            self.with_state(index, |state, _| state.link.set_standing_bytes(standing_bytes));
+            self.with_state(index, |state, _| {
+                state.link.set_standing_bytes(standing_bytes);
+                if let Some(connection) = &mut state.connection {
+                    connection.resize_buffers(self.connection_bytes());
+                }
+            });
         }
+    }
+
+    /// Returns what each connection may buffer in each direction. Together they grow by as much as one buffer does.
+    fn connection_bytes(&self) -> usize {
+        let (links, lent_bytes) = (self.peers.len(), (self.buffer_bytes() - LEAST_BUFFER_BYTES) as usize);
+        ((CIPHERTEXT_BYTES / links).min(MOST_RECORD_BYTES) + lent_bytes / 2 / links)
+            .min(MOST_CONNECTION_BYTES)
     }
 
     /// Returns how often the links should be polled while they are busy.
@@ -162,7 +176,7 @@ impl Transport {
     /// Makes `stream` the connection to a peer, unless it has one with a higher number.
     pub fn install(&self, index: usize, number: u64, stream: Stream) -> io::Result<()> {
         let (peer, links) = (&self.peers[index], self.peers.len());
-        let connection = Connection::new(stream, (CIPHERTEXT_BYTES / links).min(MOST_RECORD_BYTES))?;
+        let connection = Connection::new(stream, self.connection_bytes())?;
         if peer.is_remote {
             // Cubic takes every lost packet for congestion, and nearly stops on a lossy link. BBR does not.
             let _may_be_unavailable = SockRef::from(connection.socket()).set_tcp_congestion(b"bbr");
