@@ -286,7 +286,7 @@ impl Extent {
     }
 
     /// Has the kernel begin to read the extent.
-    pub(super) fn read_ahead(&self) {
+    pub fn read_ahead(&self) {
         for start in (0..self.bytes).step_by(READ_AHEAD_STEP_BYTES) {
             let bytes = READ_AHEAD_STEP_BYTES.min(self.bytes - start);
             // This waits while the disk's queue is full.

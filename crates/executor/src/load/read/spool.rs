@@ -36,6 +36,8 @@ use crate::storage::overlap;
 /// samples for each of its partitions.
 const MOST_GUESSED_SAMPLES: usize = 1 << 19;
 const MOST_GUESSED_SAMPLES_A_PARTITION: usize = 2048;
+/// A replay has the disk read this far ahead, so that it works while the edges are routed and sent.
+const READ_AHEAD_BYTES: u64 = 16 << 20;
 
 /// Another thread may empty it while the computation runs.
 pub type SpoolMap = Arc<Mutex<BTreeMap<usize, Arc<Spool>>>>;
@@ -379,21 +381,33 @@ impl Spools {
     ) -> Result<()> {
         let spool = self.of(split);
         let (mut bytes, mut record) = (Vec::new(), Record::default());
-        for (number, &bounds) in spool.bounds.iter().enumerate() {
-            if demand.is_some_and(|demand| !demand.may_need(bounds)) {
-                continue;
-            }
+        let needed = (0..spool.bounds.len())
+            .filter(|&it| demand.is_none_or(|demand| demand.may_need(spool.bounds[it])));
+        let only_partition = |number: usize, stored: &Stored| {
+            let demand = demand.filter(|_| stored.is_weighted || !self.keep_weights())?;
+            spool.bounds[number].only_partition(demand.partitioning())
+        };
+        let is_own = |id: PartitionId| assignment.plan.owners[id.index()] == assignment.mesh.rank();
+        let (mut unrequested, mut ahead_bytes) = (needed.clone(), 0u64);
+        for number in needed {
             let extents = spool.extents.lock();
+            while ahead_bytes < READ_AHEAD_BYTES
+                && let Some(later) = unrequested.next()
+                && let Some(stored) = extents.get(later)
+            {
+                ahead_bytes += u64::from(stored.bytes);
+                if !only_partition(later, stored).is_some_and(is_own) {
+                    stored.extent.read_ahead();
+                }
+            }
             let replayed = extents.get(number).and_then(|stored| {
-                let demand = demand.filter(|_| stored.is_weighted || !self.keep_weights());
+                ahead_bytes = ahead_bytes.saturating_sub(stored.bytes.into());
                 let extent = stored.extent.clone();
-                match demand.and_then(|demand| bounds.only_partition(demand.partitioning())) {
-                    Some(id) if assignment.plan.owners[id.index()] == assignment.mesh.rank() => {
-                        Some(Replayed::Unread(
-                            id,
-                            SpooledChunk { split, number, extent, bytes: stored.bytes.into() },
-                        ))
-                    }
+                match only_partition(number, stored) {
+                    Some(id) if is_own(id) => Some(Replayed::Unread(
+                        id,
+                        SpooledChunk { split, number, extent, bytes: stored.bytes.into() },
+                    )),
                     _ if extent.read(&mut bytes).is_err() => None,
                     Some(id) => Some(Replayed::Coded(id, &bytes)),
                     None => record.decode(&bytes).map(Replayed::Decoded),
