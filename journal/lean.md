@@ -94,7 +94,7 @@ That is about 65 minutes with the faster store and 100 with this one. It assumes
 ## What is left
 
 1. Find what passes `--memory`. The hashed job cannot run until then.
-2. Take joiners in during a first load. `Restart` counts no remaining supersteps until a job has computed, so they wait for a move, which cost 213 s.
+2. Time a first load that takes joiners in. `Restart` now weighs that against the later move, which cost 213 s.
 3. Give slow hosts smaller shares, judged by all of their core's work.
 4. Keep what a shuffle has delivered when a machine is lost during it, and read spools ahead.
 5. Write more than 33 KB at once to each of 64 encrypted links.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lockstep_protocol::JobState::{Queued, Running};
 use lockstep_protocol::{
-    EventKind, FailureReason, Footprint, HistoryEvent, JobSpec, Reply, Request, STOP_TIMEOUT,
+    Activity, EventKind, FailureReason, Footprint, HistoryEvent, JobSpec, Reply, Request, STOP_TIMEOUT,
 };
 
 use crate::world::*;
@@ -501,5 +501,32 @@ fn workers_that_join_a_long_recovery_restart_it_if_enough_supersteps_are_left() 
         let plan = job.world.plan();
         assert_eq!((plan.attempt.0, plan.members, plan.owners == first), (attempt, members, members == 8));
         assert_eq!(job.world.resumed_superstep(), Some(superstep));
+    }
+}
+
+#[test]
+fn workers_that_join_a_first_load_restart_it_unless_it_is_far_past_reading() {
+    // Each case has the seconds for which the second attempt has read, and then shuffled, when the workers join.
+    for (read, shuffled, attempt, members) in [(120, 0, 3, 16), (67, 53, 3, 16), (67, 300, 2, 14)] {
+        let mut world = World::with_workers(16);
+        world.begins_by_loading = true;
+        world.submit("job", spec("out", 16));
+        let read_for = |world: &mut World, time: Duration| {
+            for executor in world.executors.values_mut() {
+                executor.progress.own.timing.activity_micros[Activity::Read as usize] =
+                    time.as_micros() as u64;
+            }
+            world.run(time);
+        };
+        read_for(&mut world, 200 * SECOND);
+        (14..16).for_each(|worker| world.kill_worker(worker));
+        world.run(SECOND);
+        read_for(&mut world, read * SECOND);
+        world.run(shuffled * SECOND);
+        assert_eq!(world.plan().members, 14);
+
+        (0..2).for_each(|_| world.add_worker());
+        world.run(10 * SECOND);
+        assert_eq!((world.plan().attempt.0, world.plan().members), (attempt, members));
     }
 }

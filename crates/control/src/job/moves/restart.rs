@@ -10,6 +10,7 @@ use lockstep_protocol::{Phases, WorkerInfo};
 use crate::job::attempt::LiveAttempt;
 use crate::job::pace::Pace;
 use crate::job::placement::Placer;
+use crate::ledger::JobRecord;
 use crate::membership::WAVE_GAP;
 
 /// After a shorter load a move is cheap too, and users see no rollback.
@@ -47,16 +48,26 @@ impl Restart {
         {
             return None;
         }
-        let joiners = placer.newcomers(replacement, is_untried);
+        let joiners = Some(placer.newcomers(replacement, is_untried)).filter(|it| !it.is_empty())?;
         let are_gathered = joiners.len() == replacement || context.membership.arrivals_have_stopped(WAVE_GAP);
 
         // Loading is expected to last as long again. The input that has been read stays in the spools.
         let seconds_left = loading.as_secs_f64() + self.worker_seconds_left / members as f64;
-        let gained_seconds = seconds_left * joiners.len() as f64 / (members + joiners.len()) as f64;
+        let gained_seconds = seconds_left * joiners.len() as f64 / (members + joiners.len()) as f64
+            + avoided_move_seconds(record);
         let phases =
             Phases::default().with_attempt(attempt.reports().map(|(_, work)| &work.progress.own.timing));
         let lost_seconds = (loading.as_secs_f64() - phases.read).max(0.0);
         (are_gathered && !context.queue_position.is_blocked && gained_seconds > lost_seconds)
             .then_some(joiners)
     }
+}
+
+/// In a first load nothing is known of the supersteps, so a restart is weighed against the move that would take the joiners in
+/// later. That move is taken to cost half as much as the earlier attempts have. This attempt's time is left out, so that the
+/// gain does not grow with what a late restart would lose.
+fn avoided_move_seconds(record: &JobRecord) -> f64 {
+    let Some(logged) = record.attempt.as_ref().filter(|_| !record.tally.loaded) else { return 0.0 };
+    let Phases { read, survey, regions, shuffle, build, plan, .. } = logged.phases_before;
+    (read + survey + regions + shuffle + build + plan) / 2.0
 }
