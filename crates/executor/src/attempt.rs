@@ -69,6 +69,7 @@ impl Executor {
         let combine = job.spec.combine && program_info.has_combiner;
         let uploads = !store.is_local() || !staging.is_local();
         let budget = Budget::new(&resources, &job.spec, &program_info, combine, uploads);
+        budget.start_monitor()?;
         let layout = if program_info.contracts { Layout::default() } else { program_info.layout(&job.spec) };
         let supersteps = program_info.supersteps.unwrap_or(0);
         let mut loader = Loader::new(

@@ -36,7 +36,7 @@ pub fn agree(
         plan.input_digest = input_digest;
         plan
     };
-    let mut plan = budget.while_trimming_heap(|| match purpose {
+    let mut plan = match purpose {
         Purpose::Supersteps { by_mirror, lumps_sinks_for } => {
             // The admission undoes this unless the limit has room for it.
             memory::keep_freed_memory();
@@ -51,7 +51,7 @@ pub fn agree(
         Purpose::Contracting => {
             Plan::agree_on_listed(mesh, partitioning, owners, partitions, budget.pager).map(of_input)
         }
-    })?;
+    }?;
     plan.signedness = survey.ids.signedness();
     Ok(plan)
 }

@@ -38,6 +38,7 @@ impl Preparer {
         let store = open_store(&resources)?;
         let staging = outputs::open(&job.staging_url).map_err(failure::of_store)?;
         let budget = Budget::for_preparing(&resources, !staging.is_local());
+        budget.start_monitor()?;
         // The graph is for any number of jobs, so whatever makes their supersteps faster will pay.
         let loader = Loader::new(job.clone(), store, &resources, layout, u64::MAX, Weights::Any, budget);
         Ok(Preparer { job, staging, loader })

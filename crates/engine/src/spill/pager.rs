@@ -203,7 +203,8 @@ impl Pager {
     /// Lowers the allowance to so many `bytes` less than is held now. Returns whether that has evicted anything.
     pub fn give_back(&self, bytes: u64) -> bool {
         let (held_bytes, has_pages) = (self.held_bytes(), !self.held.lock().is_empty());
-        has_pages && self.allow(held_bytes.saturating_sub(bytes).min(self.allowance_bytes())).is_ok()
+        self.allowance_bytes.fetch_min(held_bytes.saturating_sub(bytes), Relaxed);
+        self.divide_allowance(0).is_ok() && has_pages
     }
 
     /// Sets memory aside for reading far ahead, if much of the tape is on scratch, and returns how much. A superstep alternates

@@ -50,9 +50,7 @@ impl<'a> Running<'a> {
             *next_memory_look = Instant::now() + MEMORY_LOOK_GAP;
         }
         let spilled_bytes = computation.position().totals.spilled_bytes;
-        let mut step = || computation.step(&assignment.mesh, &|| assignment.vote());
-        // A contraction fills and frees pages many times within one superstep.
-        let step = if budget.contracts { budget.while_trimming_heap(step) } else { step() }?;
+        let step = computation.step(&assignment.mesh, &|| assignment.vote())?;
         let position = meter.position(&**computation);
         if position.totals.spilled_bytes > spilled_bytes {
             memory::free_eagerly();

@@ -40,7 +40,7 @@ impl ChangedGraphLoader {
     /// input stays loaded as far as its progress says.
     fn keeping_progress<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
         let earlier = self.assignment.footprint();
-        let outcome = self.budget.while_trimming_heap(work);
+        let outcome = work();
         self.assignment.report(|progress| {
             let both = earlier.into_iter().chain(progress.own.footprint);
             progress.own.footprint = both.min_by_key(|&footprint| self.budget.capacity(footprint));

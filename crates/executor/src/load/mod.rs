@@ -134,10 +134,7 @@ impl Loader {
                 }
                 return Ok(Event::Inventories(assignment.mesh.all_gather(inventory)?.into()));
             }
-            Task::Build(inventories) => {
-                let budget = self.budget;
-                return budget.while_trimming_heap(|| self.build_missing(assignment, &inventories));
-            }
+            Task::Build(inventories) => return self.build_missing(assignment, &inventories),
             _ => unreachable!("this task is no part of loading"),
         };
         Ok(Event::GraphRead {

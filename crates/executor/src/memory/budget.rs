@@ -4,9 +4,6 @@
 //! the [`Pager`], whose pages go to scratch when a stage needs their room.
 
 use std::sync::Arc;
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::thread;
-use std::time::Duration;
 
 use lockstep_engine::{Error, InitialValues, Pager, ProgramInfo, Result};
 use lockstep_program::{Edges, InEdges, Weights};
@@ -37,9 +34,6 @@ pub(super) const LEAST_PAGE_BYTES: u64 = 64 << 10;
 const MOST_PAGE_BYTES: u64 = 4 << 20;
 /// A thread that reads partitions from a bucket holds several, each a few times over, in up to this much.
 const MOST_READING_BYTES: u64 = 512 * MIB;
-/// Holes in the heap are returned this often, once less than this share of the limit is free.
-const HOLES_LOOK_GAP: Duration = Duration::from_millis(50);
-const HOLES_SHARE_OF_LIMIT: u64 = 8;
 /// When pages must give way, this share of the limit is evicted besides, so that the next request need not evict again.
 const EVICTED_SHARE_OF_LIMIT: u64 = 32;
 /// The pages that are being filled take this share of the limit together, within bounds on their size.
@@ -209,24 +203,6 @@ impl Budget {
         if BASE_BYTES + resident_bytes() + self.limit_bytes / RECOVERY_SHARE_OF_LIMIT > self.limit_bytes {
             never_keep_freed_memory();
         }
-    }
-
-    /// Does `work` that frees many small pages. Near the limit, the holes that they leave in the heap are returned as it goes.
-    pub fn while_trimming_heap<T>(&self, work: impl FnOnce() -> T) -> T {
-        let (working, ended) = mpsc::channel::<()>();
-        let watch = move || {
-            while ended.recv_timeout(HOLES_LOOK_GAP) == Err(RecvTimeoutError::Timeout) {
-                if self.free_bytes() < self.limit_bytes / HOLES_SHARE_OF_LIMIT {
-                    free_eagerly();
-                }
-            }
-        };
-        thread::scope(|scope| {
-            // Without the thread, the holes only stay until the work has ended.
-            let _watcher = thread::Builder::new().name("holes".into()).spawn_scoped(scope, watch);
-            let _until_done = working;
-            work()
-        })
     }
 
     /// The limit must hold even if none of the freed pages can be used for these `bytes`. [`BASE_BYTES`] has room for the code of

@@ -1,5 +1,5 @@
 //! A worker's memory: its limit (`budget.rs`), what each stage needs (`estimate.rs`, `need.rs`), whether that fits
-//! (`admission.rs`), how the rest is used (`loading.rs`, `computing.rs`, `contracting.rs`), and what the process has (`system.rs`).
+//! (`admission.rs`), how the rest is used (`loading.rs`, `computing.rs`, `contracting.rs`), and what the process has (`system.rs`, `monitor.rs`).
 
 mod admission;
 mod asker;
@@ -9,6 +9,7 @@ mod contracting;
 mod decoders;
 mod estimate;
 mod loading;
+mod monitor;
 mod need;
 mod records;
 mod system;
