@@ -141,9 +141,11 @@ class Victim:
     def be_replaced(self, hit_at: float) -> None:
         time.sleep(max(hit_at + NOTICE_SECONDS - time.time(), 0))
         self.send(signal.SIGKILL)
+        for worker in self.workers:
+            worker.lose_machine()
         time.sleep(max(hit_at + REPLACEMENT_SECONDS - time.time(), 0))
         for worker in self.workers:
-            worker.replace_machine()
+            worker.start()
 
     def wait_for_own_writing(self, job: str) -> Json:
         """On a wide cluster a part is written before any status shows it, so this reads an executor's log."""

@@ -42,12 +42,11 @@ class Worker(fleet.Service):
         self.scratch.mkdir(exist_ok=True)
         super().start()
 
-    def replace_machine(self) -> None:
-        """Comes back as a worker that the cluster has never seen, with an empty disk."""
+    def lose_machine(self) -> None:
+        """The next start is that of a worker that the cluster has never seen, with an empty disk."""
         self.stop()
         shutil.rmtree(self.scratch)
         self.name, self.machine = f"{self.name}n", self.machine and f"{self.machine}n"
-        self.start()
 
 
 @contextlib.contextmanager
