@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{BufReader, Read};
+use std::io::{BufReader, Read, Write};
 use std::ops::ControlFlow;
 use std::path::Path;
 
@@ -118,9 +118,7 @@ pub fn conclude(status: &JobStatus, report: Option<&Path>) -> Result<()> {
     }
     if let Some(path) = report {
         let text = mask_credentials(&serde_json::to_string(status)?) + "\n";
-        let checked = check_outside("the report", &path.to_string_lossy()).map_err(anyhow::Error::from);
-        let checked = checked.and_then(|()| check_replaceable(path));
-        checked.and_then(|()| Ok(std::fs::write(path, text)?)).with_context(|| {
+        write_report(path, &text).with_context(|| {
             format!(
                 "the job is {}, but {} cannot be written",
                 display::state_and_reason(status),
@@ -131,15 +129,32 @@ pub fn conclude(status: &JobStatus, report: Option<&Path>) -> Result<()> {
     verdict
 }
 
+/// Several commands may report on one job at the same moment. The lock keeps each from finding another's report half written.
+fn write_report(path: &Path, text: &str) -> Result<()> {
+    check_outside("the report", &path.to_string_lossy())?;
+    check_replaceable(path)?;
+    let mut file = File::options().write(true).create(true).truncate(is_descriptor(path)).open(path)?;
+    if !is_descriptor(path) && file.metadata()?.is_file() {
+        let _not_every_disk_has_locks = file.lock();
+        file.set_len(0)?;
+    }
+    Ok(file.write_all(text.as_bytes())?)
+}
+
+fn is_descriptor(report: &Path) -> bool {
+    ["/dev/stdout", "/dev/stderr", "/dev/fd"].iter().any(|it| report.starts_with(it))
+        || (report.starts_with("/proc") && report.parent().is_some_and(|folder| folder.ends_with("fd")))
+}
+
 /// A report may replace an empty file or an earlier report, and may go to an open descriptor. Any other file may be
 /// the user's only copy of something, such as the input.
 pub fn check_replaceable(report: &Path) -> Result<()> {
-    let is_descriptor = ["/dev/stdout", "/dev/stderr", "/dev/fd"].iter().any(|it| report.starts_with(it))
-        || (report.starts_with("/proc") && report.parent().is_some_and(|folder| folder.ends_with("fd")));
-    if is_descriptor || !report.is_file() || report.metadata()?.len() == 0 {
+    if is_descriptor(report) || !report.is_file() || report.metadata()?.len() == 0 {
         return Ok(());
     }
-    let content = BufReader::new(File::open(report)?.take(LONGEST_REPORT_BYTES));
+    let file = File::open(report)?;
+    let _not_every_disk_has_locks = file.lock_shared();
+    let content = BufReader::new(file.take(LONGEST_REPORT_BYTES));
     let fields: BTreeMap<String, IgnoredAny> = serde_json::from_reader(content).unwrap_or_default();
     if !FIELDS_OF_EVERY_REPORT.iter().all(|&name| fields.contains_key(name)) {
         bail!("--report {} exists and is not a report; remove it, or choose another file", report.display());
@@ -153,5 +168,26 @@ fn check_success(status: &JobStatus) -> Result<()> {
         (JobState::Done, None) => Ok(()),
         (JobState::Done, Some(fault)) => bail!("job {} is done, but {fault}", status.job),
         _ => bail!("{} {}", status.program, display::state_and_reason(status)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn commands_that_write_one_report_at_once_all_succeed_and_leave_it_whole() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = &folder.path().join("report.json");
+        let texts = [1, 100, 1_000, 10_000].map(|length| {
+            let fields = FIELDS_OF_EVERY_REPORT.map(|name| (name, "x".repeat(length)));
+            serde_json::to_string(&BTreeMap::from(fields)).unwrap()
+        });
+        std::thread::scope(|scope| {
+            for text in &texts {
+                scope.spawn(move || (0..100).for_each(|_| write_report(path, text).unwrap()));
+            }
+        });
+        assert!(texts.contains(&std::fs::read_to_string(path).unwrap()));
     }
 }
