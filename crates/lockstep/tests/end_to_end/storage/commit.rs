@@ -434,15 +434,18 @@ fn a_stale_mount_or_a_deleted_input_just_before_the_commit_fails_no_job() {
 
 #[test]
 fn a_job_that_has_its_answer_waits_while_its_leader_may_not_look_at_the_input() {
-    in_each([FOLDER], |rig| {
+    in_each_case(["leader", "members"].map(|case| (FOLDER, case)), |rig, regains_the_right| {
         // The brake acts on the links between workers, so it holds no job that has only one.
         rig.start("", 2);
         let job = rig.submit("");
         job.until_state(JobState::Running);
-        rig.coordinator_tap.deny_looks(INPUT);
+        // A member that may look would vouch for the input, and end the wait within milliseconds.
+        rig.taps().iter().for_each(|tap| tap.deny_looks(INPUT));
         rig.release_brake();
         job.until_reason(JobState::Paused, "Permission denied");
-        rig.coordinator_tap.heal();
+        rig.worker_tap.await_struck(INPUT);
+        assert!(job.output.now().is_empty());
+        if regains_the_right == "leader" { &rig.coordinator_tap } else { &rig.worker_tap }.heal();
         rig.finish(&job);
     });
 }
