@@ -70,18 +70,23 @@ impl OutputWatcher {
     pub fn assert_sound_but_for(&self, retractions: usize) {
         let seen = self.listings();
         let mut listings = seen.clone();
-        // In a bucket, a short notice replaces a part that is being removed. It counts as that part until it has gone.
-        for nth in (1..listings.len()).filter(|_| retractions > 0 && !self.folder.is_local()) {
-            let [before, after] = listings.get_disjoint_mut([nth - 1, nth]).unwrap();
-            let is_marked = after.contains_key(SUCCESS);
-            for (name, file) in after.iter_mut().filter(|(_, it)| !is_marked && (1..100).contains(&it.bytes))
-            {
-                *file = before.get(name).unwrap_or(file).clone();
-            }
+        let is_bucket = !self.folder.is_local();
+        // A part that is being removed counts as gone. A folder may list it without a version, and a bucket has a short notice in its place.
+        let is_going =
+            |it: &File| if is_bucket { (1..100).contains(&it.bytes) } else { it.version.is_empty() };
+        for listing in listings.iter_mut().filter(|it| retractions > 0 && !it.contains_key(SUCCESS)) {
+            listing.retain(|name, file| !(name.starts_with("part-") && is_going(file)));
         }
         let is_within = |a: &Listing, b: &Listing| a.iter().all(|(name, file)| b.get(name) == Some(file));
         let overlap = |a: &Listing, b: &Listing| a.iter().any(|(name, file)| b.get(name) == Some(file));
-        let commits = Vec::from_iter(listings.chunk_by(overlap).filter(|it| !it[0].is_empty()));
+        // In a bucket equal bytes have equal versions. If a poll misses the empty folder, only growth after a loss shows the next commit.
+        let mut has_lost = false;
+        let is_one_commit = |a: &Listing, b: &Listing| {
+            let goes_on = overlap(a, b) && !(is_bucket && has_lost && a != b && is_within(a, b));
+            has_lost = goes_on && (has_lost || !is_within(a, b));
+            goes_on
+        };
+        let commits = Vec::from_iter(listings.chunk_by(is_one_commit).filter(|it| !it[0].is_empty()));
         let (last, retracted) = commits.split_last().expect("the output has files");
         assert!(retracted.len() <= retractions && last.last() == listings.last(), "{listings:?}");
         check_listings(&seen[seen.len() - last.len()..]).unwrap();
