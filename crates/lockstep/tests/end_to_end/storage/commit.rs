@@ -295,7 +295,7 @@ fn a_running_job_is_done_although_a_cluster_on_a_copy_of_the_store_finishes_its_
 #[test]
 fn a_job_is_done_with_its_counts_although_the_store_is_put_back_to_a_time_before_its_end() {
     in_each([FOLDER, BUCKET], |rig| {
-        rig.start("", 1);
+        rig.start("", 2);
         let job = rig.submit("");
         job.until_state(JobState::Running);
         let log = rig.paths_in("store/log");
@@ -317,7 +317,7 @@ fn a_job_is_done_with_its_counts_although_the_store_is_put_back_to_a_time_before
 #[test]
 fn a_job_whose_folder_above_the_output_is_deleted_makes_nothing_and_says_how_to_go_on() {
     in_each([FOLDER], |rig| {
-        rig.start("", 1);
+        rig.start("", 2);
         let job = rig.submit("");
         job.until_state(JobState::Running);
         rig.volume.delete_folder("results").unwrap();
@@ -341,7 +341,7 @@ fn an_input_whose_first_looks_fail_in_every_process_is_listed_in_the_end() {
 #[test]
 fn a_job_whose_claim_and_staging_are_gone_claims_its_output_again() {
     in_each([FOLDER, BUCKET], |rig| {
-        rig.start("", 1);
+        rig.start("", 2);
         let job = rig.submit("");
         job.until_state(JobState::Running);
         rig.volume.delete_folder(COMPANIONS).unwrap();
@@ -352,7 +352,7 @@ fn a_job_whose_claim_and_staging_are_gone_claims_its_output_again() {
 #[test]
 fn an_output_is_not_claimed_again_in_the_empty_folder_that_a_mount_has_left() {
     in_each([FOLDER], |rig| {
-        rig.start("", 1);
+        rig.start("", 2);
         let job = rig.submit("");
         job.until_state(JobState::Running);
         let [results, away] = ["volume/results", "away"].map(|it| rig.cluster.site.path(it));
@@ -434,19 +434,22 @@ fn a_stale_mount_or_a_deleted_input_just_before_the_commit_fails_no_job() {
 
 #[test]
 fn a_job_that_has_its_answer_waits_while_its_leader_may_not_look_at_the_input() {
-    in_each_case(["leader", "members"].map(|case| (FOLDER, case)), |rig, regains_the_right| {
-        // The brake acts on the links between workers, so it holds no job that has only one.
+    in_each_case([true, false].map(|case| (FOLDER, case)), |rig, members_may_look| {
         rig.start("", 2);
         let job = rig.submit("");
         job.until_state(JobState::Running);
-        // A member that may look would vouch for the input, and end the wait within milliseconds.
-        rig.taps().iter().for_each(|tap| tap.deny_looks(INPUT));
-        rig.release_brake();
-        job.until_reason(JobState::Paused, "Permission denied");
-        rig.worker_tap.await_struck(INPUT);
-        assert!(job.output.now().is_empty());
-        if regains_the_right == "leader" { &rig.coordinator_tap } else { &rig.worker_tap }.heal();
+        rig.coordinator_tap.deny_looks(INPUT);
+        // Members that may look vouch for the input, which ends the wait too soon for it to be seen.
+        if !members_may_look {
+            rig.worker_tap.deny_looks(INPUT);
+            rig.release_brake();
+            job.until_reason(JobState::Paused, "Permission denied");
+            rig.worker_tap.await_struck(INPUT);
+            assert!(job.output.now().is_empty());
+            rig.coordinator_tap.heal();
+        }
         rig.finish(&job);
+        rig.coordinator_tap.await_struck(INPUT);
     });
 }
 

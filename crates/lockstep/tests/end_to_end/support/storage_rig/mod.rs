@@ -3,6 +3,7 @@
 //! The input, the store and the output lie in one *volume*: a folder or a bucket. The coordinator and the
 //! workers each reach it through a [`Tap`], while the test and its clients go directly. Links between
 //! workers have a *brake*, a delay that makes a job last a minute at almost no cost until it is released.
+//! It holds no job that has only one worker.
 
 mod job;
 
