@@ -99,9 +99,13 @@ fn a_restart_of_every_process_counts_what_is_redone_from_the_workers_disks() {
         fleet.rig.submit("job", ("checksum --iterations 390", ""), [3, 3], "--checkpoint-every 200");
     job.advance_until(|status| status.superstep >= 210);
     let before = job.until(|status| status.peer_checkpoint_superstep == Some(200) && status.superstep >= 210);
+    let noted = |number| {
+        let note = fs::read(fleet.rig.kept_files(&name(number)).first()?.with_file_name("reached")).ok()?;
+        Some(postcard::from_bytes::<Reached>(&note).ok()?.superstep)
+    };
     eventually(|| {
-        let note = fs::read(fleet.rig.kept_files("w0")[0].with_file_name("reached")).unwrap_or_default();
-        let reached = postcard::from_bytes::<Reached>(&note).ok().map(|it| it.superstep);
+        // The status shows the furthest member, and the others may stand a superstep behind it.
+        let reached = (0..3).filter_map(noted).max();
         (reached >= Some(before.superstep)).then_some(()).ok_or(format!("the disk has {reached:?}"))
     });
     fleet.rig.kill("c0", Target::Parent);
