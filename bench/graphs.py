@@ -14,10 +14,13 @@ from common import call
 # The yardstick's name for each kind, Lockstep's, and the ids.
 PLAIN = {
     "web": ("web", "web", "natural"),
+    "web-scrambled": ("web", "web", "scrambled"),
     "kron": ("kron", "power-law", "natural"),
     "road": ("road", "road", "natural"),
     "road-scrambled": ("road", "road", "scrambled"),
 }
+# So many copies of cnr-2000 have as many edges as the graphs of scale 24.
+CRAWL_COPIES = 83
 AS_TEXT = "(format csv, delimiter '\t', header false)"
 
 
@@ -68,6 +71,9 @@ class Graphs:
                     (folder / file.name).hardlink_to(file)
                 duckdb.execute(f"copy ({many_in}) to '{folder}/in.tsv' {AS_TEXT}")
                 duckdb.execute(f"copy ({many_out}) to '{folder}/out.tsv' {AS_TEXT}")
+            case ["crawl"]:
+                copies = ["--copies", max(2, int(CRAWL_COPIES * self.share))]
+                call(self.options.binary, "generate", "--base", self.options.crawl, *copies, "--output", folder)
             case ["star"]:
                 # From few senders, so that the graph is small beside its centre's inbox.
                 repeated = f"select 1 + range % 1000000, 0 from range({int(30e6 * self.share)})"
