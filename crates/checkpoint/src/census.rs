@@ -118,8 +118,9 @@ impl<'a> Census<'a> {
     fn sender(&self, rank: Rank) -> Option<usize> {
         let is_staying = |site: &&usize| self.placement.sites[**site].is_staying;
         let holder = self.holders(rank).iter().find(is_staying).or(self.holders(rank).first()).copied();
-        let decoder =
-            |group: &Group| self.site_for(group.domains.start + rank.index() % group.domains.len(), rank);
+        let decoder = |group: &Group| {
+            self.placement.site_for(group.domains.start + rank.index() % group.domains.len(), rank)
+        };
         holder.or_else(|| self.group(rank).map(decoder))
     }
 
@@ -135,7 +136,7 @@ impl<'a> Census<'a> {
         let cost =
             |(code, added): &(ErasureCode, Vec<_>)| (added.len() << 16) / usize::from(code.data.max(1));
         let (code, added) = self.codes(rank, group).filter_map(complete).min_by_key(cost)?;
-        let address = |domain| self.placement.sites[self.site_for(domain, rank)].address.to_owned();
+        let address = |domain| self.placement.sites[self.placement.site_for(domain, rank)].address.to_owned();
         Some(Protect {
             segment: self.checkpoint.segment(rank),
             sources: if self.holders(rank).is_empty() { self.sources(rank) } else { Sources::default() },
@@ -158,17 +159,16 @@ impl<'a> Census<'a> {
             segment: self.checkpoint.segment(rank),
             sources: Sources::default(),
             code: COPY,
-            targets: vec![(0, self.placement.sites[self.site_for(partner, rank)].address.to_owned())],
+            targets: vec![(
+                0,
+                self.placement.sites[self.placement.site_for(partner, rank)].address.to_owned(),
+            )],
             bytes_per_second: None,
         })
     }
 
     fn group(&self, rank: Rank) -> Option<&Group> {
         self.placement.group_for(rank, self.segments.len() as u32)
-    }
-
-    fn site_for(&self, domain: usize, rank: Rank) -> usize {
-        self.placement.site_for(domain, rank, self.segments.len() as u32)
     }
 
     /// Lists the codes that the segment has fragments of, and then the one that suits its group today.

@@ -94,10 +94,11 @@ impl<'a> Placement<'a> {
         self.groups.get(rank.index() * self.groups.len() / ranks as usize)
     }
 
-    /// Returns the site that takes a domain's fragment of this rank. Each takes a run of ranks, which keeps its reports short.
-    pub(crate) fn site_for(&self, domain: usize, rank: Rank, ranks: u32) -> usize {
+    /// Returns the site that takes a domain's fragment of this rank. The sites take turns, because consecutive ranks
+    /// are lost together, and all who restore them would otherwise call the same few sites.
+    pub(crate) fn site_for(&self, domain: usize, rank: Rank) -> usize {
         let sites = &self.domains[domain].sites;
-        sites[rank.index() * self.groups.len() * sites.len() / ranks as usize % sites.len()]
+        sites[rank.index() % sites.len()]
     }
 }
 

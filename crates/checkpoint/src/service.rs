@@ -18,7 +18,8 @@ use crate::net::server;
 use crate::transfer::Transfer;
 
 /// Each connection has a thread, which a hung disk never gives back. Callers beyond this number are hung up on.
-const MOST_CONNECTIONS: usize = 512;
+/// After a loss, every member of a job may read from one worker at once, and their workers too.
+const MOST_CONNECTIONS: usize = 2048;
 
 /// A transfer gives up on a target that is silent for this long. A hung disk at the target is noticed sooner.
 const PEER_TIMEOUT: Duration = Duration::from_secs(5);

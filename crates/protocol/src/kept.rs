@@ -82,35 +82,42 @@ impl From<SegmentName> for FileName {
     }
 }
 
-/// A set of ranks, stored as ascending runs.
+/// A set of ranks, stored as ascending runs of evenly spaced ones.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct RankSet(Vec<Range<u32>>);
+pub struct RankSet {
+    runs: Vec<Range<u32>>,
+    /// A run leaves so many ranks out after each of its own.
+    gap: u32,
+}
 
 impl RankSet {
     pub fn contains(&self, rank: Rank) -> bool {
-        self.0.iter().any(|run| run.contains(&rank.0))
+        self.below(rank.0.saturating_add(1)).any(|it| it == rank)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.runs.is_empty()
     }
 
     /// Iterates over the ranks below `limit`. A few bytes can claim any number of ranks, so there is no unlimited form.
     pub fn below(&self, limit: u32) -> impl Iterator<Item = Rank> {
-        self.0.iter().flat_map(move |run| run.start..run.end.min(limit)).map(Rank)
+        let step = self.gap as usize + 1;
+        self.runs.iter().flat_map(move |run| (run.start..run.end.min(limit)).step_by(step)).map(Rank)
     }
 }
 
 impl FromIterator<Rank> for RankSet {
     fn from_iter<I: IntoIterator<Item = Rank>>(ranks: I) -> RankSet {
-        let mut runs = Vec::<Range<u32>>::new();
-        for Rank(rank) in BTreeSet::from_iter(ranks) {
+        let (ranks, mut runs) = (BTreeSet::from_iter(ranks), Vec::<Range<u32>>::new());
+        let gap =
+            ranks.iter().zip(ranks.iter().skip(1)).map(|(rank, next)| next.0 - rank.0 - 1).min().unwrap_or(0);
+        for Rank(rank) in ranks {
             match runs.last_mut() {
-                Some(run) if run.end == rank => run.end = rank.saturating_add(1),
+                Some(run) if rank - run.end == gap => run.end = rank.saturating_add(1),
                 _ => runs.push(rank..rank.saturating_add(1)),
             }
         }
-        RankSet(runs)
+        RankSet { runs, gap }
     }
 }
 
@@ -241,6 +248,14 @@ mod tests {
         assert!(postcard::to_stdvec(&set).unwrap().len() < 8);
         assert!(set.contains(Rank(69)) && !set.contains(Rank(70)) && !set.contains(Rank(800)));
         assert_eq!(set.below(u32::MAX).count(), 799);
-        assert_eq!(RankSet(vec![0..2, 3..u32::MAX]).below(5).count(), 4);
+        assert_eq!(RankSet { runs: vec![0..2, 3..u32::MAX], gap: 0 }.below(5).count(), 4);
+    }
+
+    #[test]
+    fn a_set_has_exactly_its_ranks_whatever_the_gaps_between_them() {
+        for (bits, scale) in (0..1u32 << 10).flat_map(|bits| [1, 8, 128, 257].map(|scale| (bits, scale))) {
+            let ranks = (0..10).filter(|nth| bits >> nth & 1 == 1).map(|nth| Rank(nth * scale));
+            assert!(RankSet::from_iter(ranks.clone()).below(u32::MAX).eq(ranks));
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! Carries out the census's orders in a model of a cluster, and checks by brute force which losses a checkpoint survives.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lockstep_checkpoint::keeper::{Event, Keeper};
@@ -106,6 +107,17 @@ fn a_hundred_machines_send_a_third_more_than_their_state_and_report_it_briefly()
     assert!((1.3..1.34).contains(&cluster.protect()));
     assert!(cluster.survives(|it| it.machine < 25) && cluster.survives(|it| it.machine % 4 == 0));
     assert!(cluster.workers.iter().all(|it| postcard::to_stdvec(&it.keeper.report()).unwrap().len() < 60));
+}
+
+#[test]
+fn all_workers_that_are_left_serve_a_share_of_a_lost_machines_state() {
+    let mut cluster = Cluster::new(16, 8, 0);
+    cluster.protect();
+    let sources = |census: &Census| {
+        let fragments = (0..8).flat_map(|rank| census.sources(Rank(rank)).fragments);
+        BTreeSet::from_iter(fragments.map(|(_, address)| address))
+    };
+    assert_eq!(cluster.look(|worker| worker.machine == 0, sources).len(), 15 * 8);
 }
 
 #[test]
