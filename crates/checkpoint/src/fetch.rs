@@ -1,25 +1,28 @@
 //! Reads ranges of a segment from other workers: from one that has it whole, or else from its fragments.
 //!
-//! A source that fails is struck off for this reader alone, and the read goes on with the next. Each worker verifies the
-//! pages that it sends.
+//! If a source fails, the read goes on with the next. After a large loss every fragment that is left is needed, and the network is
+//! congested, so one that has failed is asked again if no other can take its place. Each worker verifies the pages that it sends.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::ops::Range;
 
 use lockstep_protocol::{ErasureCode, FileName, Fragment, SegmentName, Sources};
 
 use crate::coding::Striping;
-use crate::net::client::{FileClient, Link};
+use crate::net::client::{FileClient, Link, call_each};
 
 /// Threads read different partitions by turns, and a read seldom ends where a stripe does.
 const CACHED_STRIPES: usize = 3;
+
+/// A reader gives a fragment up after this many failures in a row.
+const MOST_FAILURES: u32 = 2;
 
 pub(crate) struct Fetcher {
     client: FileClient,
     pub segment_bytes: u64,
     holders: VecDeque<RemoteFile>,
-    /// These are sorted by code, and then by index.
+    /// These are sorted by code.
     fragments: Vec<RemoteFile>,
     /// Each decoded stripe has its offset in the segment. The newest is last.
     cache: VecDeque<(u64, Vec<u8>)>,
@@ -30,6 +33,7 @@ struct RemoteFile {
     name: FileName,
     address: String,
     link: Option<Link>,
+    failures: u32,
 }
 
 impl RemoteFile {
@@ -69,6 +73,8 @@ impl RemoteFile {
             }
             read => read,
         };
+        self.failures = if read.is_ok() { 0 } else { self.failures + 1 };
+        self.link.take_if(|_| read.is_err());
         read.map_err(|error| format!("the worker at {} failed: {error}", self.address))
     }
 
@@ -89,6 +95,7 @@ impl Fetcher {
             name: FileName { segment, fragment },
             address: address.clone(),
             link: None,
+            failures: 0,
         };
         let mut fragments = Vec::from_iter(sources.fragments.iter().map(|(it, at)| remote(Some(*it), at)));
         fragments.sort_by_key(|file| file.name);
@@ -101,15 +108,11 @@ impl Fetcher {
             last_failure: "no worker is known to have it".to_owned(),
         };
         let mut size = fetcher.read_from_holder(0..0, &mut Vec::new());
-        while size.is_none() && !fetcher.fragments.is_empty() {
-            size = fetcher.fragments[0].read(client, 0..0, &mut Vec::new()).map_or_else(
-                |why| {
-                    fetcher.fragments.remove(0);
-                    fetcher.last_failure = why;
-                    None
-                },
-                Some,
-            );
+        while size.is_none()
+            && let Some(file) = fetcher.fragments.iter_mut().min_by_key(|file| file.failures)
+            && file.failures < MOST_FAILURES
+        {
+            size = file.read(client, 0..0, &mut Vec::new()).map_err(|why| fetcher.last_failure = why).ok();
         }
         match size {
             Some(segment_bytes) => Ok(Fetcher { segment_bytes, ..fetcher }),
@@ -165,27 +168,26 @@ impl Fetcher {
     fn gather(&mut self, code: ErasureCode, range: Range<u64>) -> Option<Vec<(u8, Vec<u8>)>> {
         let mut shards = Vec::<(u8, Vec<u8>)>::new();
         while let missing @ 1.. = usize::from(code.data) - shards.len() {
-            let same_fragments = self.fragments.chunk_by_mut(|one, other| one.name == other.name);
+            self.fragments.retain(|file| file.failures < MOST_FAILURES);
+            self.fragments.sort_by_key(|file| (file.fragment().code, file.failures, file.name));
+            let mut indices = BTreeSet::from_iter(shards.iter().map(|&(index, _)| index));
             let is_wanted = |file: &&mut RemoteFile| {
-                file.fragment().code == code && shards.iter().all(|(it, _)| *it != file.fragment().index)
+                file.fragment().code == code && indices.insert(file.fragment().index)
             };
-            let asked = Vec::from_iter(same_fragments.map(|it| &mut it[0]).filter(is_wanted).take(missing));
+            let asked = Vec::from_iter(self.fragments.iter_mut().filter(is_wanted).take(missing));
             if asked.len() < missing {
                 return None;
             }
-            let request = |file: &mut RemoteFile| file.request(&self.client, range.clone());
-            let mut failed = Vec::new();
-            for (requested, file) in Vec::from_iter(asked.into_iter().map(|file| (request(file), file))) {
+            let handshakes = asked.iter().filter(|file| file.link.is_none()).count();
+            let requests =
+                call_each(asked, 1, handshakes, |file| (file.request(&self.client, range.clone()), file));
+            for (requested, file) in requests {
                 let mut shard = Vec::new();
                 match file.complete(&self.client, requested, &range, &mut shard) {
                     Ok(_) => shards.push((file.fragment().index, shard)),
-                    Err(why) => {
-                        self.last_failure = why;
-                        failed.push((file.name, file.address.clone()));
-                    }
+                    Err(why) => self.last_failure = why,
                 }
             }
-            self.fragments.retain(|file| !failed.contains(&(file.name, file.address.clone())));
         }
         Some(shards)
     }

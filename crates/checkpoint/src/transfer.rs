@@ -8,24 +8,20 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::thread;
 use std::time::{Duration, Instant};
 
 use lockstep_protocol::{FileName, Fragment, Protect, SegmentName, Sources, TransferFailure, Upload};
 use lockstep_store::bundle::{BundleReader, Source};
 use lockstep_store::{Pace, Store};
-use parking_lot::Mutex;
 
 use crate::coding::Striping;
 use crate::disk::{FileReader, Files, KeptFile};
 use crate::fetch::Fetcher;
-use crate::net::client::FileClient;
+use crate::net::client::{FileClient, call_each};
 use crate::watched_writer::WatchedWriter;
 
-/// A segment is sent to so many targets at once. More would take more of the link from the supersteps.
+/// A segment of a narrow code is sent to so many targets at once. More would take more of the link from the supersteps.
 const SENDERS: usize = 2;
-/// A wide code gets a sender for this many targets, since its small fragments mostly wait for handshakes and disks.
-const TARGETS_A_SENDER: usize = 12;
 
 /// A segment is fetched and uploaded in pieces of this size.
 const PIECE_BYTES: u64 = 256 << 10;
@@ -53,7 +49,6 @@ impl Transfer {
         // Each rank begins with another target, so that no target gets all of its fragments at once.
         let mut targets = Vec::from_iter(&order.targets);
         targets.rotate_left(order.segment.rank.index() % order.targets.len().max(1));
-        let (queue, undelivered) = (Mutex::new(targets.into_iter()), Mutex::new(Vec::new()));
         let send = |index: u8, address: &str| {
             let mut link = self.client.connect(address)?;
             if !link.begin_put(fragment_name(order, index), Some(segment_bytes))? {
@@ -71,24 +66,12 @@ impl Transfer {
             }
             link.end_put()
         };
-        let send_all = || {
-            for (index, address) in std::iter::from_fn(|| queue.lock().next()) {
-                if let Err(error) = send(*index, address) {
-                    tracing::debug!(
-                        "cannot put a fragment of segment {} at {address}: {error}",
-                        order.segment
-                    );
-                    undelivered.lock().push(address.clone());
-                }
-            }
-        };
-        thread::scope(|scope| {
-            // One sender is enough if no thread can be started.
-            (1..SENDERS.max(order.targets.len() / TARGETS_A_SENDER))
-                .for_each(|_| drop(thread::Builder::new().spawn_scoped(scope, send_all)));
-            send_all();
+        let failures = call_each(targets, SENDERS, order.targets.len(), |(index, address)| {
+            let error = send(*index, address).err()?;
+            tracing::debug!("cannot put a fragment of segment {} at {address}: {error}", order.segment);
+            Some(address.clone())
         });
-        match undelivered.into_inner() {
+        match Vec::from_iter(failures.into_iter().flatten()) {
             addresses if addresses.is_empty() => Ok(segment_bytes),
             _ if self.files.get(order.segment.into()).is_none() => Err(unavailable("its file is damaged")),
             addresses => Err(TransferFailure::Undelivered(addresses)),

@@ -4,10 +4,12 @@ use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::ops::Range;
 use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use lockstep_protocol::{FileName, JobKey, channel};
 use lockstep_security::{Handshake, Identity, Stream};
+use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::{
@@ -19,6 +21,28 @@ const CANCEL_CHECK: Duration = Duration::from_millis(50);
 
 /// Connecting cannot be cancelled, so it has a shorter limit. This leaves time for one lost SYN.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A wide code gets a thread for this many new connections, since its small fragments mostly wait for handshakes and disks.
+const HANDSHAKES_A_THREAD: usize = 12;
+
+/// Makes a `call` to each of the `peers`, on enough threads for so many `handshakes`. Returns the outcomes in no order.
+pub(crate) fn call_each<P: Send, T: Send>(
+    peers: Vec<P>,
+    least_threads: usize,
+    handshakes: usize,
+    call: impl Fn(P) -> T + Sync,
+) -> Vec<T> {
+    let (queue, outcomes) = (Mutex::new(peers.into_iter()), Mutex::new(Vec::new()));
+    let call_all =
+        || std::iter::from_fn(|| queue.lock().next()).map(&call).for_each(|it| outcomes.lock().push(it));
+    thread::scope(|scope| {
+        // This thread is enough if no other can be started.
+        (1..least_threads.max(handshakes / HANDSHAKES_A_THREAD))
+            .for_each(|_| drop(thread::Builder::new().spawn_scoped(scope, call_all)));
+        call_all();
+    });
+    outcomes.into_inner()
+}
 
 /// What a process needs in order to call workers for files.
 #[derive(Clone)]

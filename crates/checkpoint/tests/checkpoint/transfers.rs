@@ -1,8 +1,9 @@
 //! Protecting, repairing, uploading and reading segments among workers.
 
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use lockstep_checkpoint::FileClient;
 use lockstep_checkpoint::keeper::{Action, Event, TransferId};
@@ -169,6 +170,30 @@ fn a_worker_that_lacks_a_segment_uploads_it_from_fragments_and_takes_it_back_onl
     assert_eq!(take_back(), Ok(bytes));
     flip_bit(&uploader.scratch().with_file_name("store/saved"), 1_000_000);
     assert!(matches!(take_back(), Err(TransferFailure::Unavailable(why)) if why.contains("checksum")));
+}
+
+/// Returns the address of a proxy that hangs up on its first caller.
+fn failing_once(address: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let own_address = listener.local_addr().unwrap().to_string();
+    thread::spawn(move || {
+        for caller in listener.incoming().flatten().skip(1) {
+            let (caller, worker) = (Arc::new(caller), Arc::new(TcpStream::connect(&address).unwrap()));
+            for (from, to) in [(caller.clone(), worker.clone()), (worker, caller)] {
+                thread::spawn(move || io::copy(&mut &*from, &mut &*to));
+            }
+        }
+    });
+    own_address
+}
+
+#[test]
+fn a_wide_code_with_no_fragment_to_spare_is_read_although_every_first_call_fails() {
+    let content = pieces(100_000);
+    let (_, _keepers, sources) = spread(ErasureCode { data: 26, parity: 1 }, &content);
+    let mut sources = without(&sources, |index| index == 0);
+    sources.fragments[1..].iter_mut().for_each(|(_, at)| *at = failing_once(at.clone()));
+    assert!(read(segment(), &sources).unwrap() == content);
 }
 
 #[test]
