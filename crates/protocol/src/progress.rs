@@ -29,6 +29,8 @@ pub struct Progress {
     pub graph: Vec<SavedFile>,
     /// The job's partitions are those of its prepared input, so all are durable and none will be saved.
     pub uses_prepared_partitions: bool,
+    /// Whether this member has copies of any of its peers' partitions.
+    pub holds_copies: bool,
     /// The superstep from which this attempt has resumed.
     pub resumed_superstep: Option<u64>,
     /// Set while this member waits at a barrier for a move.

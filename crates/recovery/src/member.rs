@@ -106,6 +106,7 @@ impl<D: Data> Member<D> {
     pub fn take_report(&mut self) -> Progress {
         self.kept.is_urgent = false;
         let (mut report, orders) = (self.kept.progress.clone(), self.orders_for(self.kept.progress.attempt));
+        report.holds_copies = !self.kept.replicas.copies.is_empty();
         report
             .graph
             .retain(|file| !self.course.as_ref().is_some_and(|course| course.is_logged(file, &orders)));

@@ -131,12 +131,14 @@ pub(super) fn assemble<'a>(
     Ok(worker_set)
 }
 
-/// Tells each survivor which partitions of the ranks that stay vacant it is the holder of.
+/// Tells each survivor which partitions of the ranks that stay vacant it has copies of. Without copies it had better
+/// take a contiguous run, whose state lies in few segments.
 fn note_copies(old_ranks: &[OldRank], placed: &mut [Option<(&WorkerInfo, Candidate)>]) {
     for vacant in Vec::from_iter(old_ranks.iter().filter(|old| placed[old.rank.index()].is_none())) {
         for (&partition, holder) in vacant.partitions.iter().zip(vacant.attempt.holders(vacant.rank)) {
             if let Some(Some((worker, candidate))) = placed.get_mut(holder.index())
                 && worker.incarnation == old_ranks[holder.index()].worker.incarnation
+                && vacant.attempt.progress(holder).is_some_and(|progress| progress.holds_copies)
             {
                 candidate.copies.push(partition);
             }
