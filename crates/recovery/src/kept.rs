@@ -75,9 +75,9 @@ impl<D: Data> Kept<D> {
                 self.partitions.mark_saved(&file.partitions, attempt);
                 self.announce().graph.push(file.clone());
             }
-            Event::InputTimed(costs) => self.partitions.input_costs = *costs,
+            Event::InputTimed(costs) => self.partitions.times.input = *costs,
             Event::SpoolsDropped => {
-                self.partitions.input_costs.rereading = self.partitions.input_costs.reading
+                self.partitions.times.input.rereading = self.partitions.times.input.reading
             }
             _ => {}
         }

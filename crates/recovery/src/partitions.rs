@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{Attempt, PartitionId};
 
-use crate::costs::{GraphCosts, InputCosts};
+use crate::costs::GraphCosts;
 use crate::inventory::Numbering;
 use crate::task::Data;
 
@@ -16,11 +16,8 @@ pub struct Partitions<D: Data> {
     /// This is `None` until the member has a survey.
     numbering: Option<Numbering>,
     held: BTreeMap<PartitionId, Held<D>>,
-    /// See [`GraphCosts`].
-    rebuilding: Duration,
-    shuffling: Duration,
-    pub input_costs: InputCosts,
-    saving: Duration,
+    /// These are the times alone, which [`Self::costs`] completes.
+    pub times: GraphCosts,
     /// When the upload of the graph that is under way began.
     saving_since: Option<Duration>,
     /// Those that are no longer needed, until the driver frees them.
@@ -38,10 +35,7 @@ impl<D: Data> Partitions<D> {
         Partitions {
             numbering: None,
             held: BTreeMap::new(),
-            rebuilding: Duration::ZERO,
-            shuffling: Duration::ZERO,
-            input_costs: InputCosts::default(),
-            saving: Duration::ZERO,
+            times: GraphCosts::default(),
             saving_since: None,
             released: Vec::new(),
         }
@@ -93,24 +87,17 @@ impl<D: Data> Partitions<D> {
     }
 
     pub fn costs(&self) -> GraphCosts {
-        let has_unsaved = self.held.values().any(|held| held.unsaved_since.is_some());
-        GraphCosts {
-            rebuilding: self.rebuilding,
-            shuffling: self.shuffling,
-            input: self.input_costs,
-            saving: self.saving,
-            has_unsaved,
-        }
+        GraphCosts { has_unsaved: self.unsaved().next().is_some(), ..self.times }
     }
 
-    pub fn time_building(&mut self, rebuilding: Duration, shuffling: Duration) {
-        (self.rebuilding, self.shuffling) = (rebuilding, self.shuffling.max(shuffling));
+    fn unsaved(&self) -> impl Iterator<Item = (PartitionId, &D::Partition)> {
+        self.held.iter().filter_map(|(&id, held)| held.unsaved_since.map(|_| (id, &held.partition)))
     }
 
     /// Counts the time of the upload of the graph that was under way, if any, and notes whether another begins.
     pub fn time_saving(&mut self, now: Duration, begins: bool) {
         let since = std::mem::replace(&mut self.saving_since, begins.then_some(now));
-        self.saving += since.map_or(Duration::ZERO, |since| now - since);
+        self.times.saving += since.map_or(Duration::ZERO, |since| now - since);
     }
 
     pub fn missing(&self, wanted: &[PartitionId]) -> Vec<PartitionId> {
@@ -122,13 +109,11 @@ impl<D: Data> Partitions<D> {
     }
 
     pub fn unsaved_bytes(&self) -> u64 {
-        let unsaved = self.held.values().filter(|held| held.unsaved_since.is_some());
-        unsaved.map(|held| D::bytes_of(&held.partition) as u64).sum()
+        self.unsaved().map(|(_, partition)| D::bytes_of(partition) as u64).sum()
     }
 
     pub fn unsaved_fraction(&self) -> f64 {
-        self.held.values().filter(|held| held.unsaved_since.is_some()).count() as f64
-            / self.held.len().max(1) as f64
+        self.unsaved().count() as f64 / self.held.len().max(1) as f64
     }
 
     /// Returns the partitions of the next file of the saved graph, or none if all are saved.
@@ -139,13 +124,12 @@ impl<D: Data> Partitions<D> {
         let (mut batch, mut bytes) = (Vec::new(), 0);
         let most = self.held.len().checked_shr(attempt.0 - 1).unwrap_or(0);
         let most_bytes = D::GRAPH_FILE_BYTES.checked_shr(attempt.0 - 1).unwrap_or(0);
-        for (&id, held) in self.held.iter().filter(|(_, held)| held.unsaved_since.is_some()).take(most.max(1))
-        {
-            bytes += D::bytes_of(&held.partition);
+        for (id, partition) in self.unsaved().take(most.max(1)) {
+            bytes += D::bytes_of(partition);
             if bytes > most_bytes && !batch.is_empty() {
                 break;
             }
-            batch.push((id, held.partition.clone()));
+            batch.push((id, partition.clone()));
         }
         batch
     }

@@ -208,7 +208,8 @@ impl<D: Data> Course<D> {
                 };
             }
             Event::Built { rebuilding, shuffling } => {
-                kept.partitions.time_building(rebuilding, shuffling);
+                let times = &mut kept.partitions.times;
+                (times.rebuilding, times.shuffling) = (rebuilding, times.shuffling.max(shuffling));
                 if let Stage::Build(rebuild) = &self.stage {
                     kept.partitions.mark_saved(&rebuild.saved, self.plan.attempt);
                 }

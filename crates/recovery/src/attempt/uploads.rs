@@ -64,7 +64,7 @@ impl<D: Data> Course<D> {
         let link_share = (on_links + blocked).div_duration_f64(busy + blocked).min(1.0);
         // A rebuild has no use for part of the graph, so the time that is left need only suffice for what is unsaved.
         let has_time_for = |whole: Duration| remaining > whole.mul_f64(kept.partitions.unsaved_fraction());
-        let rereading = kept.partitions.input_costs.rereading;
+        let rereading = kept.partitions.times.input.rereading;
         let is_urgent = rereading > MOST_REREADING && has_time_for(rereading);
         let is_cheap = now - loading > loading
             && has_time_for(loading)
