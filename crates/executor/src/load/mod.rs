@@ -14,6 +14,7 @@
 mod build;
 mod changed;
 mod contract;
+mod early_refusal;
 mod partitions;
 mod prepared;
 mod progress;
@@ -221,6 +222,9 @@ impl Loader {
     fn build_missing(&mut self, assignment: &Assignment, inventories: &[Inventory]) -> Result<Event> {
         assignment.begin(Activity::Read);
         let spooled: Vec<&[usize]> = inventories.iter().map(|inventory| &inventory.spooled[..]).collect();
+        if inventory::survey_holder(inventories).is_none() && !assignment.resumes_midway() {
+            early_refusal::run(assignment, &self.budget, self.layout, &mut self.spools, &spooled)?;
+        }
         let splits = self.spools.fill(assignment, &spooled)?;
 
         assignment.begin(Activity::Survey);

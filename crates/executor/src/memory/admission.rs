@@ -55,7 +55,23 @@ impl Spare {
     }
 }
 
+/// Reports the `need` as this member's footprint, and returns the error that ends its attempt.
+pub(super) fn refuse(assignment: &Assignment, need: Footprint) -> Error {
+    assignment.report(|progress| progress.own.footprint = Some(need));
+    Error::FailureReason(FailureReason::OutOfMemory(need))
+}
+
 impl Budget {
+    /// Returns the tightest of the `stages`, unless all have room for this member's partitions.
+    pub(super) fn room_for_stages(
+        &self,
+        assignment: &Assignment,
+        stages: impl IntoIterator<Item = Footprint>,
+    ) -> Result<(), Footprint> {
+        let tightest = stages.into_iter().min_by_key(|&stage| self.capacity(stage));
+        tightest.filter(|&stage| self.capacity(stage) < assignment.partitions().count()).map_or(Ok(()), Err)
+    }
+
     /// Admits a `stage` if it and those that follow fit. A refusal also tells what is enough by the high `estimate`.
     pub(super) fn admit(
         &self,
@@ -71,12 +87,8 @@ impl Budget {
         let all = stages().fold(stage, Footprint::max);
         // No stage needs all of that at once, so it is only advice.
         let enough = enough.max(all);
-        let tightest = stages().min_by_key(|&stage| self.capacity(stage));
-        if let Some(need) = tightest.filter(|&stage| (self.capacity(stage) as u64) < owned) {
-            let need = need.in_doubt_up_to(enough);
-            assignment.report(|progress| progress.own.footprint = Some(need));
-            return Err(Error::FailureReason(FailureReason::OutOfMemory(need)));
-        }
+        self.room_for_stages(assignment, stages())
+            .map_err(|need| refuse(assignment, need.in_doubt_up_to(enough)))?;
         let largest = stages().max_by_key(|stage| stage.memory_bytes(owned));
         let with_most_pages = |it: Footprint| Footprint {
             page_bytes: all.partition_bytes + all.page_bytes - it.partition_bytes,

@@ -321,6 +321,7 @@ mod tests {
     use std::os::unix::fs::FileExt;
     use std::time::Duration;
 
+    use lockstep_engine::PageKind;
     use lockstep_net::Mesh;
     use lockstep_protocol::{Exchange, Rank};
 
@@ -332,22 +333,36 @@ mod tests {
         Budget::bare(limit_bytes, Pager::new(std::env::temp_dir()))
     }
 
+    fn is_resident(address: usize) -> bool {
+        // SAFETY: the call only reads a setting.
+        let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize;
+        let (pages, mut entry) = (std::fs::File::open("/proc/self/pagemap").unwrap(), [0; 8]);
+        pages.read_exact_at(&mut entry, 8 * (address / page_bytes) as u64).unwrap();
+        u64::from_ne_bytes(entry) >> 63 == 1
+    }
+
+    #[test]
+    #[cfg(target_env = "gnu")]
+    fn a_process_over_its_limit_returns_the_holes_that_frames_have_left_and_evicts_pages() {
+        let budget = within(MIB);
+        let page = budget.pager.keep(PageKind::Tape, vec![7u8; 1000]).unwrap();
+        // Every other frame stays, so that the heap cannot shrink from its end.
+        let mut frames = Vec::from_iter((0..400).map(|_| std::hint::black_box(vec![7u8; 100_000])));
+        let free = |frame: &mut Vec<u8>| std::mem::take(frame)[50_000..].as_ptr().addr();
+        let holes = Vec::from_iter(frames.iter_mut().step_by(2).map(free));
+        budget.shrink_if_grown_from(0);
+        assert!(holes.iter().filter(|&&hole| is_resident(hole)).count() < holes.len() / 2);
+        assert!(page.is_on_scratch());
+    }
+
     #[test]
     fn a_stage_that_is_short_of_memory_does_not_keep_the_pages_of_the_binary_that_earlier_ones_used() {
         // No other test uses anything near its middle.
         static CONSTANTS: [u8; 5 << 20] = [7; 5 << 20];
         let middle = &std::hint::black_box(&CONSTANTS)[CONSTANTS.len() / 2];
-        // SAFETY: the call only reads a setting.
-        let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize;
-        let is_resident = || {
-            let (page, mut entry) = (&raw const *middle as usize / page_bytes, [0; 8]);
-            let pages = std::fs::File::open("/proc/self/pagemap").unwrap();
-            pages.read_exact_at(&mut entry, 8 * page as u64).unwrap();
-            u64::from_ne_bytes(entry) >> 63 == 1
-        };
-        assert!(*std::hint::black_box(middle) == 7 && is_resident());
+        assert!(*std::hint::black_box(middle) == 7 && is_resident((&raw const *middle).addr()));
         within(BASE_BYTES).begin_attempt();
-        assert!(!is_resident() && *std::hint::black_box(middle) == 7);
+        assert!(!is_resident((&raw const *middle).addr()) && *std::hint::black_box(middle) == 7);
     }
 
     #[test]

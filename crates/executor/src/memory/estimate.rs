@@ -31,6 +31,34 @@ impl Estimate {
 }
 
 impl Budget {
+    fn counts(&self, assignment: &Assignment, edges: u64, vertices: u64, rows: u64, id_bytes: u64) -> Counts {
+        Counts {
+            partitions: assignment.partitions().count() as u64,
+            partition_bytes: edges * (2 + self.weight_bytes)
+                + rows * id_bytes
+                + vertices.min(edges) * (4 + id_bytes),
+            resident_bytes: vertices * id_bytes,
+            vertices,
+            edges,
+            rows,
+            ..Counts::default()
+        }
+    }
+
+    fn least_counts(&self, assignment: &Assignment, edges: u64, vertices: u64) -> Counts {
+        let low = self.counts(assignment, edges, vertices, edges / MOST_EDGES_A_ROW, LEAST_ID_BYTES);
+        Counts { senders: low.rows.min(vertices / 2), receive_map_mirrors: low.rows / 2, ..low }
+    }
+
+    /// Returns the low estimate of an even share of a graph that has so many `edges`, and so many `vertices` by a sample.
+    pub(super) fn least_even_share(&self, assignment: &Assignment, edges: u64, vertices: u64) -> Counts {
+        let (owned, partitions) =
+            (assignment.partitions().count() as u64, assignment.plan.owners.len() as u64);
+        let [edges, vertices] =
+            [edges, vertices - vertices / SAMPLING_SHARE].map(|all| all / partitions * owned);
+        self.least_counts(assignment, edges, vertices)
+    }
+
     /// This member's partitions will keep `string_bytes` of string ids.
     pub(super) fn estimate_from_survey(
         &self,
@@ -39,27 +67,20 @@ impl Budget {
         string_bytes: u64,
     ) -> Estimate {
         let partitioning = &survey.partitioning;
-        let of_share = |edges: u64, vertices: u64, rows: u64, id_bytes: u64| Counts {
-            partitions: assignment.partitions().count() as u64,
-            partition_bytes: edges * (2 + self.weight_bytes)
-                + rows * id_bytes
-                + vertices.min(edges) * (4 + id_bytes),
-            resident_bytes: string_bytes + vertices * id_bytes,
-            vertices,
-            edges,
-            rows,
+        let with_partitioning = |counts: Counts| Counts {
+            resident_bytes: counts.resident_bytes + string_bytes,
             hubs: partitioning.hubs().ids().len() as u64,
             largest_partition_vertices: partitioning.vertices().iter().copied().max().unwrap_or(0),
-            ..Counts::default()
+            ..counts
         };
         let [edges, vertices] =
             [partitioning.edges(), partitioning.vertices()].map(|it| own_sum(assignment, it));
-        let low = of_share(edges, vertices, edges / MOST_EDGES_A_ROW, LEAST_ID_BYTES);
-        let low = Counts { senders: low.rows.min(vertices / 2), receive_map_mirrors: low.rows / 2, ..low };
+        let low = with_partitioning(self.least_counts(assignment, edges, vertices));
 
         let [edges, vertices] =
             [partitioning.edges(), partitioning.vertices()].map(|it| largest_sum(assignment, it));
-        let high = of_share(edges, vertices, edges, widest_id_bytes(partitioning));
+        let high =
+            with_partitioning(self.counts(assignment, edges, vertices, edges, widest_id_bytes(partitioning)));
         let name_bytes = if survey.renumbering.is_some() { vertices * size_of::<u64>() as u64 } else { 0 };
         let largest_partition_edges =
             partitioning.edges().iter().max().map_or(0, |most| most + most / SAMPLING_SHARE);

@@ -8,6 +8,7 @@ use lockstep_graph::Router;
 use lockstep_protocol::{FailureReason, Footprint};
 
 use super::Budget;
+use super::admission::refuse;
 use super::estimate::{Estimate, hub_degree_bytes};
 use super::need::bins;
 use crate::load::Survey;
@@ -54,12 +55,42 @@ impl Budget {
 
     /// Refuses a job for the `need` of the sample that would have found its lesser hubs. The `survey` was made without that.
     pub fn refuse_sample(&self, assignment: &Assignment, survey: &Survey, need: Footprint) -> Error {
+        let enough = self.enough_with_lesser_hubs(assignment, survey, survey.partitioning.most_lesser_hubs());
+        Error::FailureReason(FailureReason::OutOfMemory(need.in_doubt_up_to(enough)))
+    }
+
+    /// Returns what this member needs, unless it has room for its share of a part of the input with these totals.
+    pub fn room_for_part(
+        &self,
+        assignment: &Assignment,
+        edges: u64,
+        vertices: u64,
+        chunk_bytes: u64,
+    ) -> Result<(), Footprint> {
+        let counts = self.least_even_share(assignment, edges, vertices);
+        let page_bytes = self.loading_page_bytes(counts, chunk_bytes / assignment.plan.owners.len() as u64);
+        let loading = Footprint { page_bytes, ..Footprint::in_memory(self.fixed_bytes(), 0) };
+        self.room_for_stages(assignment, [loading, self.computing(counts)])
+    }
+
+    /// Refuses a job for the `need` of a part of its input. The `survey` is extrapolated to the whole.
+    pub fn refuse_part(
+        &self,
+        assignment: &Assignment,
+        survey: &Survey,
+        has_lesser_hubs: bool,
+        need: Footprint,
+    ) -> Error {
+        let hubs = survey.partitioning.most_lesser_hubs() * u64::from(has_lesser_hubs);
+        refuse(assignment, need.in_doubt_up_to(self.enough_with_lesser_hubs(assignment, survey, hubs)))
+    }
+
+    fn enough_with_lesser_hubs(&self, assignment: &Assignment, survey: &Survey, hubs: u64) -> Footprint {
         let high = self.estimate_from_survey(assignment, survey, 0).high;
-        let hubs = high.hubs.max(survey.partitioning.most_lesser_hubs());
+        let hubs = high.hubs.max(hubs);
         let resident_bytes =
             high.resident_bytes + hub_degree_bytes(Counts { hubs: hubs - high.hubs, ..high });
-        let enough = self.enough(assignment, survey, Counts { hubs, resident_bytes, ..high });
-        Error::FailureReason(FailureReason::OutOfMemory(need.in_doubt_up_to(enough)))
+        self.enough(assignment, survey, Counts { hubs, resident_bytes, ..high })
     }
 
     /// Admits the shuffle and the build, and sets the pager's allowance for both. It refuses a job now that a later stage would

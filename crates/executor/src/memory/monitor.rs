@@ -40,7 +40,7 @@ impl Budget {
     }
 
     /// Takes and returns the least that the process has held since the heap was last trimmed.
-    fn shrink_if_grown_from(&self, least_bytes: u64) -> u64 {
+    pub(super) fn shrink_if_grown_from(&self, least_bytes: u64) -> u64 {
         let bytes = private_resident_bytes();
         if bytes < least_bytes + self.limit_bytes / GROWTH_SHARE_OF_LIMIT {
             return bytes.min(least_bytes);

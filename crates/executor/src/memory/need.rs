@@ -42,15 +42,20 @@ impl Budget {
         let thread_bytes = THREAD_BYTES.max(2 * *Router::heap_bytes(partitioning).start() as u64);
         let working_bytes =
             self.builder_bytes(partitioning).max(Budget::least_shuffle_bytes(assignment, partitioning));
-        let shuffled_bytes = (survey.chunk_bytes / partitioning.partitions() as u64)
-            .min(counts.edges * (MOST_SHUFFLED_BYTES + self.weight_bytes) / counts.partitions);
         Footprint {
-            page_bytes: shuffled_bytes.max(counts.partition_bytes / counts.partitions),
+            page_bytes: self
+                .loading_page_bytes(counts, survey.chunk_bytes / partitioning.partitions() as u64),
             ..Footprint::in_memory(
                 BASE_BYTES + self.threads * thread_bytes + working_bytes + self.engine_need(counts).hub_bytes,
                 0,
             )
         }
+    }
+
+    /// Returns the size of a partition's pages while it is loaded, if its edges were spooled in so many `chunk_bytes`.
+    pub(super) fn loading_page_bytes(&self, counts: Counts, chunk_bytes: u64) -> u64 {
+        let most_bytes = counts.edges * (MOST_SHUFFLED_BYTES + self.weight_bytes) / counts.partitions;
+        chunk_bytes.min(most_bytes).max(counts.partition_bytes / counts.partitions)
     }
 
     /// The plan holds the vertices' ids. In a recovery its pages lie beside the checkpoints.

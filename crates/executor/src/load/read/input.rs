@@ -82,6 +82,11 @@ impl Input {
         assignment.retry(Need::Essential, || read().map_err(failure::of_input))
     }
 
+    /// Returns a guess from the sizes of the files.
+    pub fn estimated_edges(&self) -> u64 {
+        self.listing.estimated_edges() << u32::from(self.both_ways)
+    }
+
     pub fn split_costs(&self) -> Vec<u64> {
         self.splits.iter().map(Split::cost).collect()
     }

@@ -38,6 +38,8 @@ const MOST_GUESSED_SAMPLES: usize = 1 << 19;
 const MOST_GUESSED_SAMPLES_A_PARTITION: usize = 2048;
 /// A replay has the disk read this far ahead, so that it works while the edges are routed and sent.
 const READ_AHEAD_BYTES: u64 = 16 << 20;
+/// A part of the input is read in runs of this many splits, which a bucket serves faster than single ones.
+const ADJACENT_SPLITS: usize = 2;
 
 /// Another thread may empty it while the computation runs.
 pub type SpoolMap = Arc<Mutex<BTreeMap<usize, Arc<Spool>>>>;
@@ -191,19 +193,35 @@ impl Spools {
     /// A split once begun is finished even if the attempt is not, so that a loss elsewhere makes this member read
     /// nothing twice.
     pub fn fill(&mut self, assignment: &Assignment, spooled: &[&[usize]]) -> Result<Vec<usize>> {
+        self.fill_one_in(1, assignment, spooled)
+    }
+
+    pub fn open(&mut self, assignment: &Assignment) -> Result<&Input> {
         if self.input.is_none() {
             let open = || Input::open(&self.store, &self.job, self.budget, self.weights, self.both_ways);
             self.input = Some(assignment.retry(Need::Essential, open)?);
         }
+        Ok(self.input())
+    }
+
+    /// As [`Self::fill`], for one in `stride` of this member's splits. They include those of any multiple of that stride.
+    pub fn fill_one_in(
+        &mut self,
+        stride: usize,
+        assignment: &Assignment,
+        spooled: &[&[usize]],
+    ) -> Result<Vec<usize>> {
+        let costs = self.open(assignment)?.split_costs();
         self.by_split.lock().values().for_each(|spool| spool.is_shuffled.store(false, Ordering::Relaxed));
-        let costs = self.input().split_costs();
         let splits = assign::splits_for(assignment.mesh.rank(), &costs, spooled, &assignment.plan.owners);
+        let splits = Vec::from_iter(splits.chunks(ADJACENT_SPLITS).step_by(stride).flatten().copied());
         let unread: Vec<usize> =
             splits.iter().copied().filter(|split| !self.by_split.lock().contains_key(split)).collect();
         let readers = if self.input().is_remote() { self.budget.bucket_readers() } else { 1 };
         let runs = self.input().runs(&unread, readers);
-        let (progress_range, sampled) =
-            (ProgressRange::new(assignment, READING, unread.len()), AtomicUsize::new(0));
+        let fractions = (READING.0, READING.1 / stride as f64);
+        let progress_range = ProgressRange::new(assignment, fractions, unread.len());
+        let sampled = AtomicUsize::new(self.sampled_items());
         let begun = Instant::now();
         let read = overlap::on_threads(readers.min(runs.len()), || {
             parallel_map(runs, |spooler: &mut Spooler, run| {
@@ -218,6 +236,12 @@ impl Spools {
         });
         self.reading += begun.elapsed();
         read.map(|_| splits)
+    }
+
+    fn sampled_items(&self) -> usize {
+        let by_split = self.by_split.lock();
+        let samples = by_split.values().filter_map(|spool| spool.sample.as_ref());
+        samples.map(|sample| sample.edges.len() + sample.vertices.len()).sum()
     }
 
     /// A rebuild reads a split again if its spool is not whole and its rows are spread over the lost partitions.

@@ -55,6 +55,20 @@ fn the_first_advice_is_enough_for_every_kind_of_program() {
 }
 
 #[test]
+fn a_large_input_is_refused_when_a_part_of_it_has_been_read_with_figures_that_are_enough() {
+    for shape in ["web", "web --ids random --shuffle --uneven", "power-law"] {
+        let (site, question) = (Site::new(), "checksum --iterations 2 --input edges");
+        site.lockstep(&format!("generate {shape} --scale 18 --files 256 --output edges")).succeeded();
+        let refusal = Limits::TINY.refusal_of(&site, question, 2);
+        let limits = Limits::advised_by(&refusal);
+        let report = limits.start(&site, "store", 2).check(question, "");
+        limits.assert_kept(&report);
+        assert_eq!(report.attempt.0, 1, "{report:?}");
+        assert!((1..report.input_bytes_read / 4).contains(&refusal.input_bytes_read), "{refusal:?}");
+    }
+}
+
+#[test]
 fn a_large_share_stays_within_its_limit_through_the_last_checkpoint() {
     let (site, limits) = (Site::new(), Limits { memory_mebibytes: 515, scratch_mebibytes: None });
     // Each vertex has one edge, so the vertices' state is most of the need.

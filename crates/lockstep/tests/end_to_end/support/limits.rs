@@ -45,11 +45,17 @@ impl Limits {
     /// Returns what a `job` advises when it is refused on so many workers that have these limits.
     #[track_caller]
     pub fn advice_for(self, site: &Site, job: &str, workers: usize) -> Limits {
+        Limits::advised_by(&self.refusal_of(site, job, workers))
+    }
+
+    /// Returns the last status of such a job.
+    #[track_caller]
+    pub fn refusal_of(self, site: &Site, job: &str, workers: usize) -> JobStatus {
         let cluster = self.start(site, &format!("refusing-{}", self.memory_mebibytes), workers);
         let job = cluster.submit(&format!("{job} --output refused --workers {workers}"));
         let status = cluster.await_status(&job, |status| status.state.has_ended());
         assert_eq!(status.state, JobState::Failed, "{status:?}");
-        Limits::advised_by(&status)
+        status
     }
 
     #[track_caller]

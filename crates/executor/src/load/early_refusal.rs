@@ -1,0 +1,184 @@
+//! Refuses a large input as soon as the part of it that has been read does not fit.
+//!
+//! Members read an even eighth of their splits, then up to a quarter, and then up to half, and count together after each. Only
+//! what has been read can refuse a job. The refusal's advice is for the whole input, and is extrapolated.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use lockstep_engine::{Error, Result};
+use lockstep_graph::{Partitioning, Resample, Sample};
+use lockstep_protocol::{Footprint, Layout};
+use serde::{Deserialize, Serialize};
+
+use super::read::{SplitCounts, Spools};
+use super::survey::{Members, Survey};
+use crate::all_to_all::{draw, hash};
+use crate::member::Assignment;
+use crate::memory::Budget;
+use crate::storage::failure;
+
+/// One split in so many has been read at each count.
+const SPLIT_STRIDES: [usize; 3] = [8, 4, 2];
+/// An input with fewer splits is soon read, or is in a few large files that would keep the members waiting for each other.
+const LEAST_SPLITS_A_MEMBER: usize = 128;
+/// A job with this much memory for each edge is not held up for the counts.
+const AMPLE_BYTES_AN_EDGE: u64 = 16;
+/// This gives a standard error of 3%.
+const SKETCH_HASHES: usize = 1024;
+const SKETCH_SALT: u64 = 1;
+const THINNING_SALT: u64 = 2;
+
+/// A K-minimum-values sketch of the sampled vertices. It has the least hashes, each with the number of splits that name its vertex.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Sketch(BTreeMap<u64, u32>);
+
+/// What some members have read.
+#[derive(Clone, Serialize, Deserialize)]
+struct Part {
+    counts: SplitCounts,
+    cost: u64,
+    /// It is `None` if any split lacks its sample.
+    sketch: Option<Sketch>,
+}
+
+impl Sketch {
+    fn with(mut self, hashes: impl IntoIterator<Item = (u64, u32)>) -> Sketch {
+        for (hash, splits) in hashes {
+            *self.0.entry(hash).or_default() += splits;
+            if self.0.len() > SKETCH_HASHES {
+                self.0.pop_last();
+            }
+        }
+        self
+    }
+
+    fn distinct(&self) -> u64 {
+        match self.0.last_key_value().filter(|_| self.0.len() == SKETCH_HASHES) {
+            Some((&greatest, _)) => (SKETCH_HASHES as f64 * (u64::MAX as f64 / greatest as f64)) as u64,
+            None => self.0.len() as u64,
+        }
+    }
+
+    /// Bounds the factor by which the vertices grow when the input grows by `growth`. New vertices now turn up at the rate of
+    /// those that only one split names (Good and Turing), and that rate can only fall.
+    fn most_growth(&self, growth: f64) -> f64 {
+        let singles = self.0.values().filter(|&&splits| splits == 1).count();
+        1.0 + (growth - 1.0) * singles as f64 / self.0.len().max(1) as f64
+    }
+}
+
+impl Part {
+    fn merge(self, other: Part) -> Part {
+        Part {
+            counts: [self.counts, other.counts].into_iter().sum(),
+            cost: self.cost + other.cost,
+            sketch: self.sketch.zip(other.sketch).map(|(one, other)| one.with(other.0)),
+        }
+    }
+}
+
+/// Reads up to half of the input. All members call this together, given the splits that each has `spooled`.
+pub fn run(
+    assignment: &Assignment,
+    budget: &Budget,
+    layout: Layout,
+    spools: &mut Spools,
+    spooled: &[&[usize]],
+) -> Result<()> {
+    let (mesh, input) = (&assignment.mesh, spools.open(assignment)?);
+    let (costs, stride) = (input.split_costs(), input.guessed_stride);
+    let is_tight =
+        input.estimated_edges() / mesh.members() as u64 > budget.limit_bytes() / AMPLE_BYTES_AN_EDGE;
+    let is_large = costs.len() >= LEAST_SPLITS_A_MEMBER * mesh.members();
+    if !is_large || input.has_string_ids || budget.contracts || !mesh.all_reduce(is_tight, |a, b| a || b)? {
+        return Ok(());
+    }
+    for split_stride in SPLIT_STRIDES {
+        let splits = spools.fill_one_in(split_stride, assignment, spooled)?;
+        let samples: Option<Vec<Sample>> = splits.iter().map(|&split| spools.sample(split, stride)).collect();
+        let sketch = samples.as_ref().map(|samples| {
+            let ids = samples.iter().flat_map(|sample| &sample.vertices);
+            Sketch::default().with(ids.map(|&id| (hash(id, SKETCH_SALT), 1)))
+        });
+        let cost = splits.iter().map(|&split| costs[split]).sum();
+        let all = mesh.all_reduce(Part { counts: spools.counts(&splits), cost, sketch }, Part::merge)?;
+        let Some((sketch, samples)) = all.sketch.zip(samples) else { break };
+        let (edges, vertices) = (all.counts.edges, sketch.distinct() * stride);
+        let need = budget.room_for_part(assignment, edges, vertices, all.counts.chunk_bytes).err();
+        if mesh.all_reduce(need.is_some(), |a, b| a || b)? {
+            let growth = costs.iter().sum::<u64>() as f64 / all.cost.max(1) as f64;
+            let whole = Extrapolation {
+                sample: thinned(Sample::merge(&samples), sketch.most_growth(growth) / growth),
+                stride: (stride as f64 * growth).ceil() as u64,
+                chunk_bytes: (all.counts.chunk_bytes as f64 * growth) as u64,
+            };
+            return whole.refuse(assignment, budget, layout, spools, need);
+        }
+    }
+    Ok(())
+}
+
+/// Keeps this `fraction` of the sample's vertices. All members keep the same ones.
+fn thinned(mut sample: Sample, fraction: f64) -> Sample {
+    const STEPS: u64 = 1 << 20;
+    sample.vertices.retain(|&id| (draw(id, THINNING_SALT, STEPS) as f64) < fraction * STEPS as f64);
+    sample
+}
+
+/// A sample of a part of the input, with the stride at which it stands for the whole.
+struct Extrapolation {
+    sample: Sample,
+    stride: u64,
+    chunk_bytes: u64,
+}
+
+impl Extrapolation {
+    /// Always fails. A member without a `need` of its own waits for the next attempt.
+    fn refuse(
+        self,
+        assignment: &Assignment,
+        budget: &Budget,
+        layout: Layout,
+        spools: &Spools,
+        need: Option<Footprint>,
+    ) -> Result<()> {
+        let has_lesser_hubs = Cell::new(false);
+        let resample: Resample<Error> = &|_| {
+            has_lesser_hubs.set(true);
+            Ok(Sample::default())
+        };
+        let (members, partitions) = (Members(&assignment.mesh), assignment.plan.owners.len() as u32);
+        let resample = layout.split_hubs.then_some(resample);
+        let partitioning = Partitioning::choose(&members, &self.sample, self.stride, partitions, resample)?;
+        let ids = assignment.mesh.all_reduce(spools.input().ids_seen(), |a, b| a.merge(b))?;
+        let need = need.ok_or(Error::Interrupted)?;
+        let survey = Survey {
+            partitioning: Arc::new(partitioning),
+            chunk_bytes: self.chunk_bytes,
+            renumbering: None,
+            method: None,
+            ids: ids.decide().map_err(failure::of_input)?,
+            input_digest: 0,
+            leaving_fraction: 1.0,
+        };
+        Err(budget.refuse_part(assignment, &survey, has_lesser_hubs.get(), need))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn merged_sketches_count_the_vertices_and_bound_their_growth() {
+        let of = |ids: std::ops::Range<u64>| Sketch::default().with(ids.map(|id| (hash(id, SKETCH_SALT), 1)));
+        assert_eq!((of(0..100).distinct(), of(0..100).most_growth(8.0)), (100, 8.0));
+        assert_eq!(of(0..5000).with(of(0..5000).0).most_growth(8.0), 1.0);
+        // Half of these vertices are in both splits.
+        let merged = of(0..75_000).with(of(25_000..100_000).0);
+        assert!((90_000..110_000).contains(&merged.distinct()), "{}", merged.distinct());
+        assert!((4.0..5.0).contains(&merged.most_growth(8.0)), "{}", merged.most_growth(8.0));
+    }
+}
