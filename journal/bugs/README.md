@@ -4,10 +4,6 @@ Each page says who found one bug, how it showed, what caused it, how it was fixe
 Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixes.md) has a page of its own, and
 [the list of promises](../../audit/promises.md) says what the checks from outside have found since.
 
-## Open
-
-- [A worker with a billion edges on scratch passes `--memory`](large-share-passes-its-memory-limit.md)
-
 ## Lost data
 
 - [A coordinator that starts while its store's disk is away uses the folder under it, unless `/etc/fstab` lists the disk](unlisted-disk-of-a-store-is-not-missed.md)
@@ -418,6 +414,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A worker of a job that settles took far more than its memory when its peers had several threads](settling-inbox-passes-the-limit.md)
 - [A worker without scratch space passed its memory limit by the states that it held](states-that-scratch-refused-passed-the-limit.md)
 - [A survivor passed its memory limit after a dozen recoveries](freed-memory-adds-up-over-recoveries.md)
+- [A worker with a billion edges on scratch passed `--memory`](large-share-passes-its-memory-limit.md)
 
 ## Other broken promises
 
