@@ -5,6 +5,8 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 [The bugs](bugs/README.md) have an index of their own, and one page says [what their fixes cost](cost-of-the-fixes.md).
 The fleet has [its own page](fleet.md). Earlier runs are kept: on [one machine](runs-on-one-machine.md), on [separate machines](runs-on-separate-machines.md), and [under faults](runs-under-faults.md).
 
+The testers, readers and reviewers whom these pages and the audit mention were language models.
+
 ## Input and output
 
 - [parsing](parsing.md): One strict parser defines the text format, and vector parsers either take a line or pass it on to that one.
