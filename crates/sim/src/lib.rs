@@ -11,7 +11,7 @@
 //! | `executor`, `graph` | A driver for the real machine of `lockstep-recovery`, and the answer that it computes |
 //! | `client` | A model of the client |
 //! | `scenario`, `user`, `faults` | What is asked of the clusters, and what is done to them |
-//! | `checks`, `coverage` | The promises, and how often each path was taken |
+//! | `checks`, `facts`, `coverage` | The promises, what their checks have noted, and how often each path was taken |
 //!
 //! ```
 //! assert!(lockstep_sim::run(7, lockstep_sim::Scale::Small, None).failures.is_empty());
@@ -21,6 +21,7 @@ mod checks;
 mod client;
 mod coverage;
 mod executor;
+mod facts;
 mod faults;
 mod graph;
 mod node;
@@ -35,8 +36,8 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 
-pub use crate::checks::{Load, Measure};
 pub use crate::coverage::{Coverage, Seen};
+pub use crate::facts::{Load, Measure};
 use crate::faults::Saboteur;
 use crate::node::Role;
 pub use crate::scenario::Scale;

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use lockstep_protocol::{JobState, JobStatus};
 
-use super::{JobFacts, Verdict, output};
+use super::{Verdict, output};
 use crate::coverage::Seen;
+use crate::facts::JobFacts;
 use crate::scenario::{AMPLE_MEMORY_BYTES, FOOTPRINT, Theme};
 use crate::world::{World, seconds};
 

@@ -5,25 +5,17 @@ use std::time::Duration;
 
 use lockstep_control::ledger::{Assignment, Entry, JobEvent, MemberRecord, Start};
 use lockstep_control::log;
-use lockstep_protocol::{Attempt, Checkpoint, CheckpointId, JobKey, JobSpec, PartitionId, SavedFile, Term};
+use lockstep_protocol::{Attempt, Checkpoint, CheckpointId, JobKey, JobSpec, PartitionId, SavedFile};
 
-use super::{AttemptFacts, JobFacts, Verdict, ending, judge, moves, output, scheduling, segments, wide};
+use super::{Verdict, ending, judge, moves, output, scheduling, segments, wide};
 use crate::coverage::Seen;
+use crate::facts::{AttemptFacts, JobFacts};
 use crate::graph::{File, Graph};
 use crate::scenario::{AMPLE_MEMORY_BYTES, STORES, Theme};
 use crate::world::{Process, World, seconds};
 
 /// When nothing goes wrong, a checkpoint that is no longer one of the last two is gone by then.
 const SWEEP_TIME: Duration = seconds(2);
-
-#[derive(Clone, Default)]
-pub struct LogFacts {
-    pub(super) positions: u64,
-    pub term: Term,
-    pub term_began: Duration,
-    /// A process.
-    pub leader: Option<u32>,
-}
 
 pub fn before_write(writer: &Process, cluster: usize, path: &str, bytes: Option<&[u8]>) -> Verdict {
     let world = &writer.world;
@@ -132,7 +124,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             check_succession(world, job, &assignment)?;
             wide::check_attempt(world, job, &assignment)?;
             world.see(if job.attempts.is_empty() { Seen::Started } else { Seen::Rollback });
-            job.attempts.push(AttemptFacts::next(world, job, assignment, None, resume_from));
+            job.attempts.push(AttemptFacts::next(world.now(), job, assignment, None, resume_from));
         }
         JobEvent::Move { assignment, superstep, .. } => {
             check_assignment(job, &plan.spec, &assignment)?;
@@ -141,7 +133,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             let term = world.checks.logs.borrow()[plan.cluster].term;
             segments::check_choice(world, job, term, stop)
                 .map_err(|it| format!("a move is to resume from {stop:?}, but {it}"))?;
-            let attempt = AttemptFacts::next(world, job, assignment, Some(superstep), stop);
+            let attempt = AttemptFacts::next(world.now(), job, assignment, Some(superstep), stop);
             moves::check_move(world, job, &attempt)?;
             job.attempts.push(attempt);
         }

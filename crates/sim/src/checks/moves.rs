@@ -2,8 +2,9 @@
 
 use lockstep_protocol::{Attempt, CheckpointId, JobKey};
 
-use super::{AttemptFacts, JobFacts, Verdict, judge};
+use super::{Verdict, judge};
 use crate::coverage::Seen;
+use crate::facts::{AttemptFacts, JobFacts};
 use crate::scenario::Theme;
 use crate::world::{Process, World};
 

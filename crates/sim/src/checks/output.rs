@@ -3,8 +3,9 @@
 use lockstep_control::ledger::Commit;
 use lockstep_store::Bytes;
 
-use super::{JobFacts, Verdict};
+use super::Verdict;
 use crate::coverage::Seen;
+use crate::facts::{Checks, JobFacts};
 use crate::graph::File;
 use crate::scenario::LINK;
 use crate::world::World;
@@ -147,4 +148,19 @@ fn is_the_answer(job: &JobFacts, parts: &[Bytes]) -> bool {
     let mut vertices: Vec<_> = files.into_iter().flat_map(|file| file.vertices).collect();
     vertices.sort_by_key(|vertex| vertex.id);
     Some(&vertices) == job.reference.last()
+}
+
+impl Checks {
+    /// Picks a staged or a published file of the first job to spoil. Once all parts have been published, a leader may be
+    /// past its last look at them, and nothing could stop its marker.
+    pub fn pick_committed_file(&self, world: &World) -> Option<String> {
+        let mut jobs = self.jobs.borrow_mut();
+        let job = jobs.get_mut(&0).filter(|job| job.published_paths.len() + 1 < job.committed_paths.len())?;
+        if std::mem::replace(&mut job.has_lost_part, true) {
+            return None;
+        }
+        let published =
+            world.storage.list(&world.scenario.jobs[0].real_output()).into_iter().map(|(path, _)| path);
+        Some(world.dice.pick(&Vec::from_iter(job.committed_paths.iter().cloned().chain(published))))
+    }
 }

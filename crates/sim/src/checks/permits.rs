@@ -3,36 +3,17 @@
 //! A leader cannot stop a worker that it has lost, and must not wait for it. So a transfer stops counting
 //! once its attempt is replaced, or has paused and dismissed its member, or its worker has been out of the leader's reach.
 
-use std::cell::RefCell;
-use std::rc::{Rc, Weak};
-use std::time::Duration;
+use std::rc::Rc;
 
-use lockstep_protocol::{Attempt, Incarnation, JobKey, Permit, Rank, Upload};
+use lockstep_protocol::{Incarnation, Upload};
 
 use super::{Verdict, judge};
 use crate::coverage::Seen;
+use crate::facts::{Mover, Permits, Transfer};
 use crate::world::{Process, World};
 
 /// A bound that follows the store never rises above this in a cluster of up to twice as many workers.
 const HIGHEST_MEASURED_BOUND: u32 = 32;
-
-#[derive(Default)]
-pub struct Permits {
-    /// Each with the id of its process.
-    transfers: RefCell<Vec<(u32, Weak<Transfer>)>>,
-}
-
-pub struct Transfer {
-    pub job: JobKey,
-    pub mover: Mover,
-    pub permit: Permit,
-    pub wanted_at: Duration,
-}
-
-pub enum Mover {
-    Member(Attempt, Rank),
-    Worker(Incarnation),
-}
 
 impl Permits {
     pub fn begin_upload(&self, process: &Process, worker: Incarnation, order: &Upload) -> Rc<Transfer> {

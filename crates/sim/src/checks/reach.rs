@@ -1,35 +1,14 @@
 //! Which workers the first cluster's leader has been in touch with. It cannot answer for the others.
 
-use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lockstep_control::log;
 use lockstep_protocol::{Incarnation, Term, WorkerInfo};
 
+use crate::facts::Reach;
 use crate::world::{Host, Process, World};
 
-#[derive(Default)]
-pub struct Reach {
-    /// When a leader's connection to each worker last ended.
-    dropped_at: RefCell<BTreeMap<Incarnation, Duration>>,
-    /// When a fault last killed or paused a process on each host, or had one of its links cut.
-    struck_at: RefCell<BTreeMap<Host, Duration>>,
-    /// The workers that a coordinator has heard to have notice.
-    leavers: RefCell<BTreeSet<Incarnation>>,
-    /// When each worker was first heard to follow the leader of each term.
-    followed_at: RefCell<BTreeMap<(Incarnation, Term), Duration>>,
-    /// The memory of each worker that follows a leader now, with that leader's term.
-    followers: RefCell<BTreeMap<Incarnation, (Term, u64)>>,
-    /// The memories of a leader's followers when it first began to append at a path, by its term and that path.
-    followers_at_proposal: RefCell<BTreeMap<(Term, String), Vec<u64>>>,
-}
-
 impl Reach {
-    pub fn strike(&self, victim: &Process) {
-        self.struck_at.borrow_mut().insert(victim.host, victim.world.now());
-    }
-
     pub fn hear_of_notice(&self, worker: Incarnation) {
         self.leavers.borrow_mut().insert(worker);
     }

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use lockstep_protocol::{JobState, JobStatus, Reply, Request, Term};
 
-use super::{JobFacts, Verdict, judge, segments};
+use super::{Verdict, judge, segments};
 use crate::coverage::Seen;
+use crate::facts::JobFacts;
 use crate::scenario::Theme;
 use crate::world::{World, seconds};
 

@@ -2,9 +2,9 @@
 
 use lockstep_protocol::{Checkpoint, Directive, FromCoordinator, JobDirective, SavedFile};
 
-use super::log::LogFacts;
-use super::{Checks, judge};
+use super::judge;
 use crate::coverage::Seen;
+use crate::facts::{Checks, LogFacts};
 use crate::world::{Process, World};
 
 /// What the log said of the first job when the store was copied.

@@ -2,8 +2,9 @@
 
 use lockstep_protocol::JobStatus;
 
-use super::{JobFacts, Verdict};
+use super::Verdict;
 use crate::coverage::Seen;
+use crate::facts::JobFacts;
 use crate::scenario::{AMPLE_MEMORY_BYTES, Theme};
 use crate::world::World;
 

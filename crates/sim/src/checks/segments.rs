@@ -11,7 +11,6 @@
 //!
 //! These checks go by the log, and by the files that are really on the workers' disks.
 
-use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
@@ -22,51 +21,17 @@ use lockstep_protocol::{
     JobKey, JobStatus, Rank, Term, WorkerInfo,
 };
 
-use super::{Checks, JobFacts, Verdict, judge, moves};
+use super::{Verdict, judge, moves};
 use crate::coverage::Seen;
-use crate::node::Disk;
+use crate::facts::{Checks, JobFacts, SegmentFacts, Written};
 use crate::scenario::Theme;
-use crate::world::{Dice, Host, Process, World, millis};
+use crate::world::{Dice, Disk, Host, Process, World, millis};
 
 /// A leader has heard of a file by this time, if nothing has happened to its worker.
 const REPORT_TIME: Duration = millis(500);
 
 /// A leaver that has heard no leader for this long may have given its search for one up.
 const LONELY_TIME: Duration = millis(1500);
-
-/// What has become of one job's checkpoints.
-#[derive(Default)]
-pub(super) struct SegmentFacts {
-    written: BTreeMap<CheckpointId, Written>,
-    /// The newest checkpoint that a leader has called safe, and when it first did.
-    safe: Option<(CheckpointId, Duration)>,
-    /// The checkpoints that the leader of each term has released.
-    released: BTreeSet<(Term, CheckpointId)>,
-    /// A fault that the job must survive has struck, so no later attempt may resume before this superstep.
-    floor: u64,
-    /// When the log last got a checkpoint.
-    stored_at: Option<Duration>,
-}
-
-/// By rank, the hosts that have ever had a file of each segment of one checkpoint.
-struct Written {
-    hosts: Vec<BTreeSet<Host>>,
-    /// How many segments have been on one host at least, and how many on two.
-    counts: [usize; 2],
-    /// By rank, each file that has been written, and where. `None` is the whole segment.
-    files: Vec<Vec<(Option<Fragment>, Host)>>,
-    whole_at: Option<Duration>,
-}
-
-impl Written {
-    fn is_whole(&self) -> bool {
-        self.counts[0] == self.hosts.len()
-    }
-
-    fn is_spread(&self) -> bool {
-        self.counts[1] == self.hosts.len()
-    }
-}
 
 /// Whether the hosts that are left have been given one segment whole, or enough fragments of one code.
 fn is_enough(files: &[(Option<Fragment>, Host)], is_left: impl Fn(Host) -> bool) -> bool {
@@ -80,42 +45,26 @@ fn is_enough(files: &[(Option<Fragment>, Host)], is_left: impl Fn(Host) -> bool)
     })
 }
 
-/// The disk of each worker process that has greeted a coordinator.
-#[derive(Default)]
-pub struct Disks {
-    by_worker: RefCell<BTreeMap<Incarnation, Weak<Disk>>>,
-    machines: RefCell<BTreeMap<Host, String>>,
-    /// The hosts whose workers a leader has let go, and which have not come back.
-    dismissed: RefCell<BTreeSet<Host>>,
+pub fn worker_joined(worker: &WorkerInfo, disk: &Rc<Disk>) {
+    let world = &disk.worker.world;
+    world.joined_disks.borrow_mut().insert(worker.incarnation, Rc::downgrade(disk));
+    world.checks.disks.machines.borrow_mut().insert(disk.worker.host, worker.machine.clone());
+    world.checks.disks.dismissed.borrow_mut().remove(&disk.worker.host);
 }
 
-impl Disks {
-    pub fn add(&self, worker: &WorkerInfo, disk: &Rc<Disk>) {
-        self.by_worker.borrow_mut().insert(worker.incarnation, Rc::downgrade(disk));
-        self.machines.borrow_mut().insert(disk.worker.host, worker.machine.clone());
-        self.dismissed.borrow_mut().remove(&disk.worker.host);
+/// A frozen worker may share its host with the process that has replaced it, and outlast that.
+fn dismiss(leaver: &Process) {
+    let disks = leaver.world.joined_disks.borrow();
+    let mut others = disks.values().filter_map(Weak::upgrade).filter(|it| it.worker.id != leaver.id);
+    if !others.any(|it| it.worker.host == leaver.host && it.worker.is_alive()) {
+        leaver.world.checks.disks.dismissed.borrow_mut().insert(leaver.host);
     }
+}
 
-    /// A frozen worker may share its host with the process that has replaced it, and outlast that.
-    fn dismiss(&self, leaver: &Process) {
-        let disks = self.by_worker.borrow();
-        let mut others = disks.values().filter_map(Weak::upgrade).filter(|it| it.worker.id != leaver.id);
-        if !others.any(|it| it.worker.host == leaver.host && it.worker.is_alive()) {
-            self.dismissed.borrow_mut().insert(leaver.host);
-        }
-    }
-
-    fn have_any_file(&self, job: &JobFacts, id: CheckpointId) -> bool {
-        let is_of_it =
-            |name: &FileName| job.has_taken(name.segment.checkpoint) && name.segment.checkpoint.id() == id;
-        self.live().iter().any(|(_, disk)| disk.files.borrow().keys().any(is_of_it))
-    }
-
-    fn live(&self) -> Vec<(Incarnation, Rc<Disk>)> {
-        let disks = self.by_worker.borrow();
-        let open = disks.iter().filter_map(|(&worker, disk)| Some((worker, disk.upgrade()?)));
-        open.filter(|(_, disk)| disk.worker.is_alive() && !disk.worker.is_paused()).collect()
-    }
+fn is_on_any_disk(world: &World, job: &JobFacts, id: CheckpointId) -> bool {
+    let is_of_it =
+        |name: &FileName| job.has_taken(name.segment.checkpoint) && name.segment.checkpoint.id() == id;
+    world.live_disks().iter().any(|(_, disk)| disk.files.borrow().keys().any(is_of_it))
 }
 
 impl JobFacts {
@@ -198,7 +147,7 @@ impl Releases {
         if world.now() >= notice_at + GRACE * 4 / 5 || world.now() >= self.heard_at + LONELY_TIME {
             return;
         }
-        world.checks.disks.dismiss(worker);
+        dismiss(worker);
         for job in world.checks.jobs.borrow().values().filter(|job| job.is_active()) {
             let verdict = check_dismissal(world, job);
             judge(world, verdict.map_err(|it| format!("{} is let go, but {it}", worker.name)));
@@ -211,7 +160,7 @@ fn check_dismissal(world: &World, job: &JobFacts) -> Verdict {
     let Some((safe, _)) = job.segments.safe.filter(|(id, _)| Some(*id) > job.newest_ever_stored) else {
         return Ok(());
     };
-    let disks = Vec::from_iter(world.checks.disks.live().into_iter().map(|(_, disk)| disk));
+    let disks = Vec::from_iter(world.live_disks().into_iter().map(|(_, disk)| disk));
     if !job.descends_from(safe) || !is_readable(job, safe, &disks) {
         return Ok(());
     }
@@ -244,7 +193,7 @@ fn check_safety(world: &World, job: &JobFacts, safe: CheckpointId) -> Verdict {
             && world.times_seen(Seen::ScratchFull) == 0
             && world.scenario.only_job_on(&machines[&host]).is_none_or(|id| *id == plan.id)
     };
-    let keepers = disks.live().into_iter().filter(takes_files);
+    let keepers = world.live_disks().into_iter().filter(takes_files);
     let has_machines = BTreeSet::from_iter(keepers.map(|(_, disk)| &machines[&disk.worker.host])).len() > 1;
     if has_machines {
         world.see(Seen::SafeAcrossMachines);
@@ -360,7 +309,7 @@ pub(super) fn check_choice(
         ensure!(job.segments.written.get(&id).is_some_and(Written::is_whole), "that was never whole");
         ensure!(!job.segments.released.contains(&(term, id)), "its leader has released that");
         world.see(Seen::ResumedFromPeers);
-    } else if choice.is_some_and(|id| !world.checks.disks.have_any_file(job, id)) {
+    } else if choice.is_some_and(|id| !is_on_any_disk(world, job, id)) {
         world.see(Seen::ResumedFromStoreWithNoSurvivor);
     }
     ensure!(superstep >= job.segments.floor, "superstep {} had to survive", job.segments.floor);
@@ -374,8 +323,7 @@ pub(super) fn check_choice(
         reach.has_followed_since(world, *worker, since)
             && reach.is_spared_since(world, disk.worker.host, since)
     };
-    let disks =
-        Vec::from_iter(world.checks.disks.live().into_iter().filter(is_within_reach).map(|(_, it)| it));
+    let disks = Vec::from_iter(world.live_disks().into_iter().filter(is_within_reach).map(|(_, it)| it));
     ensure!(!is_readable(job, safe, &disks), "{safe:?} was safe, and sound workers have all of it");
     Ok(())
 }
@@ -427,14 +375,6 @@ pub(super) fn check_status(world: &World, job: &JobFacts, status: &JobStatus) ->
     Ok(())
 }
 
-impl SegmentFacts {
-    /// For a log that has been put back to when it had so many attempts.
-    pub fn forget_after(&mut self, attempts: usize) {
-        self.written.retain(|id, _| id.attempt.0 as usize <= attempts);
-        (self.safe, self.released, self.stored_at) = Default::default();
-    }
-}
-
 /// For faults that aim at checkpoints.
 impl Checks {
     /// From now on no job may resume before the newest checkpoint that has been called safe.
@@ -447,8 +387,8 @@ impl Checks {
     }
 
     /// From now on no job may resume before the newest checkpoint that is whole on the disks.
-    pub fn hold_jobs_to_local_checkpoints(&self) {
-        let disks = Vec::from_iter(self.disks.live().into_iter().map(|(_, disk)| disk));
+    pub fn hold_jobs_to_local_checkpoints(&self, world: &World) {
+        let disks = Vec::from_iter(world.live_disks().into_iter().map(|(_, disk)| disk));
         for job in self.jobs.borrow_mut().values_mut() {
             let mut ids = job.segments.written.keys().copied();
             let local = ids.rfind(|&id| job.descends_from(id) && is_readable(job, id, &disks));
@@ -475,8 +415,8 @@ impl Checks {
         attempts.map(|attempt| attempt.participants.values().map(|member| member.host).collect()).collect()
     }
 
-    pub fn damage_files(&self, is_hit: impl Fn() -> bool) {
-        for (_, disk) in self.disks.live() {
+    pub fn damage_files(&self, world: &World, is_hit: impl Fn() -> bool) {
+        for (_, disk) in world.live_disks() {
             disk.files.borrow_mut().values_mut().for_each(|kept| kept.is_damaged |= is_hit());
         }
         self.jobs.borrow_mut().values_mut().for_each(|job| job.has_damaged_state = true);
@@ -485,8 +425,7 @@ impl Checks {
 
 /// Once all jobs have ended, a worker that follows a leader keeps nothing.
 pub(super) fn check_tidiness(world: &World) -> Verdict {
-    for (_, disk) in world.checks.disks.live().iter().filter(|(it, _)| world.checks.reach.is_led(world, *it))
-    {
+    for (_, disk) in world.live_disks().iter().filter(|(it, _)| world.checks.reach.is_led(world, *it)) {
         let left = disk.files.borrow().keys().next().map(|name| name.segment);
         ensure!(left.is_none(), "{} still keeps {left:?}", disk.worker.name);
     }

@@ -1,29 +1,14 @@
 //! On a wide cluster, where an attempt is expensive, each fault costs few of them, and none but its victims.
 
-use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
 use lockstep_control::ledger::Assignment;
 
-use super::{JobFacts, Verdict};
+use super::Verdict;
 use crate::coverage::Seen;
+use crate::facts::JobFacts;
 use crate::scenario::Theme;
 use crate::world::World;
-
-/// What the faults so far may cost.
-#[derive(Default)]
-pub struct Allowance {
-    victims: RefCell<BTreeSet<String>>,
-    attempts: Cell<usize>,
-}
-
-impl Allowance {
-    /// What the last fault left unused does not carry over.
-    pub fn renew(&self, victims: impl Iterator<Item = String>, attempts: usize) {
-        self.victims.replace(victims.collect());
-        self.attempts.set(attempts);
-    }
-}
 
 /// Each leader is allowed its own copies of the output, so their number must be bounded too.
 pub fn check_takeover(world: &World) -> Verdict {

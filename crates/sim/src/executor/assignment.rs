@@ -11,7 +11,8 @@ use lockstep_recovery::{Member, Need, Next};
 
 use super::{ControlChannel, Data, Error, Event, Neighbour, REPORT_EVERY, Result};
 use crate::Seen;
-use crate::checks::{self, Mover, Transfer};
+use crate::checks;
+use crate::facts::{Mover, Transfer};
 use crate::world::until;
 
 pub struct Assignment {

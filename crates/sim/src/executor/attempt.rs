@@ -9,6 +9,7 @@ use lockstep_recovery::inventory::{self, Inventory, Numbering};
 use lockstep_recovery::{Item, Member, Need, Outcome, Task};
 use lockstep_store::Error as StoreError;
 
+use super::error::of_store;
 use super::{Assignment, ControlChannel, Data, Error, Event, Result, replicas, save};
 use crate::checks;
 use crate::coverage::Seen;
@@ -304,12 +305,5 @@ impl Executor {
             })
         };
         assignment.retry(Need::Essential, put).await
-    }
-}
-
-pub fn of_store(error: StoreError) -> Error {
-    match error {
-        StoreError::Refused(reason) => Error::FailureReason(FailureReason::Refused(reason)),
-        _ => Error::Unavailable(error.to_string()),
     }
 }

@@ -7,10 +7,9 @@ use std::time::Duration;
 
 use lockstep_net::Wire;
 
-use super::{PeerMessage, PeerSocket};
 use crate::coverage::Seen;
 use crate::world::Process;
-use crate::world::network::Received;
+use crate::world::network::{PeerMessage, PeerSocket, Received};
 
 pub struct PeerConnection {
     process: Rc<Process>,

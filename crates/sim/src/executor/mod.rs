@@ -6,8 +6,11 @@
 mod assignment;
 mod attempt;
 mod connection;
+mod control_channel;
+mod error;
 mod holdings;
 mod mesh;
+mod neighbour;
 mod probe;
 mod replicas;
 mod round;
@@ -16,67 +19,23 @@ mod save;
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
-use lockstep_net::Frame;
-use lockstep_protocol::{
-    AttemptPlan, FailureReason, JobSetup, PeerHello, Progress, Rank, Resources, ToExecutor,
-};
+use lockstep_protocol::{AttemptPlan, FailureReason, PeerHello, Progress, Rank, ToExecutor};
 use lockstep_recovery::Member;
 
 use self::assignment::Assignment;
 use self::attempt::Executor;
+use self::control_channel::{ControlChannel, Event, REPORT_EVERY};
+use self::error::{Error, Result};
 use self::holdings::Data;
-use self::mesh::{End, Neighbour};
-pub use self::mesh::{PeerMessage, PeerSocket};
-pub use self::round::Exchanges;
-use crate::node::{Disk, Node};
-use crate::world::network::{Received, Socket};
-use crate::world::{Process, millis, until};
-
-const REPORT_EVERY: Duration = millis(100);
+use self::neighbour::Neighbour;
+use crate::node::Node;
+use crate::world::network::{PeerSocket, Received, Socket};
+use crate::world::{Disk, Process, until};
 
 pub enum FromWorker {
     Instruction(ToExecutor),
     Call(PeerHello, PeerSocket),
-}
-
-enum Error {
-    Interrupted,
-    Unavailable(String),
-    FailureReason(FailureReason),
-}
-
-type Result<T> = std::result::Result<T, Error>;
-
-type Event = lockstep_recovery::Event<Data>;
-
-/// What an executor's threads share.
-struct ControlChannel {
-    node: Rc<Node>,
-    /// Its worker's.
-    disk: Rc<Disk>,
-    process: Rc<Process>,
-    job: Arc<JobSetup>,
-    resources: Resources,
-    member: RefCell<Member<Data>>,
-    /// When the next report goes out, at the latest.
-    report_by: Cell<Duration>,
-    /// From earlier attempts, each with the frame that is held back. See [`round`].
-    stale_links: RefCell<Vec<(Rank, End, Option<Frame>)>>,
-}
-
-impl ControlChannel {
-    /// Calls the state machine with the time. If a report is then urgent, the thread that sends it gets a turn.
-    fn drive<T>(&self, call: impl FnOnce(&mut Member<Data>, Duration) -> T) -> T {
-        let mut member = self.member.borrow_mut();
-        let result = call(&mut member, self.process.now());
-        drop(member.take_released());
-        if member.is_report_urgent() {
-            self.process.wake();
-        }
-        result
-    }
 }
 
 struct Listener {

@@ -4,19 +4,18 @@
 //! This one goes on reading them, and holds each stale frame back until the new attempt is in the same
 //! round. So the attempt number on a frame is all that keeps it out.
 
-use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lockstep_net::{Arrival, Barrier, Frame, Header, Hop, Kind, Path};
-use lockstep_protocol::{Attempt, CoordinatorId, FailureReason, JobKey, Rank};
+use lockstep_protocol::{FailureReason, Rank};
 use lockstep_recovery::inventory::Inventory;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::mesh::Neighbour;
+use super::neighbour::Neighbour;
 use super::{Assignment, Error, Result};
 use crate::coverage::Seen;
+use crate::world::exchanges::{Exchange, Exchanges};
 
 struct Round<'a, M, N> {
     member: &'a Assignment,
@@ -66,17 +65,6 @@ impl Assignment {
     pub async fn barrier(&self) -> Result<()> {
         self.all_reduce((), |(), ()| ()).await
     }
-}
-
-/// The inventories of each exchange, by job, attempt, author and round. Sent in frames, they would take time and memory
-/// in the square of a wide cluster's size. So members leave them here, and share them once a round has ended.
-#[derive(Default)]
-pub struct Exchanges(RefCell<BTreeMap<(JobKey, Attempt, CoordinatorId, u32), Exchange>>);
-
-#[derive(Default)]
-struct Exchange {
-    given: BTreeMap<Rank, Inventory>,
-    shared: Option<Arc<[Inventory]>>,
 }
 
 impl Assignment {

@@ -7,7 +7,7 @@ use lockstep_protocol::{FailureReason, PartitionId, ResumeFrom, SavedFile, Segme
 use lockstep_recovery::{Member, Need, Upload};
 use lockstep_store::Error as StoreError;
 
-use super::attempt::of_store;
+use super::error::of_store;
 use super::{Assignment, ControlChannel, Error, Event, Result};
 use crate::coverage::Seen;
 use crate::graph::{File, Graph, Vertex};

@@ -76,7 +76,7 @@ impl Saboteur {
 
     async fn restart_everything(&self) {
         self.world().see(Seen::EverythingKilled);
-        self.world().checks.hold_jobs_to_local_checkpoints();
+        self.world().checks.hold_jobs_to_local_checkpoints(self.world());
         self.nodes.iter().for_each(|node| node.kill());
         self.process.sleep(self.duration()).await;
         for node in &self.nodes {
@@ -91,7 +91,7 @@ impl Saboteur {
         let staying = self.dice().among(1..=machines - 1);
         let victims = self.workers_of(|machine| machine >= staying);
         self.world().see(Seen::WorkerGivenNotice);
-        self.world().checks.hold_jobs_to_local_checkpoints();
+        self.world().checks.hold_jobs_to_local_checkpoints(self.world());
         let leavers = Vec::from_iter(victims.iter().filter_map(|victim| victim.give_notice()));
         self.await_leaving(&victims, &leavers).await;
         self.process.sleep(self.duration()).await;

@@ -16,7 +16,7 @@ impl Saboteur {
         let truncated = world.storage.get(&path).map(|bytes| bytes.slice(..bytes.len() / 2));
         world.storage.tamper(&path, truncated.filter(|_| dice.one_in(2)), world.now());
         world.checks.damaged.borrow_mut().insert(path);
-        world.checks.damage_files(|| true);
+        world.checks.damage_files(world, || true);
         self.kill(self.workers().to_vec()).await;
     }
 }

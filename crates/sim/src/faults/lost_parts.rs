@@ -2,7 +2,7 @@
 
 use super::Saboteur;
 use crate::coverage::Seen;
-use crate::world::{millis, seconds};
+use crate::world::{millis, seconds, storage};
 
 impl Saboteur {
     pub(super) async fn lose_parts(self) {
@@ -13,7 +13,7 @@ impl Saboteur {
             let Some(path) = world.checks.pick_committed_file(world) else { continue };
             self.process.trace(format_args!("spoils {path}"));
             world.see(Seen::CommittedPartSpoilt);
-            world.storage.spoil(&path, world);
+            storage::spoil(world, &path);
 
             let moment = dice.pick(&[Seen::PartPublished, Seen::Retracting, Seen::PartErased]);
             world.await_seeing(&self.process, moment, seconds(30)).await;

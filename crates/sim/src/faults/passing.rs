@@ -122,7 +122,7 @@ impl Saboteur {
         if let Some(executor) = worker.executor() {
             self.world().see(Seen::ExecutorKilled);
             self.world().checks.crashed.borrow_mut().insert(worker.host);
-            self.world().checks.reach.strike(&executor);
+            self.world().checks.reach.strike(executor.host, self.world().now());
             executor.kill();
         }
     }

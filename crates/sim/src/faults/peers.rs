@@ -115,7 +115,7 @@ impl Saboteur {
     async fn damage_copies(&self) {
         self.world().see(Seen::CopyDamaged);
         let odds = self.dice().pick(&[1, 10, 50]);
-        self.world().checks.damage_files(|| self.dice().one_in(odds));
+        self.world().checks.damage_files(self.world(), || self.dice().one_in(odds));
         self.kill(vec![self.worker()]).await;
     }
 

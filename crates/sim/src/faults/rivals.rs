@@ -36,7 +36,7 @@ impl Saboteur {
     async fn replace_all_workers(&self) {
         let workers = Vec::from_iter(self.nodes.iter().filter(|it| it.role != Role::Coordinator).cloned());
         self.world().see(Seen::WorkerGivenNotice);
-        self.world().checks.hold_jobs_to_local_checkpoints();
+        self.world().checks.hold_jobs_to_local_checkpoints(self.world());
         let leavers = Vec::from_iter(workers.iter().filter_map(|worker| worker.give_notice()));
         self.await_leaving(&workers, &leavers).await;
         workers.iter().for_each(|worker| worker.replace_disk(Default::default()));

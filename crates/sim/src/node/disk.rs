@@ -1,12 +1,12 @@
-//! A worker's state directory, and the transfers of its files.
+//! How a worker keeps, fetches and transfers the files on its disk.
 //!
 //! A fragment here has all of its segment's content, but is of use only together with enough others of its code.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::pin::pin;
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -17,35 +17,12 @@ use lockstep_protocol::{FileName, Fragment, Protect, SegmentName, Sources, Trans
 use crate::checks;
 use crate::coverage::Seen;
 use crate::graph::File;
-use crate::world::{Process, millis, storage};
+use crate::world::{Disk, Files, Kept, Process, millis, storage};
 
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// How often a caller looks whether a worker that does not answer has come back.
 const RETRY_GAP: Duration = millis(50);
-
-#[derive(Clone)]
-pub struct Kept {
-    content: Rc<File>,
-    pub is_damaged: bool,
-    /// The disk was full, so the file is in the worker's memory.
-    is_volatile: bool,
-}
-
-pub type Files = BTreeMap<FileName, Kept>;
-
-/// The state directory as one worker process has it.
-pub struct Disk {
-    pub worker: Rc<Process>,
-    pub files: RefCell<Files>,
-    events: RefCell<VecDeque<Event>>,
-    /// How many faults now fill it.
-    faults: Rc<Cell<u32>>,
-}
-
-/// The disk of the worker that was last started at each address.
-#[derive(Default)]
-pub struct Directory(RefCell<BTreeMap<String, Weak<Disk>>>);
 
 impl Disk {
     /// The worker finds those of the `files` that an earlier process has written to the disk.
@@ -54,7 +31,7 @@ impl Disk {
         let events = files.keys().map(|&name| Event::Kept(name, 1)).chain([Event::Scanned]).collect();
         let (files, events) = (RefCell::new(files), RefCell::new(events));
         let disk = Rc::new(Disk { worker: worker.clone(), files, events, faults });
-        worker.world.disks.0.borrow_mut().insert(address.to_owned(), Rc::downgrade(&disk));
+        worker.world.disks.borrow_mut().insert(address.to_owned(), Rc::downgrade(&disk));
         disk
     }
 
@@ -179,7 +156,7 @@ async fn call_each(
     mut visit: impl FnMut(FileName, &Disk) -> bool,
 ) {
     let world = &caller.world;
-    let disk_at = |address: &String| world.disks.0.borrow().get(address)?.upgrade();
+    let disk_at = |address: &String| world.disks.borrow().get(address)?.upgrade();
     let mut calls = Vec::from_iter(calls.filter_map(|(name, address)| Some((name, disk_at(address)?))));
     let deadline = caller.now() + world.scenario.failure_timeout;
     caller.sleep(world.dice.up_to(world.scenario.network_delay)).await;

@@ -2,22 +2,19 @@
 
 mod coordinator;
 mod disk;
+mod driver;
+mod start;
 mod worker;
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
 use std::rc::Rc;
-use std::time::Duration;
 
 use lockstep_checkpoint::keeper;
-use lockstep_control::io::{Operation, OperationId, Outcome};
-use lockstep_control::{GRACE, Tick};
 use lockstep_protocol::Build;
 
-use self::disk::Files;
-pub use self::disk::{Directory, Disk};
+use self::driver::{Answers, Clock, Notice};
 use crate::scenario::ClusterPlan;
-use crate::world::{Host, Process, World, seconds, storage};
+use crate::world::{Disk, Files, Host, Process, World};
 
 pub struct Node {
     world: Rc<World>,
@@ -79,33 +76,6 @@ pub fn cluster(world: &Rc<World>, plan: &ClusterPlan, first_host: usize) -> Vec<
 }
 
 impl Node {
-    /// Does nothing if it is running. It comes back at its old port or at a new one.
-    pub fn start(self: &Rc<Self>) {
-        if self.process().is_some() {
-            return;
-        }
-        self.port.update(|port| port + u32::from(self.world.dice.one_in(2)));
-        let address = format!("{}:{}", self.name, self.port.get());
-        let process = self.world.start_process(&self.name, self.host);
-        process.trace(format_args!("starts at {address}"));
-        self.process.replace(Some(process.clone()));
-        self.notice.take();
-        match self.role {
-            Role::Coordinator => coordinator::start(self, &process, address),
-            Role::Worker { memory_bytes, machine } => {
-                let files = self.replaced_disk.take().unwrap_or_else(|| self.copy_disk());
-                let disk = Disk::open(&process, &address, files, self.scratch_faults.clone());
-                self.disk.replace(Some(disk.clone()));
-                worker::start(self, disk, address, memory_bytes, machine)
-            }
-        }
-    }
-
-    pub fn start_at_new_port(self: &Rc<Self>) {
-        self.port.update(|port| port + 1);
-        self.start();
-    }
-
     pub fn copy_disk(&self) -> Files {
         self.disk.borrow().as_ref().map(|disk| disk.files.borrow().clone()).unwrap_or_default()
     }
@@ -132,7 +102,7 @@ impl Node {
     /// An executor ends by itself, when it next runs and finds its worker gone.
     pub fn kill(&self) {
         self.process().inspect(|process| {
-            self.world.checks.reach.strike(process);
+            self.world.checks.reach.strike(process.host, self.world.now());
             process.kill();
         });
     }
@@ -152,78 +122,5 @@ impl Node {
         processes.retain(|process| process.is_alive());
         processes.iter().for_each(|process| process.pause());
         processes
-    }
-}
-
-/// SIGTERM, as one process gets it.
-#[derive(Default)]
-struct Notice {
-    is_pending: Cell<bool>,
-    /// In the process's own time, which leaves out its pauses.
-    taken_at: Cell<Option<Duration>>,
-}
-
-impl Notice {
-    /// Whether one has just come. Ends the run if the process has outstayed an earlier one.
-    fn take(&self, process: &Process) -> bool {
-        // By a clock that runs slow.
-        if self.taken_at.get().is_some_and(|taken_at| process.has_reached(taken_at + GRACE * 100 / 90)) {
-            process
-                .world
-                .conclude(Err(format!("{} is still there {GRACE:?} after its notice", process.name)));
-        }
-        let has_come = self.is_pending.take();
-        self.taken_at.update(|earlier| earlier.or(has_come.then(|| process.now())));
-        has_come
-    }
-
-    fn is_taken(&self) -> bool {
-        self.taken_at.get().is_some()
-    }
-}
-
-/// A process's monotonic clock, which has its own origin and runs fast or slow.
-struct Clock {
-    process: Rc<Process>,
-    origin: Duration,
-    percent: u32,
-    /// As in a virtual machine that is suspended.
-    stops_in_pauses: bool,
-}
-
-impl Clock {
-    fn draw(process: &Rc<Process>) -> Clock {
-        let dice = &process.world.dice;
-        Clock {
-            process: process.clone(),
-            origin: dice.up_to(seconds(1_000_000)),
-            percent: dice.pick(&[90, 100, 100, 100, 110]),
-            stops_in_pauses: dice.one_in(4),
-        }
-    }
-
-    fn now(&self) -> Tick {
-        let elapsed = if self.stops_in_pauses { self.process.now() } else { self.process.world.now() };
-        Tick(self.origin + elapsed * self.percent / 100)
-    }
-
-    fn wake_at(&self, time: Tick) {
-        let wait = (time - self.now()) * 100 / self.percent + Duration::from_micros(1);
-        self.process.alarm.ring_by(self.process.world.now() + wait);
-    }
-}
-
-/// The outcomes of a machine's operations, in the order in which they came.
-#[derive(Default)]
-struct Answers(Rc<RefCell<VecDeque<(OperationId, Outcome)>>>);
-
-impl Answers {
-    fn ask(&self, process: &Rc<Process>, id: OperationId, operation: Operation) {
-        let answers = self.0.clone();
-        storage::start(process, operation, move |outcome| answers.borrow_mut().push_back((id, outcome)));
-    }
-
-    fn next(&self) -> Option<(OperationId, Outcome)> {
-        self.0.borrow_mut().pop_front()
     }
 }

@@ -13,13 +13,13 @@ use lockstep_control::{ConnectionId, Machine};
 use lockstep_protocol::TransferFailure;
 use lockstep_protocol::{FromCoordinator, Incarnation, Orders, Progress, ToCoordinator, ToExecutor};
 
-use super::{Answers, Clock, Disk, Node, Notice};
+use super::{Answers, Clock, Node, Notice};
 use crate::checks::Releases;
 use crate::coverage::Seen;
-use crate::executor::{self, FromWorker, PeerMessage, PeerSocket};
+use crate::executor::{self, FromWorker};
 use crate::scenario::ZONES;
-use crate::world::network::{Listener, Received, Socket, socket_pair};
-use crate::world::{Process, until};
+use crate::world::network::{Listener, PeerMessage, PeerSocket, Received, Socket, socket_pair};
+use crate::world::{Disk, Process, until};
 
 struct WorkerDriver {
     machine: Worker,
@@ -144,7 +144,7 @@ impl WorkerDriver {
                 Action::Send(id, message) => {
                     if let ToCoordinator::Hello(_, worker) = &message {
                         self.incarnation = Some(worker.incarnation);
-                        process.world.checks.disks.add(worker, &self.disk);
+                        crate::checks::worker_joined(worker, &self.disk);
                     }
                     if let Some(socket) = self.coordinators.get(&id) {
                         socket.send(message);
@@ -160,7 +160,7 @@ impl WorkerDriver {
                 Action::Leave => {
                     self.releases
                         .check_departure(&process, self.notice_at.expect("only a notice ends a worker"));
-                    process.world.checks.reach.strike(&process);
+                    process.world.checks.reach.strike(process.host, process.world.now());
                     return process.kill();
                 }
                 Action::Instruct(id, instruction) => {

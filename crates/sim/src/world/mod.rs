@@ -5,26 +5,36 @@
 
 mod agenda;
 mod dice;
+mod disk;
+pub mod exchanges;
 pub mod network;
+mod objects;
 mod process;
 pub mod storage;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::fmt;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
+
+use lockstep_protocol::Incarnation;
 
 use self::agenda::Agenda;
 pub use self::agenda::Alarm;
 pub use self::dice::{Dice, millis, seconds};
-use self::network::Network;
-pub use self::process::{Host, Process, until};
-use self::storage::Storage;
-use crate::checks::Checks;
+pub use self::disk::{Files, Kept};
+use self::exchanges::Exchanges;
+use self::network::{Medium, Network};
+use self::objects::Storage;
+use self::process::Environment;
+pub use self::process::{Host, until};
 use crate::coverage::{Coverage, Seen};
-use crate::executor::Exchanges;
-use crate::node::Directory;
+use crate::facts::Checks;
 use crate::scenario::{Scale, Scenario};
+
+pub type Process = process::Process<World>;
+pub type Disk = disk::Disk<World>;
 
 /// Takes the lines of a run's trace.
 pub type Tracer = Box<dyn Fn(&str)>;
@@ -34,18 +44,24 @@ const MOST_TURNS_AT_ONCE: usize = 100_000;
 /// Or than this for each process, if that is more: a wide cluster makes all its links at one tick.
 const MOST_TURNS_EACH: usize = 200;
 
+const LOOPBACK_DELAY: Duration = Duration::from_micros(50);
+
 pub struct World {
     pub scenario: Scenario,
     pub dice: Dice,
     pub network: Network,
     pub storage: Storage,
-    pub disks: Directory,
+    /// The disk of the worker that was last started at each address.
+    pub disks: RefCell<BTreeMap<String, Weak<Disk>>>,
+    /// The disk of each worker process that has greeted a coordinator.
+    pub joined_disks: RefCell<BTreeMap<Incarnation, Weak<Disk>>>,
     pub exchanges: Exchanges,
     pub checks: Checks,
     now: Cell<Duration>,
     agenda: Rc<Agenda>,
     /// By id, until they are over.
     processes: RefCell<Vec<Option<Rc<Process>>>>,
+    store_server: RefCell<Option<Rc<Process>>>,
     coverage: RefCell<Coverage>,
     /// The processes that wait for something to be seen.
     watchers: RefCell<Vec<(Seen, Alarm)>>,
@@ -63,11 +79,13 @@ impl World {
             dice,
             network: Network::default(),
             storage: Storage::default(),
-            disks: Directory::default(),
+            disks: RefCell::default(),
+            joined_disks: RefCell::default(),
             exchanges: Exchanges::default(),
             checks: Checks::default(),
             now: Cell::default(),
             processes: RefCell::default(),
+            store_server: RefCell::default(),
             coverage: RefCell::default(),
             watchers: RefCell::default(),
             tracer,
@@ -81,9 +99,24 @@ impl World {
 
     pub fn start_process(self: &Rc<Self>, name: impl Into<String>, host: Host) -> Rc<Process> {
         let id = self.processes.borrow().len() as u32;
-        let process = Rc::new(Process::new(self.clone(), id, name.into(), host));
+        let process = Rc::new(Process::new(self.clone(), id, name.into(), host, self.agenda.alarm(id)));
         self.processes.borrow_mut().push(Some(process.clone()));
         process
+    }
+
+    /// Returns the process that serves the buckets. It starts when it is first needed.
+    fn store_server(self: &Rc<Self>) -> Rc<Process> {
+        self.store_server
+            .borrow_mut()
+            .get_or_insert_with(|| self.start_process("store", Host::OUTSIDE))
+            .clone()
+    }
+
+    /// Returns the disks of the workers that have joined, and are neither dead nor paused.
+    pub fn live_disks(&self) -> Vec<(Incarnation, Rc<Disk>)> {
+        let disks = self.joined_disks.borrow();
+        let open = disks.iter().filter_map(|(&worker, disk)| Some((worker, disk.upgrade()?)));
+        open.filter(|(_, disk)| disk.worker.is_alive() && !disk.worker.is_paused()).collect()
     }
 
     /// Runs until there is a verdict.
@@ -130,7 +163,7 @@ impl World {
     /// Processes and the world refer to each other, so neither is freed without this.
     pub fn dissolve(&self) {
         self.processes.take().iter().flatten().for_each(|process| process.drop_threads());
-        self.storage.dissolve();
+        self.store_server.take();
     }
 
     pub fn see(&self, event: Seen) {
@@ -160,5 +193,30 @@ impl World {
         if let Some(tracer) = &self.tracer {
             tracer(&format!("{:11.6} {who:<14} {what}", self.now().as_secs_f64()));
         }
+    }
+}
+
+impl Environment for World {
+    fn now(&self) -> Duration {
+        World::now(self)
+    }
+
+    fn trace(&self, who: &str, what: fmt::Arguments) {
+        World::trace(self, who, what);
+    }
+
+    fn note_pause(&self, host: Host) {
+        self.checks.reach.strike(host, self.now());
+    }
+}
+
+impl Medium for World {
+    fn network(&self) -> &Network {
+        &self.network
+    }
+
+    fn delay(&self, from: Host, to: Host) -> Duration {
+        let longest = if from == to { LOOPBACK_DELAY } else { self.scenario.network_delay };
+        self.dice.between(longest / 8..longest)
     }
 }

@@ -9,12 +9,25 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use lockstep_protocol::{FromCoordinator, ToCoordinator};
+use lockstep_protocol::{FromCoordinator, PeerHello, ToCoordinator};
 
-use super::{Alarm, Host, Process, World};
-use crate::executor::PeerMessage;
+use super::process::{Environment, Process};
+use super::{Alarm, Host};
 
-const LOOPBACK_DELAY: Duration = Duration::from_micros(50);
+/// What a connection needs of the world that it is in.
+pub trait Medium: Environment + 'static {
+    fn network(&self) -> &Network;
+    /// Draws the time that one message takes.
+    fn delay(&self, from: Host, to: Host) -> Duration;
+}
+
+pub type PeerSocket = Socket<PeerMessage, PeerMessage>;
+
+pub enum PeerMessage {
+    Hello(PeerHello),
+    Welcome,
+    Bytes(Vec<u8>),
+}
 
 #[derive(Default)]
 pub struct Network {
@@ -93,7 +106,7 @@ pub enum Received<T> {
 
 /// One end of a connection, which closes when dropped. It may pass between the processes of a host.
 pub struct Socket<Out, In> {
-    world: Rc<World>,
+    world: Rc<dyn Medium>,
     connection: Rc<Connection>,
     host: Host,
     peer: Host,
@@ -101,13 +114,13 @@ pub struct Socket<Out, In> {
     incoming: Rc<Pipe<In>>,
 }
 
-pub fn socket_pair<A, B>(world: &Rc<World>, near: Host, far: Host) -> (Socket<A, B>, Socket<B, A>) {
+pub fn socket_pair<A, B>(world: &Rc<impl Medium>, near: Host, far: Host) -> (Socket<A, B>, Socket<B, A>) {
     fn pipe<T>() -> Rc<Pipe<T>> {
         Rc::new(Pipe { queue: RefCell::default(), reader: Cell::default() })
     }
     let connection =
         Rc::new(Connection { hosts: [near, far], is_reset: Cell::new(false), stalls: RefCell::default() });
-    world.network.connections.borrow_mut().push(Rc::downgrade(&connection));
+    world.network().connections.borrow_mut().push(Rc::downgrade(&connection));
     let (outgoing, incoming) = (pipe(), pipe());
     let far_end = Socket {
         world: world.clone(),
@@ -131,9 +144,7 @@ impl<Out, In> Socket<Out, In> {
     }
 
     fn push(&self, item: Option<Out>) {
-        let world = &self.world;
-        let longest = if self.host == self.peer { LOOPBACK_DELAY } else { world.scenario.network_delay };
-        let arrival = world.now() + world.dice.between(longest / 8..longest);
+        let arrival = self.world.now() + self.world.delay(self.host, self.peer);
         self.outgoing.queue.borrow_mut().push_back((arrival, item));
         if let Some(reader) = self.outgoing.reader.take() {
             reader.ring_by(arrival);
@@ -141,11 +152,15 @@ impl<Out, In> Socket<Out, In> {
     }
 
     /// If there is nothing yet, `reader` has a turn when there is.
-    pub fn receive(&self, reader: &Process) -> Option<Received<In>> {
+    pub fn receive(&self, reader: &Process<impl Medium>) -> Option<Received<In>> {
         self.receive_if(reader, |_| true)
     }
 
-    pub fn receive_if(&self, reader: &Process, is_wanted: impl Fn(&In) -> bool) -> Option<Received<In>> {
+    pub fn receive_if(
+        &self,
+        reader: &Process<impl Medium>,
+        is_wanted: impl Fn(&In) -> bool,
+    ) -> Option<Received<In>> {
         if self.connection.is_reset.get() {
             return Some(Received::Closed);
         }
@@ -153,7 +168,7 @@ impl<Out, In> Socket<Out, In> {
         match queue.front() {
             None => self.incoming.reader.set(Some(reader.alarm.clone())),
             Some((arrival, _)) if *arrival > self.world.now() => reader.alarm.ring_by(*arrival),
-            Some(_) if self.world.network.is_cut(self.peer, self.host) => {}
+            Some(_) if self.world.network().is_cut(self.peer, self.host) => {}
             Some(_) if self.connection.is_stalled(self.peer, self.world.now()) => {}
             Some((_, None)) => return Some(Received::Closed),
             Some((_, Some(message))) if is_wanted(message) => {
@@ -165,7 +180,7 @@ impl<Out, In> Socket<Out, In> {
     }
 
     /// The next message, unless the connection closes or `timeout` runs out first.
-    pub async fn next(&self, reader: &Process, timeout: Duration) -> Option<In> {
+    pub async fn next(&self, reader: &Process<impl Medium>, timeout: Duration) -> Option<In> {
         let deadline = reader.now() + timeout;
         super::until(|| match self.receive(reader) {
             Some(Received::Message(message)) => Some(Some(message)),
@@ -209,7 +224,7 @@ impl<Call, Answer> Default for Ports<Call, Answer> {
 }
 
 impl<Call, Answer> Ports<Call, Answer> {
-    pub fn listen(&self, process: &Process, address: &str) -> Rc<Listener<Call, Answer>> {
+    pub fn listen(&self, process: &Process<impl Medium>, address: &str) -> Rc<Listener<Call, Answer>> {
         let listener = Rc::new(Listener { calls: RefCell::default(), alarm: process.alarm.clone() });
         let port = Port { host: process.host, listener: Rc::downgrade(&listener) };
         self.0.borrow_mut().insert(address.to_owned(), port);
@@ -217,7 +232,7 @@ impl<Call, Answer> Ports<Call, Answer> {
     }
 
     /// A refusal shows as a close.
-    pub fn dial(&self, caller: &Process, address: &str) -> Socket<Call, Answer> {
+    pub fn dial(&self, caller: &Process<impl Medium>, address: &str) -> Socket<Call, Answer> {
         let port = &self.0.borrow()[address];
         let (near, far) = socket_pair(&caller.world, caller.host, port.host);
         if let Some(listener) = port.listener.upgrade() {
@@ -228,8 +243,8 @@ impl<Call, Answer> Ports<Call, Answer> {
         near
     }
 
-    pub fn refuses(&self, caller: &Process, address: &str) -> bool {
-        let (ports, network) = (self.0.borrow(), &caller.world.network);
+    pub fn refuses(&self, caller: &Process<impl Medium>, address: &str) -> bool {
+        let (ports, network) = (self.0.borrow(), &caller.world.network());
         let Some(port) = ports.get(address) else { return false };
         let is_cut = network.is_cut_either_way(caller.host, port.host);
         port.listener.strong_count() == 0 && !is_cut

@@ -11,7 +11,14 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use super::{Alarm, World};
+use super::Alarm;
+
+/// What a process needs of the world that it runs in.
+pub trait Environment {
+    fn now(&self) -> Duration;
+    fn trace(&self, who: &str, what: fmt::Arguments);
+    fn note_pause(&self, host: Host);
+}
 
 /// A machine. Partitions lie between hosts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,8 +31,8 @@ impl Host {
 
 type Thread = Pin<Box<dyn Future<Output = ()>>>;
 
-pub struct Process {
-    pub world: Rc<World>,
+pub struct Process<W> {
+    pub world: Rc<W>,
     pub id: u32,
     pub name: String,
     pub host: Host,
@@ -38,10 +45,10 @@ pub struct Process {
     paused_for: Cell<Duration>,
 }
 
-impl Process {
-    pub(super) fn new(world: Rc<World>, id: u32, name: String, host: Host) -> Process {
+impl<W: Environment> Process<W> {
+    pub(super) fn new(world: Rc<W>, id: u32, name: String, host: Host, alarm: Alarm) -> Self {
         Process {
-            alarm: world.agenda.alarm(id),
+            alarm,
             world,
             id,
             name,
@@ -103,7 +110,7 @@ impl Process {
 
     pub fn pause(&self) {
         self.trace(format_args!("is paused"));
-        self.world.checks.reach.strike(self);
+        self.world.note_pause(self.host);
         if self.pauses.replace(self.pauses.get() + 1) == 0 {
             self.paused_at.set(self.world.now());
         }

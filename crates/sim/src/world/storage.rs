@@ -1,11 +1,11 @@
-//! The stores, inputs and output folders, as one tree of objects.
+//! The operations that processes perform on storage.
 //!
 //! An operation takes effect at some moment between its request and its reply. It waits out a pause of
 //! its process if it was still there, and outlives that process if it had reached a server. Under an
 //! [`Ailment`] a failed write may have happened, or may yet happen long after.
 
-use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -14,119 +14,20 @@ use lockstep_store::outputs::WITNESS_PREFIX;
 use lockstep_store::{Bytes, Error, IncompleteUpload, Object};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Host, Process, World, seconds, until};
+pub use super::objects::{Ailment, Stored, Symptom};
+use super::{Process, World, seconds, until};
 use crate::coverage::Seen;
 use crate::scenario::real_path;
 
 const LATEST_WRITE: Duration = seconds(20);
 const REQUEST_TIMEOUT: Duration = seconds(15);
 
-#[derive(Clone)]
-pub struct Stored {
-    pub bytes: Bytes,
-    pub written_at: Duration,
-    /// The path that it was published from.
-    pub source: Option<String>,
-}
-
-#[derive(Clone, Debug, PartialEq)]
-pub struct Ailment {
-    pub symptom: Symptom,
-    /// It affects the paths that start with this.
-    pub prefix: &'static str,
-    /// `None` affects every host.
-    pub host: Option<Host>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Symptom {
-    Down,
-    Slow(Duration),
-    /// One operation in this many fails, before or after taking effect.
-    Flaky(usize),
-    Full,
-    /// The caller has no right to write.
-    ReadOnly,
-}
-
-#[derive(Default)]
-pub struct Storage {
-    objects: RefCell<BTreeMap<String, Stored>>,
-    /// The staged files that stand for an upload, even if they have been deleted since. The path is the upload's id.
-    begun_uploads: RefCell<BTreeSet<String>>,
-    /// The staged files whose upload, if they stand for one, has been completed or aborted.
-    spent_uploads: RefCell<BTreeSet<String>>,
-    /// The staged files whose upload has a witness. A witness's id is that path after [`WITNESS_PREFIX`].
-    witnessed: RefCell<BTreeSet<String>>,
-    /// By the path that each was written to.
-    labels: RefCell<BTreeMap<String, String>>,
-    /// The tokens that submitters have left. They are kept apart, since no listing of an output is to see them.
-    pub tokens: RefCell<BTreeSet<String>>,
-    pub ailments: RefCell<Vec<Ailment>>,
-    /// So many of the next parts that are staged will be lost or cut short, although their writes succeed.
-    pub parts_to_spoil: Cell<usize>,
-    server: RefCell<Option<Rc<Process>>>,
-}
-
-impl Storage {
-    pub fn get(&self, path: &str) -> Option<Bytes> {
-        self.objects.borrow().get(path).map(|stored| stored.bytes.clone())
-    }
-
-    pub fn list(&self, folder: &str) -> Vec<(String, Stored)> {
-        // '0' is the character after '/'.
-        let inside = format!("{folder}/")..format!("{folder}0");
-        self.objects.borrow().range(inside).map(|(path, stored)| (path.clone(), stored.clone())).collect()
-    }
-
-    /// Changes an object behind the system's back, as a user or a failing disk does.
-    pub fn tamper(&self, path: &str, bytes: Option<Bytes>, now: Duration) {
-        let mut objects = self.objects.borrow_mut();
-        match bytes {
-            Some(bytes) => objects.insert(path.to_owned(), Stored { bytes, written_at: now, source: None }),
-            None => objects.remove(path),
-        };
-    }
-
-    /// Loses a staged or a published file, or damages it in place, together with its links on a disk.
-    pub fn spoil(&self, path: &str, world: &World) {
-        let is_linked = !world.scenario.stores_are_remote;
-        let is_damaged =
-            world.dice.one_in(2) && (is_linked || path.contains("/staging-") && path.contains("/part-00000"));
-        let mut objects = self.objects.borrow_mut();
-        let Some(found) = objects.get(path).cloned() else { return };
-        if !is_damaged || found.bytes.is_empty() {
-            if self.begun_uploads.borrow().contains(path) && world.dice.one_in(2) {
-                self.spent_uploads.borrow_mut().insert(path.to_owned());
-            } else {
-                objects.remove(path);
-            }
-            return;
-        }
-        let original = found.source.as_deref().unwrap_or(path);
-        let bytes = Bytes::from(vec![0xff; found.bytes.len() / world.dice.among(1..=2)]);
-        for (name, stored) in objects.iter_mut() {
-            if name == original || (is_linked && stored.source.as_deref() == Some(original)) {
-                (stored.bytes, stored.written_at) = (bytes.clone(), world.now());
-            }
-        }
-    }
-
-    pub(super) fn dissolve(&self) {
-        self.server.take();
-    }
-
-    fn server(&self, world: &Rc<World>) -> Rc<Process> {
-        self.server.borrow_mut().get_or_insert_with(|| world.start_process("store", Host::OUTSIDE)).clone()
-    }
-}
-
 /// Gives `answer` the outcome, exactly once, and then wakes the caller.
 pub fn start(caller: &Rc<Process>, operation: Operation, answer: impl FnOnce(Outcome) + 'static) {
     let world = &caller.world;
     crate::checks::store_asked(world, &operation);
     let has_left = world.scenario.stores_are_remote && world.dice.one_in(2);
-    let runner = if has_left { world.storage.server(world) } else { caller.clone() };
+    let runner = if has_left { world.store_server() } else { caller.clone() };
     let request = Request { caller: caller.clone(), runner: runner.clone(), operation };
     runner.spawn(async move {
         let outcome = request.carry_out().await;
@@ -221,7 +122,7 @@ impl Request {
         match world.dice.among(0..=2) {
             0 if self.apply().await.is_ok() => world.see(Seen::WriteSucceededWithError),
             1 => {
-                let late = Request { runner: world.storage.server(world), ..self.clone() };
+                let late = Request { runner: world.store_server(), ..self.clone() };
                 late.runner.clone().spawn(async move {
                     let world = &late.caller.world;
                     late.runner.sleep(world.dice.at_any_scale(LATEST_WRITE)).await;
@@ -474,6 +375,31 @@ impl Request {
         world.storage.tamper(path, bytes, world.now());
         if let Some(stored) = world.storage.objects.borrow_mut().get_mut(path) {
             stored.source = source.map(Into::into);
+        }
+    }
+}
+
+/// Loses a staged or a published file, or damages it in place, together with its links on a disk.
+pub fn spoil(world: &World, path: &str) {
+    let storage = &world.storage;
+    let is_linked = !world.scenario.stores_are_remote;
+    let is_damaged =
+        world.dice.one_in(2) && (is_linked || path.contains("/staging-") && path.contains("/part-00000"));
+    let mut objects = storage.objects.borrow_mut();
+    let Some(found) = objects.get(path).cloned() else { return };
+    if !is_damaged || found.bytes.is_empty() {
+        if storage.begun_uploads.borrow().contains(path) && world.dice.one_in(2) {
+            storage.spent_uploads.borrow_mut().insert(path.to_owned());
+        } else {
+            objects.remove(path);
+        }
+        return;
+    }
+    let original = found.source.as_deref().unwrap_or(path);
+    let bytes = Bytes::from(vec![0xff; found.bytes.len() / world.dice.among(1..=2)]);
+    for (name, stored) in objects.iter_mut() {
+        if name == original || (is_linked && stored.source.as_deref() == Some(original)) {
+            (stored.bytes, stored.written_at) = (bytes.clone(), world.now());
         }
     }
 }

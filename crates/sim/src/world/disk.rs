@@ -1,0 +1,30 @@
+//! A worker's state directory.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+
+use lockstep_checkpoint::keeper::Event;
+use lockstep_protocol::FileName;
+
+use super::process::Process;
+use crate::graph::File;
+
+#[derive(Clone)]
+pub struct Kept {
+    pub content: Rc<File>,
+    pub is_damaged: bool,
+    /// The disk was full, so the file is in the worker's memory.
+    pub is_volatile: bool,
+}
+
+pub type Files = BTreeMap<FileName, Kept>;
+
+/// The state directory as one worker process has it.
+pub struct Disk<W> {
+    pub worker: Rc<Process<W>>,
+    pub files: RefCell<Files>,
+    pub events: RefCell<VecDeque<Event>>,
+    /// How many faults now fill it.
+    pub faults: Rc<Cell<u32>>,
+}
