@@ -10,6 +10,9 @@
 //! | Could run with the free workers and those that it may take back | Release what it needs, and do not start |
 //! | Needs workers that it may not take back | Start only if it may take theirs back later |
 //!
+//! A job's *members* are the workers that it holds. A *checkup*, which is the job of `lockstep doctor`, is never
+//! preempted, and may borrow the members of a paused job.
+//!
 //! Invariant: workers are only ever taken for a job that comes earlier, so no two jobs preempt each other.
 
 use std::cmp::Reverse;
@@ -48,7 +51,7 @@ pub(crate) struct OpenJob<'a, 'f> {
 /// A worker that has joined, and is not leaving.
 pub(crate) struct PoolWorker<'a> {
     pub info: &'a WorkerInfo,
-    /// The job that it was started for. That job need not wait its turn for it.
+    /// The only job that it serves, if `lockstep run` has started it. That job need not wait its turn for it.
     pub only_job: Option<&'a JobId>,
     /// A worker that has been silent of late counts when testing whether a job fits, but no job may take it.
     pub is_responsive: bool,
@@ -71,6 +74,7 @@ pub(crate) struct QueuePosition<'a> {
     pub behind: Option<&'a JobId>,
     /// Whether the free workers are reserved for that job. A job that has members may still replace those that it loses.
     pub is_blocked: bool,
+    /// Whether this job must give up the workers that it has.
     pub release: Preemption<'a>,
 }
 
@@ -81,6 +85,7 @@ pub(crate) enum Preemption<'a> {
     No,
     /// Another job lacks workers, so this one must not keep any that it cannot use.
     IfStuck,
+    /// This earlier job needs them now.
     For(&'a JobId),
 }
 
@@ -105,6 +110,7 @@ pub(crate) fn schedule<'a: 'f, 'f>(jobs: &[OpenJob<'a, 'f>], workers: &[PoolWork
 
         match jobs[job].demand {
             Demand::Imminent => waiting.push((&jobs[job], false)),
+            // A job that could not run even with all other jobs' workers holds nobody up.
             Demand::Workers { .. } if pool.fits_with(job, &order) => {
                 let may_claim =
                     !queue_position.is_blocked && !matches!(queue_position.release, Preemption::For(_));
@@ -193,6 +199,7 @@ impl<'p, 'a: 'f, 'f> Pool<'p, 'a, 'f> {
         Some(victims)
     }
 
+    /// Returns the workers that the job may take now.
     /// A checkup that can borrow workers passes the queue, which may be waiting for the jobs that lend them.
     fn offer(&self, job: usize, is_blocked: bool) -> Vec<&'a WorkerInfo> {
         let record = self.jobs[job].record;

@@ -1,5 +1,12 @@
 //! One attempt at running a program, from links to parts of the output. [`Executor::run`] performs each task
 //! that the state machine of `lockstep-recovery` gives.
+//!
+//! An attempt links to its peers, loads the partitions that it lacks, plans the mirrors, restores the state, computes and writes.
+//! Between supersteps it takes checkpoints, and copies partitions to peers. If it resumes from the final checkpoint, it only writes.
+//!
+//! The engine's [`Plan`] is the routing of messages, while `assignment.plan` is what the leader has decided for the attempt.
+//! The *survey* is the sample that chose the partitions. A *spool* is a split's parsed edges, cached on scratch.
+//! A call of `all_reduce` or `barrier` waits for all members, so whether it is made may depend only on what all of them know.
 
 use std::sync::Arc;
 use std::thread;
@@ -39,21 +46,23 @@ pub struct Executor {
     store: Store,
     staging: Store,
     program: Watched<Arc<dyn AnyProgram>>,
-    /// What the program was built from. Until string ids are numbered, those in it have stand-ins.
+    /// What the program was built from. Until the graph's string ids are numbered, any among these options have placeholders.
     options: ProgramSpec,
     program_info: ProgramInfo,
+    /// Whether the program has a combiner, and the job uses it.
     combine: bool,
     pub budget: Budget,
     spill: Arc<Spill>,
     loader: Loader,
-    /// The one that runs the job's supersteps. It is known once there is a plan.
+    /// Whether the job's supersteps are strict or settle. This is known once there is a plan.
     engine: Engine,
+    /// The copies of peers' partitions that this executor keeps for their recovery.
     holdings: Holdings,
     /// The seeds that are passed over, once this executor has read them.
     missing_seeds: Option<MissingIds>,
     /// Why the program has failed at a vertex whose string id only a peer knows.
     failure: Option<String>,
-    /// For the log, once.
+    /// Why a prepared graph is loaded anew. The first member logs this once.
     note: Option<String>,
 }
 
@@ -233,6 +242,7 @@ impl Executor {
             && self.program_info.may_settle(&self.job.spec)
             && settling_pays(&assignment.mesh, &partitions)?;
         self.budget.settles = settles;
+        // The report names the engine that ran the supersteps, which a member that has only come to write learns from its peers.
         let has_settled = match only_writes {
             true => assignment.mesh.all_reduce(self.engine == Engine::Settling, |a, b| a || b)?,
             false => settles,

@@ -8,6 +8,10 @@
 //!                                      └─────────────────────────────────────────────▶ begin
 //! ```
 //!
+//! To *place* a job is to choose the workers of its next attempt, and their partitions. A *paused* job keeps its workers, and so
+//! its graph, while one that has *yielded* has given them up. A job has *stalled* if attempt after attempt has failed without progress.
+//! The constants that end in `TIMEOUTS` are multiples of the failure timeout.
+//!
 //! Each step starts again at `place`, so a job in any of these states begins its next attempt as soon as it can. `paused` and
 //! `yielded` are entries in the log. No state loses a checkpoint, which is on the workers' disks whoever they serve.
 
@@ -28,7 +32,7 @@ use crate::scheduler::{Demand, Preemption};
 /// Yielding costs a job the graph that its members hold in memory, so restarting workers get this long to return.
 const YIELD_AFTER_TIMEOUTS: u32 = 4;
 
-/// That time may have passed in an outage, so it must also be this long since the store and the last worker have returned.
+/// An outage may use up [`YIELD_AFTER_TIMEOUTS`], so a job also waits this long after the store and the last worker have returned.
 const YIELD_AFTER_ARRIVAL_TIMEOUTS: u32 = 2;
 
 /// A job waits this long for workers of its own build, in case their upgrade was a mistake, and then starts again on the new one.
@@ -49,8 +53,9 @@ pub(super) struct Interrupted<'a> {
     pub attempt: &'a mut LiveAttempt,
     /// Why the attempt is over.
     pub reason: String,
-    /// The events that go first in the same entry.
+    /// The events about saved files that precede this decision in the same entry of the log.
     pub news: &'a [JobEvent],
+    /// Whether the store is failing, so that the entry cannot be logged for now.
     pub is_log_obstructed: bool,
     pub monitor: &'a Monitor,
     pub pace: &'a Pace,
@@ -60,7 +65,7 @@ pub(super) struct Interrupted<'a> {
 
 enum Next {
     Begin(Assignment, Option<CheckpointId>),
-    /// The job could go on, but does better to wait for this.
+    /// The job could go on, but does better to wait for a newer checkpoint. The text says whom it waits for.
     Wait(String),
     Pause(Cause),
     Requeue,
@@ -68,7 +73,7 @@ enum Next {
 }
 
 enum Cause {
-    /// The job lacks this.
+    /// The job lacks workers or memory. The text says what it needs.
     Shortage(String),
     /// The scheduler has given its workers to another job.
     Preempted,
@@ -90,6 +95,7 @@ pub(super) struct Succession {
     first_pause: Option<FirstPause>,
     /// When the job last had workers while it was paused.
     kept_workers_at: Option<Tick>,
+    /// For how long the job has lacked workers of its own build.
     outdated: Streak,
 }
 
@@ -143,7 +149,7 @@ impl Succession {
             return Next::Requeue;
         }
         let placement = self.replacement.fill(&placer, job.meter, job.pace);
-        let (assignment, falls_back, starts_over) = match placement {
+        let (assignment, uses_last_footprint, starts_over) = match placement {
             PlacementOutcome::Impossible(reason) => return Next::Fail(reason),
             _ if matches!(context.queue_position.release, Preemption::For(_)) => {
                 return Next::Pause(Cause::Preempted);
@@ -156,13 +162,14 @@ impl Succession {
             PlacementOutcome::FallBack(assignment) => (assignment, true, false),
             PlacementOutcome::Afresh(assignment) => (assignment, true, true),
         };
+        // Only a checkup of `lockstep doctor` borrows the members of a paused job.
         if record.members().iter().any(|member| context.taken.contains(&member.worker.incarnation)) {
             let need = "the job will resume once a checkup has tried its workers";
             return Next::Pause(Cause::Shortage(need.to_owned()));
         }
         let stored = stored_after(record, job.news).and_then(|id| record.name_of(id));
         let unreadable = job.monitor.unreadable_checkpoint(record, attempt);
-        let stake = |superstep| placement::stake(&placer, job.meter, job.pace, Some(superstep));
+        let time_since = |superstep| placement::stake(&placer, job.meter, job.pace, Some(superstep));
         let resume_from = match starts_over {
             true => stored,
             false => {
@@ -170,7 +177,7 @@ impl Succession {
                     (record, attempt),
                     (&assignment, exclusions),
                     [stored, unreadable],
-                    stake,
+                    time_since,
                     context,
                 ) {
                     Resumption::From(checkpoint) => checkpoint,
@@ -178,7 +185,7 @@ impl Succession {
                 }
             }
         };
-        if falls_back {
+        if uses_last_footprint {
             job.meter.fall_back(attempt);
         }
         Next::Begin(assignment, resume_from.map(|name| name.id()))
@@ -194,6 +201,7 @@ impl Succession {
                 || self.kept_workers_at.is_some_and(|at| !context.io.has_reached(at + backoff)))
     }
 
+    /// Logs the pause, and in a later step yields the workers if the job was preempted, has stalled, or is stuck while others wait.
     fn pause(&mut self, job: Interrupted, cause: Cause, context: &Context) -> (Option<JobEvent>, Demand) {
         let Interrupted { record, attempt, reason, meter, .. } = job;
         let (membership, timeout) = (context.membership, context.config.failure_timeout);

@@ -1,4 +1,12 @@
 //! Chooses the checkpoint from which the next attempt resumes, or waits for a newer one.
+//!
+//! The [`Catalogue`] lists the files that the workers now in touch have reported. The job waits in three cases:
+//!
+//! 1. The leader is new, and has yet to hear from workers that may have a newer checkpoint.
+//! 2. A newer checkpoint was readable, and the absent workers that have its files may return.
+//! 3. A newer checkpoint is whole only with workers that are cut off from the members, and these may yet pass their files on.
+//!
+//! An attempt is *inherited* if an earlier leader began it. Checkpoints compare by age, and `None` is the job's start.
 
 use std::time::Duration;
 
@@ -12,8 +20,8 @@ use crate::job::placement::Exclusions;
 use crate::ledger::{Assignment, JobRecord};
 
 impl Durability {
-    /// Chooses the newest checkpoint of the job's lineage that the members of `assignment` can read. `stored` is the store's
-    /// newest once the entry is logged, and `unreadable` is one to pass over.
+    /// Chooses the newest checkpoint that the job has not abandoned and that the members of `assignment` can read.
+    /// `stored` is the store's newest once the entry is logged, and `unreadable` is one to pass over.
     /// `time_since` gives the time that it takes to redo the work since a superstep.
     pub fn choose(
         &mut self,
@@ -36,6 +44,7 @@ impl Durability {
             self.is_waiting = true;
             return Resumption::Wait(reason);
         }
+        // The choice must not be released while the entry that names it is on its way to the log.
         self.proposed.extend(context.is_log_ready.then_some(choice));
         Resumption::From(choice)
     }
@@ -60,15 +69,16 @@ impl Durability {
     ) -> Duration {
         let is_inherited = is_inherited_with_checkpoints(catalogue.record, attempt);
         let mut time = time_since(choice.map_or(0, |name| name.superstep));
-        // A new leader may not know how far the job had come, or how long a superstep takes.
+        // A new leader may not know how far the job had come, or how long a superstep takes. It then takes the share of the
+        // job's age that lies between the two checkpoints.
         if let Some(newest) =
             catalogue.checkpoints().pop_last().filter(|_| is_inherited && attempt.furthest().is_none())
         {
-            let kept = choice.map_or(0, |name| name.superstep) as f64 / newest.superstep as f64;
+            let kept_share = choice.map_or(0, |name| name.superstep) as f64 / newest.superstep as f64;
             let age = self
                 .job_age
                 .saturating_sub(self.inherited_at.map_or(Duration::ZERO, |at| context.io.now() - at));
-            time = time.max(age.mul_f64((1.0 - kept).max(0.0)));
+            time = time.max(age.mul_f64((1.0 - kept_share).max(0.0)));
         }
         time
     }
@@ -84,7 +94,8 @@ impl Durability {
         context: &Context,
     ) -> Option<String> {
         let is_passed_over = |name| unreadable == Some(name);
-        let is_for_cut_off = choice < self.levels.local.filter(|&name| !is_passed_over(name));
+        let has_newer_on_cut_off = choice < self.levels.local.filter(|&name| !is_passed_over(name));
+        // The job has counted on its last protected checkpoint, or else its last local one, or the one that it resumed from.
         let expected = self.last_protected().or(self.last_local).max(attempt.plan().resumed_name());
         let expected = expected.filter(|&it| !is_passed_over(it));
         // A new leader that has found no checkpoint cannot tell what the absent workers have.
@@ -101,9 +112,10 @@ impl Durability {
                     && attempt.rank_of(worker.incarnation).is_none()
                     && members().any(|member| member.name == worker.name)
             });
-        let is_short = choice < expected || may_have_more;
-        let holders = self.last_protected.iter().filter(|_| is_short).flat_map(|(_, holders)| holders);
-        let awaited = match is_short || are_returning {
+        let is_older_than_expected = choice < expected || may_have_more;
+        let holders =
+            self.last_protected.iter().filter(|_| is_older_than_expected).flat_map(|(_, holders)| holders);
+        let awaited = match is_older_than_expected || are_returning {
             true => self.holder_wait.await_any(members().chain(holders), (redo_time, are_returning), context),
             false => None,
         };
@@ -115,7 +127,7 @@ impl Durability {
             format!(
                 "waiting a moment for worker {name}, which may have the only copy of part of the newest checkpoint"
             )
-        } else if is_for_cut_off && self.holder_wait.await_cut_off(redo_time, context) {
+        } else if has_newer_on_cut_off && self.holder_wait.await_cut_off(redo_time, context) {
             "waiting a moment for the workers that are cut off to pass the newest checkpoint on".to_owned()
         } else {
             return None;
