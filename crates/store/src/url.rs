@@ -105,7 +105,7 @@ fn absolute_folder(path: &str) -> Result<String> {
 
 /// Unlike [`fs::canonicalize`], this accepts an absolute path whose last folders do not exist yet.
 fn follow_links(path: &str) -> Result<String> {
-    let refuse = |why: &str| Error::Refused(format!("cannot follow the links in {path}: {why}; mend them"));
+    let refuse = |why: &str| Error::Refused(format!("cannot follow the links in {path}: {why}; fix them"));
     let _call = calls::begin_if_folder(&path.into());
     let mut ahead: Vec<String> = path.rsplit('/').map(Into::into).collect();
     let (mut real, mut links) = (String::new(), 0);

@@ -111,7 +111,7 @@ impl CoordinatorContact {
     }
 
     /// Dials a replacement if the connection has closed, or has stalled in either direction.
-    pub fn mend(
+    pub fn redial_if_broken(
         &mut self,
         io: &Io,
         failure_timeout: Duration,

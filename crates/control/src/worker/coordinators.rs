@@ -244,9 +244,13 @@ impl Coordinators {
             let is_dead = self.io.has_reached(contact.heard_at + 2 * self.failure_timeout);
             match is_dead {
                 true => contact.hang_up(outbox),
-                false => {
-                    contact.mend(&self.io, self.failure_timeout, self.workers, &mut self.dialler, outbox)
-                }
+                false => contact.redial_if_broken(
+                    &self.io,
+                    self.failure_timeout,
+                    self.workers,
+                    &mut self.dialler,
+                    outbox,
+                ),
             }
             !is_dead
         });

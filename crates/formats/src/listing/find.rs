@@ -184,7 +184,7 @@ impl Stores {
 fn head(url: &str) -> Result<Result<Option<FileSet>, lockstep_store::Error>> {
     let Some((root, name)) = split_url(url) else { return Ok(Ok(None)) };
     if is_a_lasting_loop(url) {
-        return Err(Error::BadInput(format!("{url} leads into a loop of links; mend the link or remove it")));
+        return Err(Error::BadInput(format!("{url} leads into a loop of links; fix the link or remove it")));
     }
     match open(&root)?.head(&name) {
         Ok(file) => Ok(Ok(Some(FileSet { url: url.to_owned(), root, files: vec![file] }))),

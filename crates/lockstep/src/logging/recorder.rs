@@ -1,6 +1,6 @@
 //! Makes a line of each event, with the fields of the spans around it as its own.
 //!
-//! The library's formatter nests those, and cannot add the whereabouts of a whole process or mask credentials.
+//! The library's formatter nests those, and cannot add the log context of a whole process or mask credentials.
 
 use tracing::span::{Attributes, Id};
 use tracing::{Event, Subscriber};

@@ -41,7 +41,7 @@ pub(super) struct Acceptor {
     pending_connections: BTreeMap<u64, PendingConnection>,
     arrivals: u64,
     most_pending_connections: usize,
-    complaints: RateLimitedLog,
+    warnings: RateLimitedLog,
 }
 
 struct PendingConnection {
@@ -64,7 +64,7 @@ impl Acceptor {
         epoll::add(&epoll, &listener, EventData::new_u64(LISTENER), EventFlags::IN)?;
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let most_pending_connections = MOST_PENDING_CONNECTIONS.min(descriptors / 4) as usize;
-        let (pending_connections, complaints) = Default::default();
+        let (pending_connections, warnings) = Default::default();
         Ok(Acceptor {
             listener,
             keyring,
@@ -72,7 +72,7 @@ impl Acceptor {
             pending_connections,
             arrivals: 0,
             most_pending_connections,
-            complaints,
+            warnings,
         })
     }
 
@@ -98,7 +98,7 @@ impl Acceptor {
                 Ok(pending) => drop(self.pending_connections.insert(self.arrivals, pending)),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return,
                 Err(error) => {
-                    self.complaints.make("cannot accept a connection", &error.into());
+                    self.warnings.warn("cannot accept a connection", &error.into());
                     return std::thread::sleep(ACCEPT_BACKOFF);
                 }
             }
@@ -119,7 +119,7 @@ impl Acceptor {
         self.advance(number, pending).unwrap_or_else(|failure| {
             self.keyring.heed(&failure);
             if failure.is_refusal() {
-                self.complaints.make(format_args!("refused a connection from {from}"), &failure);
+                self.warnings.warn(format_args!("refused a connection from {from}"), &failure);
             }
             if let Error::OtherVersion(Introduction { worker: Some(worker), .. }) = failure {
                 on_refusal(worker);
@@ -153,7 +153,7 @@ impl Acceptor {
                 || first.arrived_at.elapsed() > HANDSHAKE_TIMEOUT)
         {
             let why = io::Error::new(ErrorKind::TimedOut, "it was too slow to prove that it has the secret");
-            self.complaints.make(format_args!("refused a connection from {}", first.from), &why.into());
+            self.warnings.warn(format_args!("refused a connection from {}", first.from), &why.into());
             self.pending_connections.pop_first();
         }
     }

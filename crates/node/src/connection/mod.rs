@@ -3,11 +3,11 @@
 //! A caller comes in at the `port`, and waits in the `acceptor` until it has proved to have the `keyring`'s secret.
 
 mod acceptor;
-mod complaints;
 mod connection_table;
 mod keyring;
 pub(crate) mod port;
 pub(crate) mod priority;
+mod rate_limited_log;
 
 use std::io::{self, ErrorKind};
 use std::net::{Shutdown, TcpStream, ToSocketAddrs};
@@ -21,9 +21,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::{Domain, Socket, Type};
 
-pub(crate) use self::complaints::RateLimitedLog;
 pub(crate) use self::connection_table::ConnectionTable;
 pub(crate) use self::keyring::Keyring;
+pub(crate) use self::rate_limited_log::RateLimitedLog;
 use crate::event_loop::spawn;
 
 /// The machines give up on silent peers much sooner. This only frees the threads of a peer that is gone.

@@ -36,7 +36,7 @@ pub(super) struct WorkerDriver {
     operations: Operations,
     files: Service,
     keyring: Keyring,
-    complaints: Arc<Mutex<RateLimitedLog>>,
+    warnings: Arc<Mutex<RateLimitedLog>>,
     introduction: Introduction,
     connection_table: ConnectionTable<ToCoordinator>,
     /// Dropping one kills it.
@@ -51,13 +51,13 @@ impl WorkerDriver {
         keyring: Keyring,
         introduction: Introduction,
     ) -> WorkerDriver {
-        let (complaints, executors) = Default::default();
+        let (warnings, executors) = Default::default();
         WorkerDriver {
             inputs,
             operations,
             files,
             keyring,
-            complaints,
+            warnings,
             introduction,
             connection_table: ConnectionTable::new(),
             executors,
@@ -72,10 +72,10 @@ impl WorkerDriver {
     fn dial(&mut self, id: ConnectionId, address: String) {
         let (connection_sender, outgoing) = mpsc::channel();
         self.connection_table.open(id, connection_sender);
-        let (tell, keyring, complaints) = (self.teller(), self.keyring.clone(), self.complaints.clone());
+        let (tell, keyring, warnings) = (self.teller(), self.keyring.clone(), self.warnings.clone());
         let introduction = self.introduction.clone();
         let converse = move || {
-            let error = match connect(&address, introduction, &keyring, &complaints) {
+            let error = match connect(&address, introduction, &keyring, &warnings) {
                 Ok(stream) => {
                     connection::serve(stream, outgoing, |message| tell(Event::Received(id, message)))
                 }
@@ -185,10 +185,10 @@ fn connect(
     address: &str,
     introduction: Introduction,
     keyring: &Keyring,
-    complaints: &Mutex<RateLimitedLog>,
+    warnings: &Mutex<RateLimitedLog>,
 ) -> io::Result<Stream> {
     let complain =
-        |why: &_| complaints.lock().make(format_args!("cannot join the coordinator at {address}"), why);
+        |why: &_| warnings.lock().warn(format_args!("cannot join the coordinator at {address}"), why);
     let identity = keyring.load().map_err(|error| io::Error::other(error).into());
     let identity = identity.inspect_err(complain)?;
     let socket = connection::dial(address, DIAL_TIMEOUT)?;

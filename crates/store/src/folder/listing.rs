@@ -170,7 +170,7 @@ fn metadata_of(path: &Path) -> Result<Option<Metadata>> {
         Ok(metadata) => Ok(Some(metadata)),
         Err(error) if is_absence(&error) && !path.is_symlink() => Ok(None),
         Err(error) if is_absence(&error) || (is_a_loop(&error) && path.is_symlink()) => Err(Error::Refused(
-            format!("cannot follow the link {}: {error}; mend it or remove it", path.display()),
+            format!("cannot follow the link {}: {error}; fix it or remove it", path.display()),
         )),
         Err(error) => Err(io_error("list", path, error)),
     }

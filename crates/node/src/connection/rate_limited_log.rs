@@ -14,7 +14,7 @@ const QUIET: Duration = Duration::from_secs(30);
 pub(crate) struct RateLimitedLog(HashMap<Discriminant<Error>, (Instant, u64)>);
 
 impl RateLimitedLog {
-    pub fn make(&mut self, what: impl Display, why: &Error) {
+    pub fn warn(&mut self, what: impl Display, why: &Error) {
         match self.0.get_mut(&discriminant(why)) {
             Some((logged_at, unlogged)) if logged_at.elapsed() < QUIET => return *unlogged += 1,
             Some((_, unlogged @ 1..)) => tracing::warn!("{what}: {why} (and {unlogged} more like this)"),
