@@ -44,7 +44,7 @@ def program(
     # is off because it is right only if merging cannot change the result. Give one whenever that holds.
     combiner: Fold[Any] | Function | None = None,
     # The next six switches are explained beside `EDGES`, `WEIGHTS`, `DELIVERY` (for `priority`),
-    # `is_superseded` and `drops_unknown_ids` in crates/program/src/lib.rs.
+    # `is_superseded` and `drops_unknown_ids` in crates/program/src/program.rs.
     undirected: bool = False,
     along_edge: Callable[[Any, float], Any] | None = None,
     non_negative_weights: bool = False,
@@ -60,7 +60,7 @@ def program(
     # the program knows its rules, so give it if there are any. No journal entry covers it; docs/programs.md
     # does.
     check: Callable[..., bool] | None = None,
-    # These are explained beside `precision`, `teleport` and `lumps_sinks_until` in crates/program/src/lib.rs.
+    # These are explained beside `precision`, `teleport` and `lumps_sinks_until` in crates/program/src/program.rs.
     relative_error: float | Callable[..., float] | None = None,
     teleport: float | Callable[..., float] | None = None,
     lumps_sinks_until: int | Callable[..., int] | None = None,

@@ -105,7 +105,7 @@ pub fn serve(
 }
 
 fn run_program(
-    control_channel: &ControlChannel,
+    control_channel: &Arc<ControlChannel>,
     job: &Arc<JobSetup>,
     resources: &Resources,
     pager: &guard::PagerCell,

@@ -5,18 +5,17 @@ use lockstep_program::{Edge, Messages, Program, PropertyOwner, Random};
 
 use crate::Library;
 use crate::abi::{self, Callbacks, Word};
-use crate::program::Native;
 use crate::record::Record;
 use crate::shape::Shape;
 
 /// A call, followed by what its callbacks work on. The library sees only the call.
 #[repr(C)]
-pub struct Frame<'a, 'm, S: Shape> {
+pub struct Frame<'a, 'm, S: Shape, P: Program> {
     pub call: abi::Call,
-    pub host: &'a mut dyn Host<Native<S>>,
+    pub host: &'a mut dyn Host<P>,
     pub index: usize,
     pub shape: &'a S,
-    pub extras: Option<&'a mut Extras<'a, 'm, Native<S>>>,
+    pub extras: Option<&'a mut Extras<'a, 'm, P>>,
 }
 
 /// For a program that has no combiner, reads its edges, has initial values or draws random numbers.
@@ -29,7 +28,7 @@ pub struct Extras<'a, 'm, P: Program> {
 }
 
 /// The library passes each callback the call that it was given, and pointers to records of its own sizes.
-impl<S: Shape> Frame<'_, '_, S> {
+impl<S: Shape, P: Program<Value = S::Value, Message = S::Message>> Frame<'_, '_, S, P> {
     pub const CALLBACKS: Callbacks = Callbacks {
         id: Self::id,
         next_message: Self::next_message,

@@ -106,7 +106,7 @@ impl<S: Shape> Program for Native<S> {
             has_message,
             sent: 0,
             halted: 0,
-            callbacks: &Frame::<S>::CALLBACKS,
+            callbacks: &Frame::<S, Self>::CALLBACKS,
         };
         let mut frame = Frame { call, host, index, shape: &self.shape, extras };
         // SAFETY: the module's invariant. All that the call points to outlives it, and is not touched meanwhile.

@@ -1,24 +1,17 @@
 //! The other side of the trait: what an engine, or a test harness, provides to run a program.
 
-use std::rc::Rc;
+use std::collections::BTreeMap;
 
 pub use crate::change::Change;
 pub use crate::failure::Failure;
-pub use crate::master::Decision;
 pub use crate::neighbourhoods::Neighbourhoods;
+use crate::program::Unread;
+pub use crate::program::{Decision, Given, Host, Outcome, Superstep};
 pub use crate::properties::PropertySource;
-use crate::vertex::Unread;
 use crate::{
-    Aggregate, Declarations, Delivery, Edge, Edges, Fold, InEdges, Json, Master, Messages, Number, Program,
-    Vertex, VertexId, Weights,
+    Aggregate, Declarations, Delivery, Edge, Edges, Fold, InEdges, Json, Master, Messages, Parameters,
+    Program, Vertex, Weights,
 };
-
-/// What all vertices see in one superstep.
-pub struct Superstep<P: Program> {
-    pub number: u64,
-    pub vertex_count: u64,
-    pub aggregated: Aggregate<P>,
-}
 
 impl<P: Program> Superstep<P> {
     /// The master step that follows this superstep, whose contributions came to `aggregated`.
@@ -79,36 +72,6 @@ pub fn not_halted(supersteps: u64) -> String {
     format!("the program has not halted after {supersteps} supersteps")
 }
 
-/// What the job's tables say of one vertex.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Given {
-    pub initial: Option<Number>,
-    pub seed_weight: Option<f64>,
-    pub is_target: bool,
-}
-
-/// The less usual things that a vertex asks for. `vertex` is the host's own index.
-pub trait Host<P: Program> {
-    fn id(&self, vertex: usize) -> VertexId;
-    /// Returns what the job gives a vertex at its start, and may be called only in superstep 0.
-    fn given(&self, vertex: usize) -> Given;
-    fn properties(&self) -> &Rc<dyn PropertySource>;
-    fn send(&mut self, to: VertexId, message: P::Message);
-    /// For all but the last such message of a call, which is in its [`Outcome`].
-    fn send_to_neighbours(&mut self, vertex: usize, message: P::Message);
-    fn in_degree(&self, vertex: usize) -> u64;
-    fn send_to_in_neighbours(&mut self, vertex: usize, message: P::Message);
-    fn request(&mut self, vertex: usize, of: VertexId);
-    fn response(&self, vertex: usize) -> Option<&P::Value>;
-    /// Returns `None` in a superstep without views.
-    fn neighbourhoods(&self) -> Option<&Rc<Neighbourhoods<P::Message>>> {
-        None
-    }
-    fn change(&mut self, _vertex: usize, _change: Change) {
-        unreachable!("only strict supersteps change the graph")
-    }
-}
-
 /// One call of the per-vertex function.
 pub struct Call<'a, P: Program> {
     pub superstep: &'a Superstep<P>,
@@ -120,12 +83,6 @@ pub struct Call<'a, P: Program> {
     pub edge: &'a dyn Fn(u64) -> Edge,
     pub value: &'a mut P::Value,
     pub aggregate: &'a mut Aggregate<P>,
-}
-
-/// The usual things that a call leaves behind, returned by value so that they stay in registers.
-pub struct Outcome<M> {
-    pub to_neighbours: Option<M>,
-    pub halted: bool,
 }
 
 impl<'a, P: Program> Call<'a, P> {
@@ -209,4 +166,11 @@ pub fn report_aggregators<P: Program>(program: &P, aggregate: &Aggregate<P>) -> 
 
 fn aggregator_name(names: &[&str], nth: usize) -> String {
     names.get(nth).map_or_else(|| format!("aggregator {nth}"), |name| (*name).to_owned())
+}
+
+impl Parameters {
+    /// Builds a program, refusing any option that it does not take.
+    pub fn build<P: Program>(options: BTreeMap<String, String>) -> Result<P, String> {
+        Parameters::take_all(options, P::new)
+    }
 }

@@ -1,59 +1,6 @@
 //! What the master step sees: the whole job, between two supersteps.
 
-use crate::{Aggregate, Delivery, Program};
-
-/// The argument of [`Program::master`].
-///
-/// ```
-/// use lockstep_program::{Broadcast, Harness, Master, Messages, NoCombiner, Parameters, Program, Sum, Vertex};
-///
-/// /// Doubles a step until the vertices have climbed 100 in all.
-/// struct Climb;
-///
-/// impl Program for Climb {
-///     type Value = u64;
-///     type Message = ();
-///     type Combiner = NoCombiner;
-///     /// All heights, and the step.
-///     type Aggregator = (Sum<u64>, Broadcast<u64>);
-///
-///     fn new(_: &mut Parameters) -> Result<Self, String> {
-///         Ok(Climb)
-///     }
-///
-///     fn compute(&self, vertex: &mut Vertex<Self>, _: Messages<Self>) {
-///         *vertex.value += vertex.aggregated().1;
-///         vertex.aggregate((*vertex.value, 0));
-///     }
-///
-///     fn master(&self, master: &mut Master<Self>) {
-///         let (heights, step) = *master.aggregated;
-///         master.aggregated.1 = (2 * step).max(1);
-///         if heights >= 100 {
-///             master.end_job();
-///         }
-///     }
-/// }
-///
-/// let report = Harness::new(Climb).edges([(1, 2)]).run()?;
-/// assert_eq!((report.values[&1], report.supersteps), (63, 7));
-/// # Ok::<(), String>(())
-/// ```
-pub struct Master<'a, P: Program> {
-    /// The fold of the superstep that has just ended. Vertices read in the next whatever is left here.
-    pub aggregated: &'a mut Aggregate<P>,
-    pub(crate) superstep: u64,
-    pub(crate) vertex_count: u64,
-    pub(crate) has_messages: bool,
-    pub(crate) decision: Decision,
-}
-
-/// What a master step has decided.
-#[derive(Clone, Copy, Default)]
-pub struct Decision {
-    pub ends_job: bool,
-    pub wakes_all: bool,
-}
+use crate::{Delivery, Master, Program};
 
 impl<P: Program> Master<'_, P> {
     /// The one that has just ended.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::str::FromStr;
 
-use crate::{Program, Signedness, VertexId, parse_id};
+use crate::{Signedness, VertexId, parse_id};
 
 /// With string ids, these options reach the program as numbers, however it reads them.
 const NUMBERED: [&str; 2] = ["source", "personalise"];
@@ -13,7 +13,7 @@ const STRING_IDS: &str = "=string-ids";
 /// An option whose name is this and a string gives that string's number.
 const NUMBER_OF: &str = "=number-of ";
 
-/// The options that [`Program::new`] has not yet taken, named without their dashes.
+/// The options that [`Program::new`](crate::Program::new) has not yet taken, named without their dashes.
 pub struct Parameters {
     left: BTreeMap<String, String>,
     usage: Usage,
@@ -54,11 +54,6 @@ impl Parameters {
         options
             .extend(numbers.into_iter().map(|(id, number)| (format!("{NUMBER_OF}{id}"), number.to_string())));
         options
-    }
-
-    /// Builds a program, refusing any option that it does not take.
-    pub fn build<P: Program>(options: BTreeMap<String, String>) -> Result<P, String> {
-        Parameters::take_all(options, P::new)
     }
 
     /// Returns what `take` makes of the options, refusing any that it leaves.

@@ -1,30 +1,13 @@
-//! What the per-vertex function sees: its vertex and its messages.
+//! What the per-vertex function can do with its vertex and its messages.
 
 use std::fmt::Display;
 
-use crate::host::{Change, Given, Host, Outcome, Superstep};
+use crate::change::Change;
+use crate::program::{Given, Unread};
 use crate::{
-    Aggregate, Combiner, EdgeProperties, Edges, Fold, InEdges, Number, Program, PropertyOwner, PropertyType,
-    Random, VertexId, VertexProperty, combine_all, fail,
+    Aggregate, Combiner, Edge, EdgeProperties, Edges, Fold, InEdges, Messages, Number, Program,
+    PropertyOwner, PropertyType, Random, Vertex, VertexId, VertexProperty, combine_all, fail,
 };
-
-pub struct Vertex<'a, P: Program> {
-    pub value: &'a mut P::Value,
-    pub(crate) superstep: &'a Superstep<P>,
-    pub(crate) host: &'a mut dyn Host<P>,
-    pub(crate) index: usize,
-    pub(crate) out_degree: u64,
-    pub(crate) edge: &'a dyn Fn(u64) -> Edge,
-    pub(crate) aggregate: &'a mut Aggregate<P>,
-    pub(crate) outcome: Outcome<P::Message>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Edge {
-    pub target: VertexId,
-    /// 1 if the input gives none, or the program ignores weights.
-    pub weight: f64,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct InEdge {
@@ -271,22 +254,6 @@ impl<'a, P: Program> Vertex<'a, P> {
     pub fn vote_to_halt(&mut self) {
         self.outcome.halted = true;
     }
-}
-
-/// The messages sent to a vertex in the superstep before. They are a stream, as they may not fit in
-/// memory, and their order does not depend on their arrival. Those left unread are dropped.
-pub struct Messages<'a, P: Program> {
-    pub(crate) unread: Unread<'a, P::Message>,
-}
-
-pub(crate) enum Unread<'a, M> {
-    /// The `total` is the combiner's identity unless there are `any`. Which vertices have any follows no
-    /// pattern, so a program that only wants the total is spared a branch that would often be mispredicted.
-    Combined {
-        total: M,
-        any: bool,
-    },
-    Singly(&'a mut dyn Iterator<Item = M>),
 }
 
 impl<'a, P: Program> Messages<'a, P> {

@@ -23,7 +23,12 @@ use crate::member::{Assignment, ControlChannel};
 const VARIABLE: &str = "LOCKSTEP_HANDOVER";
 
 /// Tries in each attempt, until the binary runs. Call this on the main thread, which alone is killed with the worker.
-pub fn run(control_channel: &ControlChannel, job: &Arc<JobSetup>, resources: &Resources, code: Code) -> ! {
+pub fn run(
+    control_channel: &Arc<ControlChannel>,
+    job: &Arc<JobSetup>,
+    resources: &Resources,
+    code: Code,
+) -> ! {
     let mut fetched = None;
     control_channel.run_attempts(|assignment| {
         let binary = match &fetched {

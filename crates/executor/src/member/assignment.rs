@@ -4,29 +4,34 @@
 //! coordinator, and all its waits end in [`Error::Interrupted`].
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use lockstep_engine::{Error, Result};
 use lockstep_net::Mesh;
-use lockstep_protocol::{Activity, Attempt, AttemptPlan, Footprint, PartitionId, Progress, Rank};
+use lockstep_protocol::{Activity, Attempt, AttemptPlan, Footprint, PartitionId, Progress};
 use lockstep_recovery::{Need, Next};
 use lockstep_store::Pace;
 
 use super::control_channel::ControlChannel;
 use super::data::{Event, Member, Task, Upload};
+use super::peers::Peers;
 
 pub struct Assignment {
     pub plan: Arc<AttemptPlan>,
-    pub mesh: Mesh,
+    pub mesh: Arc<Mesh>,
+    peers: Arc<Peers>,
     control_channel: Arc<ControlChannel>,
-    /// Whether the computing thread has freed what the last attempt left.
-    has_torn_down: AtomicBool,
 }
 
 impl Assignment {
+    pub(super) fn among(peers: Arc<Peers>, control_channel: Arc<ControlChannel>) -> Assignment {
+        Assignment { plan: peers.plan.clone(), mesh: peers.mesh.clone(), peers, control_channel }
+    }
+
+    #[cfg(test)]
     pub fn new(plan: Arc<AttemptPlan>, mesh: Mesh, control_channel: Arc<ControlChannel>) -> Assignment {
-        Assignment { plan, mesh, control_channel, has_torn_down: false.into() }
+        Assignment::among(Peers::new(plan, mesh), control_channel)
     }
 
     /// This member's, ascending.
@@ -37,18 +42,11 @@ impl Assignment {
 
     /// Waits until all of this member's links are up. The caller must have freed the last attempt's memory.
     pub fn link(&self) -> Result<()> {
-        self.has_torn_down.store(true, Relaxed);
+        self.peers.has_torn_down.store(true, Relaxed);
         self.mesh.wait_until_linked()?;
         let links = self.mesh.routes().neighbours(self.mesh.rank()).count() as u32;
         self.report(|progress| progress.own.links = links);
         Ok(())
-    }
-
-    /// Returning gigabytes to the system holds locks of the allocator and the kernel, which can stall every thread for seconds.
-    /// So until it [links](Self::link), a member reports that it cannot judge its peers. The leader then goes by its worker's
-    /// heartbeats, and does not take such a stall for a freeze.
-    pub(super) fn silent_peers(&self) -> Option<Vec<Rank>> {
-        self.mesh.silent_peers().filter(|_| self.has_torn_down.load(Relaxed))
     }
 
     pub fn check(&self) -> Result<()> {
@@ -201,7 +199,7 @@ impl Assignment {
 
 #[cfg(test)]
 mod tests {
-    use lockstep_protocol::Exchange;
+    use lockstep_protocol::{Exchange, Rank};
 
     use super::*;
     use crate::member::fixture;
@@ -211,8 +209,8 @@ mod tests {
         let mesh = Mesh::on_loopback(1, Exchange::Direct, Duration::from_secs(60)).unwrap().remove(0);
         let (control_channel, plan) = fixture::job_on([Rank(0); 2]);
         let assignment = Assignment::new(plan, mesh, control_channel);
-        assert_eq!(assignment.silent_peers(), None);
+        assert_eq!(assignment.peers.silent_peers(), None);
         assignment.link().unwrap();
-        assert_eq!(assignment.silent_peers(), Some(Vec::new()));
+        assert_eq!(assignment.peers.silent_peers(), Some(Vec::new()));
     }
 }

@@ -6,11 +6,10 @@
 use std::io;
 use std::net::TcpStream;
 use std::os::unix::net::UnixStream;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use lockstep_engine::{Error, SCRATCH_CALLS, SCRATCH_USAGE};
+use lockstep_engine::{SCRATCH_CALLS, SCRATCH_USAGE};
 use lockstep_net::{Mesh, MeshOptions};
 use lockstep_protocol::{
     Activity, AttemptPlan, Call, Credentials, FailureReason, JobSetup, Orders, Phase, Progress, Rank, Reexec,
@@ -23,7 +22,8 @@ use parking_lot::{Condvar, Mutex};
 use rustix::event::{PollFd, PollFlags, poll};
 
 use super::data::Member;
-use super::{Assignment, Event, log_context};
+use super::peers::Peers;
+use super::{Event, log_context};
 use crate::code::binary::binary_of;
 use crate::memory;
 use crate::storage::watch::Watch;
@@ -55,7 +55,7 @@ pub struct State {
     pub activity: Option<(Activity, Instant)>,
     /// Goes with the next report, whatever attempt that is of, and ends the process.
     last_words: Option<FailureReason>,
-    current: Option<Arc<Assignment>>,
+    current: Option<Arc<Peers>>,
     /// Whether a thread has turned to `current`.
     taken: bool,
     /// Calls from peers that have heard of an attempt before this executor has.
@@ -144,31 +144,6 @@ impl ControlChannel {
         }
     }
 
-    /// Calls `run` for each attempt, and reports how it failed, if it did.
-    pub fn run_attempts(&self, mut run: impl FnMut(&Arc<Assignment>) -> Result<(), Error>) -> ! {
-        loop {
-            self.run_attempt(&self.next_assignment(), &mut run);
-        }
-    }
-
-    fn run_attempt(
-        &self,
-        assignment: &Arc<Assignment>,
-        run: impl FnOnce(&Arc<Assignment>) -> Result<(), Error>,
-    ) {
-        log_context::enter_attempt(&assignment.plan);
-        let panicked = |panic: Box<_>| Err(Error::unwound(&self.place(), &*panic));
-        let outcome = catch_unwind(AssertUnwindSafe(|| run(assignment))).unwrap_or_else(panicked);
-        assignment.turn_to(None);
-        let failure = match outcome {
-            Ok(()) | Err(Error::Interrupted) => return,
-            Err(Error::FailureReason(failure)) => failure,
-            Err(Error::Unavailable(why)) => FailureReason::Broken(why),
-        };
-        tracing::debug!(?failure, "gave the attempt up");
-        assignment.tell(Event::GaveUp(failure));
-    }
-
     fn start_threads(self: &Arc<Self>, worker: UnixStream, job: Arc<JobSetup>) -> io::Result<()> {
         let timeout = job.failure_timeout;
         let (listener, reporter, down) = (self.clone(), self.clone(), worker.try_clone()?);
@@ -177,7 +152,7 @@ impl ControlChannel {
     }
 
     /// Begins the attempt that another executor was in, before any later word from the worker is heard.
-    fn resume(self: &Arc<Self>, reexec: Reexec) {
+    fn resume(&self, reexec: Reexec) {
         let mut state = self.state.lock();
         state.member.handle_orders(reexec.orders);
         (state.identity, state.is_successor) = (Some(Identity::new(reexec.credentials)), true);
@@ -213,14 +188,14 @@ impl ControlChannel {
     }
 
     /// Waits for an attempt that has not been run yet, passing over any that a newer has replaced.
-    fn next_assignment(&self) -> Arc<Assignment> {
+    pub(super) fn next_attempt(&self) -> Arc<Peers> {
         let mut state = self.state.lock();
         self.heard.wait_while(&mut state, |state| state.taken || state.current.is_none());
         state.taken = true;
         state.current.clone().expect("just waited for")
     }
 
-    fn listen(self: &Arc<Self>, worker: &UnixStream, job: &JobSetup) -> io::Result<()> {
+    fn listen(&self, worker: &UnixStream, job: &JobSetup) -> io::Result<()> {
         loop {
             rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(worker, PollFlags::IN)], None))?;
             let _reading = self.reading.lock();
@@ -253,7 +228,7 @@ impl ControlChannel {
         }
     }
 
-    fn begin(self: &Arc<Self>, state: &mut State, job: &JobSetup, plan: Arc<AttemptPlan>, rank: Rank) {
+    fn begin(&self, state: &mut State, job: &JobSetup, plan: Arc<AttemptPlan>, rank: Rank) {
         if !state.member.handle_begin(plan.clone(), rank) {
             return;
         }
@@ -275,7 +250,7 @@ impl ControlChannel {
             is_ready: state.is_successor || binary_of(job).is_none(),
         };
         match Mesh::start(options) {
-            Ok(mesh) => state.current = Some(Arc::new(Assignment::new(plan, mesh, self.clone()))),
+            Ok(mesh) => state.current = Some(Peers::new(plan, mesh)),
             Err(error) => {
                 let failure = FailureReason::Unfit(format!("cannot make links: {error}"));
                 state.member.handle(self.now(), plan.attempt, Event::GaveUp(failure));

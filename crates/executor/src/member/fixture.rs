@@ -9,7 +9,7 @@ use lockstep_protocol::{
 
 use super::control_channel::ControlChannel;
 
-/// Returns one member's line and the first attempt's plan, for two partitions whose `owners` ascend from rank 0.
+/// Returns one member's control channel and the first attempt's plan, for two partitions whose `owners` ascend from rank 0.
 pub fn job_on(owners: [Rank; 2]) -> (Arc<ControlChannel>, Arc<AttemptPlan>) {
     let job = JobSetup {
         id: JobId("job".into()),

@@ -5,11 +5,13 @@
 //! Every stage of an attempt reaches its peers and the coordinator through that assignment alone.
 
 mod assignment;
+mod attempts;
 mod control_channel;
 mod data;
 #[cfg(test)]
 pub mod fixture;
 pub mod log_context;
+mod peers;
 
 pub use lockstep_recovery::Need;
 
