@@ -13,7 +13,7 @@ pub struct JobHistory {
     /// `None` unless the latest reports show one worker waiting for another. They are a tenth of a second old,
     /// or up to a second among a thousand workers, so short waits are only sampled.
     pub barrier: Option<BarrierStatus>,
-    /// The first thing that made the job roll back, pause or fail.
+    /// The first thing that made the job roll back, pause or fail, other than a preemption.
     pub first_error: Option<JobError>,
     /// What [`Span::aggregators`] are called.
     pub aggregator_names: Vec<String>,

@@ -34,6 +34,7 @@ mod input;
 mod moves;
 mod pace;
 mod placement;
+mod preemption;
 pub(crate) mod status;
 mod succession;
 
@@ -64,7 +65,7 @@ use crate::io::Io;
 use crate::ledger::{Assignment, Entry, JobEvent, JobRecord, Ledger, Stage};
 use crate::membership::{Membership, WAVE_GAP};
 use crate::permits::{PermitRequest, Transfer};
-use crate::scheduler::{Demand, OpenJob, Preemption};
+use crate::scheduler::{Demand, OpenJob};
 
 pub(crate) struct Job {
     io: Io,
@@ -502,7 +503,7 @@ impl Job {
         self.checkpoint_obstacle.observe(&self.id, attempt, obstacle, context);
         self.garbage_collector.step(&self.io, &context.config.store_url, record);
         // A preempted attempt ends once that loses no superstep. Past its last superstep, it finishes instead.
-        if let Some(reason) = preemption(context)
+        if let Some(reason) = preemption::reason(context.queue_position.release)
             && (attempt.has_stopped() || (attempt.furthest().is_none() && !attempt.is_being_taken_over()))
         {
             self.monitor.end_for_reassignment(record, reason);
@@ -612,7 +613,7 @@ impl Job {
                 let leaver =
                     self.monitor.wants_snapshot().then(|| attempt.leavers(context.membership).next());
                 let drain = leaver.flatten().map(|rank| format!("worker {} is leaving", attempt.name(rank)));
-                let preemption = preemption(context);
+                let preemption = preemption::reason(context.queue_position.release);
                 let departure = self.monitor.departure(&placer).filter(|_| preemption.is_none());
                 self.mover.step(&placer, &self.pace, departure, drain.or(preemption))
             }
@@ -638,10 +639,4 @@ impl Job {
             }
         }
     }
-}
-
-/// Returns why the job must pause, if the scheduler has given its workers to another.
-fn preemption(context: &Context) -> Option<String> {
-    let Preemption::For(other) = context.queue_position.release else { return None };
-    Some(format!("the job makes room for job {other}"))
 }

@@ -13,7 +13,7 @@ use crate::world::*;
 
 const SAVED: Duration = Duration::from_secs(3);
 
-fn history(world: &mut World) -> JobHistory {
+pub fn history(world: &mut World) -> JobHistory {
     match world.ask(Request::History(id("job"))) {
         Reply::History { history, .. } => *history,
         other => panic!("no history: {other:?}"),

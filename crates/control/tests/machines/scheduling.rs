@@ -3,6 +3,7 @@
 use lockstep_protocol::JobState::{Done, Paused, Queued, Running};
 use lockstep_protocol::{JobSpec, Phase, Request};
 
+use crate::history::history;
 use crate::queue::states;
 use crate::world::*;
 
@@ -60,6 +61,9 @@ fn an_urgent_job_pauses_a_lesser_one_which_resumes_where_it_was_under_any_leader
         assert_eq!(states(&mut world, ["job", "urgent"]), [Paused, Running]);
         finish(&mut world, "urgent");
         assert_resumed_at(&mut world, "job", 12);
+        let history = history(&mut world);
+        assert!(history.events.iter().any(|event| event.state == Some(Paused)), "{history:?}");
+        assert_eq!(history.first_error, None);
     }
 }
 

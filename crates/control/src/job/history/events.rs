@@ -4,6 +4,8 @@
 
 use lockstep_protocol::{Attempt, EventKind, HistoryEvent, JobError, JobHistory, JobState, JobStatus};
 
+use crate::job::preemption;
+
 const MOST_EVENTS: usize = 512;
 
 /// So many of the first are kept when other events than checkpoints must go.
@@ -27,7 +29,8 @@ pub fn add(history: &mut JobHistory, mut event: HistoryEvent) {
     event.at_seconds = event.at_seconds.max(history.events.last().map_or(0.0, |last| last.at_seconds));
     let is_error =
         event.kind == EventKind::Rollback || matches!(event.state, Some(JobState::Paused | JobState::Failed));
-    if let Some(message) = event.reason.clone().filter(|_| is_error) {
+    if let Some(message) = event.reason.clone().filter(|reason| is_error && !preemption::is_cause_of(reason))
+    {
         let HistoryEvent { at_seconds, superstep, .. } = event;
         history.first_error.get_or_insert(JobError { at_seconds, superstep, message });
     }
