@@ -20,7 +20,7 @@ pub trait Program: Sized + Send + Sync + 'static {
     /// A vertex's state, and in the end its result. It starts as the default.
     type Value: Datum + Output;
     type Message: Datum;
-    /// How messages to one vertex may be merged on their way, or [`NoCombiner`]. The engine merges
+    /// How messages to one vertex may be merged on their way, or [`NoCombiner`](crate::NoCombiner). The engine merges
     /// some, all or none, so the result must not depend on which.
     type Combiner: Combiner<Self::Message>;
     /// A [`Fold`], a tuple of them for several aggregators, or `()` for none.
