@@ -2,7 +2,8 @@
 //!
 //! This is Pregel's bulk synchronous model. A *shard* is a partition with its vertices and their routing. A *row* is the list of a
 //! block's edges to one target, while a *worker row* is a row of the all-to-all's grid. A *mirror* is this member's accumulator for the
-//! messages to one target. A vertex's *send index* says where its outgoing value is kept.
+//! messages to one target. A vertex's *send index* says where its outgoing value is kept. A shard's *broadcast* holds those values, one for
+//! each vertex that sent to all its neighbours. A *block* has the edges of as many senders as 16 bits can number.
 //!
 //! A message takes one of three ways:
 //! - *By mirror.* In a dense superstep, a partition's messages to all neighbours are folded along its rows (`../dense/`),
@@ -79,7 +80,8 @@ use crate::{
     Watched, bits, parallel_calls, parallel_map,
 };
 
-/// What a call of the program, a request and an addressed message cost in edges.
+/// Work is counted in passes over one edge, and the leader compares workers' speeds by it. These are the costs of a call of the
+/// program, a request and an addressed message.
 const CALL_WORK: u64 = 4;
 const REQUEST_WORK: u64 = 16;
 const ADDRESSED_WORK: u64 = 64;
@@ -144,9 +146,9 @@ impl<P: Program> Engine<P> for Strict<P> {
         let superstep = global.superstep();
         let (views_cost, views_work) = self.publish_views(mesh, &superstep)?;
         let compute = |engine: &mut Self, round: &Round<Error>| engine.compute(mesh, &superstep, round);
-        let (rows, cost, work) =
+        let (reports, cost, work) =
             self.exchange(mesh, superstep.number, &compute, &|| global.report(vote()))?;
-        let (all, step) = global.advance(&self.program, rows, cost + views_cost, work + views_work)?;
+        let (all, step) = global.advance(&self.program, reports, cost + views_cost, work + views_work)?;
         if all.any_changes && all.any_requests {
             return Err(Error::fatal(format!(
                 "the program failed in superstep {}: {REQUEST_WITH_CHANGE}",
@@ -224,8 +226,8 @@ impl<P: Program> Engine<P> for Strict<P> {
             };
             CallScope::Aggregating.run(|| shards.map(outcome).collect())
         };
-        let (rows, ..) = self.exchange(mesh, superstep, &regenerated, &StepReport::default)?;
-        let (all, _) = StepReport::merge::<P>(rows)?;
+        let (reports, ..) = self.exchange(mesh, superstep, &regenerated, &StepReport::default)?;
+        let (all, _) = StepReport::merge::<P>(reports)?;
         CallScope::Data
             .run(|| self.from_hubs.replace(&mut self.hub_batches, &self.plan.partitioning, &all.from_hubs))?;
         Ok(all.sent)
@@ -358,7 +360,7 @@ impl<P: Program> Strict<P> {
             round.turn(CallScope::Aggregating.run(|| self.report(shards.into_inner(), start)))?;
         arrivals.relay.finish::<P>(mesh.rank(), &second_hop)?;
         let (worker_rows, mut cost) = second_hop.finish(StepReport::merge::<P>(own_worker_row)?.0)?;
-        if worker_rows.iter().any(|own_worker_row| own_worker_row.any_requests) {
+        if worker_rows.iter().any(|report| report.any_requests) {
             let more = respond(mesh, &plan, arrivals.take_requests(), unknown_ids, &mut self.states)?;
             cost = cost + more;
         }
@@ -454,6 +456,7 @@ impl<P: Program> Strict<P> {
         .map(drop)
     }
 
+    /// Folds the broadcasts into the mirrors, and sends those. Unless every vertex has sent, a mask hides the others' old values.
     fn send_by_mirror(
         &mut self,
         shards: &[ShardOutcome<P>],
