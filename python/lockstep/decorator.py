@@ -60,7 +60,7 @@ def program(
     # the program knows its rules, so give it if there are any. No journal entry covers it; docs/programs.md
     # does.
     check: Callable[..., bool] | None = None,
-    # These are explained beside `precision`, `teleport` and `lumps_sinks_until` in crates/program/src/program.rs.
+    # See `precision`, `teleport` and `lumps_sinks_until` in crates/program/src/program.rs for these.
     relative_error: float | Callable[..., float] | None = None,
     teleport: float | Callable[..., float] | None = None,
     lumps_sinks_until: int | Callable[..., int] | None = None,
