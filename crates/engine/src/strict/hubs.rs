@@ -27,11 +27,13 @@ pub(super) struct FromHubs<M> {
     may_index: bool,
     /// Each layer is indexed by hub number. A hub that sent several has one in each of as many. They are kept for the next superstep.
     layers: Vec<OutgoingValues<M>>,
+    /// So many of the first layers have a message from every hub.
+    full_layers: usize,
 }
 
 impl<M: Datum> FromHubs<M> {
     pub fn new(hubs: usize, may_index: bool) -> Self {
-        FromHubs { hubs, may_index, layers: Vec::new() }
+        FromHubs { hubs, may_index, layers: Vec::new(), full_layers: 0 }
     }
 
     /// Takes the messages in the `input`, which has all members' batches of one superstep.
@@ -50,6 +52,7 @@ impl<M: Datum> FromHubs<M> {
         }
         batches.read(partitioning, input, |hubs, messages| self.add(hubs, messages))?;
         self.layers.iter_mut().for_each(|layer| layer.senders.sort());
+        self.full_layers = self.layers.iter().take_while(|layer| layer.senders.len() == self.hubs).count();
         Ok(())
     }
 
@@ -76,7 +79,7 @@ impl<M: Datum> FromHubs<M> {
 
     /// Returns the pages that a pass over the shard's edges from hubs reads, if all hubs have sent.
     pub fn pages_for<'a>(&self, shard: &'a Shard) -> impl Iterator<Item = &'a Page> + use<'a, M> {
-        let is_read = self.layers_for(shard).any(|layer| layer.senders.len() == self.hubs);
+        let is_read = shard.hub_edges() > 0 && self.full_layers > 0;
         let blocks = shard.partition.from_hubs.pages.iter().map(BlockPage::page);
         std::iter::once(&shard.hub_rows).chain(blocks).filter(move |_| is_read)
     }
@@ -95,12 +98,12 @@ impl<M: Datum> FromHubs<M> {
         buffers: &mut [PageBuffer; 2],
     ) -> Result<Received> {
         let mut received = Received::default();
-        for layer in self.layers_for(shard) {
+        for (nth, layer) in self.layers_for(shard).enumerate() {
             let mut deliver = |vertex: usize, message| {
                 P::Combiner::combine(&mut combined[vertex], message);
                 has_message.insert(vertex);
             };
-            if layer.senders.len() == self.hubs {
+            if nth < self.full_layers {
                 pass::<P, All>(program, shard, layer, combined, buffers)?;
                 has_message.insert_all(&shard.reached_by_hubs);
                 received += Received { messages: shard.hub_edges(), work: shard.hub_edges() };

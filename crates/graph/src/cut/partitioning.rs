@@ -22,6 +22,8 @@ pub struct Partitioning {
     ranges: Vec<usize>,
     is_interleaved: bool,
     hubs: Hubs,
+    /// This has the number of hubs below each range, and then that of all hubs.
+    hubs_below: Vec<usize>,
     /// Of each partition, as the sample suggests.
     edges: Vec<u64>,
     vertices: Vec<u64>,
@@ -41,12 +43,15 @@ impl Partitioning {
         (0..).zip(&ranges).for_each(|(partition, &range)| in_id_order[range] = PartitionId(partition));
         let [edges, vertices] =
             [edges, vertices].map(|counts| ranges.iter().map(|&range| counts[range]).collect());
+        let below = starts.iter().map(|&start| hubs.ids().partition_point(|&hub| hub < start));
+        let hubs_below = [0].into_iter().chain(below).chain([hubs.ids().len()]).collect();
         Partitioning {
             bounds: Ranges::new(starts),
             in_id_order,
             ranges,
             is_interleaved,
             hubs,
+            hubs_below,
             edges,
             vertices,
         }
@@ -107,8 +112,8 @@ impl Partitioning {
 
     /// The numbers of the hubs that are vertices of `partition`.
     pub fn hubs_in(&self, partition: PartitionId) -> std::ops::Range<usize> {
-        let below = |id: u64| self.hubs.ids().partition_point(|&hub| hub < id);
-        below(self.start_of(partition))..self.end_of(partition).map_or(self.hubs.ids().len(), below)
+        let range = self.ranges[partition.index()];
+        self.hubs_below[range]..self.hubs_below[range + 1]
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
