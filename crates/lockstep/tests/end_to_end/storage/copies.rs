@@ -78,7 +78,10 @@ fn a_worker_that_alone_cannot_find_the_checkpoint_does_not_get_it_discarded() {
 
     // The stale worker must not have fragments to resume from.
     ["w0", "stale"].iter().for_each(|name| cluster.workers[*name].signal_group(Signal::STOP));
-    kept_files(&site.path("tmp")).into_iter().for_each(|path| fs::remove_file(path).unwrap());
+    // A worker stops only once its calls have returned, so it may still delete a file that has been listed.
+    eventually(|| {
+        kept_files(&site.path("tmp")).iter().try_for_each(fs::remove_file).map_err(|it| it.to_string())
+    });
     cluster.workers["w0"].signal_group(Signal::KILL);
     cluster.workers["stale"].signal_group(Signal::CONT);
     let paused = cluster.await_status(&job, |status| {
@@ -99,7 +102,8 @@ fn a_worker_that_alone_cannot_find_the_saved_graph_does_not_fail_a_job_whose_inp
     let job = cluster.submit(
         "checksum --input edges.tsv --output out --iterations 1000000000 --checkpoint-every 10 --workers 1",
     );
-    cluster.await_status(&job, |status| status.checkpoint_superstep.is_some());
+    cluster
+        .await_status(&job, |status| status.checkpoint_superstep.is_some() && status.saving.graph_bytes > 0);
     back_up(&site);
     fs::remove_dir_all(site.path(&format!("copy/jobs/{job}/graph"))).unwrap();
     fs::remove_file(site.path("edges.tsv")).unwrap();
