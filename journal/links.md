@@ -84,6 +84,15 @@ The background thread's own malloc arena explains under half of the extra memory
 We guessed that the background thread should leave the links within a machine alone (`9d2b516`). That computed 11% more slowly on a power-law graph, in all of six
 rounds, so it polls them every millisecond. On a machine that was busy with other programs, the new links computed 16 to 26% more slowly than the old on that graph.
 
+## The size of a write
+
+All encrypted connections shared 2 MiB in each direction, so among 64 workers a system call moved 33 KB. Their buffers now grow with the memory that is lent to the mesh, up to one segment of 256 KiB (`6752de90`).
+With 16 workers and `--tls always` on loopback, writes grew from 64 KiB. A job of 20 iterations on `web23` with hashed ids then took 34.8, 34.8 and 35.8 s of processor time, in place of 37.3, 36.6 and 36.4.
+The two builds took turns on a busy machine, and those answers were not verified. The later build also reads spools 16 MiB ahead (`f10677e1`), which gains nothing there, since the spools were in memory.
+Neither change has been timed by itself on separate machines or on a slow disk.
+
+The shuffle's frames still leave once 32 KiB wait on a link. A higher threshold for all rounds would hold megabytes back until the end of each superstep, so it was not tried.
+
 ## What else failed
 
 - **The buffers first followed from `--memory`.** A worker reports what its partitions need, and that then depended on its own limit. Two fault

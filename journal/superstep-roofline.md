@@ -59,6 +59,16 @@ Each was a switch in a throwaway build, and took turns with the default two or t
 - On limited links, folding batches as they arrive and a small first wave changed the supersteps by under 0.1 s of 6.6.
 - A tail without branches for long rows, and four partial aggregates, each added as many instructions as they saved in waiting. These two were sampled in one process only.
 
+### A second look at `kron24`
+
+These are samples of 20 iterations on a busy machine, in which all workers together computed for about 11.8 s of processor time. The edge loop had 31% of them, folding rows 15%, the per-vertex loop 10% and folding what arrives 5%.
+
+- **Counting hubs** took 0.19 to 0.23 s in three runs, and now takes none that shows (`d850f32b`). Each member searched the hubs' ids for every partition's batch, and each shard counted the hubs that had sent.
+- **Clearing the bins' huge pages** took a tenth, all in superstep 0. That is far slower than memory is, so the host probably had to supply those pages first. They are kept, since they gained on the quiet machine.
+- **The tables of the erasure code** take 12 ms and 8 MiB a worker, once.
+- **Storing a span's bounds only when they change,** with a prefetch, took the router's `find_spans` from 1.50, 1.63 and 1.76 s to 1.39, 1.27 and 1.50. That is under 1% of the load, and the branch
+  would often be mispredicted where a partition has few edges waiting. It was not kept.
+
 ## Sixteen machines
 
 This is from the logs of [the runs at `4ba5448c`](sixteen-machines.md). Nothing below has run there since.
