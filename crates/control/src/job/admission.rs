@@ -129,7 +129,8 @@ impl Preparation {
                 )
             }
             Size::Now { workers, min_workers } => {
-                let partitions = input::partitions(&listed, &record.spec.input, workers);
+                let memory_bytes = context.membership.joined().map(|it| it.memory_bytes).min().unwrap_or(0);
+                let partitions = input::partitions(&listed, &record.spec.input, workers, memory_bytes);
                 let estimated_edges = input::estimated_edges(&listed, &record.spec.input);
                 let start = Start {
                     listing: listed.listing.expect("a pin has its listing"),

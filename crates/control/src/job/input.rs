@@ -14,13 +14,17 @@ use crate::{fingerprint, log};
 
 const EDGES_PER_PARTITION: u64 = 1 << 20;
 
+/// A member sends a batch to every partition in a superstep. So rather than pass [`USUAL_MOST_PARTITIONS`], partitions grow up to
+/// four times as large, if the workers have this much memory for each time.
+const MEMORY_BYTES_A_GROWTH: u64 = 512 << 20;
+
 /// Every member keeps tables of all partitions, so a small graph on a wide cluster is not cut much finer.
 const AMPLE_PARTITIONS: u32 = 4096;
 
-/// Few workers may have more than this many partitions each, up to [`FEW_WORKERS_PARTITIONS`] in all. The memory for building one
+/// Few workers may have more than this many partitions each, up to [`USUAL_MOST_PARTITIONS`] in all. The memory for building one
 /// then does not grow with a worker's share.
 const USUAL_MOST_PARTITIONS_EACH: u32 = 256;
-const FEW_WORKERS_PARTITIONS: u32 = 16_384;
+const USUAL_MOST_PARTITIONS: u32 = 16_384;
 
 /// A listing that is refused is tried once more after this long, since it may have met a remount or a misread.
 const SECOND_LISTING_DELAY: Duration = Duration::from_millis(250);
@@ -33,13 +37,15 @@ pub(super) fn estimated_edges(pinned: &PinnedInput, input: &InputSpec) -> u64 {
 
 /// Returns enough partitions that a lost worker's share can be spread evenly, and few enough to keep plans small.
 /// A prepared graph keeps its own, unless some worker would then have none.
-pub(super) fn partitions(pinned: &PinnedInput, input: &InputSpec, workers: u32) -> u32 {
+pub(super) fn partitions(pinned: &PinnedInput, input: &InputSpec, workers: u32, memory_bytes: u64) -> u32 {
     if let Some(graph) = pinned.prepared.filter(|graph| graph.partitions >= workers) {
         return graph.partitions;
     }
     let fewest_each = (AMPLE_PARTITIONS / workers).clamp(4, 16);
     let each = (estimated_edges(pinned, input) / u64::from(workers)).div_ceil(EDGES_PER_PARTITION);
-    let most_each = USUAL_MOST_PARTITIONS_EACH.max(FEW_WORKERS_PARTITIONS / workers);
+    let (usual_each, growth) = (USUAL_MOST_PARTITIONS / workers, memory_bytes / MEMORY_BYTES_A_GROWTH);
+    let each = u64::from(usual_each).clamp(each.div_ceil(growth.clamp(1, 4)), each);
+    let most_each = USUAL_MOST_PARTITIONS_EACH.max(usual_each);
     workers.saturating_mul(each.clamp(fewest_each.into(), most_each.into()) as u32).min(MOST_PARTITIONS)
 }
 
@@ -220,11 +226,16 @@ mod tests {
 
     #[test]
     fn a_wide_cluster_cuts_finely_only_what_is_large() {
-        let each = |estimated_edges, workers| {
+        let within = |memory_bytes, estimated_edges, workers| {
             let pinned = PinnedInput { estimated_edges, ..PinnedInput::default() };
-            partitions(&pinned, &InputSpec::default(), workers) / workers
+            partitions(&pinned, &InputSpec::default(), workers, memory_bytes) / workers
         };
+        let each = |edges, workers| within(512 << 20, edges, workers);
         assert_eq!([16, 256, 512, 1000, 2000].map(|workers| each(268_000_000, workers)), [16, 16, 8, 4, 4]);
         assert_eq!(each(60_000_000_000, 800), 72);
+        assert_eq!(
+            [(11, 128), (69, 800), (69, 64)].map(|(it, of)| within(3 << 30, it * 1_000_000_000, of)),
+            [82, 21, 256]
+        );
     }
 }
