@@ -69,6 +69,24 @@ The policy could be explained from the opening comment alone, because that names
 ## What became of them
 
 All were applied, some under other names: a *team* is a `WorkerSet`, `Trays` a `BufferPool` and `holdup` a `stall`, and every *slot* is now a mirror. *Row* still has two meanings, but
-`strict/mod.rs` says *worker row* for the second. Nobody has read the files cold since.
+`strict/mod.rs` says *worker row* for the second.
 
 An unknown word sent the reader to its definition, but a known word with a second meaning misled without warning.
+
+## A second reading, after the renaming
+
+Another language model, which had written none of them, read the tutorial, the page on how it works and five files at `eb68ab41`. It made the changes below itself, and nobody has read those cold.
+
+| Where | What could not be explained back | Change |
+|---|---|---|
+| Tutorial | "A job pauses only if fewer than half of its workers remain", although it also pauses for its store | The claim is narrower |
+| How it works | The glossary's attempt ends with a move, but the status's does not | The glossary says both |
+| | *Link*, *orders*, *requests*, *the last checkpoint* and *the log* came before their explanations | Each is introduced, linked or moved to `INTERNALS.md` |
+| `job/succession.rs` | The diagram's *place* and *yielded*; *stalled*; the unit of `TIMEOUTS`; `stake`; what `falls_back` falls back to | The opening defines them, and the last two are `time_since` and `uses_last_footprint` |
+| `scheduler.rs` | Why a *checkup* is special in five places; which arm is the table's first row | Each has a sentence. The policy itself was clear |
+| `durability/resumption.rs` | `reason_to_wait`, whose six booleans did not say what is waited for | The opening lists the three waits, and two booleans have names that say what they compare |
+| `strict/mod.rs` | *Broadcast*, which is not the public `Broadcast`; *block*; `rows` for reports; what *work* is for; the mask | They are defined, and the reports are `reports` |
+| `dense/mod.rs` | Its one paragraph used *row*, *stripe* and *bins* unexplained | It defines them, and numbers the five steps |
+| `executor/attempt.rs` | The order of the tasks; two things called *plan*; `holdings`, `note` and `has_settled` | The opening gives the order and the terms |
+
+`reason_to_wait` is still the densest function. Its conditions were not changed.

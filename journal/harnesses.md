@@ -21,6 +21,8 @@ so a check that one had was missing from the next. A job under faults of storage
   and of lost replies would no longer see the real handshake, or the making of the secret. Their timing would change too.
 - **`World` into the simulator.** Its tests script each executor's reports by hand, to reach one state of the leader. The simulator's executors
   decide for themselves. A port would rewrite about 11,000 lines of tests, and no tool could show that each still reaches its state.
+- **`bench/machines` into the audit.** The audit's cluster starts and signals its own children. These scripts are each started on their own machine, and none starts anything on another.
+  They share what they can: `emulate` uses the audit's network, and `audit/check` judges the records of faults. A merge could be checked only by repeating the runs on separate machines.
 - **Rust and Python.** The audit is written apart from the engine on purpose, and imports none of its types.
 
 ## What the merge added

@@ -24,5 +24,35 @@ Two comments in the README's first block were cut off, and were shortened.
 
 The speeds for WebGraph in the formats crate's page were recorded at `e9cef0c`.
 
-**The examples of `8565f6d`** were run against a build in a fresh clone: the Python of its README and of the pages on programs, paths and Python, their shell blocks that need no other system, its nightly script, and its four
-example programs. All ran unchanged, with folders for buckets. Those for Rust, WebGraph, HTTP, the launchers and the benchmarks were not part of that check.
+**A third pass** took about 1,000 words, mostly where one page repeated another or the reference. The conditions for lumping sinks and for `teleport` now stand only in the reference of each language.
+
+## From a fresh clone
+
+In a clone of `6e98d98b` with nothing beside it, `scripts/demo` passed. It took 29 minutes of processor time, nearly all of it the build. The examples in the docs of `8565f6d` then ran against that build, with folders for buckets.
+
+| Examples | Outcome |
+|---|---|
+| The Python of the README and of the pages on programs, paths and Python; the four example programs | They ran unchanged, and `verify` accepted the example programs' PageRank, `sssp` and `wcc` |
+| The Rust programs `katz` and `routes` | Their source is unchanged. Both ran, built as examples of the workspace in the dev profile |
+| The shell blocks for a cluster, HTTP, the doctor, `lcc`, compression, input, `prepare`, paths, programs, strings, WebGraph, completions, backups and the nightly job | They ran, with small inputs of our own where a page supplies none |
+| systemd, Slurm, Ray, Kubernetes and the abandoned claim on S3 | They were not run here. Each of their lines stands unchanged in today's manual, and `tests/operations` covers Slurm, Ray and the manifests |
+| The benchmarks' commands | They were not run |
+
+No option of `8565f6d` has gone. Trying each new option of `run` as the name of a program's parameter showed one that the upgrade steps had missed, `scratch-limit`.
+
+## The aims
+
+| Aim | Outcome |
+|---|---|
+| About 25,000 words | 25,254 by `wc -w`, which counts the bars of tables |
+| A site with search, checked links and examples that run | `scripts/docs` builds it strictly. Three pages were looked at again in Chromium, and one comment that was cut off was shortened. `test_pages.py` and the tests in `documents::` run the examples |
+| The README's order; a tutorial, pages for tasks, a reference from the code, and a glossary | All are there |
+| Each figure once, with its method | `docs/performance.md` has them, and the README repeats the headlines |
+| Neutral names in `bench/machines` | Its README has hosts such as `s1` and `c1`, and options in place of variables |
+| One word for an idea | [Renamed](renaming.md). *Seat* and *roster* remain only for stored formats, and *witness* has one meaning. *Row* and *plan* still have two |
+| No modules that import each other | [None](renaming.md#the-cycles), by `scripts/check-imports` |
+| One job for a file | [Three files](renaming.md#the-largest-files) still have about 650 lines. The restart policy is the states of `job/succession.rs` |
+| Three harnesses | Missed: [two more stay](harnesses.md#what-was-not-merged-and-why) |
+| CI in 20 minutes | [Another page](test-time.md) has the times |
+| CONTRIBUTING, SECURITY, a toolchain file, cargo-deny, and rustdoc without warnings | All are there, and CI runs the last two |
+| A cold reading | [There were two](cold-reading.md) |

@@ -36,10 +36,26 @@ About 80 types were renamed, most because their crate had another of that name. 
 `scripts/check-imports` follows each name to the file that defines it, so a child that uses what its `mod.rs` defines closes a cycle too. Nearly every cycle went when the shared type or function got a file of its own.
 That costs some files of about ten lines, and puts a few structs apart from their methods. The check reads paths and not types, so it does not see a call of a method.
 
-Four groups remain, and the script lists them with their reasons: their types name each other. Three are small. The fourth is the simulator's world with its processes and checks, about 30 files.
-Breaking that would take events between the world and the checks, and was not tried.
+Four groups were excepted at first, because their types name each other. The script now allows none.
+
+| Group | How it went |
+|---|---|
+| The simulator, 29 files | Processes and connections name the world through two small traits. The checks' account is plain data in `facts`, which the world holds, and their rules lie above the world |
+| `program`, 7 files | `Program` takes `Vertex<Self>`, which uses `Program::Value`, and no public interface could change. So the trait and those types' definitions share one file, and their methods stay in the others |
+| `native`, 2 files | The callbacks' frame is generic over its program |
+| The executor's member, 2 files | The control channel holds only an attempt's plan and links, and the loop over attempts makes each `Assignment` |
+
+The guess that the simulator would need events between the world and the checks was wrong. In each of 21 suites, five seeds gave the same trace before and after, and 40 more the same coverage. The wide suites were not compared.
+A first version freed an `Assignment` as soon as its attempt returned. Other threads hold weak references to it, so it again lasts until the next attempt.
+
+## The largest files
+
+`sim/scenario.rs` both defined scenarios and drew them, and is now two files. Three files still have about 650 lines. `engine/spill/pager.rs` is one cache, and 150 of its lines are tests.
+`control/job/mod.rs` calls a job's parts in order, and `control/job/attempt/mod.rs` holds what an attempt's members report and are told. Those two were being changed for other reasons, and were not split.
+The first could give `step_attempt` and `step_moves` a file of their own.
 
 ## Duplicates
 
 Of 306 pairs of places that share six lines, 285 are alike only in shape. The other 21 were read. The options of five tests' meshes became one function. The rest are lists of fields or parameters, the migration's frozen copies
 of old types, the required items of a trait, and a few lines that set a test up.
+A later search found 17 pairs that are alike to the letter. Those in the programs, the options, the spools and the readers were read again, and are of these kinds.
