@@ -145,6 +145,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [audit](audit.md): Whole clusters fail in network namespaces with slow links, and one checker judges the clients' record alone.
 - [fuzzing](fuzzing.md): The decoders are fuzzed behind their checksums, from seeds that the real encoders make.
 - [test-time](test-time.md): To pass in 15 minutes on two cores, less generic code is compiled, and the heavy tests run apart.
+- [races-in-tests](races-in-tests.md): Making the tests look late finds races that repeating them does not.
 - [structure](structure.md): Folders follow the way of an edge and of a crash, with one subject to a file and one word to an idea.
 - [renaming](renaming.md): The code took the field's words in one scripted step, and a lint keeps cycles of imports out.
 - [cold-reading](cold-reading.md): What a newcomer could not explain in five core files, with names and comments that would help.
