@@ -162,6 +162,13 @@ fn a_member_that_nobody_hears_is_given_up_soon_and_other_silences_cost_no_attemp
 }
 
 #[test]
+fn a_silent_executor_does_not_make_its_machine_a_suspect() {
+    for seed in [3881000063, 3881001259, 3881001850, 3881001911] {
+        assert_eq!(run(seed, Scale::Silence, None).failures.first().map(ToString::to_string), None);
+    }
+}
+
+#[test]
 fn an_outage_of_the_whole_network_never_costs_the_checkpoint_on_the_peers() {
     let summary = run_all(0..300, Scale::Outage);
     let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();

@@ -123,7 +123,9 @@ impl Leader {
         self.follow_ledger(config, log.ledger());
         self.retention.step(config, log);
         // This comes before the jobs' step, so that no status shows a job as running without such a member.
-        self.jobs.iter_mut().flat_map(Job::take_silent_members).for_each(|worker| membership.give_up(worker));
+        for (worker, due_at) in self.jobs.iter_mut().flat_map(Job::take_silent_members) {
+            membership.give_up(&worker, due_at);
+        }
         let in_doubt = log.unconfirmed_for() > config.failure_timeout / 2;
         (self.in_doubt, self.is_log_held_up) = (in_doubt, log.obstacle().is_some());
         if in_doubt {

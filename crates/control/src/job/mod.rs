@@ -211,8 +211,8 @@ impl Job {
         self.history_recorder
     }
 
-    /// Returns the members that have been found frozen or cut off since the last call.
-    pub fn take_silent_members(&mut self) -> Vec<Incarnation> {
+    /// Returns the members that have been found frozen or cut off since the last call, and when their reports were due.
+    pub fn take_silent_members(&mut self) -> Vec<(WorkerInfo, Tick)> {
         self.monitor.take_silent_members()
     }
 

@@ -309,14 +309,12 @@ impl Membership {
 
     /// Whether the worker is taken for lost although its connection is still open.
     pub fn is_given_up(&self, worker: Incarnation) -> bool {
-        let contact = self.by_incarnation.get(&worker).and_then(|connection| self.contacts.get(connection));
-        contact.is_some_and(|contact| contact.given_up_at.is_some())
+        self.contact(worker).is_some_and(|contact| contact.given_up_at.is_some())
     }
 
     /// Returns the scratch space that a worker can count on just now, in a job of so many `members`.
     pub fn scratch_room_bytes(&self, worker: &WorkerInfo, members: u32) -> u64 {
-        let disk =
-            self.by_incarnation.get(&worker.incarnation).and_then(|it| self.contacts.get(it)?.report.disk);
+        let disk = self.contact(worker.incarnation).and_then(|it| it.report.disk);
         disk.map_or(u64::MAX, |disk| self.disks.room_bytes(worker, disk, members)).min(worker.scratch_bytes)
     }
 
@@ -324,11 +322,11 @@ impl Membership {
         self.dead.contains_key(&worker)
     }
 
-    /// Takes a worker for lost until it speaks again.
-    pub fn give_up(&mut self, worker: Incarnation) {
-        self.expected.remove(&worker);
-        self.suspect_machine_of(worker);
-        let connection = self.by_incarnation.get(&worker);
+    /// Takes a worker for lost until it speaks again. It or its executor has been silent since `due_at`.
+    pub fn give_up(&mut self, worker: &WorkerInfo, due_at: Tick) {
+        self.expected.remove(&worker.incarnation);
+        self.suspect_machine_of(worker.incarnation, due_at);
+        let connection = self.by_incarnation.get(&worker.incarnation);
         if let Some(contact) = connection.and_then(|connection| self.contacts.get_mut(connection)) {
             contact.given_up_at = Some(self.io.now());
             let warning = format_args!("is silent, and its peers do not hear it either");
@@ -526,16 +524,18 @@ impl Membership {
         self.io.now() + self.failure_timeout + search_spread(self.failure_timeout, self.most_workers)
     }
 
-    fn suspect_machine_of(&mut self, worker: Incarnation) {
-        let contact = self.by_incarnation.get(&worker).and_then(|connection| self.contacts.get(connection));
-        if let Some(contact) = contact.filter(|it| it.is_present() && !it.report.is_leaving) {
-            let report_due = contact.heard_at + longest_report_gap(self.most_workers);
-            self.machines.suspect(&contact.worker.machine, report_due.min(self.io.now()));
+    /// The worker has failed by this time, or else by when its last report was due.
+    fn suspect_machine_of(&mut self, worker: Incarnation, failed_by: Tick) {
+        if let Some(contact) = self.contact(worker).filter(|it| it.is_present() && !it.report.is_leaving) {
+            let (machine, heard_at) = (contact.worker.machine.clone(), contact.heard_at);
+            self.machines.suspect(&machine, failed_by.min(heard_at + longest_report_gap(self.most_workers)));
+            // A worker that has reported since its executor fell silent has cleared its machine already.
+            self.machines.hear(&machine, heard_at);
         }
     }
 
     fn remove(&mut self, connection: ConnectionId) -> Option<WorkerContact> {
-        self.suspect_machine_of(self.contacts.get(&connection)?.worker.incarnation);
+        self.suspect_machine_of(self.contacts.get(&connection)?.worker.incarnation, self.io.now());
         let contact = self.contacts.remove(&connection)?;
         self.by_name.remove(&contact.worker.name);
         self.by_incarnation.remove(&contact.worker.incarnation);

@@ -133,6 +133,18 @@ fn a_frozen_executor_is_given_up_in_about_a_second_although_its_worker_reports()
 }
 
 #[test]
+fn a_frozen_executor_is_given_up_as_soon_whenever_its_workers_next_heartbeat_is_due() {
+    for steps in 0..12 {
+        let mut job = Watched::start(4, 4);
+        job.set_executor_frozen(2, true);
+        // A change of the files makes the worker report, which shifts its heartbeats.
+        assert_eq!(job.run(steps * STEP), None);
+        job.world.write_segment(2, 1);
+        assert_within(steps * STEP + job.run(TIMEOUT).unwrap(), ABOUT_A_SECOND);
+    }
+}
+
+#[test]
 fn a_silent_machine_of_eight_workers_costs_one_attempt_among_800() {
     let mut job = Watched::start(100, 800);
     assert!(job.world.plan().rows > 1);

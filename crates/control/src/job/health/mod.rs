@@ -43,7 +43,7 @@ mod vertex_cover;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lockstep_protocol::{CheckpointName, Footprint, Incarnation};
+use lockstep_protocol::{CheckpointName, Footprint, WorkerInfo};
 
 use self::backoff::Backoff;
 use self::checkup::Checkup;
@@ -119,7 +119,7 @@ impl Monitor {
         self.diagnosis.misreads.unreadable_checkpoint(attempt, record.next_attempt())
     }
 
-    pub fn take_silent_members(&mut self) -> Vec<Incarnation> {
+    pub fn take_silent_members(&mut self) -> Vec<(WorkerInfo, Tick)> {
         self.silences.take_given_up()
     }
 

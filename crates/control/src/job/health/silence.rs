@@ -17,7 +17,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lockstep_protocol::{Incarnation, Rank, WorkerInfo};
+use lockstep_protocol::{Rank, WorkerInfo};
 
 use crate::Tick;
 use crate::job::attempt::LiveAttempt;
@@ -51,7 +51,7 @@ pub(super) struct Silences {
     /// The workers that were given up less than a failure timeout ago, and when their reports were due.
     absent: Vec<(WorkerInfo, Tick)>,
     /// The leader has yet to pass these on to the membership.
-    given_up: Vec<Incarnation>,
+    given_up: Vec<(WorkerInfo, Tick)>,
 }
 
 /// What the peers of an overdue member say of it.
@@ -77,7 +77,7 @@ impl Silences {
         self.shared_at.is_some_and(|at| now - at < failure_timeout)
     }
 
-    pub fn take_given_up(&mut self) -> Vec<Incarnation> {
+    pub fn take_given_up(&mut self) -> Vec<(WorkerInfo, Tick)> {
         std::mem::take(&mut self.given_up)
     }
 
@@ -124,10 +124,10 @@ impl Silences {
         // A job that would only pause does better to wait, since the members may yet wake.
         if placer.can_spare(&Vec::from_iter(expired.iter().copied())) {
             for rank in expired {
-                let (worker, overdue) =
-                    (attempt.worker(rank), self.overdue.remove(&rank).unwrap_or_default());
-                self.given_up.push(worker.incarnation);
-                self.absent.push((worker.clone(), Tick(now.0.saturating_sub(overdue))));
+                let overdue = self.overdue.remove(&rank).unwrap_or_default();
+                let absentee = (attempt.worker(rank).clone(), Tick(now.0.saturating_sub(overdue)));
+                self.given_up.push(absentee.clone());
+                self.absent.push(absentee);
             }
             io.step_soon();
         }
