@@ -710,3 +710,18 @@ fn an_order_that_arrives_after_the_leader_has_dropped_its_worker_starts_no_uploa
     world.run(MOMENT);
     assert!(world.files.uploads.is_empty());
 }
+
+#[test]
+fn an_outage_of_the_store_ends_with_the_upload_of_the_newest_checkpoint() {
+    let mut world = World::running(3, spec("out", 3));
+    world.files.refused.extend(0..3);
+    for superstep in 1..=5 {
+        world.checkpoint_on_peers(superstep);
+        world.run(2 * SECOND);
+    }
+    world.files.refused.clear();
+    world.run(2 * SECOND);
+    let uploads = world.files.uploads.values().map(|(_, order)| order.segment.checkpoint.superstep);
+    assert_eq!(Vec::from_iter(uploads), [5, 5]);
+    world.assert_job(JobState::Running, 1, "");
+}

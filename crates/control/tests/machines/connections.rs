@@ -54,3 +54,13 @@ fn a_close_that_the_worker_does_not_hear_of_costs_no_attempt_even_where_heartbea
         world.assert_job(Running, 1, "");
     }
 }
+
+#[test]
+fn a_connection_that_stalls_costs_no_attempt_whenever_it_does() {
+    let mut world = World::running(4, spec("out", 4));
+    for twentieths in 0..20 {
+        (0..4).for_each(|worker| world.stall_connections(worker));
+        world.run(2 * TIMEOUT + SECOND * twentieths / 20);
+        world.assert_job(Running, 1, "");
+    }
+}

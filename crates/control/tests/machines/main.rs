@@ -9,6 +9,7 @@ mod handover;
 mod history;
 mod hung_calls;
 mod input;
+mod known_issues;
 mod last_copies;
 mod leadership;
 mod log_faults;

@@ -144,6 +144,11 @@ impl World {
         }
     }
 
+    /// Its present connections fall silent, and neither end is told.
+    pub fn stall_connections(&mut self, index: usize) {
+        self.links.retain(|_, link| link.1 != index);
+    }
+
     pub fn kill_coordinator(&mut self, index: usize) {
         self.coordinators[index].is_dead = true;
         self.close_links(|_, (coordinator, ..)| coordinator == index);
