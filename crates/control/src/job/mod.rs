@@ -52,7 +52,7 @@ use self::checkpoints::{GarbageCollector, SavedFileCheck};
 pub(crate) use self::context::Context;
 use self::durability::Durability;
 use self::ending::{Ending, Precommit, ReceiptCheck};
-use self::health::{Health, Monitor, Verdict};
+use self::health::{Health, Monitor};
 use self::history::HistoryRecorder;
 use self::moves::{Mover, Step};
 use self::pace::Pace;
@@ -441,7 +441,7 @@ impl Job {
         let begin = || LiveAttempt::new(&self.io, context.config, record, is_inherited);
         let attempt = self.committed_attempt.take().unwrap_or_else(begin);
         self.mover.begin_attempt(&attempt, logged.is_move);
-        self.monitor.begin_attempt(attempt.members());
+        self.monitor.begin_attempt(&attempt);
         self.attempt = Some(attempt);
         self.meter.begin_attempt(record, is_inherited);
         self.pace.begin_attempt();
@@ -622,10 +622,7 @@ impl Job {
         attempt.order_stop(self.mover.stop_order());
         match step {
             Step::Nothing => None,
-            Step::Evict(stragglers) => {
-                let eviction = |(rank, it)| (rank, format!("is {it:.1} times as slow as the others"));
-                let evictions = stragglers.into_iter().map(eviction).collect();
-                let verdict = Verdict { evictions, ..Verdict::default() };
+            Step::Evict(verdict) => {
                 self.monitor.evict_for_slowness(&self.io, &verdict, record, attempt, &self.pace);
                 None
             }

@@ -221,7 +221,7 @@ impl Worker {
             self.coordinators.report_soon();
         }
         if let (Some(supervisor), Some(job_directive)) = (&mut self.supervisor, directive.job_directive) {
-            supervisor.obey(job_directive, &mut self.outbox);
+            supervisor.obey(job_directive, &self.resources.store_url, &mut self.outbox);
         }
     }
 

@@ -6,14 +6,14 @@
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Assignment, FailureReason, JobDirective, JobId, JobKey, JobSetup, Orders, Progress, Resources, Share,
-    ToExecutor, Work,
+    Assignment, FailureReason, InputView, JobDirective, JobId, JobKey, JobSetup, Orders, Progress, Resources,
+    Share, ToExecutor, Work,
 };
 
 use super::action::{Action, ExecutorId, Outbox};
-use super::input_check::InputRecheck;
+use super::input_check::view_input;
 use crate::Tick;
-use crate::io::Io;
+use crate::io::{Io, Task};
 use crate::periods::report_gap;
 
 /// Most members space their routine reports, but this many report all along. Members are in step, so that keeps
@@ -27,7 +27,8 @@ pub(super) struct Supervisor {
     io: Io,
     job: JobId,
     work: Work,
-    input_check: InputRecheck,
+    listing_path: String,
+    input_check: Option<Task<InputView>>,
     /// Whether `work` should be reported now.
     has_news: bool,
     last_news_at: Tick,
@@ -55,7 +56,8 @@ impl Supervisor {
             io: io.clone(),
             job: setup.id.clone(),
             work,
-            input_check: InputRecheck::default(),
+            listing_path: setup.listing.clone(),
+            input_check: None,
             has_news: false,
             last_news_at: io.now(),
             next_accusation_at: io.now(),
@@ -93,7 +95,7 @@ impl Supervisor {
     }
 
     pub fn take_news(&mut self) -> bool {
-        let view = self.input_check.view();
+        let view = self.input_check.as_mut().and_then(Task::poll).copied();
         self.has_news |= std::mem::replace(&mut self.work.input_view, view) != view;
         std::mem::take(&mut self.has_news)
     }
@@ -146,7 +148,7 @@ impl Supervisor {
         let superstep_before = if before.attempt.0 + 1 == attempt { before.superstep } else { 0 };
         self.work = Work { job: setup.key, progress, superstep_before, ..Work::default() };
         (self.attempt_began, self.orders) = (self.io.clock().real, None);
-        self.input_check = InputRecheck::new(&resources.store_url, &setup);
+        self.input_check = None;
         self.routine_gap = match rank.index() < FREQUENT_REPORTERS {
             true => Duration::ZERO,
             false => report_gap(plan.members),
@@ -162,13 +164,14 @@ impl Supervisor {
         outbox.push_back(Action::Instruct(executor.id, ToExecutor::Begin(plan, rank)));
     }
 
-    pub fn obey(&mut self, job_directive: JobDirective, outbox: &mut Outbox) {
+    pub fn obey(&mut self, job_directive: JobDirective, store_url: &str, outbox: &mut Outbox) {
         if job_directive.orders.attempt != self.work.progress.attempt {
             return;
         }
         self.work.halted |= job_directive.orders.halt;
         if job_directive.checks_input {
-            self.input_check.start(&self.io);
+            let look = |io| view_input(io, store_url.to_owned(), self.listing_path.clone());
+            self.input_check.get_or_insert_with(|| Task::start(&self.io, look));
         }
         // A permit lasts to the end of its transfer, even if a new leader has yet to hear of it.
         if job_directive.transfer == self.work.transfer && self.work.progress.wants_permit {

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use lockstep_net::Routes;
 use lockstep_protocol::{
-    Assignment, Attempt, CheckpointId, CheckpointName, FailureReason, Incarnation, JobDirective, JobSetup,
-    Orders, Part, Permit, Phase, Progress, Rank, SavedFile, SegmentName, Sources, Stop, Wait, Work,
+    Assignment, Attempt, CheckpointId, CheckpointName, FailureReason, Footprint, Incarnation, JobDirective,
+    JobSetup, Orders, Part, Permit, Phase, Progress, Rank, SavedFile, SegmentName, Sources, Stop, Wait, Work,
     WorkerInfo,
 };
 use lockstep_store::bundle;
@@ -111,12 +111,7 @@ impl LiveAttempt {
             local: None,
             protected: None,
             members: logged.members.clone(),
-            ranks: logged
-                .members
-                .iter()
-                .map(|member| member.worker.incarnation)
-                .zip((0..).map(Rank))
-                .collect(),
+            ranks: logged.members.iter().map(|it| it.worker.incarnation).zip((0..).map(Rank)).collect(),
             heard: logged.members.iter().map(|_| None).collect(),
             orders: Orders {
                 attempt: logged.plan.attempt,
@@ -405,6 +400,10 @@ impl LiveAttempt {
         &self.members[rank.index()].worker
     }
 
+    pub(super) fn workers(&self) -> impl Iterator<Item = &WorkerInfo> + Clone {
+        self.members.iter().map(|it| &it.worker)
+    }
+
     pub(super) fn is_lost(&self, rank: Rank, membership: &Membership) -> bool {
         membership.liveness(self.worker(rank)) == Liveness::Lost
     }
@@ -473,28 +472,33 @@ impl LiveAttempt {
         self.ranks().filter_map(|rank| Some((rank, self.work(rank)?)))
     }
 
+    pub(super) fn progresses(&self) -> impl Iterator<Item = &Progress> {
+        self.reports().map(|(_, work)| &work.progress)
+    }
+
     pub(super) fn failures(&self) -> impl Iterator<Item = (Rank, &FailureReason)> {
         self.reports().filter_map(|(rank, work)| Some((rank, work.progress.failure.as_ref()?)))
     }
 
     pub(super) fn ran_out_of_memory(&self) -> bool {
-        self.failures().any(|(_, failure)| matches!(failure, FailureReason::OutOfMemory(_)))
+        self.memory_refusals().next().is_some()
     }
 
     /// Whether a member ran out of memory while loading by what happened to be resident, and not by its own footprint.
     pub(super) fn found_no_room_to_load(&self) -> bool {
-        let mut loading =
-            self.reports().map(|(_, work)| &work.progress).filter(|it| it.phase < Phase::Running);
-        loading.any(
-            |it| matches!(it.failure, Some(FailureReason::OutOfMemory(need)) if it.own.footprint != Some(need)),
-        )
+        self.memory_refusals().any(|(it, need)| it.phase < Phase::Running && it.own.footprint != Some(need))
     }
 
     /// Returns the superstep in which a member ran out of memory, if it had got beyond loading.
     pub(super) fn outgrew_memory_in(&self) -> Option<u64> {
-        let mut computing =
-            self.reports().map(|(_, work)| &work.progress).filter(|it| it.phase >= Phase::Running);
-        computing.find(|it| matches!(it.failure, Some(FailureReason::OutOfMemory(_)))).map(|it| it.superstep)
+        self.memory_refusals().find(|(it, _)| it.phase >= Phase::Running).map(|(it, _)| it.superstep)
+    }
+
+    fn memory_refusals(&self) -> impl Iterator<Item = (&Progress, Footprint)> {
+        self.progresses().filter_map(|it| match it.failure {
+            Some(FailureReason::OutOfMemory(need)) => Some((it, need)),
+            _ => None,
+        })
     }
 
     /// Whether another leader began this attempt, and some member has yet to report to us.
@@ -549,17 +553,17 @@ impl LiveAttempt {
 
     /// Returns the member that keeps a copy of each of this one's partitions, in their order.
     pub(super) fn holders(&self, owner: Rank) -> Vec<Rank> {
-        self.routes().holders(owner, self.partition_count(owner), |_| true)
+        self.routes().holders(owner, self.partition_counts()[owner.index()] as usize, |_| true)
     }
 
-    fn partition_count(&self, owner: Rank) -> usize {
-        self.plan.owners.iter().filter(|it| **it == owner).count()
+    /// A member counts as loading until it has reported.
+    pub(super) fn phase(&self, rank: Rank) -> Phase {
+        self.progress(rank).map_or(Phase::Loading, |progress| progress.phase)
     }
 
     /// The phase that every member has reached.
     pub(super) fn common_phase(&self) -> Phase {
-        let phase = |rank| self.progress(rank).map_or(Phase::Loading, |progress| progress.phase);
-        self.ranks().map(phase).min().unwrap_or_default()
+        self.ranks().map(|rank| self.phase(rank)).min().unwrap_or_default()
     }
 
     pub(super) fn furthest_phase(&self) -> Phase {
@@ -568,14 +572,12 @@ impl LiveAttempt {
 
     /// The progress of the member that is furthest ahead, once any has begun to compute.
     pub(super) fn furthest(&self) -> Option<&Progress> {
-        let computing =
-            self.reports().map(|(_, work)| &work.progress).filter(|it| it.phase >= Phase::Running);
-        computing.max_by_key(|progress| (progress.phase, progress.superstep))
+        self.progresses().filter(|it| it.phase >= Phase::Running).max_by_key(|it| (it.phase, it.superstep))
     }
 
     /// Whether every member is between its first superstep and its last.
     pub(super) fn all_compute(&self) -> bool {
-        self.ranks().all(|rank| self.progress(rank).is_some_and(|it| it.phase == Phase::Running))
+        self.ranks().all(|rank| self.phase(rank) == Phase::Running)
     }
 
     /// This is known if the program has a last superstep.
@@ -616,8 +618,8 @@ impl LiveAttempt {
         if self.common_phase() < Phase::Finished || self.setup.spec.checkup.is_some() {
             return None;
         }
-        let all = || self.reports().map(|(_, work)| &work.progress);
-        let mut partitions = Vec::from_iter(all().flat_map(|it| &it.staged.partitions).map(|it| it.0));
+        let mut partitions =
+            Vec::from_iter(self.progresses().flat_map(|it| &it.staged.partitions).map(|it| it.0));
         partitions.sort_unstable();
         if !partitions.into_iter().eq(0..self.setup.partitions) {
             return Some(format!(
@@ -625,16 +627,15 @@ impl LiveAttempt {
                 self.setup.partitions
             ));
         }
-        let rows: u64 = all().map(|it| it.staged.rows).sum();
-        let vertices = all().map(|it| it.totals.vertices).find(|vertices| *vertices != rows)?;
+        let rows: u64 = self.progresses().map(|it| it.staged.rows).sum();
+        let vertices = self.progresses().map(|it| it.totals.vertices).find(|vertices| *vertices != rows)?;
         Some(format!("the parts have {rows} rows for {vertices} vertices"))
     }
 
     /// All parts of the output, if every member has written its own, they add up, and no message went astray.
     pub(super) fn finished_parts(&self) -> Option<Vec<Part>> {
         let is_finished = self.common_phase() == Phase::Finished && self.unreconciled().is_none();
-        (is_finished && self.rejected.is_none() && self.shortfall().is_none()).then(|| {
-            self.reports().flat_map(|(_, work)| work.progress.staged.parts.iter().cloned()).collect()
-        })
+        let is_whole = is_finished && self.rejected.is_none() && self.shortfall().is_none();
+        is_whole.then(|| self.progresses().flat_map(|it| it.staged.parts.iter().cloned()).collect())
     }
 }

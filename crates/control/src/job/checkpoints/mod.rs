@@ -24,7 +24,7 @@ pub(super) fn news(
     is_damaged: bool,
 ) -> Vec<JobEvent> {
     let logged: FxHashSet<&str> = record.graph.iter().map(|file| file.path.as_str()).collect();
-    let reported = attempt.reports().flat_map(|(_, work)| &work.progress.graph);
+    let reported = attempt.progresses().flat_map(|it| &it.graph);
     let unlogged: Vec<&SavedFile> =
         reported.filter(|file| !logged.contains(file.path.as_str()) && !attempt.has_lost(file)).collect();
     let graph_is_saved = || complete_the_graph(attempt, record.graph.iter().chain(unlogged.iter().copied()));

@@ -28,14 +28,15 @@ const MOST_CRASHES: usize = 3;
 /// However little it has worked, a job with a checkpoint in the store waits this long for a general refusal to pass.
 pub(super) const LEAST_REFUSAL_SECONDS: f64 = 90.0;
 
+/// An attempt's failures are judged in this order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Kind {
+    /// Storage has refused a member.
+    Refusal,
     /// An executor has died or failed a check.
     Breakdown,
     /// The program has crashed in a way that a machine can cause, so the other workers there are excluded too.
     Crash,
-    /// Storage has refused a member.
-    Refusal,
     /// The job's messages have filled a scratch disk.
     Overflow,
     /// An input file is not the one that was listed.
@@ -138,7 +139,7 @@ impl Blame {
             Ok(Verdict { evictions, excludes_machines: kind == Kind::Crash, crowding, ..Verdict::default() })
         };
         // Messages that fill the disks of a short-handed worker set may fit once it is whole again.
-        if failed.is_empty() || (kind == Kind::Overflow && !placer.could_be_whole()) {
+        if kind == Kind::Overflow && !placer.could_be_whole() {
             return evict(failed.to_vec());
         }
         let convicts = self.convict(failed.iter().cloned(), attempt);
@@ -212,7 +213,7 @@ impl Blame {
     /// Whether the job has run on two machines, or a second one could take the convicts' place once it is free or back.
     fn has_second_machine(&self, placer: &Placer) -> bool {
         let Placer { record, attempt, context, .. } = *placer;
-        let members = attempt.members().iter().map(|member| &member.worker);
+        let members = attempt.workers();
         let machines = Sites { are_machines: true }.of_all(members.chain(self.suspects()));
         let others =
             context.membership.joined_for(record).filter(|it| attempt.rank_of(it.incarnation).is_none());
@@ -235,7 +236,7 @@ impl Blame {
             return if has_other { Extent::Local } else { Extent::OnlySite };
         }
         let spares = placer.newcomers(usize::MAX, &|_| can_spare);
-        let at_hand = sites.of_all(attempt.members().iter().map(|member| &member.worker).chain(&spares));
+        let at_hand = sites.of_all(attempt.workers().chain(&spares));
         let untried = at_hand.difference(&convicted).count();
         let is_at_most = convicted.len() >= LEAST_SITES && convicted.len() > untried;
         match !convicted.is_empty() && (untried == 0 || is_at_most || self.is_confirmed(sites, false)) {

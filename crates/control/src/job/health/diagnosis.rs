@@ -147,8 +147,8 @@ impl Diagnosis {
             .or(evidence.own_failure);
         if !mistaken.is_empty() {
             // What the members have met in the input on that account tells against none of them, nor against the job.
-            (evidence.refusals, evidence.breakdowns, evidence.failed_rebuilds) = Default::default();
-            evidence.has_input_fault = false;
+            evidence.failures.retain(|kind, _| !matches!(kind, Kind::Refusal | Kind::Breakdown));
+            (evidence.failed_rebuilds, evidence.has_input_fault) = Default::default();
         }
         evidence.unfit.extend(mistaken);
         evidence.anyone_in_doubt |= silences.has_suspects();
@@ -198,23 +198,18 @@ impl Diagnosis {
             self.links.count(&evidence.links, attempt);
         }
 
-        if !evidence.refusals.is_empty() {
+        if evidence.failures.contains_key(&Kind::Refusal) {
             self.computed_at_refusal = computed;
         }
         self.failed_attempts += u32::from(evidence.own_failure.is_some());
         // A breakdown may take the members' note of a failed rebuild with it, and must not count twice for that.
-        self.has_failed_to_rebuild &= evidence.breakdowns.is_empty();
+        self.has_failed_to_rebuild &= !evidence.failures.contains_key(&Kind::Breakdown);
         // The next attempt avoids what a rebuild has failed on, so that is a breakdown only if it recurs.
         if !evidence.failed_rebuilds.is_empty() && std::mem::replace(&mut self.has_failed_to_rebuild, true) {
-            evidence.breakdowns.append(&mut evidence.failed_rebuilds);
+            evidence.failures.entry(Kind::Breakdown).or_default().append(&mut evidence.failed_rebuilds);
         }
         let has_loaded = record.tally.loaded || self.frontier != (None, None);
-        for (kind, failed) in [
-            (Kind::Refusal, &evidence.refusals),
-            (Kind::Breakdown, &evidence.breakdowns),
-            (Kind::Crash, &evidence.crashes),
-            (Kind::Overflow, &evidence.overflows),
-        ] {
+        for (&kind, failed) in &evidence.failures {
             let placer = Placer { record, attempt, exclusions, footprint: meter.footprint(), context };
             let blame = self.blames.entry(kind).or_insert_with(|| Blame::new(kind));
             match blame.judge(failed, &placer, (has_loaded, meter.tally())) {
@@ -345,8 +340,8 @@ impl Diagnosis {
             (self.losses.1 - since + wave_gap).min(timeout)
         } else if evidence.only_links
             || evidence.has_input_fault
-            || !evidence.refusals.is_empty()
-            || !evidence.crashes.is_empty()
+            || evidence.failures.contains_key(&Kind::Refusal)
+            || evidence.failures.contains_key(&Kind::Crash)
         {
             LONG_SETTLE
         } else {

@@ -1,10 +1,13 @@
 //! What is wrong with an attempt at one moment: its members' failures, and their standing with the coordinator.
 
+use std::collections::BTreeMap;
+
 use lockstep_protocol::{FailureReason, InputFault, Phase, Rank};
 
+use super::blame::Kind;
 use super::handover::Handover;
 use super::links::Complaint;
-use super::verdict::Eviction;
+use super::verdict::{Eviction, describe_workers};
 use crate::job::attempt::LiveAttempt;
 use crate::membership::{Liveness, Membership};
 
@@ -17,11 +20,9 @@ pub(super) struct Evidence {
     /// The first failure that a member has with itself rather than with a peer.
     pub own_failure: Option<String>,
     pub unfit: Vec<Eviction>,
-    pub breakdowns: Vec<Eviction>,
+    /// The failures for which either a worker or the job may be to blame.
+    pub failures: BTreeMap<Kind, Vec<Eviction>>,
     pub failed_rebuilds: Vec<Eviction>,
-    pub crashes: Vec<Eviction>,
-    pub refusals: Vec<Eviction>,
-    pub overflows: Vec<Eviction>,
     pub has_input_fault: bool,
     pub links: Vec<Complaint>,
     /// Whether there are broken links and nothing else to explain them.
@@ -42,15 +43,9 @@ impl Evidence {
         for (rank, failure) in attempt.failures().filter(|(rank, _)| !attempt.is_lost(*rank, membership)) {
             evidence.add_failure(attempt, rank, failure);
         }
-        for &rank in cut_off_from_store {
-            evidence.add_failure(
-                attempt,
-                rank,
-                &FailureReason::Unfit("it cannot reach the store".to_owned()),
-            );
-        }
-        for rank in attempt.savers_elsewhere() {
-            let why = "what it saves does not reach the store, so it may see an old copy of that";
+        let cut_off = cut_off_from_store.iter().map(|&rank| (rank, "it cannot reach the store"));
+        let why = "what it saves does not reach the store, so it may see an old copy of that";
+        for (rank, why) in cut_off.chain(attempt.savers_elsewhere().map(|rank| (rank, why))) {
             evidence.add_failure(attempt, rank, &FailureReason::Unfit(why.to_owned()));
         }
         if let Some((rank, progress)) = attempt.unreconciled() {
@@ -58,22 +53,20 @@ impl Evidence {
             let mismatch = format!("{sent} messages were sent, but {received} received");
             evidence.add_failure(attempt, rank, &FailureReason::Broken(mismatch.clone()));
             // The counts are the whole job's, so they tell against no member more than another.
-            evidence.breakdowns =
-                attempt.ranks().map(|rank| (rank, format!("broke down: {mismatch}"))).collect();
+            let all = attempt.ranks().map(|rank| (rank, format!("broke down: {mismatch}")));
+            evidence.failures.insert(Kind::Breakdown, all.collect());
         }
         let rejection =
             |(rank, why): &(Rank, String)| format!("worker {} wrote a part, but {why}", attempt.name(*rank));
         if let Some(flaw) = attempt.rejected().map(rejection).or_else(|| attempt.shortfall()) {
             // Only a rejected part tells against one member more than the others.
             let is_suspect = |rank: &Rank| attempt.rejected().is_none_or(|(writer, _)| writer == rank);
-            evidence
-                .breakdowns
-                .extend(attempt.ranks().filter(is_suspect).map(|rank| (rank, format!("broke down: {flaw}"))));
+            let suspects = attempt.ranks().filter(is_suspect).map(|it| (it, format!("broke down: {flaw}")));
+            evidence.failures.entry(Kind::Breakdown).or_default().extend(suspects);
             evidence.own_failure.get_or_insert(flaw);
         }
         for (rank, member) in attempt.ranks().zip(attempt.members()) {
-            let has_finished =
-                attempt.progress(rank).is_some_and(|progress| progress.phase == Phase::Finished);
+            let has_finished = attempt.phase(rank) == Phase::Finished;
             match membership.liveness(&member.worker) {
                 Liveness::Lost if !has_finished || !evidence.links.is_empty() => evidence.lost.push(rank),
                 Liveness::Leaving
@@ -97,81 +90,68 @@ impl Evidence {
     }
 
     fn add_failure(&mut self, attempt: &LiveAttempt, rank: Rank, failure: &FailureReason) {
-        let mut has_broken_down = false;
-        let what = match failure {
+        let broke_down = |why: &str| format!("broke down: {why}");
+        let damaged = |why: &str| format!("found the checkpoint damaged: {why}");
+        let (kind, what) = match failure {
             FailureReason::Unreachable(peer) if peer.index() < attempt.members().len() => {
                 return self.links.push((rank, *peer));
             }
             FailureReason::Unreachable(peer) => {
-                has_broken_down = true;
-                format!("complains of rank {peer}, which does not exist")
+                (Some(Kind::Breakdown), format!("complains of rank {peer}, which does not exist"))
             }
             FailureReason::Fatal(why) | FailureReason::Broken(why) | FailureReason::ListingDamaged(why) => {
-                has_broken_down = true;
-                format!("broke down: {why}")
+                (Some(Kind::Breakdown), broke_down(why))
             }
             FailureReason::RebuildFailed(why) => {
-                self.failed_rebuilds.push((rank, format!("broke down: {why}")));
-                format!("broke down: {why}")
+                self.failed_rebuilds.push((rank, broke_down(why)));
+                (None, broke_down(why))
             }
-            FailureReason::Crashed(why) => {
-                self.crashes.push((rank, format!("broke down: {why}")));
-                format!("broke down: {why}")
-            }
+            FailureReason::Crashed(why) => (Some(Kind::Crash), broke_down(why)),
             FailureReason::Refused(why)
             | FailureReason::Unreadable { fault: InputFault::Denied, why, .. } => {
-                self.refusals.push((rank, format!("was refused: {why}")));
-                format!("was refused: {why}")
+                (Some(Kind::Refusal), format!("was refused: {why}"))
             }
             FailureReason::Unreadable { why, .. } => {
                 self.has_input_fault = true;
-                format!("cannot read the input: {why}")
+                (None, format!("cannot read the input: {why}"))
             }
             FailureReason::Overflow(why) => {
-                let what = format!("has too little scratch space: {why}");
-                self.overflows.push((rank, what.clone()));
-                what
+                (Some(Kind::Overflow), format!("has too little scratch space: {why}"))
             }
             // The diagnosis looks for these files, and so knows whether the member is at fault.
-            FailureReason::CheckpointMissing(why) => format!("found the checkpoint damaged: {why}"),
-            FailureReason::SegmentUnreadable(why) => format!("cannot read the checkpoint: {why}"),
-            FailureReason::CodeMissing { why, .. } => format!("broke down: {why}"),
+            FailureReason::CheckpointMissing(why) => (None, damaged(why)),
+            FailureReason::SegmentUnreadable(why) => (None, format!("cannot read the checkpoint: {why}")),
+            FailureReason::CodeMissing { why, .. } => (None, broke_down(why)),
             FailureReason::CheckpointDamaged(why) => {
-                has_broken_down = attempt.plan().resume_from.is_none();
-                format!("found the checkpoint damaged: {why}")
+                (attempt.plan().resume_from.is_none().then_some(Kind::Breakdown), damaged(why))
             }
             FailureReason::OutOfMemory(footprint) => {
-                let held = attempt.plan().owners.iter().filter(|owner| **owner == rank).count() as u64;
-                let worker = attempt.worker(rank);
+                let (worker, held) = (attempt.worker(rank), attempt.partition_counts()[rank.index()].into());
                 // If by its own figures it has room, no other placement follows from them.
-                has_broken_down = held <= footprint.capacity(worker.memory_bytes, worker.scratch_bytes);
-                let lacking = if footprint.memory_bytes(held) > worker.memory_bytes || has_broken_down {
-                    "memory"
-                } else {
-                    "scratch space"
-                };
-                format!("has too little {lacking} for {held} partitions")
+                let has_room = footprint.capacity(worker.memory_bytes, worker.scratch_bytes) >= held;
+                let lacks_memory = has_room || footprint.memory_bytes(held) > worker.memory_bytes;
+                let lacking = if lacks_memory { "memory" } else { "scratch space" };
+                (
+                    has_room.then_some(Kind::Breakdown),
+                    format!("has too little {lacking} for {held} partitions"),
+                )
             }
             FailureReason::Unfit(why) => {
                 self.unfit.push((rank, format!("is unfit: {why}")));
-                format!("is unfit: {why}")
+                (None, format!("is unfit: {why}"))
             }
         };
         self.own_failure.get_or_insert_with(|| format!("worker {} {what}", attempt.name(rank)));
-        self.breakdowns.extend(has_broken_down.then_some((rank, what)));
+        if let Some(kind) = kind {
+            self.failures.entry(kind).or_default().push((rank, what));
+        }
     }
 
     /// The most telling thing that is wrong, if anything is.
     pub fn symptom(&self, attempt: &LiveAttempt) -> Option<String> {
-        let [one, several] = if self.leaving == self.lost.len() {
-            ["is leaving", "are leaving"]
-        } else {
-            ["was lost", "were lost"]
-        };
-        let loss = self.lost.split_first().map(|(first, others)| match others.len() {
-            0 => format!("worker {} {one}", attempt.name(*first)),
-            others => format!("worker {} and {others} more {several}", attempt.name(*first)),
-        });
+        let are_leaving = self.leaving == self.lost.len();
+        let verbs = if are_leaving { ["is leaving", "are leaving"] } else { ["was lost", "were lost"] };
+        let loss = describe_workers(self.lost.iter().map(|&rank| attempt.worker(rank)), verbs);
         let link = |&(reporter, named): &Complaint| {
             format!("worker {} cannot reach worker {}", attempt.name(reporter), attempt.name(named))
         };

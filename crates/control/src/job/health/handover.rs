@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{Phase, Rank};
 
-use super::verdict::Departure;
+use super::verdict::{Departure, describe_workers};
 use crate::Tick;
 use crate::job::pace::Pace;
 use crate::job::placement::Placer;
@@ -77,11 +77,8 @@ impl Handover {
     pub fn departure(self, placer: &Placer) -> Option<Departure> {
         let Handover::Waiting { since, goal: Goal::Move, .. } = self else { return None };
         let leavers: Vec<Rank> = placer.attempt.leavers(placer.context.membership).collect();
-        let first = placer.attempt.name(*leavers.first()?);
-        let reason = match leavers.len() - 1 {
-            0 => format!("worker {first} is leaving"),
-            others => format!("worker {first} and {others} more are leaving"),
-        };
+        let workers = leavers.iter().map(|&rank| placer.attempt.worker(rank));
+        let reason = describe_workers(workers, ["is leaving", "are leaving"])?;
         placer.context.io.has_reached(since + SIGNAL_SPREAD).then_some(Departure { leavers, reason })
     }
 }

@@ -140,8 +140,7 @@ fn complaints(attempt: &LiveAttempt) -> Vec<Complaint> {
 
 impl Sites {
     fn of_cluster(Placer { record, attempt, context, .. }: &Placer) -> Sites {
-        let workers =
-            context.membership.joined_for(record).chain(attempt.members().iter().map(|it| &it.worker));
+        let workers = context.membership.joined_for(record).chain(attempt.workers());
         Sites { are_machines: BTreeSet::from_iter(workers.map(|it| &it.machine)).len() > 1 }
     }
 

@@ -141,8 +141,7 @@ impl BrokenLinks {
                 _ => (end(reporter), end(named)),
             }
         }));
-        self.needs_every_machine |=
-            attempt.members().iter().any(|member| self.evicted_machines.contains(&member.worker.machine));
+        self.needs_every_machine |= attempt.workers().any(|it| self.evicted_machines.contains(&it.machine));
         let machines =
             if self.needs_every_machine { Vec::new() } else { faulty_machines(&self.lasting, attempt) };
         self.evicted_machines.extend(machines.iter().map(|&machine| machine.to_owned()));
@@ -225,8 +224,7 @@ fn faulty_machines<'a>(links: &'a BTreeSet<(End, End)>, attempt: &LiveAttempt) -
     machines.retain(|machine| {
         let broken = Vec::from_iter(crossing().filter(|(_, end)| end.machine == *machine));
         let at_fault = BTreeSet::from_iter(broken.iter().map(|(_, end)| end.worker));
-        let mut members =
-            attempt.members().iter().map(|member| &member.worker).filter(|it| it.machine == *machine);
+        let mut members = attempt.workers().filter(|it| it.machine == *machine);
         // A worker that has been evicted alone explains its own links, so together they count as one.
         let is_member = |worker: Incarnation| attempt.rank_of(worker).is_some();
         let count = broken.iter().filter(|(_, end)| is_member(end.worker)).count()

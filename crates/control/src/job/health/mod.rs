@@ -54,7 +54,7 @@ use self::handover::Handover;
 use self::silence::Silences;
 use self::slow_links::SlowLinks;
 use self::unreachable_files::UnreachableFiles;
-pub(super) use self::verdict::{Departure, Health, Verdict};
+pub(super) use self::verdict::{Departure, Health, Verdict, describe_workers};
 use super::pace::Pace;
 use super::placement::{Exclusions, Placer};
 use super::status::{Congestion, Meter};
@@ -62,7 +62,7 @@ use crate::Tick;
 use crate::io::Io;
 use crate::job::attempt::LiveAttempt;
 use crate::job::context::Context;
-use crate::ledger::{JobRecord, MemberRecord};
+use crate::ledger::JobRecord;
 
 /// Members that are evicted for slowness have as long to leave by a move as a rollback would cost, and at least this.
 const LEAST_TIME_TO_LEAVE: Duration = Duration::from_secs(2);
@@ -88,7 +88,7 @@ impl Monitor {
         Monitor { checkup: record.spec.checkup.as_ref().map(|_| Checkup::default()), ..Monitor::default() }
     }
 
-    pub fn begin_attempt(&mut self, members: &[MemberRecord]) {
+    pub fn begin_attempt(&mut self, attempt: &LiveAttempt) {
         self.diagnosis.begin_attempt();
         self.handover = Handover::default();
         self.silences.begin_attempt();
@@ -96,9 +96,7 @@ impl Monitor {
         self.slow_links.begin_attempt();
         self.unreachable_files.begin_attempt();
         self.exclusions.swaps.clear();
-        members
-            .iter()
-            .for_each(|member| self.exclusions.lift(member.worker.incarnation, &member.worker.machine));
+        attempt.workers().for_each(|it| self.exclusions.lift(it.incarnation, &it.machine));
     }
 
     pub fn exclusions(&self) -> &Exclusions {

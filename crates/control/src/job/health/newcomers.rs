@@ -27,7 +27,7 @@ impl Newcomers {
 
     pub fn observe(&mut self, attempt: &LiveAttempt) {
         if !self.has_linked && attempt.furthest().is_some() {
-            self.veterans = attempt.members().iter().map(|member| member.worker.incarnation).collect();
+            self.veterans = attempt.workers().map(|it| it.incarnation).collect();
             self.has_linked = true;
         }
     }

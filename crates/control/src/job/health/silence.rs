@@ -94,7 +94,7 @@ impl Silences {
                 || attempt.is_lost(peer, context.membership)
         };
         // All reports are overdue when the coordinator is short of time, so only the accused are looked into.
-        let accusations = attempt.reports().filter_map(|(_, work)| work.progress.silent_peers.as_ref());
+        let accusations = attempt.progresses().filter_map(|it| it.silent_peers.as_ref());
         let accused = BTreeSet::from_iter(accusations.flatten());
         self.has_suspects = false;
         for (&rank, &overdue) in self.overdue.iter().filter(|(rank, _)| accused.contains(rank)) {

@@ -97,8 +97,7 @@ fn eviction(attempt: &LiveAttempt, rank: Rank) -> Eviction {
 /// still. But a quota may be one worker's, if all others have finished writing.
 fn obstacle(attempt: &LiveAttempt, rank: Rank) -> Option<&str> {
     let progress = attempt.progress(rank).filter(|it| it.phase < Phase::Finished)?;
-    let has_finished = |other| attempt.progress(other).is_some_and(|it| it.phase == Phase::Finished);
-    let is_last = || attempt.ranks().all(|other| other == rank || has_finished(other));
+    let is_last = || attempt.ranks().all(|other| other == rank || attempt.phase(other) == Phase::Finished);
     let may_be_own = |why: &&str| {
         let why = why.to_lowercase();
         !why.contains("no space left") && (!why.contains("quota") || is_last())

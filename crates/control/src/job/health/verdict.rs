@@ -61,3 +61,14 @@ impl Verdict {
         }
     }
 }
+
+/// Returns a sentence that names the first of the workers, if there are any. Its verb comes in the singular and the plural.
+pub(crate) fn describe_workers<'a>(
+    mut workers: impl Iterator<Item = &'a WorkerInfo>,
+    [one, several]: [&str; 2],
+) -> Option<String> {
+    Some(match (&workers.next()?.name, workers.count()) {
+        (first, 0) => format!("worker {first} {one}"),
+        (first, others) => format!("worker {first} and {others} more {several}"),
+    })
+}

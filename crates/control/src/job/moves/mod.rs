@@ -32,8 +32,8 @@ use self::joiners::Joiners;
 use self::relief::{Relief, StragglerAction};
 use self::restart::Restart;
 use super::attempt::{StopOrder, number_machines};
-use super::health::Departure;
 use super::health::cost::RESTART_PER_MEMBER;
+use super::health::{Departure, Verdict, describe_workers};
 use super::pace::Pace;
 use super::placement::Placer;
 use crate::Tick;
@@ -51,8 +51,8 @@ const STOP_SUPERSTEPS: u32 = 3;
 /// What the job should do about moves in this step.
 pub(super) enum Step {
     Nothing,
-    /// These members are so slow that they should leave. Each comes with its slowness.
-    Evict(Vec<(Rank, f64)>),
+    /// These members are so slow that they should leave.
+    Evict(Verdict),
     /// The attempt is to end for this reason, so that the next one has more workers.
     Restart(String),
     /// The members are to stop, and the workers of this assignment are spoken for. Once all have stopped at one
@@ -160,7 +160,7 @@ impl Mover {
         if may_order && !self.order_intake(io, placer, pace) && !record.spec.repeatable {
             let (members, cost) = (|| candidates(placer, &[], |_| 1.0), self.cost(attempt));
             match self.relief.examine(io.now(), placer, members, cost) {
-                Some(StragglerAction::Evict(stragglers)) => return Step::Evict(stragglers),
+                Some(StragglerAction::Evict(verdict)) => return Step::Evict(verdict),
                 Some(StragglerAction::Rebalance { slownesses, quotas }) => {
                     self.order_relief(placer, pace, slownesses, &quotas)
                 }
@@ -172,8 +172,7 @@ impl Mover {
 
     fn cost(&self, attempt: &LiveAttempt) -> Duration {
         self.measured_cost.unwrap_or_else(|| {
-            let reports = || attempt.reports().map(|(_, work)| &work.progress);
-            let phases = Phases::default().with_attempt(reports().map(|it| &it.own.timing));
+            let phases = Phases::default().with_attempt(attempt.progresses().map(|it| &it.own.timing));
             let known = Duration::from_secs_f64(phases.link + phases.plan + phases.restore);
             known.mul_f64(UNMEASURED_COST_FACTOR).max(RESTART_PER_MEMBER * attempt.members().len() as u32)
         })
@@ -197,7 +196,7 @@ impl Mover {
         let is_untried = |worker: &WorkerInfo| self.joiners.setbacks(worker, placer.exclusions) == 0;
         let joiners = self.restart.examine(placer, io.now() - placer.attempt.known_since(), &is_untried)?;
         self.joiners.count_admissions(&joiners);
-        Some(describe_joiners(&joiners))
+        describe_workers(joiners.iter(), ["joins", "join"])
     }
 
     /// Says whether there were joiners that are worth a move.
@@ -209,7 +208,7 @@ impl Mover {
         let Some((joiners, quotas)) = self.joiners.examine(placer, with, cost) else {
             return false;
         };
-        let reason = describe_joiners(&joiners);
+        let reason = describe_workers(joiners.iter(), ["joins", "join"]).expect("there are joiners");
         let (assignment, deadline) = (assignment(placer, &joiners, &quotas), deadline(io, pace, cost));
         self.give_order(io, Purpose::Balance { assignment, joiners, slownesses: None, deadline }, reason);
         true
@@ -277,13 +276,6 @@ impl Mover {
     }
 }
 
-fn describe_joiners(joiners: &[WorkerInfo]) -> String {
-    match joiners.len() - 1 {
-        0 => format!("worker {} joins", joiners[0].name),
-        others => format!("worker {} and {others} more join", joiners[0].name),
-    }
-}
-
 fn deadline(io: &Io, pace: &Pace, cost: Duration) -> Tick {
     let superstep = pace.usual().max(pace.recent()).unwrap_or_default();
     io.now() + superstep * STOP_SUPERSTEPS + cost + STOP_TIMEOUT
@@ -295,7 +287,7 @@ fn candidates(
     joiners: &[WorkerInfo],
     slowness: impl Fn(&WorkerInfo) -> f64,
 ) -> Vec<MoveCandidate> {
-    let workers = placer.attempt.members().iter().map(|member| &member.worker).chain(joiners);
+    let workers = placer.attempt.workers().chain(joiners);
     let held = placer.attempt.partition_counts().into_iter().chain(std::iter::repeat(0));
     let machines = number_machines(workers.clone());
     let candidate = |((worker, held), &machine): ((&WorkerInfo, u32), &u32)| MoveCandidate {
@@ -312,7 +304,7 @@ fn assignment(placer: &Placer, joiners: &[WorkerInfo], quotas: &[u32]) -> Assign
     let attempt = placer.attempt;
     let owners = Vec::from_iter(attempt.plan().owners.iter().map(|owner| owner.index()));
     let owners = balance::assign(&owners, &candidates(placer, joiners, |_| 1.0), quotas);
-    let workers = attempt.members().iter().map(|member| &member.worker).chain(joiners);
+    let workers = attempt.workers().chain(joiners);
     Assignment {
         members: workers.map(|worker| placer.next_member(worker)).collect(),
         owners: owners.into_iter().map(|owner| Rank(owner as u32)).collect(),

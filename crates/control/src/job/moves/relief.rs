@@ -16,6 +16,7 @@ use super::balance::{self, MoveCandidate};
 use super::speeds::{COARSE_FACTOR, Effort, SpeedWindow, Speeds, round_to};
 use crate::Tick;
 use crate::job::attempt::LiveAttempt;
+use crate::job::health::Verdict;
 use crate::job::health::cost::{Loss, are_few};
 use crate::job::placement::Placer;
 
@@ -46,9 +47,11 @@ const SHORTEST_CALM: Duration = Duration::from_secs(15);
 
 pub(super) enum StragglerAction {
     /// The partitions are assigned anew by these slownesses, which are by rank.
-    Rebalance { slownesses: Vec<f64>, quotas: Vec<u32> },
-    /// These members leave. Each comes with its slowness.
-    Evict(Vec<(Rank, f64)>),
+    Rebalance {
+        slownesses: Vec<f64>,
+        quotas: Vec<u32>,
+    },
+    Evict(Verdict),
 }
 
 #[derive(Default)]
@@ -77,7 +80,7 @@ impl Relief {
 
     /// This is called once a move by these slownesses is on its way to the log.
     pub fn assume(&mut self, attempt: &LiveAttempt, slownesses: &[f64]) {
-        let workers = attempt.members().iter().map(|member| member.worker.incarnation);
+        let workers = attempt.workers().map(|it| it.incarnation);
         self.assumed = workers.zip(slownesses.iter().copied()).filter(|&(_, it)| it != 1.0).collect();
     }
 
@@ -94,8 +97,7 @@ impl Relief {
         if !self.speeds.observe(now, recent, || efforts(attempt)) {
             return None;
         }
-        let assumed =
-            Vec::from_iter(attempt.members().iter().map(|it| self.assumed_slowness(it.worker.incarnation)));
+        let assumed = Vec::from_iter(attempt.workers().map(|it| self.assumed_slowness(it.incarnation)));
         let (windows, mut members) = (self.speeds.latest(recent), members());
         for (member, slowness) in members.iter_mut().zip(self.speeds.estimate(recent, &assumed)) {
             member.slowness = slowness;
@@ -130,12 +132,12 @@ impl Relief {
         (self.doublings, self.calm_since) = ((self.doublings + 1).min(MOST_DOUBLINGS), now);
         (self.speeds, self.lost_seconds, self.straggling) = Default::default();
         self.evicted += stragglers.len();
+        let slownesses = members.iter().map(|it| it.slowness).collect();
+        let eviction = |&(rank, it): &(Rank, f64)| (rank, format!("is {it:.1} times as slow as the others"));
+        let evictions = stragglers.iter().map(eviction).collect();
         Some(match stragglers.is_empty() {
-            true => StragglerAction::Rebalance {
-                slownesses: members.iter().map(|it| it.slowness).collect(),
-                quotas,
-            },
-            false => StragglerAction::Evict(stragglers),
+            true => StragglerAction::Rebalance { slownesses, quotas },
+            false => StragglerAction::Evict(Verdict { evictions, ..Verdict::default() }),
         })
     }
 

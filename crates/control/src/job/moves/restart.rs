@@ -55,8 +55,7 @@ impl Restart {
         let seconds_left = loading.as_secs_f64() + self.worker_seconds_left / members as f64;
         let gained_seconds = seconds_left * joiners.len() as f64 / (members + joiners.len()) as f64
             + avoided_move_seconds(record);
-        let phases =
-            Phases::default().with_attempt(attempt.reports().map(|(_, work)| &work.progress.own.timing));
+        let phases = Phases::default().with_attempt(attempt.progresses().map(|it| &it.own.timing));
         let lost_seconds = (loading.as_secs_f64() - phases.read).max(0.0);
         (are_gathered && !context.queue_position.is_blocked && gained_seconds > lost_seconds)
             .then_some(joiners)

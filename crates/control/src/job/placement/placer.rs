@@ -78,11 +78,6 @@ impl<'a> Placer<'a> {
         self.context.membership.scratch_room_bytes(worker, self.record.started().workers)
     }
 
-    /// Returns a worker's record for the next attempt.
-    pub fn next_member(&self, worker: &WorkerInfo) -> MemberRecord {
-        next_member(self.attempt, self.record.next_attempt(), worker)
-    }
-
     pub(super) fn assignment(&self, worker_set: &WorkerSet) -> Assignment {
         worker_set::assignment(self.record.started(), worker_set, |worker| self.next_member(worker))
     }
@@ -148,13 +143,15 @@ impl<'a> Placer<'a> {
             is_eligible,
         )
     }
-}
 
-fn next_member(attempt: &LiveAttempt, next: Attempt, worker: &WorkerInfo) -> MemberRecord {
-    let Some(rank) = attempt.rank_of(worker.incarnation) else {
-        return MemberRecord { worker: worker.clone(), since: next, input_bytes_before: 0 };
-    };
-    let member = attempt.members()[rank.index()].clone();
-    let read = attempt.progress(rank).map_or(0, |progress| progress.own.input_bytes_read);
-    MemberRecord { input_bytes_before: read.max(member.input_bytes_before), ..member }
+    /// Returns a worker's record for the next attempt.
+    pub fn next_member(&self, worker: &WorkerInfo) -> MemberRecord {
+        let (attempt, next) = (self.attempt, self.record.next_attempt());
+        let Some(rank) = attempt.rank_of(worker.incarnation) else {
+            return MemberRecord { worker: worker.clone(), since: next, input_bytes_before: 0 };
+        };
+        let member = attempt.members()[rank.index()].clone();
+        let read = attempt.progress(rank).map_or(0, |progress| progress.own.input_bytes_read);
+        MemberRecord { input_bytes_before: read.max(member.input_bytes_before), ..member }
+    }
 }

@@ -98,13 +98,13 @@ impl Replacement {
     }
 
     fn note_fit(&mut self, attempt: &LiveAttempt) {
-        let workers = || attempt.members().iter().map(|member| &member.worker);
+        let workers = || attempt.workers();
         if attempt.ran_out_of_memory() {
             let misfit = (workers().map(|it| it.incarnation).collect(), attempt.routes().exchange());
             self.misfits.retain(|earlier| *earlier != misfit);
             self.misfits.push(misfit);
             if attempt.found_no_room_to_load() {
-                let owners = attempt.members().iter().map(|member| member.worker.incarnation);
+                let owners = attempt.workers().map(|it| it.incarnation);
                 self.fresh_starts.entry(owners.collect()).or_default();
             }
         } else if attempt.furthest().is_some() {

@@ -8,15 +8,13 @@ use lockstep_protocol::{Footprint, WorkerInfo};
 use super::partitions::{are_enough, capacity, usable_bytes};
 use super::placer::{PlacementOutcome, Placer};
 use super::worker_set::Shortage;
-use crate::job::attempt::LiveAttempt;
-use crate::job::context::Context;
-use crate::ledger::{JobRecord, Start};
+use crate::ledger::Start;
 use crate::periods::beat_interval;
 
 impl Shortage {
     /// A job that `is_too_large` fails if no set of the cluster's workers has the memory for it.
     pub fn explain(self, placer: &Placer, is_too_large: bool, may_wait: bool) -> PlacementOutcome {
-        let Placer { record, attempt, exclusions, context, .. } = *placer;
+        let Placer { record, exclusions, context, .. } = *placer;
         let start = record.started();
         let need = match self {
             Shortage::Workers { have } => {
@@ -26,7 +24,7 @@ impl Shortage {
                 )
             }
             Shortage::Memory { footprint, room } => {
-                let mut known = known_workers(record, attempt, context);
+                let mut known = known_workers(placer);
                 // One that is restarting, or has yet to find a new leader, may be larger than all of these.
                 let membership = context.membership;
                 let awaits_absentees = may_wait
@@ -75,13 +73,8 @@ impl Shortage {
 }
 
 /// Largest first. Busy workers and lost members count.
-fn known_workers<'a>(
-    record: &'a JobRecord,
-    attempt: &'a LiveAttempt,
-    context: &Context<'a>,
-) -> Vec<&'a WorkerInfo> {
-    let known =
-        attempt.members().iter().map(|member| &member.worker).chain(context.membership.joined_for(record));
+fn known_workers<'a>(&Placer { record, attempt, context, .. }: &Placer<'a>) -> Vec<&'a WorkerInfo> {
+    let known = attempt.workers().chain(context.membership.joined_for(record));
     let known = known.filter(|worker| worker.build == record.started().build);
     let by_name: BTreeMap<_, _> = known.map(|worker| (&worker.name, worker)).collect();
     let mut workers = Vec::from_iter(by_name.into_values());

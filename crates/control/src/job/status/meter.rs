@@ -236,14 +236,14 @@ impl Meter {
             self.tally.fitted =
                 self.tally.footprint.map(|it| (cut_to_fit(it, attempt), attempt.routes().exchange()));
         }
-        status.bottleneck = super::bottleneck::of(attempt.reports().map(|(_, work)| &work.progress.own));
+        status.bottleneck = super::bottleneck::of(attempt.progresses().map(|it| &it.own));
         self.has_halted = attempt.furthest_phase() >= Phase::Halted;
         self.is_publishing = attempt.common_phase() == Phase::Finished;
         if self.is_publishing {
             summarise(attempt, status);
         }
         let before = record.attempt.as_ref().map(|logged| logged.phases_before).unwrap_or_default();
-        let timings = attempt.reports().map(|(_, work)| &work.progress.own.timing);
+        let timings = attempt.progresses().map(|it| &it.own.timing);
         status.phases = Phases { publish: status.phases.publish, ..before.with_attempt(timings) };
         status.input_bytes_read = status.input_bytes_read.max(input_bytes);
         self.tally.loaded |= attempt.common_phase() >= Phase::Running;
@@ -487,7 +487,7 @@ fn shown(checkpoint_superstep: u64, status: &JobStatus) -> u64 {
 
 /// Shows what the members of an attempt have said of its result, now that all have written their parts.
 fn summarise(attempt: &LiveAttempt, status: &mut JobStatus) {
-    let staged = || attempt.reports().map(|(_, work)| &work.progress.staged);
+    let staged = || attempt.progresses().map(|it| &it.staged);
     status.rows = staged().filter_map(|it| it.written_rows).reduce(|a, b| a + b);
     if let Some(summary) = staged().find_map(|it| it.summary.as_deref()) {
         Summary {
@@ -500,7 +500,7 @@ fn summarise(attempt: &LiveAttempt, status: &mut JobStatus) {
 
 /// Whether a member is alive, or wrote its part of the output before it was lost.
 fn holds_part(attempt: &LiveAttempt, rank: Rank, membership: &Membership) -> bool {
-    !attempt.is_lost(rank, membership) || attempt.progress(rank).is_some_and(|it| it.phase == Phase::Finished)
+    !attempt.is_lost(rank, membership) || attempt.phase(rank) == Phase::Finished
 }
 
 fn members(attempt: &LiveAttempt, membership: &Membership) -> Vec<MemberStatus> {

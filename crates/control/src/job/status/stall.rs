@@ -73,7 +73,7 @@ impl StallExplainer {
     }
 
     fn loading_stands_still(&mut self, now: Tick, attempt: &LiveAttempt) -> bool {
-        let loaded = attempt.reports().map(|(_, work)| work.progress.loaded_fraction).sum();
+        let loaded = attempt.progresses().map(|it| it.loaded_fraction).sum();
         self.loaded.take_if(|(before, _)| *before != loaded);
         now - self.loaded.get_or_insert((loaded, now)).1 >= NOTABLE_WAIT
     }
