@@ -51,4 +51,4 @@ A first try also failed those tests if a process had exited. That was wrong, sin
 - A migration puts started jobs back into the queue, which can then exceed `--max-queued-jobs`. Such a job's attempts count from 1 again.
 - In round 1799438435 of `phases`, a sound machine's two workers were moved out for a slow link, although all links were capped alike. The cause is not traced.
   The audit gives each worker a link of its own, so it also caps traffic that a real machine would keep inside. The next step is to give a machine one namespace.
-- `--silence` fails about one seed in 750, as it did at `709d1b1`. In 3881000063 the freeze is noticed after 1.1 s, but no attempt is logged by 1.5 s. Neither this nor the last has a test yet.
+- `--silence` failed about one seed in 750, until [its cause](bugs/silent-executor-made-its-machine-a-suspect.md) was fixed.

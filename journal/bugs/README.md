@@ -4,6 +4,14 @@ Each page says who found one bug, how it showed, what caused it, how it was fixe
 Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixes.md) has a page of its own, and
 [the list of promises](../../audit/promises.md) says what the checks from outside have found since.
 
+## Open
+
+- [A sound machine is left, a second stalled connection costs a rollback, and redone supersteps go uncounted](three-open-bugs-of-the-leader.md)
+
+## Late recovery
+
+- [A silent executor made its machine a suspect](silent-executor-made-its-machine-a-suspect.md)
+
 ## Lost data
 
 - [A coordinator that starts while its store's disk is away uses the folder under it, unless `/etc/fstab` lists the disk](unlisted-disk-of-a-store-is-not-missed.md)
