@@ -60,7 +60,29 @@ This is `bench/main-job --faults` on `web24` as text. The builds took turns on a
 | Recovery from three losses | 1.95, 1.91, 1.96 | 4.25, 4.22, 4.10 | 2.92, 2.59, 3.52 |
 | The whole job | 14.3, 12.8, 13.3 | 13.8, 13.7, 14.2 | 11.8, 11.4, 14.6 |
 
-So recovery on one machine is **still slower than at `8565f6d`**. The likely reasons are that that release read a saved graph where this one parses text, and that it set no sinks apart.
+So recovery on one machine is **still slower than at `8565f6d`**. These are the stages after one of 16 workers was killed, for the median worker, in three alternating runs on a busy host.
+
+| Seconds | `8565f6d` | `7396e97d` |
+|---|--:|--:|
+| Getting the lost partitions: from the saved graph, or from text | 0.04, 0.05, 0.05 | 0.16, 0.18, 0.16 |
+| Plan | 0.14, 0.19, 0.15 | 0.47, 0.39, 0.47 |
+| The whole recovery | 0.29, 0.35, 0.29 | 0.75, 0.66, 0.79 |
+
+Two thirds of the difference is the plan, which now writes a tape and sets the sinks apart. In a profile with 77 million edges a worker, dividing for the sinks had about a third of the plan's time, and numbering a fifth.
+No other function had a tenth, so no local change was made. A large gain needs the survivors to keep their tape.
+
+## Each aim, and where it stands
+
+| Aim | State |
+|---|---|
+| The graph is saved last, and no job waits for it | Held: see [protection](cheap-protection.md) |
+| A checkpoint has half the bytes | Nearly: 29.5 bits a rank, against 55 |
+| The interval counts the cost of protection | Held: 5 checkpoints in the emulation, against 9 |
+| Protection costs 1.10 | Missed: 1.12 to 1.19 in [the emulation](cheap-protection.md), and 1.26 on 16 machines before a needless copy was removed. A checkpoint's fragments and upload are about two supersteps' bytes. Its worker's processor time is 0.1 s for 12 MB, with no hot spot. Fewer checkpoints would redo more than 12 supersteps |
+| Only the lost share is read again; a loss while loading keeps what was read | Held: three losses read 1.20 times the input |
+| A loss while writing needs no edges | Held |
+| Links and the unchanged parts of the plan are kept | Not built, as explained below. Linking took 0.1 to 0.2 s on 150 workers |
+| 5 s from the loss of a machine to computing | Not shown at full load: 8 to 11 s on 16 machines before the changes above. [Small shares](checkpoints-at-width.md) take 2.8 s after the loss of 25 machines of 100 |
 
 ## Not built
 
