@@ -3,10 +3,13 @@
 //! Modularity is the sum over all communities of `inner/total - resolution * (volume/total)^2`. Each edge counts from both ends:
 //! `inner` is the weight within the community, `volume` that of all its vertices' edges, and `total` that of the graph.
 //!
-//! In each *level*, vertices move to the neighbouring community that gains most. Moves are synchronous, so a *sweep* is divided
-//! into rounds, and each vertex moves in a random one. Then the edges within communities are contracted. That also splits a
-//! community that has fallen apart, so all are connected. The job ends with a level in which no vertex moves, and so no two
-//! communities would gain by merging.
+//! In each *level*, vertices move to the neighbouring community that gains most. Then the edges within communities are contracted.
+//! That also splits a community that has fallen apart, so all are connected. The job ends with a level in which no vertex moves,
+//! and so no two communities would gain by merging.
+//!
+//! Moves are synchronous, and can spoil each other's gains. So a *sweep* is divided into rounds, and each vertex moves in a random
+//! one. A vertex that is alone also never joins a smaller community. Otherwise two large vertices that both gain by a small one
+//! would join it together, and so each other.
 
 mod candidates;
 
@@ -17,12 +20,11 @@ use lockstep_program::{
 
 use self::candidates::{Candidate, with_candidates};
 
-/// This has the rounds of each sweep that a level may have. Fewer vertices want to move in the later ones.
-const ROUNDS: [u8; 12] = [4, 4, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3];
+/// A level's first sweeps have so many rounds. Fewer vertices want to move in the later ones, which have as many as the last.
+const ROUNDS: [u8; 3] = [4, 3, 2];
+const MOST_SWEEPS: u8 = 16;
 /// A level ends after a sweep whose moves promise no more than this share of the modularity.
 const LEAST_SWEEP_GAIN: f64 = 3e-3;
-/// The job's first sweep has this many times the resolution. That gains 5% on large crawls (journal/louvain.md).
-const FIRST_RESOLUTION_FACTOR: f64 = 1.3;
 /// A vertex stays unless a move gains this share of its degree, so rounding moves none.
 const LEAST_MOVE_GAIN: f64 = 1e-12;
 
@@ -68,8 +70,6 @@ record! {
         round: u8,
         /// This decides in which round of the present sweep each vertex moves.
         salt: u64,
-        /// Whether the first sweep of the job is over.
-        has_swept: bool,
         sweep_gain: f64,
         level_gain: f64,
         total: f64,
@@ -210,8 +210,7 @@ impl Louvain {
     fn try_to_move(&self, vertex: &mut Vertex<Self>) {
         let schedule = vertex.aggregated().1;
         let Member { community: own, degree, loops, volume, .. } = *vertex.value;
-        let factor = if schedule.has_swept { 1.0 } else { FIRST_RESOLUTION_FACTOR };
-        let expected_share = factor * self.resolution * degree / schedule.total;
+        let expected_share = self.resolution * degree / schedule.total;
         // Self-loops are subtracted afterwards, since reading each target would be a second cache miss.
         let edges = vertex.neighbours().map(|(edge, (community, volume))| Candidate {
             community,
@@ -219,11 +218,14 @@ impl Louvain {
             weight: edge.weight,
         });
         let (mut staying, mut best) = (-loops - expected_share * (volume - degree), (f64::NEG_INFINITY, own));
+        let least_to_join = (if volume > degree { 0.0 } else { degree }, split_mix(own));
         with_candidates(vertex.out_degree(), edges, |&Candidate { community, volume, weight }| {
             let gain = weight - expected_share * volume;
             if community == own {
                 staying += weight;
-            } else if gain > best.0 || (gain == best.0 && split_mix(community) < split_mix(best.1)) {
+            } else if (gain > best.0 || (gain == best.0 && split_mix(community) < split_mix(best.1)))
+                && (volume, split_mix(community)) > least_to_join
+            {
                 best = (gain, community);
             }
         });
@@ -231,34 +233,37 @@ impl Louvain {
             vertex.value.community = best.1;
             vertex.send(own, (0, -degree));
             vertex.send(best.1, (0, degree));
-            vertex.aggregate((0.0, Schedule::default(), (best.0 - staying, 0.0, 0.0, 0.0)));
+            // A large vertex can spoil the gains of others, so its move calls for another sweep however little it gains.
+            let at_stake = best.0 - staying + expected_share * degree;
+            vertex.aggregate((0.0, Schedule::default(), (at_stake, 0.0, 0.0, 0.0)));
         }
     }
 }
 
 impl Schedule {
     #[inline]
+    fn rounds(&self) -> u8 {
+        ROUNDS[usize::from(self.sweep).min(ROUNDS.len() - 1)]
+    }
+
+    #[inline]
     fn is_turn_of(&self, id: VertexId) -> bool {
-        ((split_mix(id ^ self.salt) >> 32) * u64::from(ROUNDS[usize::from(self.sweep)])) >> 32
-            == u64::from(self.round)
+        ((split_mix(id ^ self.salt) >> 32) * u64::from(self.rounds())) >> 32 == u64::from(self.round)
     }
 
     /// Returns the next phase.
     fn end_round(&mut self, master: &mut Master<Louvain>) -> u8 {
         self.round += 1;
-        if self.round < ROUNDS[usize::from(self.sweep)] {
+        if self.round < self.rounds() {
             return MOVE;
         }
         let gain = std::mem::take(&mut self.sweep_gain);
         (self.sweep, self.round, self.level_gain) = (self.sweep + 1, 0, self.level_gain + gain);
-        if !std::mem::replace(&mut self.has_swept, true) {
-            return MOVE;
-        }
         if self.level_gain == 0.0 {
             master.end_job();
         }
         let is_worth_more = gain > LEAST_SWEEP_GAIN * (master.aggregated.0.max(0.0) + self.level_gain);
-        if is_worth_more && usize::from(self.sweep) < ROUNDS.len() { MOVE } else { CONTRACT }
+        if is_worth_more && self.sweep < MOST_SWEEPS { MOVE } else { CONTRACT }
     }
 }
 
