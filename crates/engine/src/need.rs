@@ -200,7 +200,9 @@ impl Need {
             in_edge_bytes = (rows + counts.hub_rows + counts.senders + counts.arrivals) * 4
                 + mirrors * (4 + message_bytes);
         }
-        in_edge_bytes += if mode.in_edges.are_listed() { edges * (8 + weight_bytes) } else { 0 };
+        if mode.in_edges.are_listed() {
+            in_edge_bytes += edges * (8 + weight_bytes) * (1 + u64::from(mode.reads_edges));
+        }
         // A job that settles indexes the hubs' edges once for each thread. Any other does for each partition, and keeps the rows' targets.
         let all_target_bytes =
             counts.partition_bytes.saturating_sub(edges * (2 + weight_bytes) + counts.senders * 4);

@@ -1,30 +1,50 @@
 //! Compressed sparse rows whose items lie in pages of equal length.
 
 use lockstep_graph::Packed;
-use lockstep_program::Datum;
 
-use crate::spill::sorter::Merge;
 use crate::{Page, Result};
 
-/// Writes the `sorted` items of so many `lists`. Returns the number of each list's first item, with the total after those, and
-/// the pages that `keep` has made. Each but the last has `page_items`.
-pub(crate) fn write<T: Datum>(
-    mut sorted: Merge<T>,
-    lists: usize,
+/// Writes lists in ascending order. Each page but the last has `page_items`, and is made by `keep`.
+pub(crate) struct ListWriter<T, Keep> {
     page_items: usize,
-    keep: impl Fn(&[T]) -> Result<Page>,
-) -> Result<(Packed, Vec<Page>)> {
-    let (mut firsts, mut pages, mut items, mut total) =
-        (Vec::with_capacity(lists + 1), Vec::new(), Vec::new(), 0);
-    while sorted.next_vertex().is_some() {
-        items.clear();
-        for (list, item) in sorted.by_ref().take(page_items) {
-            firsts.resize(list as usize + 1, total);
-            items.push(item);
-            total += 1;
-        }
-        pages.push(keep(&items)?);
+    keep: Keep,
+    firsts: Vec<u64>,
+    pages: Vec<Page>,
+    open: Vec<T>,
+}
+
+impl<T, Keep: Fn(&[T]) -> Result<Page>> ListWriter<T, Keep> {
+    pub fn new(page_items: usize, keep: Keep) -> Self {
+        ListWriter { page_items, keep, firsts: Vec::new(), pages: Vec::new(), open: Vec::new() }
     }
-    firsts.resize(lists + 1, total);
-    sorted.finish().map(|()| (Packed::new(&firsts), pages))
+
+    #[inline]
+    pub fn push(&mut self, list: u32, item: T) -> Result<()> {
+        self.begin(list as usize);
+        self.open.push(item);
+        if self.open.len() < self.page_items { Ok(()) } else { self.end_page() }
+    }
+
+    /// Returns the number of the first item of each of so many `lists`, with the total after those, and the pages.
+    pub fn finish(mut self, lists: usize) -> Result<(Packed, Vec<Page>)> {
+        self.begin(lists);
+        if !self.open.is_empty() {
+            self.end_page()?;
+        }
+        Ok((Packed::new(&self.firsts), self.pages))
+    }
+
+    /// Ends all lists before this one, unless it has begun already.
+    #[inline]
+    fn begin(&mut self, list: usize) {
+        if self.firsts.len() <= list {
+            self.firsts.resize(list + 1, (self.pages.len() * self.page_items + self.open.len()) as u64);
+        }
+    }
+
+    fn end_page(&mut self) -> Result<()> {
+        self.pages.push((self.keep)(&self.open)?);
+        self.open.clear();
+        Ok(())
+    }
 }

@@ -14,9 +14,10 @@ use lockstep_protocol::PartitionId;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::paged_lists::ListWriter;
 use crate::property_table::{PropertyTable, ShardRows};
 use crate::spill::sorter::{Merge, Sorter};
-use crate::{Error, PageBuffer, PageKind, Plan, Result, Spill, paged_lists, parallel_map};
+use crate::{Error, PageBuffer, PageKind, Plan, Result, Spill, parallel_map};
 
 /// Pages are small, because a lone vertex has a whole one copied.
 const PAGE_WORDS: usize = 4 << 10;
@@ -63,10 +64,12 @@ impl PropertyTable {
         let digest = sorters.iter().fold(0, |digest, sorter| sorter.lock().1.wrapping_add(digest));
         let shards = parallel_map(plan.shards.iter().zip(sorters), |(), (shard, sorter)| {
             mesh.interrupt().check()?;
-            let sorted = Merge::<Vec<u64>>::new(sorter.into_inner().0.finish()?);
+            let mut sorted = Merge::<Vec<u64>>::new(sorter.into_inner().0.finish()?);
             let keep = |rows: &[Vec<u64>]| plan.pager.keep(PageKind::Tape, rows.concat());
-            let (first_rows, pages) =
-                paged_lists::write(sorted, shard.ids.len(), page_rows(row_words), keep)?;
+            let mut writer = ListWriter::new(page_rows(row_words), keep);
+            sorted.try_for_each(|(vertex, row)| writer.push(vertex, row))?;
+            sorted.finish()?;
+            let (first_rows, pages) = writer.finish(shard.ids.len())?;
             Ok(ShardRows { first_rows, pages })
         })?;
         let rows: u64 = shards.iter().map(|it| it.first_rows.get(it.first_rows.len() - 1)).sum();

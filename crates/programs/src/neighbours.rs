@@ -9,14 +9,19 @@ pub(crate) type Neighbour = (VertexId, u8);
 pub(crate) fn neighbours<'a, P: Program>(
     vertex: &Vertex<'a, P>,
 ) -> impl Iterator<Item = Neighbour> + use<'a, P> {
-    let mut targets = vertex.edges().map(|edge| edge.target).peekable();
-    let mut sources = vertex.in_edges().map(|edge| edge.source).peekable();
+    let mut targets = vertex.edges().map(|edge| edge.target);
+    let mut sources = vertex.in_edges().map(|edge| edge.source);
+    let (own, mut target, mut source) = (vertex.id(), targets.next(), sources.next());
     let merged = std::iter::from_fn(move || {
-        let next = *targets.peek().into_iter().chain(sources.peek()).min()?;
-        let is_target = std::iter::from_fn(|| targets.next_if_eq(&next)).count() > 0;
-        let is_source = std::iter::from_fn(|| sources.next_if_eq(&next)).count() > 0;
-        Some((next, u8::from(is_target) + u8::from(is_source)))
+        let next = target.or(source)?.min(source.or(target)?);
+        let edges = u8::from(target == Some(next)) + u8::from(source == Some(next));
+        while target == Some(next) {
+            target = targets.next();
+        }
+        while source == Some(next) {
+            source = sources.next();
+        }
+        Some((next, edges))
     });
-    let own = vertex.id();
     merged.filter(move |&(id, _)| id != own)
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use lockstep_graph::bytes::{put_count, take_count};
 use lockstep_graph::{BLOCK_SENDERS, Numbering, Packed};
 use lockstep_net::Mesh;
-use lockstep_program::InEdges;
+use lockstep_program::{Edges, InEdges};
 use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
@@ -30,7 +30,7 @@ pub(super) struct ShardIndex {
     pub from_hubs: Vec<NumberedBlock>,
     /// Each member that has mirrors of the shard's vertices, and those vertices in ascending order.
     pub mirrored: Vec<(Rank, Page)>,
-    /// For each vertex, how many in-edges those before it have, and then the total. The lists of hubs may follow.
+    /// For each vertex, how many in-edges those before it have, and then the total. The lists of out-edges may follow.
     pub first_edges: Packed,
     /// It is empty unless the program lists in-edges.
     pub lists: Vec<Page>,
@@ -38,7 +38,13 @@ pub(super) struct ShardIndex {
 
 impl InEdgeIndex {
     /// All members call this together.
-    pub fn agree(mesh: &Mesh, plan: &Plan, spill: &Arc<Spill>, need: InEdges) -> Result<InEdgeIndex> {
+    pub fn agree(
+        mesh: &Mesh,
+        plan: &Plan,
+        spill: &Arc<Spill>,
+        edges: Edges,
+        need: InEdges,
+    ) -> Result<InEdgeIndex> {
         let mut index = if need.are_followed() {
             InEdgeIndex::agree_on_mirrors(mesh, plan)?
         } else {
@@ -53,7 +59,9 @@ impl InEdgeIndex {
             InEdgeIndex { mirrors: Vec::new(), shards: plan.shards.iter().map(bare).collect() }
         };
         if need.are_listed() {
-            for (shard, lists) in index.shards.iter_mut().zip(lists::transpose(mesh, plan, spill)?) {
+            for (shard, lists) in
+                index.shards.iter_mut().zip(lists::transpose(mesh, plan, spill, edges == Edges::Own)?)
+            {
                 (shard.first_edges, shard.lists) = lists;
             }
         }

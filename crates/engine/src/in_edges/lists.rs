@@ -1,21 +1,23 @@
 //! Each vertex's in-edges on its own member, for a program that lists them: the transposed graph, in pages.
 //!
-//! A shard has a *list* for each of its vertices. One for each of its hubs follows, with that hub's out-edges, which the layout
-//! has spread over all members.
+//! A shard has a *list* for each of its vertices. If the program reads its out-edges too, a second one for each vertex follows with
+//! those. That brings together the edges of a hub, which the layout has spread over all members, and needs no index in memory.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lockstep_graph::bytes::{put_array, put_count, take_array, take_count};
-use lockstep_graph::{BLOCK_SENDERS, BlockView, Chunk, Packed};
+use lockstep_graph::{BLOCK_SENDERS, BlockView, Chunk, Packed, SenderIndex};
 use lockstep_net::Mesh;
 use lockstep_protocol::PartitionId;
 use parking_lot::Mutex;
 
 use crate::dense::rows::by_partition;
+use crate::paged_lists::ListWriter;
+use crate::plan::shard::HUB;
 use crate::spill::sorter::{Merge, Sorter};
-use crate::{Error, Page, PageBuffer, PageKind, Plan, Result, Spill, paged_lists, parallel_map};
+use crate::{Error, Page, PageBuffer, PageKind, Plan, Result, Shard, Spill, parallel_map};
 
 /// Every page of a shard but its last has this many edges. They are few, because a lone vertex has a whole page copied.
 const PAGE_EDGES: usize = 2 << 10;
@@ -27,7 +29,12 @@ const OF_HUBS: u8 = 1;
 
 /// Returns for each shard the first edge of each list, the total after those, and the pages. A list is in the order of the other
 /// ends, and then of the weights' bits. All members call this together.
-pub(super) fn transpose(mesh: &Mesh, plan: &Plan, spill: &Arc<Spill>) -> Result<Vec<(Packed, Vec<Page>)>> {
+pub(super) fn transpose(
+    mesh: &Mesh,
+    plan: &Plan,
+    spill: &Arc<Spill>,
+    with_out_edges: bool,
+) -> Result<Vec<(Packed, Vec<Page>)>> {
     let sorters =
         Vec::from_iter(plan.shards.iter().map(|_| Mutex::new(Sorter::new(spill, plan.shards.len()))));
     let open = |mut input: &[u8]| {
@@ -35,7 +42,7 @@ pub(super) fn transpose(mesh: &Mesh, plan: &Plan, spill: &Arc<Spill>) -> Result<
         let (shard, whose, mut edges) = (&plan.shards[index], *input.split_off_first()?, Chunk::default());
         edges.take_more(&mut input)?;
         let hubs = &plan.partitioning.hubs().ids()[plan.partitioning.hubs_in(shard.id)];
-        let list_of_hub = |id| Some((shard.ids.len() + hubs.binary_search(id).ok()?) as u32);
+        let list_of_hub = |id| Some(shard.ids.len() as u32 + shard.hubs[hubs.binary_search(id).ok()?].vertex);
         let lists = match whose {
             OF_HUBS => edges.targets.iter().map(list_of_hub).collect(),
             _ => shard.find_all(edges.targets.iter().copied()),
@@ -71,6 +78,9 @@ pub(super) fn transpose(mesh: &Mesh, plan: &Plan, spill: &Arc<Spill>) -> Result<
         {
             by_target(plan, page.read(buffer)?, hubs, |partition, edges| {
                 send(partition, OF_TARGETS, edges)?;
+                if !with_out_edges {
+                    return Ok(());
+                }
                 reversed(plan, edges)
                     .iter()
                     .try_for_each(|(&partition, edges)| send(partition, OF_HUBS, edges))
@@ -81,7 +91,7 @@ pub(super) fn transpose(mesh: &Mesh, plan: &Plan, spill: &Arc<Spill>) -> Result<
     round.finish()?;
     parallel_map(plan.shards.iter().zip(sorters), |(), (shard, sorter)| {
         mesh.interrupt().check()?;
-        write_pages(plan, shard.ids.len() + shard.hubs.len(), Merge::new(sorter.into_inner().finish()?))
+        write_lists(plan, shard, Merge::new(sorter.into_inner().finish()?), with_out_edges)
     })
 }
 
@@ -122,51 +132,102 @@ fn reversed(plan: &Plan, edges: &Chunk) -> BTreeMap<PartitionId, Chunk> {
     chunks
 }
 
-/// A page has the other ends, and then the weights unless all are 1.
-fn write_pages(plan: &Plan, lists: usize, sorted: Merge<(u64, u64)>) -> Result<(Packed, Vec<Page>)> {
-    paged_lists::write(sorted, lists, PAGE_EDGES, |edges| {
-        let (ends, weights): (Vec<u64>, Vec<u64>) = edges.iter().copied().unzip();
-        let mut page = Vec::new();
-        Packed::put_ids(&ends, &mut page);
-        put_array(
-            &mut page,
-            if weights.iter().all(|&bits| bits == 1f64.to_bits()) { &[] } else { &weights[..] },
-        );
-        plan.pager.keep(PageKind::Tape, page)
-    })
+/// The edges that have `arrived` are the in-edges, and then any out-edges of the shard's hubs.
+fn write_lists(
+    plan: &Plan,
+    shard: &Shard,
+    mut arrived: Merge<(u64, u64)>,
+    with_out_edges: bool,
+) -> Result<(Packed, Vec<Page>)> {
+    let (vertices, mut writer) =
+        (shard.ids.len(), ListWriter::new(PAGE_EDGES, |it: &[_]| keep_page(plan, it)));
+    for list in 0..vertices as u32 {
+        arrived.messages_for(list).try_for_each(|edge| writer.push(list, edge))?;
+    }
+    let [buffer, for_blocks] = &mut <[PageBuffer; 2]>::default();
+    let senders = if with_out_edges { shard.read_send_indices(buffer)? } else { &[] };
+    // Ascending vertices come block by block.
+    let (mut indexed, mut index) = (None, SenderIndex::default());
+    for (list, sender) in (vertices as u32..).zip(senders).filter(|(_, sender)| sender.degree > 0) {
+        if sender.degree == HUB {
+            arrived.messages_for(list).try_for_each(|edge| writer.push(list, edge))?;
+            continue;
+        }
+        let block = sender.place as usize / BLOCK_SENDERS;
+        if indexed.replace(block) != Some(block) {
+            index = SenderIndex::default();
+            index.build_by_target(|| shard.partition.own.pages[block].read(&mut *for_blocks))?;
+        }
+        for nth in 0..sender.degree as usize {
+            let (target, weight) = index.out_edge(sender.place as usize, nth).expect("the index is built");
+            writer.push(list, (target, weight.to_bits()))?;
+        }
+    }
+    arrived.finish()?;
+    writer.finish(vertices + senders.len())
 }
 
-/// Gives a program the in-edges of one shard's vertices.
-pub(crate) struct InEdgeReader<'a> {
+/// A page has the other ends, and then the weights unless all are 1.
+fn keep_page(plan: &Plan, edges: &[(u64, u64)]) -> Result<Page> {
+    let (ends, weights): (Vec<u64>, Vec<u64>) = edges.iter().copied().unzip();
+    let mut page = Vec::new();
+    Packed::put_ids(&ends, &mut page);
+    put_array(&mut page, if weights.iter().all(|&bits| bits == 1f64.to_bits()) { &[] } else { &weights[..] });
+    plan.pager.keep(PageKind::Tape, page)
+}
+
+/// Gives a program the listed edges of one shard's vertices.
+pub(crate) struct ListReader<'a> {
     pages: &'a [Page],
     first_edges: &'a Packed,
-    latest: RefCell<Decoded>,
+    vertices: usize,
+    /// A program may read both directions in turn, so each keeps its latest page.
+    latest: [RefCell<Decoded>; 2],
 }
 
 #[derive(Default)]
 struct Decoded {
     page: Option<usize>,
-    sources: Packed,
+    ends: Packed,
     weights: Vec<f64>,
 }
 
-impl<'a> InEdgeReader<'a> {
-    pub(super) fn new(pages: &'a [Page], first_edges: &'a Packed) -> Self {
-        InEdgeReader { pages, first_edges, latest: RefCell::default() }
+impl<'a> ListReader<'a> {
+    pub(super) fn new(pages: &'a [Page], first_edges: &'a Packed, vertices: usize) -> Self {
+        ListReader { pages, first_edges, vertices, latest: Default::default() }
+    }
+
+    #[inline]
+    pub fn has_out_edges(&self) -> bool {
+        self.first_edges.len() > self.vertices + 1
+    }
+
+    #[inline]
+    pub fn in_edge(&self, vertex: usize, nth: u64) -> (u64, f64) {
+        self.edge(&self.latest[0], vertex, nth)
+    }
+
+    #[inline]
+    pub fn out_edge(&self, vertex: usize, nth: u64) -> (u64, f64) {
+        self.edge(&self.latest[1], self.vertices + vertex, nth)
     }
 
     /// Returns the other end and the weight. The program cannot be handed an error, so a page that cannot be read ends its call
     /// by unwinding.
-    #[inline]
-    pub fn edge(&self, list: usize, nth: u64) -> (u64, f64) {
-        let edge = (self.first_edges.get(list) + nth) as usize;
-        let Decoded { page, sources, weights } = &mut *self.latest.borrow_mut();
-        if page.replace(edge / PAGE_EDGES) != *page {
-            let mut buffer = PageBuffer::default();
-            let input =
-                &mut self.pages[edge / PAGE_EDGES].read(&mut buffer).unwrap_or_else(|error| error.unwind());
-            (*sources, *weights) = Packed::take(input).zip(take_array(input)).expect("it is a page of lists");
+    #[inline(always)]
+    fn edge(&self, latest: &RefCell<Decoded>, list: usize, nth: u64) -> (u64, f64) {
+        let (edge, latest) = ((self.first_edges.get(list) + nth) as usize, &mut *latest.borrow_mut());
+        if latest.page != Some(edge / PAGE_EDGES) {
+            self.read(edge / PAGE_EDGES, latest);
         }
-        (sources.get(edge % PAGE_EDGES), weights.get(edge % PAGE_EDGES).copied().unwrap_or(1.0))
+        (latest.ends.get(edge % PAGE_EDGES), latest.weights.get(edge % PAGE_EDGES).copied().unwrap_or(1.0))
+    }
+
+    #[cold]
+    fn read(&self, page: usize, into: &mut Decoded) {
+        let mut buffer = PageBuffer::default();
+        let input = &mut self.pages[page].read(&mut buffer).unwrap_or_else(|error| error.unwind());
+        let (ends, weights) = Packed::take(input).zip(take_array(input)).expect("it is a page of lists");
+        *into = Decoded { page: Some(page), ends, weights };
     }
 }

@@ -9,7 +9,7 @@ use lockstep_program::{Datum, Program, VertexId};
 
 use super::frame::FrameHead;
 use super::index::{InEdgeIndex, ShardIndex};
-use super::lists::InEdgeReader;
+use super::lists::ListReader;
 use super::rows::{TargetMessages, join};
 use super::scatter::Scatter;
 use crate::{Caller, Error, PageBuffer, Plan, Result, frames};
@@ -42,8 +42,8 @@ impl<'a, M: Datum> InEdgeOutbox<'a, M> {
         }
     }
 
-    pub fn reader(&self) -> InEdgeReader<'a> {
-        InEdgeReader::new(&self.index.lists, &self.index.first_edges)
+    pub fn reader(&self) -> ListReader<'a> {
+        ListReader::new(&self.index.lists, &self.index.first_edges, self.plan.shards[self.shard].ids.len())
     }
 
     #[inline]

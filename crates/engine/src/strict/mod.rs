@@ -49,7 +49,7 @@ use self::respond::respond;
 use self::unknown_ids::UnknownIds;
 use lockstep_net::{Cost, Forward, Mesh, Round};
 use lockstep_program::host::{Neighbourhoods, REQUEST_WITH_CHANGE, Superstep, lumps_sinks_until};
-use lockstep_program::{Datum, Edges, Fold, InEdges, Program};
+use lockstep_program::{Datum, Declarations, Edges, Fold, InEdges, Program};
 
 use self::computed::Computed;
 use self::hub_batches::HubBatches;
@@ -100,6 +100,7 @@ pub(crate) struct Strict<P: Program> {
     hub_batches: HubBatches,
     /// The first step makes this, if the program uses in-edges.
     along_in_edges: Option<InEdgeMessages<P::Message>>,
+    edges: Edges,
     in_edges: InEdges,
     /// The first step that needs views makes this.
     views: Option<Views>,
@@ -140,7 +141,8 @@ type Compute<'a, P> = &'a dyn Fn(&mut Strict<P>, &Round<Error>) -> Result<Vec<Sh
 impl<P: Program> Engine<P> for Strict<P> {
     fn step(&mut self, mesh: &Mesh, global: &mut GlobalState<P>, vote: &dyn Fn() -> bool) -> Result<Step> {
         if self.in_edges != InEdges::Ignored && self.along_in_edges.is_none() {
-            let index = InEdgeIndex::agree(mesh, &self.plan, &self.settings.spill, self.in_edges)?;
+            let index =
+                InEdgeIndex::agree(mesh, &self.plan, &self.settings.spill, self.edges, self.in_edges)?;
             self.along_in_edges = Some(InEdgeMessages::new(index));
         }
         let superstep = global.superstep();
@@ -244,9 +246,8 @@ impl<P: Program> Engine<P> for Strict<P> {
 
 impl<P: Program> Strict<P> {
     pub fn new(program: Arc<P>, plan: Arc<Plan>, settings: Settings) -> Result<Self> {
-        if CallScope::Building.run(|| program.declarations().edges) == Edges::Own
-            && settings.has_memory_for_index()
-        {
+        let Declarations { edges, in_edges, .. } = CallScope::Building.run(|| program.declarations());
+        if edges == Edges::Own && !in_edges.are_listed() && settings.has_memory_for_index() {
             parallel_map(&plan.shards, |(), shard| shard.partition.own.index_by_target())?;
         }
         let bins = Bins::new(&plan.waves, &plan.pager)?;
@@ -261,7 +262,8 @@ impl<P: Program> Strict<P> {
             coding: CallScope::Building.run(|| Policy::new(&*program, settings.compression)),
             lumping: Schedule(CallScope::Building.run(|| lumps_sinks_until(&*program))),
             bins,
-            in_edges: CallScope::Building.run(|| program.declarations().in_edges),
+            edges,
+            in_edges,
             along_in_edges: None,
             views: None,
             published: Vec::new(),

@@ -167,11 +167,8 @@ fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
             let value = &mut values[vertex];
             let edge = &move |nth| {
                 let (target, weight) = match in_edges {
-                    Some(lists) if nth >= out_degree => lists.edge(vertex, nth - out_degree),
-                    Some(lists) if send_index.degree == HUB => lists.edge(
-                        shard.ids.len() + send_index.place as usize - shard.partition.sender_count,
-                        nth,
-                    ),
+                    Some(lists) if nth >= out_degree => lists.in_edge(vertex, nth - out_degree),
+                    Some(lists) if lists.has_out_edges() => lists.out_edge(vertex, nth),
                     _ => edges.out_edge(send_index.place as usize, nth as usize),
                 };
                 Edge { target, weight }

@@ -207,8 +207,8 @@ impl Program for EachSource {
         }
         let targets = &vertex.aggregated().0;
         let distances = Array::from_fn(|lane| {
-            let is_news =
-                self.improves(&found, vertex.value, lane) & (found.distances[lane] <= targets[lane].horizon());
+            let is_news = self.improves(&found, vertex.value, lane)
+                & (found.distances[lane] <= targets[lane].horizon());
             if is_news { found.distances[lane] } else { f64::INFINITY }
         });
         let news = Found { distances, ..found };
