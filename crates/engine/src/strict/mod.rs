@@ -103,7 +103,7 @@ pub(crate) struct Strict<P: Program> {
     edges: Edges,
     in_edges: InEdges,
     /// The first step that needs views makes this.
-    views: Option<Views>,
+    views: Option<Views<P::Message>>,
     /// This has the views for each shard, from the start of such a step until the shard computes.
     published: Vec<ShardViews<P::Message>>,
     buffer_pool: BufferPool<P::Message>,

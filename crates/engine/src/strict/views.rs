@@ -14,17 +14,24 @@ use lockstep_program::host::Neighbourhoods;
 use lockstep_program::{Datum, Program};
 
 use super::state::ShardState;
+use crate::cache::{allowing_huge_pages, scattered};
 use crate::mirrors::{MirrorIndex, Published};
 use crate::{CallScope, Error, Page, PageBuffer, PageKind, Plan, Reservation, Result, Shard, parallel_map};
 
 /// While the shards' mirrors are merged, each has its id and its new number.
 const MERGING_BYTES: usize = 12;
 
-pub(super) struct Views {
+pub(super) struct Views<M> {
     mirrors: MirrorIndex,
     by_shard: Vec<PagedEdges>,
-    /// These are the ids of the shared mirrors, to which the first shard has subscribed.
-    shared: Option<(Arc<Vec<u64>>, Reservation)>,
+    shared: Option<SharedMirrors<M>>,
+}
+
+/// The first shard has subscribed to these for all.
+struct SharedMirrors<M> {
+    ids: Arc<Vec<u64>>,
+    views: Arc<Vec<M>>,
+    _room: Reservation,
 }
 
 /// The arrays of one shard's [`Neighbourhoods`].
@@ -41,9 +48,9 @@ pub(super) enum ShardViews<M> {
     Shared(Arc<Vec<u64>>, Arc<Vec<M>>),
 }
 
-impl Views {
+impl<M: Datum> Views<M> {
     /// A view takes `view_bytes` of memory. The plan must have no hubs. All members call this together.
-    pub fn agree(mesh: &Mesh, plan: &Plan, view_bytes: usize) -> Result<Views> {
+    pub fn agree(mesh: &Mesh, plan: &Plan, view_bytes: usize) -> Result<Self> {
         let mut by_shard =
             parallel_map(&plan.shards, |(ids, numbering): &mut (Vec<u64>, Numbering), shard| {
                 mesh.interrupt().check()?;
@@ -78,36 +85,34 @@ impl Views {
             edges.ids = plan.pager.keep(PageKind::Tape, Vec::<u64>::new())?;
             Ok(())
         })?;
-        Ok(Views { mirrors, by_shard, shared: Some((Arc::new(merged.distinct), room)) })
+        let views = Arc::new(allowing_huge_pages(|| {
+            CallScope::Data.run(|| scattered(M::default(), merged.distinct.len()))
+        }));
+        let shared = SharedMirrors { ids: Arc::new(merged.distinct), views, _room: room };
+        Ok(Views { mirrors, by_shard, shared: Some(shared) })
     }
 
     /// All members call this together.
-    pub fn publish<P: Program>(
-        &self,
+    pub fn publish<P: Program<Message = M>>(
+        &mut self,
         mesh: &Mesh,
         plan: &Plan,
         program: &P,
         states: &[ShardState<P>],
-    ) -> Result<(Vec<ShardViews<P::Message>>, Cost)> {
+    ) -> Result<(Vec<ShardViews<M>>, Cost)> {
         let (mut published, cost) = self.mirrors.publish(mesh, plan, |shard, vertices, out| {
             let values = &states[shard].values;
             vertices.iter().for_each(|&vertex| program.view(&values[vertex as usize]).encode(out));
         })?;
-        let Some((ids, _)) = &self.shared else {
+        let Some(SharedMirrors { ids, views, .. }) = &mut self.shared else {
             return Ok((published.into_iter().map(ShardViews::Own).collect(), cost));
         };
-        let mut views = Arc::default();
-        CallScope::Data.run(|| published.swap_remove(0).read(Arc::make_mut(&mut views)))?;
+        CallScope::Data.run(|| published.swap_remove(0).read(Arc::make_mut(views)))?;
         Ok((states.iter().map(|_| ShardViews::Shared(ids.clone(), views.clone())).collect(), cost))
     }
 
     /// Replaces what is in `out`, and reuses its memory.
-    pub fn read<M: Datum>(
-        &self,
-        shard: usize,
-        views: ShardViews<M>,
-        out: &mut Neighbourhoods<M>,
-    ) -> Result<()> {
+    pub fn read(&self, shard: usize, views: ShardViews<M>, out: &mut Neighbourhoods<M>) -> Result<()> {
         let PagedEdges { bounds, mirrors, weights, ids } = &self.by_shard[shard];
         [ids, bounds, mirrors, weights].iter().for_each(|page| _ = page.read_ahead());
         match views {
