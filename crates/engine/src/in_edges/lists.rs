@@ -173,7 +173,7 @@ fn keep_page(plan: &Plan, edges: &[(u64, u64)]) -> Result<Page> {
     let mut page = Vec::new();
     Packed::put_ids(&ends, &mut page);
     put_array(&mut page, if weights.iter().all(|&bits| bits == 1f64.to_bits()) { &[] } else { &weights[..] });
-    plan.pager.keep(PageKind::Tape, page)
+    plan.pager.keep(PageKind::EdgeLists, page)
 }
 
 /// Gives a program the listed edges of one shard's vertices.

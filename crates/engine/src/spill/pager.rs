@@ -47,6 +47,8 @@ pub enum PageKind {
     SendIndexes,
     /// What every dense superstep reads.
     Tape,
+    /// Lists of the vertices' edges, in small pages that a sparse superstep reads here and there.
+    EdgeLists,
     /// A partition's edges from hubs, which dense supersteps read as they are.
     HubEdges,
     /// What every superstep reads, however few vertices are active.
@@ -65,6 +67,10 @@ impl PageKind {
     }
 
     /// Such a page is read through the page cache, where it may still be. The others are read with direct I/O.
+    fn is_cached(self) -> bool {
+        self.is_read_once() || self == PageKind::EdgeLists
+    }
+
     fn is_read_once(self) -> bool {
         matches!(self, PageKind::Temporary | PageKind::Messages)
     }
@@ -355,7 +361,7 @@ impl Pager {
         file.take_if(|file| file.bytes() >= LEAST_FILE_BYTES.max(files.bytes.load(Relaxed) / FILE_SHARE));
         let extent = self
             .folder
-            .write(&mut file, !kind.is_read_once(), own_bytes, |file| file.append_uncached(bytes))?;
+            .write(&mut file, !kind.is_cached(), own_bytes, |file| file.append_uncached(bytes))?;
         files.bytes.fetch_add(bytes.len() as u64, Relaxed);
         self.peak_scratch_bytes.fetch_max(self.scratch_bytes(), Relaxed);
         Ok(Place::Scratch(Arc::new(extent), self.failed_reads.load(Relaxed)))
