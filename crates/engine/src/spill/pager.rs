@@ -359,9 +359,8 @@ impl Pager {
         let mut file = Caller::waiting(|| files.newest.lock());
         let own_bytes = self.scratch_bytes();
         file.take_if(|file| file.bytes() >= LEAST_FILE_BYTES.max(files.bytes.load(Relaxed) / FILE_SHARE));
-        let extent = self
-            .folder
-            .write(&mut file, !kind.is_cached(), own_bytes, |file| file.append_uncached(bytes))?;
+        let extent =
+            self.folder.write(&mut file, !kind.is_cached(), own_bytes, |file| file.append_uncached(bytes))?;
         files.bytes.fetch_add(bytes.len() as u64, Relaxed);
         self.peak_scratch_bytes.fetch_max(self.scratch_bytes(), Relaxed);
         Ok(Place::Scratch(Arc::new(extent), self.failed_reads.load(Relaxed)))

@@ -32,8 +32,7 @@ pub struct ChangedGraphLoader {
 
 impl ChangedGraphLoader {
     fn budget_beside(&self, retired_bytes: u64) -> Budget {
-        let page_bytes = self.counts.partition_bytes + retired_bytes;
-        self.budget.for_changed_graph(&self.program_info, self.counts.resident_bytes, page_bytes)
+        self.budget.for_changed_graph(&self.program_info, self.counts, retired_bytes)
     }
 
     /// A recovery takes the input up again. So the footprint that this member reports stays that of the larger graph, and the

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use lockstep_engine::{Error, InitialValues, Pager, ProgramInfo, Result};
+use lockstep_engine::{Counts, Error, InitialValues, Pager, ProgramInfo, Result};
 use lockstep_program::{Edges, InEdges, Weights};
 use lockstep_protocol::{FailureReason, Footprint, JobSpec, Resources};
 use parking_lot::Mutex;
@@ -76,6 +76,8 @@ pub struct Budget {
     pub(super) retained_bytes: u64,
     /// Its partitions and the vertices that have left stay in this much of pages.
     pub(super) retained_page_bytes: u64,
+    /// The vertices that have left take this much of that. It is `None` until the graph has changed.
+    pub(super) retired_bytes: Option<u64>,
     pub(super) snapshots: bool,
     /// For each vertex, until superstep 0 is over.
     pub(super) initial_bytes: u64,
@@ -150,6 +152,7 @@ impl Budget {
             changes_graph: false,
             retained_bytes: 0,
             retained_page_bytes: 0,
+            retired_bytes: None,
             snapshots: false,
             initial_bytes: 0,
             uploads: false,
@@ -158,17 +161,13 @@ impl Budget {
         }
     }
 
-    pub fn for_changed_graph(
-        self,
-        program_info: &ProgramInfo,
-        retained_bytes: u64,
-        retained_page_bytes: u64,
-    ) -> Budget {
+    pub fn for_changed_graph(self, program_info: &ProgramInfo, input: Counts, retired_bytes: u64) -> Budget {
         let weight_bytes = if program_info.has_weights_once_changed() { 8 } else { 0 };
         Budget {
             weight_bytes,
-            retained_bytes,
-            retained_page_bytes,
+            retained_bytes: input.resident_bytes,
+            retained_page_bytes: input.partition_bytes + retired_bytes,
+            retired_bytes: Some(retired_bytes),
             initial_bytes: 0,
             property_bytes: [0; 2],
             ..self
@@ -373,6 +372,16 @@ mod tests {
         let budget = Budget { snapshots: true, ..within(limit_bytes) };
         assert!(fits(budget) && !fits(budget.with_margin_for_recovery()));
         assert!(fits(Budget { snapshots: false, ..budget }.with_margin_for_recovery()));
+    }
+
+    #[test]
+    fn the_checkpoints_of_a_changed_graph_are_given_room_for_it_and_for_the_vertices_that_have_left() {
+        let input = Budget { snapshots: true, value_bytes: 8, ..within(1 << 30) };
+        let changed = Budget { retired_bytes: Some(8_000), ..input };
+        let counts = Counts { vertices: 1000, partition_bytes: 24_000, ..Counts::default() };
+        assert_eq!(changed.kept_file_bytes(counts), 5 * input.kept_file_bytes(counts));
+        assert!(input.kept_file_bytes(counts) > 0);
+        assert_eq!(Budget { snapshots: false, ..changed }.kept_file_bytes(counts), 0);
     }
 
     #[test]

@@ -119,7 +119,10 @@ impl Budget {
         ];
         let stages = if self.contracts { &self.contraction(counts)[..] } else { &stages };
         let all = stages.iter().copied().fold(Footprint::default(), Footprint::max);
-        let kept_bytes = self.kept_file_bytes(counts) / counts.partitions;
+        // A graph that has yet to change is taken to keep its size.
+        let changed =
+            Budget { retired_bytes: self.retired_bytes.or(self.changes_graph.then_some(0)), ..*self };
+        let kept_bytes = changed.kept_file_bytes(counts) / counts.partitions;
         Footprint {
             fixed_bytes: all.fixed_bytes + self.slack_bytes() + LEAST_PINNED_BYTES,
             page_bytes: all.page_bytes + kept_bytes,
@@ -196,7 +199,10 @@ impl Budget {
 
     /// Returns the scratch space that checkpoints should have. A job can run without it, but then has fewer of them.
     pub(super) fn kept_file_bytes(&self, counts: Counts) -> u64 {
-        KEPT_SNAPSHOTS * self.snapshot_bytes(counts)
+        // Each holds a changed graph too. No stage insists on room for that, because the job would then fail midway.
+        let graph_bytes =
+            self.retired_bytes.filter(|_| self.snapshots).map_or(0, |it| it + counts.partition_bytes);
+        KEPT_SNAPSHOTS * (self.snapshot_bytes(counts) + graph_bytes)
     }
 
     fn snapshot_bytes(&self, counts: Counts) -> u64 {
