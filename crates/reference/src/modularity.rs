@@ -7,15 +7,16 @@
 use std::collections::BTreeMap;
 
 use crate::adjacency::{Adjacency, Direction};
+use crate::algorithms::split_mix;
 use crate::graph::Graph;
 use crate::output::{Parts, Values};
 use crate::program::Program;
 use crate::{Error, Verified};
 
 const ROUNDING: f64 = 1e-9;
-/// The modularity may fall short by this share, since an unlucky order of moves can cost any Louvain run over a tenth
+/// The modularity may fall short by this share, by which two orders of moves can differ on a graph with weak communities
 /// (journal/louvain.md). The order matters more in a small graph, so `1/√edges` is allowed too.
-const MOST_SHORTFALL: f64 = 0.2;
+const MOST_SHORTFALL: f64 = 0.05;
 
 /// Hands each edge of a vertex to the function, with its other end and its weight. A self-loop comes twice.
 type Edges<'a> = &'a dyn Fn(usize, &mut dyn FnMut(usize, f64));
@@ -131,15 +132,19 @@ impl Quotient {
 }
 
 /// Moves one vertex at a time while that gains enough, and then does the same on the quotient.
+///
+/// The order is random, as in igraph and NetworkX. That of the ids can reveal communities which the edges alone do not.
 fn serial_modularity(edges: Edges, vertices: usize, resolution: f64) -> f64 {
     const LEAST_SWEEP_GAIN: f64 = 1e-4;
     let (mut labels, mut degrees) = (Vec::from_iter(0..vertices), vec![0.0; vertices]);
     (0..vertices).for_each(|vertex| edges(vertex, &mut |_, weight| degrees[vertex] += weight));
     let (total, mut volumes) = (degrees.iter().sum::<f64>().max(f64::MIN_POSITIVE), degrees.clone());
     let (mut weights, mut candidates, mut has_moved) = (vec![0.0; vertices], Vec::new(), false);
+    let mut order = Vec::from_iter(degrees.into_iter().enumerate());
+    order.sort_unstable_by_key(|&(vertex, _)| split_mix(vertex as u64));
     loop {
         let mut gained = 0.0;
-        for (vertex, &degree) in degrees.iter().enumerate() {
+        for &(vertex, degree) in &order {
             edges(vertex, &mut |other, weight| {
                 weights[labels[other]] += if other == vertex { 0.0 } else { weight };
                 candidates.push(labels[other]);
