@@ -38,7 +38,8 @@ A recovery also still loads and plans the input's lost partitions, although it n
 ## Next steps
 
 1. Let an attempt that resumes in a changed graph plan from vertex lists, as one that only writes does. The input's edges could then be dropped at the first change.
-2. Count the changed graph in the scratch space that checkpoints are given. A worker whose disk is too small now goes on without the checkpoint.
+2. Pages and spools now make way for checkpoints that hold the changed graph, and a refusal's advice counts it at the input's size. No stage insists on that room, because the job would
+   then fail midway, where it now goes on with fewer checkpoints. Only a unit test covers this. Writing the graph once for each change would need far less room.
 3. A change's time counts in the job's, but in no superstep's on the job page, and its bytes are not in `network_bytes`.
 4. The targets of one partition's added and removed edges are in memory while it is rewritten, at about 24 bytes each, and admission does not count them.
 5. Add the frames of `mirrors.rs` and the pieces of `change/saved.rs` to the fuzz targets.

@@ -68,10 +68,19 @@ On `web24` at `9805997b`, one of 16 workers was killed in a superstep, under `--
 | `kcore` | 103 of 1,499 | 316 | It spilled 9 GiB |
 | `triangles` | 2 of 4 | 353 | It spilled 32 GiB in its two attempts |
 
-**`kcore` is far slower without room for its index of edges.** At 256 MiB, the same run and its verification had not ended after 200 s. Each superstep then indexed whole blocks anew.
+**`kcore` was far slower without room for its index of edges.** At 256 MiB, the same run and its verification had not ended after 200 s. Each superstep then indexed whole blocks anew.
 Two workers with `web21` have the same share: the job's 589 supersteps took 23 s of user time at 450 MiB, but its first 216 took 120 s at 256.
 Indexing only the active vertices of a block brought the first 411 to 161 s. Sorting their edges instead of merging all rows gained nothing clear, with 267 in 94 s, and was not kept.
-Most active vertices only get a message and read no edge, so the next step is to find a vertex's edges when it asks for them.
+
+So a program that lists its in-edges now has its out-edges in the same paged lists, as a hub's always were, and reads no index. The lists are read through the page cache, since a sparse superstep wants small pages one at a time.
+These are seconds of `kcore` on `web20` and two workers of a busy machine, in alternating runs.
+
+| | `--memory 200MiB` | `150MiB` | Memory to spare |
+|---|---|---|---|
+| An index, at `eb68ab41` | 44.4, 41.4, 40.8 | Stopped after 60 | 10.9 |
+| **Lists** | 19.2, 17.9, 17.1 | 17.6 | 10.5 |
+
+With memory to spare, a quiet machine showed no gain for `kcore` or `triangles` on `web21`. A machine without room for a page cache was not tried, and would wait for the disk at nearly every vertex.
 
 ## Next steps
 

@@ -40,10 +40,12 @@ A level now ends once a sweep promises under 0.3% of the modularity. With that r
 | 4 in the first two, then 2 | 0.126 to 0.146 (26 to 28) | 0.672 to 0.679 (18 to 20) |
 | 4, with the first sweep in order of rising or of falling degree | 0.133 to 0.138 | 0.675 to 0.680 |
 
-## Unlucky seeds
+Both tables were taken with [the fault below](#large-communities-joined-by-mistake), which is why two rounds looked too few.
+
+## Unlucky seeds: a wrong guess
 
 `verify` first allowed a shortfall of 5%, and refused a run without faults on `generate web --scale 16 --seed 995423106`: 0.589 against 0.641.
-That graph has two outcomes, and three runs of igraph's serial Louvain gave 0.590, 0.638 and 0.641. So the check would refuse igraph too, and it now allows 20%.
+Three runs of igraph's serial Louvain gave 0.590, 0.638 and 0.641 there. So we blamed the first level's luck, and widened the check to 20%.
 These changes were simulated in search of a cure. Each cell has the worst and the median modularity, of 24 or 48 seeds on that graph and of 8 or 16 on the other.
 
 | Change to the first level | That graph | Power law, scale 17 (igraph: 0.135 to 0.137) |
@@ -57,38 +59,66 @@ These changes were simulated in search of a cure. Each cell has the worst and th
 Whatever cures the first graph costs the typical run on the second 2% or more, so at first none was built. That was a wrong guess: on large crawls the poor outcome is the usual one.
 `web24` came to 0.614, where the serial run of `verify` reaches 0.649. On `web22`, one run of NetworKit gave 0.683, and three simulated seeds gave 0.659 to 0.662 with no change, 0.695 to 0.697 with 1.3 times the resolution, and the same with twice.
 
+With that factor (`8d799c00`), real runs were still 4 to 12% short of NetworKit on a power-law graph, and `web24` came to 0.615.
+
+## Large communities joined by mistake
+
+A simulation that printed the true modularity after every sweep showed that it *fell* in the last levels, once from 0.134 to 0.124. Two large vertices both gained a little by one small neighbour,
+and moved to it in the same round. The sweep had promised next to nothing, so the level ended and contracted them for good. These are six simulated seeds, without the factor unless a row has one.
+
+| Rule | Power law, scale 17 | The same, made simple | The crawl above |
+|---|---|---|---|
+| None | 0.124 to 0.136 | 0.139 to 0.145 | 0.635 to 0.640 |
+| One more pass before contracting, in which a vertex leaves if it is better off alone | 0.134 to 0.137 | 0.142 to 0.145 | 0.636 to 0.641 |
+| **A vertex that is alone joins no smaller community** | 0.134 to 0.136 | 0.143 to 0.148 | 0.640 to 0.641 |
+| The same, with 1.3 times the resolution in the first sweep | 0.132 to 0.135 | 0.142 to 0.147 | 0.640 to 0.641 |
+| The same, and for three sweeps nobody joins a community that has 1% of all volume | 0.121 to 0.122 | 0.127 to 0.131 | 0.640 to 0.641 |
+| The same, with one round a sweep | 0.039 | 0.056 to 0.066 | 0.619 to 0.622 |
+| The same, with two | 0.134 to 0.136 | 0.142 to 0.148 | 0.639 to 0.640 |
+| **The same, with four, three and then two,** for four seeds | 0.136 to 0.137 | 0.145 to 0.147 | |
+| NetworKit on the same graph, three runs | 0.135 to 0.137 | 0.149 | 0.638 |
+
+The rule costs nothing, so the factor went. A large vertex's move now also calls for another sweep, in case two have joined a still larger one; that was not measured apart.
+Allowing moves that lose a little gained 1.5% on the first graph and nothing on the second, for twice the rounds, and was not built.
+
+**The check** allows 5% again. Its serial run now takes the vertices in random order, as igraph and NetworkX do. On `generate web --scale 16 --seed 162`, whose pages mostly link to nearby ids,
+the order of the ids reaches 0.312, and NetworKit, which keeps that order, 0.307 to 0.311. igraph reaches 0.291 to 0.292, and Lockstep 0.289 to 0.290. So a strict check against the order of the ids would refuse right answers.
+
 ## Where it stands
 
-These are real runs. Modularity counts every edge of the input, although NetworKit is given the graph without repeated edges. On that simple graph, Lockstep is level on `web20` and 8 to 15% short on the power-law graph.
+These are real runs. Modularity counts every edge of the input.
 
-| Modularity | Without the first sweep's factor | With it, as at `8d799c00` | NetworKit | Within 2%? |
+| Graph | Before, with the factor | Now | NetworKit | Within 2%? |
 |---|---|---|---|---|
-| cnr-2000, made simple, one run | 0.913 | 0.913 | 0.913 | Yes |
-| `web20`, seed 7, three runs | 0.664 (one run) | 0.690 to 0.691 | 0.681 to 0.686 | Yes |
-| `web22`, one run | 0.666 | 0.694 | 0.683 | Yes |
-| Power law, scale 20, seed 7, three runs | 0.132 to 0.136 | 0.121 to 0.131 | 0.137 to 0.138 | **No,** 4 to 12% short |
-| `web24`, one run | 0.614 | 0.615 | Not run. The serial run of `verify` reaches 0.649 | **Not shown,** and 5% short of that |
+| `web22`, seed 11 | 0.693 | 0.699 | 0.682 to 0.687, given no repeated edges | Yes |
+| `web24` | 0.615 | 0.648 | Not run. A serial run in the order of the ids reaches 0.649 | Of that, yes |
+| The crawl that `verify` refused, 51 seeds | | 0.633 to 0.641 | 0.638 | Yes |
+| Power law, scale 20, three seeds | 0.121 to 0.131 | 0.135 to 0.137 | 0.136 | Yes |
+| The same, made simple | | 0.144 to 0.145 | 0.142 to 0.145 | Yes |
+| Power law, scale 17, made simple, six seeds | | 0.145 to 0.147 | 0.149 | At the edge: 1.0 to 2.7% short |
+| Power law, scale 21, seed 11 | 0.127 | 0.136 | 0.136 to 0.138, given no repeated edges | At the edge: 0 to 2.1% short |
+| The crawl with seed 162 | | 0.289 to 0.290 | 0.307 to 0.311 | **No,** 6% short |
 
-So the factor costs the power-law graph more than the simulation said, and does not cure `web24`. It stays because it gains 0.03 on two graphs that have communities, and loses 0.01 on one that has none.
+At scale 21, `bench/peers` failed one trial of three for that 2.1%. Scored without the repeated edges, which only Lockstep was given, that answer is 3 to 5% short.
 On the karate club and Les Misérables, tests hold it within 2% of NetworkX.
 
-**Memory and a loss.** `web24` ran on 4 workers of 2 threads and a spare, with `--memory 4096MiB --scratch-limit 1400MiB`. One worker was killed with its disk after the second change.
+**Memory and a loss.** At `8d799c00`, `web24` ran on 4 workers of 2 threads and a spare, with `--memory 4096MiB --scratch-limit 1400MiB`. One worker was killed with its disk after the second change.
 The job resumed in the first changed graph after 3.7 s, and the largest peak was 3,229 MiB. The answer of the same run without the factor met `verify`'s conditions, with a shortfall of 5.4%.
 An earlier version was refused at 2,560 MiB with three threads.
 
-**Time.** The target of half NetworKit's time on 16 cores is **not met as far as it was measured**, and there is no complete comparison from a quiet machine.
-These are processor seconds from files to results, on four threads of an overloaded machine, in three alternating runs. The binary lacked the factor, and the saving of a cache miss for each edge.
+**Time.** The aim of half NetworKit's time is **missed**. These are seconds from files to results by `bench/peers --program louvain --seed 11`, in three alternating runs on 16 cores of a quiet machine.
 
-| | Lockstep | NetworKit |
-|---|--:|--:|
-| `web20` | 27 to 32 | 11 to 13 |
-| Power law, scale 20 | 45 to 53 | 20 to 27 |
+| | `eb68ab41` | Now | NetworKit | Ratio of medians |
+|---|---|---|---|--:|
+| `web22` | 12.1, 11.7, 12.7 | 9.9, 10.8, 10.7 | 12.1, 11.9, 12.3 | 0.89 |
+| Power law, scale 21 | 10.1, 10.3, 9.6 | 9.4, 10.8, 10.9 | 10.1, 12.7; the trial that failed gave no time | 0.94 |
 
-The first version took 7.2 to 7.6 s for `road22` on 16 quiet cores. The gains of shared mirrors, of fetching edges in batches and of that cache miss were not measured apart.
+The crawl gains by fewer rounds, and perhaps by keeping the shared views in huge pages from one superstep to the next. The latter showed no gain in a profile at scale 20.
+On the power-law graph and 16 workers, a fifth of the samples wait for a neighbour's view to come from memory, and a tenth add up the views. A quarter are in the kernel, mostly for TCP and page faults:
+each round sends every worker nearly all views, which is 5 GiB at scale 20. NetworKit's threads read one shared array of labels.
 
 ## Next steps
 
-1. Run `bench/peers --program louvain` on a quiet machine, at scales 22 and 24.
-2. Send only the views that have changed. Each round sends all of them, although a third or a quarter of the vertices read any. Volumes would then need a way of their own.
-3. Plan without slots for a program that never sends to all neighbours, and refresh volumes once a sweep while all communities are small.
-4. Try a factor of 2 on `web24`, one that grows with a community's volume, and a last sweep on the input's vertices, which needs a way back to an earlier graph.
+1. Code each batch of views by a dictionary. After the first sweeps most are repeats, so both the bytes and the cache misses would fall.
+2. Plan without mirrors for a program that never sends to all neighbours.
+3. A last sweep on the input's vertices might close the remaining gaps in modularity, but needs a way back to an earlier graph.
