@@ -8,7 +8,7 @@
 //! and so no two communities would gain by merging.
 //!
 //! Moves are synchronous, and can spoil each other's gains. So a *sweep* is divided into rounds, and each vertex moves in a random
-//! one. A vertex that is alone also never joins a smaller community. Otherwise two large vertices that both gain by a small one
+//! one. A hub or a contracted vertex that is alone also never joins a smaller community. Otherwise two that both gain by a small one
 //! would join it together, and so each other.
 
 mod candidates;
@@ -25,6 +25,8 @@ const ROUNDS: [u8; 3] = [4, 3, 2];
 const MOST_SWEEPS: u8 = 16;
 /// A level ends after a sweep whose moves promise no more than this share of the modularity.
 const LEAST_SWEEP_GAIN: f64 = 3e-3;
+/// A vertex with more edges than this is a hub. Holding back the others too would cost small graphs 1% (journal/louvain.md).
+const HUB_EDGES: u64 = 64;
 /// A vertex stays unless a move gains this share of its degree, so rounding moves none.
 const LEAST_MOVE_GAIN: f64 = 1e-12;
 
@@ -218,7 +220,8 @@ impl Louvain {
             weight: edge.weight,
         });
         let (mut staying, mut best) = (-loops - expected_share * (volume - degree), (f64::NEG_INFINITY, own));
-        let least_to_join = (if volume > degree { 0.0 } else { degree }, split_mix(own));
+        let is_large = loops > 0.0 || vertex.out_degree() > HUB_EDGES;
+        let least_to_join = (if is_large && volume <= degree { degree } else { 0.0 }, split_mix(own));
         with_candidates(vertex.out_degree(), edges, |&Candidate { community, volume, weight }| {
             let gain = weight - expected_share * volume;
             if community == own {
