@@ -64,6 +64,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [in-edges](in-edges.md): Messages go against the edges of the one layout, by way of mirrors; `scc`, `kcore` and `triangles`.
 - [properties](properties.md): Columns of the input lie in pages beside the layout, and each attempt reads them again.
 - [changing-the-graph](changing-the-graph.md): Why a changed graph is state, and is kept in the checkpoints.
+- [programs-as-a-user](programs-as-a-user.md): Each aim of the model and the built-in programs, as seen to hold or as missed.
 - [louvain](louvain.md): Views of neighbours, the schedule of moves, and the comparison with NetworKit.
 - [convergence](convergence.md): PageRank makes as many updates as its damping can need, and fails if they do not reach the tolerance.
 - [built-in-programs](built-in-programs.md): `lcc` keeps its lists in messages, which can spill, and each kind of PageRank is a type of its own.

@@ -81,6 +81,18 @@ and moved to it in the same round. The sweep had promised next to nothing, so th
 The rule costs nothing, so the factor went. A large vertex's move now also calls for another sweep, in case two have joined a still larger one; that was not measured apart.
 Allowing moves that lose a little gained 1.5% on the first graph and nothing on the second, for twice the rounds, and was not built.
 
+**Only large vertices are held back.** With the rule for all, three of the six tests against NetworkX failed. A simulation that gives the program's own answers showed that this was no bad luck.
+It ran those six cases, which are the karate club and Les Misérables under three settings, for 100 seeds each.
+
+| The rule holds for | Runs within 2% of NetworkX's first, of 600 | Note |
+|---|--:|---|
+| Nobody, with the factor | 544 | |
+| All vertices | 471 | 64 rounds a sweep did no better |
+| All from the second level on | 554 | It cost the simple power-law graph 1% |
+| The same, and in the first level against communities under an eighth of the vertex | 542 | One seed of eight gave the crawl 0.590 |
+| **Contracted vertices, and those with over 64 edges** | 554 | 48 seeds gave the crawl 0.632 to 0.641 |
+| NetworkX itself, with other seeds | 566 | |
+
 **The check** allows 5% again. Its serial run now takes the vertices in random order, as igraph and NetworkX do. On `generate web --scale 16 --seed 162`, whose pages mostly link to nearby ids,
 the order of the ids reaches 0.312, and NetworKit, which keeps that order, 0.307 to 0.311. igraph reaches 0.291 to 0.292, and Lockstep 0.289 to 0.290. So a strict check against the order of the ids would refuse right answers.
 
