@@ -7,7 +7,8 @@ import copy
 import math
 from collections.abc import Callable
 
-from records import ENDED, SUCCESS
+from promises.outcome import RETRACTION, count_retractions
+from records import ENDED, SUCCESS, Job
 
 
 def forge(record, lie):
@@ -82,6 +83,29 @@ def add_a_late_part(job):
     listing = job.last("listing")
     files = {**listing["files"], "part-x.parquet": listing["files"][SUCCESS]}
     job.events.append({**listing, "at": listing["at"] + 1, "files": files})
+
+
+def show_a_passing_part(job: Job) -> None:
+    """A part comes and goes before all other listings, once more often than a retraction allows."""
+    first = job.of("listing")[0]
+    for number in range(2 * count_retractions(job) + 2):
+        files = {"part-x.parquet": [1, "x"]} if number % 2 else {}
+        job.events.append({**first, "at": first["at"] - 1 - number, "files": files})
+
+
+def claim_a_retraction(job: Job) -> None:
+    (job.history() or job.of("status"))[-1]["reason"] = RETRACTION
+
+
+def retract_twice_but_say_once(job: Job) -> None:
+    claim_a_retraction(job)
+    show_a_passing_part(job)
+
+
+def retract_a_marked_output(job: Job) -> None:
+    claim_a_retraction(job)
+    listing = job.of("listing")[-1]
+    job.events.append({**listing, "at": listing["at"] + 1, "files": {SUCCESS: listing["files"][SUCCESS]}})
 
 
 def reopen(job):
@@ -590,7 +614,12 @@ LIES = {
     "a scrambled crawl is searched for communities": [skip_the_search],
     "no message is lost or doubled": [lose_a_message],
     "done means written": [mark_late, lambda job: having(job, "http", state="done").update(files=[])],
-    "the output only grows, until _SUCCESS": [add_a_late_part],
+    "the output only grows, until _SUCCESS": [
+        add_a_late_part,
+        show_a_passing_part,
+        retract_twice_but_say_once,
+        retract_a_marked_output,
+    ],
     "it resumes from its last checkpoint": [
         lambda job: after_a_checkpoint(job).update(superstep=0),
         restore_too_little,

@@ -169,6 +169,7 @@ def way_of_summing(job):
         return None
     sizes = job.last("settings").get("machine_sizes", [])
     machines = {f"w{n}": it for n, it in enumerate(m for m, size in enumerate(sizes) for _ in range(size))}
+    machines |= {name: it for status in job.of("status") for name, it in status.get("machines", {}).items()}
     if any(len({machines.get(name, name) for name in it["workers"]}) != count for it in working):
         return None
     return words.partition(" --workers")[0], count, report.get("exchange")

@@ -3,12 +3,13 @@
 import itertools
 import re
 
-from records import SUCCESS, brief
+from records import SUCCESS, Job, brief
 
 FLOAT_BOUND = 1e-9
 # What `heat` declares, and what ordinary arithmetic leaves of it if nothing is rounded.
 DECLARED_BOUND, UNROUNDED_BOUND = 1e-6, 1e-13
 QUEUE_IS_FULL = "the cluster is full, and so is its queue"
+RETRACTION = "so the output is written again"
 
 
 def is_cancelled(job):
@@ -121,15 +122,25 @@ def done_means_written(job):
             yield f"after {brief(status)} the output held {list(listing['files'])}"
 
 
+def count_retractions(job: Job) -> int:
+    """Each begins an attempt, whose reason says so. The statuses serve if the history is gone."""
+    events = job.history() or job.of("status")
+    return len({it["attempt"] for it in events if RETRACTION in (it.get("reason") or "")})
+
+
 def output_only_grows(job):
+    """Before the marker, parts may go once for each commit that the job says it has retracted."""
     for listing in job.of("listing"):
         for name, (size, _) in listing["files"].items():
             if not re.fullmatch(r"part-[^/]*\.(parquet|tsv|csv)", name) and (name, size) != (SUCCESS, 0):
                 yield f"{name} is neither a part nor an empty {SUCCESS}"
+    retractions, was_shrinking = count_retractions(job), False
     for before, after in job.changes("listing"):
-        for name, file in before["files"].items():
-            if after["files"].get(name) != file:
-                yield f"{name} changed or went away"
+        gone = [name for name, file in before["files"].items() if after["files"].get(name) != file]
+        retractions -= bool(gone) and not was_shrinking
+        was_shrinking = bool(gone)
+        if gone and (retractions < 0 or SUCCESS in before["files"]):
+            yield f"{gone[0]} changed or went away"
         if SUCCESS in before["files"] and after["files"].keys() - before["files"].keys():
             yield f"a file came after {SUCCESS}"
 
