@@ -3,7 +3,7 @@
 use lockstep_protocol::{JobState, JobStatus};
 
 use crate::support::Storage::Bucket;
-use crate::support::graphs::{grid, scramble};
+use crate::support::graphs::{Graph, grid, long_road, scramble};
 use crate::support::network_rig::{Job, NetworkRig, WCC};
 use crate::support::side_by_side;
 
@@ -37,6 +37,16 @@ pub fn finish_without_loading(rig: &NetworkRig, mut job: Job, before: &JobStatus
 
 #[test]
 fn survivors_and_spares_take_ids_names_and_strings_from_the_final_checkpoint() {
+    lose_a_writer_of_each_kind_of_job(&grid(150, 150).renamed(scramble));
+}
+
+#[test]
+#[ignore = "its strict runs take 30,000 supersteps, which can outlast the timeout on a crowded machine"]
+fn survivors_and_spares_take_the_names_of_a_long_road_from_the_final_checkpoint() {
+    lose_a_writer_of_each_kind_of_job(&long_road());
+}
+
+fn lose_a_writer_of_each_kind_of_job(roads: &Graph) {
     let renumbered = ("sssp --source 0", "");
     let cases = [
         (CHECKSUM, "", 4),
@@ -50,7 +60,7 @@ fn survivors_and_spares_take_ids_names_and_strings_from_the_final_checkpoint() {
     side_by_side(cases, |(program, how, workers)| {
         let mut rig = NetworkRig::start(Bucket, workers);
         if program == renumbered {
-            rig.put_edges(grid(150, 150).renamed(scramble).tsv());
+            rig.put_edges(roads.tsv());
         }
         let (job, before) = hold_while_writing(&rig, program, how);
         assert_eq!(before.phases.regions > 0.0, program == renumbered);
