@@ -22,6 +22,7 @@ and 3% of those of `eventually` to up to 300 ms. A test that waits for a state w
 | Four that strike a running job's output or store | The brake acts on links, so a job on one worker ended in half a second | Two workers |
 | What a restart redoes | It waited for one worker's note, and that worker stood a superstep behind the status | It takes the greatest note, as the leader does |
 | The loss of all executors | The kills came 200 ms apart, so the job recovered between them, from reports that were a moment old | All are found before any is killed |
+| A `run` whose processes cannot serve | It ended while it listed the input, and its inspector took a moment to die | The test waits for that one process |
 
 **A wrong guess.** Members look at the input once. If they regain the right later and the leader does not, the job goes on waiting.
 
@@ -30,3 +31,4 @@ and 3% of those of `eventually` to up to 300 ms. A test that waits for a state w
 - A debug binary that `cp` has written counts for more resident memory than one written in blocks of 4 KiB. With it, `lcc` peaks at 77 MiB in a test that allows 72 MiB.
   To run the tests from a copy, link the binaries.
 - At a load average near 500, the test of machines that are replaced one after another once computed for 19 s, to its end, without a newer protected checkpoint. The cause was not found.
+- The test of a job that stays with its build failed once, and its output was lost. Its two workers now die at once, since a late rollback could explain that. This is a guess.
