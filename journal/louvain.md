@@ -95,19 +95,20 @@ It ran those six cases, which are the karate club and Les Misérables under thre
 
 **The check** allows 5% again. Its serial run now takes the vertices in random order, as igraph and NetworkX do. On `generate web --scale 16 --seed 162`, whose pages mostly link to nearby ids,
 the order of the ids reaches 0.312, and NetworKit, which keeps that order, 0.307 to 0.311. igraph reaches 0.291 to 0.292, and Lockstep 0.289 to 0.290. So a strict check against the order of the ids would refuse right answers.
+All of 96 runs on 48 crawls and power-law graphs passed. From scale 10 to 16 the worst shortfall was 4.0%. At scale 8 it was 11%, which the allowance for small graphs covers.
 
 ## Where it stands
 
-These are real runs. Modularity counts every edge of the input.
+These are real runs, now at `dec5efaa`. Modularity counts every edge of the input.
 
 | Graph | Before, with the factor | Now | NetworKit | Within 2%? |
 |---|---|---|---|---|
-| `web22`, seed 11 | 0.693 | 0.699 | 0.682 to 0.687, given no repeated edges | Yes |
+| `web22`, seed 11 | 0.693 | 0.698 | 0.682 to 0.687, given no repeated edges | Yes |
 | `web24` | 0.615 | 0.648 | Not run. A serial run in the order of the ids reaches 0.649 | Of that, yes |
-| The crawl that `verify` refused, 51 seeds | | 0.633 to 0.641 | 0.638 | Yes |
+| The crawl that `verify` refused, 12 seeds | | 0.634 to 0.640 | 0.638 | Yes |
 | Power law, scale 20, three seeds | 0.121 to 0.131 | 0.135 to 0.137 | 0.136 | Yes |
-| The same, made simple | | 0.144 to 0.145 | 0.142 to 0.145 | Yes |
-| Power law, scale 17, made simple, six seeds | | 0.145 to 0.147 | 0.149 | At the edge: 1.0 to 2.7% short |
+| The same, made simple | | 0.143 to 0.145 | 0.142 to 0.145 | Yes |
+| Power law, scale 17, made simple, six seeds | | 0.144 to 0.147 | 0.149 | **Only two seeds:** 1.3 to 2.9% short |
 | Power law, scale 21, seed 11 | 0.127 | 0.136 | 0.136 to 0.138, given no repeated edges | At the edge: 0 to 2.1% short |
 | The crawl with seed 162 | | 0.289 to 0.290 | 0.307 to 0.311 | **No,** 6% short |
 
@@ -120,7 +121,7 @@ An earlier version was refused at 2,560 MiB with three threads.
 
 **Time.** The aim of half NetworKit's time is **missed**. These are seconds from files to results by `bench/peers --program louvain --seed 11`, in three alternating runs on 16 cores of a quiet machine.
 
-| | `eb68ab41` | Now | NetworKit | Ratio of medians |
+| | `eb68ab41` | `9ad86ef6` | NetworKit | Ratio of medians |
 |---|---|---|---|--:|
 | `web22` | 12.1, 11.7, 12.7 | 9.9, 10.8, 10.7 | 12.1, 11.9, 12.3 | 0.89 |
 | Power law, scale 21 | 10.1, 10.3, 9.6 | 9.4, 10.8, 10.9 | 10.1, 12.7; the trial that failed gave no time | 0.94 |

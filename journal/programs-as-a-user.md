@@ -32,7 +32,7 @@ The seconds are those of the command and then of Python. They come from an overl
 | `kcore` | Exactly igraph's | 0.6, 0.3 | 4.3, 4.0 |
 | `triangles` | Exactly igraph's | 0.5, 0.4 | 4.2, 3.3 |
 | `lcc --undirected` | igraph's, up to rounding | 0.4, 0.3 | 4.0, 4.0 |
-| `louvain` | Modularities of 0.421 and 0.667, where igraph reached 0.430 and 0.643 | 0.8, 0.5 | 5.0, 3.8 |
+| `louvain` | Modularities of 0.424 and 0.667, where igraph reached 0.430 and 0.643 | 0.8, 0.5 | 5.0, 3.8 |
 
 No case failed. These aims rest on other evidence:
 
@@ -60,7 +60,7 @@ All times here are from 16 workers on a quiet machine.
 
 | Aim | Measured | Why |
 |---|---|---|
-| `louvain` within 2% of NetworKit's modularity | [Met on large crawls](louvain.md#where-it-stands), at the edge on power-law graphs, and 6% short on one small crawl | NetworKit sweeps in the order of the ids, which reveals that crawl's communities. igraph is as short there |
+| `louvain` within 2% of NetworKit's modularity | [Met on large crawls](louvain.md#where-it-stands), 0 to 3% short on power-law graphs, and 6% short on one small crawl | NetworKit sweeps in the order of the ids, which reveals that crawl's communities. igraph is as short there |
 | `louvain` in 0.5 of NetworKit's time | 0.89 on `web22`, and 0.94 on a power-law graph | Each round sends every worker nearly all views |
 | `scc`, `kcore`, `triangles` and `lcc` in 0.5 | [0.19, 0.75, 0.71 and 1.11](peers.md#the-other-built-in-programs), at `9805997b`. `kcore` and `triangles` have not got quicker since | They send about two addressed messages for each edge, and `kcore` takes 600 supersteps. No function has a tenth of the samples, so only fewer messages would help |
 | An isochrone in 0.1 of a whole query's time on `road24` | 0.37: 0.03 s to compute and 0.19 to write, against 0.40 and 0.19 | The final checkpoint saves every vertex. With `--checkpoint-every 0` it is 0.10 s, or 0.17. The rest includes superstep 0, which calls every vertex, and the commit |

@@ -59,12 +59,12 @@ Both are **missed**. These are seconds on a prepared `road24`, in three runs of 
 
 - **An isochrone** computes in a tenth of the whole query's time, but takes 0.38 with its writing. That phase includes the last checkpoint, which saves the value of every vertex,
   reached or not. The next step is to leave that checkpoint out of a job that is quicker to repeat than to save.
-- **The table** takes at most 0.16 of SciPy's time, if SciPy takes four times as long as on `road22`; it was not run on `road24`. A search from a random place takes 0.69 s, and keeps
+- **The table** takes at most 0.16 of SciPy's time, if SciPy takes four times as long as on `road22`; it has no quiet run on `road24`. A search from a random place takes 0.69 s, and keeps
   only the workers along its front busy.
 
 ## Several searches at once
 
-Four searches shared each round, with a lane for each in the values and the messages. These are three alternating runs for 16 sources and 100 targets on a prepared `road24`, on a quiet machine.
+Four searches shared each round, with a lane for each in the values and the messages (`271e533a`). These are three alternating runs for 16 sources and 100 targets on a prepared `road24`, on a quiet machine.
 
 | Searches at once | Compute, s | User time, s | Supersteps | Bytes a vertex |
 |---|---|---|--:|--:|
