@@ -128,7 +128,9 @@ binary's pages, of which the worker and its executor map 40 MiB together, and wh
 | `checksum --no-combiner` on `web18` | 72 | 64 |
 | Peaks with ample memory on four workers: `web24`, `kron24`, `sssp` on `road24` | 745, 562, 515 | 720, 548, 439 |
 
-**Without any scratch space this is missed.** `web20` then needs between 190 and 210 MiB, although it peaks at 131. Its edges are held twice, and the plan gives pages only the memory that its low estimate asks for.
+**Without any scratch space this is missed.** `web20` is then refused at 190 MiB and runs at 200, although it peaks at 132. At 128 MiB it runs with 48 MiB of scratch, and not with 32.
+The budget counts 157 MiB: 67 that are fixed, 22 of state, 52 of pages with the edges held twice, and 16 of checkpoints. At 180 the job is admitted, but its plan needs more pages than it is allowed.
+Lending those the slack could reach 157 at best. Only holding the edges once could reach 128.
 
 ## graphframes-rs
 
@@ -146,27 +148,55 @@ That is 12 to 22 times as long, where the aim was ten. Its files could stay in t
 The test of a lost quarter once stayed paused on 8 workers, although it had computed on 7. Pages got exactly the memory that their low estimate lacked on scratch, so any error reached the limit once checkpoints lay there too.
 The refusal was then put in the plan's terms, and merging it with the supersteps' footprint lowered every capacity by a quarter. Pages now get a third more where memory is free, and a refusal is in the terms of the reported footprint.
 
+## Refusing early
+
+A job was refused only after all of its input had been read. These were the options:
+
+- **At submission.** The coordinator knows nothing of the vertices, so it could not name a memory that is enough. Its count of edges comes from the files' sizes, so it would refuse jobs that fit.
+- **By each member alone,** without a barrier. In the order of URLs a member sees little more than its own share of the vertices, which bounds nothing.
+- **By counting together** after an eighth, a quarter and half of the splits. This was built (6dcd43ac). Only what has been read can refuse a job, and a sketch of 1,024 hashes counts its vertices.
+  The advice assumes that new vertices keep coming at their present rate, which is an upper bound.
+
+These are single runs on two workers of 40 MiB, on a busy machine.
+
+| Generated input | Seconds to the refusal: before, after | Advised memory, MiB | Advised scratch, MiB |
+|---|---|---|---|
+| `web24` | 12.1, 2.4 | 389, 611 | 3,020, 4,442 |
+| The same with hashed ids | 11.4, 1.7 | 429, 684 | 3,864, 5,162 |
+| `kron24` | 7.3, 2.0 | 394, 1,006 | 3,025, 5,955 |
+
+The price is advice that is 1.3 to 2.6 times as high. So the counts are made only with at least 128 splits a member and less than 16 bytes of memory an edge.
+
 ## The targets, one by one
 
-These are of `bench/capacity` with 20 iterations at d9b31d0d, with every answer verified. The machine had a load of 90 to 370, so **the times show little, and must be taken again on a quiet one.**
+These are of `bench/capacity` with 20 iterations and one thread a worker, with every answer verified. The first three rows are of 44f62b2b on a quiet machine of 32 cores, and the others of 6dcd43ac
+on one with a load of 80 to 900. The settings alternated.
+
+| | Limit, MiB | Peak, MiB | At the limit, s | Ample memory, s | Ratio of medians; aim | `8565f6d`, s |
+|---|--:|--:|---|---|---|---|
+| `web24` | 320 | 260 | 10.8, 11.8, 10.3 | 5.3, 5.1, 5.0 | **2.12**; 2.0 | 8.3, 9.4, 6.8 |
+| Hashed and shuffled | 320 | 276 | 40.3, 38.1, 41.7 | 24.8, 15.7, 19.1 | 2.11; 3.0 | 20.8, 19.1, 22.8 |
+| `kron24` | 320 | 264 | 20.2, 20.7 | 9.6, 10.8 | 2.00; 2.0 | 12.5, 12.3 |
+| Scrambled | 320 | 278 | 29.9, 31.6, 32.3 | 12.4, 14.7, 16.9 | **2.15**; 2.0 | 17.1, 18.8, 20.3 |
+| Four copies on one worker | 2,240 | 2,124 | 144.6 | 66.1 | **2.19**; 2.0 | |
+
+**Twice the time with ample memory is missed by up to a tenth.** The four workers of `web24` read about 12 GB directly from the one disk that they share, and only fewer bytes would help.
+They leave 60 MiB of the limit unused, of which 28 are for decoding fragments after a loss. Lending those to the pages in a first attempt is the next thing to try.
 
 | Target | Seen |
 |---|---|
-| 320 MiB on four workers | Peaks of 278 for `web24`, 290 if scrambled, 305 if hashed and shuffled, and 282 for `kron24` |
-| Four copies on one worker of 2,304 MiB | A peak of 2,223, from generated input |
-| Twice the time with ample memory | `web24`: 31, 63 and 74 s against 14, 28 and 53, or 2.3 by the medians. One run each gave 1.1 for `kron24`, 1.7 for scrambled ids, and 2.8 for hashed ones, whose aim is 3.0 |
-| No slower than `8565f6d` with ample memory | `web24`: 14, 28 and 53 s against 24, 35 and 38 |
-| Python within 1.5 of the built-in | `web24` at 320 MiB: 30, 47 and 50 s against 31, 63 and 74, and a peak of 282 MiB |
+| 32 bytes a vertex and 192 MiB | Those are the limits above |
+| No slower than `8565f6d` with ample memory | Faster by the medians on all four graphs. One hashed run of three was slower |
+| Python within 1.5 of the built-in | `web24` at 320 MiB: 19.0, 20.3 and 21.3 s against 18.2, 20.3 and 22.2, and a peak of 279 MiB |
 | `sssp` on `road24` in 80 bytes a vertex | It peaks at 67 |
+| A refusal's figures are enough | Advised and peak MiB: `web24` 290 and 250, scrambled 292 and 253, hashed 418 and 371, `kron24` 297 and 257, `road24` 464 and 321 |
+| No job needs more memory | It holds with scratch space, as above. With ample memory the hashed job uses 1,380 to 1,404 MiB, where `8565f6d` used 1,236 to 1,270 |
 | The same bits at any limit | The tests in `engine/src/tests/paging.rs` and `programs/capacity.rs` |
-
-The four workers of `web24` read 12 GB directly in such a job, which is 8 s of this disk, while the whole job takes about 6 s with ample memory on a quiet machine. So it probably still misses 2.0, and only fewer bytes would help.
-With ample memory, `kron24` from Parquet peaks at 1,054 MiB, which is 3% more than the 1,022 of `8565f6d`.
+| The status shows scratch space and the bottleneck | Runs at tight limits reported their scratch space, and each of the disk, the network and the cores. The page has a tile for both |
 
 ## Not done
 
-- **Refusal at submission** was decided against. The coordinator knows nothing of the vertices, so it could not name a memory that is enough. Its count of edges comes from the files' sizes, and is
-  many times too high for long string ids, so it would refuse jobs that fit. A job is refused after reading, unless its graph is prepared. One that lacks only scratch space may get as far as its plan.
+- **Early refusal** leaves out string ids and components. Those jobs, and any whose first half fits, are refused after reading. One that lacks only scratch space may get as far as its plan.
 - **A page that scratch refuses could stay in memory** while the process has room. Today the job is refused then.
 - **Copies of peers' partitions** do not give way to pages. They take a quarter of what is free at most, and are made only where a rebuild is slow.
 - **Pages never return to memory** within an attempt.

@@ -93,7 +93,7 @@ That is about 65 minutes with the faster store and 100 with this one. It assumes
 
 ## What is left
 
-1. Find what passes `--memory`. The hashed job cannot run until then.
+1. Confirm at full size that [the mended executor](bugs/large-share-passes-its-memory-limit.md) keeps to `--memory`.
 2. Time a first load that takes joiners in. `Restart` now weighs that against the later move, which cost 213 s.
 3. Give slow hosts smaller shares, judged by all of their core's work.
 4. Keep what a shuffle has delivered when a machine is lost during it, and read spools ahead.
