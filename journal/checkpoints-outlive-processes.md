@@ -16,8 +16,8 @@ All paths are in `crates/control/src/job/`.
 | `durability/protection.rs`, `upload.rs` | Which checkpoint is coded or uploaded next, and by whom |
 | `durability/retention.rs` | What may be deleted |
 | `durability/mod.rs` | The levels, whether a leaver is still needed, and where an attempt resumes |
-| `durability/absentees.rs` | The one wait, for workers that have part of a newer checkpoint |
-| `durability/hurry.rs` | A shorter interval when failures outrun the checkpoints |
+| `durability/holder_wait.rs` | The one wait, for workers that have part of a newer checkpoint |
+| `durability/interval_limit.rs` | A shorter interval when failures outrun the checkpoints |
 | `succession.rs` | What follows an attempt that is over |
 
 The simulator checks the invariants in `crates/sim/src/checks/segments.rs`, and `--disks` aims at them. The state-machine tests get disks from `world/files.rs`.
@@ -148,3 +148,29 @@ Of 133 reproductions of earlier bugs, 128 held and none broke. The other five co
 | `many-jobs-outgrow-the-pods-memory` | The busy machine ran under 1,000 jobs in 70 s | 170 s, and 1,957 jobs |
 | `machines-lost-together-start-the-job-over` | The job was done, but the reference's check outlasted the limit | `OMP_NUM_THREADS=2` |
 | `sigterm-to-a-ray-driver-cancels-the-job` | Ray was not installed | None |
+
+## Each loss with each program
+
+`bench/loss-costs` ran once, on the leader's code of `5e64401b` in the dev profile, on an overloaded machine. It has twelve machines with links of 1 or 4 Mbit/s, and small graphs.
+All 45 answers were right, and 44 runs kept their bound. The cells give the supersteps that were redone.
+
+| Loss | PageRank, of 1,000 | Python, of 1,000 | `sssp --strict`, of 997 | `sssp`, of about 120 | `wcc`, of about 12 |
+|---|--:|--:|--:|--:|--:|
+| All executors | 12 | 14 | 13 | **21** | 2 |
+| Every process | 3 | 14 | 4 | 11 | 8 |
+| Two machines | 56 | 44 | 53 | 26 | 9 |
+| A quarter | 31 | 50 | 43 | 23 | 9 |
+| A zone | 71 | 43 | 49 | 54 | 10 |
+| SIGTERM to half, or to all | 0 | 0 | 0 | 0 | 0 |
+| A machine every 3 s | 632 | 590 | 219 | 23 | 8 |
+| All disks | 105 | 70 | 38 | 8 | 1 |
+
+- **The miss.** The executors of `sssp` were killed at superstep 23, while they took a checkpoint. Every disk had a file of it, but the job resumed from 2. A file has its name before it is whole,
+  and a worker reports it only once it is synced. So either the benchmark counted unfinished files, or the leader chose just before the reports came. The logs do not tell which.
+- **Churn.** Over ten losses PageRank went from superstep 127 to 717, and its stored checkpoint from 1 to 597. `sssp --strict` resumed from 121 six times before it advanced. The last two programs ended after one loss.
+- **Attempts.** Machines that were killed some milliseconds apart often cost two attempts, which resumed from the same checkpoint.
+- **The store's lag is a little over two uploads.** Just before each upload ended, the stored checkpoint was 1.98 to 2.29 uploads old, in twelve samples of the three long jobs. The excess is probably the age that a checkpoint
+  has when its upload begins. The short jobs had one sample each, of 3.9 and 4.3 uploads, which is 3 and 6 s.
+
+Of the 61 reproductions of losses on a fleet, of starting over and of hangs, 57 held and none broke. Those of hangs ran at `eb68ab41`. Four did not bring their case about: the first three that [an earlier check](#what-was-seen-to-hold) had to adapt,
+which ran unchanged, and `recovery-takes-spilled-messages-into-memory`.

@@ -46,4 +46,7 @@ that a small job now uses the network.
 - An urgent job is refused like any other when the queue is full.
 - `control` and `recovery` were to shrink below 22,165 lines, and have 23,280 at `6a117006`. The work of this page and of [blame](blame.md) added about 620.
   A later aim of 22,924 was missed too: they have 23,163 at `2131f496`, after about 400 lines that were dead or written twice had gone.
+  A second reading found only about 60 more, which left about 23,400. `placement` and `moves/balance` share one loop over a heap, and a common function would be as long as the two copies.
+  The aim needs behaviour to go. The candidates are lending a paused job's workers to a checkup, keeping executors after the commit, and the copies of the graph. The first two date from when
+  checkpoints lived in executors, and now only save a load.
 - No files of `control` import each other any more, but *seat*, *patience*, *post*, *stranded* and *historian* have yet to get the field's words.
