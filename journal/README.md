@@ -144,6 +144,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [harnesses](harnesses.md): Clusters are tested in the simulator, on one rig of real processes, and by the audit.
 - [storage-faults](storage-faults.md): Faults of storage come from a proxy or a preloaded library, so the product has no seam for tests.
 - [faults-on-machines](faults-on-machines.md): Clients are recorded first and judged later, and a fault that missed its job fails the check.
+- [checking-0.2](checking-0.2.md): An outside check found no wrong answer, and left five planted bugs uncaught.
 - [audit](audit.md): Whole clusters fail in network namespaces with slow links, and one checker judges the clients' record alone.
 - [fuzzing](fuzzing.md): The decoders are fuzzed behind their checksums, from seeds that the real encoders make.
 - [test-time](test-time.md): To pass in 15 minutes on two cores, less generic code is compiled, and the heavy tests run apart.
