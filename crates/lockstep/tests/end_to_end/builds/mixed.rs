@@ -113,8 +113,6 @@ fn a_job_stays_with_its_build_when_the_coordinator_and_then_all_workers_are_upgr
     let taken_over = cluster.await_status(&job, |status| status.state == JobState::Running);
     let before = cluster.await_status(&job, |it| it.checkpoint_superstep > Some(taken_over.superstep));
 
-    // Both die at once. Otherwise the rollback for the first could reach the log only after the job has paused.
-    cluster.workers.values().for_each(|worker| worker.signal_group(Signal::KILL));
     ["w0", "w1"].into_iter().for_each(|name| add_worker_from(&mut cluster, &new, name));
     let phrases = [&format!("began with build {OURS}"), &format!("workers w0, w1 have build {OTHER}")];
     let paused = await_reason(&cluster, &job, JobState::Paused, &phrases.map(String::as_str));
