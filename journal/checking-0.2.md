@@ -3,7 +3,7 @@
 Recovery, the layout and the commit had been replaced, and 39 [promises](../audit/promises.md) had not been checked since, because their cases had never been kept.
 They now have [cases in the repository](../audit/aimed). Eight claims of the manual had no promise, and became P300 to P307.
 **No answer was wrong, and nothing that was confirmed was lost.** Seeds were fresh, and the load average was between 150 and 900 on 32 cores.
-Commits after `44f62b2b` have not had this check.
+Commits after `44f62b2b` have had [a shorter check](#after-the-last-fixes).
 
 | Check | Commit | Result |
 |---|---|---|
@@ -39,3 +39,13 @@ At `eb68ab41`, 60 of the 65 were caught. For lack of time the simulator ran only
   The audit forbade any retraction, and now allows those that the job reports, before the marker. Only forgeries have tried that rule.
 - **The tests of executors' copies** lost twelve cases with that mechanism. By their names and the code, ten have successors or guard against what can no longer happen.
   A refused upload giving way to a newer checkpoint has a test again. That the last upload waits for the output still has none.
+
+## After the last fixes
+
+The repeat on one machine, at `686b3d9f`, was cut short. In it 65 aimed cases held, as did 25 cases of earlier bugs, and none broke.
+
+**One of 2,603 simulator seeds fails:** `cargo run -p lockstep-sim -- --peers --trace 1799452823016`. A checkpoint is called safe although a segment would be lost with one machine.
+Workers are joining and leaving at that moment, so the leader may have judged it while the job had no other machine. That is a guess, and nothing was changed for it.
+
+A review found two changed tests to be looser than before. The test of a `run` whose processes cannot serve now lets its inspector end a moment after the command.
+The audit lets one reported retraction excuse several shrinking listings. `a_job_stays_with_its_build_when_the_coordinator_and_then_all_workers_are_upgraded` failed once in 60 runs, for an unknown reason, and stands unchanged.

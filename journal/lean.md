@@ -79,7 +79,29 @@ Both rehearsals had 17 billion links in shuffled, uneven files. **Neither got pa
 | Superstep 0 | over 73 | 108 |
 | End | Two false evictions; the first cost 19 minutes | [The kernel killed an executor](bugs/large-share-passes-its-memory-limit.md) |
 
-Spools and pages filled the disks in both. With a load of 27 minutes, supersteps of 75 to 108 s, and a rebuild of 19 minutes, the whole job projects to 110 to 135 minutes, against an aim of 60.
+Spools and pages filled the disks in both.
+
+**At full size the job was not run to its end, and no hashed answer of this size has been verified.** The input was 1.11 TB in 16,448 files on 84 machines.
+
+| Seconds | [`ff6c9583`](../bench/results/scale/lean/hashed-unfinished.json), with 11 workers lost while loading | `08f5fc1c`, with none lost while loading |
+|---|--:|--:|
+| Read | 781 | 538 |
+| Shuffle | 1,511 | 591 |
+| Build | 436 | 338 |
+| Plan | 828 | 322 |
+| The whole load | 3,661 | 1,792 |
+| A superstep, over ten | 152 (122 to 179) | |
+
+- **The first job** lost its planned machine halfway through the shuffle, and took the successors in at once. Three hosts then vanished unplanned, two near the end of the plan. Whether they were taken back or ran out of memory
+  is not known. Those losses and their successors cost about 24 minutes. The job was cancelled after 88 minutes, when it still needed 100 or more.
+- **The second** was to verify two iterations. A machine of the store vanished with its part of the input, and the job paused when it had to rebuild a share. On the way it blamed and evicted one worker
+  for a file that probably none could read.
+- **Memory held:** after three supersteps no worker had passed 3,245 MiB of its 3,343, and none was killed in ten.
+- **The slowest core sets the pace.** A worker sent 2,240 MiB in a superstep, which takes 49 s at the bare rate, computed for 21 to 40 s and waited 12 to 29 s for its disk. In a sample of 90 s, during which the graph was probably being saved too,
+  the two busiest hosts were idle for 1 and 5% of the time, and a typical one for half of it.
+
+A load of 30 minutes, 51 such supersteps and the losses come to **about three hours, against an aim of 60 minutes and a requirement of two hours.** The bare exchanges alone would take 42 minutes, so the aim needs fewer values to cross,
+which only finding the graph's communities would give.
 
 ## A trillion links, by projection
 
@@ -93,8 +115,7 @@ That is about 65 minutes with the faster store and 100 with this one. It assumes
 
 ## What is left
 
-1. Confirm at full size that [the mended executor](bugs/large-share-passes-its-memory-limit.md) keeps to `--memory`.
-2. Time a first load that takes joiners in. `Restart` now weighs that against the later move, which cost 213 s.
-3. Give slow hosts smaller shares, judged by all of their core's work.
-4. Keep what a shuffle has delivered when a machine is lost during it, and read spools ahead.
-5. Write more than 33 KB at once to each of 64 encrypted links.
+1. Run the hashed job to its end, and verify it.
+2. Give slow hosts smaller shares, judged by all of their core's work.
+3. Keep what a shuffle has delivered, and what a plan has built, when a machine is lost during it.
+4. Find the communities of a hashed graph within the budget.

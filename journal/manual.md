@@ -53,6 +53,6 @@ No option of `8565f6d` has gone. Trying each new option of `run` as the name of 
 | No modules that import each other | [None](renaming.md#the-cycles), by `scripts/check-imports` |
 | One job for a file | [Three files](renaming.md#the-largest-files) still have about 650 lines. The restart policy is the states of `job/succession.rs` |
 | Three harnesses | Missed: [two more stay](harnesses.md#what-was-not-merged-and-why) |
-| CI in 20 minutes | It was not timed for this page. [Another](test-time.md) has earlier times of `scripts/test` |
+| CI in 20 minutes | Missed: 26 minutes in a fresh clone on 32 cores. The builds took 6.5, `scripts/test` 8.7 more, and the tests of operations, which run one at a time, 10.3. [Another](test-time.md) has earlier times of `scripts/test` |
 | CONTRIBUTING, SECURITY, a toolchain file, cargo-deny, and rustdoc without warnings | All are there, and CI runs the last two |
 | A cold reading | [There were two](cold-reading.md) |

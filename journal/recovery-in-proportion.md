@@ -78,11 +78,11 @@ No other function had a tenth, so no local change was made. A large gain needs t
 | The graph is saved last, and no job waits for it | Held: see [protection](cheap-protection.md) |
 | A checkpoint has half the bytes | Nearly: 29.5 bits a rank, against 55 |
 | The interval counts the cost of protection | Held: 5 checkpoints in the emulation, against 9 |
-| Protection costs 1.10 | Missed: 1.12 to 1.19 in [the emulation](cheap-protection.md), and 1.26 on 16 machines before a needless copy was removed. A checkpoint's fragments and upload are about two supersteps' bytes. Its worker's processor time is 0.1 s for 12 MB, with no hot spot. Fewer checkpoints would redo more than 12 supersteps |
+| Protection costs 1.10 | Missed: 1.12 to 1.19 in [the emulation](cheap-protection.md), and 1.05 to 1.16 [on 16 machines](fleet.md). A checkpoint's fragments and upload are about two supersteps' bytes. Its worker's processor time is 0.1 s for 12 MB, with no hot spot. Fewer checkpoints would redo more than 12 supersteps |
 | Only the lost share is read again; a loss while loading keeps what was read | Held: three losses read 1.20 times the input |
 | A loss while writing needs no edges | Held |
 | Links and the unchanged parts of the plan are kept | Not built, as explained below. Linking took 0.1 to 0.2 s on 150 workers |
-| 5 s from the loss of a machine to computing | Not shown at full load: 8 to 11 s on 16 machines before the changes above. [Small shares](checkpoints-at-width.md) take 2.8 s after the loss of 25 machines of 100 |
+| 5 s from the loss of a machine to computing | Missed: 14 s or more [on 16 machines](fleet.md), where the lost share was read from the input again. [Small shares](checkpoints-at-width.md) take 2.8 s after the loss of 25 machines of 100 |
 
 ## Not built
 
@@ -94,7 +94,7 @@ No other function had a tenth, so no local change was made. A large gain needs t
 
 ## What is left
 
-1. **The 5 s have not been shown on real machines.** By the figures above, a loss in the supersteps on 16 machines should still take 6 to 7 s, of which the store needs 1.4 and the plan about 2.
+1. **The 5 s are missed on real machines.** Even with a saved graph, a loss on 16 machines should take 6 to 7 s, of which the store needs 1.4 and the plan about 2.
 2. A rebuild knows its survey, so it could shuffle while it reads, and beside the transfers. With spares and large shares that would save about 60 of the 230 s.
 3. Dividing a tape for its sinks reads and writes all of it again. Survivors could remember a bit for each row, and write both lanes at once.
 4. If no member has seen the job finish, as after a restart of everything, the graph is still loaded before the output is written. The final checkpoint would need the survey.

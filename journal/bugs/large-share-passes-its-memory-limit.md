@@ -19,6 +19,8 @@ These are the peaks in MiB of ten workers with 10M vertices each, four random li
 
 At this size the budget's fixed slack still hides the holes, so these runs show the mechanism but not the excess. Five workers showed nothing, probably because their frames were over 512 KiB and so were mapped singly.
 
+At full size, [64 workers with hashed ids](../lean.md#hashed-ids) kept their limit.
+
 **Test.** `a_process_over_its_limit_returns_the_holes_that_frames_have_left_and_evicts_pages`. No end-to-end test has a share that is large enough.
 
 **Cost.** A read of `/proc/self/status` every 50 ms. Near the limit, frames fault their pages in afresh.
