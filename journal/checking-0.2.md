@@ -42,7 +42,10 @@ At `eb68ab41`, 60 of the 65 were caught. For lack of time the simulator ran only
 
 ## After the last fixes
 
-The repeat on one machine, at `686b3d9f`, was cut short. In it 65 aimed cases held, as did 25 cases of earlier bugs, and none broke.
+The repeat on one machine, at `686b3d9f`, was cut short. In it 65 aimed cases held, as did 25 cases of earlier bugs, and none broke. The audit then passed 156 jobs under 150 faults.
+
+**The repeat on seven machines, at `08f5fc1c`, was not clean.** 25 small jobs passed under the 18 faults, and four through cuts of power. But one job made room for another that the checker did not find to be ahead of it, which was not traced.
+The record of the large jobs has no verdict, because `rollbacks` in the checker crashed on a job without a time of submission.
 
 **One of 2,603 simulator seeds fails:** `cargo run -p lockstep-sim -- --peers --trace 1799452823016`. A checkpoint is called safe although a segment would be lost with one machine.
 Workers are joining and leaving at that moment, so the leader may have judged it while the job had no other machine. That is a guess, and nothing was changed for it.

@@ -34,4 +34,7 @@ The set-up was that of [the first runs](sixteen-machines.md), with an MTU of 60,
 
 ## Eight hundred workers
 
-This version has not run on 800 workers.
+`08f5fc1c` had one try in the published set-up, with an MTU of 60,000. **It was cut off after 179 s at superstep 9, so nothing was verified.**
+Loading took 86 s, in which two reads of the store got no answer for 20 s. The supersteps took 85 s. The leader then went from 799 workers to 607, and named slow or lossy links.
+
+The cause is not known. `8565f6d` did not run on those machines, so a regression cannot be told from a bad network. The store also had 6 volumes for each bucket and machine, instead of 24.
