@@ -15,7 +15,10 @@ use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The version of the encoding. The first change to a stored type after a release raises it.
-pub const FORMAT: u32 = 3;
+pub const FORMAT: u32 = 4;
+
+/// The formats since this one only add variants, and fields that have defaults. So they need no migration.
+pub const OLDEST_READ_FORMAT: u32 = 3;
 
 const MAGIC: &[u8] = b"LOCKSTEP";
 
@@ -63,7 +66,7 @@ pub fn open(seed: u64, object: &[u8]) -> Result<(u64, u32, &[u8]), Unreadable> {
 /// Returns the checksum and the value. Fields that `T` lacks are skipped.
 pub fn unseal<T: DeserializeOwned>(seed: u64, object: &[u8]) -> Result<(u64, T), Unreadable> {
     let (checksum, format, body) = open(seed, object)?;
-    if format != FORMAT {
+    if !(OLDEST_READ_FORMAT..=FORMAT).contains(&format) {
         return Err(Unreadable::OtherFormat(format));
     }
     match ciborium::from_reader(body) {

@@ -6,7 +6,8 @@
 //! LOCKSTEP_RECORD=1 cargo test -p lockstep-control --test encoding
 //! ```
 //!
-//! That is refused for a format which a release has written. Raise `FORMAT` then, and add a migration.
+//! That is refused for a format which a release has written. Raise `FORMAT` then, and keep the samples of the released one
+//! as `recorded/*.sealed`. Those must still be read, so a new field needs a default, and any other change needs a migration.
 
 use std::collections::BTreeSet;
 use std::{env, fs};
@@ -14,13 +15,14 @@ use std::{env, fs};
 use ciborium::Value;
 use lockstep_control::ledger::Entry;
 use lockstep_control::log;
-use lockstep_control::sealed::{FORMAT, seal, unseal, unseal_strictly};
+use lockstep_control::sealed::{FORMAT, OLDEST_READ_FORMAT, seal, unseal, unseal_strictly};
 use lockstep_protocol::JobHistory;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const RECORD: &str = "LOCKSTEP_RECORD=1 cargo test -p lockstep-control --test encoding";
-const NEWEST_RELEASED_FORMAT: u32 = 2;
+const RECORDED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/recorded");
+const NEWEST_RELEASED_FORMAT: u32 = 3;
 const MOST_VARIANTS: u8 = 24;
 
 #[test]
@@ -38,8 +40,17 @@ fn the_encoding_of_a_history_changes_only_with_its_format() {
     compare("history", FORMAT, &object);
 }
 
+#[test]
+fn whatever_a_release_could_store_in_a_format_that_needs_no_migration_is_still_read() {
+    for format in OLDEST_READ_FORMAT..=NEWEST_RELEASED_FORMAT {
+        let read = |name| fs::read(format!("{RECORDED}/{name}-{format}.sealed")).unwrap();
+        assert!(log::decode(0, &read("log")).is_some(), "an entry of format {format} is no longer read");
+        assert_eq!(unseal_strictly::<Vec<JobHistory>>(0, &read("history")).err(), None);
+    }
+}
+
 fn compare(name: &str, format: u32, object: &[u8]) {
-    let path = format!("{}/tests/recorded/{name}-{format}.txt", env!("CARGO_MANIFEST_DIR"));
+    let path = format!("{RECORDED}/{name}-{format}.txt");
     let present = shape_of(&unseal(0, object).expect("it has just been sealed").1);
     let is_released = format <= NEWEST_RELEASED_FORMAT;
     if env::var_os("LOCKSTEP_RECORD").is_some() && !is_released {

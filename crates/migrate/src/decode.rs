@@ -1,7 +1,7 @@
 //! Reads what any earlier format holds as CBOR with named fields, and fits that to the present types.
 
 use ciborium::Value;
-use lockstep_control::sealed::{self, FORMAT, Unreadable};
+use lockstep_control::sealed::{self, OLDEST_READ_FORMAT, Unreadable};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -12,14 +12,14 @@ pub(crate) type Decoding<T> = Result<T, String>;
 pub(crate) enum Decoded {
     /// It holds the number of the format, and the body.
     Earlier(u32, Value),
-    /// It is in the present format or a later one.
+    /// It is in a format that needs no migration.
     Current,
 }
 
 /// `Postcard` is the type that format 0 has for such an object. A damaged object gives `None`.
 pub(crate) fn open<Postcard: DeserializeOwned + Serialize>(seed: u64, object: &[u8]) -> Option<Decoded> {
     match sealed::open(seed, object) {
-        Ok((_, FORMAT.., _)) => Some(Decoded::Current),
+        Ok((_, OLDEST_READ_FORMAT.., _)) => Some(Decoded::Current),
         Ok((_, format, body)) => Some(Decoded::Earlier(format, ciborium::from_reader(body).ok()?)),
         Err(Unreadable::Unversioned) => {
             let value: Postcard = postcard::from_bytes(&object[size_of::<u64>()..]).ok()?;

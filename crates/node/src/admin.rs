@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lockstep_control::ledger::Entry;
 use lockstep_control::log;
-use lockstep_control::sealed::{self, FORMAT};
+use lockstep_control::sealed::{self, FORMAT, OLDEST_READ_FORMAT};
 use lockstep_migrate::Provenance;
 use lockstep_protocol::{Beacon, JobId, LogEnd};
 use lockstep_security::Secret;
@@ -34,7 +34,7 @@ pub fn migrate(store_url: &str) -> Result<Option<Vec<String>>> {
     if let Some(why) = identity.as_ref().map(|it| it.misplacement(&store)).transpose()?.flatten() {
         return Err(Error::Refused(why));
     }
-    if identity.as_ref().is_some_and(|identity| identity.format == FORMAT) {
+    if identity.as_ref().is_some_and(|identity| identity.format >= OLDEST_READ_FORMAT) {
         return Ok(None);
     }
     check_stopped(&store)?;
@@ -81,7 +81,7 @@ pub fn adopt(store_url: &str) -> Result<Vec<JobId>> {
 pub fn alias(store_url: &str) -> Result<Vec<String>> {
     let (store, identity) = open(store_url)?;
     let mut identity = identity
-        .filter(|identity| identity.format == FORMAT)
+        .filter(|identity| identity.format >= OLDEST_READ_FORMAT)
         .ok_or_else(|| Error::Refused(log::needs_migration(store.url())))?;
     if !identity.lists(&store)? {
         check_not_a_copy(&store, &identity)?;

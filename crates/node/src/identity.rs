@@ -5,7 +5,7 @@
 //! The identity is a file of its own because workers and clients never read the log.
 
 use lockstep_control::log;
-use lockstep_control::sealed::FORMAT;
+use lockstep_control::sealed::{FORMAT, OLDEST_READ_FORMAT};
 use lockstep_protocol::StoreId;
 use lockstep_store::{Error, Result, Store, real_url};
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,7 @@ pub(crate) const PATH: &str = "identity";
 /// It is stored as JSON, and no release may rename its fields.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoreIdentity {
-    /// The format of the log and the histories. A migration raises it as its last step.
+    /// The format in which the store was founded, or to which it was migrated. A migration writes it as its last step.
     pub format: u32,
     pub id: StoreId,
     /// The real URL at which the store was founded, and then its aliases.
@@ -71,7 +71,7 @@ impl StoreIdentity {
     pub fn why_too_new(&self, store: &Store) -> Option<String> {
         (self.format > FORMAT).then(|| {
             format!(
-                "the store {} is in format {}, and this version of Lockstep reads only format {FORMAT}; use the newer version \
+                "the store {} is in format {}, and this version of Lockstep reads none after {FORMAT}; use the newer version \
                  that wrote it",
                 store.url(),
                 self.format
@@ -94,7 +94,7 @@ pub(crate) fn find_fault(store: &Store) -> Result<Option<String>> {
     };
     match identity {
         Err(Error::Corrupt(why)) => Ok(Some(why)),
-        identity => match identity?.filter(|identity| identity.format >= FORMAT) {
+        identity => match identity?.filter(|identity| identity.format >= OLDEST_READ_FORMAT) {
             None => Ok(Some(log::needs_migration(store.url()))),
             Some(identity) => Ok(identity.why_too_new(store).or(identity.misplacement(store)?)),
         },

@@ -1,7 +1,7 @@
 //! What the log holds: each decision that must outlive the coordinator that made it.
 //!
 //! These types, and all that they contain, are the stored format. `tests/recorded/` lists its fields, and `tests/encoding.rs`
-//! says how to change it. They need no defaults for earlier releases, whose logs are converted by `lockstep store migrate`.
+//! says how to change it. A field that format 3 lacks has a default. Older logs are converted by `lockstep store migrate`.
 
 use std::sync::Arc;
 

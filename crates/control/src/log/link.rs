@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::layout::path;
 use crate::ledger::Entry;
-use crate::sealed::{FORMAT, Unreadable, checksum_of, seal, unseal_strictly};
+use crate::sealed::{FORMAT, OLDEST_READ_FORMAT, Unreadable, checksum_of, seal, unseal_strictly};
 
 const REMEDY: &str = "restore it from a backup, or start the cluster on a new store";
 
@@ -89,7 +89,7 @@ impl Cursor {
                  place of an entry that was lost; {REMEDY}"
             ),
             Err(Unreadable::Damaged) => format!("is damaged, truncated or misplaced; {REMEDY}"),
-            Err(Unreadable::Unversioned | Unreadable::OtherFormat(..FORMAT)) => {
+            Err(Unreadable::Unversioned | Unreadable::OtherFormat(..OLDEST_READ_FORMAT)) => {
                 return Ok(Link {
                     checksum: checksum_of(bytes),
                     entries: Vec::new(),
@@ -97,7 +97,7 @@ impl Cursor {
                 });
             }
             Err(Unreadable::OtherFormat(format)) => format!(
-                "is in format {format}, and this version of Lockstep reads only format {FORMAT}; use the newer \
+                "is in format {format}, and this version of Lockstep reads none after {FORMAT}; use the newer \
                  version that wrote it, or give this one a new store"
             ),
             Err(Unreadable::Unknown(what)) => format!(

@@ -225,7 +225,7 @@ fn a_store_of_another_version_is_refused_as_such() {
         entry.as_map_mut().unwrap()[0].1.as_map_mut().unwrap().push(("zone".into(), "north".into()));
         seal(0, &body).1
     };
-    assert_all_refuse(replace_first(next_format), &format!("reads only format {FORMAT}; use the newer"));
+    assert_all_refuse(replace_first(next_format), &format!("reads none after {FORMAT}; use the newer"));
     assert_all_refuse(replace_first(new_field), "unknown field `zone`");
 }
 

@@ -8,7 +8,10 @@ mod stores;
 use std::path::Path;
 use std::process::Command;
 
-const RELEASES: [&str; 3] = ["cfb7f4f", "2fdcd74", "8565f6d"];
+const RELEASES: [&str; 4] = ["cfb7f4f", "2fdcd74", "8565f6d", "eff07101"];
+
+/// The stores of later releases are read as they are.
+const MIGRATED_RELEASES: [&str; 3] = ["cfb7f4f", "2fdcd74", "8565f6d"];
 
 /// Keeps the files' times, by which a job knows its input and output.
 fn unpack(release: &str, folder: &Path) {

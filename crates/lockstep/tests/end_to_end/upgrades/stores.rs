@@ -7,7 +7,7 @@ use std::path::Path;
 use lockstep_protocol::{EventKind, JobState};
 use serde_json::Value;
 
-use super::{RELEASES, unpack};
+use super::{MIGRATED_RELEASES, unpack};
 use crate::support::scripts::shell;
 use crate::support::{Cluster, Site, Storage, side_by_side};
 
@@ -43,6 +43,37 @@ impl Recording {
         files.filter(|file| file.path != "store/identity").map(|file| (file.path, file.bytes)).collect()
     }
 
+    /// Asserts that the cluster has the ended jobs as they were, and waits for the right answers of the open ones.
+    fn assert_whole(&self, site: &Site, cluster: &Cluster) {
+        for job in ENDED_JOBS {
+            let old = fs::read(format!("{}/{job}.json", self.root)).unwrap();
+            let new = cluster.lockstep(&format!("status {job} --json")).json();
+            assert_contains(&new, &serde_json::from_slice(&old).unwrap(), job);
+        }
+        let supersteps: u64 = cluster.history("done").supersteps.iter().map(|span| span.count).sum();
+        assert_eq!(supersteps, cluster.await_done("done").superstep + 1);
+        assert!(cluster.history("failed").first_error.unwrap().message.contains("bad.tsv"));
+        let root = &self.root;
+        let same = format!(
+            "submit pagerank --input {root}/small.tsv --workers 2 --iterations 7 --damping 0.8 --output-format tsv \
+             --job-id done --output {root}/done"
+        );
+        cluster.lockstep(&same).exited_with(0, &["no new job was started"]);
+
+        let programs =
+            [("committed", "sssp --source 1"), ("running", "checksum --iterations 20000"), ("queued", "wcc")];
+        for (job, program) in programs {
+            cluster.await_done(job);
+            self.verify(site, job, program);
+        }
+        // A library runs only if it was compiled for the present interface. Either way it is found, and holds nothing up.
+        let python = cluster.await_status("queued-python", |status| status.state.has_ended());
+        match python.state {
+            JobState::Done => self.verify(site, "queued-python", "wcc"),
+            _ => assert!(python.reason.as_ref().unwrap().contains("compiled for interface"), "{python:?}"),
+        }
+    }
+
     fn verify(&self, site: &Site, job: &str, program: &str) {
         let root = &self.root;
         site.lockstep(&format!("verify {program} --input {root}/small.tsv --output {root}/{job}"))
@@ -72,7 +103,7 @@ fn assert_contains(new: &Value, old: &Value, path: &str) {
 
 #[test]
 fn a_store_of_any_release_keeps_its_ended_jobs_and_finishes_its_open_ones() {
-    side_by_side(RELEASES, |release| {
+    side_by_side(MIGRATED_RELEASES, |release| {
         let recording = Recording::of(release);
         let site = Site::new();
         let cluster = Cluster::new(&site, &recording.store);
@@ -89,35 +120,9 @@ fn a_store_of_any_release_keeps_its_ended_jobs_and_finishes_its_open_ones() {
         cluster.lockstep("store migrate").exited_with(0, &["is up to date"]);
         let cluster = cluster.with_processes(3, "--threads 1");
 
-        for job in ENDED_JOBS {
-            let old = fs::read(format!("{}/{job}.json", recording.root)).unwrap();
-            let new = cluster.lockstep(&format!("status {job} --json")).json();
-            assert_contains(&new, &serde_json::from_slice(&old).unwrap(), job);
-        }
-        let supersteps: u64 = cluster.history("done").supersteps.iter().map(|span| span.count).sum();
-        assert_eq!(supersteps, cluster.await_done("done").superstep + 1);
-        assert!(cluster.history("failed").first_error.unwrap().message.contains("bad.tsv"));
-        let root = &recording.root;
-        let same = format!(
-            "submit pagerank --input {root}/small.tsv --workers 2 --iterations 7 --damping 0.8 --output-format tsv \
-             --job-id done --output {root}/done"
-        );
-        cluster.lockstep(&same).exited_with(0, &["no new job was started"]);
-
-        let programs =
-            [("committed", "sssp --source 1"), ("running", "checksum --iterations 20000"), ("queued", "wcc")];
-        for (job, program) in programs {
-            cluster.await_done(job);
-            recording.verify(&site, job, program);
-        }
+        recording.assert_whole(&site, &cluster);
         assert!(cluster.status("committed").supersteps_redone > 0);
         assert!(cluster.history("committed").events.iter().any(|event| event.kind == EventKind::Rollback));
-        // A library runs only if it was compiled for the present interface. Either way it is found, and holds nothing up.
-        let python = cluster.await_status("queued-python", |status| status.state.has_ended());
-        match python.state {
-            JobState::Done => recording.verify(&site, "queued-python", "wcc"),
-            _ => assert!(python.reason.as_ref().unwrap().contains("compiled for interface"), "{python:?}"),
-        }
         let is_left = |path: &&String| path.starts_with("store/jobs/") || path.contains(".lockstep/");
         let after = recording.files(&site);
         let left =
@@ -127,8 +132,18 @@ fn a_store_of_any_release_keeps_its_ended_jobs_and_finishes_its_open_ones() {
 }
 
 #[test]
+fn a_store_of_the_newest_release_is_served_as_it_is() {
+    let recording = Recording::of("eff07101");
+    let site = Site::new();
+    let (cluster, before) = (Cluster::new(&site, &recording.store), recording.files(&site));
+    cluster.lockstep("store migrate").exited_with(0, &["is up to date"]);
+    assert_eq!(recording.files(&site), before);
+    recording.assert_whole(&site, &cluster.with_processes(3, "--threads 1"));
+}
+
+#[test]
 fn a_migration_that_is_killed_at_any_step_is_finished_by_the_next() {
-    side_by_side(RELEASES, |release| {
+    side_by_side(MIGRATED_RELEASES, |release| {
         let recording = Recording::of(release);
         let site = Site::new();
         site.write("interrupt.c", include_str!("interrupt.c"));
@@ -163,7 +178,7 @@ fn a_migration_that_is_killed_at_any_step_is_finished_by_the_next() {
 
 #[test]
 fn a_job_whose_marker_was_published_but_not_logged_is_done() {
-    side_by_side(RELEASES, |release| {
+    side_by_side(MIGRATED_RELEASES, |release| {
         let recording = Recording::of(release);
         let site = Site::new();
         let cluster = Cluster::new(&site, &recording.store);
@@ -180,7 +195,7 @@ fn a_job_whose_marker_was_published_but_not_logged_is_done() {
 
 #[test]
 fn a_queued_job_that_had_not_yet_claimed_its_output_runs_after_the_migration() {
-    side_by_side(RELEASES, |release| {
+    side_by_side(MIGRATED_RELEASES, |release| {
         let recording = Recording::of(release);
         let site = Site::new();
         let cluster = Cluster::new(&site, &recording.store);
