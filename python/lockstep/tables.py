@@ -5,6 +5,7 @@ of rules.
 """
 
 import os
+import re
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
@@ -13,7 +14,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from .errors import UnavailableError, UsageError
-from .inputs import Columns, Role, Table, as_reader, as_stream, check_names
+from .graphs import WEIGHT_NAMES
+from .inputs import EDGES, Columns, Role, Table, as_reader, as_stream, check_names
 from .storage import creating
 
 # Workers share a file by its row groups, and hold one at a time.
@@ -53,6 +55,8 @@ def rows_of(
             raise ValueError("an uncompiled run reads no files; read it into a table first")
         rows = _open(table, role, _with_properties(columns, properties)).read_all()
         check_names(properties, rows.column_names, role)
+        if properties and role is EDGES and not columns and {"source", "target"} <= {*rows.column_names}:
+            columns = ["source", "target", *_weights_among(rows.column_names)]
         own = [name for name in rows.column_names if name in role.names or not properties]
         names = columns or role.names[: max(len(own), role.required)]
         if not columns and sorted(own) != sorted(names):
@@ -62,9 +66,21 @@ def rows_of(
             )
         if not role.required <= len(names) <= len(role.names):
             raise ValueError(f"`{role.option}` must stand for ({', '.join(role.names)})")
-        values = rows.to_pydict()
-        fields = zip(*(values[name] for name in [*names, *properties]), strict=True)
+        fields = zip(*(_cells_of(rows[name]) for name in [*names, *properties]), strict=True)
         return [(*row[: len(names)], row[len(names) :]) for row in fields]
+
+
+def _weights_among(names: Sequence[str]) -> list[str]:
+    """Gives the columns with the best claim to be the weights. As in a job, `cost` yields to `weight`."""
+    known = [name for name in names if re.sub(r"[\W_]", "", name.lower()) in WEIGHT_NAMES]
+    return [name for name in known if "weight" in name.lower()] or known
+
+
+def _cells_of(column: pa.ChunkedArray) -> list[Any]:
+    """Gives times as the integers that a job reads."""
+    if pa.types.is_temporal(column.type):
+        column = column.cast(pa.int32() if column.type.bit_width == 32 else pa.int64())
+    return list(column.to_pylist())
 
 
 def _with_properties(columns: Columns, properties: Sequence[str]) -> Columns:

@@ -5,6 +5,7 @@ import random
 from typing import NamedTuple
 
 import numpy
+import pyarrow as pa
 import pytest
 
 import lockstep
@@ -185,3 +186,27 @@ def test_a_parameter_that_would_change_on_its_way_is_refused_both_ways(given, te
     for run in echo.run_uncompiled, lambda edges, **parameters: lockstep.run(echo, edges, **parameters):
         with pytest.raises(lockstep.UsageError, match=next(iter(given))):
             run([(1, 2)], **{"source": 1} | given)
+
+
+class Trip(NamedTuple):
+    target: VertexId
+    at: int
+
+
+@program(edge_properties=Trip)
+def weighs_trips(vertex: Vertex[float, int], messages):
+    vertex.value = sum(edge.weight for edge in vertex.edges) + sum(it.at for it in vertex.edge_properties)
+    vertex.vote_to_halt()
+
+
+@pytest.mark.parametrize(
+    "columns",
+    [
+        {"distance": [4.5], "at": [5]},
+        {"cost": [9.0], "Edge_Weight": [4.5], "at": pa.array([5], pa.date32())},
+        {"weight": [4.5], "at": pa.array([5], pa.timestamp("us"))},
+    ],
+)
+def test_weights_and_times_are_read_alike_both_ways(columns: dict[str, object], cluster):
+    trips = pa.table({"source": [1], "target": [2]} | columns)
+    assert cluster.run(weighs_trips, trips).to_dict() == weighs_trips.run_uncompiled(trips) == {1: 9.5, 2: 0}
