@@ -4,6 +4,7 @@ import os
 from collections.abc import Iterable, Mapping, Set
 from numbers import Integral, Real
 from typing import Any
+from uuid import UUID
 
 import numpy
 import pyarrow as pa
@@ -101,7 +102,8 @@ def _spelt(name: str, value: object) -> str:
     if isinstance(value, Real):
         # A narrower float would be printed with too few digits to be read back as the same number.
         return repr(float(value))
-    raise UsageError(f"`{name}` takes numbers or strings, and not {value!r:.60}")
+    advice = "; give a binary id in hexadecimal, as its `hex` does" if isinstance(value, bytes | UUID) else ""
+    raise UsageError(f"`{name}` takes numbers or strings, and not {value!r:.60}{advice}")
 
 
 def _dashed(name: str) -> str:

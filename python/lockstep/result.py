@@ -11,8 +11,10 @@ from collections.abc import Generator, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, closing, contextmanager, suppress
 from dataclasses import dataclass, field
+from numbers import Integral, Real
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Self
+from typing import TYPE_CHECKING, Any, Self, cast
+from uuid import UUID
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -120,13 +122,16 @@ class Result:
     def to_spark(self, session: pyspark.sql.SparkSession) -> pyspark.sql.DataFrame:
         """Returns a DataFrame that reads the files, or that holds the rows if Spark may not see those.
 
-        Spark reads lazily, so temporary files then last until `close`, or until Python exits.
+        Spark reads temporary files lazily, so they then last until `close`, or until Python exits.
+        It reads those of `output=` at once, since another job's files may later take their names.
         """
         if (folder := spark.place(session, self.url)) is None:
-            return session.createDataFrame(self.to_arrow())
-        # Frames that are derived from this one do not refer to it, so nothing shows when Spark is finished.
-        atexit.register(self.close)
+            return spark.from_arrow(session, self.to_arrow())
         with self._reading() as parts:
+            if self._scratch is None:
+                return spark.read_now(session, folder, parts)
+            # Derived frames do not refer to this one, so nothing shows when Spark is finished.
+            atexit.register(self.close)
             return spark.read(session, folder, parts)
 
     def to_dict(self) -> dict[Any, Any]:
@@ -153,7 +158,11 @@ class Result:
         if "predecessor" not in table.column_names:
             raise UsageError("this result has no predecessors; run the job with `predecessors=True`")
         ids = table["id"].combine_chunks()
-        row = pc.index(ids, to).as_py()
+        row, options = pc.index(ids, _as_id(to, ids.type)).as_py(), self.report["options"]
+        if row < 0 and options.get("targets"):
+            raise UsageError(f"this result leaves out {to!r}; run the job without `targets`")
+        if row < 0 and options.get("max-distance") is None and options.get("stop-at") is None:
+            raise UsageError(f"{to!r} is no vertex of the graph")
         if row < 0 or table["value"][row].as_py() in (math.inf, 2**63 - 1):
             return []
         rows, rows_before = [row], pc.index_in(table["predecessor"], ids).fill_null(-1).to_numpy()
@@ -230,6 +239,12 @@ class Result:
             raise UnavailableError(f"cannot read the result at {self.url}: {error}") from error
 
     def _check_folder(self) -> None:
+        if self.report["program"] == "prepare":
+            raise UsageError(
+                f"{self.url} is in the format of a prepared graph; give it to a job as its edges"
+            )
+        if (form := self.report["options"]["output_format"]) != "parquet":
+            raise UsageError(f"a result reads only Parquet; read the {form} files at {self.url} yourself")
         found = versions(self.url)
         if "_SUCCESS" not in found:
             raise UsageError(f"the result at {self.url} was closed or removed; give `output=` to keep one")
@@ -258,6 +273,23 @@ def finished(url: str, report: dict[str, Any], scratch: Scratch | None, depth: i
         warning = f"{report['program']} has not reached its tolerance"
         warnings.warn(warning, RuntimeWarning, stacklevel=2 + depth)
     return Result(url, report, scratch)
+
+
+def _as_id(given: object, kind: pa.DataType) -> pa.Scalar:
+    """Takes an id as a result has it, or as an option such as `source` spells it."""
+    given = given.as_py() if isinstance(given, pa.Scalar) else given
+    with suppress(OverflowError, ValueError):
+        if pa.types.is_binary(kind) and isinstance(given, bytes):
+            return pa.scalar(given, kind)
+        if pa.types.is_binary(kind) and isinstance(given, str | UUID | Integral):
+            return pa.scalar(bytes.fromhex(str(given).replace("-", "")), kind)
+        if pa.types.is_string(kind) and isinstance(given, str | UUID | Integral):
+            return pa.scalar(str(given), kind)
+        if pa.types.is_integer(kind) and (
+            isinstance(given, str) or isinstance(given, Real) and given % 1 == 0
+        ):
+            return pa.scalar(int(cast(Any, given)), kind)
+    raise UsageError(f"{given!r} is no id of this result, whose ids are of type {kind}")
 
 
 def _html_row(tag: str, cells: Iterable[object]) -> str:

@@ -8,12 +8,20 @@ from typing import Any
 
 import pyarrow as pa
 
+from . import arrow_types
 from .errors import UsageError
 from .inputs import Columns, Role, check_names, is_a
 from .storage import local_path
 
 # Hadoop's name for a place in Azure has the account, which an az:// URL lacks.
 HADOOP_SCHEMES = {"s3": "s3a", "s3a": "s3a", "gs": "gs"}
+# Spark has no unsigned types, and reads those of Parquet as these.
+SIGNED_TYPES = {
+    pa.uint8(): pa.int16(),
+    pa.uint16(): pa.int32(),
+    pa.uint32(): pa.int64(),
+    pa.uint64(): pa.decimal128(20, 0),
+}
 
 
 def place(session: Any, url: str) -> str | None:
@@ -55,3 +63,16 @@ def read(session: Any, folder: str, names: list[str]) -> Any:
     folder = re.sub(r"[\\*?\[\]{}]", r"\\\g<0>", folder)
     reader = session.read.options(ignoreMissingFiles=False, ignoreCorruptFiles=False)
     return reader.parquet(*(f"{folder}/{name}" for name in names))
+
+
+def read_now(session: Any, folder: str, names: list[str]) -> Any:
+    """Returns a DataFrame whose rows the executors hold, so that it never looks at these names again."""
+    # Spark would otherwise answer from any frame that was cached for earlier files of these names.
+    session.catalog.refreshByPath(folder)
+    return read(session, folder, names).localCheckpoint(eager=True)
+
+
+def from_arrow(session: Any, table: pa.Table) -> Any:
+    """Returns a DataFrame of the types that `read` would give."""
+    schema = arrow_types.changed(table.schema, lambda kind: SIGNED_TYPES.get(kind, kind))
+    return session.createDataFrame(table.cast(schema))

@@ -121,3 +121,15 @@ def test_a_failed_job_raises_in_a_python_that_ignores_sigchld(store, temporary):
         assert clients[1].run(wcc, EDGES).to_dict() == {1: 1, 2: 1}
     finally:
         signal.signal(signal.SIGCHLD, before)
+
+
+def test_an_output_that_is_not_parquet_is_refused_by_its_format(
+    cluster: lockstep.Connection, store: str, tmp_path: Path
+) -> None:
+    words = f"--store={store} --input=generated:web?scale=8 --output={tmp_path}/labels --output-format=tsv"
+    job = lockstep.command.call("submit", "wcc", *words.split()).strip()
+    with pytest.raises(lockstep.UsageError, match="read the tsv files"):
+        cluster.job(job).wait().to_dict()
+    job = cluster.prepare(EDGES, tmp_path / "graph").report["job"]
+    with pytest.raises(lockstep.UsageError, match="prepared graph"):
+        cluster.job(job).wait().to_dict()

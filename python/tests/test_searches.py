@@ -2,6 +2,7 @@
 
 import math
 import random
+import uuid
 
 import networkx
 import pandas
@@ -49,3 +50,24 @@ def test_a_path_is_a_list_of_vertices(roads):
     assert lockstep.shortest_path([("a", "b"), ("b", "c"), ("c", "d")], "a", "c") == ["a", "b", "c"]
     with pytest.raises(lockstep.UsageError, match="leaves out part of the path"):
         lockstep.sssp(roads, 0, targets=[40], predecessors=True, workers=1).path(40)
+
+
+def test_a_path_is_empty_only_for_a_vertex_that_was_not_reached(cluster: lockstep.Connection) -> None:
+    chain = [(1, 2), (2, 3), (3, 4)]
+    with pytest.raises(lockstep.UsageError, match="leaves out 3"):
+        cluster.sssp(chain, 1, targets=[1, 2, 4], predecessors=True).path(3)
+    assert cluster.sssp(chain, 1, max_distance=0, predecessors=True).path(3) == []
+    assert cluster.sssp(chain, 1, stop_at=2, predecessors=True).path(4) == []
+    whole = cluster.sssp(chain, 1, predecessors=True)
+    for stranger in 9, 3.5, "three", None, 2**70:
+        with pytest.raises(lockstep.UsageError, match="is no (vertex|id)"):
+            whole.path(stranger)
+
+
+def test_the_end_of_a_path_may_be_spelt_as_its_source_is(cluster: lockstep.Connection) -> None:
+    assert cluster.shortest_path([(1, 2), (2, 3)], "1", "3") == [1, 2, 3]
+    assert cluster.shortest_path([("1", "2"), ("2", "3")], 1, 3) == ["1", "2", "3"]
+    start, end = uuid.UUID(int=10), uuid.UUID(int=11)
+    assert cluster.shortest_path([(start, end)], start.hex, end.hex) == [start.bytes, end.bytes]
+    result = cluster.bfs([(start, end)], start.hex, predecessors=True)
+    assert result.path(end) == result.path(str(end)) == result.path(end.bytes) == [start.bytes, end.bytes]

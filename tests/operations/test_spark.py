@@ -2,6 +2,7 @@
 
 import gc
 import re
+import shutil
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -127,3 +128,25 @@ def test_rows_pass_through_python_if_spark_cannot_reach_the_files(
     monkeypatch.setattr(lockstep.spark, "place", lambda session, url: None)
     edges = spark.range(100, numPartitions=3).selectExpr("id src", "id % 2 dst")
     assert dict(lockstep.wcc(edges).to_spark(spark).collect()) == {n: n % 2 for n in range(100)}
+
+
+def test_unsigned_columns_are_the_same_whichever_way_they_travel(
+    spark: SparkSession, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    result = lockstep.wcc([(1, 2**63)], sizes=True)
+    direct = result.to_spark(spark)
+    monkeypatch.setattr(lockstep.spark, "place", lambda session, url: None)
+    passed = result.to_spark(spark)
+    assert (passed.dtypes, sorted(passed.collect())) == (direct.dtypes, sorted(direct.collect()))
+
+
+@pytest.mark.parametrize("is_cached", [False, True])
+def test_two_jobs_with_one_output_each_give_their_own_rows(
+    spark: SparkSession, tmp_path: Path, is_cached: bool
+) -> None:
+    first = lockstep.wcc([(1, 2)], output=tmp_path / "labels", workers=1).to_spark(spark)
+    if is_cached:
+        first.cache().collect()
+    shutil.rmtree(tmp_path / "labels")
+    second = lockstep.wcc([(5, 6)], output=tmp_path / "labels", workers=1).to_spark(spark)
+    assert (dict(first.collect()), dict(second.collect())) == ({1: 1, 2: 1}, {5: 5, 6: 5})
