@@ -35,7 +35,9 @@ pub use id_type::{IdType, IdsSeen, Integer};
 pub use listing::glob::GLOB_CHARACTERS;
 pub use listing::reach::{linked_from, reaches_into, would_include};
 pub use listing::several::LIST_SCHEME;
-pub use listing::{Listing, Split, Stamp, declared_scale, find_files, urls_of, with_strict_versions};
+pub use listing::{
+    Listing, Split, Stamp, declared_scale, find_files, urls_of, with_listed_folders, with_strict_versions,
+};
 pub use lockstep_program::Signedness;
 pub use output::export::{Files, Share, export};
 pub use output::export_error::ExportError;

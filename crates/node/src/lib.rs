@@ -12,7 +12,7 @@
 //! | `connection`, `http` | The process's two ports |
 //! | `operations`, `host`, `notice` | Stores, what Linux tells, and SIGTERM |
 //! | `mounts`, `fstab`, `hung_calls` | What is mounted, refusing a path whose listed disk is missing, and giving up on a mount that does not answer |
-//! | `input`, `inspector` | Listing a job's input, and the child process that decodes its files |
+//! | `inspector` | The child process that lists a job's input and decodes its files |
 //! | `own_program` | Starting children that run the same code as their parent |
 
 pub mod admin;
@@ -26,7 +26,6 @@ mod host;
 mod http;
 mod hung_calls;
 mod identity;
-mod input;
 mod inspector;
 mod known_stores;
 mod mounts;

@@ -112,7 +112,9 @@ impl Operations {
             Operation::Store { url, tokens, path, call } => {
                 call_store(&self.store(&url)?.with_tokens(tokens), &path, call)
             }
-            Operation::ListInput { input, ignore_fstab } => crate::input::list(&input, ignore_fstab),
+            Operation::ListInput { input, ignore_fstab } => {
+                inspector::ask(Question::List { input, ignore_fstab })
+            }
             Operation::FindInput(input) => inspector::ask(Question::Find(input)),
             Operation::CheckInput(listing) => inspector::ask(Question::Check(listing.into())),
             Operation::ProbeAddress(address) => Ok(Answer::Gone(connection::is_gone(&address))),

@@ -8,6 +8,7 @@ use lockstep_protocol::{InputSpec, VertexTable};
 use super::checks::Role;
 use super::find::FileSet;
 use super::preview::Look;
+use super::stamp::Sample;
 use super::{Edges, Listing, checks, several};
 use crate::bvgraph::BvGraph;
 use crate::file::damaged;
@@ -83,8 +84,10 @@ impl Listing {
             }
         }
         let lift = recipe.and_then(|recipe| recipe.lift());
-        let listing = Listing { edges, vertices, labels, tables, lift, look: Look::default() };
-        Ok(Listing { look: Look::at(&listing, input)?, ..listing })
+        let listing =
+            Listing { edges, vertices, labels, tables, lift, look: Look::default(), samples: Vec::new() };
+        let samples = Sample::of_some(listing.files());
+        Ok(Listing { look: Look::at(&listing, input)?, samples, ..listing })
     }
 }
 
@@ -113,6 +116,7 @@ fn find_several(input: &InputSpec) -> Result<FileSet> {
             ))),
         };
     let set = existing(several::gather(input, find_one)?)?;
+    checks::mixtures::check(&set, Role::Edges)?;
     checks::partitions::check(&set, Role::Edges, input).map(|()| set)
 }
 

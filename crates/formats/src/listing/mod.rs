@@ -22,7 +22,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-pub use self::bare::{find_files, urls_of};
+pub use self::bare::{find_files, urls_of, with_listed_folders};
 use self::find::FileSet;
 pub use self::split::Split;
 pub use self::stamp::{Stamp, with_strict_versions};
@@ -45,6 +45,7 @@ pub struct Listing {
     /// If there is one, the edges and vertices are those of its base.
     pub(crate) lift: Option<Lift>,
     pub(crate) look: Look,
+    pub(crate) samples: Vec<stamp::Sample>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -128,7 +129,7 @@ impl Listing {
         self.bv_graph().map_or(Ok(()), |graph| graph.check_edge_count(found, self.copies()))
     }
 
-    /// Fails if a listed file now has another version. One that is gone matters only if it is read again.
+    /// Fails if a listed file now has another version or other content. One that is gone matters only if it is read again.
     pub fn check_unchanged(&self) -> Result<()> {
         for listed in self.all_sets() {
             let files = match (!listed.root.is_empty()).then(|| FileSet::find(&listed.url)) {
@@ -147,7 +148,16 @@ impl Listing {
                 }
             }
         }
-        Ok(())
+        self.samples.iter().try_for_each(stamp::Sample::check)
+    }
+
+    /// Returns `None` if the split's file is gone, or needs no stamp because it has an ETag or is a prepared graph's.
+    pub fn stamp(&self, split: &Split) -> Option<Stamp> {
+        let url = match self.sets().find(|(content, _)| *content == split.content) {
+            Some((_, set)) => set.url_of(&set.files[split.file]),
+            None => self.bv_graph()?.sets[0].url.clone(),
+        };
+        Stamp::of(&url)
     }
 
     /// Every file of the input, with its whole URL as its path.

@@ -3,6 +3,7 @@
 //! They make one [`FileSet`] without a root, whose paths are whole URLs, so they may lie in several buckets and on disks.
 
 use std::collections::BTreeSet;
+use std::fs;
 
 use lockstep_protocol::InputSpec;
 use lockstep_store::{Object, absolute_url, split_url};
@@ -13,16 +14,20 @@ use crate::{Error, Result};
 /// An input that begins so names a text file, each of whose lines is the URL of one file of edges.
 pub const LIST_SCHEME: &str = "list:";
 
+/// A listing must fit in one message, in which each file takes more room than in a list.
+const MOST_LIST_BYTES: u64 = 256 << 20;
+const MOST_LIST_LINES: usize = 4_000_000;
+
 pub(super) fn applies_to(input: &InputSpec) -> bool {
     !input.more_edges.is_empty() || input.edges.starts_with(LIST_SCHEME)
 }
 
-/// Gathers the files of all lists, and those that `find_one` gives for each other input.
+/// Gathers the files of all lists, which must exist, and those that `find_one` gives for each other input.
 pub(super) fn gather(input: &InputSpec, find_one: impl Fn(&str) -> Result<FileSet>) -> Result<FileSet> {
     let mut files = Vec::new();
     for url in input.edge_urls() {
         match url.strip_prefix(LIST_SCHEME) {
-            Some(list) => files.extend(describe_entries(list)?),
+            Some(list) => files.extend(all_files_of(list)?),
             None => files.extend(find_one(url)?.with_whole_urls()),
         }
     }
@@ -37,41 +42,66 @@ pub(super) fn gather(input: &InputSpec, find_one: impl Fn(&str) -> Result<FileSe
     Ok(FileSet { url, root: String::new(), files })
 }
 
-/// Returns the list's own URL, and the folders on disk that hold its files, as far as it can be read.
-pub(super) fn places_of(list: &str) -> Vec<String> {
+/// Returns the folders that hold the files of a list on a disk, as far as it can be read.
+pub(super) fn folders_of(list: &str) -> BTreeSet<String> {
     let entries = if list.starts_with('/') { entries(list).unwrap_or_default() } else { Vec::new() };
-    let folders = BTreeSet::from_iter(entries.iter().filter_map(|url| Some(split_url(url)?.0)));
-    [list.to_owned()].into_iter().chain(folders).collect()
+    entries.iter().filter_map(|url| Some(split_url(url)?.0)).collect()
 }
 
-fn describe_entries(list: &str) -> Result<Vec<Object>> {
+fn all_files_of(list: &str) -> Result<Vec<Object>> {
+    let (found, absent) = describe_entries(list)?;
+    match absent.first() {
+        Some(Object { path, .. }) => {
+            Err(Error::missing(path, format!("{list} names {path}, and there is no such file")))
+        }
+        None if found.is_empty() => Err(Error::BadInput(format!("the list {list} names no files"))),
+        None => Ok(found),
+    }
+}
+
+/// Returns the files of a list that exist, and then the others, which have no version.
+pub(super) fn describe_entries(list: &str) -> Result<(Vec<Object>, Vec<Object>)> {
     let unknown = |path| Object { path, bytes: 0, version: String::new(), modified_unix_seconds: 0 };
-    let named = FileSet {
+    let mut named = FileSet {
         url: list.to_owned(),
         root: String::new(),
         files: entries(list)?.into_iter().map(unknown).collect(),
     };
     let found = named.look_again()?;
     let is_there = BTreeSet::from_iter(found.iter().map(|file| &file.path));
-    match named.files.iter().find(|file| !is_there.contains(&file.path)) {
-        Some(Object { path, .. }) => {
-            Err(Error::missing(path, format!("{list} names {path}, and there is no such file")))
-        }
-        None => Ok(found),
-    }
+    named.files.retain(|file| !is_there.contains(&file.path));
+    Ok((found, named.files))
 }
 
 /// A relative path starts from the list's own folder.
 fn entries(list: &str) -> Result<Vec<String>> {
     let missing = || Error::missing(list, format!("there is no list of files at {list}"));
+    let refuse = |why: &str| Err(Error::BadInput(format!("{list} {why}")));
     let (folder, name) = split_url(list).ok_or_else(missing)?;
-    let bytes = find::open(&folder)?.get(&name).map_err(|error| match error {
+    if list.starts_with('/') && fs::metadata(list).is_ok_and(|it| !it.is_file()) {
+        return refuse("is no regular file, as a list must be; write the names to a file");
+    }
+    let store = find::open(&folder)?;
+    let file = store.head(&name).map_err(|error| match error {
         lockstep_store::Error::NotFound(_) => missing(),
         error => Error::from_store(list, error),
     })?;
-    let text = str::from_utf8(&bytes).map_err(|_| {
-        Error::BadInput(format!("{list} is not a list of files, which is text with a URL on each line"))
-    })?;
+    let too_long = format!(
+        "is too long for a list of files, which may have {MOST_LIST_LINES} lines and {} MiB; if it holds edges, \
+         leave out `{LIST_SCHEME}`",
+        MOST_LIST_BYTES >> 20
+    );
+    if file.bytes > MOST_LIST_BYTES {
+        return refuse(&too_long);
+    }
+    let mut bytes = Vec::new();
+    store.read_range(&file, 0..file.bytes, &mut bytes).map_err(|error| Error::from_store(list, error))?;
+    let Ok(text) = str::from_utf8(&bytes).map(|text| text.trim_start_matches('\u{feff}')) else {
+        return refuse("is not a list of files, which is text with a URL on each line");
+    };
+    if text.lines().nth(MOST_LIST_LINES).is_some() {
+        return refuse(&too_long);
+    }
     let resolve = |line: &str| {
         let is_absolute = line.starts_with('/') || line.contains("://");
         let url = if is_absolute { line.to_owned() } else { format!("{folder}/{line}") };

@@ -5,9 +5,10 @@ use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 
 use lockstep_store::{Object, calls};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Listing, Split};
+use crate::{Error, Result};
 
 /// So much can be read while a client waits.
 const MOST_HASHED_BYTES: u64 = 16 << 20;
@@ -26,14 +27,35 @@ impl Stamp {
     }
 }
 
-impl Listing {
-    /// Returns `None` if the split's file is gone, or needs no stamp because it has an ETag or is a prepared graph's.
-    pub fn stamp(&self, split: &Split) -> Option<Stamp> {
-        let url = match self.sets().find(|(content, _)| *content == split.content) {
-            Some((_, set)) => set.url_of(&set.files[split.file]),
-            None => self.bv_graph()?.sets[0].url.clone(),
+/// A hash of the first bytes of a local file, as they were when it was listed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Sample {
+    path: String,
+    bytes: u64,
+    hash: u64,
+}
+
+impl Sample {
+    /// Covers the local files whole if they are few and small, and otherwise the start of some. Their paths are whole URLs.
+    pub(super) fn of_some(mut files: Vec<Object>) -> Vec<Sample> {
+        files.retain(|file| file.path.starts_with('/'));
+        let is_small = are_few_and_small(files.iter().map(|file| file.bytes));
+        let most_bytes = MOST_HASHED_BYTES / if is_small { 1 } else { MOST_HASHED_FILES as u64 };
+        let sample = |file: &Object| {
+            let bytes = file.bytes.min(most_bytes);
+            Some(Sample { path: file.path.clone(), bytes, hash: hash_of(&file.path, bytes)? })
         };
-        Stamp::of(&url)
+        files.iter().step_by(files.len().div_ceil(MOST_HASHED_FILES).max(1)).filter_map(sample).collect()
+    }
+
+    /// A file that cannot be read matters only to whoever must read it.
+    pub(super) fn check(&self) -> Result<()> {
+        match hash_of(&self.path, self.bytes) {
+            Some(hash) if hash != self.hash => {
+                Err(Error::from_store(&self.path, lockstep_store::Error::Changed(self.path.clone())))
+            }
+            _ => Ok(()),
+        }
     }
 }
 
@@ -41,10 +63,9 @@ impl Listing {
 /// and small, and otherwise its change time. Their paths are whole URLs.
 pub fn with_strict_versions(mut files: Vec<Object>) -> Vec<Object> {
     let local = Vec::from_iter(files.iter_mut().filter(|file| file.path.starts_with('/')));
-    let bytes = local.iter().map(|file| file.bytes).fold(0, u64::saturating_add);
-    let is_small = local.len() <= MOST_HASHED_FILES && bytes <= MOST_HASHED_BYTES;
+    let is_small = are_few_and_small(local.iter().map(|file| file.bytes));
     for file in local {
-        if is_small && let Some(hash) = hash_of(file) {
+        if is_small && let Some(hash) = hash_of(&file.path, file.bytes) {
             file.version += &format!(" {hash:016x}");
         } else if let Ok(now) = fs::metadata(&file.path) {
             file.version += &format!(" {}.{:09}", now.ctime(), now.ctime_nsec());
@@ -53,8 +74,14 @@ pub fn with_strict_versions(mut files: Vec<Object>) -> Vec<Object> {
     files
 }
 
-fn hash_of(file: &Object) -> Option<u64> {
+fn are_few_and_small(sizes: impl ExactSizeIterator<Item = u64>) -> bool {
+    sizes.len() <= MOST_HASHED_FILES && sizes.fold(0, u64::saturating_add) <= MOST_HASHED_BYTES
+}
+
+fn hash_of(path: &str, bytes: u64) -> Option<u64> {
+    // A pipe that has taken the file's place would never open.
+    fs::metadata(path).ok().filter(fs::Metadata::is_file)?;
     let mut content = Vec::new();
-    File::open(&file.path).ok()?.take(file.bytes).read_to_end(&mut content).ok()?;
+    File::open(path).ok()?.take(bytes).read_to_end(&mut content).ok()?;
     Some(xxh3_64(&content))
 }

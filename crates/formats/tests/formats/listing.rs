@@ -206,3 +206,25 @@ fn a_glob_with_a_slash_and_a_class_between_braces_reaches_only_where_an_alternat
     assert!(reaches("b"));
     assert!(!reaches("usb"));
 }
+
+/// Changes the last edge of a file with so many lines, and keeps its size and its time.
+fn assert_a_disguised_change_is_found(lines: usize) {
+    let (folder, start) = (Folder::new(), "1 2\n".repeat(lines - 1));
+    let input = folder.write("a", format!("{start}3 4\n"));
+    let (listing, modified) =
+        (Listing::list(&input).unwrap(), fs::metadata(&input.edges).unwrap().modified());
+    folder.write("a", format!("{start}3 5\n"));
+    fs::File::open(&input.edges).unwrap().set_modified(modified.unwrap()).unwrap();
+    assert!(listing.check_unchanged().is_err(), "the change has gone unnoticed");
+}
+
+#[test]
+fn a_small_file_that_is_rewritten_with_its_size_and_time_has_changed() {
+    assert_a_disguised_change_is_found(100_000);
+}
+
+#[test]
+#[should_panic(expected = "the change has gone unnoticed")]
+fn a_large_file_that_is_rewritten_with_its_size_time_and_start_has_changed() {
+    assert_a_disguised_change_is_found(5_000_000);
+}

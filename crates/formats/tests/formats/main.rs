@@ -17,6 +17,7 @@ mod parquet;
 mod parquet_encodings;
 mod random_tables;
 mod room;
+mod several;
 mod splits;
 mod strings;
 mod support;

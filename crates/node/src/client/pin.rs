@@ -7,7 +7,7 @@ use lockstep_protocol::{Build, InputSpec, PinnedInput, SubmissionKey, SubmittedI
 use lockstep_store::{Bytes, Error, Store, cluster};
 
 use super::timeouts::CHANGE_TIMEOUT;
-use crate::input;
+use crate::inspector::{self, Question};
 use crate::slow_calls::announcing;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -34,7 +34,7 @@ impl Pin {
         let is_on_a_disk = lockstep_formats::urls_of(spec).iter().any(|url| url.starts_with('/'));
         let (began, mut has_refused, mut has_warned) = (Instant::now(), false, false);
         let why_unseen = loop {
-            match input::list(spec, ignore_fstab) {
+            match inspector::ask(Question::List { input: spec.clone(), ignore_fstab }) {
                 Ok(Answer::Input { listing, pinned }) => {
                     let input = SubmittedInput::Pinned(Box::new(PinnedInput { build, ..pinned }));
                     return Ok(Pin {

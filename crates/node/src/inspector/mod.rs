@@ -1,8 +1,9 @@
 //! Looks at a job's input in a child process, the *inspector*.
 //!
-//! Invariant: a client or coordinator runs no decoder of users' files itself. Whatever a file makes a decoder do, be it a stack
+//! Invariant: a client or coordinator neither opens an input's files nor walks its folders itself. Whatever a file makes a decoder do, be it a stack
 //! overflow, a huge allocation or an endless loop, ends only the inspector, and becomes an error for that one job.
 
+mod disks;
 mod report;
 mod watch;
 
@@ -41,7 +42,7 @@ struct Outage {
 /// The operations `ListInput`, `FindInput` and `CheckInput`.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Question {
-    List(InputSpec),
+    List { input: InputSpec, ignore_fstab: bool },
     Find(InputSpec),
     Check(Vec<u8>),
 }
@@ -68,11 +69,11 @@ pub(crate) fn ask(question: Question) -> Outcome {
         (Ok(Finding::Found(files)), _) => Ok(Answer::Objects(files)),
         (Ok(Finding::Unchanged), _) => Ok(Answer::Done),
         (Ok(Finding::Corrupt(why)), _) => Err(Error::Corrupt(why)),
-        (Ok(Finding::Denied(why)), Question::List(_) | Question::Check(_)) => Ok(Answer::Denied(why)),
+        (Ok(Finding::Denied(why)), Question::List { .. } | Question::Check(_)) => Ok(Answer::Denied(why)),
         (Ok(Finding::Bad(why) | Finding::Denied(why)), _) => Err(Error::Refused(why)),
-        (Ok(Finding::Unavailable(why)), _) => Err(Error::Unavailable(why)),
+        (Ok(Finding::Unavailable(why) | Finding::Unmounted(why)), _) => Err(Error::Unavailable(why)),
         // This is told from a refusal, which may come of a missing mount and is worth a second listing.
-        (Err(Fault::Lasting(deed)), Question::List(input)) => Err(Error::Corrupt(format!(
+        (Err(Fault::Lasting(deed)), Question::List { input, .. }) => Err(Error::Corrupt(format!(
             "the process that lists the input {} and reads its first rows {deed}; a file there is damaged or was \
              made to do harm, or there are too many",
             input.edges
@@ -119,20 +120,24 @@ pub fn inspect() -> io::Result<()> {
 
 fn answer(question: &Question) -> lockstep_formats::Result<Finding> {
     match question {
-        Question::List(input) => Listing::list(input).map(|listing| Finding::Listed {
-            listing: listing.to_bytes(),
-            pinned: PinnedInput {
-                files: lockstep_control::fingerprint_of(&with_strict_versions(listing.files())),
-                estimated_edges: listing.estimated_edges(),
-                prepared: listing.prepared_graph(),
-                reading: listing.reading().into(),
-                ..PinnedInput::default()
-            },
-        }),
+        Question::List { input, ignore_fstab } => disks::while_mounted(input, *ignore_fstab, || list(input)),
         Question::Find(input) => find_files(input).map(with_strict_versions).map(Finding::Found),
         Question::Check(bytes) => match Listing::from_bytes(bytes) {
             Ok(listing) => listing.check_unchanged().map(|()| Finding::Unchanged),
             Err(error) => Ok(Finding::Corrupt(error.to_string())),
         },
     }
+}
+
+fn list(input: &InputSpec) -> lockstep_formats::Result<Finding> {
+    Listing::list(input).map(|listing| Finding::Listed {
+        listing: listing.to_bytes(),
+        pinned: PinnedInput {
+            files: lockstep_control::fingerprint_of(&with_strict_versions(listing.files())),
+            estimated_edges: listing.estimated_edges(),
+            prepared: listing.prepared_graph(),
+            reading: listing.reading().into(),
+            ..PinnedInput::default()
+        },
+    })
 }

@@ -23,5 +23,7 @@ pub(super) enum Finding {
     /// The listing to check against does not decode.
     Corrupt(String),
     Bad(String),
+    /// A disk that `/etc/fstab` lists is missing.
+    Unmounted(String),
     Unavailable(String),
 }

@@ -1,16 +1,16 @@
 //! Files that do not belong with the others, as their names show: copies, unfinished files, documentation and lists of vertices.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::hash::Hash;
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
 
-use lockstep_store::Object;
+use lockstep_store::{Object, absolute_url};
 
-use super::paths::{find, split_path};
+use super::paths::split_path;
 use super::role::Role;
 use crate::file::encoding::Encoding;
-use crate::listing::find::{FileSet, open};
+use crate::listing::find::FileSet;
 use crate::{Error, Result};
 
 const ADVICE: &str = "move it elsewhere, or select the other files with a glob";
@@ -22,7 +22,7 @@ const DOCUMENTATION_STEMS: [&str; 3] = ["readme", "license", "licence"];
 const DOCUMENTATION_ENDINGS: [&str; 5] = [".md", ".rst", ".pdf", ".yaml", ".yml"];
 const HASHES: [&str; 6] = ["md5", "sha1", "sha224", "sha256", "sha384", "sha512"];
 
-pub(super) fn check(set: &FileSet, role: Role) -> Result<()> {
+pub(in crate::listing) fn check(set: &FileSet, role: Role) -> Result<()> {
     let files: Vec<&Object> = set.files.iter().filter(|file| file.bytes > 0).collect();
     let refuse = |file: &Object, why: String| Err(Error::BadInput(format!("{} {why}", set.url_of(file))));
     if let Some(file) = files.iter().find(|file| is_documentation(&file.path)) {
@@ -41,18 +41,18 @@ pub(super) fn check(set: &FileSet, role: Role) -> Result<()> {
         let why = format!("seems to be a copy of {first}, so its rows would count twice; {ADVICE}");
         return refuse(second, format!("{why}. If the two hold different rows, rename one"));
     }
-    let store = open(&set.root)?;
-    let real_path = |file: &Object| fs::canonicalize(Path::new(store.url()).join(&file.path)).ok();
-    if store.is_local()
-        && let Some((first, second)) = first_pair(&files, real_path)
-    {
+    if let Some((first, second)) = first_pair(&files, |file| Some(Identity::of(set, file))) {
         let first = set.url_of(first);
-        let why =
-            format!("is the same file as {first}, through a symbolic link, so its rows would count twice");
+        let why = format!(
+            "is the same file as {first}, through a hard or symbolic link, so its rows would count twice"
+        );
         return refuse(second, format!("{why}; remove the link, or select one of them with a glob"));
     }
+    // The folders in a whole URL were named by the user, and say nothing of one file among the others.
+    let is_of_vertices =
+        |path: &str| names_vertices(if set.root.is_empty() { split_path(path).1 } else { path });
     let (vertices, others): (Vec<&Object>, Vec<_>) =
-        files.iter().partition(|file| names_vertices(&file.path));
+        files.iter().partition(|file| is_of_vertices(&file.path));
     match (role, vertices.first(), others.first()) {
         (Role::Edges, Some(file), Some(_)) => {
             let why = "seems to list vertices, but would be read as edges";
@@ -65,15 +65,8 @@ pub(super) fn check(set: &FileSet, role: Role) -> Result<()> {
 /// Fails if `edges` holds, among other files, one that the job also reads in another `role`.
 pub(in crate::listing) fn check_apart(edges: &FileSet, other: &FileSet, role: Role) -> Result<()> {
     let option = if let Role::Table(table) = role { table.option() } else { "--vertices" };
-    let root = |set: &FileSet| match set.root.as_str() {
-        "" => Ok(String::new()),
-        root => open(root).map(|store| format!("{}/", store.url().trim_end_matches('/'))),
-    };
-    let (edges_root, other_root) = (root(edges)?, root(other)?);
-    let shared = other.files.iter().filter_map(|file| {
-        let url = format!("{other_root}{}", file.path);
-        find(&edges.files, url.strip_prefix(&edges_root)?)
-    });
+    let others = HashSet::<Identity>::from_iter(other.files.iter().map(|file| Identity::of(other, file)));
+    let shared = edges.files.iter().filter(|file| others.contains(&Identity::of(edges, file)));
     match shared.collect::<Vec<_>>()[..] {
         ref shared @ [file, ..] if shared.len() < edges.files.len() => Err(Error::BadInput(format!(
             "{} is given as {option}, but would also be read as edges because it lies in {}; {ADVICE}",
@@ -81,6 +74,31 @@ pub(in crate::listing) fn check_apart(edges: &FileSet, other: &FileSet, role: Ro
             edges.url
         ))),
         _ => Ok(()),
+    }
+}
+
+/// What two names of one file have in common.
+#[derive(PartialEq, Eq, Hash)]
+enum Identity {
+    /// Some mounts make up their inode numbers, so the version must agree too.
+    OnDisk {
+        device: u64,
+        inode: u64,
+        version: String,
+    },
+    Url(String),
+}
+
+impl Identity {
+    fn of(set: &FileSet, file: &Object) -> Identity {
+        let url = set.url_of(file);
+        let url = absolute_url(&url).unwrap_or(url);
+        match url.starts_with('/').then(|| fs::metadata(&url)) {
+            Some(Ok(found)) if found.ino() != 0 => {
+                Identity::OnDisk { device: found.dev(), inode: found.ino(), version: file.version.clone() }
+            }
+            _ => Identity::Url(url),
+        }
     }
 }
 

@@ -2,11 +2,11 @@
 //!
 //! Each file may be readable while their union is another graph: a table keeps files that it has deleted, a
 //! writer may not have finished, a file may be there twice. Lockstep refuses such an input and leaves the
-//! choice of files to the user. A URL that names one file is such a choice, and is not checked.
+//! choice of files to the user. A URL that names one file is such a choice, and is checked only against the job's other inputs.
 
 mod commits;
 mod exports;
-mod mixtures;
+pub(super) mod mixtures;
 pub(super) mod partitions;
 mod paths;
 mod role;

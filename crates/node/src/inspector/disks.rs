@@ -1,29 +1,24 @@
-//! Lists a job's input for its submitter, or for a coordinator whose submitter could not see it.
+//! Makes sure that what an inspector finds is on the input's own disks, and not in the bare mount points.
 
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 
-use lockstep_control::io::Outcome;
+use lockstep_formats::{Error, Result};
 use lockstep_protocol::InputSpec;
-use lockstep_store::{Error, calls};
+use lockstep_store::calls;
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, statx};
 
+use super::report::Finding;
 use crate::fstab::Fstab;
-use crate::inspector::{self, Question};
 use crate::mounts::{self, Reach};
 
-/// Returns the listing, or an outage if one of the input's disks is missing or has been remounted meanwhile.
-pub(crate) fn list(input: &InputSpec, ignore_fstab: bool) -> Outcome {
-    while_mounted(input, || {
-        if !ignore_fstab {
-            Fstab::of_this_machine().check_input(input).map_err(Error::Unavailable)?;
-        }
-        inspector::ask(Question::List(input.clone()))
-    })
-}
-
 /// A disk that was away during `list` would have been left out, or an old copy under it taken in its place.
-fn while_mounted(input: &InputSpec, list: impl FnOnce() -> Outcome) -> Outcome {
+pub(super) fn while_mounted(
+    input: &InputSpec,
+    ignore_fstab: bool,
+    list: impl FnOnce() -> Result<Finding>,
+) -> Result<Finding> {
+    let input = &lockstep_formats::with_listed_folders(input);
     let urls = lockstep_formats::urls_of(input);
     let reaches = Vec::from_iter(urls.iter().filter(|it| it.starts_with('/')).map(|it| Reach::of_input(it)));
     let hold_mounts = || {
@@ -34,6 +29,9 @@ fn while_mounted(input: &InputSpec, list: impl FnOnce() -> Outcome) -> Outcome {
         points.filter_map(|point| hold_mount(&point)).unzip::<_, _, Vec<_>, Vec<_>>()
     };
     let (_held, before) = hold_mounts();
+    if !ignore_fstab && let Err(why) = Fstab::of_this_machine().check_input(input) {
+        return Ok(Finding::Unmounted(why));
+    }
     let listed = list();
     if hold_mounts().1 != before {
         return Err(Error::Unavailable(format!(
