@@ -19,9 +19,9 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) fn check_output(io: &Io, record: &JobRecord) -> Task<Finding> {
     let (published, url) = (record.published, record.spec.output.clone());
+    let output = Output::of(record).by_name();
     Task::start(io, |io| async move {
         let Some(published) = published else { return Finding::Unknown("the job is not done".to_owned()) };
-        let output = Output::at(&url).expect("a submission's output has been checked");
         let files = match io.within(TIMEOUT, output_files(&io, &output)).await {
             None => return Finding::Unknown(format!("listing {url} takes too long")),
             Some(Ok(files)) => files,

@@ -21,7 +21,7 @@ use lockstep_protocol::{
     Summary,
 };
 use lockstep_recovery::{InputCosts, Outcome};
-use lockstep_store::{Store, outputs};
+use lockstep_store::Store;
 
 use crate::compute::Running;
 use crate::id_writer::{self, IdWriter};
@@ -34,7 +34,7 @@ use crate::plan::{self, Purpose};
 use crate::replicas::{self, Holdings};
 use crate::save::{self, Segments};
 use crate::scratch::Warden;
-use crate::storage::{failure, open_store};
+use crate::storage::open_store;
 use crate::strings::{self, Spellings};
 use crate::threads::unstarted;
 
@@ -73,7 +73,7 @@ impl Executor {
             job.spec.program.with(crate::with_stand_ins(job.spec.input.ids, &job.spec.program.parameters));
         let program = build(&options)?;
         let store = open_store(&resources)?;
-        let staging = outputs::open(&job.staging_url).map_err(failure::of_store)?;
+        let staging = output::open_staging(&job)?;
         let program_info = program.program_info();
         let combine = job.spec.combine && program_info.has_combiner;
         let uploads = !store.is_local() || !staging.is_local();

@@ -6,7 +6,7 @@ use std::ops::Range;
 use lockstep_engine::{Computation, Error, Plan, Result, parallel_map_on};
 use lockstep_formats::{Head, PartWriter};
 use lockstep_program::{Column, Rows};
-use lockstep_protocol::{Attempt, CoordinatorId, JobSpec, OutputFormat, Part, Seal, Staged};
+use lockstep_protocol::{Attempt, CoordinatorId, JobSetup, JobSpec, OutputFormat, Part, Seal, Staged};
 use lockstep_store::{Store, Writer, outputs};
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -22,6 +22,12 @@ const QUICKLY_COPIED_VERTICES: u64 = 1 << 18;
 const BATCH_VERTICES: usize = 1 << 10;
 /// A batch holds its string ids at their full length, so it has fewer rows if a column of them could pass this.
 const BATCH_ID_BYTES: usize = 1 << 20;
+
+/// Opens the job's staging folder. No call works on a machine that lacks the output's disk.
+pub fn open_staging(job: &JobSetup) -> Result<Store> {
+    let staging = outputs::open(&job.staging_url).map_err(failure::of_store)?;
+    Ok(if job.ignore_fstab { staging } else { staging.heeding_fstab() })
+}
 
 /// Returns once all parts are durable.
 pub fn write(

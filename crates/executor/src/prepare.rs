@@ -11,7 +11,7 @@ use lockstep_program::Weights;
 use lockstep_protocol::{
     Activity, InputWeights, JobSetup, Layout, Part, PreparedGraph, Rank, Resources, Staged, Totals,
 };
-use lockstep_store::{Store, outputs};
+use lockstep_store::Store;
 
 use crate::load::{Loader, Partitions, StringNumbers};
 use crate::member::{Assignment, Event, Task};
@@ -36,7 +36,7 @@ type Written = (Part, File);
 impl Preparer {
     pub fn new(job: Arc<JobSetup>, resources: Resources, layout: Layout) -> Result<Preparer> {
         let store = open_store(&resources)?;
-        let staging = outputs::open(&job.staging_url).map_err(failure::of_store)?;
+        let staging = output::open_staging(&job)?;
         let budget = Budget::for_preparing(&resources, !staging.is_local());
         budget.start_monitor()?;
         // The graph is for any number of jobs, so whatever makes their supersteps faster will pay.

@@ -91,6 +91,7 @@ pub(crate) fn entries(job: &OldJob, fate: &Fate, most_workers: u32, position: u6
         spec: Box::new(job.spec.clone()),
         unix_seconds: job.status.submitted_unix_seconds,
         cluster_workers: Some(most_workers),
+        ignore_fstab: false,
     };
     let ended = |state, reason| {
         let now = || UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();

@@ -55,8 +55,11 @@ impl Location {
 }
 
 /// Returns an outage if the store needs a disk that is away: one that `/etc/fstab` lists, or one on which it was last served.
+/// With `ignore_fstab`, this process never asks that table again.
 pub fn check_store_mounted(url: &str, ignore_fstab: bool) -> Result<()> {
-    if !ignore_fstab {
+    if ignore_fstab {
+        lockstep_store::fstab::ignore();
+    } else {
         Fstab::of_this_machine().check_store(url).map_err(Error::Unavailable)?;
     }
     let Some(notes) = open_notes(url) else { return Ok(()) };

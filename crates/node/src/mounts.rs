@@ -4,19 +4,8 @@ use std::cell::OnceCell;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+pub(crate) use lockstep_store::mounts::{mounted, unescape};
 use lockstep_store::{calls, real_url};
-
-/// Returns the points at which something is mounted now. It asks no disk, so it cannot hang.
-pub(crate) fn mounted() -> Vec<PathBuf> {
-    let table = fs::read("/proc/self/mounts").unwrap_or_default();
-    String::from_utf8_lossy(&table).lines().filter_map(|line| line.split(' ').nth(1).map(unescape)).collect()
-}
-
-/// Reads a path as tables of mounts write it.
-pub(crate) fn unescape(point: &str) -> PathBuf {
-    let escapes = [(r"\040", " "), (r"\011", "\t"), (r"\012", "\n"), (r"\134", r"\")];
-    escapes.iter().fold(point.to_owned(), |point, (code, sign)| point.replace(code, sign)).into()
-}
 
 /// The places from which a URL takes its files. Links are followed only once somebody asks.
 pub(crate) struct Reach {

@@ -109,8 +109,9 @@ impl Operations {
 
     fn perform(&self, operation: Operation) -> Outcome {
         match operation {
-            Operation::Store { url, tokens, path, call } => {
-                call_store(&self.store(&url)?.with_tokens(tokens), &path, call)
+            Operation::Store { url, proof, path, call } => {
+                let store = self.store(&url)?.with_tokens(proof.tokens);
+                call_store(&if proof.heeds_fstab { store.heeding_fstab() } else { store }, &path, call)
             }
             Operation::ListInput { input, ignore_fstab } => {
                 inspector::ask(Question::List { input, ignore_fstab })

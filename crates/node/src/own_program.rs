@@ -9,6 +9,8 @@ use std::path::Path;
 use std::process::Command;
 use std::{env, fs};
 
+use lockstep_store::fstab;
+
 const RUNNING_BINARY: &str = "/proc/self/exe";
 const PROCESS_NAME: &str = "/proc/self/comm";
 
@@ -16,6 +18,7 @@ const PROCESS_NAME: &str = "/proc/self/comm";
 pub fn command() -> Command {
     let mut command = Command::new(RUNNING_BINARY);
     command.arg0(env::args_os().next().unwrap_or_default());
+    command.envs(fstab::is_ignored().then_some((fstab::IGNORE_VARIABLE, "1")));
     command
 }
 

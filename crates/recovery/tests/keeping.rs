@@ -74,6 +74,7 @@ impl Cluster {
             listing: String::new(),
             prepared: None,
             staging_url: String::new(),
+            ignore_fstab: false,
             partitions: 2 * PARTITIONS_A_MEMBER,
             failure_timeout: Duration::from_secs(1),
         });

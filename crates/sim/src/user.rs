@@ -43,6 +43,7 @@ async fn submit(process: &Rc<Process>, client: &mut Client, job: usize) -> bool 
     let submitter = Submitter {
         key: SubmissionKey(xxh3_64(format!("{} {}", plan.cluster, plan.id).as_bytes())),
         has_left_token: true,
+        ignore_fstab: false,
         may_retry: false,
     };
     let (parent, _) = plan.spec.output.rsplit_once('/').expect("it is absolute");

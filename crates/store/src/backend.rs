@@ -1,6 +1,7 @@
 //! What a folder and a bucket each provide. [`crate::Store`] documents the guarantees, and has
 //! checked every path before it arrives here.
 
+use std::any::Any;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use crate::{Error, IncompleteUpload, Object, Owned, Result};
 /// A bucket has no directories, so an empty object of this name stands for a staging folder.
 pub(crate) const STAGING_SENTINEL: &str = "open";
 
-pub(crate) trait Backend: Send + Sync {
+pub(crate) trait Backend: Any + Send + Sync {
     fn get(&self, path: &str) -> Result<Bytes>;
     fn head(&self, path: &str) -> Result<Object>;
     fn peek(&self, path: &str, most_bytes: u64) -> Result<Bytes> {

@@ -8,9 +8,9 @@ const MARKS: [&str; 2] = ["log/000000000000", "secret"];
 /// Whoever can change one of these can run code on the workers.
 const TRUSTED: [&str; 5] = ["", "secret", "log", "coordinators", "jobs"];
 
-/// Gives the store for use once a coordinator has set it up. See [`Store::anchored`].
+/// Gives the store for use once a coordinator has set it up. See [`Store::anchored`] and [`Store::heeding_fstab`].
 pub fn in_use(store: &Store) -> Store {
-    store.anchored(&MARKS)
+    store.anchored(&MARKS).heeding_fstab()
 }
 
 /// Refuses a store that a stranger could have prepared. See [`Store::check_trusted`].

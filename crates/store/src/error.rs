@@ -29,8 +29,19 @@ pub type Result<T> = std::result::Result<T, Error>;
 const TOO_LARGE: &str = "raise `ulimit -f`, or choose a file system that takes larger files";
 const WRONG_SERVER: &str = "what has answered does not seem to be the bucket's server";
 const NO_TOKEN: &str = "is not the folder that the job was submitted with";
+const NO_DISK: &str = "mount it on this machine, or correct that line";
 
 impl Error {
+    /// Returns whether a call has found a [listed disk](crate::Store::heeding_fstab) missing.
+    pub fn lacks_disk(&self) -> bool {
+        matches!(self, Error::Unavailable(why) if why.contains(NO_DISK))
+    }
+
+    /// Returns the outage of a folder whose listed disk is missing.
+    pub fn no_disk(complaint: &str) -> Error {
+        Error::Unavailable(format!("{complaint}; {NO_DISK}"))
+    }
+
     /// Returns whether a call has found no [token](crate::Store::with_tokens).
     pub fn lacks_token(&self) -> bool {
         matches!(self, Error::Unavailable(why) if why.contains(NO_TOKEN))

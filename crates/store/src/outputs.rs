@@ -6,7 +6,7 @@ use std::iter::successors;
 
 use crate::backend::STAGING_SENTINEL;
 pub use crate::claims::{claims_folder, is_claims_folder};
-use crate::{Error, Result, Store, real_url, split_url};
+use crate::{Error, Result, Store, calls, real_url, split_url};
 
 /// The empty file that is published last.
 pub const SUCCESS: &str = "_SUCCESS";
@@ -110,6 +110,12 @@ pub fn check_outside(what: &str, url: &str) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Refuses an output that is a mount point on this machine.
+pub fn check_not_mounted_on(url: &str) -> Result<()> {
+    let Some(_call) = calls::begin_if_folder(&url.into()) else { return Ok(()) };
+    crate::folder::output::check_not_mounted_on(url.as_ref())
 }
 
 /// Returns `None` for what does not exist or is not ours to read. An outage stays an error.

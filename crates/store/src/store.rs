@@ -1,5 +1,6 @@
 //! The interface that folders and buckets share.
 
+use std::any::Any;
 use std::fmt;
 use std::ops::{Deref, Range};
 use std::sync::Arc;
@@ -60,6 +61,18 @@ impl Store {
     /// It changes nothing for a bucket, or if there are no tokens.
     pub fn with_tokens(&self, tokens: Vec<String>) -> Store {
         if tokens.is_empty() { self.clone() } else { self.with_anchor(Anchor::Tokens(tokens)) }
+    }
+
+    /// Returns the same store, with its anchor or its tokens. In a folder, every call is then [`Error::no_disk`] unless the
+    /// directory that it works in lies on the disk that `/etc/fstab` lists for it. That tells the disk from an old copy under
+    /// its mount point. No write makes the root, and mounts below the root are not checked.
+    pub fn heeding_fstab(&self) -> Store {
+        if !self.is_local() {
+            return self.clone();
+        }
+        let anchored = (&*self.backend as &dyn Any).downcast_ref::<Anchored>().cloned();
+        let anchored = anchored.unwrap_or_else(|| Anchored::new(self.url.clone(), Anchor::Disk));
+        Store { url: self.url.clone(), backend: Arc::new(anchored.heeding_fstab()) }
     }
 
     fn with_anchor(&self, anchor: Anchor) -> Store {

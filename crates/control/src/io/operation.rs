@@ -15,8 +15,8 @@ pub type Outcome = Result<Answer, Error>;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Operation {
-    /// One call to the store at `url`, which needs one of the [tokens](lockstep_store::Store::with_tokens) if there are any.
-    Store { url: String, tokens: Vec<String>, path: String, call: StoreCall },
+    /// One call to the store at `url`.
+    Store { url: String, proof: Proof, path: String, call: StoreCall },
     /// Lists a job's input files. Gives [`Answer::Input`], or [`Answer::Denied`] if this machine does not have them.
     ListInput { input: InputSpec, ignore_fstab: bool },
     /// Gives [`Answer::Objects`]: the files that `ListInput` would give, even if it would refuse them.
@@ -27,6 +27,15 @@ pub enum Operation {
     ProbeAddress(String),
     /// Gives [`Answer::Gone`]: whether this process was on this host and has certainly ended.
     ProbeProcess(ProcessName),
+}
+
+/// What must show, in the very call, that a folder is the one that is meant.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Proof {
+    /// The call needs one of these [tokens](lockstep_store::Store::with_tokens), if there are any.
+    pub tokens: Vec<String>,
+    /// Whether it needs [the disk that is listed](lockstep_store::Store::heeding_fstab) for the folder.
+    pub heeds_fstab: bool,
 }
 
 /// The calls of [`lockstep_store::Store`] that have the same names.

@@ -2,7 +2,7 @@
 
 use lockstep_store::{Bytes, IncompleteUpload, Object, Owned, Result};
 
-use super::{Answer, Io, Operation, Pending, StoreCall};
+use super::{Answer, Io, Operation, Pending, Proof, StoreCall};
 
 /// Awaits an operation that has been started, and takes the value out of the one kind of answer that it can have.
 macro_rules! expect {
@@ -20,16 +20,16 @@ macro_rules! expect {
 pub(crate) struct Remote {
     io: Io,
     url: String,
-    tokens: Vec<String>,
+    proof: Proof,
 }
 
 impl Remote {
     pub(super) fn new(io: Io, url: &str) -> Remote {
-        Remote { io, url: url.to_owned(), tokens: Vec::new() }
+        Remote { io, url: url.to_owned(), proof: Proof::default() }
     }
 
-    pub fn with_tokens(self, tokens: Vec<String>) -> Remote {
-        Remote { tokens, ..self }
+    pub fn proved_by(self, proof: Proof) -> Remote {
+        Remote { proof, ..self }
     }
 
     pub fn get(&self, path: &str) -> impl Future<Output = Result<Bytes>> + use<> {
@@ -125,8 +125,8 @@ impl Remote {
     }
 
     fn start(&self, path: &str, call: StoreCall) -> Pending {
-        let (url, tokens) = (self.url.clone(), self.tokens.clone());
-        self.io.start(Operation::Store { url, tokens, path: path.to_owned(), call })
+        let (url, proof) = (self.url.clone(), self.proof.clone());
+        self.io.start(Operation::Store { url, proof, path: path.to_owned(), call })
     }
 }
 

@@ -32,6 +32,9 @@ pub enum Entry {
         unix_seconds: f64,
         /// The most workers that the cluster has had at once, if that is more than the log has.
         cluster_workers: Option<u32>,
+        /// See [`lockstep_protocol::Submitter::ignore_fstab`].
+        #[serde(default)]
+        ignore_fstab: bool,
     },
     Job {
         id: JobId,

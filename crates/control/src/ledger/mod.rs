@@ -50,6 +50,8 @@ pub struct JobRecord {
     pub earlier_runs: Vec<(String, JobKey)>,
     pub spec: JobSpec,
     pub input: SubmittedInput,
+    /// See [`lockstep_protocol::Submitter::ignore_fstab`].
+    pub ignore_fstab: bool,
     /// How many jobs were submitted before this one.
     pub number: usize,
     pub stage: Stage,
@@ -180,7 +182,17 @@ impl Ledger {
                 self.predecessors.extend(before.map(|leader| (leader.coordinator, self.length)));
                 self.predecessors.drain(..self.predecessors.len().saturating_sub(PREDECESSORS_KEPT));
             }
-            Entry::Submitted { id, key, submission, folder, spec, input, unix_seconds, cluster_workers } => {
+            Entry::Submitted {
+                id,
+                key,
+                submission,
+                folder,
+                spec,
+                input,
+                unix_seconds,
+                cluster_workers,
+                ignore_fstab,
+            } => {
                 self.most_workers = self.most_workers.max(cluster_workers.unwrap_or(0));
                 let mut record = JobRecord::new(id.clone(), key, submission, *spec, self.submissions);
                 self.submissions += 1;
@@ -191,7 +203,7 @@ impl Ledger {
                     record.earlier_runs = earlier_runs;
                 }
                 (record.submitted_at_position, record.waiting_since) = (self.length, Some(self.length));
-                record.input = input;
+                (record.input, record.ignore_fstab) = (input, ignore_fstab);
                 record.tally.status.submitted_unix_seconds = unix_seconds;
                 self.jobs.insert(id.clone(), record);
                 self.open_jobs.push(id);
@@ -255,6 +267,7 @@ impl JobRecord {
             submission,
             spec,
             input: SubmittedInput::default(),
+            ignore_fstab: false,
             number,
             stage: Stage::Active,
             is_held: false,

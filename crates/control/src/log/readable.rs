@@ -46,6 +46,7 @@ mod tests {
         let spec = JobSpec::new(ProgramSpec::named("wcc"), InputSpec::default(), "/out".into()).into();
         let (key, submission) = Default::default();
         ledger.extend(vec![Entry::Submitted {
+            ignore_fstab: false,
             id: id.clone(),
             key,
             submission,

@@ -46,8 +46,8 @@ impl ReadOnlySpell {
     }
 }
 
-/// Says whether the folder could be claimed now, so that a doomed submission can be refused. If the submitter could not leave its
-/// token, this goes by the output's name, and then leaves the token in the submitter's place.
+/// Says whether the folder could be claimed now, so that a doomed submission can be refused. If the submitter means the cluster's
+/// folder, this goes by the output's name, and then leaves the token in the submitter's place.
 pub(crate) async fn validate(io: Io, output: Output, needs_token: bool) -> Result<(), Error> {
     let seen = if needs_token { output.by_name() } else { output.clone() };
     check_not_nested(&io, &seen).await?;
@@ -55,7 +55,7 @@ pub(crate) async fn validate(io: Io, output: Output, needs_token: bool) -> Resul
     check_unclaimed(&io, &seen).await?;
     seen.check_empty(&io).await?;
     if needs_token {
-        io.persist(|| seen.parent(&io).put(&output.tokens[0], Vec::new())).await?;
+        io.persist(|| seen.parent(&io).put(&output.proof.tokens[0], Vec::new())).await?;
     }
     Ok(())
 }
@@ -151,7 +151,7 @@ async fn has_standby(io: &Io, store_url: &str) -> bool {
 /// Tries in the staging folder what the commit will need, so that no work is done for an output that cannot take it.
 /// Returns whether a listing has shown the trial copy.
 async fn rehearse(io: &Io, output: &Output, key: JobKey) -> Result<bool, Error> {
-    let staging = io.store(&output.staging_url(key));
+    let staging = output.staging_store(io, key);
     let original = format!("trial-{:016x}", io.nonce());
     // Some servers change certain names, or keep them for themselves, so the copy goes to a namesake of the output.
     let folder = format!("trial-{:016x}/{}", io.nonce(), output.name);

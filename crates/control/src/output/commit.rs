@@ -36,7 +36,7 @@ pub(crate) async fn stage_marker(
     tenure: &Tenure,
     receipt: Option<&Receipt>,
 ) -> Result<String, Error> {
-    let (output, staging) = (&tenure.output, io.store(&tenure.output.staging_url(tenure.key)));
+    let (output, staging) = (&tenure.output, tenure.output.staging_store(io, tenure.key));
     let put_fresh_marker = || async {
         let name = fresh_marker(io);
         let put = staging.put_labelled(&name, receipt.map(|it| it.label_of(&name)).unwrap_or_default()).await;
@@ -75,7 +75,7 @@ pub(crate) async fn replace_marker(
     commit: Commit,
     receipt: &Receipt,
 ) -> Result<Commit, Error> {
-    let staging = io.store(&tenure.output.staging_url(tenure.key));
+    let staging = tenure.output.staging_store(io, tenure.key);
     let replace = || async {
         let name = fresh_marker(io);
         staging.put_labelled(&name, receipt.label_of(&name)).await.map(|_| Ok(name))

@@ -28,7 +28,7 @@ impl StagedCommit {
     pub(super) async fn write(&self, io: &Io, output: &Output, key: JobKey) {
         let content = serde_json::to_vec(self).expect("a commit is plain data");
         let name = format!("{PREFIX}{:016x}", io.nonce());
-        if let Err(error) = io.store(&output.staging_url(key)).put(&name, content).await {
+        if let Err(error) = output.staging_store(io, key).put(&name, content).await {
             tracing::warn!("committing without a copy of the commit in the staging folder: {error}");
         }
     }

@@ -8,8 +8,8 @@
 //! ```
 //!
 //! Invariant: on a disk, a job reads and writes in `parent` only through a descriptor in which it has found its token, or
-//! the claim that it has made by way of that token. Without them every call is an outage. So whatever a call finds
-//! missing is missing on the right disk.
+//! the claim that it has made by way of that token. Without them, or without the disk that `/etc/fstab` lists, every call is an
+//! outage. So whatever a call finds missing is missing on the right disk.
 //!
 //! Invariant: each operation on the output folder needs a file in a job's staging: a create-only copy needs its source,
 //! and a removal its eraser. That staging is deleted before the job ends. Whatever else is deleted carries the key
@@ -44,7 +44,7 @@ use lockstep_protocol::{JobKey, SubmissionKey};
 use lockstep_store::outputs::{self, CLAIM_PREFIX, MOST_NAMES, STAGING_PREFIX, SUCCESS, claims_folder};
 use lockstep_store::{Error, Object, split_url};
 
-use crate::io::{Io, Remote};
+use crate::io::{Io, Proof, Remote};
 use crate::ledger::JobRecord;
 
 /// Where an output and its companions lie. Paths are relative to `parent_url`.
@@ -53,8 +53,8 @@ pub(crate) struct Output {
     url: String,
     parent_url: String,
     name: String,
-    /// The files of which each call must find one. There are none in a bucket, or for a look by the name alone.
-    tokens: Vec<String>,
+    /// It has no tokens in a bucket, or for a look by the name alone.
+    proof: Proof,
 }
 
 impl Output {
@@ -63,25 +63,26 @@ impl Output {
         let (parent_url, name) = split_url(url).ok_or_else(|| {
             format!("the output {url} is a root, but parts are staged beside the output; name a folder in it")
         })?;
-        Ok(Output { url: url.to_owned(), parent_url, name, tokens: Vec::new() })
+        Ok(Output { url: url.to_owned(), parent_url, name, proof: Proof::default() })
     }
 
     /// Returns the folder that the job's submitter saw.
     pub fn of(record: &JobRecord) -> Output {
         let named = Output::at(&record.spec.output).expect("a submission's output has been checked");
-        let mut output = named.submitted_as(record.submission);
-        output.tokens.extend(output.is_on_a_disk().then(|| output.claim(record.key)));
+        let mut output = named.submitted_as(record.submission, record.ignore_fstab);
+        output.proof.tokens.extend(output.is_on_a_disk().then(|| output.claim(record.key)));
         output
     }
 
     /// Returns the folder beside which this submission has left its token.
-    pub fn submitted_as(self, submission: SubmissionKey) -> Output {
-        Output { tokens: Vec::from_iter(self.is_on_a_disk().then(|| outputs::token(submission.0))), ..self }
+    pub fn submitted_as(self, submission: SubmissionKey, ignore_fstab: bool) -> Output {
+        let tokens = Vec::from_iter(self.is_on_a_disk().then(|| outputs::token(submission.0)));
+        Output { proof: Proof { tokens, heeds_fstab: !ignore_fstab }, ..self }
     }
 
-    /// Returns the same name without the tokens, for calls that are right on any disk.
-    fn by_name(&self) -> Output {
-        Output { tokens: Vec::new(), ..self.clone() }
+    /// Returns the same name without the tokens, for calls that must work after those have gone.
+    pub fn by_name(&self) -> Output {
+        Output { proof: Proof { tokens: Vec::new(), ..self.proof }, ..self.clone() }
     }
 
     pub fn is_on_a_disk(&self) -> bool {
@@ -89,7 +90,12 @@ impl Output {
     }
 
     fn parent(&self, io: &Io) -> Remote {
-        io.store(&self.parent_url).with_tokens(self.tokens.clone())
+        io.store(&self.parent_url).proved_by(self.proof.clone())
+    }
+
+    /// Returns a job's staging folder. Its own name is unique, so it needs no token.
+    fn staging_store(&self, io: &Io, key: JobKey) -> Remote {
+        io.store(&self.staging_url(key)).proved_by(self.by_name().proof)
     }
 
     /// The folders that hold this one, any of which may be another job's output.

@@ -163,7 +163,7 @@ async fn check_own(
 
 /// Returns the folder of a new eraser. Like a marker, it has a name of its own in each try.
 async fn stage_eraser(io: &Io, tenure: &Tenure) -> Result<String, Error> {
-    let staging = io.store(&tenure.output.staging_url(tenure.key));
+    let staging = tenure.output.staging_store(io, tenure.key);
     tenure
         .in_staging(io, || async {
             let folder = format!("{ERASER}-{:016x}", io.nonce());
@@ -181,7 +181,7 @@ pub(crate) async fn carry_out(
     commit: &Commit,
     retraction: &Retraction,
 ) -> Result<bool, Error> {
-    let (output, staging) = (&tenure.output, io.store(&tenure.output.staging_url(tenure.key)));
+    let (output, staging) = (&tenure.output, tenure.output.staging_store(io, tenure.key));
     let step = || async {
         staging.delete(&commit.marker).await?;
         let sources = commit.parts.iter().filter_map(|part| Some(part.path.split_once('/')?.0));

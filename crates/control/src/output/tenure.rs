@@ -105,8 +105,8 @@ impl Tenure {
             io.sleep(STAGING_RECHECK).await;
             let look = || async {
                 match self.output.is_claimed_by(&io, self.key).await {
-                    // Only this outage is retried here, and so shown. The members' own words say more of any other.
-                    Err(outage) if outage.lacks_token() => Err(outage),
+                    // Only these outages are retried here, and so shown. The members' own words say more of any other.
+                    Err(outage) if outage.lacks_token() || outage.lacks_disk() => Err(outage),
                     outcome => Ok(outcome.ok()),
                 }
             };

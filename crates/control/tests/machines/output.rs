@@ -693,7 +693,7 @@ fn a_job_is_done_although_a_bucket_finishes_copying_its_lost_marker_while_that_i
     world.storage.objects.insert(lost.clone(), Default::default());
     let (url, path) = ("s3://data".into(), lost.replace("s3://data/", ""));
     let call = StoreCall::Publish { to: "out/_SUCCESS".into() };
-    world.storage.perform(Operation::Store { url, tokens: Vec::new(), path, call }).unwrap();
+    world.storage.perform(Operation::Store { url, proof: Default::default(), path, call }).unwrap();
     world.storage.objects.remove(&lost);
     world.storage.meddler = None;
     world.run(20 * SECOND);
@@ -833,7 +833,10 @@ fn a_job_whose_leader_has_died_just_after_the_marker_is_done_and_a_part_that_is_
     world.storage.meddler = None;
     let (path, call) =
         (staged(&world, "success-")[6..].into(), StoreCall::Publish { to: "out/_SUCCESS".into() });
-    world.storage.perform(Operation::Store { url: "/data".into(), tokens: Vec::new(), path, call }).unwrap();
+    world
+        .storage
+        .perform(Operation::Store { url: "/data".into(), proof: Default::default(), path, call })
+        .unwrap();
     world.storage.objects.insert("/data/out/part-00001.tsv".into(), "jab".into());
 
     world.storage.meddler =
@@ -897,7 +900,7 @@ fn a_retraction_removes_what_a_zombie_has_published_since_it_began() {
         let call = StoreCall::Publish { to: format!("out/{name}") };
         world
             .storage
-            .perform(Operation::Store { url: "/data".into(), tokens: Vec::new(), path, call })
+            .perform(Operation::Store { url: "/data".into(), proof: Default::default(), path, call })
             .unwrap();
         world.storage.meddler = None;
         world.run(3 * SECOND);
@@ -1011,7 +1014,10 @@ fn a_retraction_spares_an_equal_part_that_another_job_publishes_where_it_has_rem
     let (path, call) =
         (staged(&world, ".latest.lockstep"), StoreCall::Publish { to: "out/part-00000.tsv".into() });
     let path = format!("{}/1/part-00000.tsv", &path[6..path.rfind('/').unwrap()]);
-    world.storage.perform(Operation::Store { url: "/data".into(), tokens: Vec::new(), path, call }).unwrap();
+    world
+        .storage
+        .perform(Operation::Store { url: "/data".into(), proof: Default::default(), path, call })
+        .unwrap();
     world.storage.meddler = Some(hold_twin);
     world.run(3 * SECOND);
     assert_eq!(world.storage.under("/data/out"), ["part-00000.tsv"]);
@@ -1072,7 +1078,7 @@ fn a_marker_of_a_retracted_commit_that_a_bucket_finishes_late_is_removed_and_mar
             let (url, path) = ("s3://data".into(), marker.replace("s3://data/", ""));
             let call = StoreCall::Publish { to: "out/_SUCCESS".into() };
             let meddler = world.storage.meddler.take();
-            world.storage.perform(Operation::Store { url, tokens: Vec::new(), path, call }).unwrap();
+            world.storage.perform(Operation::Store { url, proof: Default::default(), path, call }).unwrap();
             world.storage.objects.remove(&marker);
             world.storage.meddler = meddler;
         };
@@ -1146,7 +1152,7 @@ fn a_part_of_a_retracted_commit_that_a_bucket_finishes_late_is_removed_and_fails
         world.storage.objects.insert(part.clone(), content);
         let (url, path) = ("s3://data".into(), part.replace("s3://data/", ""));
         let call = StoreCall::Publish { to: "out/part-00001.tsv".into() };
-        world.storage.perform(Operation::Store { url, tokens: Vec::new(), path, call }).unwrap();
+        world.storage.perform(Operation::Store { url, proof: Default::default(), path, call }).unwrap();
         world.storage.objects.remove(&part);
         if !is_committed {
             world.finish();
@@ -1378,7 +1384,12 @@ fn of_two_jobs_one_is_done_although_the_firsts_claim_is_removed_as_it_publishes(
     world.storage.meddler = None;
     world
         .storage
-        .perform(Operation::Store { url: "/data".into(), tokens: Vec::new(), path: first[6..].into(), call })
+        .perform(Operation::Store {
+            url: "/data".into(),
+            proof: Default::default(),
+            path: first[6..].into(),
+            call,
+        })
         .unwrap();
     world.storage.objects.retain(|url, _| !url.contains("/staging-"));
     world.answer_late();
@@ -1722,7 +1733,7 @@ fn a_marker_that_a_zombie_has_on_its_way_comes_before_the_job_gives_it_up_or_nev
         world.run(3 * SECOND);
         let was_frozen = world.coordinators[0].is_frozen;
         (world.storage.meddler, world.freeze_after) = (None, None);
-        let copy = Operation::Store { url: "/data".into(), tokens: Vec::new(), path, call };
+        let copy = Operation::Store { url: "/data".into(), proof: Default::default(), path, call };
         let has_landed = world.storage.perform(copy).is_ok();
         world.wake_coordinator(0);
         world.run(3 * TIMEOUT);

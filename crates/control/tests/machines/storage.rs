@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
+use lockstep_control::io::{Answer, Operation, Outcome, Proof, StoreCall};
 use lockstep_protocol::{InputWeights, Layout, MOST_PARTITIONS, PreparedGraph};
 use lockstep_store::{Bytes, Error, IncompleteUpload, Object};
 use xxhash_rust::xxh3::xxh3_64;
@@ -78,7 +78,7 @@ impl Storage {
     }
 
     pub fn perform(&mut self, operation: Operation) -> Outcome {
-        if let Operation::Store { url, tokens, path, call } = &operation
+        if let Operation::Store { url, proof: Proof { tokens, .. }, path, call } = &operation
             && url.starts_with("/data")
         {
             let is_bare = self.remounts.pop_front() == Some(true) || self.is_unmounted;

@@ -19,6 +19,7 @@ pub fn job_on(owners: [Rank; 2]) -> (Arc<ControlChannel>, Arc<AttemptPlan>) {
         listing: String::new(),
         prepared: None,
         staging_url: String::new(),
+        ignore_fstab: false,
         partitions: 2,
         failure_timeout: Duration::from_secs(1),
     };

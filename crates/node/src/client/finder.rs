@@ -153,7 +153,7 @@ fn newest_leader(store: &Store) -> Result<Option<Beacon>, Error> {
     let mut beacons = Vec::new();
     let get = |object: &Object| Operation::Store {
         url: store.url().to_owned(),
-        tokens: Vec::new(),
+        proof: Default::default(),
         path: object.path.clone(),
         call: StoreCall::Get,
     };

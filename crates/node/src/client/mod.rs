@@ -77,13 +77,15 @@ impl Client {
         let what = format!("the file systems of the output {}, the input and the store", spec.output);
         spec.output = announcing(what, || {
             let store_url = self.finder.store().url();
-            if !ignore_fstab {
+            if ignore_fstab {
+                lockstep_store::fstab::ignore();
+            } else {
                 Fstab::of_this_machine().check_job(store_url, &spec).map_err(Error::Refused)?;
             }
             places::resolve_output(store_url, &spec)
         })?;
         let key = SubmissionKey(host::random());
-        let submitter = Submitter { key, has_left_token: false, may_retry };
+        let submitter = Submitter { key, has_left_token: false, ignore_fstab, may_retry };
         let folder = submitter.folder(&id);
         let pin = match inspector {
             Some(build) => announcing(format!("the listing of the input {}", spec.input.edges), || {

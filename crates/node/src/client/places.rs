@@ -4,7 +4,7 @@
 //! now also keeps the output in one place if a link is pointed elsewhere while the job runs.
 
 use lockstep_protocol::{Beacon, JobId, JobSpec};
-use lockstep_store::outputs::is_claims_folder;
+use lockstep_store::outputs::{check_not_mounted_on, is_claims_folder};
 use lockstep_store::{Owned, real_url};
 
 use crate::Error;
@@ -18,6 +18,8 @@ pub(super) fn resolve_output(store_url: &str, spec: &JobSpec) -> Result<String, 
             "lies where another output's files are staged and then deleted; choose another folder",
         );
     }
+    // The token proves only the folder above, so the cluster would see another output than this machine does.
+    check_not_mounted_on(&output)?;
     if spec.checkup.is_some() {
         return Ok(output);
     }

@@ -14,8 +14,8 @@ pub(super) struct Token {
 }
 
 impl Token {
-    /// Makes the folder above the output, and leaves the token there. Returns `None` for a bucket, which needs none, and if this
-    /// user may not write there, as on a machine that is not meant to have the output's disk.
+    /// Makes the folder above the output, and leaves the token there. Returns `None` for a bucket, which needs none.
+    /// A user who may not write there is refused, since nothing else can show the cluster which folder is meant.
     pub fn leave(output_url: &str, submission: SubmissionKey) -> Result<Option<Token>, Error> {
         let Some((parent, _)) = split_url(output_url).filter(|_| output_url.starts_with('/')) else {
             return Ok(None);
@@ -28,10 +28,10 @@ impl Token {
         let Err(error) = Store::open(&parent)?.put(&name, Bytes::new()) else { return Ok(Some(token)) };
         token.remove();
         let Error::Refused(why) = error else { return Err(error) };
-        tracing::warn!(
-            "the output will be whichever folder has its name on the coordinator's machine: {why}"
-        );
-        Ok(None)
+        Err(Error::Refused(format!(
+            "whoever submits a job must be able to write to {parent}, the folder above its output, to mark it for the \
+             cluster: {why}"
+        )))
     }
 
     /// Takes back all that was made, for a submission that has certainly started no job. Folders that others use stay.

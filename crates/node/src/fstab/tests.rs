@@ -1,4 +1,6 @@
 use std::os::unix::fs::symlink;
+use std::time::Duration;
+use std::{env, fs};
 
 use tempfile::TempDir;
 

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
+use lockstep_control::io::{Answer, Operation, Outcome, Proof, StoreCall};
 use lockstep_store::outputs::WITNESS_PREFIX;
 use lockstep_store::{Bytes, Error, IncompleteUpload, Object};
 use xxhash_rust::xxh3::xxh3_64;
@@ -45,8 +45,11 @@ pub async fn perform(caller: &Rc<Process>, operation: Operation) -> Outcome {
 }
 
 pub async fn call(caller: &Rc<Process>, url: &str, path: &str, call: StoreCall) -> Outcome {
-    perform(caller, Operation::Store { url: url.to_owned(), tokens: Vec::new(), path: path.to_owned(), call })
-        .await
+    perform(
+        caller,
+        Operation::Store { url: url.to_owned(), proof: Default::default(), path: path.to_owned(), call },
+    )
+    .await
 }
 
 pub async fn get(caller: &Rc<Process>, url: &str, path: &str) -> Result<Bytes, Error> {
@@ -160,7 +163,7 @@ impl Request {
     async fn apply(&self) -> Outcome {
         let world = &self.caller.world;
         match &self.operation {
-            Operation::Store { url, tokens, path, call } => {
+            Operation::Store { url, proof: Proof { tokens, .. }, path, call } => {
                 let exists = |path: String| {
                     world.storage.tokens.borrow().contains(&path) || world.storage.get(&path).is_some()
                 };

@@ -3,30 +3,31 @@
 //! A mount that vanishes leaves a plain directory, in which writes would succeed and objects would seem not to exist. A
 //! look by name that is followed by a write by name can fall on either side of that moment. So each call opens the root,
 //! finds its [`Anchor`] through that descriptor, and resolves every path from the same descriptor. The descriptor lasts for
-//! one call only, so that the disk can still be unmounted.
+//! one call only, so that the disk can still be unmounted. A copy of the folder has a copy of its anchor, so the descriptor may
+//! also have to lie on the disk that [`fstab`] lists for it.
 //!
 //! Invariant: an anchored folder never makes its root, and without its anchor every call is an outage, whatever the error.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustix::fs::OFlags;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Folder;
 use crate::backend::{Backend, Existing, Upload};
+use crate::open_path::OpenPath;
 use crate::url::{join, split_url};
-use crate::{Error, Object, Owned, Result};
+use crate::{Error, Object, Owned, Result, fstab};
 
 /// What tells a root from any other directory at its path.
 pub(crate) enum Anchor {
+    /// Nothing but its disk does, so a root that is missing there is empty.
+    Disk,
     /// The root's own name is unique, so it is a token in the directory above, and that is the one to open.
     Name,
     /// The root holds a file at one of these paths, each of which is unique. The first is the one that users are told of.
@@ -47,6 +48,7 @@ impl Anchor {
 
     fn find_in(&self, root: &Path) -> io::Result<()> {
         match self {
+            Anchor::Disk => Ok(()),
             Anchor::Name => fs::metadata(root).map(drop),
             Anchor::Tokens(tokens) => {
                 let mut looks = tokens.iter().map(|token| fs::symlink_metadata(root.join(token)).map(drop));
@@ -85,32 +87,39 @@ impl Anchor {
 pub(crate) struct Anchored {
     url: Arc<str>,
     anchor: Arc<Anchor>,
+    heeds_fstab: bool,
 }
 
 /// The root, while it is open and known to be the right one.
 struct OpenRoot {
-    /// Its paths begin with the descriptor's link in `/proc`, which makes each system call the equal of its `*at` form.
+    /// Its paths lead through the descriptor.
     folder: Folder,
-    _descriptor: File,
+    _opened: OpenPath,
 }
 
 impl Anchored {
     pub fn new(url: Arc<str>, anchor: Anchor) -> Anchored {
-        Anchored { url, anchor: anchor.into() }
+        Anchored { url, anchor: anchor.into(), heeds_fstab: false }
+    }
+
+    pub fn heeding_fstab(self) -> Anchored {
+        Anchored { heeds_fstab: true, ..self }
     }
 
     fn open(&self) -> Result<OpenRoot> {
-        let open = || {
-            let above = split_url(&self.url).filter(|_| matches!(*self.anchor, Anchor::Name));
-            let (directory, name) = above.unwrap_or_else(|| (self.url.to_string(), String::new()));
-            let flags = (OFlags::PATH | OFlags::DIRECTORY).bits() as i32;
-            let descriptor = File::options().read(true).custom_flags(flags).open(directory)?;
-            let link = join(&format!("/proc/self/fd/{}", descriptor.as_raw_fd()), &name);
-            self.anchor.find_in(link.as_ref())?;
-            let is_closed_to_others = matches!(*self.anchor, Anchor::Marks { .. });
-            Ok(OpenRoot { folder: Folder::existing(link, is_closed_to_others), _descriptor: descriptor })
-        };
-        open().map_err(|error| self.anchor.outage(&self.url, &error))
+        let outage = |error| self.anchor.outage(&self.url, &error);
+        let above = split_url(&self.url).filter(|_| matches!(*self.anchor, Anchor::Name));
+        let (directory, name) = above.unwrap_or_else(|| (self.url.to_string(), String::new()));
+        let opened = OpenPath::nearest(directory.as_ref()).map_err(outage)?;
+        if self.heeds_fstab
+            && let Some(complaint) = fstab::find_missing_disk(&self.url, &opened).map_err(outage)?
+        {
+            return Err(Error::no_disk(&complaint));
+        }
+        let link = join(&opened.link(), &name);
+        self.anchor.find_in(link.as_ref()).map_err(outage)?;
+        let is_closed_to_others = matches!(*self.anchor, Anchor::Marks { .. });
+        Ok(OpenRoot { folder: Folder::existing(link, is_closed_to_others), _opened: opened })
     }
 
     /// Makes an error name files as users know them. If the anchor has gone meanwhile, the error says nothing of them.

@@ -32,8 +32,8 @@ pub(crate) fn check(folder: &Path) -> Result<()> {
         refuse("is a link on the coordinator's machine, so it cannot be claimed; name the link's target")
     } else if !metadata.is_dir() {
         refuse("is a file; name a folder that is empty or does not exist")
-    } else if is_mount_point(folder) {
-        refuse("is a mount point, but parts are staged beside the output; name a folder in it")
+    } else if let refusal @ Err(_) = check_not_mounted_on(folder) {
+        refusal
     } else if fs::read_dir(folder).into_iter().flatten().flatten().any(|entry| entry.path().is_dir()) {
         refuse("is not empty; empty it, or choose another folder")
     } else {
@@ -65,6 +65,16 @@ pub(crate) fn make_staging(staging: &Path, output: &Path) -> Result<()> {
     let is_foreign =
         look(staging)?.is_some_and(|it| !it.is_dir() || (it.uid() != outer.uid() && !is_shared(&it)));
     if is_foreign && lies_in_public(claims)? { Err(planted(staging)) } else { Ok(()) }
+}
+
+pub(crate) fn check_not_mounted_on(folder: &Path) -> Result<()> {
+    if !is_mount_point(folder) {
+        return Ok(());
+    }
+    Err(Error::Refused(format!(
+        "the output {} is a mount point, but parts are staged beside the output; name a folder in it",
+        folder.display()
+    )))
 }
 
 fn is_mount_point(directory: &Path) -> bool {

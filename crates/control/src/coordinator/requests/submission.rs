@@ -77,7 +77,7 @@ pub(super) fn rule(
     if let Err(reason) = check_room(config, ledger, spec) {
         return SubmissionDecision::TellIfStillLeading(Reply::Refused(reason));
     }
-    let output = output.submitted_as(submission);
+    let output = output.submitted_as(submission, submitter.ignore_fstab);
     let needs_token = output.is_on_a_disk() && !has_left_token;
     let validate = |io| claim::validate(io, output, needs_token);
     match validation.get_or_insert_with(|| Task::start(io, validate)).poll() {
@@ -93,6 +93,7 @@ pub(super) fn rule(
                 input: input.clone(),
                 unix_seconds: config.unix_seconds(io),
                 cluster_workers: membership.unlogged_size(ledger),
+                ignore_fstab: submitter.ignore_fstab,
             };
             match check_readable(&entry) {
                 Ok(()) => SubmissionDecision::Log(entry),

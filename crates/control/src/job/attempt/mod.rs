@@ -96,6 +96,7 @@ impl LiveAttempt {
             listing: start.listing.clone(),
             prepared: start.prepared,
             staging_url: Output::of(record).staging_url(record.key),
+            ignore_fstab: record.ignore_fstab,
             partitions: start.partitions,
             failure_timeout: config.failure_timeout,
         };

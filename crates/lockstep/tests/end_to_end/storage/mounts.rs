@@ -131,7 +131,8 @@ fn an_input_with_an_empty_disk_is_listed_although_other_mounts_keep_changing() {
 
 #[test]
 #[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
-fn a_job_writes_nothing_if_only_its_submitter_has_the_outputs_disk_unless_that_may_not_write_there() {
+fn a_job_writes_nothing_if_only_its_submitter_has_the_outputs_disk_and_is_refused_if_that_may_not_write_there()
+ {
     let site = Site::new();
     site.write("edges.tsv", "1\t2\n");
     fs::create_dir(site.path("disk")).unwrap();
@@ -149,9 +150,48 @@ fn a_job_writes_nothing_if_only_its_submitter_has_the_outputs_disk_unless_that_m
     cluster.lockstep("cancel rw").succeeded();
     assert_eq!(site.names_in("disk"), [""; 0]);
 
-    submit("ro").exited_with(0, &["on the coordinator's machine"]);
-    cluster.await_done("ro");
-    assert_eq!(site.names_in("disk"), ["out"]);
+    submit("ro").exited_with(1, &["must be able to write to"]);
+    cluster.lockstep("status ro").exited_with(1, &[]);
+    assert_eq!(site.names_in("disk"), [""; 0]);
+}
+
+#[test]
+#[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
+fn an_output_that_is_a_mount_point_only_for_its_submitter_is_refused() {
+    let site = Site::new();
+    let _cluster = Cluster::start(&site, 0);
+    let script = "mkdir out && mount -t tmpfs tmpfs out && \
+                  exec $0 submit wcc --store store --input generated:web?scale=8 --output out";
+    with_fstab(&site, "other auto noauto", script).finish().exited_with(1, &["is a mount point"]);
+}
+
+#[test]
+#[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
+fn a_running_cluster_waits_for_a_listed_disk_that_uncovers_a_copy_of_its_store_or_of_an_outputs_token() {
+    for (store, output) in [("point/store", "out"), ("store", "point/out")] {
+        let script = format!(
+            r#"set -e; mkdir point disk; mount --bind disk point
+            start() {{ setpriv --pdeathsig KILL $0 "$@" --store {store} >>log 2>&1 & }}
+            start coordinator; until grep -qs "leading in term" log; do sleep 0.05; done
+            $0 submit wcc --input generated:web?scale=8 --output {output} --job-id job --store {store}
+            mkdir under; mount --bind . under; until cp -a disk/. under/point; do :; done; cp -a under/point before
+            umount -l point; start worker --threads 1
+            until grep -q "line 1 of /etc/fstab" log; do sleep 0.05; done
+            mount --bind disk point; $0 wait job --store {store}; diff -r before under/point
+            $0 verify wcc --input generated:web?scale=8 --output {output}"#
+        );
+        with_fstab(&Site::new(), "point none bind", &script).finish().succeeded();
+    }
+}
+
+#[test]
+#[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
+fn a_job_that_is_told_to_ignore_a_stale_line_runs_on_a_cluster_that_is_not() {
+    let script = r#"set -e; mkdir point
+        setpriv --pdeathsig KILL $0 cluster --store store --workers 1 --threads 1 >log 2>&1 &
+        $0 submit wcc --input generated:web?scale=8 --output point/out --job-id job --store store --ignore-fstab
+        $0 wait job --store store; kill $! && wait"#;
+    with_fstab(&Site::new(), "point auto nofail", script).finish().succeeded();
 }
 
 #[test]
