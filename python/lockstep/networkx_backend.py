@@ -6,6 +6,7 @@ compute as NetworkX defines it raises `NotImplementedError`, on which NetworkX t
 """
 
 import math
+import sys
 import warnings
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
 from numbers import Integral
@@ -15,7 +16,9 @@ import networkx as nx
 import numpy
 import pyarrow as pa
 
+from . import networkx_graphs
 from .client import default as _client
+from .errors import UsageError
 from .result import Result
 
 Node = Hashable
@@ -25,10 +28,14 @@ Edges = list[tuple[Any, ...]]
 
 LEAST_TOLERANCE = 1e-13
 """The engine refuses a lower one, since rounding would decide where the job stops."""
+MOST_WEIGHT = sys.float_info.max / 4
+"""No sum of weights overflows if they add up to less, even where each edge counts at both ends."""
 
 
 def convert_from_nx(graph: Any, **_: Any) -> Any:
     """Each call reads the graph itself, so NetworkX's cache of conversions can never be stale."""
+    if flaw := networkx_graphs.flaw(graph):
+        raise NotImplementedError(f"Lockstep cannot copy this graph, since {flaw}")
     return graph
 
 
@@ -55,8 +62,7 @@ def pagerank(
         raise nx.PowerIterationFailedConvergence(max_iter)
     # NetworkX starts from equal ranks even with a personalization, and the engine would start from that.
     initial = _shares(G, dict.fromkeys(G, 1) if nstart is None else nstart)
-    # This view has both directions of an undirected edge, and a self-loop once.
-    edges = [(u, v, data.get(weight, 1)) for u, v, data in G.to_directed(as_view=True).edges(data=True)]
+    edges = [(u, v, data.get(weight, 1)) for u, v, data in networkx_graphs.edges_both_ways(G)]
     with (
         warnings.catch_warnings(action="ignore", category=RuntimeWarning),
         _run(
@@ -81,6 +87,7 @@ def multi_source_dijkstra_path_length(
 ) -> dict[Node, float]:
     if not sources:
         raise ValueError("there are no sources")
+    _check_cutoff(cutoff)
     edges = _weighted_edges(G, weight)
     distances = _distances(_client.sssp, G, edges, list(sources), cutoff)
     if not all(isinstance(edge[2], Integral) for edge in edges):
@@ -95,13 +102,16 @@ def single_source_dijkstra_path_length(
 
 
 def single_source_shortest_path_length(G: Any, source: Node, cutoff: float | None = None) -> dict[Node, int]:
-    edges = list(G.to_directed(as_view=True).edges())
+    _check_cutoff(cutoff)
+    edges = [(u, v) for u, row in G.adjacency() for v in row]
     # NetworkX takes another hop for as long as it is short of the cutoff.
     hops = math.ceil(cutoff) if cutoff is not None and math.isfinite(cutoff) else cutoff
     return _distances(_client.bfs, G, edges, [source], hops)
 
 
 def dijkstra_path(G: Any, source: Node, target: Node, weight: Weight = "weight") -> list[Node]:
+    if target is None:
+        raise NotImplementedError("Lockstep finds the path to one target")
     (start,), nodes, path = _numbers_of_sources(G, [source]), list(G), []
     if target in G:
         path = _run(_client.shortest_path, G, _weighted_edges(G, weight), start, nodes.index(target))
@@ -174,14 +184,33 @@ def _run(program: Callable[..., Any], graph: Any, edges: Edges, *args: Any, **op
         for end, name in enumerate(["source", "target"])
     }
     if edges and len(edges[0]) == 3:
-        table["weight"] = pa.array([_as_float(edge[2]) for edge in edges])
-    return program(pa.table(table), *args, vertices=numpy.arange(len(graph)), **options)
+        table["weight"] = pa.array(_as_floats([edge[2] for edge in edges]))
+    try:
+        return program(pa.table(table), *args, vertices=numpy.arange(len(graph)), **options)
+    except UsageError as error:
+        raise NotImplementedError(f"Lockstep does not take these arguments: {error}") from error
 
 
-def _as_float(weight: Any) -> float:
-    if not isinstance(weight, Integral | float | numpy.floating) or not 0 <= float(weight) < math.inf:
-        raise NotImplementedError(f"Lockstep needs finite integers or floats of 0 or more, not {weight!r}")
-    return float(weight)
+def _as_floats(weights: list[Any]) -> list[float]:
+    for weight in weights:
+        number: Any = float(weight) if isinstance(weight, numpy.floating) else weight
+        # NumPy counts its durations among the integers.
+        is_number = isinstance(number, Integral | float) and not isinstance(number, numpy.timedelta64)
+        if not is_number or not 0 <= number < MOST_WEIGHT:
+            raise NotImplementedError(
+                f"Lockstep needs finite integers or floats of 0 or more, not {weight!r}"
+            )
+    floats = list(map(float, weights))
+    if sum(floats) >= MOST_WEIGHT:
+        raise NotImplementedError("the sum of these weights could overflow")
+    return floats
+
+
+def _check_cutoff(cutoff: Any) -> None:
+    """The engine compares distances with a 64-bit float, and NetworkX with the cutoff's own type."""
+    is_exact_integer = isinstance(cutoff, Integral) and abs(int(cutoff)) <= 2**53
+    if not (cutoff is None or is_exact_integer or isinstance(cutoff, float) and not math.isnan(cutoff)):
+        raise NotImplementedError(f"Lockstep needs a cutoff that is a 64-bit float exactly, not {cutoff!r}")
 
 
 def _by_node(graph: Any, result: Result) -> dict[Node, Any]:
@@ -206,22 +235,37 @@ def _groups(labels: dict[Node, int]) -> Iterator[set[Node]]:
 
 def _shares(graph: Any, weights: Mapping[Node, float]) -> dict[int, float]:
     """Returns each node's share by its number. Like NetworkX, it ignores keys that are no nodes."""
-    values = [_as_float(weights.get(node, 0)) for node in graph]
+    values = _as_floats([weights.get(node, 0) for node in graph])
     total = sum(values)
     return {number: value / total for number, value in enumerate(values)}
 
 
 def _weighted_edges(graph: Any, weight: Weight) -> Edges:
     """A function is given all the data between two nodes at once. A weight of None hides an edge."""
+    pairs = [(u, v, data) for u, row in graph.adjacency() for v, data in row.items()]
     if callable(weight):
-        edges = ((u, v, weight(u, v, data)) for u, row in graph.adjacency() for v, data in row.items())
+        try:
+            edges = [(u, v, weight(u, v, data)) for u, v, data in pairs]
+        except Exception as error:
+            # NetworkX asks only for the edges that its search reaches.
+            raise NotImplementedError("Lockstep needs the weight of every edge") from error
+    elif graph.is_multigraph():
+        edges = [(u, v, data.get(weight, 1)) for u, v, parallel in pairs for data in parallel.values()]
     else:
-        view = graph.to_directed(as_view=True)
-        edges = ((u, v, data.get(weight, 1)) for u, v, data in view.edges(data=True))
+        edges = [(u, v, data.get(weight, 1)) for u, v, data in pairs]
     shown = [edge for edge in edges if edge[2] is not None]
-    if sum(int(edge[2]) for edge in shown if isinstance(edge[2], Integral)) >= 2**53:
-        raise NotImplementedError("Lockstep adds weights as floats, which could round these integers")
+    _check_sums([edge[2] for edge in shown])
     return shown
+
+
+def _check_sums(weights: list[Any]) -> None:
+    """The engine adds 64-bit floats, and NetworkX adds weights in their own types."""
+    _as_floats(weights)
+    total = sum(int(weight) for weight in weights if isinstance(weight, Integral))
+    for kind in set(map(type, weights)):
+        most = min(2**53 - 1, numpy.iinfo(kind).max if issubclass(kind, numpy.integer) else math.inf)
+        if not (issubclass(kind, float) or issubclass(kind, Integral) and total <= most):
+            raise NotImplementedError(f"Lockstep could give other sums for weights of type {kind.__name__}")
 
 
 def _numbers_of_sources(graph: Any, sources: list[Node]) -> list[int]:

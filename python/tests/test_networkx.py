@@ -1,16 +1,19 @@
 """The backend for NetworkX, held to NetworkX's own tests and answers."""
 
+import math
 import os
 import random
 import subprocess
 import sys
 import tomllib
 from collections.abc import Iterator
+from decimal import Decimal
 from fractions import Fraction
 from pathlib import Path
 from typing import Any
 
 import networkx as nx
+import numpy
 import pytest
 from test_pages import ROOT, run_page
 
@@ -136,3 +139,72 @@ def test_the_backend_declines_what_it_would_answer_differently() -> None:
         backend.clustering(awkward(nx.DiGraph))
     with pytest.raises(nx.PowerIterationFailedConvergence):
         backend.pagerank(awkward(nx.DiGraph), max_iter=2)
+
+
+def path_of(weight: Any) -> Any:
+    return nx.Graph((node, node + 1, {"weight": weight}) for node in range(3))
+
+
+@pytest.mark.parametrize(
+    "name, weight, options",
+    [
+        ("single_source_dijkstra_path_length", numpy.float32(0.1), {"source": 0}),
+        ("single_source_dijkstra_path_length", numpy.int8(100), {"source": 0}),
+        ("single_source_dijkstra_path_length", numpy.timedelta64(1, "s"), {"source": 0}),
+        ("single_source_dijkstra_path_length", 1e308, {"source": 0}),
+        ("single_source_dijkstra_path_length", 1, {"source": 0, "cutoff": Decimal(2)}),
+        ("single_source_dijkstra_path_length", 0.7, {"source": 0, "cutoff": numpy.float32(0.7)}),
+        ("single_source_dijkstra_path_length", 1, {"source": 0, "cutoff": 0, "weight": lambda u, *_: [1][u]}),
+        ("single_source_shortest_path_length", 1, {"source": 0, "cutoff": math.nan}),
+        ("dijkstra_path", 1, {"source": 0, "target": None}),
+        ("pagerank", 4e307, {}),
+        ("pagerank", 1, {"alpha": Decimal("0.5")}),
+        ("pagerank", 1, {"personalization": {0: 1e308, 1: 1e308}}),
+        ("louvain_communities", 10**400, {}),
+    ],
+    ids=lambda it: f"{it!s:.20}",
+)
+def test_numbers_that_networkx_treats_otherwise_are_declined(
+    name: str, weight: Any, options: dict[str, Any]
+) -> None:
+    with pytest.raises(NotImplementedError):
+        getattr(backend, name)(path_of(weight), **options)
+
+
+class Lonely(nx.Graph):
+    def neighbors(self, node: Any) -> Iterator[Any]:
+        return iter(())
+
+
+class Dated(nx.DiGraph):
+    def __init__(self, edges: Any, year: int) -> None:
+        super().__init__(edges, year=year)
+
+    def to_directed_class(self) -> type:
+        return Dated
+
+
+NOT_THEIR_EDGES = [Lonely([(0, 1)]), nx.subgraph_view(nx.path_graph(3), filter_edge=lambda u, v: u > v)]
+
+
+@pytest.mark.parametrize("graph", NOT_THEIR_EDGES)
+def test_a_graph_that_is_not_simply_its_edges_is_declined(graph: Any) -> None:
+    with pytest.raises(NotImplementedError):
+        backend.convert_from_nx(graph)
+
+
+@pytest.mark.usefixtures("cluster")
+def test_a_subclass_that_only_builds_graphs_otherwise_is_read() -> None:
+    graph = backend.convert_from_nx(Dated([(0, 1)], 1999))
+    assert backend.single_source_dijkstra_path_length(graph, 0) == {0: 0, 1: 1}
+
+
+@pytest.mark.usefixtures("cluster")
+@pytest.mark.parametrize("kind", [nx.DiGraph, nx.MultiDiGraph])
+def test_an_undirected_view_whose_directions_differ_has_networkxs_answers(kind: type) -> None:
+    (directed := kind()).add_weighted_edges_from([(0, 1, 1), (1, 0, 7), (1, 2, 3), (2, 2, 1)])
+    view = nx.to_undirected(directed)
+    assert backend.pagerank(view) == pytest.approx(nx.pagerank(view), rel=1e-9)
+    assert backend.single_source_dijkstra_path_length(view, 2) == nx.single_source_dijkstra_path_length(
+        view, 2
+    )
