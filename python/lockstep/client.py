@@ -3,6 +3,7 @@
 import inspect
 import os
 import tempfile
+import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any, Self, Unpack, cast
@@ -305,12 +306,13 @@ class Connection(Client):
         return Job(self._cluster, self._cluster.status(str(id))["job"])
 
     def close(self) -> None:
-        """If `lockstep.pagerank` and the like use this cluster, they go back to a local one.
+        """If `lockstep.pagerank` and the like use this cluster, they go back to the one before it.
 
         A cluster that `lockstep.ray.start` started is stopped.
         """
-        if default._cluster is self._cluster:
-            default._cluster = LocalCluster()
+        with _attaching:
+            _attached[:] = [it for it in _attached if it is not self._cluster]
+            default._cluster = _attached[-1]
         self._cluster.close()
 
     def __enter__(self) -> Self:
@@ -320,7 +322,10 @@ class Connection(Client):
         self.close()
 
 
-default = Client(LocalCluster())
+_attached: list[Cluster] = [LocalCluster()]
+"""After the local cluster come those of the open connections. `default` uses the last."""
+_attaching = threading.Lock()
+default = Client(_attached[-1])
 
 
 def connect(store: Location) -> Connection:
@@ -335,7 +340,9 @@ def connect(store: Location) -> Connection:
 
 
 def attach(cluster: RunningCluster) -> Connection:
-    default._cluster = cluster
+    with _attaching:
+        _attached.append(cluster)
+        default._cluster = cluster
     return Connection(cluster)
 
 

@@ -16,6 +16,8 @@ from .storage import Scratch
 POLL_SECONDS = 0.05
 COMMIT_POLL_SECONDS = 0.5
 ROOM_POLL_SECONDS = 1.0
+LOOK_SECONDS = 5.0
+"""Even a shorter wait may take this long to learn whether its job has already ended."""
 ENDED = "done", "failed", "cancelled"
 
 
@@ -83,11 +85,15 @@ class RunningCluster:
         """Returns the id of a job that the cluster has accepted. Its folders are still kept."""
         return str(self._with_room(request, follows=False)["job"])
 
-    def wait(self, job: str, progress: Progress) -> dict[str, Any]:
-        """Returns the report of a job that is done. Ctrl-C leaves the job running."""
-        with self._wait_command(job) as wait:
+    def wait(self, job: str, progress: Progress, timeout: float | None = None) -> dict[str, Any]:
+        """Returns the report of a job that is done. Ctrl-C and `TimeoutError` leave the job running."""
+        with suppress(TimeoutError), self._wait_command(job, timeout) as wait:
             wait.finish(progress)
             return wait.report()
+        assert timeout is not None
+        if timeout < LOOK_SECONDS and self._is_seen_to_have_ended(job, LOOK_SECONDS - max(timeout, 0)):
+            return self.wait(job, progress, LOOK_SECONDS)
+        raise TimeoutError(f"job {job} has not ended after {timeout} s")
 
     def cancel(self, job: str) -> None:
         """Returns once the job has ended. One that is committed runs to its end."""
@@ -98,9 +104,15 @@ class RunningCluster:
             if "too late to cancel" not in str(error):
                 raise
 
-    def _wait_command(self, job: str) -> Command:
+    def _is_seen_to_have_ended(self, job: str, timeout: float) -> bool:
+        status = Command("status", self._store, "--json", "--", job, timeout=timeout)
+        with suppress(TimeoutError, UnavailableError), status:
+            return json.loads(status.finish())["state"] in ENDED
+        return False
+
+    def _wait_command(self, job: str, timeout: float | None = None) -> Command:
         # An id may start with a dash, so it comes after `--`.
-        return Command("wait", self._store, "--", job, report=True)
+        return Command("wait", self._store, "--", job, report=True, timeout=timeout)
 
     def _with_room(self, request: Request, *, follows: bool) -> dict[str, Any]:
         job, deadline = request.job or f"job-{secrets.token_hex(6)}", time.monotonic() + request.room_seconds

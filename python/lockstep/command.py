@@ -19,6 +19,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import IO, Any, Self, cast
 
+from . import children
 from .errors import Error, JobError, QueueFullError, UnavailableError, UsageError
 from .progress import Progress
 
@@ -28,7 +29,8 @@ WRONG_USAGE = 2
 class Command:
     """It starts in `start` or `finish`, so that no Ctrl-C can come between its start and its `with` block."""
 
-    def __init__(self, *words: str, report: bool = False) -> None:
+    def __init__(self, *words: str, report: bool = False, timeout: float | None = None) -> None:
+        self._timeout = timeout
         self._folder = tempfile.TemporaryDirectory(prefix="lockstep-")
         self._stdout, self._report = Path(self._folder.name, "stdout"), Path(self._folder.name, "report")
         self._words = list(words)
@@ -67,8 +69,9 @@ class Command:
     def finish(self, progress: Progress | None = None) -> str:
         """Gives the command's standard output, or raises its error."""
         process = self._process or self.start()
-        self.complaint = complaint = _follow(process, progress or Progress(False))
-        code = process.wait()
+        with _killed_after(self._timeout, process):
+            self.complaint = complaint = _follow(process, progress or Progress(False))
+            code = process.wait()
         report = self.report() if self._report.exists() and self._report.stat().st_size else None
         # In a process that ignores SIGCHLD every status is 0, so success needs other evidence.
         is_done = report is not None and report["state"] == "done" and report["reason"] is None
@@ -90,15 +93,12 @@ class Command:
             raise UsageError("an option cannot hold the character NUL")
         try:
             with self._stdout.open("wb") as stdout, _ctrl_c_held_back():
-                self._process = subprocess.Popen(
+                self._process = children.start(
                     [executable(), *self._words],
-                    stdin=subprocess.PIPE,
                     stdout=stdout,
-                    stderr=subprocess.PIPE,
                     encoding="utf-8",
                     errors="replace",
                     env={"LOCKSTEP_PYTHON": sys.executable, **os.environ, "LOCKSTEP_DRIVEN": "1"},
-                    start_new_session=True,
                 )
         except OSError as error:
             if error.errno != errno.E2BIG:
@@ -125,6 +125,28 @@ def _ctrl_c_held_back() -> Iterator[None]:
         signal.signal(signal.SIGINT, handler)
         if frames:
             handler(signal.SIGINT, frames[0])
+
+
+@contextmanager
+def _killed_after(seconds: float | None, process: "subprocess.Popen[str]") -> Iterator[None]:
+    """Raises `TimeoutError` if the block has lasted that long."""
+    if seconds is None or seconds >= threading.TIMEOUT_MAX:
+        yield
+        return
+    is_late = threading.Event()
+
+    def kill() -> None:
+        is_late.set()
+        process.kill()
+
+    timer = threading.Timer(seconds, kill)
+    try:
+        timer.start()
+        yield
+    finally:
+        timer.cancel()
+    if is_late.is_set():
+        raise TimeoutError
 
 
 def _follow(process: "subprocess.Popen[str]", progress: Progress) -> str:

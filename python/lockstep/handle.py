@@ -1,6 +1,5 @@
 """A job on a running cluster that Python does not wait for until it is asked to."""
 
-import time
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -9,8 +8,6 @@ from .errors import JobError
 from .progress import Progress
 from .result import Result, finished
 from .storage import Scratch
-
-POLL_SECONDS = 0.25
 
 
 class Job:
@@ -49,14 +46,8 @@ class Job:
         """
         if self._result is not None:
             return self._result
-        if timeout is not None:
-            deadline = time.monotonic() + timeout
-            while not self.has_ended():
-                if (seconds_left := deadline - time.monotonic()) <= 0:
-                    raise TimeoutError(f"job {self.id} has not ended after {timeout} s")
-                time.sleep(min(POLL_SECONDS, seconds_left))
         try:
-            report = self._cluster.wait(self.id, Progress(progress))
+            report = self._cluster.wait(self.id, Progress(progress), timeout)
         except JobError as error:
             if error.report:
                 self._note(error.report)

@@ -18,6 +18,7 @@ from typing import IO, NamedTuple
 
 import pyarrow as pa
 
+from . import children
 from .command import executable
 from .errors import Error, UsageError
 
@@ -179,9 +180,7 @@ def _ask(*words: str) -> bytes:
 @contextmanager
 def _command(*words: str) -> Iterator["subprocess.Popen[bytes]"]:
     """Runs `lockstep files`. An exception kills it before its input ends, so it stores no partial file."""
-    pipe = subprocess.PIPE
-    line = [executable(), "files", *words]
-    process = subprocess.Popen(line, stdin=pipe, stdout=pipe, stderr=pipe, start_new_session=True)
+    process = children.start([executable(), "files", *words], stdout=subprocess.PIPE)
     try:
         yield process
     finally:

@@ -1,8 +1,10 @@
 """Files in a store's folder or bucket. The Rust tests run this file again, with its store in a bucket."""
 
+import multiprocessing
 import os
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 
 import pytest
 
@@ -87,3 +89,12 @@ def test_a_temporary_folder_is_removed_although_its_entries_vanish_meanwhile(tmp
         patch.setattr(os, "unlink", lose_the_race)
         storage.Scratch(str(folder)).remove()
     assert not folder.exists()
+
+
+def test_an_upload_ends_although_a_process_was_forked_meanwhile(tmp_path: Path) -> None:
+    with storage._command("put", f"{tmp_path}/table") as upload:
+        assert upload.stdin is not None
+        upload.stdin.write(b"rows")
+        with multiprocessing.get_context("fork").Pool(1):
+            upload.communicate(timeout=60)
+    assert (tmp_path / "table").read_bytes() == b"rows"
