@@ -22,9 +22,18 @@ Programs whose records all fit in eight words keep their shapes. Rust programs h
 |---|---|
 | As values, in LLVM's vectors | `b = a; a += 1` would differ from NumPy, and every operation would be unrolled |
 | All in an arena that is freed after the call | It means what NumPy means, but a loop over a hub's messages would allocate for each |
-| **Results on the stack, and in the arena only if they may get a second name** | The same meaning, and an ordinary loop allocates nothing. `sharing.py` decides from the syntax and the types, and a doubt costs only memory |
+| Results on the stack, and in the arena only if they may get a second name | An ordinary loop allocates nothing. But which arrays are shared was guessed from the syntax, and a wrong guess sent writes to a copy. It could also overflow the stack. `eff07101` has it |
+| **Counted references to blocks from `malloc`** | It is what Python does, so nothing is guessed, and a loop holds only the arrays that still have a name. numba already places the counts, and `references.py` stands in for its runtime |
 
-An array that is passed to a helper, or swapped between variables, still takes arena memory in each turn of a loop until the call ends.
+## NumPy's numbers
+
+An item of an array looks like a number of Python's, but it wraps, divides by zero, and compares to give a bool for which `+` is "or".
+
+| Option | Verdict |
+|---|---|
+| A flag that says that the program has one, and refusals wherever that could matter | Only constants set it. Setting it for arrays too would have refused ordinary programs. `eff07101` has it |
+| Types of their own, and a refusal where they meet Python's in a variable | It refuses `total = 0.0` before `total += a[i]` |
+| **Types of their own, and a tagged union where they meet** | Each operation is written for single kinds, and `unions.cases` picks one when the program runs. The same union holds an array whose dtype depends on the data, and the `sum` of no arrays |
 
 ## The types in a collection
 

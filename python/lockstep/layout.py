@@ -134,6 +134,9 @@ class Layout:
     def __init__(self, hint: Any) -> None:
         self.record: Any = hint if hasattr(hint, "_fields") else None
         hints = get_type_hints(hint, include_extras=True) if self.record else {"value": hint}
+        if self.record:
+            # A subclass may annotate more than its fields.
+            hints = {name: hints.get(name) for name in hint._fields}
         self.names = list(hints)
         self.kinds = [kind for field in hints.values() if (kind := field_for(field))]
         if not hints or len(self.kinds) < len(hints):

@@ -1,6 +1,7 @@
 """Arrays and random numbers on a cluster, and the examples that use them, against NumPy."""
 
 import itertools
+import runpy
 from collections import Counter
 from typing import NamedTuple
 
@@ -10,7 +11,7 @@ import pytest
 from test_programs import example
 
 import lockstep
-from lockstep import Array, Broadcast, Fold, Max, Min, Sum, Vertex, program
+from lockstep import Array, Broadcast, Fold, Max, Min, Sum, Vertex, VertexId, program
 
 
 def matrix_of(values):
@@ -113,3 +114,70 @@ def test_the_commonest_label_is_found_with_a_counter(cluster):
 
     graph = networkx.gnm_random_graph(500, 3000, seed=3, directed=True)
     assert cluster.run(labels, graph).to_dict() == cluster.cdlp(graph, iterations=5).to_dict()
+
+
+def assert_agrees(client, compared, edges, **options) -> None:
+    expected = {it: numpy.ravel(value).tolist() for it, value in compared.run_uncompiled(edges).items()}
+    assert client.run(compared, edges, **options).to_dict() == expected
+
+
+def test_the_sum_of_no_arrays_is_the_number_zero(cluster):
+    @program(combiner=sum)
+    def shares(vertex: Vertex[Array[float, 4], Array[float, 4]], messages):
+        odds = sum(messages) + 1
+        vertex.value = odds / numpy.sum(odds)
+        if vertex.superstep == 0:
+            vertex.send_to_neighbours(numpy.ones(4))
+        vertex.vote_to_halt()
+
+    assert_agrees(cluster, shares, [(1, 2)])
+
+
+@pytest.mark.filterwarnings("ignore:overflow")
+@pytest.mark.parametrize("edges", [[(1, 2), (2**64 - 2, 2**63)], [(-1, 2)]])
+def test_an_array_of_ids_is_unsigned_unless_an_id_is_negative(edges: list[tuple[int, int]], cluster):
+    @program()
+    def gaps(vertex: Vertex[Array[VertexId, 2], int], messages):
+        vertex.value = numpy.array([vertex.id, vertex.id + 1])
+        ids = vertex.value
+        vertex.value = (ids[1], (ids[0] - ids[1]) // 2)
+        vertex.vote_to_halt()
+
+    assert_agrees(cluster, gaps, edges)
+
+
+class Road(NamedTuple):
+    target: VertexId
+    goods: Array[float, 2]
+
+
+def normalise(shares):
+    shares /= shares.sum()
+
+
+def test_changes_to_the_arrays_of_edges_last_as_long_as_their_list(cluster):
+    @program(edge_properties=Road)
+    def trade(vertex: Vertex[Array[float, 2], float], messages):
+        roads = vertex.edge_properties
+        for road in roads:
+            normalise(road.goods)
+            roads[-1].goods[1] += 1
+        for road in vertex.edge_properties:
+            normalise(road.goods)
+        vertex.value = sum(it.goods for it in roads) + sum(it.goods for it in vertex.edge_properties)
+        vertex.vote_to_halt()
+
+    assert_agrees(cluster, trade, {"source": [1, 1], "target": [2, 3], "goods": [[1, 3], [5, 2]]})
+
+
+def test_many_large_arrays_need_no_large_stack(temporary):
+    (file := temporary / "smooth.py").write_text(
+        "import numpy\nfrom lockstep import Array, Vertex, program\n@program()\n"
+        "def smooth(vertex: Vertex[Array[float, 64], float], messages):\n"
+        "    mix = state = numpy.eye(64) * vertex.id\n"
+        + "    state = numpy.minimum(mix @ state @ mix + 0.5 * mix - numpy.outer(state[0], state[1]), 5)\n"
+        * 16
+        + "    vertex.value = state[63]\n    vertex.vote_to_halt()\n"
+    )
+    smooth = runpy.run_path(str(file))["smooth"]
+    assert_agrees(lockstep.local(threads=2), smooth, [(1, 2), (2, 3), (3, 4)], workers=1)

@@ -10,6 +10,7 @@ from test_language import ALLOCATED, Case, Pair, assert_agrees, compiled
 from lockstep import CompileError
 
 MIXING = numpy.array([[0.5, -1.0, 2.0], [3.0, 0.25, 1.0], [-2.0, 4.0, 0.0]])
+MASKED = numpy.ma.array([1.0, 2.0], mask=[True, False])
 
 
 def cases(count):
@@ -136,11 +137,11 @@ def accumulates(c, _):
     for k in range(c.n):
         step = numpy.ones(8) * k
         total += numpy.outer(step, step)
-        total = total / 1
+        total = double(sum((total, total))) / 4
     return c._replace(x=total[7, 7], y=math.copysign(1, (-total / 0)[0, 0]))
 
 
-def test_arrays_that_get_no_second_name_take_no_memory_in_a_loop(tmp_path):
+def test_arrays_in_a_loop_take_no_memory_that_lasts_for_the_call(tmp_path):
     call, _ = compiled(accumulates, tmp_path)
     ALLOCATED.clear()
     assert call(Case(0, n=1000)) == Case(0, n=1000, x=sum(k * k for k in range(1000)), y=-1)
@@ -158,8 +159,30 @@ def test_arrays_that_get_no_second_name_take_no_memory_in_a_loop(tmp_path):
         (lambda c, _: c._replace(n=len([c.n, (1, 2)])), "would hold both int and tuple"),
         (lambda c, _: c._replace(n=[][c.n]), "nothing is ever put in this list"),
         (lambda c, _: c._replace(n=set(range(c.n))[0]), "set cannot be indexed"),
+        (lambda c, _: c._replace(x=numpy.ones(2)[c.n > 0]), "takes a bool in brackets for a mask"),
+        (lambda c, _: c._replace(x=MIXING[True, 0]), "takes a bool in brackets for a mask"),
+        (lambda c, _: c._replace(x=numpy.exp(c.n > 0)), "not for NumPy's bools"),
+        (lambda c, _: c._replace(x=double(MIXING[0])[0]), "changes an array from outside"),
+        (lambda c, _: c._replace(x=MASKED[0]), "or a plain array"),
+        (lambda c, _: c._replace(x=numpy.linalg.solve(MIXING, numpy.ones(2))[0]), "as long as the right"),
     ],
 )
 def test_what_would_mean_something_else_is_refused(function, reason, tmp_path):
     with pytest.raises(CompileError, match=reason):
         compiled(function, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("function", "reason"),
+    [
+        (lambda c, _: c._replace(x=double(MIXING if c.n else MIXING * 1)[0, 0]), "an array from outside"),
+        (lambda c, _: c._replace(x=numpy.ones(2)[c.n > 0 or c.n]), "for a mask"),
+        (lambda c, _: c._replace(x=sorted([3.0, c.x, 1.0])[1]), "a NaN has no place"),
+        (lambda c, _: c._replace(n=sorted([(1, 3.0), (0, 1.0), (1, c.x)])[1][0]), "a NaN has no place"),
+        (lambda c, _: c._replace(x=sum(row for row in MIXING if not c.n)[0]), "the `sum` of no arrays"),
+    ],
+)
+def test_what_only_sometimes_means_something_else_fails_then(function, reason: str, tmp_path):
+    call, call_plain = compiled(function, tmp_path)
+    assert call(Case(0)) == call_plain(Case(0))
+    assert reason in call(Case(0, n=1, x=math.nan))

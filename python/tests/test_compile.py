@@ -172,6 +172,22 @@ def test_a_value_with_a_field_named_id_is_refused():
         def best(vertex: Vertex[Best, int], messages): ...
 
 
+def test_a_subclass_of_a_record_has_only_the_fields_of_that_record(tmp_path):
+    class Best(NamedTuple):
+        score: float
+
+    class Limited(Best):
+        limit: float = 9.0
+
+    @program()
+    def best(vertex: Vertex[Limited, int], messages):
+        vertex.value = Limited(0.5)
+        vertex.vote_to_halt()
+
+    best.compile(tmp_path / "best.so")
+    assert best.run_uncompiled([(1, 1)]) == {1: (0.5,)}
+
+
 def test_a_combiner_that_merges_in_its_own_way_is_refused(tmp_path):
     class Capped(Sum):
         def merge(self, earlier, later):

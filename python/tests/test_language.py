@@ -277,7 +277,6 @@ def test_the_corners_of_the_language_mean_what_they_do_in_python(tmp_path):
         (lambda case, _: Case(0, x=(case.id * 2**100 * 2.0**-170) % 1), "OverflowError"),
         (lambda case, _: Case(0, n=(case.n << 200) >> 199), "OverflowError"),
         (lambda case, _: Case(0, any(i < 0 for i in range(0, 2**127 - 1, 2**126))), "OverflowError"),
-        (lambda case, _: Case(0, case.id < HALF * 2**65), "ValueError: NumPy would round"),
         (lambda case, _: Case(0, case.id * 2**63 + (2**63 - 1) < 2.0**127), "OverflowError"),
         (lambda case, _: Case(0, Pair(case.x) == Pair(case.x)), "ValueError: two NaNs"),
         (lambda case, _: Case(0, case.x in (1, case.x)), "ValueError: two NaNs"),
@@ -326,12 +325,7 @@ def above(number, limit=HALF):
         (lambda case, _: Case(range(case.n) == (0, case.n, 1)), "found range"),
         (lambda case, _: Case(case.n + THREE), "its own __radd__"),
         (lambda case, _: Case(sum(BACKWARDS)), "its own __iter__"),
-        (lambda case, _: Case((case.x > HALF) + (case.y > HALF)), "make HALF a plain float"),
-        (lambda case, _: Case(1 if ~(case.x > HALF) else 0), "make HALF a plain float"),
-        (lambda case, _: Case(0, n=(case.x > HALF) - (case.y > HALF)), "make HALF a plain float"),
-        (lambda case, _: Case(0, n=-(0 < case.x < HALF)), "make HALF a plain float"),
-        (lambda case, _: Case(0, n=(case.x > HALF) * case.n), "make HALF a plain float"),
-        (lambda case, _: Case(operator.add(above(case.x), above(case.y))), "make limit a plain float"),
+        (lambda case, _: Case(0, n=(case.x > HALF) - (case.y > HALF)), "not for NumPy's bools"),
     ],
 )
 def test_what_would_differ_from_python_is_refused(function, reason, tmp_path):
@@ -432,6 +426,20 @@ def beside_numpy(case, _weight):
     return Case(0, int(is_high) + (case.n > 0), 3 if is_high and case.x < 9 else -3, is_high * 2.5)
 
 
+def with_numpys_bools(case, _weight):
+    x, y = case.x, case.y
+    if case.which == 0:
+        return Case(0, (x > HALF) + (y > HALF), operator.add(above(x), above(y)), 1 if ~(x > HALF) else 0)
+    if case.which == 1:
+        return Case(1, case.id < HALF * 2**65, (x > HALF) * case.n)
+    return Case(2, n=-(0 < x < HALF))
+
+
+def test_numpys_bools_count_and_its_floats_compare_in_their_own_way(tmp_path):
+    cases = itertools.product(range(3), [2**64 - 1], [3], FLOATS, FLOATS)
+    assert_agrees(with_numpys_bools, tmp_path, itertools.starmap(Case, cases))
+
+
 def test_a_comparison_with_a_float_of_numpy_serves_wherever_its_bool_is_like_pythons(tmp_path):
     cases = itertools.product([0], [0], range(2), FLOATS, FLOATS)
     assert_agrees(beside_numpy, tmp_path, itertools.starmap(Case, cases))
@@ -445,34 +453,31 @@ def test_sum_rounds_as_the_python_that_compiles_it_does(is_compensated, expected
     assert call(Case(0, x=1e100, y=1.5)).x == expected
 
 
-@pytest.mark.parametrize(
-    "function",
-    [
-        lambda case, _: Case(0, x=sum((case.x, HALF, -case.x))),
-        lambda case, _: Case(0, x=sum((it * HALF for it in (case.x, case.y)), start=1)),
-    ],
-)
-def test_a_sum_that_numpys_float_would_make_less_exact_is_refused(function, tmp_path, monkeypatch):
+def test_numpys_float_ends_the_compensation_of_a_sum(tmp_path, monkeypatch):
     monkeypatch.setattr(functions, "SUM_IS_COMPENSATED", True)
-    with pytest.raises(CompileError, match="make HALF a plain float"):
-        compiled(function, tmp_path)
+
+    def sums(case, _weight):
+        return Case(0, x=sum((case.x, HALF, case.y, -case.x)), y=sum((case.x, case.y, -case.x, HALF)))
+
+    call, _ = compiled(sums, tmp_path)
+    assert call(Case(0, x=1e100, y=1.5)) == Case(0, x=0.0, y=2.0)
 
 
-def test_sums_of_messages_and_of_ints_serve_beside_numpys_float(tmp_path, monkeypatch):
+def test_sums_of_messages_and_of_ints_serve_beside_a_subclass_of_float(tmp_path, monkeypatch):
     monkeypatch.setattr(functions, "SUM_IS_COMPENSATED", True)
 
     @program()
-    def halving(vertex: Vertex[float, float], messages):
-        vertex.value = HALF * sum(messages) + sum(1 for edge in vertex.edges if edge.weight > HALF)
+    def scaling(vertex: Vertex[float, float], messages):
+        vertex.value = MILE * sum(messages) + sum(1 for edge in vertex.edges if edge.weight > MILE)
         vertex.value += sum(2 * edge.weight for edge in vertex.edges)
 
     @program()
-    def halving_each(vertex: Vertex[float, float], messages):
-        vertex.value = sum(HALF * message for message in messages)
+    def capping_each(vertex: Vertex[float, float], messages):
+        vertex.value = sum(min(MILE, message) for message in messages)
 
-    halving.compile(tmp_path / "halving.so")
-    with pytest.raises(CompileError, match="make HALF a plain float"):
-        halving_each.compile(tmp_path / "halving_each.so")
+    scaling.compile(tmp_path / "scaling.so")
+    with pytest.raises(CompileError, match="make MILE a plain float"):
+        capping_each.compile(tmp_path / "capping_each.so")
 
 
 @pytest.mark.parametrize("compensates_ints", [False, True])

@@ -5,9 +5,13 @@ operation on data is first replaced by one of ours. From the top down:
 
 - `library`, `entry_points`, `manifest`: what the executor loads.
 - `compiler`: hands each of the program's functions to numba, as often as its `facts` need.
-- `translate`, `syntax`, `sharing`: rewrite a function into operations, and refuse what has none.
-- `functions`, `containers`, `host`, `arithmetic`: the operations. `host` knows the executor's C interface.
+- `translate`, `syntax`: rewrite a function into operations, and refuse what has none.
+- `functions`, `containers`, `host`: the operations. `host` knows the executor's C interface.
 - `arrays`, `collections`, `memory`, `prelude`: those on arrays, lists, sets and dictionaries.
-- `emitter`: the types, and the bridge between an operation and numba.
+- `comparisons`, `scalars`, `arithmetic`: those on NumPy's numbers and on Python's.
+- `unions`: runs an operation for the kind that a value turns out to have.
+- `emitter`: the bridge between an operation and numba.
+- `references`: frees an array with its last name.
+- `kinds`: the types.
 - `plain`: which classes are no more than numbers or tuples.
 """

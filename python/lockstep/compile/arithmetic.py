@@ -1,4 +1,4 @@
-"""Operators, with Python's results and Python's exceptions.
+"""Operators on Python's numbers, with Python's results and Python's exceptions.
 
 Where Python would go on to an integer of more than 127 bits or to a complex number, the job fails.
 Nothing wraps or turns into a float unseen.
@@ -10,49 +10,32 @@ from typing import Any
 from llvmlite import ir
 from numba.core import cgutils, types
 
-from .emitter import (
-    BOOL,
-    F64,
-    FLOAT,
-    I1,
-    I32,
-    I128,
-    INT,
-    NONE,
-    NUMBER,
-    NUMPY_BOOL,
-    Emitter,
-    Refusal,
-    Value,
-    describe,
-)
+from .emitter import Emitter, Refusal, Value
+from .kinds import BOOL, F64, FLOAT, I1, I32, I128, INT, INT64, NONE, NUMBER, UINT64, describe, members_of
+from .unions import cases, plain
 
 TOO_LARGE = "OverflowError: compiled integers have 127 bits; take `% 2**64` of a product that may wrap"
+NEGATIVE_POWER = "ValueError: a negative power of an int is a float, so make the base a float"
 INFINITY = F64(float("inf"))
 I256 = ir.IntType(256)
-WHOLE = {INT, BOOL, NUMPY_BOOL}
+WHOLE = {INT, BOOL}
 
 
 def as_int(emitter: Emitter, value: Value) -> Any:
+    """As `operator.index` gives it."""
+
+    def of_kind(it: Value) -> Value:
+        if it.type not in (BOOL, INT, INT64, UINT64):
+            raise Refusal(f"expected int, found {describe(it.type)}; use int() on it")
+        return emitter.cast(plain(emitter, it), INT)
+
     value = emitter.present(value)
-    if value.type == NUMPY_BOOL:
-        raise Refusal(
-            f"this may be NumPy's bool, which counts in its own way; make {emitter.numpy_float} a plain float"
-        )
-    if value.type not in (INT, BOOL):
-        raise Refusal(f"expected int, found {describe(value.type)}")
-    return emitter.cast(value, INT).ir
+    return (of_kind(value) if FLOAT in members_of(value.type) else cases(emitter, of_kind, value)).ir
 
 
 def as_float(emitter: Emitter, value: Value) -> Any:
     value = plain(emitter, value)
     return value.ir if value.type == FLOAT else parts_of(emitter, value)[2]
-
-
-def plain(emitter: Emitter, value: Value) -> Value:
-    """What is in the value, for a use in which NumPy's bool is like Python's."""
-    value = emitter.present(value)
-    return Value(BOOL, value.ir) if value.type == NUMPY_BOOL else value
 
 
 def parts_of(emitter: Emitter, number: Value) -> list[Any]:
@@ -68,7 +51,7 @@ def by_kind(
     emitter: Emitter, number: Value, of_int: Callable[[Any], Value], of_float: Callable[[Any], Value]
 ) -> Value:
     """Applies the operation that suits what the number is when the program runs."""
-    if (number := emitter.present(number)).type != NUMBER:
+    if (number := plain(emitter, number)).type != NUMBER:
         return of_float(number.ir) if number.type == FLOAT else of_int(as_int(emitter, number))
     is_int, whole, real = parts_of(emitter, number)
     return emitter.branch(is_int, lambda: of_int(whole), lambda: of_float(real))
@@ -113,7 +96,7 @@ def truth(emitter: Emitter, value: Value) -> Value:
         return Value(BOOL, builder.select(emitter.is_none(value), I1(False), truth(emitter, inner).ir))
     if isinstance(value.type, types.BaseTuple) or value.type == NONE:
         return emitter.constant(value.type != NONE and len(value.type) > 0)
-    if value.type in (FLOAT, NUMBER):
+    if (value := plain(emitter, value)).type in (FLOAT, NUMBER):
         return Value(BOOL, builder.fcmp_unordered("!=", as_float(emitter, value), F64(0)))
     if value.type in WHOLE:
         return Value(BOOL, builder.icmp_signed("!=", value.ir, value.ir.type(0)))
@@ -125,6 +108,8 @@ def unary(symbol: str, emitter: Emitter, operand: Value) -> Value:
         return Value(BOOL, emitter.builder.not_(truth(emitter, operand).ir))
     if symbol == "~":
         return Value(INT, emitter.builder.not_(as_int(emitter, operand)))
+    if symbol == "abs":
+        return absolute(emitter, operand)
     return by_kind(
         emitter,
         operand,
@@ -133,12 +118,20 @@ def unary(symbol: str, emitter: Emitter, operand: Value) -> Value:
     )
 
 
+def absolute(emitter: Emitter, number: Value) -> Value:
+    def of_int(whole: Any) -> Value:
+        is_negative = emitter.builder.icmp_signed("<", whole, I128(0))
+        return emitter.select(is_negative, unary("-", emitter, Value(INT, whole)), Value(INT, whole))
+
+    return by_kind(emitter, number, of_int, lambda real: Value(FLOAT, magnitude(emitter, real)))
+
+
 def binary(symbol: str, emitter: Emitter, left: Value, right: Value, *, may_wrap: bool = False) -> Value:
     """`may_wrap` says that only the low bits of an integer result will be used."""
-    builder, left, right = emitter.builder, emitter.present(left), emitter.present(right)
+    builder, left, right = emitter.builder, plain(emitter, left), plain(emitter, right)
     if bitwise := {"&": builder.and_, "|": builder.or_, "^": builder.xor}.get(symbol):
-        if {left.type, right.type} <= {BOOL, NUMPY_BOOL}:
-            return Value(right.type if left.type == BOOL else left.type, bitwise(left.ir, right.ir))
+        if left.type == right.type == BOOL:
+            return Value(BOOL, bitwise(left.ir, right.ir))
         return Value(INT, bitwise(as_int(emitter, left), as_int(emitter, right)))
     if symbol in ("<<", ">>"):
         return Value(INT, shift(symbol, emitter, as_int(emitter, left), as_int(emitter, right), may_wrap))
@@ -215,7 +208,7 @@ def of_integers(symbol: str, emitter: Emitter, left: Any, right: Any, may_wrap: 
 def power(emitter: Emitter, base: Any, exponent: Any) -> Any:
     builder = emitter.builder
     negative = builder.icmp_signed("<", exponent, I128(0))
-    emitter.fail_if(negative, "ValueError: a negative power of an int is a float, so make the base a float")
+    emitter.fail_if(negative, NEGATIVE_POWER)
     # Only 0, 1 and -1 have higher powers that fit, and for those only the exponent's parity matters.
     capped = builder.add(I128(128), builder.and_(exponent, I128(1)))
     product = cgutils.alloca_once_value(builder, I128(1))
@@ -250,8 +243,12 @@ def of_floats(symbol: str, emitter: Emitter, left: Any, right: Any) -> Any:
         emitter.fail_if(pole, "ZeroDivisionError: zero to a negative power")
         return call_math("pow", emitter, left, right).ir
     emitter.fail_if(builder.fcmp_ordered("==", right, zero), "ZeroDivisionError: division by zero")
-    if symbol == "/":
-        return builder.fdiv(left, right)
+    return builder.fdiv(left, right) if symbol == "/" else floor_floats(symbol, emitter, left, right)
+
+
+def floor_floats(symbol: str, emitter: Emitter, left: Any, right: Any) -> Any:
+    """The `symbol` is `//` or `%`."""
+    builder, zero = emitter.builder, F64(0)
     remainder = builder.frem(left, right)
     signs_differ = builder.xor(
         builder.fcmp_ordered("<", remainder, zero), builder.fcmp_ordered("<", right, zero)
@@ -268,91 +265,3 @@ def of_floats(symbol: str, emitter: Emitter, left: Any, right: Any) -> Any:
     nearest = builder.fadd(below, builder.uitofp(is_nearer_above, F64))
     # A quotient of zero has a sign too.
     return emitter.call("llvm.copysign.f64", F64, nearest, builder.fdiv(left, right))
-
-
-def comparison(symbol: str, emitter: Emitter, left: Value, right: Value) -> Value:
-    """As the program's own operator gives it."""
-    answer = compare(symbol, emitter, left, right)
-    return perhaps_numpy(emitter, answer) if may_be_numpy(left.type) or may_be_numpy(right.type) else answer
-
-
-def may_be_numpy(of: Any) -> bool:
-    if isinstance(of, types.BaseTuple):
-        return any(map(may_be_numpy, of))
-    return may_be_numpy(of.type) if isinstance(of, types.Optional) else of in (FLOAT, NUMBER, NUMPY_BOOL)
-
-
-def perhaps_numpy(emitter: Emitter, answer: Value) -> Value:
-    return Value(NUMPY_BOOL if emitter.numpy_float else BOOL, answer.ir)
-
-
-def compare(symbol: str, emitter: Emitter, left: Value, right: Value) -> Value:
-    builder = emitter.builder
-    if symbol == "!=":
-        return unary("not", emitter, compare("==", emitter, left, right))
-    if symbol == "==" and any(
-        isinstance(side.type, types.Optional | types.NoneType) for side in (left, right)
-    ):
-        return Value(BOOL, equal_or_both_none(emitter, left, right))
-    left, right = plain(emitter, left), plain(emitter, right)
-    if isinstance(left.type, types.BaseTuple):
-        lefts, rights = emitter.unpack(left), emitter.unpack(right)
-        by_length = builder.icmp_signed(symbol, I128(len(lefts)), I128(len(rights)))
-        answer, is_tied = (cgutils.alloca_once_value(builder, it) for it in (by_length, I1(True)))
-        for fields in zip(lefts, rights, strict=False):
-            with builder.if_then(builder.load(is_tied)):
-                builder.store(is_same := same_item(emitter, *fields), is_tied)
-                with builder.if_then(builder.not_(is_same)):
-                    builder.store(
-                        I1(False) if symbol == "==" else compare(symbol, emitter, *fields).ir, answer
-                    )
-        return Value(BOOL, builder.load(answer))
-    if {left.type, right.type} <= {INT, BOOL}:
-        return Value(BOOL, builder.icmp_signed(symbol, as_int(emitter, left), as_int(emitter, right)))
-    if left.type == right.type == FLOAT:
-        return Value(BOOL, builder.fcmp_ordered(symbol, left.ir, right.ir))
-    are_ints, wholes, reals = zip(parts_of(emitter, left), parts_of(emitter, right), strict=True)
-
-    def exactly() -> Value:
-        """An int may have been rounded to the very float that it is compared with."""
-        are_mixed = builder.xor(*are_ints)
-        emitter.fail_if(
-            builder.and_(are_mixed, builder.fcmp_ordered("==", reals[0], F64(2.0**127))), TOO_LARGE
-        )
-        of_float = emitter.call("llvm.fptosi.sat.i128.f64", I128, reals[0])
-        exact = [builder.select(*side, of_float) for side in zip(are_ints, wholes, strict=True)]
-        if emitter.numpy_float:
-            emitter.fail_if(
-                builder.and_(are_mixed, builder.icmp_signed("!=", *exact)),
-                f"ValueError: NumPy would round this int; make {emitter.numpy_float} a plain float",
-            )
-        return Value(BOOL, builder.icmp_signed(symbol, *exact))
-
-    return emitter.branch(
-        builder.fcmp_ordered("==", *reals), exactly, lambda: Value(BOOL, builder.fcmp_ordered(symbol, *reals))
-    )
-
-
-def same_item(emitter: Emitter, left: Value, right: Value) -> Any:
-    """In a tuple, Python takes two NaNs for equal only if they are one object, which we cannot tell."""
-    builder, both = emitter.builder, I1(True)
-    for side in left, right:
-        if isinstance(side.type, types.Optional):
-            both = builder.select(emitter.is_none(side), I1(False), both)
-            side = Value(side.type.type, emitter.context.make_helper(builder, side.type, side.ir).data)
-        real = as_float(emitter, side) if side.type in (FLOAT, NUMBER) else F64(0)
-        is_nan = builder.fcmp_unordered("uno", real, real)
-        both = builder.select(both, is_nan, I1(False))
-    emitter.fail_if(
-        both, "ValueError: two NaNs meet in tuples, which Python compares by identity; use math.isnan"
-    )
-    return compare("==", emitter, left, right).ir
-
-
-def equal_or_both_none(emitter: Emitter, left: Value, right: Value) -> ir.Value:
-    builder, nones = emitter.builder, (emitter.is_none(left), emitter.is_none(right))
-    result = cgutils.alloca_once_value(builder, builder.and_(*nones))
-    if NONE not in (left.type, right.type):
-        with builder.if_then(builder.not_(builder.or_(*nones))):
-            builder.store(compare("==", emitter, emitter.present(left), emitter.present(right)).ir, result)
-    return builder.load(result)

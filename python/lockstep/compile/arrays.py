@@ -1,89 +1,67 @@
 """NumPy's arrays of one or two axes, whose shapes are known when compiling.
 
-An array is a pointer to its items, so two names can share one, as in Python. Each operation writes its result
-to its own place on the stack, and such an array is *transient*: it lasts until that operation runs again. One
-that must last longer is copied, by `hold` or by `keep`. Only `keep` takes memory that grows in a loop.
+An array is a counted reference to its items, which take a word each. Names and rows share the items as they
+do in Python, and nothing is copied unless Python would copy it.
 """
 
+import itertools
 import math
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from functools import partial
+from functools import partial, reduce
 from typing import Any
 
 import numpy
-from llvmlite import ir
 from numba.core import cgutils, types
-from numba.core.typeconv import Conversion
-from numba.extending import lower_cast, models, register_model
 
 from ..layout import MAX_WORDS
-from . import arithmetic, memory
-from .arithmetic import as_float, as_int, compare, magnitude, plain
-from .emitter import (
-    BOOL,
+from . import arithmetic, memory, prelude, scalars
+from .emitter import NUMPY_CLASSES, Emitter, Operation, Refusal, Value
+from .kinds import (
+    AS_PLAIN,
     F64,
     FLOAT,
+    FLOAT64,
+    I8,
     I64,
     I128,
     INT,
-    NUMBER,
-    WORDS,
-    Emitter,
-    Operation,
-    Refusal,
-    Value,
+    INT64,
+    NUMPY,
+    NUMPY_BOOL,
+    UINT64,
+    ArrayType,
+    Origin,
+    Scalar,
+    Shape,
     describe,
+    may_be_numpy,
+    members_of,
+    shape_of,
 )
+from .scalars import DTYPES, as_numpy, convert
+from .unions import cases, has_any, of_one, of_two, tag_of
 
-Shape = tuple[int, ...]
-
-
-class ArrayType(types.Type):
-    def __init__(self, item: Any, shape: Shape, *, is_transient: bool) -> None:
-        super().__init__(f"Array[{item}, {', '.join(map(str, shape))}]")
-        self.item, self.shape, self.is_transient = item, shape, is_transient
-        self.size = math.prod(shape)
-
-    @property
-    def key(self) -> tuple[str, bool]:
-        return self.name, self.is_transient
-
-    def unify(self, _context: Any, other: types.Type) -> types.Type | None:
-        if not isinstance(other, ArrayType) or other.name != self.name:
-            return None
-        return self if self.is_transient else other
-
-    def can_convert_to(self, context: Any, other: types.Type) -> Conversion | None:
-        return Conversion.safe if self.unify(context, other) == other else None
-
-
-register_model(ArrayType)(lambda manager, of: models.PrimitiveModel(manager, of, WORDS))
-lower_cast(ArrayType, ArrayType)(lambda _context, _builder, _of, _to, items: items)
+CHANGES_A_CONSTANT = "this changes an array from outside the function, which no call may; change its copy()"
 
 
 def is_array(value: Value) -> bool:
-    return isinstance(getattr(value.type, "type", value.type), ArrayType)
+    """Whether it may be one."""
+    return bool(shape_of(value.type))
 
 
-def expect_array(emitter: Emitter, value: Value, axes: int | None = None) -> Value:
-    if not is_array(value := emitter.present(value)) or axes not in (None, len(value.type.shape)):
+def expect_array(value: Value, axes: int | None = None) -> Value:
+    if not is_array(value) or axes not in (None, len(shape_of(value.type))):
         wanted = {None: "an array", 1: "a vector", 2: "a matrix"}[axes]
         raise Refusal(f"expected {wanted}, found {describe(value.type)}")
     return value
 
 
-def new(emitter: Emitter, item: Any, shape: Shape) -> Value:
+def new(emitter: Emitter, item: Scalar, shape: Shape) -> Value:
     """Its items are yet to be written."""
-    of = ArrayType(item, shape, is_transient=True)
-    if of.size > MAX_WORDS:
+    if (of := ArrayType(item, shape)).size > MAX_WORDS:
         raise Refusal(f"an array has at most {MAX_WORDS} items")
-    emitter.context.met.has_arrays = True
-    return Value(of, memory.on_stack(emitter, words_in(emitter, of)))
-
-
-def words_in(emitter: Emitter, of: ArrayType) -> int:
-    return of.size * memory.words_in(emitter, of.item)
+    return memory.counted(emitter, of, I64(of.size))
 
 
 @contextmanager
@@ -92,69 +70,34 @@ def each(emitter: Emitter, count: int) -> Iterator[Any]:
         yield loop.index
 
 
+def address_of(emitter: Emitter, array: Value, nth: Any) -> Any:
+    return emitter.builder.gep(memory.words_of(emitter, array.ir), [nth])
+
+
 def item_of(emitter: Emitter, value: Value, nth: Any) -> Value:
     """Counts row by row. A number stands for all items."""
-    return memory.load_item(emitter, value.type.item, value.ir, nth) if is_array(value) else value
+    if not is_array(value):
+        return value
+    return scalars.from_word(emitter, value.type.item, emitter.builder.load(address_of(emitter, value, nth)))
 
 
 def put(emitter: Emitter, array: Value, nth: Any, item: Value) -> None:
-    number = (as_float if array.type.item == FLOAT else as_int)(emitter, item)
-    memory.store_item(emitter, Value(array.type.item, number), array.ir, nth)
+    number = cases(emitter, lambda it: convert(emitter, it, array.type.item), item)
+    emitter.builder.store(scalars.to_word(emitter, number), address_of(emitter, array, nth))
 
 
-def build(emitter: Emitter, item: Any, shape: Shape, item_at: Callable[[Any], Value]) -> Value:
-    array = new(emitter, item, shape)
+def build(emitter: Emitter, shape: Shape, item_at: Callable[[Any], Value]) -> Value:
+    """The items are of one of NumPy's kinds. Without any axis this gives the only item."""
+    if not shape:
+        return item_at(I64(0))
+    array = new(emitter, UINT64, shape)
     with each(emitter, array.type.size) as nth:
-        put(emitter, array, nth, item_at(nth))
-    return array
-
-
-def item_type_for(*kinds: Any) -> Any:
-    return INT if {getattr(kind, "item", kind) for kind in kinds} <= {INT, BOOL} else FLOAT
+        emitter.builder.store(scalars.to_word(emitter, item := item_at(nth)), address_of(emitter, array, nth))
+    return Value(ArrayType(item.type, shape), array.ir)
 
 
 def copy(emitter: Emitter, array: Value) -> Value:
-    array = expect_array(emitter, array)
-    result = new(emitter, array.type.item, array.type.shape)
-    memory.copy_words(emitter, result.ir, array.ir, I64(words_in(emitter, array.type)))
-    return result
-
-
-def hold(emitter: Emitter, value: Value) -> Value:
-    """Makes the arrays in a value last until this operation runs again."""
-    return _with_transients(emitter, value, copy)
-
-
-def keep(emitter: Emitter, value: Value) -> Value:
-    """Makes the arrays in a value last for the whole call."""
-
-    def move(emitter: Emitter, array: Value) -> Value:
-        words = I64(words_in(emitter, array.type))
-        memory.copy_words(emitter, items := memory.allocate(emitter, words), array.ir, words)
-        return Value(ArrayType(array.type.item, array.type.shape, is_transient=False), items)
-
-    return _with_transients(emitter, value, move)
-
-
-def _has_transients(of: Any) -> bool:
-    if isinstance(of, types.BaseTuple):
-        return any(map(_has_transients, of))
-    return _has_transients(of.type) if isinstance(of, types.Optional) else getattr(of, "is_transient", False)
-
-
-def _with_transients(emitter: Emitter, value: Value, move: Operation) -> Value:
-    if not _has_transients(value.type):
-        return value
-    if isinstance(value.type, types.Optional):
-        return emitter.branch(
-            emitter.is_none(value),
-            lambda: emitter.constant(None),
-            lambda: _with_transients(emitter, emitter.present(value), move),
-        )
-    if isinstance(value.type, types.BaseTuple):
-        fields = [_with_transients(emitter, field, move) for field in emitter.unpack(value)]
-        return emitter.pack(fields, getattr(value.type, "instance_class", None))
-    return move(emitter, value)
+    return build(emitter, shape_of(array.type), partial(item_of, emitter, array))
 
 
 # Indexing.
@@ -165,117 +108,159 @@ def part_at(emitter: Emitter, array: Value, nth: Any) -> Value:
     of, nth = array.type, emitter.builder.trunc(nth, I64)
     if len(of.shape) == 1:
         return item_of(emitter, array, nth)
-    row = ArrayType(of.item, of.shape[1:], is_transient=of.is_transient)
-    return Value(row, emitter.builder.gep(array.ir, [emitter.builder.mul(nth, I64(words_in(emitter, row)))]))
+    row = ArrayType(of.item, of.shape[1:], of.origin)
+    return Value(row, memory.part_of(emitter, array.ir, emitter.builder.mul(nth, I64(row.size))))
+
+
+def set_part(emitter: Emitter, nth: Any, array: Value, value: Value) -> Value:
+    """Replaces what `part_at` gives."""
+    if len(array.type.shape) == 1:
+        put(emitter, array, emitter.builder.trunc(nth, I64), value)
+    else:
+        cases(emitter, partial(assign, emitter, part_at(emitter, array, nth)), value)
+    return emitter.constant(None)
 
 
 def assign(emitter: Emitter, array: Value, value: Value) -> Value:
     """Gives all of the array's items those of `value`."""
-    common_shape(array, value := emitter.present(value))
+    common_shape(array, value)
     with each(emitter, array.type.size) as nth:
         put(emitter, array, nth, item_of(emitter, value, nth))
     return array
 
 
-# Arithmetic. As in NumPy, floats give infinity or NaN where Python's would raise.
+def writable(emitter: Emitter, array: Value) -> Value:
+    """Every write of the program's to an array passes here."""
+    if array.type.origin == Origin.CONSTANT:
+        raise Refusal(CHANGES_A_CONSTANT)
+    if Origin.CONSTANT in array.type.origin:
+        is_constant = cgutils.is_null(emitter.builder, emitter.builder.extract_value(array.ir, 0))
+        emitter.fail_if(is_constant, f"ValueError: {CHANGES_A_CONSTANT}")
+    if Origin.EDGE_PROPERTIES in array.type.origin:
+        emitter.context.met.changes_edge_properties = True
+    return array
+
+
+# Arithmetic.
 
 
 def common_shape(*values: Value) -> Shape:
-    shapes: set[Shape] = {value.type.shape for value in values if is_array(value)}
+    shapes = {shape_of(value.type) for value in values if is_array(value)}
     if len(shapes) > 1:
         raise Refusal(f"the shapes of {' and '.join(describe(value.type) for value in values)} differ")
     return shapes.pop() if shapes else ()
 
 
-def item_by_item(operation: Operation, emitter: Emitter, *values: Value, item: Any = None) -> Value:
-    values = tuple(plain(emitter, value) for value in values)
-    if not (shape := common_shape(*values)):
-        return operation(emitter, *values)
-    item = item or item_type_for(*(value.type for value in values))
-    return build(
-        emitter, item, shape, lambda nth: operation(emitter, *(item_of(emitter, it, nth) for it in values))
+def universal(name: str, emitter: Emitter, *values: Value) -> Value:
+    """Applies one of NumPy's universal functions to numbers, or to arrays item by item."""
+
+    def of_kinds(*operands: Value) -> Value:
+        def item_at(nth: Any) -> Value:
+            items = [item_of(emitter, operand, nth) for operand in operands]
+            if name == "**" and is_array(operands[0]) and not is_array(operands[1]):
+                return to_one_power(emitter, *items)
+            return scalars.apply(name, emitter, *items)
+
+        return build(emitter, common_shape(*operands), item_at)
+
+    return cases(emitter, of_kinds, *(values if len(values) > 1 else [as_numpy(emitter, *values)]))
+
+
+def to_one_power(emitter: Emitter, item: Value, exponent: Value) -> Value:
+    """NumPy takes an array's square root or square if it can, which differ at -inf and for bools."""
+    if item.type == NUMPY_BOOL and exponent.type == INT:
+        raise Refusal("`**` is not for an array of bools; multiply it by 1 first")
+    if AS_PLAIN.get(exponent.type) != FLOAT:
+        return scalars.apply("**", emitter, item, exponent)
+    return emitter.branch(
+        emitter.builder.fcmp_ordered("==", exponent.ir, F64(0.5)),
+        lambda: scalars.apply("sqrt", emitter, convert(emitter, item, FLOAT64)),
+        lambda: scalars.apply("**", emitter, item, exponent),
     )
 
 
-def binary(symbol: str, emitter: Emitter, left: Value, right: Value, *, may_wrap: bool = False) -> Value:
-    """Any operator, on arrays or on numbers."""
+def binary(symbol: str, emitter: Emitter, left: Value, right: Value, /, may_wrap: bool = False) -> Value:
+    """Any operator, which is NumPy's if either operand is, and otherwise Python's."""
+
+    def of_kinds(*operands: Value) -> Value:
+        if any(may_be_numpy(it.type) for it in operands):
+            return universal(symbol, emitter, *operands)
+        return arithmetic.binary(symbol, emitter, *operands, may_wrap=may_wrap)
+
     if symbol == "@":
-        return product(emitter, left, right)
-    if not is_array(left) and not is_array(right):
-        return arithmetic.binary(symbol, emitter, left, right, may_wrap=may_wrap)
-    if symbol in ("+", "-", "*"):
-        return item_by_item(partial(arithmetic.binary, symbol), emitter, left, right)
-    if symbol == "/":
-        return of_floats(emitter.builder.fdiv, emitter, left, right)
-    if symbol == "**" and item_type_for(emitter.present(left).type, emitter.present(right).type) == FLOAT:
-        return of_floats(partial(emitter.call, "llvm.pow.f64", F64), emitter, left, right)
-    raise Refusal(f"`{symbol}` is not for these arrays in a compiled program")
+        return cases(emitter, partial(product, emitter), left, right)
+    if may_be_numpy(left.type) or may_be_numpy(right.type):
+        return cases(emitter, of_kinds, left, right)
+    return of_kinds(left, right)
 
 
 def in_place(symbol: str, emitter: Emitter, left: Value, right: Value) -> Value:
     """An operator such as `+=`, which changes an array for all its names."""
-    result = binary(symbol, emitter, left, right)
-    return assign(emitter, emitter.present(left), result) if is_array(left) else result
+
+    def of_kinds(target: Value, operand: Value) -> Value:
+        result = binary(symbol, emitter, target, operand)
+        return (
+            assign(emitter, writable(emitter, target), expect_array(result)) if is_array(target) else result
+        )
+
+    return cases(emitter, of_kinds, left, right) if is_array(left) else of_kinds(left, right)
 
 
-def unary(symbol: str, emitter: Emitter, operand: Value) -> Value:
-    if is_array(operand) and symbol != "not":
-        return item_by_item(partial(arithmetic.unary, symbol), emitter, operand)
-    return arithmetic.unary(symbol, emitter, operand)
+def unary(symbol: str, emitter: Emitter, operand: Value, /) -> Value:
+    """The `symbol` is `+`, `-`, `~` or `abs`."""
+
+    def of_kind(it: Value) -> Value:
+        if may_be_numpy(it.type):
+            return universal({"+": "positive", "-": "negative"}.get(symbol, symbol), emitter, it)
+        return arithmetic.unary(symbol, emitter, it)
+
+    return cases(emitter, of_kind, operand) if may_be_numpy(operand.type) else of_kind(operand)
 
 
-def of_floats(instruction: Callable[..., Any], emitter: Emitter, *values: Value) -> Value:
-    def operate(emitter: Emitter, *items: Value) -> Value:
-        return Value(FLOAT, instruction(*(as_float(emitter, item) for item in items)))
-
-    return item_by_item(operate, emitter, *values, item=FLOAT)
-
-
-def universal(name: str, emitter: Emitter, value: Value, /) -> Value:
-    return of_floats(partial(emitter.call, name, F64), emitter, value)
-
-
-def extreme(symbol: str, emitter: Emitter, one: Value, other: Value, /) -> Value:
-    """Of two numbers. A NaN wins."""
-    if item_type_for(one.type, other.type) == FLOAT:
-        one, other = (Value(FLOAT, as_float(emitter, it)) for it in (one, other))
-    real = as_float(emitter, other)
-    wins = emitter.builder.or_(
-        compare(symbol, emitter, other, one).ir, emitter.builder.fcmp_unordered("uno", real, real)
-    )
-    return emitter.select(wins, other, one)
-
-
-def fold(emitter: Emitter, count: int, item_at: Callable[[Any], Value], merge: Operation) -> Value:
-    first = item_at(I64(0))
-    total = cgutils.alloca_once_value(emitter.builder, first.ir)
+def fold(name: str, emitter: Emitter, count: int, item_at: Callable[[Any], Value]) -> Value:
+    builder, first = emitter.builder, item_at(I64(0))
+    if name == "+" and first.type == FLOAT64:
+        # NumPy starts at 0.0, so no sum is -0.0.
+        first = Value(FLOAT64, builder.fadd(first.ir, F64(0)))
+    total = cgutils.alloca_once_value(builder, first.ir)
     with each(emitter, count - 1) as before:
-        item = item_at(emitter.builder.add(before, I64(1)))
-        emitter.builder.store(merge(emitter, Value(first.type, emitter.builder.load(total)), item).ir, total)
-    return Value(first.type, emitter.builder.load(total))
+        item = item_at(builder.add(before, I64(1)))
+        builder.store(scalars.apply(name, emitter, Value(first.type, builder.load(total)), item).ir, total)
+    return Value(first.type, builder.load(total))
 
 
-def reduce(merge: Operation, emitter: Emitter, array: Value, /) -> Value:
-    array = expect_array(emitter, array)
-    return fold(emitter, array.type.size, partial(item_of, emitter, array), merge)
+def fold_items(name: str, prepare: Operation, emitter: Emitter, value: Value, /) -> Value:
+    """Merges what `prepare` makes of each item. A number counts as an array of one."""
+
+    def of_kind(array: Value) -> Value:
+        size = math.prod(shape_of(array.type))
+        return fold(name, emitter, size, lambda nth: prepare(emitter, item_of(emitter, array, nth)))
+
+    return cases(emitter, of_kind, as_numpy(emitter, value))
 
 
-add, multiply = partial(arithmetic.binary, "+"), partial(arithmetic.binary, "*")
+def total(emitter: Emitter, array: Value, /) -> Value:
+    def counted(emitter: Emitter, item: Value) -> Value:
+        return convert(emitter, item, INT64) if item.type == NUMPY_BOOL else item
+
+    return fold_items("+", counted, emitter, array)
 
 
 def mean(emitter: Emitter, array: Value, /) -> Value:
-    return arithmetic.binary(
-        "/", emitter, reduce(add, emitter, array), emitter.constant(emitter.present(array).type.size)
-    )
+    whole = fold_items("+", partial(convert, to=FLOAT64), emitter, array)
+    return scalars.apply("/", emitter, whole, emitter.constant(math.prod(shape_of(array.type))))
 
 
 def norm(emitter: Emitter, array: Value, /) -> Value:
-    return universal("sqrt", emitter, reduce(add, emitter, item_by_item(multiply, emitter, array, array)))
+    def square(emitter: Emitter, item: Value) -> Value:
+        return scalars.apply("*", emitter, real := convert(emitter, item, FLOAT64), real)
+
+    return scalars.apply("sqrt", emitter, fold_items("+", square, emitter, array))
 
 
-def product(emitter: Emitter, left: Value, right: Value, /) -> Value:
-    builder, left, right = emitter.builder, expect_array(emitter, left), expect_array(emitter, right)
-    (*rows, inner), (depth, *columns) = left.type.shape, right.type.shape
+def product(emitter: Emitter, left: Value, right: Value) -> Value:
+    builder = emitter.builder
+    (*rows, inner), (depth, *columns) = expect_array(left).type.shape, expect_array(right).type.shape
     if inner != depth:
         raise Refusal(f"{describe(left.type)} cannot be multiplied by {describe(right.type)}")
     width = I64(math.prod(columns))
@@ -283,90 +268,120 @@ def product(emitter: Emitter, left: Value, right: Value, /) -> Value:
     def item_at(nth: Any) -> Value:
         def term(k: Any) -> Value:
             one = item_of(emitter, left, builder.add(builder.mul(builder.udiv(nth, width), I64(inner)), k))
-            return multiply(
-                emitter,
-                one,
-                item_of(emitter, right, builder.add(builder.mul(k, width), builder.urem(nth, width))),
-            )
+            other = item_of(emitter, right, builder.add(builder.mul(k, width), builder.urem(nth, width)))
+            return scalars.apply("*", emitter, one, other)
 
-        return fold(emitter, inner, term, add)
+        return fold("+", emitter, inner, term)
 
-    shape = (*rows, *columns)
-    return build(emitter, item_type_for(left.type, right.type), shape, item_at) if shape else item_at(I64(0))
+    return build(emitter, (*rows, *columns), item_at)
 
 
-def outer(emitter: Emitter, left: Value, right: Value, /) -> Value:
-    left, right = expect_array(emitter, left, 1), expect_array(emitter, right, 1)
-    result = new(emitter, item_type_for(left.type, right.type), left.type.shape + right.type.shape)
+def outer(emitter: Emitter, left: Value, right: Value) -> Value:
+    shape = expect_array(left, 1).type.shape + expect_array(right, 1).type.shape
+    result = new(emitter, promoted(left.type.item, right.type.item), shape)
     with each(emitter, left.type.size) as row:
         factor, items = item_of(emitter, left, row), part_at(emitter, result, row)
         with each(emitter, right.type.size) as column:
-            put(emitter, items, column, multiply(emitter, factor, item_of(emitter, right, column)))
+            put(emitter, items, column, scalars.apply("*", emitter, factor, item_of(emitter, right, column)))
     return result
 
 
-def absolute(emitter: Emitter, value: Value, /) -> Value:
-    def of_number(emitter: Emitter, number: Value) -> Value:
-        def of_int(whole: Any) -> Value:
-            is_negative = emitter.builder.icmp_signed("<", whole, I128(0))
-            return emitter.select(
-                is_negative, arithmetic.unary("-", emitter, Value(INT, whole)), Value(INT, whole)
-            )
-
-        return arithmetic.by_kind(
-            emitter, number, of_int, lambda real: Value(FLOAT, magnitude(emitter, real))
-        )
-
-    return item_by_item(of_number, emitter, value) if is_array(value) else of_number(emitter, value)
+def solve(emitter: Emitter, matrix: Value, sides: Value) -> Value:
+    if expect_array(matrix, 2).type.shape != expect_array(sides).type.shape[:1] * 2:
+        raise Refusal("the matrix must be square, and as long as the right side")
+    one = emitter.constant(1.0)
+    eliminate: Operation = emitter.context.operation_for(prelude.solve_in_place)
+    return eliminate(emitter, universal("*", emitter, matrix, one), universal("*", emitter, sides, one))
 
 
 # Making arrays.
 
 
+def promoted(one: Scalar, other: Scalar) -> Scalar:
+    return NUMPY_CLASSES[numpy.promote_types(DTYPES[one], DTYPES[other]).type]
+
+
+def new_for(emitter: Emitter, parts: list[Any], tags: Any, shape: Shape) -> Value:
+    """Gives an array of the dtype that holds parts of these types, whose `tags` have been joined by `|`."""
+    builder, kinds = emitter.builder, {NUMPY_BOOL}
+    for part in parts:
+        items = [getattr(it, "item", it) for it in members_of(part)]
+        kinds = set(itertools.starmap(promoted, itertools.product(kinds, items)))
+    has = {kind: has_any(emitter, tags, kind) for kind in NUMPY}
+    has[FLOAT64] = builder.or_(has[FLOAT64], builder.and_(has[INT64], has[UINT64]))
+    narrowest, *wider = (kind for kind in NUMPY if kind in kinds)
+    result = array = new(emitter, narrowest, shape)
+    for kind in wider:
+        result = emitter.select(has[kind], Value(ArrayType(kind, shape), array.ir), result)
+    return result
+
+
+def of_parts(emitter: Emitter, *given: Value) -> Value:
+    """Makes an array of numbers, or of vectors and tuples."""
+    if not given:
+        raise Refusal("an array has at least one item")
+    parts = [
+        of_parts(emitter, *emitter.unpack(it))
+        if isinstance(it.type, types.BaseTuple)
+        else as_numpy(emitter, it)
+        for it in given
+    ]
+    if any(map(is_array, parts)):
+        parts = [cases(emitter, partial(expect_array, axes=1), part) for part in parts]
+    tags = reduce(emitter.builder.or_, (tag_of(emitter, part) for part in parts))
+    array = new_for(emitter, [part.type for part in parts], tags, (len(parts), *common_shape(*parts)))
+
+    def fill(array: Value) -> Value:
+        for nth, part in enumerate(parts):
+            set_part(emitter, I128(nth), array, part)
+        return array
+
+    return cases(emitter, fill, array)
+
+
+def of_numbers(emitter: Emitter, count: int, item_at: Callable[[Any], Value]) -> Value:
+    """Makes a vector, and reads the numbers once before that to find its dtype."""
+    builder, tags = emitter.builder, cgutils.alloca_once_value(emitter.builder, I8(0))
+    with each(emitter, count) as nth:
+        item = as_numpy(emitter, item_at(nth))
+        builder.store(builder.or_(builder.load(tags), tag_of(emitter, item)), tags)
+
+    def fill(array: Value) -> Value:
+        with each(emitter, count) as nth:
+            put(emitter, array, nth, item_at(nth))
+        return array
+
+    return cases(emitter, fill, new_for(emitter, [item.type] * min(count, 2), builder.load(tags), (count,)))
+
+
 def full(shape: Shape, emitter: Emitter, item: Value, /) -> Value:
-    if (item := plain(emitter, item)).type in (NUMBER, BOOL):
-        raise Refusal(f"an array's items are all floats or all ints, and this is {describe(item.type)}")
-    return build(emitter, item.type, shape, lambda _: item)
+    def of_kind(number: Value) -> Value:
+        return build(emitter, shape, lambda _: scalars.expect_number(number))
+
+    return cases(emitter, of_kind, as_numpy(emitter, item))
 
 
 def identity(shape: Shape, emitter: Emitter) -> Value:
     if len(shape) != 1:
         raise Refusal("an identity matrix has one size")
-    step = I64(shape[0] + 1)
+    builder, step = emitter.builder, I64(shape[0] + 1)
 
     def item_at(nth: Any) -> Value:
-        return Value(BOOL, cgutils.is_null(emitter.builder, emitter.builder.urem(nth, step)))
+        return Value(FLOAT64, builder.uitofp(cgutils.is_null(builder, builder.urem(nth, step)), F64))
 
-    return build(emitter, FLOAT, shape * 2, item_at)
-
-
-def of_items(emitter: Emitter, items: list[Value]) -> Value:
-    if not items:
-        raise Refusal("an array has at least one item")
-    if any(map(is_array, items)):
-        rows = [expect_array(emitter, row, 1) for row in items]
-        array = new(emitter, item_type_for(*(row.type for row in rows)), (len(rows), *common_shape(*rows)))
-        for nth, row in enumerate(rows):
-            assign(emitter, part_at(emitter, array, I128(nth)), row)
-        return array
-    array = new(emitter, item_type_for(*(item.type for item in items)), (len(items),))
-    for nth, item in enumerate(items):
-        put(emitter, array, I64(nth), item)
-    return array
-
-
-def constant(emitter: Emitter, array: Any) -> Value:
-    """Each use gives a copy, so changing that changes nothing else."""
-    if array.dtype not in (numpy.float64, numpy.int64) or not 1 <= array.ndim <= 2 or not array.size:
-        raise Refusal("a constant array has one or two axes, and items of float64 or int64")
-    item, of = (FLOAT, F64) if array.dtype == numpy.float64 else (INT, I128)
-    items = ir.Constant(ir.ArrayType(of, array.size), array.ravel().tolist())
-    stored = emitter.builder.bitcast(cgutils.global_constant(emitter.builder, "array", items), WORDS)
-    return copy(emitter, Value(ArrayType(item, array.shape, is_transient=False), stored))
+    return build(emitter, shape * 2, item_at)
 
 
 def filled_with(number: float) -> Operation:
     return lambda shape, emitter: full(shape, emitter, emitter.constant(number))
+
+
+def function_of_one(name: str) -> Operation:
+    return lambda emitter, value, /: universal(name, emitter, value)
+
+
+def function_of_two(name: str) -> Operation:
+    return lambda emitter, one, other, /: universal(name, emitter, one, other)
 
 
 WITH_SHAPES: dict[Any, Operation] = {
@@ -377,21 +392,21 @@ WITH_SHAPES: dict[Any, Operation] = {
     numpy.identity: identity,
 }
 """Their first argument is a shape, which must be known when compiling."""
-METHODS: dict[str, Operation] = {
-    "copy": copy,
-    "dot": product,
-    "max": partial(reduce, partial(extreme, ">")),
-    "mean": mean,
-    "min": partial(reduce, partial(extreme, "<")),
-    "sum": partial(reduce, add),
+REDUCTIONS: dict[str, Operation] = {
+    "max": partial(fold_items, "maximum", lambda _, item: item),
+    "mean": of_one(mean),
+    "min": partial(fold_items, "minimum", lambda _, item: item),
+    "sum": total,
 }
+METHODS: dict[str, Operation] = {**REDUCTIONS, "copy": of_one(copy), "dot": of_two(product)}
 FUNCTIONS: dict[Any, Operation] = {
-    **{getattr(numpy, name): operation for name, operation in METHODS.items()},
-    **{getattr(numpy, name): partial(universal, name) for name in ("exp", "log", "sqrt", "tanh")},
-    abs: absolute,
-    numpy.abs: absolute,
+    **{getattr(numpy, name): operation for name, operation in REDUCTIONS.items()},
+    **{getattr(numpy, name): function_of_one(name) for name in ("abs", "exp", "log", "sqrt", "tanh")},
+    **{getattr(numpy, name): function_of_two(name) for name in ("maximum", "minimum")},
+    abs: partial(unary, "abs"),
+    numpy.copy: of_one(lambda emitter, array: copy(emitter, expect_array(array))),
+    numpy.dot: of_two(product),
     numpy.linalg.norm: norm,
-    numpy.maximum: lambda emitter, one, other, /: item_by_item(partial(extreme, ">"), emitter, one, other),
-    numpy.minimum: lambda emitter, one, other, /: item_by_item(partial(extreme, "<"), emitter, one, other),
-    numpy.outer: outer,
+    numpy.linalg.solve: of_two(solve),
+    numpy.outer: of_two(outer),
 }

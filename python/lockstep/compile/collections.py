@@ -5,7 +5,7 @@ has a hash table of their positions, with linear probing. All that one place in 
 types. Those follow from whatever is put into them anywhere, and so are among the program's `Facts`.
 """
 
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from enum import IntEnum
 from typing import Any
 
@@ -15,8 +15,11 @@ from numba.extending import lower_cast, models, register_model
 
 from ..randomness import GOLDEN_GAMMA
 from . import memory
-from .arithmetic import as_float, as_int, plain, same_item
-from .emitter import BOOL, F64, FLOAT, I1, I64, I128, INT, NUMBER, WORDS, Emitter, Refusal, Value, describe
+from .arithmetic import as_float, as_int, binary
+from .comparisons import same_item
+from .emitter import Emitter, Refusal, Value
+from .kinds import BOOL, F64, I1, I64, I128, INT, WORDS, Numeric, describe, shape_of
+from .unions import plain
 
 Header = IntEnum("Header", "KEYS VALUES LENGTH CAPACITY TABLE", start=0)
 """A list's items count as keys. The table has two words for each of the capacity: 0, or a position plus 1."""
@@ -99,12 +102,14 @@ def length(emitter: Emitter, of: Value) -> Value:
 
 
 def _can_be_held(of: Any) -> bool:
-    return all(map(_can_be_held, of)) if isinstance(of, types.BaseTuple) else of in (BOOL, INT, FLOAT, NUMBER)
+    if isinstance(of, types.BaseTuple):
+        return all(map(_can_be_held, of))
+    return of == BOOL or isinstance(of, Numeric) and not shape_of(of)
 
 
 def _as_held(emitter: Emitter, into: Value, *items: Value) -> list[Value] | None:
     """Gives a key and perhaps a value in the types that are held, or None in a pass that will not count."""
-    items = tuple(plain(emitter, item) for item in items)
+    items = tuple(map(emitter.present, items))
     for part, item in enumerate(items):
         if not _can_be_held(item.type):
             raise Refusal(f"a {into.type.name} holds numbers and tuples, not {describe(item.type)}")
@@ -135,6 +140,13 @@ def item_at(emitter: Emitter, of: Value, nth: Any, exists: Any) -> Value:
     return Value(item.type, result)
 
 
+def numbers_of(emitter: Emitter, items: Value, count: int) -> Callable[[Any], Value]:
+    """Gives a way to read each item of a list that must have so many."""
+    is_other = emitter.builder.icmp_unsigned("!=", length(emitter, items).ir, I128(count))
+    emitter.fail_if(is_other, f"ValueError: expected a list of {count} numbers")
+    return lambda nth: _load(emitter, items, 0, nth)
+
+
 def _push(emitter: Emitter, into: Value, items: list[Value]) -> None:
     builder, count = emitter.builder, _read(emitter, into, Header.LENGTH)
     with builder.if_then(
@@ -162,6 +174,13 @@ def _grow(emitter: Emitter, of: Value, count: Any, held: list[Any]) -> None:
             builder.store(builder.add(loop.index, I64(1)), slot)
 
 
+def _as_key(emitter: Emitter, key: Value) -> Value:
+    """Keys are told apart by their exact values, even where NumPy would round one to the other."""
+    if isinstance(key.type, types.BaseTuple):
+        return emitter.pack(_as_key(emitter, field) for field in emitter.unpack(key))
+    return plain(emitter, key)
+
+
 def _hash(emitter: Emitter, key: Value) -> Any:
     """Its high bits are the well-mixed ones."""
     builder = emitter.builder
@@ -183,7 +202,7 @@ def _hash(emitter: Emitter, key: Value) -> Any:
 
 def _slot_for(emitter: Emitter, of: Value, key: Value) -> Any:
     """Gives the word of the table that has the key's position, or else the empty one that would."""
-    builder, table = emitter.builder, _read(emitter, of, Header.TABLE)
+    builder, table, key = emitter.builder, _read(emitter, of, Header.TABLE), _as_key(emitter, key)
     mask = builder.sub(builder.shl(_read(emitter, of, Header.CAPACITY), I64(1)), I64(1))
     nth = cgutils.alloca_once_value(builder, builder.lshr(_hash(emitter, key), builder.ctlz(mask, I1(False))))
     probe, occupied, done = (builder.append_basic_block() for _ in range(3))
@@ -193,7 +212,8 @@ def _slot_for(emitter: Emitter, of: Value, key: Value) -> Any:
     builder.store(builder.and_(builder.add(current, I64(1)), mask), nth)
     builder.cbranch(cgutils.is_null(builder, entry := builder.load(slot)), done, occupied)
     builder.position_at_end(occupied)
-    builder.cbranch(same_item(emitter, key, _load(emitter, of, 0, builder.sub(entry, I64(1)))), done, probe)
+    found = _as_key(emitter, _load(emitter, of, 0, builder.sub(entry, I64(1))))
+    builder.cbranch(same_item(emitter, key, found), done, probe)
     builder.position_at_end(done)
     return slot
 
@@ -271,21 +291,29 @@ def look_up(emitter: Emitter, of: Value, key: Value) -> Value:
 
 
 def copy(emitter: Emitter, of: Value, /) -> Value:
-    """Of a list."""
     made = Value(of.type, memory.allocate(emitter, I64(len(Header))))
-    if of.type.holds(0):
+    parts = range(2 if is_collection(of, *WITH_VALUES) else 1)
+    if all(map(of.type.holds, parts)):
         with cgutils.for_range(emitter.builder, _read(emitter, of, Header.LENGTH)) as loop:
-            _push(emitter, made, [_load(emitter, of, 0, loop.index)])
+            items = [_load(emitter, of, part, loop.index) for part in parts]
+            (insert if is_collection(of, *HASHED) else append)(emitter, made, *items)
     return made
+
+
+def count_of(emitter: Emitter, counter: Value, items: Value, key: Value) -> Value:
+    """What a `Counter` that is made of `items` has once it meets this key. A dictionary brings its counts."""
+    if is_collection(items := emitter.present(items), *WITH_VALUES):
+        return look_up(emitter, items, key)
+    return binary("+", emitter, look_up(emitter, counter, key), emitter.constant(1))
 
 
 def _view(kind: str) -> Any:
     return lambda emitter, of, /: Value(Collection(kind, of.type.place, emitter.context), of.ir)
 
 
-_OF_DICTIONARIES = {"get": get, **{kind: _view(kind) for kind in VIEWS}}
+_OF_DICTIONARIES = {"copy": copy, "get": get, **{kind: _view(kind) for kind in VIEWS}}
 METHODS: dict[str, dict[str, Any]] = {
     "list": {"append": append, "copy": copy, "pop": pop},
-    "set": {"add": lambda emitter, into, key, /: insert(emitter, into, key)},
+    "set": {"add": lambda emitter, into, key, /: insert(emitter, into, key), "copy": copy},
     **dict.fromkeys(WITH_VALUES, _OF_DICTIONARIES),
 }

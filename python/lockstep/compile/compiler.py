@@ -11,7 +11,7 @@ from numba.core import compiler, errors, registry
 
 from ..definition import Definition
 from ..source import CompileError, Place
-from . import prelude, syntax
+from . import references, syntax
 from .containers import bind, signature_of, with_checked_arguments
 from .emitter import Emitter, Operation, Refusal, Value, check_plain
 from .facts import Facts
@@ -24,9 +24,10 @@ class Compiler:
     def __init__(self, program: Definition, known: Facts, met: Facts) -> None:
         # Code is only written out and never loaded here, so nothing depends on this process or its CPU.
         self.context = registry.cpu_target.target_context.with_aot_codegen("program").subtarget(
-            enable_nrt=False
+            enable_nrt=True
         )
         self.context.refresh()
+        self.context.nrt = references.Counter(self.context)
         self.context.known, self.context.met = known, met
         self.context.operation_for = self.operation_for
         self.context.subclassed = {}
@@ -41,9 +42,7 @@ class Compiler:
         if isinstance(datum, tuple):
             for item in datum:
                 self.note_constant(item, name)
-        elif isinstance(datum, numpy.float64):
-            self.context.met.numpy_float = self.context.met.numpy_float or name
-        elif isinstance(datum, int | float) and type(datum) not in (bool, int, float):
+        elif isinstance(datum, int | float) and type(datum) not in (bool, int, float, numpy.float64):
             self.context.subclassed.setdefault(int if isinstance(datum, int) else float, name)
 
     def note_defaults(self, function: Any) -> None:
@@ -62,7 +61,6 @@ class Compiler:
             )
         if callable(function) and (operation := FUNCTIONS.get(function)):
             return with_checked_arguments(name, operation)
-        function = prelude.FUNCTIONS.get(function, function) if callable(function) else function
         if not inspect.isfunction(function) or is_standard(function):
             raise Refusal(f"{name} cannot be called like this in a compiled program; see docs/programs.md")
         if function not in self.operations:
@@ -88,14 +86,14 @@ class Compiler:
             result = emitter.context.call_internal(
                 emitter.builder, descriptor, signature, [each.ir for each in arguments]
             )
-            return Value(signature.return_type, result)
+            return emitter.own(Value(signature.return_type, result))
 
         return call
 
     def compile(self, translation: Translation, arguments: tuple[Any, ...]) -> Any:
         flags = compiler.Flags()
         flags.no_compile = flags.no_cpython_wrapper = flags.no_cfunc_wrapper = True
-        flags.nrt = False
+        flags.nrt = True
         typing_context, function = self.context.typing_context, translation.function
         try:
             with warnings.catch_warnings(action="ignore", category=errors.NumbaWarning):

@@ -4,6 +4,7 @@ A `set` that is a `Handle` is a parameter's. `arrays` and `collections` have the
 """
 
 import inspect
+from functools import partial
 from types import FunctionType
 from typing import Any
 
@@ -12,25 +13,28 @@ from numba.core import cgutils, types
 from .. import layout
 from ..vertex import Master, Vertex
 from . import arithmetic, arrays, collections, prelude
-from .arithmetic import as_int, same_item
+from .arithmetic import as_int
 from .arrays import is_array
 from .collections import WITH_VALUES, is_collection
-from .emitter import (
+from .comparisons import compare, same_item
+from .emitter import Emitter, Operation, Refusal, Value
+from .host import EdgeList, decode, pointer, read
+from .kinds import (
     BOOL,
     I1,
     I64,
     I128,
     INT,
+    NUMPY_BOOL,
     RANGE,
-    Emitter,
     Handle,
-    Operation,
+    Numeric,
+    OneOf,
     Record,
-    Refusal,
-    Value,
     describe,
+    may_be_numpy,
 )
-from .host import decode, pointer, read
+from .unions import cases, plain
 
 PROTOCOLS = {"vertex": Vertex, "master": Master}
 
@@ -57,10 +61,17 @@ def get_attribute(name: str, emitter: Emitter, owner: Value) -> Value:
         attribute: Value = owner.type.meaning.attribute(emitter, owner.ir, name)
         return attribute
     if is_array(owner) and name in ("shape", "size"):
-        return emitter.constant(getattr(owner.type, name))
+        return cases(emitter, lambda it: emitter.constant(getattr(arrays.expect_array(it).type, name)), owner)
     if name not in getattr(owner.type, "fields", ()):
         raise Refusal(f"{describe(owner.type)} has no attribute {name} in a compiled program")
     return emitter.unpack(owner)[int(owner.type.fields.index(name))]
+
+
+def lasting(emitter: Emitter, value: Value) -> Value:
+    """Makes a list of edges fit to be read more than once."""
+    if isinstance(edges := getattr(value.type, "meaning", None), EdgeList):
+        return edges.lasting(emitter, value)
+    return value
 
 
 def set_attribute(name: str, emitter: Emitter, owner: Value, value: Value) -> Value:
@@ -80,19 +91,21 @@ def call_method(name: str, emitter: Emitter, owner: Value, *arguments: Value, **
     if is_collection(owner, "list") and name in prelude.LIST_METHODS:
         written: Operation = emitter.context.operation_for(prelude.LIST_METHODS[name])
         return written(emitter, owner, *arguments, **keywords)
-    methods = (
-        arrays.METHODS
-        if is_array(owner)
-        else collections.METHODS.get(owner.type.name, {})
-        if is_collection(owner)
-        else {}
-    )
+    methods = collections.METHODS.get(owner.type.name, {}) if is_collection(owner) else {}
+    if isinstance(owner.type, Numeric) and may_be_numpy(owner.type):
+        methods, owner = arrays.METHODS, cases(emitter, partial(expect_numpy, name), owner)
     if name in methods:
         return with_checked_arguments(name, methods[name])(emitter, owner, *arguments, **keywords)
     if not inspect.isfunction(method := member_of(owner, name)):
         raise Refusal(f"{describe(owner.type)} has no method {name} in a compiled program")
     bound = bind(name, method, emitter, (owner, *arguments), keywords)
     return getattr(owner.type.meaning, name)(emitter, owner.ir, *bound[1:]) or emitter.constant(None)
+
+
+def expect_numpy(method: str, owner: Value) -> Value:
+    if not may_be_numpy(owner.type):
+        raise Refusal(f"{describe(owner.type)} has no method {method}")
+    return owner
 
 
 def with_checked_arguments(name: str, operation: Operation) -> Operation:
@@ -138,12 +151,14 @@ def truth(emitter: Emitter, value: Value) -> Value:
 
 
 def unary(symbol: str, emitter: Emitter, operand: Value) -> Value:
-    return arrays.unary(symbol, emitter, truth(emitter, operand) if symbol == "not" else operand)
+    if symbol == "not":
+        return arithmetic.unary(symbol, emitter, truth(emitter, operand))
+    return arrays.unary(symbol, emitter, operand)
 
 
 def length(emitter: Emitter, sequence: Value) -> Value:
     if is_array(sequence := emitter.present(sequence)):
-        return emitter.constant(sequence.type.shape[0])
+        return emitter.unpack(get_attribute("shape", emitter, sequence))[0]
     if is_collection(sequence):
         return collections.length(emitter, sequence)
     if is_a(sequence, "edges"):
@@ -168,6 +183,8 @@ def get_fixed_item(index: int, emitter: Emitter, sequence: Value) -> Value:
 def get_item(emitter: Emitter, sequence: Value, index: Value) -> Value:
     if is_collection(sequence := emitter.present(sequence), *WITH_VALUES):
         return collections.look_up(emitter, sequence, index)
+    if isinstance(sequence.type, OneOf):
+        return cases(emitter, lambda it: get_item(emitter, it, index), sequence)
     sequence, nth = place_in(emitter, sequence, index)
     return nth_item(emitter, sequence, nth)[1]
 
@@ -175,21 +192,23 @@ def get_item(emitter: Emitter, sequence: Value, index: Value) -> Value:
 def set_item(emitter: Emitter, item: Value, sequence: Value, index: Value) -> Value:
     if is_collection(sequence := emitter.present(sequence), *WITH_VALUES):
         return collections.insert(emitter, sequence, index, item)
+    if isinstance(sequence.type, OneOf):
+        return cases(emitter, lambda it: set_item(emitter, item, it, index), sequence)
     if not is_array(sequence) and not is_collection(sequence, "list"):
         raise Refusal(f"an item of {describe(sequence.type)} cannot be assigned to")
     sequence, nth = place_in(emitter, sequence, index)
-    if not is_array(sequence):
-        collections.replace(emitter, sequence, nth, item)
-    elif is_array(row := arrays.part_at(emitter, sequence, nth)):
-        arrays.assign(emitter, row, item)
-    else:
-        arrays.put(emitter, sequence, emitter.builder.trunc(nth, I64), item)
+    if is_array(sequence):
+        return arrays.set_part(emitter, nth, arrays.writable(emitter, sequence), item)
+    collections.replace(emitter, sequence, nth, item)
     return emitter.constant(None)
 
 
-def refuse_copy_of_value(emitter: Emitter, owner: Value) -> Value:
-    if is_a(owner, "vertex"):
-        raise Refusal("reading a vertex's value copies it; change an item of that copy, and assign it back")
+def refuse_copy(emitter: Emitter, owner: Value) -> Value:
+    if is_a(owner, "vertex") or is_a(owner, "master"):
+        raise Refusal(
+            f"reading an array of the {owner.type}'s copies it; assign the copy to a variable, change that, "
+            "and assign any value back"
+        )
     return emitter.constant(None)
 
 
@@ -197,7 +216,9 @@ def place_in(emitter: Emitter, sequence: Value, index: Value) -> tuple[Value, An
     """Gives a position that is in range, and what it is in. That is a row, for a matrix and two indices."""
     if is_array(sequence) and isinstance(index.type, types.BaseTuple):
         row, index = emitter.unpack(expect_length(2, emitter, index))
-        sequence = get_item(emitter, arrays.expect_array(emitter, sequence, 2), row)
+        sequence = get_item(emitter, arrays.expect_array(sequence, 2), row)
+    if is_array(sequence):
+        index = cases(emitter, refuse_mask, index)
     is_unordered = is_a(sequence, "set") or is_collection(sequence) and not is_collection(sequence, "list")
     if is_unordered or is_a(sequence, "messages") or sequence.type == RANGE:
         raise Refusal(f"{describe(sequence.type)} cannot be indexed")
@@ -205,6 +226,12 @@ def place_in(emitter: Emitter, sequence: Value, index: Value) -> tuple[Value, An
     nth = builder.select(builder.icmp_signed("<", nth, I128(0)), builder.add(nth, count), nth)
     emitter.fail_if(builder.icmp_unsigned(">=", nth, count), "IndexError: index out of range")
     return sequence, nth
+
+
+def refuse_mask(index: Value) -> Value:
+    if index.type in (BOOL, NUMPY_BOOL):
+        raise Refusal("NumPy takes a bool in brackets for a mask; use int() on it to make it a position")
+    return index
 
 
 def nth_item(emitter: Emitter, iterable: Value, nth: Any) -> tuple[Any, Value]:
@@ -235,6 +262,8 @@ def nth_item(emitter: Emitter, iterable: Value, nth: Any) -> tuple[Any, Value]:
 
 def next_item(emitter: Emitter, iterable: Value, position: Value) -> Value:
     """A turn of a `for` loop: whether it goes on, the item, and the position for the next turn."""
+    if isinstance((iterable := emitter.present(iterable)).type, OneOf):
+        return cases(emitter, lambda it: next_item(emitter, it, position), iterable)
     exists, item = nth_item(emitter, iterable, position.ir)
     return emitter.pack([Value(BOOL, exists), item, Value(INT, emitter.builder.add(position.ir, I128(1)))])
 
@@ -249,11 +278,13 @@ def contains(emitter: Emitter, wanted: Value, container: Value) -> Value:
     builder = emitter.builder
     if is_collection(container := emitter.present(container)):
         return collections.contains(emitter, container, wanted)
+    if isinstance(container.type, OneOf):
+        return cases(emitter, partial(contains, emitter, wanted), container)
     if is_array(container):
         is_found = cgutils.alloca_once_value(builder, I1(False))
         with arrays.each(emitter, container.type.size) as nth:
-            is_equal = arithmetic.compare("==", emitter, wanted, arrays.item_of(emitter, container, nth))
-            builder.store(builder.or_(builder.load(is_found), is_equal.ir), is_found)
+            is_equal = compare("==", emitter, wanted, arrays.item_of(emitter, container, nth))
+            builder.store(builder.or_(builder.load(is_found), is_equal), is_found)
         return Value(BOOL, builder.load(is_found))
     if not is_a(container, "set"):
         is_found = cgutils.alloca_once_value(builder, I1(False))
@@ -262,7 +293,7 @@ def contains(emitter: Emitter, wanted: Value, container: Value) -> Value:
                 builder.store(same_item(emitter, wanted, item), is_found)
         return Value(BOOL, builder.load(is_found))
     # A binary search for the last id that is not above the one wanted, a bit of its position at a time.
-    number, count = as_int(emitter, wanted), length(emitter, container).ir
+    number, count = as_int(emitter, plain(emitter, wanted)), length(emitter, container).ir
     bits = builder.sub(I128(128), builder.ctlz(count, I1(False)))
     position = cgutils.alloca_once_value(builder, I128(0))
     with cgutils.for_range(builder, bits) as loop:

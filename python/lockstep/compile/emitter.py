@@ -1,4 +1,4 @@
-"""The types of compiled code, and the bridge between our operations and numba.
+"""The bridge between our operations and numba.
 
 An *operation* is a function that takes an `Emitter` and `Value`s, writes LLVM instructions and returns a
 `Value`, or raises `Refusal`. Its type is found by running it on a scratch function, so it is written once.
@@ -7,80 +7,47 @@ An *operation* is a function that takes an `Emitter` and `Value`s, writes LLVM i
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any, NamedTuple
 
+import numpy
 from llvmlite import ir
 from numba.core import callconv, cgutils, errors, types
-from numba.core.typeconv import Conversion
-from numba.extending import intrinsic, lower_cast, models, register_model
+from numba.extending import intrinsic, lower_cast
 
 from ..source import CompileError, Place
+from . import references
+from .kinds import (
+    BOOL,
+    F64,
+    FLOAT,
+    FLOAT64,
+    I1,
+    I8,
+    I32,
+    I64,
+    I128,
+    INT,
+    INT64,
+    NONE,
+    NUMBER,
+    NUMPY_BOOL,
+    UINT64,
+    WORDS,
+    ArrayType,
+    Numeric,
+    OneOf,
+    Origin,
+    Record,
+    Scalar,
+    describe,
+    tag_for,
+)
 from .plain import redefined_by
 
-I1, I32, I64, I128, F64 = ir.IntType(1), ir.IntType(32), ir.IntType(64), ir.IntType(128), ir.DoubleType()
-TEXT, WORDS = ir.IntType(8).as_pointer(), I64.as_pointer()
 FAILED = I32(callconv.FIRST_USEREXC + 1)
 """A function's status when the place of numba's exception holds one of our texts instead."""
-
-
-class Scalar(types.Type):
-    """A bool or a number. None is numba's own, which would turn an int into a float wherever they meet."""
-
-    def unify(self, _context: Any, other: types.Type) -> types.Type | None:
-        both = {self, types.unliteral(other)}
-        return next((widest for widest, holds in HOLDS.items() if both <= holds), None)
-
-    def can_convert_from(self, _context: Any, other: types.Type) -> Conversion | None:
-        return Conversion.safe if types.unliteral(other) in HOLDS[self] else None
-
-
-class Record(types.NamedTuple):
-    """Unlike numba's own, it is one type whether a float field was given `0` or `0.5`."""
-
-    def unify(self, context: Any, other: types.Type) -> types.Type | None:
-        if not isinstance(other, Record) or other.instance_class is not self.instance_class:
-            return None
-        fields = [context.unify_pairs(mine, theirs) for mine, theirs in zip(self, other, strict=True)]
-        return None if None in fields else Record(fields, self.instance_class)
-
-    def can_convert_to(self, context: Any, other: types.Type) -> Conversion | None:
-        return Conversion.safe if self.unify(context, other) == other else None
-
-
-class Range(types.Type):
-    """A start, a stop and a step. It is no tuple, so nothing that takes one can mistake it for one."""
-
-
-class Handle(types.Type):
-    """A pointer to words of the executor's. `meaning` is whatever else is known when compiling."""
-
-    def __init__(self, name: str, meaning: Any = None) -> None:
-        super().__init__(name)
-        self.meaning = meaning
-
-    @property
-    def key(self) -> tuple[str, Any]:
-        return self.name, self.meaning
-
-
-FLOAT, BOOL, NONE = Scalar("float"), types.boolean, types.none
-INT = Scalar("int")
-"""Python's `int`, in 128 bits: ids and negative numbers both fit, which no type of numba's allows."""
-NUMBER = Scalar("int or float")
-"""Sometimes an int and sometimes a float. It holds whether it is an int, that int, and the nearest float."""
-NUMPY_BOOL = Scalar("NumPy's bool")
-"""What comparing floats gives if the program has one of NumPy's. It does not count as Python's bool does."""
-HOLDS = {
-    NUMPY_BOOL: {BOOL, NUMPY_BOOL},
-    INT: {BOOL, INT},
-    FLOAT: {FLOAT},
-    NUMBER: {BOOL, INT, FLOAT, NUMBER},
+NUMPY_CLASSES: dict[type, Scalar] = {
+    **{numpy.longlong: INT64, numpy.ulonglong: UINT64},
+    **{numpy.bool_: NUMPY_BOOL, numpy.int64: INT64, numpy.uint64: UINT64, numpy.float64: FLOAT64},
 }
-"""For each type, those whose values a variable of it can hold."""
-KEPT_AS = {NUMPY_BOOL: I1, INT: I128, FLOAT: F64, NUMBER: ir.LiteralStructType([I1, I128, F64])}
-RANGE, BOUNDS = Range("range"), ir.ArrayType(I128, 3)
-register_model(Range)(lambda manager, of: models.PrimitiveModel(manager, of, BOUNDS))
-register_model(Scalar)(lambda manager, of: models.PrimitiveModel(manager, of, KEPT_AS[of]))
-register_model(Record)(models.TupleModel)
-register_model(Handle)(lambda manager, of: models.PrimitiveModel(manager, of, WORDS))
 
 
 class Value(NamedTuple):
@@ -103,27 +70,40 @@ def check_plain(of: type) -> None:
         )
 
 
-def describe(of: types.Type) -> str:
-    if isinstance(of, Record):
-        return str(of.instance_class.__name__)
-    if isinstance(of, types.BaseTuple):
-        return f"tuple[{', '.join(map(describe, of))}]"
-    return {NONE: "None"}.get(of, str(of))
-
-
 class Emitter:
     """Writes instructions for one place in the source, into a function with numba's calling convention."""
 
     def __init__(self, context: Any, builder: ir.IRBuilder, place: Place | str) -> None:
         self.context, self.builder, self.place = context, builder, place
-        self.numpy_float: str | None = context.known.numpy_float
-        """The name of a constant of the program's that is NumPy's float. Any other float may come from it."""
         self.subclassed: dict[type, str] = context.subclassed
         """For `int` and `float`, the name of a constant that is of some other subclass, such as an enum."""
+        self.temporaries: list[Any] = []
+        """The addresses at which `own` keeps blocks. Each holds null except during the operation."""
+
+    def own(self, value: Value) -> Value:
+        """Takes over a new reference, which lasts until `finish` or until this place is passed again."""
+        for block in references.blocks_in(self.context, self.builder, *value):
+            slot = cgutils.alloca_once(self.builder, WORDS)
+            references.release(self.builder, self.builder.load(slot))
+            self.builder.store(block, slot)
+            self.temporaries.append(slot)
+        return value
+
+    def finish(self, result: Value) -> Value:
+        """Ends an operation. The caller gets a reference to the result, and all else is released."""
+        self.context.nrt.incref(self.builder, *result)
+        for slot in self.temporaries:
+            references.release(self.builder, self.builder.load(slot))
+            self.builder.store(WORDS(None), slot)
+        return result
 
     def constant(self, datum: Any) -> Value:
         if datum is None:
             return Value(NONE, self.context.get_dummy_value())
+        if type(datum) is numpy.ndarray:
+            return self.constant_array(datum)
+        if kind := NUMPY_CLASSES.get(type(datum)):
+            return Value(kind, self.constant(datum.item()).ir)
         if isinstance(datum, int | float | tuple):
             check_plain(type(datum))
         if isinstance(datum, tuple):
@@ -134,7 +114,18 @@ class Emitter:
             return Value(FLOAT, F64(float(datum)))
         if isinstance(datum, int) and datum.bit_length() < I128.width:
             return Value(INT, I128(int(datum)))
-        raise Refusal(f"a constant may be a number, a tuple, a record or an array, but not {datum!r:.40}")
+        raise Refusal(
+            f"a constant may be a number, a tuple, a record or a plain array, but not {datum!r:.40}"
+        )
+
+    def constant_array(self, array: Any) -> Value:
+        item = NUMPY_CLASSES.get(array.dtype.type)
+        if not item or not 1 <= array.ndim <= 2 or not array.size:
+            raise Refusal("a constant array has one or two axes, and items of float64, int64, uint64 or bool")
+        items = ir.ArrayType(F64 if item == FLOAT64 else I64, array.size)((array.ravel() * 1).tolist())
+        words = self.builder.bitcast(cgutils.global_constant(self.builder, "array", items), WORDS)
+        reference = cgutils.make_anonymous_struct(self.builder, [WORDS(None), words])
+        return Value(ArrayType(item, array.shape, Origin.CONSTANT), reference)
 
     def pack(self, fields: Iterable[Value], record: type | None = None) -> Value:
         if record:
@@ -228,8 +219,6 @@ class Emitter:
 @lower_cast(types.BooleanLiteral, Scalar)
 @lower_cast(Scalar, Scalar)
 def widen(context: Any, builder: ir.IRBuilder, of: Any, to: Any, datum: Any) -> Any:
-    if to == NUMPY_BOOL:
-        return datum
     if of == FLOAT:
         return cgutils.make_anonymous_struct(builder, [I1(False), I128(0), datum])
     whole = datum if of == INT else builder.zext(datum, I128)
@@ -237,6 +226,28 @@ def widen(context: Any, builder: ir.IRBuilder, of: Any, to: Any, datum: Any) -> 
         return whole
     nearest = Emitter(context, builder, "").round_to_float(whole)
     return cgutils.make_anonymous_struct(builder, [I1(True), whole, nearest])
+
+
+@lower_cast(types.Boolean, OneOf)
+@lower_cast(types.BooleanLiteral, OneOf)
+@lower_cast(Numeric, OneOf)
+def tag(_context: Any, builder: ir.IRBuilder, of: Any, to: OneOf, datum: Any) -> Any:
+    if isinstance(of := types.unliteral(of), OneOf):
+        fields = dict(enumerate(cgutils.unpack_tuple(builder, datum)))
+    elif of == NUMBER:
+        is_int, whole, real = cgutils.unpack_tuple(builder, datum)
+        kind = builder.select(is_int, I8(tag_for(INT)), I8(tag_for(FLOAT)))
+        fields = {OneOf.TAG: kind, OneOf.WHOLE: whole, OneOf.REAL: builder.select(is_int, F64(0), real)}
+    else:
+        datum = builder.zext(datum, I128) if datum.type == I1 else datum
+        fields = {OneOf.TAG: I8(tag_for(of)), OneOf.field_for(of): datum}
+    union = to.kept_as(None)
+    for nth, field in fields.items():
+        union = builder.insert_value(union, field, nth)
+    return union
+
+
+lower_cast(ArrayType, ArrayType)(lambda _context, _builder, _of, _to, reference: reference)
 
 
 @lower_cast(Record, types.BaseTuple)
@@ -260,7 +271,8 @@ class Site:
         def lower(context: Any, builder: ir.IRBuilder, of: Any, operands: Any) -> Value:
             emitter = Emitter(context, builder, place)
             values = emitter.unpack(Value(of, operands))
-            return operation(emitter, *(emitter.cast(value, types.unliteral(value.type)) for value in values))
+            values = [emitter.cast(value, types.unliteral(value.type)) for value in values]
+            return emitter.finish(operation(emitter, *values))
 
         def infer(_typing_context: Any, operands: Any) -> Any:
             scratch = begin_function(context, context.create_module("scratch"), "scratch", [])

@@ -16,22 +16,10 @@ from ..source import CompileError, Place
 from . import host, syntax
 from .arithmetic import truth, unary
 from .compiler import Compiler
-from .emitter import (
-    F64,
-    FAILED,
-    FLOAT,
-    I64,
-    NONE,
-    TEXT,
-    WORDS,
-    Emitter,
-    Handle,
-    Refusal,
-    Value,
-    begin_function,
-)
+from .emitter import FAILED, Emitter, Refusal, Value, begin_function
 from .facts import Facts
 from .host import Call
+from .kinds import F64, FLOAT, I64, NONE, TEXT, WORDS, Handle
 from .manifest import manifest
 
 
@@ -81,9 +69,13 @@ class EntryPoints:
         builder = begin_function(context, self.module, name, of)
         place = Place.of(written if inspect.isfunction(written) else self.program.function)
         try:
-            write_body(Emitter(context, builder, place), *context.call_conv.get_arguments(builder.function))
+            write_body(
+                emitter := Emitter(context, builder, place),
+                *context.call_conv.get_arguments(builder.function),
+            )
         except Refusal as refusal:
             raise CompileError(place, str(refusal)) from None
+        emitter.finish(emitter.constant(None))
         context.call_conv.return_native_none(builder)
 
         outer = ir.Function(self.module, ir.FunctionType(TEXT, parameters), f"lockstep_{name}")

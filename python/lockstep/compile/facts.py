@@ -11,9 +11,8 @@ from typing import Any
 
 @dataclass
 class Facts:
-    numpy_float: str | None = None
-    """The name of a constant of the program's that is NumPy's float."""
-    has_arrays: bool = False
+    changes_edge_properties: bool = False
+    """Whether the program may write to an array that is a property of an edge."""
     contents: dict[tuple[Hashable, int], Any] = field(default_factory=dict)
     """By the place that makes a collection: the type of its items or keys at 0, and of its values at 1."""
     same_as: dict[Hashable, Hashable] = field(default_factory=dict)

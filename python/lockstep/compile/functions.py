@@ -14,21 +14,22 @@ from numba.core import cgutils
 from . import arrays
 from .arithmetic import (
     INFINITY,
+    absolute,
     as_float,
     as_int,
     binary,
     by_kind,
     call_math,
-    compare,
     magnitude,
     parts_of,
-    plain,
     truncate,
     unary,
 )
-from .collections import is_collection
+from .collections import count_of, is_collection, numbers_of
+from .comparisons import compare
 from .containers import is_a, items_of, length, truth
-from .emitter import (
+from .emitter import Emitter, Operation, Refusal, Value
+from .kinds import (
     BOOL,
     F64,
     FLOAT,
@@ -36,20 +37,22 @@ from .emitter import (
     I64,
     I128,
     INT,
-    NUMBER,
+    INT64,
+    NUMPY,
+    NUMPY_BOOL,
     RANGE,
     TEXT,
-    Emitter,
-    Operation,
-    Refusal,
-    Value,
+    UINT64,
+    describe,
+    may_be_numpy,
+    members_of,
 )
-from .host import list_as_array
+from .unions import cases, plain
 
 
 def extreme(symbol: str, emitter: Emitter, best: Value, second: Value, /, *others: Value) -> Value:
     for other in (second, *others):
-        best = emitter.select(compare(symbol, emitter, other, best).ir, other, best)
+        best = emitter.select(compare(symbol, emitter, other, best), other, best)
     return best
 
 
@@ -60,6 +63,23 @@ def to_integer(rounding: str, emitter: Emitter, number: Value, /) -> Value:
         partial(Value, INT),
         lambda real: truncate(emitter, emitter.call(rounding, F64, real)),
     )
+
+
+def rounded(rounding: str, emitter: Emitter, number: Value, /) -> Value:
+    """`math` sees NumPy's ints and bools only as floats, and cannot truncate them."""
+
+    def of_kind(it: Value) -> Value:
+        if it.type in {"rint": [NUMPY_BOOL], "trunc": [NUMPY_BOOL, INT64, UINT64]}.get(rounding, []):
+            raise Refusal(f"{describe(it.type)} cannot be rounded like this; use int() on it")
+        if it.type in NUMPY and rounding != "rint":
+            it = Value(FLOAT, as_float(emitter, it))
+        return to_integer(rounding, emitter, it)
+
+    return cases(emitter, of_kind, number)
+
+
+def operator_of(symbol: str) -> Operation:
+    return lambda emitter, left, right, /: arrays.binary(symbol, emitter, left, right)
 
 
 def make_range(
@@ -121,34 +141,33 @@ def beside_infinity(relation: str, emitter: Emitter, number: Value, /) -> Value:
 def to_array(count: int | None, emitter: Emitter, items: Value) -> Value:
     """`count` is the length of a list, if its syntax shows that."""
     if arrays.is_array(items):
-        return arrays.copy(emitter, items)
+        return arrays.FUNCTIONS[numpy.copy](emitter, items)
     if not is_collection(items, "list"):
-        return arrays.of_items(emitter, items_of(emitter, items))
+        return arrays.of_parts(emitter, *items_of(emitter, items))
     if count is None:
         raise Refusal(
             "an array's length must be known: give a tuple, `[a, b]` or `[x for i in range(CONSTANT)]`"
         )
-    return list_as_array(emitter, items, count)
-
-
-def zero_for(emitter: Emitter, items: Value) -> Value:
-    """Where a sum starts. Messages that are arrays add up to an array, even if there are none."""
-    message = items.type.meaning.program.message if is_a(items, "messages") else None
-    if not message or message.record or not message.has_arrays:
-        return emitter.constant(0)
-    return arrays.full(message.kinds[0].shape, emitter, emitter.constant(message.kinds[0].item.python()))
+    return arrays.of_numbers(emitter, count, numbers_of(emitter, items, count))
 
 
 def rounding_error(emitter: Emitter, total: Value, item: Value) -> Value:
     """What is lost in adding to a float, if this Python's `sum` keeps it by Neumaier's method."""
-    builder, sides = emitter.builder, [plain(emitter, total), plain(emitter, item)]
-    if not SUM_IS_COMPENSATED or all(side.type not in (FLOAT, NUMBER) for side in sides):
+    total_kinds, kinds = members_of(total.type), members_of(item.type)
+    if not SUM_IS_COMPENSATED or FLOAT not in (*total_kinds, *kinds):
         return emitter.constant(0.0)
-    if sides[1].type == NUMBER and (name := emitter.subclassed.get(int)):
+    if INT in kinds and FLOAT in kinds and (name := emitter.subclassed.get(int)):
         raise Refusal(
             "`sum` rounds in another way after a subclass of int; use float() on its items, "
             f"or make {name} a plain int"
         )
+    return cases(emitter, partial(lost_in_adding, emitter), total, item)
+
+
+def lost_in_adding(emitter: Emitter, *sides: Value) -> Value:
+    builder = emitter.builder
+    if any(may_be_numpy(side.type) for side in sides):
+        return emitter.constant(0.0)
     (is_int, whole, one), (is_int_too, whole_too, other) = (parts_of(emitter, side) for side in sides)
     # An int beyond a word ends the compensation, unless it is an item and ints are compensated too.
     for number in [whole] if SUM_COMPENSATES_INTS else [whole, whole_too]:
@@ -166,9 +185,9 @@ def rounding_error(emitter: Emitter, total: Value, item: Value) -> Value:
 def checked_sum(emitter: Emitter, total: Value, items: Value | None = None) -> Value:
     """`items` are given if nothing else took part in the total. Messages and edges hold plain numbers."""
     is_plain = (
-        total.type not in (FLOAT, NUMBER) or items and (is_a(items, "messages") or is_a(items, "edges"))
+        FLOAT not in members_of(total.type) or items and (is_a(items, "messages") or is_a(items, "edges"))
     )
-    name = emitter.numpy_float or emitter.subclassed.get(float)
+    name = emitter.subclassed.get(float)
     if SUM_IS_COMPENSATED and name and not is_plain:
         raise Refusal(f"`sum` rounds in another way after a subclass of float; make {name} a plain float")
     return total
@@ -176,44 +195,59 @@ def checked_sum(emitter: Emitter, total: Value, items: Value | None = None) -> V
 
 def compensated(emitter: Emitter, total: Value, lost: Value, start: Value | None = None) -> Value:
     """`start` is given unless it is known to be a plain int. Any other int may be a bool."""
-    if total.type not in (FLOAT, NUMBER):
+    if not SUM_IS_COMPENSATED or FLOAT not in members_of(total.type):
         return total
-    if SUM_IS_COMPENSATED and start and emitter.present(start).type != FLOAT:
+    if start and {BOOL, INT} & {*members_of(start.type)}:
         raise Refusal("`sum` rounds floats in another way if it starts at a bool; use float() on its start")
     counts = emitter.builder.and_(truth(emitter, lost).ir, beside_infinity("<", emitter, lost).ir)
-    return emitter.select(counts, binary("+", emitter, total, lost), total)
+
+    def of_kind(it: Value) -> Value:
+        return emitter.select(counts, binary("+", emitter, it, lost), it) if it.type == FLOAT else it
+
+    return cases(emitter, of_kind, total)
+
+
+def settled(emitter: Emitter, total: Value, lost: Value, item: Value) -> Value:
+    """The first item that is NumPy's ends the compensation, so what was lost is added before it."""
+    if not SUM_IS_COMPENSATED or not may_be_numpy(item.type):
+        return total
+    return cases(
+        emitter, lambda it: compensated(emitter, total, lost) if may_be_numpy(it.type) else total, item
+    )
 
 
 SUM_IS_COMPENSATED = sys.version_info >= (3, 12)
 SUM_COMPENSATES_INTS = sys.version_info >= (3, 14)
-OF_A_SUM = rounding_error, compensated, zero_for
-"""The loop that stands for `sum` calls these by name."""
+OF_REDUCTIONS = rounding_error, compensated, settled, count_of
+"""The loops that stand for `sum` and `Counter` call these by name."""
 OF_ONE = "cbrt erf erfc exp exp2 expm1 fabs log10 log1p log2 sqrt"
 OF_ONE += " acos acosh asin asinh atan atanh cos cosh sin sinh tan tanh"
 FUNCTIONS: dict[Any, Operation] = {
-    **{operation: operation for operation in OF_A_SUM},
+    **{operation: operation for operation in OF_REDUCTIONS},
     **arrays.FUNCTIONS,
     numpy.array: lambda emitter, items, /: to_array(None, emitter, items),
     bool: truth,
-    divmod: lambda emitter, *pair: emitter.pack(binary(symbol, emitter, *pair) for symbol in ("//", "%")),
+    divmod: lambda emitter, one, other, /: emitter.pack(
+        arrays.binary(it, emitter, one, other) for it in ("//", "%")
+    ),
     float: lambda emitter, number: Value(FLOAT, as_float(emitter, number)),
     int: lambda emitter, number, /: to_integer("trunc", emitter, plain(emitter, number)),
     len: length,
     max: partial(extreme, ">"),
     min: partial(extreme, "<"),
     range: make_range,
-    round: partial(to_integer, "rint"),
-    operator.add: partial(arrays.binary, "+"),
-    operator.mul: partial(arrays.binary, "*"),
-    operator.and_: partial(binary, "&"),
-    operator.or_: partial(binary, "|"),
-    operator.xor: partial(binary, "^"),
+    round: partial(rounded, "rint"),
+    operator.add: operator_of("+"),
+    operator.mul: operator_of("*"),
+    operator.and_: operator_of("&"),
+    operator.or_: operator_of("|"),
+    operator.xor: operator_of("^"),
     math.hypot: hypotenuse,
     math.log: logarithm,
     math.isfinite: partial(beside_infinity, "<"),
     math.isinf: partial(beside_infinity, "=="),
     math.isnan: partial(beside_infinity, "uno"),
-    **{getattr(math, name): partial(to_integer, name) for name in ("ceil", "floor", "trunc")},
+    **{getattr(math, name): partial(rounded, name) for name in ("ceil", "floor", "trunc")},
     **{getattr(math, name): partial(math_of_one, name) for name in OF_ONE.split()},
     **{getattr(math, name): partial(math_of_two, name) for name in ("atan2", "copysign", "fmod", "pow")},
 }
@@ -246,7 +280,7 @@ def printable(emitter: Emitter, value: Value) -> tuple[Any, ...]:
     if value.type != INT:
         return "%.15g", as_float(emitter, value)
     sign = builder.select(builder.icmp_signed("<", value.ir, I128(0)), emitter.text("-"), emitter.text(""))
-    size = arrays.absolute(emitter, value).ir
+    size = absolute(emitter, value).ir
     high, low = (builder.trunc(part(size, I128(10**19)), I64) for part in (builder.udiv, builder.urem))
     return (
         "%s%.0llu%0*llu",

@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from enum import IntEnum
+from functools import partial
 from typing import Any
 
 from llvmlite import ir
@@ -16,22 +17,30 @@ from ..layout import ArrayOf, Layout, Word
 from ..randomness import EMPTY_RANGE
 from ..vertex import SECOND_PASS, UNDECLARED_PROPERTIES, Edge, InEdge
 from . import arrays, collections, memory
-from .arithmetic import as_float, as_int, plain
-from .emitter import (
+from .arithmetic import as_float, as_int
+from .emitter import Emitter, Operation, Refusal, Value
+from .kinds import (
+    AS_PLAIN,
     BOOL,
     F64,
     FLOAT,
+    FLOAT64,
     I64,
     I128,
     INT,
+    INT64,
+    UINT64,
     WORDS,
-    Emitter,
+    ArrayType,
+    CountedHandle,
     Handle,
-    Operation,
-    Refusal,
-    Value,
+    OneOf,
+    Origin,
     describe,
+    may_be_numpy,
+    shape_of,
 )
+from .unions import cases, plain
 
 VERSION = 6
 Call = IntEnum(
@@ -82,12 +91,15 @@ def decode(emitter: Emitter, word: Word, bits: Any) -> Value:
 
 
 def encode(emitter: Emitter, word: Word, value: Value) -> Any:
-    builder, value = emitter.builder, plain(emitter, value)
+    def whole(it: Value) -> Value:
+        if AS_PLAIN.get(it.type) not in ((BOOL,) if word is layout.BOOL else (BOOL, INT)):
+            raise Refusal(f"expected {word.name}, found {describe(it.type)}")
+        return emitter.cast(plain(emitter, it), INT)
+
+    builder, value = emitter.builder, emitter.present(value)
     if word is layout.FLOAT:
         return builder.bitcast(as_float(emitter, value), I64)
-    if value.type != BOOL and (word is layout.BOOL or value.type != INT):
-        raise Refusal(f"expected {word.name}, found {describe(value.type)}")
-    number = as_int(emitter, value)
+    number = (cases(emitter, whole, value) if may_be_numpy(value.type) else whole(plain(emitter, value))).ir
     ranges = {word: cgutils.true_bit}
     if word is layout.ID:
         signed = ids_are_signed(emitter)
@@ -98,55 +110,69 @@ def encode(emitter: Emitter, word: Word, value: Value) -> Any:
     return builder.trunc(number, I64)
 
 
-def load(emitter: Emitter, of: Layout, words: Any) -> Value:
-    def field(kind: Word | ArrayOf, start: Any) -> Value:
-        def item_at(nth: Any) -> Value:
-            return decode(emitter, kind.item, emitter.builder.load(emitter.builder.gep(start, [nth])))
+def load(emitter: Emitter, of: Layout, words: Any, origin: Origin = Origin.CALL) -> Value:
+    """Its arrays are copies."""
+    if not of.has_arrays:
+        return view(emitter, of, cgutils.make_anonymous_struct(emitter.builder, [WORDS(None), words]), origin)
+    own = arrays.new(emitter, UINT64, (of.size,)).ir
+    memory.copy_words(emitter, memory.words_of(emitter, own), words, I64(of.size))
+    return view(emitter, of, own, origin)
 
-        item = FLOAT if kind.item is layout.FLOAT else INT
-        return arrays.build(emitter, item, kind.shape, item_at) if kind.shape else item_at(I64(0))
 
-    fields = [field(kind, word_at(emitter, words, at)) for kind, at in zip(of.kinds, of.offsets, strict=True)]
+def view(emitter: Emitter, of: Layout, reference: Any, origin: Origin) -> Value:
+    """Its arrays share the words. Those of ids are unsigned unless the graph has a negative id."""
+
+    def field(kind: Word | ArrayOf, offset: int) -> Value:
+        if isinstance(kind, Word):
+            return decode(emitter, kind, read(emitter, memory.words_of(emitter, reference), offset))
+        items = memory.part_of(emitter, reference, I64(offset))
+        array = Value(ArrayType(FLOAT64 if kind.item is layout.FLOAT else INT64, kind.shape, origin), items)
+        if kind.item is not layout.ID:
+            return array
+        return emitter.select(
+            ids_are_signed(emitter), array, Value(ArrayType(UINT64, kind.shape, origin), items)
+        )
+
+    fields = [field(kind, offset) for kind, offset in zip(of.kinds, of.offsets, strict=True)]
     return emitter.pack(fields, of.record) if of.record else fields[0]
 
 
 def store(emitter: Emitter, of: Layout, value: Value, words: Any) -> None:
-    builder, value = emitter.builder, emitter.present(value)
+    value = emitter.present(value)
     if of.record and getattr(value.type, "instance_class", None) is not of.record:
         raise Refusal(f"expected {of.record.__name__}, found {describe(value.type)}")
     for kind, offset, field in zip(
         of.kinds, of.offsets, emitter.unpack(value) if of.record else [value], strict=True
     ):
-        start = word_at(emitter, words, offset)
-        if isinstance(kind, Word):
-            builder.store(encode(emitter, kind, field), start)
-            continue
-        items = as_array(emitter, kind, emitter.present(field))
+        store_field(emitter, kind, word_at(emitter, words, offset), field)
+
+
+def store_field(emitter: Emitter, kind: Word | ArrayOf, words: Any, value: Value) -> Value:
+    """In place of an array there may be a tuple, a list, or a number that stands for all its items."""
+    builder, value = emitter.builder, emitter.present(value)
+    if isinstance(kind, Word):
+        builder.store(encode(emitter, kind, value), words)
+    elif arrays.is_array(value) and isinstance(value.type, OneOf):
+        cases(emitter, partial(store_field, emitter, kind, words), value)
+    elif isinstance(value.type, types.BaseTuple) and len(value.type) == kind.shape[0]:
+        inner = ArrayOf(kind.item, kind.shape[1:]) if kind.shape[1:] else kind.item
+        for nth, part in enumerate(emitter.unpack(value)):
+            if inner.shape and not isinstance(part.type, types.BaseTuple):
+                part = cases(emitter, arrays.expect_array, part)
+            store_field(emitter, inner, word_at(emitter, words, nth * math.prod(inner.shape)), part)
+    else:
+        item_at = items_for(emitter, kind, value)
         with arrays.each(emitter, math.prod(kind.shape)) as nth:
-            builder.store(
-                encode(emitter, kind.item, arrays.item_of(emitter, items, nth)), builder.gep(start, [nth])
-            )
+            builder.store(encode(emitter, kind.item, item_at(nth)), builder.gep(words, [nth]))
+    return emitter.constant(None)
 
 
-def as_array(emitter: Emitter, kind: ArrayOf, value: Value) -> Value:
-    """Gives an array of this shape, or a number that stands for all its items."""
-    if collections.is_collection(value, "list"):
-        value = list_as_array(emitter, value, kind.shape[-1])
-    elif isinstance(value.type, types.BaseTuple):
-        value = arrays.of_items(emitter, emitter.unpack(value))
-    if arrays.is_array(value) and value.type.shape != kind.shape:
+def items_for(emitter: Emitter, kind: ArrayOf, value: Value) -> Callable[[Any], Value]:
+    if collections.is_collection(value, "list") and len(kind.shape) == 1:
+        return collections.numbers_of(emitter, value, *kind.shape)
+    if isinstance(value.type, types.BaseTuple) or shape_of(value.type) not in ((), kind.shape):
         raise Refusal(f"expected {kind.name}, found {describe(value.type)}")
-    return value
-
-
-def list_as_array(emitter: Emitter, items: Value, count: int) -> Value:
-    is_other = emitter.builder.icmp_unsigned("!=", collections.length(emitter, items).ir, I128(count))
-    emitter.fail_if(is_other, f"ValueError: expected a list of {count} numbers")
-
-    def item_at(nth: Any) -> Value:
-        return collections.item_at(emitter, items, nth, cgutils.true_bit)
-
-    return arrays.build(emitter, arrays.item_type_for(items.type.holds(0)), (count,), item_at)
+    return partial(arrays.item_of, emitter, value)
 
 
 def merge_items(emitter: Emitter, of: Layout, merge: Operation, into: Any, other: Any) -> None:
@@ -159,7 +185,11 @@ def merge_items(emitter: Emitter, of: Layout, merge: Operation, into: Any, other
 
 
 def room_for(emitter: Emitter, of: Layout) -> Any:
-    room = memory.on_stack(emitter, of.size)
+    """Gives zeros that last until the operation ends. Arrays could overflow the stack."""
+    if of.has_arrays:
+        room = memory.words_of(emitter, arrays.new(emitter, UINT64, (of.size,)).ir)
+    else:
+        room = memory.on_stack(emitter, of.size)
     cgutils.memset(emitter.builder, room, I64(8 * of.size), 0)
     return room
 
@@ -184,7 +214,41 @@ class EdgeList:
         words = room_for(emitter, self.item)
         with emitter.builder.if_then(exists):
             self.host.call_back(emitter, call, self.callback, VOID, emitter.builder.trunc(nth, I64), words)
-        return load(emitter, self.item, words)
+        return load(emitter, self.item, words, Origin.EDGE_PROPERTIES)
+
+    def lasting(self, emitter: Emitter, edges: Value) -> Value:
+        """Reads all the edges now if the program changes their arrays, so that it finds its changes again."""
+        if not (self.item.has_arrays and emitter.context.known.changes_edge_properties):
+            return edges
+        builder, held = emitter.builder, HeldEdges(self.item)
+        count = builder.trunc(self.length(emitter, edges.ir).ir, I64)
+        rows = memory.counted(emitter, CountedHandle("edges", held), held.start_of(emitter, count))
+        builder.store(count, words := memory.words_of(emitter, rows.ir))
+        with cgutils.for_range(builder, count) as loop:
+            row = builder.gep(words, [held.start_of(emitter, loop.index)])
+            self.host.call_back(emitter, edges.ir, self.callback, VOID, loop.index, row)
+        return rows
+
+
+@dataclass(frozen=True)
+class HeldEdges:
+    """A copy of an `EdgeList`, whose words are its length and then its rows."""
+
+    item: Layout
+
+    def start_of(self, emitter: Emitter, nth: Any) -> Any:
+        return emitter.builder.add(emitter.builder.mul(nth, I64(self.item.size)), I64(1))
+
+    def length(self, emitter: Emitter, rows: Any) -> Value:
+        return decode(emitter, layout.INT, read(emitter, memory.words_of(emitter, rows), 0))
+
+    def edge(self, emitter: Emitter, rows: Any, nth: Any, exists: Any) -> Value:
+        row = memory.part_of(emitter, rows, self.start_of(emitter, emitter.builder.trunc(nth, I64)))
+        return emitter.branch(
+            exists,
+            lambda: view(emitter, self.item, row, Origin.EDGE_PROPERTIES),
+            lambda: load(emitter, self.item, room_for(emitter, self.item), Origin.EDGE_PROPERTIES),
+        )
 
 
 class Host:

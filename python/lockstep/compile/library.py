@@ -23,7 +23,7 @@ def write_library(program: Definition, library: str | os.PathLike[str]) -> None:
 
 def assembly_of(program: Definition) -> str:
     """Compiles the program until its `Facts` are settled. Before then, a refusal may be for lack of them."""
-    known = Facts(has_arrays=program.value.has_arrays or program.message.has_arrays)
+    known = Facts()
     while True:
         met = known.copy()
         try:

@@ -1,22 +1,39 @@
-"""Memory that lasts until the library returns to the executor, and the items that are kept in it."""
+"""The memory of compiled code, and the items that are kept in it."""
 
 from typing import Any
 
 from llvmlite import ir
 from numba.core import cgutils
 
-from .emitter import I64, WORDS, Emitter, Value
+from . import references
+from .emitter import Emitter, Value
+from .kinds import I64, WORDS
 
 ALLOCATE = ir.FunctionType(WORDS, [I64]).as_pointer()
 
 
 def allocate(emitter: Emitter, words: Any) -> Any:
-    """Gives so many zeros. The executor sets the word that points to its allocator."""
+    """Gives so many zeros, which last until the library returns. The executor lends its allocator."""
     builder = emitter.builder
     if (allocator := builder.module.globals.get("lockstep_allocate")) is None:
         allocator = ir.GlobalVariable(builder.module, ALLOCATE, "lockstep_allocate")
         allocator.initializer, allocator.linkage = ALLOCATE(None), "weak"
     return builder.call(builder.load(allocator), [words])
+
+
+def counted(emitter: Emitter, of: Any, words: Any) -> Value:
+    """Gives a value that refers to so many unwritten words, which last for as long as anything does so."""
+    return emitter.own(Value(of, references.new(emitter.builder, words, emitter.fail_if)))
+
+
+def words_of(emitter: Emitter, reference: Any) -> Any:
+    return emitter.builder.extract_value(reference, 1)
+
+
+def part_of(emitter: Emitter, reference: Any, first_word: Any) -> Any:
+    """Gives a reference to later words of the same block."""
+    builder = emitter.builder
+    return builder.insert_value(reference, builder.gep(words_of(emitter, reference), [first_word]), 1)
 
 
 def on_stack(emitter: Emitter, words: int) -> Any:

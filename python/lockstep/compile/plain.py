@@ -3,8 +3,6 @@
 import collections
 from typing import Any
 
-import numpy
-
 Model = collections.namedtuple("Model", "field")
 
 NEVER_USED = {
@@ -18,9 +16,8 @@ NEVER_USED = {
 def redefined_by(of: Any) -> str | None:
     """The name of something that the class does in its own way, if a compiled program could notice."""
     if not issubclass(of, tuple):
-        # Where NumPy's float differs, the job fails or the program is refused.
         number = float if issubclass(of, float) else int
-        return None if of in (bool, numpy.float64) else first_difference(of, number, {"__new__", "__init__"})
+        return None if of is bool else first_difference(of, number, {"__new__", "__init__"})
     # Arithmetic on tuples is refused.
     arithmetic = {"__add__", "__mul__", "__rmul__"}
     if not hasattr(of, "_fields"):

@@ -17,6 +17,8 @@ def sort(items: Any, /, *, reverse: bool = False) -> None:
                 takes_right = left == middle
                 if left < middle and right < end:
                     takes_right = source[left] < source[right] if reverse else source[right] < source[left]
+                    if not (source[left] <= source[right] or source[right] < source[left]):
+                        raise ValueError("a NaN has no place in a sorted list; leave it out with math.isnan")
                 if takes_right:
                     target[place], right = source[right], right + 1
                 else:
@@ -26,12 +28,9 @@ def sort(items: Any, /, *, reverse: bool = False) -> None:
         items[place] = source[place]
 
 
-def solve(matrix: Any, vector: Any, /) -> Any:
-    """Gaussian elimination with partial pivoting."""
-    rows, solution = 1.0 * matrix, 1.0 * vector
+def solve_in_place(rows: Any, solution: Any, /) -> Any:
+    """Gaussian elimination with partial pivoting. The `solution` starts as the right side."""
     size = len(solution)
-    if len(rows) != size or len(rows[0]) != size:
-        raise numpy.linalg.LinAlgError("the matrix must be square, and as long as the vector")
     for step in range(size):
         pivot = step
         for row in range(step + 1, size):
@@ -40,7 +39,7 @@ def solve(matrix: Any, vector: Any, /) -> Any:
         if rows[pivot, step] == 0:
             raise numpy.linalg.LinAlgError("Singular matrix")
         rows[step], rows[pivot] = rows[pivot].copy(), rows[step].copy()
-        solution[step], solution[pivot] = solution[pivot], solution[step]
+        solution[step], solution[pivot] = solution[pivot].copy(), solution[step].copy()
         for row in range(step + 1, size):
             factor = rows[row, step] / rows[step, step]
             rows[row] -= factor * rows[step]
@@ -52,5 +51,4 @@ def solve(matrix: Any, vector: Any, /) -> Any:
     return solution
 
 
-FUNCTIONS = {numpy.linalg.solve: solve}
 LIST_METHODS = {"sort": sort}

@@ -141,14 +141,14 @@ def extreme(symbol: str, if_empty: str) -> tuple[str, str, str]:
 
 
 def summing(start: str) -> tuple[str, str, str]:
-    turn = "lost += rounding_error(total, item)\ntotal = total + item"
+    turn = "lost += rounding_error(total, item)\ntotal = settled(total, lost, item) + item"
     last = "return compensated(total, lost, given)" if start == "given" else "return compensated(total, lost)"
     return f"total = {start}\nlost = 0.0", turn, last
 
 
 EMPTY = "raise ValueError('there is nothing to choose from; give a default')"
 REDUCTIONS: dict[tuple[Any, ...], tuple[str, str, str]] = {
-    (sum,): summing("zero_for(items)"),
+    (sum,): summing("0"),
     (sum, "start"): summing("given"),
     (min,): extreme("<", EMPTY),
     (max,): extreme(">", EMPTY),
@@ -164,6 +164,8 @@ REDUCTIONS: dict[tuple[Any, ...], tuple[str, str, str]] = {
 }
 """By function and keyword: what to do first, for each `item`, and last. The keyword is `given`."""
 
+COUNTER = "result = Counter()", "result[item] = count_of(result, items, item)", "return result"
+"""For what is no comprehension, and so may be a dictionary."""
 DICTIONARY = "result = {}", "result[item[0]] = item[1]", "return result"
 KINDS: dict[Any, str] = {list: "list", set: "set", dict: "dict", Counter: "Counter"}
 """The collections that can be made."""

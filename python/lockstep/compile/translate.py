@@ -4,8 +4,7 @@ Syntax that has no method here is refused, so nothing is compiled with a meaning
 """
 
 import ast
-import inspect
-from collections import ChainMap
+from collections import ChainMap, Counter
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import Any, NoReturn, Protocol
@@ -14,9 +13,10 @@ import numpy
 
 from ..folds import Fold
 from ..source import CompileError, Place
-from . import arithmetic, arrays, collections, containers, sharing, syntax
-from .emitter import BOOL, INT, Emitter, Operation, Refusal, Site, Value
-from .functions import FUNCTIONS, OF_A_SUM, checked_sum, raise_exception, to_array
+from . import arrays, collections, comparisons, containers, syntax
+from .emitter import Emitter, Operation, Refusal, Site, Value
+from .functions import FUNCTIONS, OF_REDUCTIONS, checked_sum, raise_exception, to_array
+from .kinds import BOOL, INT, members_of
 
 SYMBOLS: dict[type, str] = {
     **{
@@ -81,8 +81,6 @@ class Translation:
         self.variables = list(dict.fromkeys(parameters + syntax.variables_of(source)))
         self.assigned = {name for name in parameters if flag_of(name) not in parameters}
         """The variables that surely have a value here. Reading any other checks a flag first."""
-        self.has_arrays: bool = compiler.context.known.has_arrays
-        self.shared = sharing.shared_parts(source, self.only_reads, self.packs) if self.has_arrays else {}
         flags = [assign(flag_of(name), ast.Constant(False)) for name in self.variables[len(parameters) :]]
         body = [*flags, *self.block(source.body)]
         definition = syntax.define(syntax.parameters_named(parameters), body, source, source.name)
@@ -96,18 +94,6 @@ class Translation:
     def apply(self, node: Any, operation: Operation, *operands: ast.expr) -> ast.expr:
         self.sites.append(Site(self.compiler.context, Place(self.file, node.lineno), operation))
         return ast.Call(load(f"site.{len(self.sites) - 1}"), [ast.Tuple(list(operands), ast.Load())], [])
-
-    def kept(self, node: Any, value: ast.expr) -> ast.expr:
-        """Makes any arrays in the value last for the whole call."""
-        return self.apply(node, arrays.keep, value) if self.has_arrays else value
-
-    def only_reads(self, call: ast.Call) -> bool:
-        function = self.known(call.func)
-        return callable(function) and function in FUNCTIONS and function not in (min, max)
-
-    def packs(self, call: ast.Call) -> bool:
-        function = self.known(call.func)
-        return isinstance(function, type) and hasattr(function, "_fields")
 
     def temporary(self) -> str:
         self.temporaries += 1
@@ -166,25 +152,15 @@ class Translation:
         match target:
             case ast.Name(name):
                 self.assigned.add(name)
-                if self.has_arrays:
-                    value = self.apply(
-                        target, partial(sharing.for_variable, self.shared.get(name, set())), value
-                    )
                 return [assign(name, value), assign(flag_of(name), ast.Constant(True))]
             case ast.Attribute(owner, name):
                 setter = partial(containers.set_attribute, name)
                 return [ast.Expr(self.apply(target, setter, self.value(owner), value))]
             case ast.Subscript(owner, index):
-                owners = [
-                    it.value for it in ast.walk(owner) if isinstance(it, ast.Attribute) and it.attr == "value"
-                ]
-                checks = [
-                    self.apply(target, containers.refuse_copy_of_value, self.value(it)) for it in owners[:1]
-                ]
                 assigned = self.apply(
                     target, containers.set_item, value, self.value(owner), self.value(index)
                 )
-                return [*map(ast.Expr, (*checks, assigned))]
+                return [*self.refuse_copies(target), ast.Expr(assigned)]
             case ast.Tuple(parts):
                 whole = self.temporary()
                 unpack = assign(
@@ -194,12 +170,19 @@ class Translation:
                 return [unpack, *(statement for statements in bound for statement in statements)]
         self.refuse(target, f"a compiled function cannot assign to {ast.unparse(target)}")
 
+    def refuse_copies(self, target: ast.Subscript) -> list[ast.stmt]:
+        """Refuses `vertex.value[0] = 1` and the like, which change nothing in Python either."""
+        owner = target.value
+        while isinstance(owner, ast.Attribute | ast.Subscript | ast.Call):
+            owner = owner.func if isinstance(owner, ast.Call) else owner.value
+        if not isinstance(owner, ast.Name) or owner.id not in self.variables or owner is target.value:
+            return []
+        return [ast.Expr(self.apply(target, containers.refuse_copy, self.value(owner)))]
+
     def on_Assign(self, node: ast.Assign) -> list[ast.stmt]:
         value = self.temporary()
-        given = self.value(node.value)
-        first = assign(value, self.kept(node, given) if len(node.targets) > 1 else given)
         return [
-            first,
+            assign(value, self.value(node.value)),
             *(statement for target in node.targets for statement in self.bind(target, load(value))),
         ]
 
@@ -209,19 +192,26 @@ class Translation:
     def on_AugAssign(self, node: ast.AugAssign) -> list[ast.stmt]:
         if self.may_act(node.target):
             self.refuse(node, "a call cannot be a part of what is updated; assign its result first")
-        operands = self.value(node.target), self.value(node.value)
+        target, before = node.target, []
+        if isinstance(target, ast.Subscript) and self.may_act(node.value):
+            # The call could change what the container or the index is.
+            parts = ast.copy_location(ast.Name(self.temporary(), ast.Load()), node)
+            self.variables.append(parts.id)
+            before = self.bind(
+                parts, self.value(ast.copy_location(ast.Tuple([target.value, target.slice]), node))
+            )
+            before += self.refuse_copies(target)
+            owner, index = (ast.copy_location(field(parts, nth), node) for nth in range(2))
+            target = ast.fix_missing_locations(ast.copy_location(ast.Subscript(owner, index), node))
+        operands = self.value(target), self.value(node.value)
         result = self.apply(node, partial(arrays.in_place, SYMBOLS[type(node.op)]), *operands)
-        return (
-            [assign(node.target.id, result)]
-            if isinstance(node.target, ast.Name)
-            else self.bind(node.target, result)
-        )
+        return [*before, *self.bind(target, result)]
 
     def on_Expr(self, node: ast.Expr) -> list[ast.stmt]:
         return [ast.Pass() if isinstance(node.value, ast.Constant) else ast.Expr(self.value(node.value))]
 
     def on_Return(self, node: ast.Return) -> list[ast.stmt]:
-        return [ast.Return(node.value and self.kept(node, self.value(node.value)))]
+        return [ast.Return(node.value and self.value(node.value))]
 
     def on_If(self, node: ast.If) -> list[ast.stmt]:
         return [ast.If(self.condition(node.test), self.block(node.body), self.block(node.orelse))]
@@ -238,7 +228,7 @@ class Translation:
             self.temporary(),
             set(self.assigned),
         )
-        begin = [assign(items, self.value(node.iter)), assign(position, self.constant(node, 0))]
+        begin = [assign(items, self.read_once(node.iter)), assign(position, self.constant(node, 0))]
         advance = assign(turn, self.apply(node, containers.next_item, load(items), load(position)))
         leave = ast.If(field(load(turn), 0), [assign(position, field(load(turn), 2))], [ast.Break()])
         body = [advance, leave, *self.bind(node.target, field(load(turn), 1)), *self.block(node.body)]
@@ -289,12 +279,17 @@ class Translation:
         if isinstance(known, Fold):
             aggregator = self.compiler.aggregator(known, ast.unparse(node))
             return self.apply(node, lambda _: aggregator)
-        if isinstance(known, numpy.ndarray):
-            return self.apply(node, lambda emitter: arrays.constant(emitter, known))
+        if isinstance(known, numpy.ndarray) and any(
+            isinstance(part, ast.BinOp | ast.UnaryOp) for part in ast.walk(node)
+        ):
+            # Arithmetic gives a new array each time.
+            return self.apply(node, lambda emitter: arrays.copy(emitter, emitter.constant(known)))
         self.compiler.note_constant(known, ast.unparse(node))
         return self.apply(node, lambda emitter: emitter.constant(known))
 
     def condition(self, node: ast.expr) -> ast.expr:
+        if isinstance(node, ast.Compare) and len(node.ops) > 1:
+            node = self.links_of(node)
         if isinstance(node, ast.BoolOp):
             return ast.BoolOp(node.op, [self.condition(operand) for operand in node.values])
         return self.apply(node, containers.truth, self.value(node))
@@ -312,12 +307,23 @@ class Translation:
         return self.apply(node, check, load(flag_of(node.id)), load(node.id))
 
     def on_Attribute(self, node: ast.Attribute) -> ast.expr:
-        return self.apply(node, partial(containers.get_attribute, node.attr), self.value(node.value))
+        attribute = partial(containers.get_attribute, node.attr)
+        return self.apply(
+            node,
+            lambda emitter, owner: containers.lasting(emitter, attribute(emitter, owner)),
+            self.value(node.value),
+        )
+
+    def read_once(self, node: ast.expr) -> Any:
+        """As `value`, for what is only measured, indexed or looped over. Edges need no memory for that."""
+        if isinstance(node, ast.Attribute) and self.known(node) is VARIES:
+            return self.apply(node, partial(containers.get_attribute, node.attr), self.value(node.value))
+        return self.value(node)
 
     def on_Subscript(self, node: ast.Subscript) -> ast.expr:
         if isinstance(index := self.known(node.slice), int):
-            return self.apply(node, partial(containers.get_fixed_item, index), self.value(node.value))
-        return self.apply(node, containers.get_item, self.value(node.value), self.value(node.slice))
+            return self.apply(node, partial(containers.get_fixed_item, index), self.read_once(node.value))
+        return self.apply(node, containers.get_item, self.read_once(node.value), self.value(node.slice))
 
     def on_Tuple(self, node: ast.Tuple) -> ast.expr:
         return self.apply(node, lambda emitter, *items: emitter.pack(items), *map(self.value, node.elts))
@@ -345,9 +351,7 @@ class Translation:
     on_SetComp = on_DictComp = on_ListComp
 
     def on_IfExp(self, node: ast.IfExp) -> ast.expr:
-        return ast.IfExp(
-            self.condition(node.test), *(self.kept(node, self.value(it)) for it in (node.body, node.orelse))
-        )
+        return ast.IfExp(self.condition(node.test), self.value(node.body), self.value(node.orelse))
 
     def on_BoolOp(self, node: ast.BoolOp) -> ast.expr:
         """numba would judge the truth of the operands in its own way, so this becomes statements."""
@@ -387,7 +391,7 @@ class Translation:
 
         def operate(emitter: Emitter, *values: Value) -> Value:
             operands = [emitter.present(value) for value in values]
-            may_wrap = masks and all(operand.type in (INT, BOOL) for operand in operands)
+            may_wrap = masks and all({*members_of(it.type)} <= {INT, BOOL} for it in operands)
 
             def value_of(tree: Any) -> Value:
                 if isinstance(tree, int):
@@ -399,31 +403,30 @@ class Translation:
 
         return self.apply(node, operate, *leaves)
 
-    def on_Compare(self, node: ast.Compare) -> ast.expr:
+    def links_of(self, node: ast.Compare) -> ast.BoolOp:
+        """Spells out a chain of comparisons with `and`."""
         if any(isinstance(part, ast.Call) for middle in node.comparators[:-1] for part in ast.walk(middle)):
             self.refuse(
                 node, "a call cannot be the middle of a chain of comparisons; assign its result first"
             )
-        links = []
-        for left, operator, right in zip(
-            [node.left, *node.comparators], node.ops, node.comparators, strict=False
-        ):
-            if isinstance(operator, ast.Is | ast.IsNot):
-                if self.known(right) is not None:
-                    self.refuse(node, "in a compiled function `is` is only for None; use ==")
-                test: Operation = lambda emitter, value, _: Value(BOOL, emitter.is_none(value))  # noqa: E731
-            elif isinstance(operator, ast.In | ast.NotIn):
-                test = containers.contains
-            else:
-                test = partial(arithmetic.comparison, SYMBOLS[type(operator)])
-            link = self.apply(node, test, self.value(left), self.value(right))
-            links.append(
-                ast.UnaryOp(ast.Not(), link) if isinstance(operator, ast.IsNot | ast.NotIn) else link
-            )
-        if len(links) == 1:
-            return links[0]
-        chain = ast.BoolOp(ast.And(), [self.apply(node, arithmetic.truth, link) for link in links])
-        return self.apply(node, arithmetic.perhaps_numpy, chain)
+        pairs = zip([node.left, *node.comparators], node.ops, node.comparators, strict=False)
+        links: list[ast.expr] = [ast.Compare(left, [operator], [right]) for left, operator, right in pairs]
+        return ast.fix_missing_locations(ast.copy_location(ast.BoolOp(ast.And(), links), node))
+
+    def on_Compare(self, node: ast.Compare) -> ast.expr:
+        if len(node.ops) > 1:
+            return self.on_BoolOp(self.links_of(node))
+        (operator,), (right,) = node.ops, node.comparators
+        if isinstance(operator, ast.Is | ast.IsNot):
+            if self.known(right) is not None:
+                self.refuse(node, "in a compiled function `is` is only for None; use ==")
+            test: Operation = lambda emitter, value, _: Value(BOOL, emitter.is_none(value))  # noqa: E731
+        elif isinstance(operator, ast.In | ast.NotIn):
+            test = containers.contains
+        else:
+            test = partial(comparisons.comparison, SYMBOLS[type(operator)])
+        answer = self.apply(node, test, self.value(node.left), self.value(right))
+        return ast.UnaryOp(ast.Not(), answer) if isinstance(operator, ast.IsNot | ast.NotIn) else answer
 
     def on_Call(self, node: ast.Call) -> ast.expr:
         function, arguments = self.known(node.func), list(node.args)
@@ -455,10 +458,8 @@ class Translation:
             keywords = dict(zip(names, values[len(arguments) :], strict=True))
             return operation(emitter, *values[: len(arguments)], **keywords)
 
-        values = [self.value(it) for it in (*arguments, *(each.value for each in node.keywords))]
-        # A function of the user's may give an array a second name.
-        is_own = inspect.isfunction(function) and function not in FUNCTIONS
-        return self.apply(node, call, *(self.kept(node, it) if is_own else it for it in values))
+        evaluate = self.read_once if function is len else self.value
+        return self.apply(node, call, *map(evaluate, (*arguments, *(each.value for each in node.keywords))))
 
     def shape(self, node: ast.expr) -> tuple[int, ...]:
         sizes = [self.known(it) for it in node.elts] if isinstance(node, ast.Tuple) else self.known(node)
@@ -472,7 +473,7 @@ class Translation:
         match items:
             case ast.List(parts):
                 values = (self.array(it, it) if isinstance(it, ast.List) else self.value(it) for it in parts)
-                return self.apply(node, lambda emitter, *all: arrays.of_items(emitter, list(all)), *values)
+                return self.apply(node, arrays.of_parts, *values)
             case ast.ListComp(_, [ast.comprehension(_, ast.Call(called, [stop]), [])]) if (
                 self.known(called) is range
             ):
@@ -493,9 +494,8 @@ class Translation:
         steps = (syntax.OF_A_LIST if is_list else syntax.REDUCTIONS)[kind]
         if kind == (sum, "start") and type(start := self.known(given[0])) is int:
             steps = syntax.summing(str(start))
-        is_generator = isinstance(over, ast.GeneratorExp | ast.ListComp)
-        if kind == (sum,) and (is_generator or not self.has_arrays):
-            steps = syntax.summing("0")
+        if kind == (Counter,) and not isinstance(over, syntax.Comprehension):
+            steps = syntax.COUNTER
         result = self.loop(node, steps, over, given)
         if kind[0] is not sum:
             return result
@@ -518,7 +518,7 @@ class Translation:
             read = [name for name in syntax.names_read_by(over) if name not in own]
             over = over.generators[0].iter
         names = map(syntax.hidden, ("items", "given"))
-        operands = {name: self.value(operand) for name, operand in zip(names, (over, *given), strict=False)}
+        operands = dict(zip(names, (self.read_once(over), *map(self.value, given)), strict=False))
         return self.call_inner(node, body, operands, read)
 
     def call_inner(
@@ -529,7 +529,7 @@ class Translation:
             # One that may have no value fails only when it is read.
             operands |= {it: load(it) for it in ([name] if name in self.assigned else [name, flag_of(name)])}
         source = syntax.define(syntax.parameters_named(list(operands)), body, node)
-        called: Any = {syntax.hidden(it.__name__): it for it in (*OF_A_SUM, *syntax.KINDS)}
+        called: Any = {syntax.hidden(it.__name__): it for it in (*OF_REDUCTIONS, *syntax.KINDS)}
         outside = ChainMap(called, self.outside)  # type: ignore[arg-type]
         inner = self.compiler.operation_from(Translation(self.compiler, source, self.file, outside))
         return self.apply(node, inner, *operands.values())
