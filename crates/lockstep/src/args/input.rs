@@ -39,7 +39,7 @@ pub struct InputArgs {
     min_weight: Option<f64>,
     /// The columns to read, by name or by position from 1. With two, every weight is 1 [default: well-known
     /// names such as src, dst and weight, or the order of two or three columns that have no names]. Where
-    /// a number could be either, write name:1 or position:1
+    /// a number could be either, write name:1 or position:1. Quote a name that has a comma, as in CSV
     #[arg(long, value_name = "SRC,DST[,WEIGHT]", value_parser = column_names)]
     columns: Option<ColumnNames>,
     /// The column of --vertices that holds the ids, by name or by position from 1
@@ -93,8 +93,7 @@ impl InputArgs {
         }
         let mut table = |name: &str, columns_name: &str, may_have_weights: bool| {
             let columns =
-                program.parameters.get(columns_name).map(|names| names.split(',').map(String::from));
-            let columns = Vec::from_iter(columns.into_iter().flatten());
+                program.parameters.get(columns_name).map_or_else(Vec::new, |names| split_names(names));
             if columns.len() > 1 + usize::from(may_have_weights) || columns.iter().any(String::is_empty) {
                 let wanted =
                     if may_have_weights { "one or two names, such as id,weight" } else { "one name" };
@@ -144,12 +143,38 @@ fn finite(text: &str) -> Result<f64, &'static str> {
     text.parse().ok().filter(|number: &f64| number.is_finite()).ok_or("expected a number, such as 0.9")
 }
 
+/// Splits at commas, except in a name that is quoted as in CSV.
+fn split_names(text: &str) -> Vec<String> {
+    let mut names = Vec::<String>::new();
+    for piece in text.split(',') {
+        match names.last_mut() {
+            Some(open) if open.starts_with('"') && open.matches('"').count() % 2 == 1 => {
+                *open += &format!(",{piece}")
+            }
+            _ => names.push(piece.to_owned()),
+        }
+    }
+    let unquoted = |name: &str| Some(name.strip_prefix('"')?.strip_suffix('"')?.replace("\"\"", "\""));
+    names.into_iter().map(|name| unquoted(&name).unwrap_or(name)).collect()
+}
+
 fn column_names(text: &str) -> Result<ColumnNames, &'static str> {
-    let names: Vec<String> = text.split(',').map(String::from).collect();
+    let names = split_names(text);
     let is_valid = (2..=3).contains(&names.len()) && !names.iter().any(String::is_empty);
     is_valid.then_some(names).ok_or("expected two or three names, such as src,dst or src,dst,weight")
 }
 
 fn initial_column_names(text: &str) -> Result<ColumnNames, &'static str> {
     column_names(text).ok().filter(|names| names.len() == 2).ok_or("expected two names, such as id,value")
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_quoted_name_may_hold_commas_and_quotes() {
+        assert_eq!(
+            super::split_names(r#"6" pipe,"round(km, 1)","a,""b""""#),
+            ["6\" pipe", "round(km, 1)", "a,\"b\""]
+        );
+    }
 }
