@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use lockstep_engine::{Compression, Plan, Result, parallel_map_on};
-use lockstep_formats::prepared::{Draft, File};
+use lockstep_formats::prepared::{Draft, File, Provenance};
 use lockstep_program::Weights;
 use lockstep_protocol::{
     Activity, InputWeights, JobSetup, Layout, Part, PreparedGraph, Rank, Resources, Staged, Totals,
@@ -102,10 +102,10 @@ impl Preparer {
         staged.extend(self.stage_edges(assignment, splits, writers)?);
         let (mut parts, files): (Vec<Part>, Vec<File>) = staged.into_iter().unzip();
         let all_files = assignment.mesh.all_gather(files)?.concat();
-        let has_mirrored = self.loader.spools().input().has_mirrored_entries();
-        let has_mirrored = assignment.mesh.all_gather(has_mirrored)?.contains(&true);
+        let provenance =
+            assignment.mesh.all_reduce(self.loader.spools().input().provenance(), Provenance::merge)?;
         if assignment.mesh.rank() == Rank(0) {
-            parts.extend(self.stage_manifest(assignment, plan, weights, has_mirrored, all_files)?);
+            parts.extend(self.stage_manifest(assignment, plan, weights, provenance, all_files)?);
         }
         assignment.turn_to(None);
         let partitions = plan.shards.iter().map(|shard| shard.id).collect();
@@ -169,7 +169,7 @@ impl Preparer {
         assignment: &Assignment,
         plan: &Plan,
         weights: InputWeights,
-        has_mirrored_entries: bool,
+        provenance: Provenance,
         files: Vec<File>,
     ) -> Result<[Part; 2]> {
         let survey = self.loader.survey();
@@ -186,7 +186,7 @@ impl Preparer {
             let survey = draft.write_survey(&survey.to_prepared_bytes()).map_err(failure::of_store)?;
             let survey_part = draft.part_of(&survey);
             let files = files.iter().cloned().chain([survey]).collect();
-            let manifest = draft.write_manifest(graph, ids, has_mirrored_entries, files);
+            let manifest = draft.write_manifest(graph, ids, provenance, files);
             Ok([self.seal(survey_part)?, self.seal(manifest.map_err(failure::of_store)?)?])
         })
     }

@@ -2,9 +2,7 @@
 //!
 //! A row is given as words: a vertex's id or an edge's two ids, and then the numbers of the properties.
 
-use std::ops::{ControlFlow, Range};
-
-use lockstep_program::{Number, Property, PropertyOwner};
+use lockstep_program::{Property, PropertyOwner};
 use lockstep_protocol::InputSpec;
 
 use crate::file::InputFile;
@@ -14,10 +12,9 @@ use crate::listing::find::{FileSet, Stores};
 use crate::reader::batch::TakeWords;
 use crate::reader::columns::{Request, Table};
 use crate::reader::opened::Opened;
-use crate::{Error, Listing, NumberOf, Result, Room, TableSplit, Weights, parquet, text};
-
-/// A cell of text and its delimiter have at least two bytes, and become a word.
-const WORD_BYTES_A_BYTE: u64 = 4;
+use crate::recognise::Format;
+use crate::text::Text;
+use crate::{Error, Listing, NumberOf, Result, Room, TableSplit, Weights, parquet};
 
 /// Reads one table of a listing, from any number of threads.
 pub struct PropertyReader {
@@ -39,7 +36,7 @@ impl PropertyReader {
         let names = Vec::from_iter(properties.iter().map(|property| &property.name));
         let refuse =
             |why: &str| Err(Error::BadInput(format!("the program reads the columns {names:?} of the {why}")));
-        let (set, table, choice) = match (owner, &listing.edges, &listing.vertices) {
+        let (set, table, schema) = match (owner, &listing.edges, &listing.vertices) {
             _ if listing.lift.is_some() => return refuse("input, which copies of a graph do not have"),
             (PropertyOwner::Edge, ..) if input.min_weight.is_some() => {
                 return refuse("edges, so leave out --min-weight, and have the program skip the light edges");
@@ -53,7 +50,8 @@ impl PropertyReader {
                 return refuse("vertices; give a table that has them as --vertices");
             }
         };
-        let request = Request::new(table, input, Weights::Ignored, choice.as_ref());
+        let request = Request::new(table, input, Weights::Ignored, schema.as_ref());
+        let request = Request { properties: names.into_iter().cloned().collect(), ..request };
         Ok(PropertyReader {
             stores: set.open()?,
             set: set.clone(),
@@ -81,83 +79,24 @@ impl PropertyReader {
                 strings,
                 take,
             ),
-            Opened::Text { encoding: Encoding::Plain, first_bytes, .. } => {
-                let (columns, mut row) = (self.read_text(&file, first_bytes, bytes, strings)?, Vec::new());
-                let rows = columns.iter().map(Vec::len).min().unwrap_or(0);
-                let _ = (0..rows).try_for_each(|nth| {
-                    row.clear();
-                    row.extend(columns.iter().map(|column| column[nth]));
-                    take(&mut row)
-                });
-                Ok(())
-            }
-            Opened::Text { .. } => Err(Error::BadInput(format!(
+            Opened::Text { format: Format::Declared(declared), .. } => Err(Error::BadInput(format!(
+                "the program reads the column {:?}, but {} is a {} file, which names none; convert it",
+                self.properties[0].name,
+                file.url,
+                declared.name()
+            ))),
+            Opened::Text { encoding: Encoding::Gzip | Encoding::Zstd, .. } => Err(Error::BadInput(format!(
                 "{} is compressed, but properties are read from Parquet or plain text; convert it",
                 file.url
             ))),
-        }
-    }
-
-    /// Returns the words of each column. The grammar of tables gives an id and one number, so each column takes a pass.
-    fn read_text(
-        &self,
-        file: &InputFile,
-        first_bytes: Vec<u8>,
-        bytes: Range<u64>,
-        strings: Option<NumberOf<'_>>,
-    ) -> Result<Vec<Vec<u64>>> {
-        let refuse = |why: String| Error::BadInput(format!("{}: {why}", file.url));
-        let table = self.request.table;
-        let ids = self.request.first_choice.get().into_iter().flat_map(|choice| choice.describe(table));
-        let ids = Vec::from_iter(ids.take(table.id_columns()).filter_map(|column| column.name));
-        if ids.len() < table.id_columns() {
-            return Err(refuse(format!(
-                "the program reads the column {:?}; add a header that names it",
-                self.properties[0].name
-            )));
-        }
-        file.room.admit(&file.url, "a part of its columns", (bytes.end - bytes.start) * WORD_BYTES_A_BYTE)?;
-        let pass = |table, names: &[&String], word: &dyn Fn(i128, Option<Number>) -> Result<u64>| {
-            let request = self.request.for_named(table, names);
-            let (mut words, mut outcome) = (Vec::new(), Ok(()));
-            text::read_table(
-                file,
-                first_bytes.clone(),
-                bytes.clone(),
-                &request,
-                strings,
-                &mut |id, number| {
-                    outcome = word(id, number).map(|word| words.push(word));
-                    if outcome.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-                },
-            )
-            .map_err(reword)?;
-            words.shrink_to_fit();
-            outcome.map(|()| words)
-        };
-        let of_property = |Property { name, kind, length }: &Property| {
-            if length.is_some() {
-                return Err(refuse(format!("the column {name:?} must hold lists, which only Parquet can")));
+            Opened::Text { encoding, first_bytes, .. } => {
+                Text { file: &file, encoding, request: &self.request, strings }.read_properties(
+                    first_bytes,
+                    bytes,
+                    &self.properties,
+                    take,
+                )
             }
-            pass(Table::InitialValues, &[&ids[0], name], &|_, number| {
-                let word = number
-                    .ok_or_else(|| "a row has no number".to_owned())
-                    .and_then(|number| kind.word_of(number));
-                word.map_err(|why| refuse(format!("in the column {name:?}, {why}")))
-            })
-        };
-        let of_ids = ids.iter().map(|name| pass(Table::Vertices, &[name], &|id, _| Ok(id as u64)));
-        of_ids.chain(self.properties.iter().map(of_property)).collect()
-    }
-}
-
-/// The rules that properties borrow give their advice in terms of initial values.
-fn reword(error: Error) -> Error {
-    match error {
-        Error::BadInput(why) => Error::BadInput(
-            why.replace(Table::InitialValues.option(), "the program's properties")
-                .replace("an initial value", "a property"),
-        ),
-        error => error,
+        }
     }
 }

@@ -1,29 +1,32 @@
 //! Tables of initial values, seeds and targets: rows of an id and perhaps a number, such as an earlier job wrote.
 //!
-//! Each row is in exactly one [`TableSplit`]. Text is cut at lines, and Parquet at row groups. Bare ids are read by the
+//! Each row is in exactly one [`TableSplit`]. Plain text is cut at lines, and Parquet at row groups. Bare ids are read by the
 //! rules for `--vertices`, and ids with numbers by those for `--initial`.
 
 use std::ops::{ControlFlow, Range};
 
 use lockstep_program::Number;
 use lockstep_protocol::{ChosenColumn, ColumnRole, InputSpec, VertexTable};
-use lockstep_store::{Object, Store};
+use lockstep_store::Object;
 
 use crate::file::encoding::Encoding;
-use crate::file::{BUCKET_READ_BYTES, GLANCE_BYTES, InputFile, damaged};
-use crate::listing::find::{self, FileSet};
+use crate::file::{BUCKET_READ_BYTES, InputFile};
+use crate::listing::find::{self, FileSet, Stores};
 use crate::listing::preview::TableLook;
-use crate::parquet::Footer;
 use crate::reader::batch::NumberOf;
-use crate::reader::columns::{Choice, Request, Table};
-use crate::{Error, IdType, Listing, Result, Room, Stamp, Weights, parquet, text};
+use crate::reader::columns::{Request, Table};
+use crate::reader::opened::Opened;
+use crate::reader::schema::Schema;
+use crate::recognise::Format;
+use crate::text::{Text, schema_of_output};
+use crate::{Error, IdType, Listing, Result, Room, Stamp, Weights, parquet};
 
 const SPLIT_BYTES: u64 = BUCKET_READ_BYTES;
 
 /// Reads one table of a listing, from any number of threads.
 pub struct TableReader {
     table: VertexTable,
-    store: Store,
+    stores: Stores,
     set: FileSet,
     request: Request,
     room: Room,
@@ -39,9 +42,10 @@ pub struct TableSplit {
 impl TableSplit {
     pub(crate) fn all(set: &FileSet) -> Vec<TableSplit> {
         let mut splits = Vec::new();
-        for (file, &Object { bytes, .. }) in set.files.iter().enumerate() {
-            let split = |start| TableSplit { file, bytes: start..bytes.min(start + SPLIT_BYTES) };
-            splits.extend((0..bytes).step_by(SPLIT_BYTES as usize).map(split));
+        for (file, &Object { bytes, ref path, .. }) in set.files.iter().enumerate() {
+            let step = if Encoding::from_name(path).is_splittable() { SPLIT_BYTES } else { bytes.max(1) };
+            let split = |start| TableSplit { file, bytes: start..bytes.min(start + step) };
+            splits.extend((0..bytes).step_by(step as usize).map(split));
         }
         splits
     }
@@ -57,14 +61,14 @@ impl TableLook {
     pub(crate) fn at(listing: &Listing, input: &InputSpec, table: VertexTable) -> Result<Option<TableLook>> {
         let Some(set) = listing.tables.get(&table) else { return Ok(None) };
         let look = |has_values| {
-            let reader = TableReader::open(set, input, table, &TableLook { has_values, choice: None })?;
-            Ok(TableLook { has_values, choice: reader.first_choice().map_err(|error| reader.reword(error))? })
+            let reader = TableReader::open(set, input, table, &TableLook { has_values, schema: None })?;
+            Ok(TableLook { has_values, schema: reader.schema().map_err(|error| reader.reword(error))? })
         };
         let may_have_weights =
             table == VertexTable::Seeds && input.seeds.as_ref().is_some_and(|it| it.may_have_weights);
         match columns_of(input, table).len() {
             0 if may_have_weights => match look(false) {
-                Ok(bare) if bare.choice.as_ref().is_none_or(Choice::has_one_column) => Ok(bare),
+                Ok(bare) if bare.schema.as_ref().is_none_or(Schema::has_one_column) => Ok(bare),
                 Ok(_) => look(true),
                 Err(error) => look(true).map_err(|_| error),
             },
@@ -79,8 +83,7 @@ impl TableLook {
             VertexTable::Seeds => [ColumnRole::Seed, ColumnRole::SeedWeight],
             VertexTable::Targets => [ColumnRole::ListedTarget; 2],
         };
-        let columns = self.choice.iter().flat_map(|choice| choice.describe(self.rules()));
-        columns.zip(roles).map(|(column, role)| ChosenColumn { role, ..column }).collect()
+        self.schema.iter().flat_map(|schema| schema.describe(&roles)).collect()
     }
 
     fn rules(&self) -> Table {
@@ -110,15 +113,9 @@ impl TableReader {
             let (option, needs) = (table.option(), look.rules().needs());
             return Err(Error::BadInput(format!("the columns of {option} are {needs}, not {names:?}")));
         }
-        let request = Request::new(look.rules(), input, Weights::Ignored, look.choice.as_ref());
+        let request = Request::new(look.rules(), input, Weights::Ignored, look.schema.as_ref());
         let request = Request { names, values_are_weights: table == VertexTable::Seeds, ..request };
-        Ok(TableReader {
-            table,
-            store: find::open(&set.root)?,
-            set: set.clone(),
-            request,
-            room: Room::default(),
-        })
+        Ok(TableReader { table, stores: set.open()?, set: set.clone(), request, room: Room::default() })
     }
 
     /// If not, every row's number is 1.
@@ -150,7 +147,7 @@ impl TableReader {
         strings: Option<NumberOf<'_>>,
         take: &mut dyn FnMut(Result<u64, i128>, Number) -> ControlFlow<()>,
     ) -> Result<()> {
-        let (file, first_bytes, encoding) = self.open_file(split.file)?;
+        let (file, opened) = self.open_file(split.file)?;
         let checked = |id, value: Option<Number>| {
             let (value, url) = (value.unwrap_or(Number::U64(1)), &file.url);
             let weight = f64::from(value);
@@ -159,6 +156,8 @@ impl TableReader {
                     "{url} has the weight {weight}; each must be finite, and 0 or more"
                 )));
             }
+            // The weights 3 and 3.0 are one.
+            let value = if self.request.values_are_weights { Number::F64(weight.abs()) } else { value };
             Ok((if strings.is_some() { Ok(id as u64) } else { ids.id_in(url, id)?.ok_or(id) }, value))
         };
         let mut misfit = Ok(());
@@ -170,16 +169,13 @@ impl TableReader {
             }
         };
         let (bytes, request) = (split.bytes.clone(), &self.request);
-        match encoding {
-            Encoding::Plain => text::read_table(&file, first_bytes, bytes, request, strings, take),
-            _ => parquet::read_table(
-                file.clone(),
-                &Footer::read(&file, first_bytes)?,
-                bytes,
-                request,
-                strings,
-                take,
-            ),
+        match opened {
+            Opened::Text { encoding, first_bytes, .. } => {
+                Text { file: &file, encoding, request, strings }.read_table(first_bytes, bytes, take)
+            }
+            Opened::Parquet(footer) => {
+                parquet::read_table(file.clone(), &footer, bytes, request, strings, take)
+            }
         }
         .map_err(|error| self.reword(error))?;
         misfit
@@ -210,48 +206,38 @@ impl TableReader {
     }
 
     /// Reads the top of each file until one shows its columns.
-    fn first_choice(&self) -> Result<Option<Choice>> {
+    fn schema(&self) -> Result<Option<Schema>> {
+        let request = &self.request;
+        if let Some(schema) = schema_of_output(&self.set, request)? {
+            return Ok(Some(schema));
+        }
+        let strings = request.ids.are_strings().then_some::<NumberOf>(&|_| 0);
         for index in 0..self.set.files.len() {
             match self.open_file(index)? {
-                (file, first_bytes, Encoding::Plain) => text::read_top(&file, first_bytes, &self.request)?,
-                (file, first_bytes, _) => {
-                    Footer::read(&file, first_bytes)?.table_columns(
-                        &file.url,
-                        &self.request,
-                        self.request.ids.are_strings().then_some(&|_| 0),
-                    )?;
+                (file, Opened::Text { encoding, first_bytes, .. }) => {
+                    Text { file: &file, encoding, request, strings }.read_top(first_bytes)?
+                }
+                (file, Opened::Parquet(footer)) => {
+                    footer.table_columns(&file.url, request, strings)?;
                 }
             }
-            if let Some(choice) = self.request.first_choice.get() {
-                return Ok(Some(choice.clone()));
+            if request.schema.get().is_some() {
+                break;
             }
         }
-        Ok(None)
+        Ok(request.schema.get().cloned())
     }
 
-    /// Returns the file with its first bytes, and whether it is plain text or Parquet.
-    fn open_file(&self, index: usize) -> Result<(InputFile, Vec<u8>, Encoding)> {
-        let (object, mut first_bytes) = (self.set.files[index].clone(), Vec::new());
-        let file = InputFile {
-            store: self.store.clone(),
-            url: self.set.url_of(&object),
-            object,
-            is_glance: false,
-            room: self.room.clone(),
-            read_ahead: Default::default(),
-        };
-        file.read(0..GLANCE_BYTES, &mut first_bytes)?;
-        let named = Encoding::from_name(&file.object.path);
-        match (named, Encoding::from_first_bytes(&first_bytes)) {
-            (Encoding::Plain, Encoding::Plain) | (Encoding::Parquet, Encoding::Parquet) => {
-                Ok((file, first_bytes, named))
-            }
-            (Encoding::Parquet, _) => Err(damaged(&file.url, named, "it starts as none does")),
-            _ => Err(Error::BadInput(format!(
-                "{} cannot be given as {}, which takes plain text, or Parquet in files named *.parquet",
+    fn open_file(&self, index: usize) -> Result<(InputFile, Opened)> {
+        let file = InputFile { room: self.room.clone(), ..self.stores.file(&self.set.files[index]) };
+        match Opened::for_request(&self.request, &file, false)? {
+            Opened::Text { format: Format::Declared(declared), .. } => Err(Error::BadInput(format!(
+                "{} is a {} file, and {} takes a table in text or Parquet",
                 file.url,
+                declared.name(),
                 self.table.option()
             ))),
+            opened => Ok((file, opened)),
         }
     }
 }

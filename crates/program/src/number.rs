@@ -7,6 +7,24 @@ pub enum Number {
     F64(f64),
 }
 
+impl Number {
+    /// From this size on no float has a fraction, so it cannot show whether the number that it was made from had one.
+    #[doc(hidden)]
+    pub const ALL_WHOLE_FROM: f64 = (1u64 << 52) as f64;
+
+    #[doc(hidden)]
+    pub fn of_integer(integer: i128) -> Option<Number> {
+        integer.try_into().map(Number::U64).or_else(|_| integer.try_into().map(Number::I64)).ok()
+    }
+
+    /// For a float that a file stores as such. Nothing has rounded it, so it converts to an integer at any size.
+    #[doc(hidden)]
+    pub fn of_stored_float(float: f64) -> Number {
+        let integer = (float.abs() >= Number::ALL_WHOLE_FROM).then(|| Number::of_integer(float as i128));
+        integer.flatten().unwrap_or(Number::F64(float))
+    }
+}
+
 impl From<u64> for Number {
     fn from(number: u64) -> Number {
         Number::U64(number)
@@ -46,6 +64,9 @@ macro_rules! integers {
                 let whole = match number {
                     Number::U64(number) => i128::from(number),
                     Number::I64(number) => i128::from(number),
+                    Number::F64(number) if number.is_finite() && number.abs() >= Number::ALL_WHOLE_FROM => {
+                        return Err(format!("near {number:e} has a fraction, or does not fit in {}", stringify!($integer)));
+                    }
                     Number::F64(number) if number.fract() == 0.0 => number as i128,
                     Number::F64(number) => return Err(format!("{number} is not a whole number")),
                 };

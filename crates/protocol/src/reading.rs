@@ -11,6 +11,9 @@ pub struct Reading {
     pub columns: Vec<ChosenColumn>,
     /// This is `None` unless the edges are read from text or Parquet files.
     pub first_edge: Option<FirstEdge>,
+    /// These are signs of a mistake that a sound input can show too. They name files, and quote nothing from them.
+    #[serde(default)]
+    pub warnings: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,7 +51,7 @@ pub struct FirstEdge {
 }
 
 impl Reading {
-    /// Returns one sentence for each file whose columns were chosen, and one for the first edge.
+    /// Returns one sentence for each file whose columns were chosen, one for the first edge, and the warnings.
     pub fn sentences(&self) -> Vec<String> {
         let of_file = |columns: &[ChosenColumn]| {
             let choices: Vec<_> = columns.iter().map(ToString::to_string).collect();
@@ -58,7 +61,13 @@ impl Reading {
             let weight = weight.as_ref().map_or(String::new(), |weight| format!(", with weight {weight}"));
             format!("the first edge is {} -> {}{weight}", source.escape_debug(), target.escape_debug())
         });
-        self.columns.chunk_by(|one, next| one.file == next.file).map(of_file).chain(edge).collect()
+        let warnings = self.warnings.iter().map(|warning| format!("warning: {warning}"));
+        self.columns
+            .chunk_by(|one, next| one.file == next.file)
+            .map(of_file)
+            .chain(edge)
+            .chain(warnings)
+            .collect()
     }
 }
 

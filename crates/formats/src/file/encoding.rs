@@ -31,7 +31,13 @@ impl Encoding {
             [0x1f, 0x8b, ..] => Encoding::Gzip,
             // The second is a skippable frame, with which parallel compressors open a file.
             [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => Encoding::Zstd,
-            [b'P', b'A', b'R', b'1', ..] => Encoding::Parquet,
+            // Text may begin with the id `PAR1`, but has none of the control characters with which Thrift opens its fields.
+            [b'P', b'A', b'R', b'1', rest @ ..]
+                if rest.is_empty()
+                    || rest.iter().any(|it| it.is_ascii_control() && !b"\t\r\n\x01".contains(it)) =>
+            {
+                Encoding::Parquet
+            }
             _ => Encoding::Plain,
         }
     }

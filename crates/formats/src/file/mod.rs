@@ -1,5 +1,6 @@
 //! One version of one input file. Every read checks that the file is still that version.
 
+pub(crate) mod decoders;
 pub(crate) mod encoding;
 pub(crate) mod panics;
 pub(crate) mod read_ahead;

@@ -39,9 +39,7 @@ impl Listing {
                      out --undirected, or give it to `lockstep prepare` with the matrix"
                 )));
             }
-            if folder.has_strings() && !input.ids.are_strings() {
-                return Err(Error::BadInput(format!("the ids of {url} are strings; pass --ids string")));
-            }
+            folder.check_kind_of_strings(input.ids)?;
             if folder.has_strings() && input.vertices.is_some() {
                 return Err(Error::BadInput(format!(
                     "{url} was prepared with string ids, so a job cannot add vertices; give --vertices to \

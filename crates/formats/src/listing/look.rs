@@ -8,10 +8,13 @@ use std::ops::ControlFlow;
 
 use lockstep_protocol::{FirstEdge, InputSpec, VertexTable};
 
+use super::find::FileSet;
 use super::preview::{Look, MOST_SHOWN_CHARACTERS, TableLook};
-use super::{Edges, Listing};
+use super::{Edges, Listing, warnings};
 use crate::reader::batch::{Batch, Content, Weights};
-use crate::reader::columns::Choice;
+use crate::reader::columns::{Request, Table};
+use crate::reader::schema::Schema;
+use crate::text::schema_of_output;
 use crate::{Error, Reader, Result, Room};
 
 /// The look does without the first edge if a page or a window takes more than this, since no worker's memory is at hand.
@@ -22,34 +25,47 @@ impl Look {
         let mut look = Look::default();
         if matches!(listing.edges, Edges::Files(_)) {
             // The program is not known here. If the weights are at fault, only a program that reads them fails.
-            (look.edges, look.first_edge, look.parquet_rows) =
-                match first_rows(listing, input, Content::Edges, Weights::Any) {
-                    Err(Error::BadInput(_) | Error::Inaccessible { .. }) => {
-                        first_rows(listing, input, Content::Edges, Weights::Ignored)?
-                    }
-                    outcome => outcome?,
-                };
+            FirstRows {
+                schema: look.edges,
+                first_edge: look.first_edge,
+                parquet_rows: look.parquet_rows,
+                warnings: look.warnings,
+            } = match first_rows(listing, input, Content::Edges, Weights::Any) {
+                Err(Error::BadInput(_) | Error::Inaccessible { .. }) => {
+                    first_rows(listing, input, Content::Edges, Weights::Ignored)?
+                }
+                outcome => outcome?,
+            };
         }
-        if listing.vertices.is_some() {
-            look.vertices = first_rows(listing, input, Content::Vertices, Weights::Ignored)?.0;
-        }
-        if listing.labels.is_some() {
-            look.labels = first_rows(listing, input, Content::Labels, Weights::Ignored)?.0;
-        }
+        let schema_of = |set: &Option<FileSet>, table, content| {
+            let Some(set) = set else { return Ok(None) };
+            match schema_of_output(set, &Request::new(table, input, Weights::Ignored, None))? {
+                None => first_rows(listing, input, content, Weights::Ignored).map(|rows| rows.schema),
+                schema => Ok(schema),
+            }
+        };
+        look.vertices = schema_of(&listing.vertices, Table::Vertices, Content::Vertices)?;
+        look.labels = schema_of(&listing.labels, Table::Labels, Content::Labels)?;
         for table in VertexTable::ALL {
             look.tables.extend(TableLook::at(listing, input, table)?.map(|found| (table, found)));
+        }
+        for set in listing.sets().map(|(_, set)| set).chain(listing.tables.values()) {
+            look.warnings.extend(warnings::about_files(set)?);
         }
         Ok(look)
     }
 }
 
-/// Reads files until one gives a batch. The number estimates the rows of the edges, if they are Parquet.
-fn first_rows(
-    listing: &Listing,
-    input: &InputSpec,
-    content: Content,
-    weights: Weights,
-) -> Result<(Option<Choice>, Option<FirstEdge>, Option<u64>)> {
+/// Its fields are as in a [`Look`].
+struct FirstRows {
+    schema: Option<Schema>,
+    first_edge: Option<FirstEdge>,
+    parquet_rows: Option<u64>,
+    warnings: Vec<String>,
+}
+
+/// Reads files until one gives a batch.
+fn first_rows(listing: &Listing, input: &InputSpec, content: Content, weights: Weights) -> Result<FirstRows> {
     let room = Room::new(|bytes| if bytes <= MOST_DECODER_BYTES { Ok(()) } else { Err(bytes) });
     let mut reader = Reader::new(listing, input, weights)?.within(room);
     reader.is_glance = true;
@@ -60,19 +76,24 @@ fn first_rows(
         strings.len() as u64 - 1
     };
     let has_strings = input.ids.are_strings();
-    let (mut has_rows, mut first_edge) = (false, None);
+    let (mut has_rows, mut ends, mut first_weights) = (false, Vec::new(), Vec::new());
     for (file, _) in listing.wholes().iter().filter(|(file, _)| file.content == content) {
-        let read =
-            reader.read_base(file, &Default::default(), has_strings.then_some(&number_of), &mut |batch| {
+        let read = reader.read_base(
+            file,
+            &Default::default(),
+            has_strings.then_some(&number_of),
+            &Default::default(),
+            &mut |batch| {
                 if let Batch::Edges { sources, targets, weights } = batch {
-                    let weight = weights.first().map(|weight| format!("{weight:?}"));
-                    first_edge = Some((sources[0], targets[0], weight));
+                    ends.extend(sources.iter().zip(targets).map(|(&source, &target)| [source, target]));
+                    first_weights = weights.to_vec();
                 }
                 has_rows = true;
                 ControlFlow::Break(())
-            });
+            },
+        );
         match read {
-            Err(Error::NoRoom { .. }) if reader.first_choice(content).is_some() => break,
+            Err(Error::NoRoom { .. }) if reader.schema(content).is_some() => break,
             read => read?,
         }
         if has_rows {
@@ -84,10 +105,15 @@ fn first_rows(
         true => strings.borrow()[id as usize].clone(),
         false => signedness.number(id).to_string(),
     };
-    let first_edge = first_edge.map(|(source, target, weight)| FirstEdge {
-        source: show(source),
-        target: show(target),
-        weight,
-    });
-    Ok((reader.first_choice(content), first_edge, reader.parquet_rows()))
+    let (ends, schema) = (Vec::from_iter(ends.iter().map(|ends| ends.map(show))), reader.schema(content));
+    let weight = first_weights.first().map(|weight| format!("{weight:?}"));
+    let first_edge = ends.first().cloned().map(|[source, target]| FirstEdge { source, target, weight });
+    let unnamed = schema
+        .as_ref()
+        .and_then(Schema::file_without_names)
+        .filter(|_| input.header.is_none() && input.columns.is_empty());
+    let has_whole_weights = !first_weights.is_empty() && first_weights.iter().all(|it| it.fract() == 0.0);
+    let warnings =
+        Vec::from_iter(unnamed.and_then(|file| warnings::about_first_edges(file, &ends, has_whole_weights)));
+    Ok(FirstRows { schema, first_edge, parquet_rows: reader.parquet_rows(), warnings })
 }

@@ -5,35 +5,37 @@ use std::collections::BTreeMap;
 use lockstep_protocol::{FirstEdge, Reading, VertexTable};
 use serde::{Deserialize, Serialize};
 
-use crate::reader::columns::{Choice, Table};
+use crate::reader::columns::Table;
+use crate::reader::schema::Schema;
 
 /// The first edge and the names of the columns go into every status, so very long ones are cut short.
 pub(super) const MOST_SHOWN_CHARACTERS: usize = 200;
 
-/// An input has no choice if it is not a table, or if none of its files has a header or a row.
+/// An input has no schema if it is not a table, or if none of its files has a header or a row.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Look {
-    pub(crate) edges: Option<Choice>,
-    pub(crate) vertices: Option<Choice>,
-    pub(crate) labels: Option<Choice>,
+    pub(crate) edges: Option<Schema>,
+    pub(crate) vertices: Option<Schema>,
+    pub(crate) labels: Option<Schema>,
     pub(crate) tables: BTreeMap<VertexTable, TableLook>,
     pub(super) first_edge: Option<FirstEdge>,
+    pub(super) warnings: Vec<String>,
     /// This estimates the rows of edge files that are Parquet, whose sizes say little of that.
     pub(super) parquet_rows: Option<u64>,
 }
 
 impl Look {
     pub(super) fn reading(&self) -> Reading {
-        let choices =
+        let schemas =
             [(&self.edges, Table::Edges), (&self.vertices, Table::Vertices), (&self.labels, Table::Labels)];
         let columns =
-            choices.into_iter().filter_map(|(choice, table)| Some(choice.as_ref()?.describe(table)));
+            schemas.into_iter().filter_map(|(schema, table)| Some(schema.as_ref()?.describe(table.roles())));
         let mut columns: Vec<_> =
             columns.chain(self.tables.iter().map(|(&table, look)| look.describe(table))).flatten().collect();
         for name in columns.iter_mut().filter_map(|column| column.name.as_mut()) {
             *name = name.chars().take(MOST_SHOWN_CHARACTERS).collect();
         }
-        Reading { columns, first_edge: self.first_edge.clone() }
+        Reading { columns, first_edge: self.first_edge.clone(), warnings: self.warnings.clone() }
     }
 }
 
@@ -41,5 +43,5 @@ impl Look {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct TableLook {
     pub(crate) has_values: bool,
-    pub(crate) choice: Option<Choice>,
+    pub(crate) schema: Option<Schema>,
 }

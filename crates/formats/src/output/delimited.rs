@@ -76,8 +76,11 @@ impl<W: Write> DelimitedWriter<W> {
     }
 
     fn push_text(&mut self, text: &str) {
-        // Unquoted, an empty field would be read as a null.
-        if text.is_empty() || text.contains([char::from(self.delimiter), '"', '\n', '\r']) {
+        // Unquoted, an empty field would be read as a null, and a byte order mark as no part of the text.
+        if text.is_empty()
+            || text.starts_with('\u{feff}')
+            || text.contains([char::from(self.delimiter), '"', '\n', '\r'])
+        {
             self.buffer.extend_from_slice(format!("\"{}\"", text.replace('"', "\"\"")).as_bytes());
         } else {
             self.buffer.extend_from_slice(text.as_bytes());

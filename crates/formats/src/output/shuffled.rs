@@ -104,9 +104,9 @@ fn for_each_edge(
         ControlFlow::Continue(())
     };
     match recipe.lift() {
-        Some(lift) => {
-            generated::lifted(lift, 0, sink, |sink| reader.read_base(split, &Default::default(), None, sink))
-        }
+        Some(lift) => generated::lifted(lift, 0, sink, |sink| {
+            reader.read_base(split, &Default::default(), None, &Default::default(), sink)
+        }),
         None => reader.read(split, sink),
     }
 }

@@ -1,13 +1,15 @@
 //! A chosen column of any type that a job reads, as a 64-bit word for each row.
 
 use lockstep_protocol::Ids;
-use parquet::basic::Type;
+use parquet::basic::{LogicalType, Type};
 use parquet::errors::Result;
 use parquet::file::metadata::RowGroupMetaData;
 use parquet::schema::types::ColumnDescriptor;
 
-use super::column::{ColumnReader, Fault, Nulls};
+use super::byte_arrays::ByteArrays;
+use super::column::{ColumnReader, Fault, Nulls, is_flat};
 use super::decimals::{Decimals, holds_decimals};
+use super::halves::{Halves, has_halves};
 use super::numbers::{Number, Numbers, integer_of};
 use super::strings::{Strings, holds_bytes, holds_strings};
 use super::window::Window;
@@ -39,7 +41,11 @@ impl<'a> CellKind<'a> {
     pub(super) fn suits(self, column: &ColumnDescriptor) -> bool {
         match self {
             CellKind::Integers => integer_of(column).is_some() || holds_decimals(column),
-            CellKind::Floats => Number::of(column).is_some() || holds_decimals(column),
+            CellKind::Floats => {
+                stored_number(column).is_some()
+                    || holds_decimals(column)
+                    || is_flat(column) && has_halves(column)
+            }
             CellKind::Strings(_) => holds_strings(column),
             CellKind::Bytes(_) => holds_bytes(column),
         }
@@ -53,11 +59,18 @@ impl<'a> CellKind<'a> {
         } else {
             CellKind::Floats
         };
-        (kind.suits(column) && column.physical_type() != Type::FLOAT).then_some(kind)
+        (kind.suits(column) && column.physical_type() != Type::FLOAT && !has_halves(column)).then_some(kind)
     }
 }
 
+/// A writer that has seen only nulls gives their column no type. It has no values, so any will do.
+fn stored_number(column: &ColumnDescriptor) -> Option<Number> {
+    let has_only_nulls = is_flat(column) && column.logical_type_ref() == Some(&LogicalType::Unknown);
+    Number::of(column).or(has_only_nulls.then_some(Number::Signed))
+}
+
 pub(super) enum Cells<'a> {
+    Halves(ColumnReader<Halves>),
     Numbers(ColumnReader<Numbers>),
     Decimals(ColumnReader<Decimals>),
     Strings(ColumnReader<Strings<'a>>),
@@ -72,7 +85,7 @@ impl<'a> Cells<'a> {
         kind: CellKind<'a>,
     ) -> Result<Self> {
         let (column, as_floats) = (group.column(index).column_descr(), matches!(kind, CellKind::Floats));
-        match (kind, Number::of(column)) {
+        match (kind, stored_number(column)) {
             (CellKind::Strings(number_of) | CellKind::Bytes(number_of), _) => {
                 let strings = Strings::new(column, number_of, matches!(kind, CellKind::Bytes(_)));
                 ColumnReader::open(file, group, index, strings).map(Cells::Strings)
@@ -80,6 +93,9 @@ impl<'a> Cells<'a> {
             (_, Some(number)) => {
                 ColumnReader::open(file, group, index, Numbers::new(column, number, as_floats))
                     .map(Cells::Numbers)
+            }
+            (_, None) if has_halves(column) => {
+                ColumnReader::open(file, group, index, Halves(ByteArrays::new(column))).map(Cells::Halves)
             }
             (_, None) => {
                 ColumnReader::open(file, group, index, Decimals::new(column, as_floats)).map(Cells::Decimals)
@@ -91,6 +107,7 @@ impl<'a> Cells<'a> {
         match self {
             Cells::Numbers(column) => column.skip(rows),
             Cells::Decimals(column) => column.skip(rows),
+            Cells::Halves(column) => column.skip(rows),
             Cells::Strings(column) => column.skip(rows),
         }
     }
@@ -100,6 +117,7 @@ impl<'a> Cells<'a> {
         match self {
             Cells::Numbers(column) => column.next(rows, nulls).map(|(words, it)| (words, Some(it.number()))),
             Cells::Decimals(column) => column.next(rows, nulls).map(|(words, it)| (words, Some(it.number()))),
+            Cells::Halves(column) => column.next(rows, nulls).map(|(words, _)| (words, Some(Number::Float))),
             Cells::Strings(column) => column.next(rows, nulls).map(|(words, _)| (words, None)),
         }
     }

@@ -78,6 +78,7 @@ impl Group<'_> {
         let mut ids = self.open(id, self.first_row)?;
         let mut values =
             value.map(|leaf| self.open(leaf, self.first_row).map(|cells| (leaf.name, cells))).transpose()?;
+        let is_rounded = matches!(values, Some((_, Cells::Decimals(_))));
         for row in (self.first_row..end_row).step_by(BATCH_ROWS) {
             let count = (end_row - row).min(BATCH_ROWS as u64) as usize;
             let explain = |name| move |fault| self.explain(fault, name, row);
@@ -90,7 +91,8 @@ impl Group<'_> {
                 let id = if id_kind == Some(Number::Signed) { id.cast_signed().into() } else { id.into() };
                 let value = kind.map(|kind| match kind {
                     Number::Signed => values[nth].cast_signed().into(),
-                    Number::Float => f64::from_bits(values[nth]).into(),
+                    Number::Float if is_rounded => f64::from_bits(values[nth]).into(),
+                    Number::Float => lockstep_program::Number::of_stored_float(f64::from_bits(values[nth])),
                     Number::Unsigned => values[nth].into(),
                 });
                 if take(id, value).is_break() {

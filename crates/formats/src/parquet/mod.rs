@@ -11,18 +11,24 @@ mod decimals;
 mod encodings;
 mod group;
 mod guard;
+mod halves;
 mod nesting;
 mod numbers;
 mod pages;
+mod private_fields;
 mod properties;
 mod schema;
 mod strings;
+mod thrift;
+mod units;
 mod window;
 
+use std::cell::Cell;
 use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
 use lockstep_program::Property;
+use parquet::basic::Type;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData};
 use parquet::file::reader::{ChunkReader, Length};
 
@@ -38,6 +44,7 @@ use self::window::Window;
 use crate::file::{BUCKET_READ_BYTES, InputFile};
 use crate::reader::batch::{NumberOf, Sink, TakeRow, TakeWords};
 use crate::reader::columns::Request;
+use crate::reader::precision::NarrowFloats;
 use crate::{Error, Result, Split};
 
 /// A split ends at a row group's end instead of its exact share if that is within this part of a share.
@@ -66,10 +73,8 @@ impl Footer {
         let (metadata, is_joined) = window.guarded(|| {
             window.prefetch(file.object.bytes.saturating_sub(TAIL_BYTES)..file.object.bytes)?;
             check_nesting(&window)?;
-            let mut reader = ParquetMetaDataReader::new();
-            reader.try_parse(&window)?;
-            let start = file.object.bytes - reader.metadata_size().unwrap_or_default() as u64;
-            let metadata = reader.finish()?;
+            let (metadata, bytes) = parse_footer(&window)?;
+            let start = file.object.bytes - bytes;
             let is_joined = is_joined(&top, &metadata, start)?;
             Ok((metadata, is_joined))
         })?;
@@ -152,6 +157,21 @@ impl Footer {
             })
             .ok_or_else(|| window.blame("its counts of rows disagree"))
     }
+}
+
+/// Also returns how many bytes at the file's end it takes.
+fn parse_footer(window: &Window) -> parquet::errors::Result<(ParquetMetaData, u64)> {
+    let mut reader = ParquetMetaDataReader::new();
+    let Err(error) = reader.try_parse(window) else {
+        let bytes = reader.metadata_size().unwrap_or_default() as u64;
+        return Ok((reader.finish()?, bytes));
+    };
+    let parse_the_rest = |footer: Bytes| {
+        let metadata =
+            ParquetMetaDataReader::decode_metadata(&private_fields::without_private_fields(&footer)?).ok()?;
+        Some((metadata, footer.len() as u64 + nesting::TAIL_BYTES))
+    };
+    nesting::stored_footer(window)?.and_then(parse_the_rest).ok_or(error)
 }
 
 /// Whether another file lies before the one whose footer is at `footer_start`, and so would be left out or read in its place.
@@ -259,6 +279,7 @@ pub(crate) fn read(
     split: &Split,
     request: &Request,
     strings: Option<NumberOf<'_>>,
+    narrow: &Cell<NarrowFloats>,
     sink: &mut Sink<'_>,
 ) -> Result<()> {
     if footer.has_no_rows() {
@@ -272,6 +293,14 @@ pub(crate) fn read(
         if let Some(integer) = integer_of(&metadata.file_metadata().schema_descr().column(leaf.index)) {
             request.id_notes.declare(integer);
         }
+    }
+    if let Some(column) =
+        chosen.weight.as_ref().map(|leaf| metadata.file_metadata().schema_descr().column(leaf.index))
+    {
+        narrow.set(NarrowFloats {
+            has_32_bits: column.physical_type() == Type::FLOAT,
+            has_16_bits: halves::has_halves(&column),
+        });
     }
     let bounds = footer.bounds(&window)?;
 

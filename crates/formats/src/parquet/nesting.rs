@@ -7,30 +7,34 @@
 //! The library reads a field that it knows by its id, whatever type the field declares. A false type could therefore
 //! hide elements from this walk, so each known field must declare the type that Parquet's specification gives it.
 
-use lockstep_graph::bytes::take_bytes;
+use bytes::Bytes;
 use parquet::errors::{ParquetError, Result};
 use parquet::file::reader::ChunkReader;
 
-const MOST_DEPTH: usize = 100;
+use super::thrift::{MOST_DEPTH, Thrift, kind};
+
 /// For the paths of all elements together.
 const MOST_PATH_BYTES: u64 = 128 << 20;
 
 /// The footer's length and the magic number.
-const TAIL_BYTES: u64 = 8;
+pub(super) const TAIL_BYTES: u64 = 8;
 const SCHEMA_FIELD: i64 = 2;
 const NAME_FIELD: i64 = 4;
 const CHILDREN_FIELD: i64 = 5;
 const LOGICAL_TYPE_FIELD: i64 = 10;
 
-pub(crate) fn check_nesting(file: &impl ChunkReader) -> Result<()> {
-    // The library says what is wrong with a file that has no footer.
-    let Some(end) = file.len().checked_sub(TAIL_BYTES) else { return Ok(()) };
+/// Returns `None` for a file that has no footer. The library says what is wrong with that.
+pub(super) fn stored_footer(file: &impl ChunkReader) -> Result<Option<Bytes>> {
+    let Some(end) = file.len().checked_sub(TAIL_BYTES) else { return Ok(None) };
     let [a, b, c, d, b'P', b'A', b'R', b'1'] = file.get_bytes(end, TAIL_BYTES as usize)?[..] else {
-        return Ok(());
+        return Ok(None);
     };
     let footer_bytes = u32::from_le_bytes([a, b, c, d]);
-    let Some(start) = end.checked_sub(footer_bytes.into()) else { return Ok(()) };
-    let footer = file.get_bytes(start, footer_bytes as usize)?;
+    end.checked_sub(footer_bytes.into()).map(|start| file.get_bytes(start, footer_bytes as usize)).transpose()
+}
+
+pub(crate) fn check_nesting(file: &impl ChunkReader) -> Result<()> {
+    let Some(footer) = stored_footer(file)? else { return Ok(()) };
     let verdict = Thrift(&footer).check_schema().unwrap_or(Err("its schema cannot be decoded"));
     verdict.map_err(|why| ParquetError::General(why.to_owned()))
 }
@@ -40,23 +44,6 @@ pub(super) fn page_type_and_bytes(header: &[u8]) -> Option<(i64, u32)> {
     let (mut header, mut id) = (Thrift(header), 0);
     let mut next = |expected| header.field(&mut id).filter(|_| id == expected).and_then(|_| header.integer());
     Some((next(1)?, next(2)?.try_into().ok()?))
-}
-
-/// What is left of a footer. Each method gives `None` if that is malformed.
-struct Thrift<'a>(&'a [u8]);
-
-/// The types of Thrift's compact protocol that a schema has.
-mod kind {
-    pub const STOP: u8 = 0;
-    pub const TRUE: u8 = 1;
-    pub const FALSE: u8 = 2;
-    pub const BYTE: u8 = 3;
-    pub const I16: u8 = 4;
-    pub const I64: u8 = 6;
-    pub const DOUBLE: u8 = 7;
-    pub const BINARY: u8 = 8;
-    pub const LIST: u8 = 9;
-    pub const STRUCT: u8 = 12;
 }
 
 impl Thrift<'_> {
@@ -128,72 +115,5 @@ impl Thrift<'_> {
         let mut id = 0;
         (self.field(&mut id)? == kind::STRUCT).then(|| variant(self, id))??;
         (self.field(&mut id)? == kind::STOP).then_some(())
-    }
-
-    fn skip(&mut self, of_kind: u8, depth: usize) -> Option<()> {
-        match of_kind {
-            _ if depth > MOST_DEPTH => None,
-            kind::TRUE | kind::FALSE => Some(()),
-            kind::BYTE => self.byte().map(drop),
-            kind::I16..=kind::I64 => self.varint().map(drop),
-            kind::DOUBLE => take_bytes(&mut self.0, 8).map(drop),
-            kind::BINARY => self.binary().map(drop),
-            kind::LIST => {
-                // In a list a boolean takes a byte, so every item takes at least one.
-                let (count, items) = self.list()?;
-                let items = if matches!(items, kind::TRUE | kind::FALSE) { kind::BYTE } else { items };
-                (0..count).try_for_each(|_| self.skip(items, depth + 1))
-            }
-            kind::STRUCT => loop {
-                match self.field(&mut 0)? {
-                    kind::STOP => return Some(()),
-                    field => self.skip(field, depth + 1)?,
-                }
-            },
-            _ => None,
-        }
-    }
-
-    /// Returns the type of a struct's next field, and moves `id` on to it.
-    fn field(&mut self, id: &mut i64) -> Option<u8> {
-        let byte = self.byte()?;
-        match (byte >> 4, byte & 15) {
-            (_, kind::STOP) => {}
-            (0, _) => *id = i16::try_from(self.integer()?).ok()?.into(),
-            (step, _) => *id += i64::from(step),
-        }
-        Some(byte & 15)
-    }
-
-    /// Returns the number and the type of its items.
-    fn list(&mut self) -> Option<(u64, u8)> {
-        let byte = self.byte()?;
-        Some((if byte >> 4 == 15 { self.varint()? } else { (byte >> 4).into() }, byte & 15))
-    }
-
-    /// Returns its length.
-    fn binary(&mut self) -> Option<u64> {
-        let bytes = self.varint()?;
-        take_bytes(&mut self.0, bytes.try_into().ok()?).map(|_| bytes)
-    }
-
-    fn integer(&mut self) -> Option<i64> {
-        self.varint().map(|zigzag| (zigzag >> 1).cast_signed() ^ -(zigzag & 1).cast_signed())
-    }
-
-    fn varint(&mut self) -> Option<u64> {
-        let mut number = 0;
-        for shift in (0..u64::BITS).step_by(7) {
-            let byte = self.byte()?;
-            number |= u64::from(byte & 127) << shift;
-            if byte < 128 {
-                return Some(number);
-            }
-        }
-        None
-    }
-
-    fn byte(&mut self) -> Option<u8> {
-        self.0.split_off_first().copied()
     }
 }

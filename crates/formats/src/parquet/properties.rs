@@ -14,27 +14,26 @@ use super::column::{Fault, Nulls, is_flat};
 use super::decimals::holds_decimals;
 use super::group::Group;
 use super::guard::guarded;
+use super::halves::{has_halves, widen};
 use super::numbers;
 use super::schema::{Chosen, column_names, leaf};
 use crate::Result;
 use crate::reader::batch::{BATCH_ROWS, TakeWords};
+use crate::reader::names::position_of_property;
 
 /// Returns the index of the column that holds a `property`.
 pub(super) fn find(
     schema: &SchemaDescriptor,
     Property { name, length, .. }: &Property,
 ) -> Result<usize, String> {
-    let names = column_names(schema);
-    let [field] = Vec::from_iter((0..names.len()).filter(|&field| names[field] == name))[..] else {
-        return Err(format!("the program reads one column {name:?}, but the columns are {names:?}"));
-    };
+    let field = position_of_property(name, &column_names(schema))?;
     let leaves =
         (0..schema.num_columns()).filter(|&index| schema.get_column_root_idx(index) == field).count();
     let suits = |column: &ColumnDescriptor| {
         let is_number = matches!(
             column.physical_type(),
             Type::BOOLEAN | Type::INT32 | Type::INT64 | Type::FLOAT | Type::DOUBLE
-        );
+        ) || has_halves(column);
         let has_shape =
             if length.is_some() { column.max_rep_level() == 1 && leaves == 1 } else { is_flat(column) };
         (is_number && has_shape && !holds_decimals(column)).then_some(CellKind::Floats)
@@ -127,8 +126,13 @@ impl<'a> PropertyColumn<'a> {
                 words(it, wanted, |it| Number::U64(it.cast_unsigned()))
             }
             (ColumnReader::Int64ColumnReader(it), false) => words(it, wanted, Number::I64),
-            (ColumnReader::FloatColumnReader(it), _) => words(it, wanted, |it| Number::F64(it.into())),
-            (ColumnReader::DoubleColumnReader(it), _) => words(it, wanted, Number::F64),
+            (ColumnReader::FloatColumnReader(it), _) => {
+                words(it, wanted, |it| Number::of_stored_float(it.into()))
+            }
+            (ColumnReader::DoubleColumnReader(it), _) => words(it, wanted, Number::of_stored_float),
+            (ColumnReader::FixedLenByteArrayColumnReader(it), _) => {
+                words(it, wanted, |it| Number::F64(widen(it.data())))
+            }
             _ => unreachable!("the column's type was checked when it was found"),
         }
     }

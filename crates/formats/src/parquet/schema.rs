@@ -8,6 +8,7 @@ use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 
 use super::cells::CellKind;
 use super::strings::{holds_bytes, holds_strings};
+use super::units::{note, units};
 use crate::reader::batch::NumberOf;
 use crate::reader::columns::{Columns, Request, Table};
 use crate::reader::names;
@@ -97,10 +98,15 @@ pub(super) fn choose_fields(
     let (mut names, index) = (column_names(metadata.schema_descr()), range_index(metadata));
     let stored = names.len();
     // An index that merely numbers the edges cannot be their weight.
-    let could_be_chosen = |name: &&str| request.table != Table::Edges || names::is_well_known(name);
-    let unstored = index["name"].as_str().filter(|name| could_be_chosen(name) && !names.contains(name));
+    let could_be_chosen =
+        |name: &&str| request.table != Table::Edges || names::is_well_known(name) || names::is_numbered(name);
+    let number = index["name"].as_u64().map(|it| it.to_string());
+    let unstored = index["name"]
+        .as_str()
+        .or(number.as_deref())
+        .filter(|name| could_be_chosen(name) && !names.contains(name));
     names.extend(unstored);
-    let columns = request.by_name(url, &names)?;
+    let columns = request.by_typed_name(url, &names, units(metadata), is_output(metadata))?;
     if [Some(columns.source), columns.target, columns.weight].contains(&Some(stored)) {
         return Err(format!(
             "pandas has kept the index {:?} only in the file's metadata; write the file with index=True, or pass {} \
@@ -117,11 +123,18 @@ pub(super) fn choose_fields(
     Ok(columns)
 }
 
+/// Whether a job has written the file. Other users of the same library write through Arrow, which leaves its schema behind.
+fn is_output(metadata: &FileMetaData) -> bool {
+    metadata.created_by().is_some_and(|writer| writer.starts_with("parquet-rs "))
+        && metadata.key_value_metadata().is_none_or(Vec::is_empty)
+        && metadata.schema().name() == "schema"
+        && column_names(metadata.schema_descr()).first() == Some(&"id")
+}
+
 /// Returns pandas' description of an index that is a range, or else null.
 fn range_index(metadata: &FileMetaData) -> serde_json::Value {
     let find = || {
-        let entry = metadata.key_value_metadata()?.iter().find(|entry| entry.key == "pandas")?;
-        let pandas: serde_json::Value = serde_json::from_str(entry.value.as_ref()?).ok()?;
+        let pandas: serde_json::Value = serde_json::from_str(note(metadata, "pandas")?).ok()?;
         pandas["index_columns"].as_array()?.iter().find(|index| index["kind"] == "range").cloned()
     };
     find().unwrap_or_default()

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | 2 | `cfb7f4f` | The type of the ids, which were all unsigned, and renumbering by communities |
 //! | 4 | `2fdcd74` | The note of mirrored entries |
-//! | 5 | `8565f6d` | |
+//! | 5 | `8565f6d` | The provenance, which is a piece of its own |
 //!
 //! Partitions and edges are encoded alike in all of them. Postcard names no fields, so a tuple reads what a struct has written.
 
@@ -15,6 +15,9 @@ use super::manifest::{File, Manifest};
 use crate::IdType;
 
 pub(super) const FORMATS: [u32; 2] = [2, 4];
+
+/// This is the one format whose release read symmetric matrices, and did not note them.
+pub(super) const HIDES_MIRRORED_ENTRIES: u32 = 4;
 
 /// Decodes a manifest in one of the [`FORMATS`].
 pub(super) fn manifest(format: u32, bytes: &[u8]) -> postcard::Result<Manifest> {

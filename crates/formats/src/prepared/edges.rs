@@ -1,11 +1,13 @@
 //! Reads a prepared graph as any other input, from its plain copy of the edges.
 
+use std::ops::{ControlFlow, Range};
+
 use lockstep_graph::Chunk;
 use lockstep_program::Signedness;
 use lockstep_store::Store;
 
-use super::Folder;
-use super::manifest::Holds;
+use super::manifest::{File, Holds};
+use super::{Folder, earlier};
 use crate::id_type::IdNotes;
 use crate::reader::batch::{Batch, Sink, Weights, check_weight};
 use crate::{Error, Result, Split};
@@ -32,20 +34,57 @@ impl Folder {
         let Holds::Edges { sections, .. } = file.holds else { panic!("{} holds no edges", file.name) };
         notes.declare(self.manifest.ids.integer);
         let is_signed = self.manifest.ids.signedness() == Signedness::Signed;
-        if split.share_of(sections).is_empty() {
+        self.for_each_chunk(store, file, split.share_of(sections), |chunk| {
+            for ids in [&chunk.sources, &chunk.targets, &chunk.vertices] {
+                notes.note_column(&self.set.url, ids, is_signed);
+            }
+            Ok(sink(self.batch(chunk, weights)?))
+        })
+    }
+
+    /// Whether a graph that does not say so could have been prepared from a symmetric matrix. It then lists its vertices, and
+    /// its first edges are each followed by their reverse, unless they are loops.
+    pub(super) fn may_hide_mirrored_entries(&self, store: &Store) -> Result<bool> {
+        if self.format != earlier::HIDES_MIRRORED_ENTRIES || self.graph().is_undirected || self.has_strings()
+        {
+            return Ok(false);
+        }
+        let (mut is_mirrored, mut lists_vertices) = (None, false);
+        for file in &self.manifest.files {
+            let Holds::Edges { sections, .. } = file.holds else { continue };
+            // Each split of a matrix gives its vertices after its entries, so a file of whole splits ends with some.
+            for sections in [0..sections.min(1), sections.max(2) - 1..sections] {
+                self.for_each_chunk(store, file, sections, |chunk| {
+                    lists_vertices |= !chunk.vertices.is_empty();
+                    is_mirrored = is_mirrored.into_iter().chain(has_each_edge_both_ways(chunk)).min();
+                    Ok(ControlFlow::Continue(()))
+                })?;
+            }
+            if is_mirrored == Some(false) || is_mirrored.is_some() && lists_vertices {
+                break;
+            }
+        }
+        Ok(is_mirrored == Some(true) && lists_vertices)
+    }
+
+    fn for_each_chunk(
+        &self,
+        store: &Store,
+        file: &File,
+        sections: Range<u64>,
+        mut take: impl FnMut(&Chunk) -> Result<ControlFlow<()>>,
+    ) -> Result<()> {
+        if sections.is_empty() {
             return Ok(());
         }
         let (bundle, mut bytes, mut chunk) = (self.open(store, file)?, Vec::new(), Chunk::default());
-        for section in split.share_of(sections) {
+        for section in sections {
             bundle.read_piece(section, &mut bytes).map_err(|error| self.failure(error))?;
             let mut input = &bytes[..];
             while !input.is_empty() {
                 chunk.clear();
                 chunk.take_more(&mut input).ok_or_else(|| self.malformed(&file.name))?;
-                for ids in [&chunk.sources, &chunk.targets, &chunk.vertices] {
-                    notes.note_column(&self.set.url, ids, is_signed);
-                }
-                if sink(self.batch(&chunk, weights)?).is_break() {
+                if take(&chunk)?.is_break() {
                     return Ok(());
                 }
             }
@@ -70,4 +109,11 @@ impl Folder {
         }
         Ok(Batch::Edges { sources, targets, weights })
     }
+}
+
+/// Whether each edge that is no loop stands next to its reverse. A chunk without such edges shows nothing.
+fn has_each_edge_both_ways(chunk: &Chunk) -> Option<bool> {
+    let edges =
+        Vec::from_iter(chunk.sources.iter().zip(&chunk.targets).filter(|(source, target)| source != target));
+    (!edges.is_empty()).then(|| edges.chunks(2).all(|pair| pair.get(1) == Some(&(pair[0].1, pair[0].0))))
 }

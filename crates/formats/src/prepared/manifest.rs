@@ -1,16 +1,38 @@
 //! The manifest of a prepared graph, which lists its files.
 
-use lockstep_protocol::{PartitionId, PreparedGraph};
+use lockstep_protocol::{Ids, PartitionId, PreparedGraph};
 use serde::{Deserialize, Serialize};
 
 use crate::IdType;
+use crate::reader::precision::NarrowFloats;
+
+/// What the input of a graph showed, and its edges alone do not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Provenance {
+    /// Whether some edges are the mirror images of a symmetric matrix's entries, which `--undirected` must not double.
+    pub(crate) has_mirrored_entries: bool,
+    /// Earlier releases did not record this.
+    pub(crate) ids: Option<Ids>,
+    pub(crate) narrow_floats: NarrowFloats,
+}
+
+impl Provenance {
+    /// Both are of parts of one input.
+    pub fn merge(self, other: Provenance) -> Provenance {
+        Provenance {
+            has_mirrored_entries: self.has_mirrored_entries || other.has_mirrored_entries,
+            ids: self.ids.or(other.ids),
+            narrow_floats: self.narrow_floats.merge(other.narrow_floats),
+        }
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Manifest {
     pub(super) id: String,
     pub(super) graph: PreparedGraph,
     pub(super) ids: IdType,
-    /// Whether some edges are the mirror images of a symmetric matrix's entries, which `--undirected` must not double.
+    /// This is the only part of the [`Provenance`] that every graph of the present format has.
     pub(super) has_mirrored_entries: bool,
     pub(super) files: Vec<File>,
 }

@@ -1,7 +1,7 @@
 //! The folder that `lockstep prepare` writes: a graph as it is once loaded, and as it was before.
 //!
 //! ```text
-//! manifest.prepared        the format's number; the graph's id, layout and type of ids, and what every other file holds
+//! manifest.prepared        the format's number; the graph's id, layout, type of ids and provenance, and what every other file holds
 //! survey.prepared          where the partitions are cut
 //! partitions-*.prepared    each partition, and apart from it its weights if the input had any
 //! strings-*.prepared       if the ids are strings, each partition's run of them
@@ -20,9 +20,9 @@ mod partitions;
 mod strings;
 mod write;
 
-pub use self::manifest::File;
 use self::manifest::Manifest;
-use lockstep_protocol::{InputFault, PreparedGraph};
+pub use self::manifest::{File, Provenance};
+use lockstep_protocol::{Ids, InputFault, PreparedGraph};
 use lockstep_store::bundle::BundleReader;
 use lockstep_store::{Object, Store};
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,8 @@ const EXTENSION: &str = ".prepared";
 const MANIFEST: &str = "manifest.prepared";
 const FORMAT_KEY: u64 = 0;
 const BODY_KEY: u64 = 1;
+/// A manifest need not have this piece.
+const PROVENANCE_KEY: u64 = 2;
 const ADVICE: &str = "prepare the graph again, and leave its folder alone while jobs run on it";
 
 /// A complete prepared graph, and the versions of its files.
@@ -48,6 +50,7 @@ pub struct Folder {
     pub(crate) set: FileSet,
     format: u32,
     manifest: Manifest,
+    pub(crate) provenance: Provenance,
 }
 
 impl Folder {
@@ -73,7 +76,7 @@ impl Folder {
             }
             found => found.map_err(|error| failure(url, error))?,
         };
-        let (format, manifest) = read_manifest(&store, &set)?;
+        let (format, manifest, provenance) = read_manifest(&store, &set)?;
         for file in &manifest.files {
             let found = object(&set, &file.name)?;
             if found.bytes != file.bytes {
@@ -87,7 +90,21 @@ impl Folder {
             let stray = set.url_of(stray);
             return refuse(format!("{stray} is no part of the prepared graph beside it; move it elsewhere"));
         }
-        Ok(Folder { set, format, manifest })
+        let mut folder = Folder { set, format, manifest, provenance };
+        folder.provenance.has_mirrored_entries |= folder.may_hide_mirrored_entries(&store)?;
+        Ok(folder)
+    }
+
+    /// Fails if the graph has strings, and a job with such `ids` would not write them as they were read.
+    pub(crate) fn check_kind_of_strings(&self, ids: Ids) -> Result<()> {
+        let what = match self.provenance.ids {
+            _ if !self.has_strings() => return Ok(()),
+            own if own.map_or(ids.are_strings(), |own| own == ids) => return Ok(()),
+            Some(Ids::Binary) => "raw bytes; pass --ids binary",
+            Some(_) => "strings; pass --ids string",
+            None => "strings; pass --ids string, or --ids binary if it was prepared with that",
+        };
+        Err(Error::BadInput(format!("the ids of {} are {what}", self.set.url)))
     }
 
     pub(crate) fn graph(&self) -> PreparedGraph {
@@ -95,7 +112,7 @@ impl Folder {
     }
 
     pub(crate) fn has_mirrored_entries(&self) -> bool {
-        self.manifest.has_mirrored_entries
+        self.provenance.has_mirrored_entries
     }
 
     fn open(&self, store: &Store, file: &File) -> Result<BundleReader> {
@@ -113,7 +130,7 @@ impl Folder {
 }
 
 /// Also returns the number of the format.
-fn read_manifest(store: &Store, set: &FileSet) -> Result<(u32, Manifest)> {
+fn read_manifest(store: &Store, set: &FileSet) -> Result<(u32, Manifest, Provenance)> {
     let (url, mut bytes) = (&set.url, Vec::new());
     let bundle = BundleReader::open_labelled(store, object(set, MANIFEST)?.clone(), MANIFEST)
         .map_err(|error| failure(url, error))?;
@@ -128,7 +145,15 @@ fn read_manifest(store: &Store, set: &FileSet) -> Result<(u32, Manifest)> {
     bundle.read_piece(BODY_KEY, &mut bytes).map_err(|error| failure(url, error))?;
     let manifest =
         if format == FORMAT { postcard::from_bytes(&bytes) } else { earlier::manifest(format, &bytes) };
-    Ok((format, manifest.ok().filter(Manifest::is_sound).ok_or_else(|| malformed(url, "its manifest"))?))
+    let manifest = manifest.ok().filter(Manifest::is_sound).ok_or_else(|| malformed(url, "its manifest"))?;
+    let provenance =
+        match bundle.pieces(PROVENANCE_KEY).next().transpose().map_err(|error| failure(url, error))? {
+            Some(bytes) => postcard::from_bytes(&bytes).map_err(|_| malformed(url, "its provenance"))?,
+            None => {
+                Provenance { has_mirrored_entries: manifest.has_mirrored_entries, ..Provenance::default() }
+            }
+        };
+    Ok((format, manifest, provenance))
 }
 
 fn object<'a>(set: &'a FileSet, name: &str) -> Result<&'a Object> {
@@ -167,24 +192,55 @@ fn malformed(url: &str, what: &str) -> Error {
 
 #[cfg(test)]
 mod tests {
-    use lockstep_protocol::PartitionId;
-
-    use lockstep_protocol::{InputWeights, Layout};
+    use lockstep_graph::Chunk;
+    use lockstep_protocol::{InputWeights, Layout, PartitionId};
+    use lockstep_store::bundle::BundleWriter;
 
     use super::manifest::Holds;
     use super::*;
 
+    fn graph_of(partitions: u32) -> PreparedGraph {
+        PreparedGraph {
+            partitions,
+            layout: Layout { both_ways: false, split_hubs: false, regions: false, communities: false },
+            has_hubs: false,
+            is_renumbered: false,
+            is_undirected: false,
+            weights: InputWeights::Absent,
+        }
+    }
+
+    #[test]
+    fn the_edges_of_an_earlier_format_show_a_symmetric_matrix() {
+        let is_mirrored = |edges: &[(u64, u64)], vertices: &[u64]| {
+            let site = tempfile::tempdir().unwrap();
+            let store = Store::open(site.path().to_str().unwrap()).unwrap();
+            let mut copier = Draft { store: &store, folder: "graph", graph_id: "id" }.copy_edges(0);
+            let (sources, targets) = edges.iter().copied().unzip();
+            let chunks = [
+                Chunk { sources, targets, ..Chunk::default() },
+                Chunk { vertices: vertices.into(), ..Chunk::default() },
+            ];
+            chunks.iter().filter(|chunk| !chunk.is_empty()).for_each(|chunk| copier.add(chunk).unwrap());
+            let manifest = ("id", graph_of(0), crate::IdType::UNSIGNED, copier.finish().unwrap());
+            let mut bundle =
+                BundleWriter::create_labelled(&store, &format!("graph/{MANIFEST}"), MANIFEST).unwrap();
+            bundle.append(FORMAT_KEY, &[4]).unwrap();
+            bundle.append(BODY_KEY, &postcard::to_stdvec(&manifest).unwrap()).unwrap();
+            bundle.finish().unwrap();
+            store.put("graph/_SUCCESS", "".into()).unwrap();
+            Folder::of(FileSet::find(&format!("{}/graph", store.url())).unwrap())
+                .unwrap()
+                .has_mirrored_entries()
+        };
+        assert!(is_mirrored(&[(1, 1), (2, 1), (1, 2)], &[1, 2]));
+        assert!(!is_mirrored(&[(1, 1), (2, 1)], &[1, 2]) && !is_mirrored(&[(2, 1), (1, 2)], &[]));
+    }
+
     #[test]
     fn a_manifest_cannot_count_more_than_its_files_hold() {
         let is_sound = |partitions, rows| {
-            let graph = PreparedGraph {
-                partitions,
-                layout: Layout { both_ways: false, split_hubs: false, regions: false, communities: false },
-                has_hubs: false,
-                is_renumbered: false,
-                is_undirected: false,
-                weights: InputWeights::Absent,
-            };
+            let graph = graph_of(partitions);
             let files = [Holds::Partitions(vec![PartitionId(0)]), Holds::Edges { sections: 1, rows }];
             let files = files.map(|holds| File { name: String::new(), bytes: 99, holds, checksum: 0 }).into();
             let ids = crate::IdsSeen::default().decide().unwrap();

@@ -5,9 +5,9 @@ use lockstep_protocol::{Part, PartitionId, PreparedGraph, Seal};
 use lockstep_store::bundle::BundleWriter;
 use lockstep_store::{Result, Store};
 
-use super::manifest::{File, Holds, Manifest};
+use super::manifest::{File, Holds, Manifest, Provenance};
 use super::partitions::keys;
-use super::{BODY_KEY, EXTENSION, FORMAT, FORMAT_KEY, MANIFEST, label};
+use super::{BODY_KEY, EXTENSION, FORMAT, FORMAT_KEY, MANIFEST, PROVENANCE_KEY, label};
 use crate::IdType;
 
 /// Worth a request to a bucket.
@@ -85,13 +85,15 @@ impl<'a> Draft<'a> {
         self,
         graph: PreparedGraph,
         ids: IdType,
-        has_mirrored_entries: bool,
+        provenance: Provenance,
         files: Vec<File>,
     ) -> Result<Part> {
+        let has_mirrored_entries = provenance.has_mirrored_entries;
         let manifest = Manifest { id: self.graph_id.to_owned(), graph, ids, has_mirrored_entries, files };
         let mut bundle = BundleWriter::create_labelled(self.store, &self.path_of(MANIFEST), MANIFEST)?;
         bundle.append(FORMAT_KEY, &postcard::to_stdvec(&FORMAT).expect("a plain number"))?;
         bundle.append(BODY_KEY, &postcard::to_stdvec(&manifest).expect("a manifest is plain data"))?;
+        bundle.append(PROVENANCE_KEY, &postcard::to_stdvec(&provenance).expect("it is plain data"))?;
         bundle.finish_with_checksum().map(|(bytes, checksum)| self.part(MANIFEST, bytes, checksum))
     }
 

@@ -5,11 +5,11 @@
 
 use std::sync::{Arc, OnceLock};
 
-use lockstep_protocol::{ChosenColumn, ColumnRole, Delimiter, Ids, InputSpec};
-use serde::{Deserialize, Serialize};
+use lockstep_protocol::{ColumnRole, Delimiter, Ids, InputSpec};
 
 use super::batch::Weights;
 use super::names;
+use super::schema::{Schema, Unit};
 use crate::id_type::IdNotes;
 
 /// A number in an option may be a column's name or its position. One of these before it says which.
@@ -27,7 +27,7 @@ pub(crate) enum Table {
 }
 
 impl Table {
-    fn roles(self) -> &'static [ColumnRole] {
+    pub(crate) fn roles(self) -> &'static [ColumnRole] {
         match self {
             Table::Edges => &[ColumnRole::Source, ColumnRole::Target, ColumnRole::Weight],
             Table::Vertices => &[ColumnRole::Vertex],
@@ -90,22 +90,12 @@ pub(crate) struct Request {
     pub(crate) is_undirected: bool,
     /// Whether the numbers beside the ids are seeds' weights, and so may be named and typed as weights are.
     pub(crate) values_are_weights: bool,
-    /// The choice for the input's first file, which the listing makes and all other files must agree with.
-    pub(crate) first_choice: OnceLock<Choice>,
+    /// The names of the columns that are read as a program's properties.
+    pub(crate) properties: Vec<String>,
+    /// It is that of the input's first file, and all other files must agree with it.
+    pub(crate) schema: OnceLock<Schema>,
     /// Where the reader notes the numeric ids that it meets.
     pub(crate) id_notes: Arc<IdNotes>,
-}
-
-/// The columns that were chosen in one file, whatever the program.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Choice {
-    file: String,
-    /// This is empty if the file does not name its columns.
-    names: Vec<String>,
-    /// How many columns the header or the first row has.
-    width: usize,
-    /// These count from 0, and are in the order of [`Table::roles`].
-    positions: Vec<usize>,
 }
 
 /// Positions, from 0. A vertex is a source without a target, and an initial value is read as its target.
@@ -124,14 +114,13 @@ impl Columns {
 }
 
 impl Request {
-    pub(crate) fn new(table: Table, input: &InputSpec, weights: Weights, first: Option<&Choice>) -> Request {
+    pub(crate) fn new(table: Table, input: &InputSpec, weights: Weights, schema: Option<&Schema>) -> Request {
         let (names, header) = match table {
             Table::Edges => (input.columns.clone(), input.header),
             // What the user says about the edges' header must not cost the other inputs their first row.
             Table::Vertices => (Vec::from_iter(input.vertex_column.clone()), None),
             Table::InitialValues | Table::Labels => (input.initial_columns.clone(), None),
         };
-        let first_choice = first.cloned().map_or_else(OnceLock::new, OnceLock::from);
         Request {
             table,
             weights,
@@ -142,23 +131,20 @@ impl Request {
             quotes: input.quotes,
             is_undirected: input.undirected,
             values_are_weights: false,
-            first_choice,
+            properties: Vec::new(),
+            schema: schema.cloned().map_or_else(OnceLock::new, OnceLock::from),
             id_notes: Arc::default(),
         }
     }
 
-    /// Returns a request for other columns of the same files, which have a header.
-    pub(crate) fn for_named(&self, table: Table, names: &[&String]) -> Request {
-        let word = |name: &&String| {
-            if name.parse::<usize>().is_ok() { format!("{AS_NAME}{name}") } else { name.to_string() }
-        };
-        Request {
-            table,
-            names: names.iter().map(word).collect(),
-            header: Some(true),
-            first_choice: OnceLock::new(),
-            ..self.clone()
-        }
+    /// Returns the schema of text that a job has written, unless the user's positions do not fit it.
+    pub(crate) fn schema_of_output(&self, file: &str, width: usize, delimiter: u8) -> Option<Schema> {
+        Some(Schema { written_with: Some(delimiter), ..self.schema_without_names(file, width).ok()? })
+    }
+
+    /// Returns the delimiter and the number of columns, if the table is text that a job has written.
+    pub(crate) fn written_with(&self) -> Option<(u8, usize)> {
+        self.schema.get().and_then(|schema| Some((schema.written_with?, schema.width)))
     }
 
     /// The user's columns, from 0, if all of them are given as positions.
@@ -194,6 +180,10 @@ impl Request {
 
     /// Chooses among the `width` columns of a file that does not name them.
     pub(crate) fn by_position(&self, file: &str, width: usize) -> Result<Columns, String> {
+        self.settle(self.schema_without_names(file, width)?)
+    }
+
+    fn schema_without_names(&self, file: &str, width: usize) -> Result<Schema, String> {
         let positions = match self.positions() {
             Some(positions) => positions,
             None if self.names.is_empty() => self.leading(width)?,
@@ -209,17 +199,31 @@ impl Request {
         if let Some(beyond) = positions.iter().find(|&&at| at >= width).filter(|_| !self.names.is_empty()) {
             return Err(format!("there is no column {}, as this row has {width}; count from 1", beyond + 1));
         }
-        self.settle(Choice { file: file.to_owned(), names: Vec::new(), width, positions })
+        Ok(Schema { file: file.to_owned(), width, positions, ..Schema::default() })
     }
 
-    /// Chooses among the columns that a header or a schema names.
+    /// Chooses among the columns that a header names.
     pub(crate) fn by_name(&self, file: &str, present: &[&str]) -> Result<Columns, String> {
+        self.by_typed_name(file, present, Vec::new(), false)
+    }
+
+    /// As [`Self::by_name`], for columns that have `units`. `is_output` says that a job has written the file.
+    pub(crate) fn by_typed_name(
+        &self,
+        file: &str,
+        present: &[&str],
+        units: Vec<Unit>,
+        is_output: bool,
+    ) -> Result<Columns, String> {
         if present.len() < self.table.needed_columns() {
             return Err(format!("each row needs {}, but the columns are {present:?}", self.table.needs()));
         }
         let data: Vec<usize> = (0..present.len()).filter(|&at| !names::is_row_label(present[at])).collect();
         let positions = if !self.names.is_empty() {
             self.as_given(present)?
+        } else if is_output && self.table != Table::Edges {
+            // A program that has several values names them itself, and the first is the one to start from.
+            self.leading(present.len())?
         } else if data.len() >= self.table.needed_columns()
             && names::only_count(&Vec::from_iter(data.iter().map(|&at| present[at])))
         {
@@ -232,7 +236,14 @@ impl Request {
             self.by_well_known_names(file, present, &data)?
         };
         let names = present.iter().map(|&name| name.to_owned()).collect();
-        self.settle(Choice { file: file.to_owned(), names, width: present.len(), positions })
+        self.settle(Schema {
+            file: file.to_owned(),
+            names,
+            units,
+            width: present.len(),
+            positions,
+            written_with: None,
+        })
     }
 
     /// For a file with an index that has no name and does more than count the rows from 0. That may hold the ids,
@@ -313,8 +324,12 @@ impl Request {
             found.find(|found| !found.is_empty()).unwrap_or_default()
         };
         let unsettled = || self.unsettled(present);
-        let values =
-            if self.values_are_weights { [names::WEIGHTS[0], names::VALUES[0]] } else { names::VALUES };
+        let values = match self.table {
+            _ if self.values_are_weights => [names::WEIGHTS[0], names::VALUES[0]],
+            // A rank or a score is no label, where another column could be.
+            Table::Labels if data.len() > 2 => [names::VALUES[0], &[]],
+            _ => names::VALUES,
+        };
         match self.table {
             Table::Edges => {
                 let (&[source], &[target]) = (&all(&names::is_source)[..], &all(&names::is_target)[..])
@@ -341,9 +356,10 @@ impl Request {
             },
             Table::InitialValues | Table::Labels => match (data, &best(names::IDS)[..], &best(values)[..]) {
                 (_, &[id], &[value]) => Ok(vec![id, value]),
+                (&[one, _], [_], []) if names::is_row_number(present[one]) => Err(unsettled()),
                 (&[one, other], &[id], []) => Ok(vec![id, one + other - id]),
                 (&[one, other], [], &[value]) => Ok(vec![one + other - value, value]),
-                // A program that has several values names them itself, and the first is the one to start from.
+                // Another tool may have rewritten a job's output.
                 (_, [0], [])
                     if data.len() > 2 && names::is_named_as_a_part(file) && file.ends_with(".parquet") =>
                 {
@@ -354,60 +370,38 @@ impl Request {
         }
     }
 
-    /// Checks `choice` against the first file's, and leaves out a weight that the program does not use.
-    fn settle(&self, choice: Choice) -> Result<Columns, String> {
+    /// Checks a file's `schema` against the table's, and leaves out a weight that the program does not use.
+    fn settle(&self, schema: Schema) -> Result<Columns, String> {
         let used = if self.weights == Weights::Ignored { 2 } else { 3 };
-        let first = self.first_choice.get_or_init(|| choice.clone());
-        if !(0..used).all(|role| choice.agrees_with(first, role)) {
-            let describe = |choice: &Choice| {
-                Vec::from_iter(choice.describe(self.table).iter().map(ToString::to_string)).join(", ")
+        let first = self.schema.get_or_init(|| schema.clone());
+        // The user's choice holds for all files.
+        let agrees = |role| {
+            !self.names.is_empty() && schema.positions == first.positions
+                || schema.agrees_with(first, role, role < self.table.id_columns())
+        };
+        if !(0..used).all(agrees) {
+            let describe = |schema: &Schema| {
+                Vec::from_iter(schema.describe(self.table.roles()).iter().map(ToString::to_string)).join(", ")
             };
             return Err(format!(
                 "here {}, but in {} {}; give all files the same header, or pass {}",
-                describe(&choice),
+                describe(&schema),
                 first.file,
                 describe(first),
                 self.table.option()
             ));
         }
-        let position = |role| choice.positions.get(role).copied().filter(|_| role < used);
-        let columns = Columns { source: choice.positions[0], target: position(1), weight: position(2) };
-        if (1..choice.positions.len()).any(|role| choice.positions[..role].contains(&choice.positions[role]))
-        {
+        schema.check_units(first, used, &self.properties)?;
+        let positions = &schema.positions;
+        if (1..positions.len()).any(|role| positions[..role].contains(&positions[role])) {
             return Err(format!("one column is chosen twice; correct {}", self.table.option()));
         }
-        Ok(columns)
+        let position = |role| positions.get(role).copied().filter(|_| role < used);
+        Ok(Columns { source: positions[0], target: position(1), weight: position(2) })
     }
 }
 
 /// Takes `prefix` off a number. Before anything else it is part of a name, as in Neo4j's `name:ID`.
 fn without<'a>(prefix: &str, word: &'a str) -> &'a str {
     word.strip_prefix(prefix).filter(|rest| rest.parse::<usize>().is_ok()).unwrap_or(word)
-}
-
-impl Choice {
-    /// Row labels do not count.
-    pub(crate) fn has_one_column(&self) -> bool {
-        self.width - self.names.iter().filter(|name| names::is_row_label(name)).count() <= 1
-    }
-
-    pub(crate) fn describe(&self, table: Table) -> Vec<ChosenColumn> {
-        let chosen = table.roles().iter().zip(&self.positions).filter(|&(_, &at)| at < self.width);
-        let describe = |(&role, &at): (&ColumnRole, &usize)| ChosenColumn {
-            role,
-            file: self.file.clone(),
-            position: at as u32 + 1,
-            name: self.names.get(at).cloned(),
-        };
-        chosen.map(describe).collect()
-    }
-
-    /// Two files agree on a role if its column has the same name or the same position in both, or neither has one.
-    fn agrees_with(&self, other: &Choice, role: usize) -> bool {
-        let [own, others] = [self, other].map(|choice| choice.positions.get(role).copied());
-        let [own_name, others_name] = [(self, own), (other, others)].map(|(it, at)| it.names.get(at?));
-        own == others
-            || own_name.zip(others_name).is_some_and(|(one, other)| one.eq_ignore_ascii_case(other))
-            || own.is_none_or(|at| at >= self.width) && others.is_none_or(|at| at >= other.width)
-    }
 }

@@ -5,7 +5,10 @@ pub(crate) mod columns;
 mod min_weight;
 pub(crate) mod names;
 pub(crate) mod opened;
+pub(crate) mod precision;
+pub(crate) mod schema;
 
+use std::cell::Cell;
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -13,23 +16,25 @@ use std::sync::{Arc, OnceLock};
 use lockstep_generate::{Graph, Hashing, Lift, Recipe};
 use lockstep_protocol::InputSpec;
 use lockstep_store::{Object, Store};
+use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use self::batch::{Batch, Content, NumberOf, Sink, Weights};
-use self::columns::{Choice, Request, Table};
+use self::columns::{Request, Table};
 use self::min_weight::MinWeight;
 use self::opened::{Opened, RecentFiles};
+use self::precision::NarrowFloats;
+use self::schema::Schema;
 use crate::bvgraph::BvGraph;
+use crate::file::InputFile;
 use crate::file::encoding::Encoding;
-use crate::file::{InputFile, damaged};
 use crate::id_type::IdNotes;
 use crate::listing::Edges;
 use crate::listing::find::{self, FileSet, Stores};
 use crate::recognise::Format;
+use crate::text::Text;
 use crate::text::declared::Wanted;
-use crate::{
-    Error, IdsSeen, Integer, Listing, ReadAhead, Result, Room, Split, generated, parquet, prepared, text,
-};
+use crate::{Error, IdsSeen, Integer, Listing, ReadAhead, Result, Room, Split, generated, parquet, prepared};
 
 /// A footer may claim any number of rows, so no more than this is believed.
 const MOST_ROWS_A_BYTE: f64 = 2.0;
@@ -46,6 +51,7 @@ pub struct Reader {
     input: InputSpec,
     id_notes: Arc<IdNotes>,
     has_mirrored: AtomicBool,
+    narrow_floats: Mutex<NarrowFloats>,
     /// Whether the caller adds the reversed copies of a symmetric matrix's entries.
     is_undirected: bool,
     /// Whether the caller will stop after the first batch.
@@ -120,6 +126,7 @@ impl Reader {
                 .prepared_folder()
                 .is_some_and(prepared::Folder::has_mirrored_entries)
                 .into(),
+            narrow_floats: Mutex::default(),
             is_undirected: input.undirected,
             is_glance: false,
             room: Room::default(),
@@ -154,9 +161,13 @@ impl Reader {
         if is_generated { seen.declared_as(Integer::U64) } else { seen }
     }
 
-    /// Whether any read so far has given both directions of a symmetric matrix's entries.
-    pub fn has_mirrored_entries(&self) -> bool {
-        self.has_mirrored.load(Ordering::Relaxed)
+    /// What all reads so far have shown of the input, and a copy of its edges would not.
+    pub fn provenance(&self) -> prepared::Provenance {
+        prepared::Provenance {
+            has_mirrored_entries: self.has_mirrored.load(Ordering::Relaxed),
+            ids: Some(self.input.ids),
+            narrow_floats: *self.narrow_floats.lock(),
+        }
     }
 
     /// Returns `sink` the rows of `split` in file order, until it breaks. Batches have at most 16,384 rows,
@@ -176,27 +187,29 @@ impl Reader {
         strings: Option<NumberOf<'_>>,
         sink: &mut dyn FnMut(Batch<'_>) -> ControlFlow<()>,
     ) -> Result<()> {
-        self.filtered(split, sink, |sink| match strings {
-            Some(_) => self.read_base(split, ahead, strings, sink),
-            None => self.read_copy(split, ahead, sink),
-        })
+        let narrow = &Cell::default();
+        let read = |sink: &mut Sink<'_>| match strings {
+            Some(_) => self.read_base(split, ahead, strings, narrow, sink),
+            None => self.read_copy(split, ahead, narrow, sink),
+        };
+        // Earlier labels have no weights, and all count.
+        match self.min_weight.filter(|_| split.content != Content::Labels) {
+            Some(min_weight) => read(&mut min_weight.filter(narrow, sink))?,
+            None => read(sink)?,
+        }
+        let mut all = self.narrow_floats.lock();
+        *all = all.merge(narrow.get());
+        Ok(())
     }
 
-    /// Earlier labels have no weights, and all count.
-    fn filtered(
+    fn read_copy(
         &self,
         split: &Split,
+        ahead: &ReadAhead,
+        narrow: &Cell<NarrowFloats>,
         sink: &mut Sink<'_>,
-        read: impl FnOnce(&mut Sink<'_>) -> Result<()>,
     ) -> Result<()> {
-        match self.min_weight.filter(|_| split.content != Content::Labels) {
-            Some(min_weight) => read(&mut min_weight.filter(sink)),
-            None => read(sink),
-        }
-    }
-
-    fn read_copy(&self, split: &Split, ahead: &ReadAhead, sink: &mut Sink<'_>) -> Result<()> {
-        let read_base = |sink: &mut Sink<'_>| self.read_base(split, ahead, None, sink);
+        let read_base = |sink: &mut Sink<'_>| self.read_base(split, ahead, None, narrow, sink);
         match (self.lift, &self.hashing) {
             (None, _) => read_base(sink),
             (Some(lift), None) => generated::lifted(lift, split.copy, sink, read_base),
@@ -241,22 +254,24 @@ impl Reader {
         Some((rows_a_byte.get()?.min(MOST_ROWS_A_BYTE) * bytes as f64) as u64)
     }
 
-    /// The columns that were chosen in the first file of this content that has been read.
-    pub(crate) fn first_choice(&self, content: Content) -> Option<Choice> {
+    /// Returns the schema of the first file of this content that has been read.
+    pub(crate) fn schema(&self, content: Content) -> Option<Schema> {
         let source = match (content, &self.edges) {
             (Content::Edges, EdgeSource::Files(source)) => source,
             (Content::Edges, _) => return None,
             (Content::Vertices, _) => self.vertices.as_ref()?,
             (Content::Labels, _) => self.labels.as_ref()?,
         };
-        source.request.first_choice.get().cloned()
+        source.request.schema.get().cloned()
     }
 
+    /// Before the first batch, `narrow` is told how the split's weights were stored.
     pub(crate) fn read_base(
         &self,
         split: &Split,
         ahead: &ReadAhead,
         strings: Option<NumberOf<'_>>,
+        narrow: &Cell<NarrowFloats>,
         sink: &mut Sink<'_>,
     ) -> Result<()> {
         let Source { stores, set, request, recent, rows_a_byte, is_read_through } =
@@ -266,6 +281,7 @@ impl Reader {
                     return Ok(());
                 }
                 (Content::Edges, EdgeSource::Prepared(folder, store, weights)) => {
+                    narrow.set(folder.provenance.narrow_floats);
                     return folder.read(store, split, *weights, &self.id_notes, sink);
                 }
                 (Content::Edges, EdgeSource::BvGraph(graph, file)) => return graph.read(file, split, sink),
@@ -286,8 +302,8 @@ impl Reader {
 
         file.read_ahead = ahead_if(split.piece == 0 && is_read_through.load(Ordering::Relaxed));
         let opened = match split.pieces {
-            1 => Arc::new(Opened::read(&file, true)?),
-            _ => recent.open(split.file, &file)?,
+            1 => Arc::new(Opened::for_request(request, &file, true)?),
+            _ => recent.open(request, split.file, &file)?,
         };
         if let Opened::Parquet(footer) = &*opened
             && footer.rows() > 0
@@ -301,18 +317,19 @@ impl Reader {
         is_read_through.store(goes_through, Ordering::Relaxed);
         file.read_ahead = ahead_if(goes_through);
         let (encoding, format, first_bytes) = match &*opened {
-            Opened::Parquet(footer) => return parquet::read(file, footer, split, request, strings, sink),
+            Opened::Parquet(footer) => {
+                return parquet::read(file, footer, split, request, strings, narrow, sink);
+            }
             Opened::Text { encoding, format, first_bytes } => (*encoding, *format, first_bytes.clone()),
         };
         format.check_use(&file.url, split.content, &self.input)?;
-        let range = file.in_grains(split.share_of(file.object.bytes));
-        let (is_plain, named) = (encoding == Encoding::Plain, Encoding::from_name(&file.object.path));
-        match format {
-            _ if is_plain && named != Encoding::Plain => {
-                Err(damaged(&file.url, named, "it starts as none does"))
-            }
+        let range = match encoding {
+            Encoding::Plain => file.in_grains(split.share_of(file.object.bytes)),
             // If its name hid the compression, the file was cut into pieces; the first then takes it all.
-            _ if !is_plain && split.piece > 0 => Ok(()),
+            _ if split.piece > 0 => return Ok(()),
+            _ => 0..file.object.bytes,
+        };
+        match format {
             Format::Declared(declared) => {
                 let wanted = Wanted {
                     weights: request.weights,
@@ -328,8 +345,7 @@ impl Reader {
                 };
                 declared.read(&file, encoding, first_bytes, range, wanted, sink)
             }
-            _ if is_plain => text::read_plain(&file, first_bytes, range, request, strings, sink),
-            _ => text::read_compressed(&file, encoding, first_bytes, request, strings, sink),
+            _ => Text { file: &file, encoding, request, strings }.read(first_bytes, range, sink),
         }
     }
 }

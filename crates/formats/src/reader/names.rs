@@ -3,6 +3,8 @@
 //! Case and punctuation do not count, and words for "vertex" may stand around a word for its role, so
 //! `FromNodeId` and `src_id` are sources. Other words may not: `valid_from` and `src_port` are no vertices.
 
+use std::fmt::Debug;
+
 const VERTEX_WORDS: [&str; 6] = ["id", "node", "vertex", "page", "url", "user"];
 const SOURCE_WORDS: [&str; 4] = ["src", "source", "from", "origin"];
 const TARGET_WORDS: [&str; 6] = ["dst", "dest", "destination", "target", "tgt", "to"];
@@ -83,6 +85,35 @@ fn without_vertex_words(mut name: &str) -> &str {
 /// Whether this is what pandas or R calls the row labels that it writes beside the data.
 pub(crate) fn is_row_label(name: &str) -> bool {
     name.is_empty() || name.starts_with("__index_level_") || name.starts_with("Unnamed: ")
+}
+
+/// Whether this is what pandas or Polars calls the row labels once they are made a column.
+pub(super) fn is_row_number(name: &str) -> bool {
+    is_among(name, &["index", "level0", "rownr"])
+}
+
+/// Whether two columns of numbers surely hold the same quantity, or one does not say what it holds.
+pub(super) fn name_one_quantity(one: &str, other: &str) -> bool {
+    let synonyms: [&[&str]; 3] = [WEIGHTS[0], &["distance", "dist"], &["rank", "pagerank"]];
+    normalised(one) == normalised(other)
+        || is_numbered(one)
+        || is_numbered(other)
+        || synonyms.iter().any(|words| is_among(one, words) && is_among(other, words))
+}
+
+/// Whether the name could be one of the first few that [only count](only_count).
+pub(crate) fn is_numbered(name: &str) -> bool {
+    normalised(name)
+        .strip_suffix(['0', '1', '2', '3'])
+        .is_some_and(|prefix| NUMBERING_PREFIXES.contains(&prefix) || without_vertex_words(prefix).is_empty())
+}
+
+/// Returns the position of the one column that has exactly a property's `name`.
+pub(crate) fn position_of_property(name: &str, names: &[impl AsRef<str> + Debug]) -> Result<usize, String> {
+    match Vec::from_iter((0..names.len()).filter(|&at| names[at].as_ref() == name))[..] {
+        [at] => Ok(at),
+        _ => Err(format!("the program reads one column {name:?}, but the columns are {names:?}")),
+    }
 }
 
 /// Whether the names only count the columns, as `0, 1, 2` or `column_1, column_2` do. Two columns may

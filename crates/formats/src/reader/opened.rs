@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 
+use super::columns::Request;
 use crate::Result;
 use crate::file::encoding::Encoding;
 use crate::file::{GLANCE_BYTES, InputFile, damaged};
@@ -20,19 +21,40 @@ pub(crate) enum Opened {
 }
 
 impl Opened {
+    /// As [`Self::read`], for a file of the table that the `request` is for.
+    pub(crate) fn for_request(request: &Request, file: &InputFile, is_whole: bool) -> Result<Opened> {
+        if request.written_with().is_none() {
+            return Opened::read(file, is_whole);
+        }
+        // A job's first id may look like the start of any format.
+        Ok(Opened::Text {
+            encoding: Encoding::Plain,
+            format: Format::Rows,
+            first_bytes: read_start(file, is_whole)?,
+        })
+    }
+
     /// `is_whole` says that one split has all of the file, which then takes one read if it is small.
     pub(crate) fn read(file: &InputFile, is_whole: bool) -> Result<Opened> {
-        let at_once = is_whole && file.object.bytes <= file.grain_bytes();
-        let mut first_bytes = Vec::new();
-        file.read(0..if at_once { file.object.bytes } else { GLANCE_BYTES }, &mut first_bytes)?;
+        let mut first_bytes = read_start(file, is_whole)?;
         Ok(match Encoding::from_first_bytes(&first_bytes) {
             Encoding::Parquet => Opened::Parquet(Box::new(Footer::read(file, first_bytes)?)),
             encoding => {
                 check_blocked_gzip(file, &first_bytes)?;
-                Opened::Text { encoding, format: Format::of(file, encoding, &mut first_bytes)?, first_bytes }
+                let (format, named) =
+                    (Format::of(file, encoding, &mut first_bytes)?, Encoding::from_name(&file.object.path));
+                if encoding == Encoding::Plain && named != Encoding::Plain {
+                    return Err(damaged(&file.url, named, "it starts as none does"));
+                }
+                Opened::Text { encoding, format, first_bytes }
             }
         })
     }
+}
+
+fn read_start(file: &InputFile, is_whole: bool) -> Result<Vec<u8>> {
+    let (at_once, mut bytes) = (is_whole && file.object.bytes <= file.grain_bytes(), Vec::new());
+    file.read(0..if at_once { file.object.bytes } else { GLANCE_BYTES }, &mut bytes).map(|_| bytes)
 }
 
 /// bgzip writes many small gzip members, so a file that is cut between two of them is valid gzip. But it ends a
@@ -62,9 +84,9 @@ pub(crate) struct RecentFiles(Mutex<VecDeque<(usize, Arc<Slot>)>>);
 type Slot = OnceLock<Result<Arc<Opened>>>;
 
 impl RecentFiles {
-    pub(crate) fn open(&self, number: usize, file: &InputFile) -> Result<Arc<Opened>> {
+    pub(crate) fn open(&self, request: &Request, number: usize, file: &InputFile) -> Result<Arc<Opened>> {
         let slot = self.slot(number);
-        slot.get_or_init(|| Opened::read(file, false).map(Arc::new)).clone()
+        slot.get_or_init(|| Opened::for_request(request, file, false).map(Arc::new)).clone()
     }
 
     fn slot(&self, number: usize) -> Arc<Slot> {

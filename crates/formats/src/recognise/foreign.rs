@@ -3,6 +3,8 @@
 //! A false match refuses a good file, so each mark is one that a list of edges would not have, even with
 //! strings for ids.
 
+use std::collections::HashSet;
+
 use super::metis;
 use crate::file::encoding::Encoding;
 
@@ -16,7 +18,7 @@ const TO_EDGES: &str = "convert it to a list with one edge on each line, for exa
                         write_edgelist(graph, path, data=[\"weight\"]), and pass --undirected if it is undirected";
 
 /// The offset and the bytes of each binary format's magic number.
-const MAGIC_NUMBERS: [(usize, &[u8], Verdict); 10] = [
+const MAGIC_NUMBERS: [(usize, &[u8], Verdict); 13] = [
     (257, b"ustar", ("a tar archive", UNPACK)),
     (0, b"PK\x03\x04", ("a zip archive", UNPACK)),
     (0, b"7z\xbc\xaf", ("a 7z archive", UNPACK)),
@@ -26,7 +28,25 @@ const MAGIC_NUMBERS: [(usize, &[u8], Verdict); 10] = [
     (0, b"ORC", ("an ORC file", TO_TABLE)),
     (0, b"Obj\x01", ("an Avro file", TO_TABLE)),
     (0, b"ARROW1", ("an Arrow or Feather file", TO_TABLE)),
+    (0, b"\xff\xff\xff\xff", ("an Arrow stream", TO_TABLE)),
+    (0, b"PARE", ("an encrypted Parquet file", "write it without encryption")),
+    (0, b"SEQ\x06", ("a Hadoop SequenceFile", TO_TABLE)),
     (0, b"\x93NUMPY", ("a NumPy array", TO_TABLE)),
+];
+
+/// These formats have no magic number, or one of only a few bits. So their endings name them, if the file is no text.
+const BINARY_ENDINGS: [(&[&str], Verdict); 11] = [
+    (&["deflate", "zz", "zlib"], ("compressed with deflate", RECOMPRESS)),
+    (&["snappy", "sz"], ("compressed with Snappy", RECOMPRESS)),
+    (&["lz4"], ("compressed with LZ4", RECOMPRESS)),
+    (&["lzma", "lz"], ("compressed with LZMA", RECOMPRESS)),
+    (&["lzo", "lzo_deflate"], ("compressed with LZO", RECOMPRESS)),
+    (&["br"], ("compressed with Brotli", RECOMPRESS)),
+    (&["z"], ("compressed with LZW", RECOMPRESS)),
+    (&["arrow", "arrows", "feather"], ("an Arrow or Feather file", TO_TABLE)),
+    (&["xls"], ("an Excel workbook", TO_TABLE)),
+    (&["pkl", "pickle", "gpickle"], ("a Python pickle", TO_TABLE)),
+    (&["db", "sqlite", "duckdb"], ("a database", TO_TABLE)),
 ];
 
 const KONECT_WEIGHTS: [&str; 10] = [
@@ -45,7 +65,7 @@ const KONECT_WEIGHTS: [&str; 10] = [
 /// `top` is the decompressed start of a file, and `is_whole` says that nothing follows it.
 pub(super) fn identify(top: &[u8], is_whole: bool, extension: &str) -> Option<Verdict> {
     let is_text = !top.contains(&0) && str::from_utf8(top).err().is_none_or(|it| it.error_len().is_none());
-    if !is_text && let Some(verdict) = binary_format(top) {
+    if !is_text && let Some(verdict) = binary_format(top, extension) {
         return Some(verdict);
     }
     if extension == "metis" || metis::is_metis(top, is_whole, extension == "graph") {
@@ -64,9 +84,29 @@ pub(super) fn identify(top: &[u8], is_whole: bool, extension: &str) -> Option<Ve
         return Some(("a bipartite KONECT graph", advice));
     }
     let text = String::from_utf8_lossy(top);
+    if extension == "lgl" && text.starts_with('#') || is_lgl(&text) {
+        return Some(("an LGL graph", TO_EDGES));
+    }
     let first_line =
         text.lines().map(str::trim).find(|line| !line.is_empty() && !line.starts_with(['#', '%']))?;
     text_format(&first_line.to_ascii_lowercase())
+}
+
+/// LGL has a line `# VERTEX` above the lines `NEIGHBOUR WEIGHT`. It differs from a list with numbered sections in that
+/// a section's vertex is a neighbour in another section, but not in its own.
+fn is_lgl(text: &str) -> bool {
+    let Some(text) = text.strip_prefix("# ") else { return false };
+    let (mut vertices, mut neighbours) = (HashSet::new(), HashSet::new());
+    for section in text[..text.rfind('\n').unwrap_or(0)].split("\n# ") {
+        let mut lines = section.lines().map(|line| Vec::from_iter(line.split(' ')));
+        let Some(&[vertex]) = lines.next().as_deref() else { return false };
+        let mut own = HashSet::from([vertex]);
+        if !vertices.insert(vertex) || !lines.all(|words| words.len() <= 2 && own.insert(words[0])) {
+            return false;
+        }
+        neighbours.extend(own.into_iter().filter(|it| *it != vertex));
+    }
+    !vertices.is_disjoint(&neighbours)
 }
 
 /// Returns `sym`, `asym` or `bip` if the first line is the one with which KONECT opens its files.
@@ -79,9 +119,12 @@ pub(super) fn konect_kind(top: &[u8]) -> Option<&str> {
     }
 }
 
-fn binary_format(top: &[u8]) -> Option<Verdict> {
+fn binary_format(top: &[u8], extension: &str) -> Option<Verdict> {
     let has = |offset: usize, magic: &[u8]| top.get(offset..).is_some_and(|rest| rest.starts_with(magic));
     if let Some((.., verdict)) = MAGIC_NUMBERS.iter().find(|(offset, magic, _)| has(*offset, magic)) {
+        return Some(*verdict);
+    }
+    if let Some((_, verdict)) = BINARY_ENDINGS.iter().find(|(endings, _)| endings.contains(&extension)) {
         return Some(*verdict);
     }
     match (Encoding::from_first_bytes(top), top) {

@@ -10,10 +10,10 @@ mod metis;
 
 use std::io::Read;
 
-use flate2::bufread::MultiGzDecoder;
 use lockstep_protocol::InputSpec;
 pub(crate) use marks::marked_by;
 
+use crate::file::decoders::{GzipMembers, zstd_context};
 use crate::file::encoding::Encoding;
 use crate::file::room::UNASKED_BYTES;
 use crate::file::{FOLDER_READ_BYTES, GLANCE_BYTES, InputFile, extension};
@@ -121,8 +121,8 @@ pub(crate) fn decoded_top(
         let (stored, mut top) = (&first_bytes[..], Vec::new());
         let mut fill = |decoder: &mut dyn Read| drop(decoder.take(bytes).read_to_end(&mut top));
         match encoding {
-            Encoding::Gzip => fill(&mut MultiGzDecoder::new(stored)),
-            Encoding::Zstd => zstd::Decoder::with_buffer(stored).iter_mut().for_each(|it| fill(it)),
+            Encoding::Gzip => fill(&mut GzipMembers::new(stored)),
+            Encoding::Zstd => fill(&mut zstd::Decoder::with_context(stored, &mut zstd_context())),
             Encoding::Plain | Encoding::Parquet => fill(&mut &*stored),
         }
         // zstd decodes only whole blocks, which have up to 128 KiB.

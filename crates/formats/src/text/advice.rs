@@ -1,4 +1,4 @@
-//! Which delimiter and kind of ids would let a refused file be read.
+//! Which delimiter, columns and kind of ids would let a refused file be read.
 //!
 //! Invariant: options are advised only after the file's first rows have been read with them, and have given ids that
 //! are single values. So the advice leads neither to another refusal of those rows nor to a graph of lists.
@@ -11,6 +11,7 @@ use super::fields::is_list;
 use super::grammar::parse_id;
 use super::lines::Lines;
 use super::problem::{LineProblem, excerpt};
+use super::syntax::is_cut_in_brackets;
 use super::top;
 use crate::reader::batch::Rows;
 use crate::reader::columns::{Request, Table};
@@ -30,10 +31,19 @@ enum FirstLineGuess {
 pub(super) fn advice(problem: &LineProblem, top: &[u8], url: &str, request: &Request) -> String {
     use LineProblem::*;
     let may_have_strings = match problem {
-        NotAnId(_) | IdOutOfRange(_) | Columns(_) | TooFewColumns(..) | Ragged { .. } | List(_) => true,
+        NotAnId(_)
+        | IdOutOfRange(_)
+        | Columns(_)
+        | TooFewColumns(..)
+        | Ragged { .. }
+        | List(_)
+        | Syntax(..) => true,
         UnclearDelimiter(_) | TooManyColumns(..) | FractionalId(_) | NotText => false,
         _ => return String::new(),
     };
+    if let Some(advice) = around_a_link(problem, top, url, request) {
+        return advice;
+    }
     let others = DELIMITERS.iter().filter(|byte| request.delimiter.is_none() && top.contains(byte));
     let is_padded = |byte| byte != b' ' && top.windows(2).any(|pair| pair == [byte, b' ']);
     let others = others.map(|&byte| Some(Delimiter { byte, is_padded: is_padded(byte) }));
@@ -67,9 +77,44 @@ pub(super) fn advice(problem: &LineProblem, top: &[u8], url: &str, request: &Req
     String::new()
 }
 
+/// Advises the outer two of three columns where one word stands between them, as in `1 -> 2` or `7 knows 9`.
+fn around_a_link(problem: &LineProblem, top: &[u8], url: &str, request: &Request) -> Option<String> {
+    if request.table != Table::Edges || !request.names.is_empty() {
+        return None;
+    }
+    let with =
+        |ids, columns: [&str; 2]| Request { ids, names: columns.map(String::from).into(), ..request.clone() };
+    let links = all_ids(
+        top,
+        url,
+        &Request { header: Some(false), ..with(Ids::String, ["1", "2"]) },
+        FirstLineGuess::AsRequested,
+    )?;
+    let is_one_word = links.len() > 1 && links.iter().all(|ids| ids[1] == links[0][1]);
+    if !matches!((problem, is_one_word), (LineProblem::Syntax(..), _) | (LineProblem::NotAnId(_), true))
+        || links[0][1].parse::<f64>().is_ok()
+    {
+        return None;
+    }
+    [request.ids, Ids::String].into_iter().find_map(|ids| {
+        let changed = with(ids, ["1", "3"]);
+        let first = first_ids(top, url, &changed, FirstLineGuess::AsRequested)?;
+        // Among words, one that is in every row may as well be the middle of a star.
+        (ids == request.ids || matches!(problem, LineProblem::Syntax(..)))
+            .then(|| describe(request, &changed, &[(FirstLineGuess::AsRequested, first)]))
+    })
+}
+
 /// Returns the ids of the first row, if all rows in `top` can be read.
 fn first_ids(top: &[u8], url: &str, request: &Request, first_line: FirstLineGuess) -> Option<Vec<String>> {
-    let mut request = Request { first_choice: OnceLock::new(), ..request.clone() };
+    let rows = all_ids(top, url, request, first_line)?;
+    let are_cut = rows.iter().all(|ids| ids.iter().any(|id| is_cut_in_brackets(id)));
+    rows.into_iter().next().filter(|_| !are_cut)
+}
+
+/// Returns the ids of each row in `top`, if all can be read.
+fn all_ids(top: &[u8], url: &str, request: &Request, first_line: FirstLineGuess) -> Option<Vec<Vec<String>>> {
+    let mut request = Request { schema: OnceLock::new(), ..request.clone() };
     if first_line != FirstLineGuess::AsRequested {
         if request.table != Table::Edges || request.header.is_some() || !request.names.is_empty() {
             return None;
@@ -85,7 +130,7 @@ fn first_ids(top: &[u8], url: &str, request: &Request, first_line: FirstLineGues
     if first_line == FirstLineGuess::Header && grammar.header.iter().flatten().any(is_data) {
         return None;
     }
-    let (mut rows, mut first) = (Rows::new(), None);
+    let (mut rows, mut all) = (Rows::new(), Vec::new());
     for line in top[lines.offset() as usize..].split(|&byte| byte == b'\n') {
         let count = rows.count;
         match request.ids {
@@ -95,10 +140,10 @@ fn first_ids(top: &[u8], url: &str, request: &Request, first_line: FirstLineGues
         }
         if rows.count > count {
             let ids = grammar.ids_in(line).ok().filter(|ids| !ids.iter().any(|id| is_list(id)))?;
-            first.get_or_insert(ids);
+            all.push(ids);
         }
     }
-    first
+    Some(all).filter(|all| !all.is_empty())
 }
 
 fn describe(request: &Request, changed: &Request, readings: &[(FirstLineGuess, Vec<String>)]) -> String {
@@ -108,6 +153,8 @@ fn describe(request: &Request, changed: &Request, readings: &[(FirstLineGuess, V
         1 => r"--delimiter $'\x01'".to_owned(),
         _ => format!("--delimiter '{it}'"),
     }));
+    options
+        .extend((changed.names != request.names).then(|| format!("--columns {}", changed.names.join(","))));
     let sentence = |(first_line, ids): &(FirstLineGuess, Vec<String>)| {
         let (condition, more) = match first_line {
             FirstLineGuess::AsRequested => ("If", None),

@@ -3,7 +3,7 @@
 //! A file has one delimiter throughout. That makes errors of `1 2 0,5` and `1,000 2,000`, which would
 //! otherwise be read as the wrong edges. Every delimiter but the space can have an empty field beside it.
 
-use memchr::memchr;
+use memchr::{memchr, memchr2, memmem};
 
 use super::problem::{LineProblem, excerpt};
 
@@ -19,22 +19,71 @@ pub(super) struct Dialect {
 
 #[derive(Clone, Copy)]
 pub(super) struct Field<'a> {
-    /// This lacks the quotes around the field, but any inside it are still doubled.
+    /// This lacks the quotes around the field, but any inside it are still escaped.
     pub(super) text: &'a [u8],
-    pub(super) is_quoted: bool,
+    /// This is `None` unless the field is quoted.
+    pub(super) quoting: Option<Quoting>,
+}
+
+/// How a quote is written inside a quoted field.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Quoting {
+    /// RFC 4180 writes `""`.
+    Doubled,
+    /// Spark, MySQL and R's `write.table` write `\"`.
+    Backslash,
 }
 
 impl Field<'_> {
     pub(super) fn is_padded(self) -> bool {
-        !self.is_quoted && (self.text.starts_with(b" ") || self.text.ends_with(b" "))
+        self.quoting.is_none() && matches!(self.text, [b' ' | b'\t', ..] | [.., b' ' | b'\t'])
+    }
+
+    /// `text` is that of this field.
+    pub(super) fn unescape(self, text: &str) -> String {
+        match self.quoting {
+            None => text.to_owned(),
+            Some(Quoting::Doubled) => text.replace("\"\"", "\""),
+            Some(Quoting::Backslash) => text.replace("\\\"", "\""),
+        }
     }
 }
 
 impl Dialect {
+    /// Returns the dialect in which a job writes its output.
+    pub(super) fn of_output(delimiter: u8) -> Dialect {
+        Dialect { delimiter, quotes: Some(true), trims: false }
+    }
+
     /// Returns `take` each field of `line` with its position, and returns how many there are.
     #[inline]
     pub(super) fn split<'a>(
         self,
+        line: &'a [u8],
+        take: impl FnMut(usize, Field<'a>),
+    ) -> Result<usize, LineProblem> {
+        self.split_with(None, line, take)
+    }
+
+    /// RFC 4180 decides wherever it allows the line. Backslashes count only in a line that nothing else explains.
+    fn quoting_of(self, line: &[u8]) -> Quoting {
+        let explains_all_quotes = |quoting| {
+            let mut has_bare_quote = false;
+            let note =
+                |_, field: Field| has_bare_quote |= field.quoting.is_none() && field.text.contains(&b'"');
+            self.split_with(Some(quoting), line, note).is_ok() && !has_bare_quote
+        };
+        let has_backslashes = memmem::find(line, b"\\\"").is_some()
+            && !explains_all_quotes(Quoting::Doubled)
+            && explains_all_quotes(Quoting::Backslash);
+        if has_backslashes { Quoting::Backslash } else { Quoting::Doubled }
+    }
+
+    /// Without a `quoting`, the line's is worked out at its first quoted field.
+    #[inline]
+    fn split_with<'a>(
+        self,
+        mut quoting: Option<Quoting>,
         line: &'a [u8],
         mut take: impl FnMut(usize, Field<'a>),
     ) -> Result<usize, LineProblem> {
@@ -47,9 +96,9 @@ impl Dialect {
             let field;
             (field, rest) = match (rest.first(), self.quotes) {
                 (Some(b'"'), None) => return Err(LineProblem::UnclearQuote(excerpt(line))),
-                (Some(b'"'), Some(true)) => {
-                    self.quoted_field(rest).ok_or_else(|| LineProblem::StrayQuote(excerpt(line)))?
-                }
+                (Some(b'"'), Some(true)) => self
+                    .quoted_field(rest, *quoting.get_or_insert_with(|| self.quoting_of(line)))
+                    .ok_or_else(|| LineProblem::StrayQuote(excerpt(line)))?,
                 _ => {
                     // Numbers are too short for a vectorised search to pay.
                     let end = match self.trims {
@@ -57,10 +106,7 @@ impl Dialect {
                         false => memchr(self.delimiter, rest),
                     };
                     let (text, rest) = rest.split_at(end.unwrap_or(rest.len()));
-                    (
-                        Field { text: if self.trims { text.trim_ascii() } else { text }, is_quoted: false },
-                        rest,
-                    )
+                    (Field { text: if self.trims { text.trim_ascii() } else { text }, quoting: None }, rest)
                 }
             };
             take(count, field);
@@ -71,12 +117,15 @@ impl Dialect {
     }
 
     /// Returns the field that opens `text` with a quote, and the rest from its delimiter on.
-    fn quoted_field(self, text: &[u8]) -> Option<(Field<'_>, &[u8])> {
-        let (quoted, mut rest) = text.split_at(quoted_bytes(text)?);
+    fn quoted_field(self, text: &[u8], quoting: Quoting) -> Option<(Field<'_>, &[u8])> {
+        let (quoted, mut rest) = text.split_at(match quoting {
+            Quoting::Doubled => quoted_bytes(text)?,
+            Quoting::Backslash => escaped_bytes(text)?,
+        });
         if self.trims && self.delimiter != b' ' {
             rest = skip_spaces(rest);
         }
-        let field = Field { text: &quoted[1..quoted.len() - 1], is_quoted: true };
+        let field = Field { text: &quoted[1..quoted.len() - 1], quoting: Some(quoting) };
         rest.first().is_none_or(|&byte| byte == self.delimiter).then_some((field, rest))
     }
 
@@ -101,8 +150,7 @@ impl Dialect {
     pub(super) fn names(self, line: &[u8]) -> Result<Vec<String>, LineProblem> {
         let mut names = Vec::new();
         self.split(line, |_, field| {
-            let name = String::from_utf8_lossy(field.text.trim_ascii());
-            names.push(if field.is_quoted { name.replace("\"\"", "\"") } else { name.into_owned() });
+            names.push(field.unescape(&String::from_utf8_lossy(field.text.trim_ascii())))
         })?;
         Ok(names)
     }
@@ -158,6 +206,18 @@ fn quoted_bytes(text: &[u8]) -> Option<usize> {
         end += memchr(b'"', &text[end + 1..])? + 2;
     }
     Some(end)
+}
+
+/// As [`quoted_bytes`], for a string in which a backslash escapes the byte after it.
+fn escaped_bytes(text: &[u8]) -> Option<usize> {
+    let mut end = 1;
+    loop {
+        end += memchr2(b'"', b'\\', text.get(end..)?)? + 1;
+        if text[end - 1] == b'"' {
+            return Some(end);
+        }
+        end += 1;
+    }
 }
 
 fn skip_spaces(text: &[u8]) -> &[u8] {

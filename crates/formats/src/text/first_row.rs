@@ -8,13 +8,13 @@
 use std::net::IpAddr;
 
 use super::fields::could_be_header;
-use crate::reader::columns::Table;
+use super::numbers::id_with_exponent;
 use crate::reader::names;
 
 const DOMAINS: [&str; 5] = ["com", "org", "net", "edu", "gov"];
 
 pub(super) fn is_integer(field: &str) -> bool {
-    field.parse::<i128>().is_ok()
+    field.parse::<i128>().is_ok() || id_with_exponent(field.as_bytes()).is_some()
 }
 
 /// Whether a line of string ids, which has no well-known names, is certainly a row. `columns` would hold its ids.
@@ -108,6 +108,22 @@ pub(super) fn may_start_with_an_index(first: &[&str], below: &[Vec<String>], has
         && (has_commas || below.len() > 1 && first[1] != "1" && !is_constant(1) && !is_constant(2))
 }
 
+/// Whether these are all rows of a file, and could be the adjacency matrix of three vertices without loops.
+pub(super) fn may_be_a_matrix(rows: &[&Vec<String>]) -> bool {
+    let numbers = |row: &&Vec<String>| {
+        row.iter().map(|it| it.parse().ok()).collect::<Option<Vec<f64>>>()?.try_into().ok()
+    };
+    let Some(&[[0.0, a, b], [c, 0.0, d], [e, f, 0.0]]) =
+        rows.iter().map(numbers).collect::<Option<Vec<[f64; 3]>>>().as_deref()
+    else {
+        return false;
+    };
+    // NumPy writes a matrix so, and a list of edges with a zero in each of those places is the rarer array.
+    [a, b, d] == [c, e, f]
+        || [a, b, c, d, e, f].iter().all(|it| [0.0, 1.0].contains(it))
+        || rows[0][0].contains('e')
+}
+
 /// Whether a header has a column of row labels, and these do more than count the rows from 0.
 pub(super) fn has_an_index_of_its_own(first: &[&str], below: &[Vec<String>]) -> bool {
     // A header that ends with a delimiter has an empty name too, but nothing below it.
@@ -123,13 +139,12 @@ pub(super) fn may_have_ids_in_the_second_column(
     first: &[&str],
     below: &[Vec<String>],
     delimiter: u8,
-    table: Table,
+    may_list_ids: bool,
 ) -> bool {
     let counts_the_rows = first[0] == "0"
         && !below.is_empty()
         && below.iter().zip(1..).all(|(row, nth): (_, usize)| row[0] == nth.to_string());
-    let has_only_ids =
-        table == Table::Vertices && first.len() > 2 && first.iter().all(|field| is_integer(field));
+    let has_only_ids = may_list_ids && first.len() > 2 && first.iter().all(|field| is_integer(field));
     first[..2].iter().all(|field| is_integer(field))
         && (delimiter == b',' || delimiter != b' ' && counts_the_rows || has_only_ids)
 }

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use super::comments::{check_no_mark, reorders_columns};
 use super::fields::{Dialect, Field, as_text, is_list, is_null};
+use super::numbers::id_with_exponent;
 use super::problem::{BadLine, LineProblem, MAX_LINE_BYTES, excerpt};
 use crate::reader::batch::{Rows, Weights, check_weight};
 use crate::reader::columns::{Columns, Request, Table};
@@ -35,6 +36,8 @@ pub(super) struct Grammar {
     is_undirected: bool,
     /// Whether text after the ids is an error, as it is most likely the rest of an id that holds the delimiter.
     refuses_further_text: bool,
+    /// Whether a job has written the file, so that each line is a row and each id stands for itself.
+    pub(super) is_output: bool,
 }
 
 impl Grammar {
@@ -65,7 +68,8 @@ impl Grammar {
             }
             _ => first_width..=first_width,
         };
-        let refuses_further_text = has_strings && !is_named && request.names.is_empty();
+        let is_output = request.written_with().is_some();
+        let refuses_further_text = has_strings && !is_output && !is_named && request.names.is_empty();
         Grammar {
             dialect,
             columns,
@@ -84,6 +88,7 @@ impl Grammar {
             has_given_delimiter: request.delimiter.is_some_and(|it| it.byte == dialect.delimiter),
             is_undirected: request.is_undirected,
             refuses_further_text,
+            is_output,
         }
     }
 
@@ -136,9 +141,8 @@ impl Grammar {
         check_no_mark(comment, self.is_undirected)
     }
 
-    /// Every column of [`Self::columns`] has its field, but a weight may be missing.
     #[inline]
-    pub(super) fn wanted_fields<'a>(&self, line: &'a [u8]) -> Result<WantedFields<'a>, LineProblem> {
+    pub(super) fn dialect_of_row(&self, line: &[u8]) -> Result<Dialect, LineProblem> {
         let (mut dialect, is_named) = (self.dialect, self.header.is_some());
         let may_mix =
             dialect.delimiter == b' ' || dialect.delimiter == b'\t' && !self.has_strings && !is_named;
@@ -149,6 +153,13 @@ impl Grammar {
                 return Err(LineProblem::UnclearDelimiter(excerpt(line)));
             }
         }
+        Ok(dialect)
+    }
+
+    /// Every column of [`Self::columns`] has its field, but a weight may be missing.
+    #[inline]
+    pub(super) fn wanted_fields<'a>(&self, line: &'a [u8]) -> Result<WantedFields<'a>, LineProblem> {
+        let (dialect, is_named) = (self.dialect_of_row(line)?, self.header.is_some());
         let Columns { source, target, weight } = self.columns;
         let (mut found, mut filled, mut has_further_text) = ([None; 3], 0, false);
         let width = dialect.split(line, |column, field| {
@@ -243,14 +254,39 @@ pub(super) fn is_comment(line: &[u8]) -> bool {
 /// A spreadsheet writes `#N/A`, `#DIV/0!` or their like in the user's language for an id that it could not compute,
 /// and `#####` for one that is too wide.
 fn starts_with_an_error_value(line: &[u8]) -> bool {
+    /// All others end in `!` or `?`.
+    const UNMARKED: [&str; 20] = [
+        "N/A",
+        "N/D",
+        "N/B",
+        "N/V",
+        "NV",
+        "ND",
+        "N.A.",
+        "I/T",
+        "IT",
+        "N/K",
+        "BRAK",
+        "YOK",
+        "HIÁNYZIK",
+        "SAKNAS",
+        "PUUTTUU",
+        "NENÍ_K_DISPOZICI",
+        "NEDOSTUPNÝ",
+        "Н/Д",
+        "Δ/Υ",
+        "GETTING_DATA",
+    ];
     let (word, rest) =
         line.split_at(line.iter().position(|byte| b"\t,; ".contains(byte)).unwrap_or(line.len()));
     let [b'#', name @ ..] = word else { return false };
     let is_before_a_number = matches!(rest, [b'\t' | b',' | b';', b'-' | b'0'..=b'9', ..]);
     let is_in_capitals = name.iter().any(|&it| it.is_ascii_uppercase() || !it.is_ascii())
         && !name.iter().any(u8::is_ascii_lowercase);
-    is_in_capitals && (is_before_a_number || matches!(name, b"N/A" | [.., b'!' | b'?']))
-        || is_before_a_number && name.starts_with(b"##")
+    is_in_capitals && (is_before_a_number || matches!(name, [.., b'!' | b'?']))
+        || UNMARKED.iter().any(|it| it.as_bytes() == name)
+            && (name.contains(&b'/') || !rest.starts_with(b" "))
+        || (is_before_a_number || matches!(rest, [b',' | b';', ..])) && name.starts_with(b"##")
 }
 
 pub(super) fn parse_id(field: &[u8]) -> Result<i128, LineProblem> {
@@ -260,7 +296,10 @@ pub(super) fn parse_id(field: &[u8]) -> Result<i128, LineProblem> {
     };
     let digits = field.strip_prefix(b"-").unwrap_or(field);
     let magnitude = digits.iter().try_fold(0, append_digit).filter(|_| !digits.is_empty());
-    magnitude.and_then(|it| with_sign(digits.len() < field.len(), it)).ok_or_else(|| why_not_an_id(field))
+    magnitude
+        .and_then(|it| with_sign(digits.len() < field.len(), it))
+        .or_else(|| id_with_exponent(field))
+        .ok_or_else(|| why_not_an_id(field))
 }
 
 /// `None` below -2^63.

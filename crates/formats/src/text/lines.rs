@@ -33,13 +33,15 @@ pub(super) struct Lines<'a> {
     /// `buffer[consumed..complete]` is whole lines.
     consumed: usize,
     complete: usize,
+    /// Whether a look ahead has met the end of the file.
+    has_seen_end: bool,
 }
 
 impl<'a> Lines<'a> {
     /// `buffer` holds the bytes from `buffer_offset` up to where `stream` begins.
     pub(super) fn new(stream: Stream<'a>, buffer_offset: u64, buffer: Vec<u8>) -> Lines<'a> {
         let complete = memrchr(b'\n', &buffer).map_or(0, |newline| newline + 1);
-        Lines { stream, buffer, buffer_offset, consumed: 0, complete }
+        Lines { stream, buffer, buffer_offset, consumed: 0, complete, has_seen_end: false }
     }
 
     /// `text` is all that there is.
@@ -81,11 +83,17 @@ impl<'a> Lines<'a> {
         while ((self.buffer.len() - self.consumed) as u64) < bytes {
             if self.stream.append_to(&mut self.buffer)? == 0 {
                 self.buffer.extend(self.buffer.last().filter(|&&last| last != b'\n').map(|_| b'\n'));
+                self.has_seen_end = true;
                 break;
             }
         }
         self.complete = memrchr(b'\n', &self.buffer).map_or(0, |newline| newline + 1);
         self.peek_lines_before(u64::MAX)
+    }
+
+    /// Whether a look ahead has shown that the file has no more than so many `bytes` left.
+    pub(super) fn ends_within(&self, bytes: usize) -> bool {
+        self.has_seen_end && self.buffer.len() - self.consumed <= bytes
     }
 
     fn refill(&mut self) -> Result<(), Stop> {

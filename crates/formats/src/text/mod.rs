@@ -11,158 +11,119 @@ mod fields;
 mod first_row;
 mod grammar;
 mod lines;
+mod numbers;
 mod portable;
 mod problem;
 mod stream;
 mod strings;
+mod syntax;
+mod tables;
 mod top;
+mod written;
 
 use std::mem::take;
 use std::ops::{ControlFlow, Range};
 
+use self::grammar::{Grammar, parse_each_line};
 pub(crate) use self::lines::BYTE_ORDER_MARK;
-use self::problem::{BadLine, LineProblem, excerpt};
-use lockstep_program::Number;
-
-use self::grammar::{Grammar, parse_each_line, parse_id};
 use self::lines::{Lines, Stop, starting_by};
+use self::problem::{BadLine, LineProblem};
 use self::stream::Stream;
+pub(crate) use self::written::schema_of_output;
 use crate::file::InputFile;
 use crate::file::encoding::Encoding;
-use crate::reader::batch::{Content, NumberOf, Rows, Sink, TakeRow};
+use crate::reader::batch::{Content, NumberOf, Rows, Sink};
 use crate::reader::columns::Request;
 use crate::{Error, Result};
 
 /// Options are tried on this much of a refused file before they are advised.
 const TRIAL_BYTES: usize = 64 << 10;
 
-/// Reads the lines that start in `range`. `first_bytes` is a prefix of the file.
-pub(crate) fn read_plain(
-    file: &InputFile,
-    first_bytes: Vec<u8>,
-    range: Range<u64>,
-    request: &Request,
-    strings: Option<NumberOf<'_>>,
-    sink: &mut Sink<'_>,
-) -> Result<()> {
-    if range.is_empty() {
-        return Ok(());
+/// A file of rows, and what is wanted from it. Each method takes `first_bytes`, a prefix of the file as it is stored.
+///
+/// The lines that start in a range of a plain file belong to that range. All of a compressed file belongs to its first.
+pub(crate) struct Text<'a> {
+    pub(crate) file: &'a InputFile,
+    pub(crate) encoding: Encoding,
+    pub(crate) request: &'a Request,
+    /// This must be there if the ids are strings.
+    pub(crate) strings: Option<NumberOf<'a>>,
+}
+
+impl<'a> Text<'a> {
+    /// Reads the edges or vertices that belong to `range`.
+    pub(crate) fn read(&self, first_bytes: Vec<u8>, range: Range<u64>, sink: &mut Sink<'_>) -> Result<()> {
+        let Text { file, request, strings, .. } = *self;
+        let content = if request.table.id_columns() == 2 { Content::Edges } else { Content::Vertices };
+        self.read_lines(first_bytes, range, |grammar, lines, end| {
+            let parse = |text: &[u8], rows: &mut Rows| match strings {
+                None => {
+                    let first = rows.count;
+                    let parsed = fastest::parse_some_lines(text, grammar, rows)?;
+                    let ids = [&rows.sources[first..rows.count], &rows.targets[first..rows.count]];
+                    request.id_notes.note(
+                        &file.url,
+                        ids,
+                        take(&mut rows.id_bits),
+                        take(&mut rows.negative_ids),
+                    );
+                    Ok(parsed)
+                }
+                Some(number_of) => {
+                    parse_each_line(text, rows, |line, rows| grammar.parse_string_line(line, number_of, rows))
+                }
+            };
+            read_rows(lines, end, content, parse, sink).map(drop)
+        })
     }
-    let read = || {
-        let mut lines = lines_from_top(file, first_bytes, &range);
-        let Some(parse) = parser(&mut lines, range.end, file, request, strings)? else { return Ok(()) };
-        skip_to(&mut lines, file, &range)?;
-        read_rows(&mut lines, range.end, content_of(request), parse, sink).map(drop)
-    };
-    read().map_err(|stop| advise(stop, file, Encoding::Plain, request))
-}
 
-pub(crate) fn read_compressed(
-    file: &InputFile,
-    encoding: Encoding,
-    first_bytes: Vec<u8>,
-    request: &Request,
-    strings: Option<NumberOf<'_>>,
-    sink: &mut Sink<'_>,
-) -> Result<()> {
-    let read = || {
-        let mut lines = Lines::new(Stream::whole(file, encoding, first_bytes)?, 0, Vec::new());
-        let Some(parse) = parser(&mut lines, u64::MAX, file, request, strings)? else { return Ok(()) };
-        read_rows(&mut lines, u64::MAX, content_of(request), parse, sink).map(drop)
-    };
-    read().map_err(|stop| advise(stop, file, encoding, request))
-}
+    /// Hands `read` the lines from the first that belongs to `range`, and the offset before which the last starts.
+    fn read_lines(
+        &self,
+        first_bytes: Vec<u8>,
+        range: Range<u64>,
+        read: impl FnOnce(&Grammar, &mut Lines<'a>, u64) -> Result<(), Stop>,
+    ) -> Result<()> {
+        let range = match self.encoding {
+            Encoding::Plain if !range.is_empty() => range,
+            _ if range.contains(&0) => 0..u64::MAX,
+            _ => return Ok(()),
+        };
+        let read_all = || {
+            let mut lines = self.lines_from_top(first_bytes, range.end)?;
+            let Some(grammar) = top::read(&mut lines, range.end, &self.file.url, self.request)? else {
+                return Ok(());
+            };
+            skip_to(&mut lines, self.file, &range)?;
+            read(&grammar, &mut lines, range.end)
+        };
+        read_all().map_err(|stop| self.advise(stop))
+    }
 
-/// As [`read_rows`] takes it. It is called once for thousands of lines.
-type Parser<'a> = Box<dyn Fn(&[u8], &mut Rows) -> Result<usize, BadLine> + 'a>;
-
-/// Passes over what comes before the first row. `None` means that no row starts before `end`.
-fn parser<'a>(
-    lines: &mut Lines<'_>,
-    end: u64,
-    file: &'a InputFile,
-    request: &'a Request,
-    strings: Option<NumberOf<'a>>,
-) -> Result<Option<Parser<'a>>, Stop> {
-    Ok(top::read(lines, end, &file.url, request)?.map(|grammar| -> Parser {
-        match strings {
-            None => Box::new(move |text, rows| {
-                let first = rows.count;
-                let parsed = fastest::parse_some_lines(text, &grammar, rows)?;
-                let ids = [&rows.sources[first..rows.count], &rows.targets[first..rows.count]];
-                request.id_notes.note(&file.url, ids, take(&mut rows.id_bits), take(&mut rows.negative_ids));
-                Ok(parsed)
-            }),
-            Some(number_of) => Box::new(move |text, rows| {
-                parse_each_line(text, rows, |line, rows| grammar.parse_string_line(line, number_of, rows))
-            }),
-        }
-    }))
-}
-
-fn content_of(request: &Request) -> Content {
-    if request.table.id_columns() == 2 { Content::Edges } else { Content::Vertices }
-}
-
-/// Reads only as far as it takes for `request` to choose the file's columns.
-pub(crate) fn read_top(file: &InputFile, first_bytes: Vec<u8>, request: &Request) -> Result<()> {
-    let top = top::read(&mut lines_from_top(file, first_bytes, &(0..0)), u64::MAX, &file.url, request);
-    top.map(drop).map_err(|stop| advise(stop, file, Encoding::Plain, request))
-}
-
-/// Reads the rows of a table whose lines start in `range`. `first_bytes` is a prefix of the file.
-pub(crate) fn read_table(
-    file: &InputFile,
-    first_bytes: Vec<u8>,
-    range: Range<u64>,
-    request: &Request,
-    strings: Option<NumberOf<'_>>,
-    take: TakeRow,
-) -> Result<()> {
-    let read = || {
-        let mut lines = lines_from_top(file, first_bytes, &range);
-        let Some(grammar) = top::read(&mut lines, range.end, &file.url, request)? else { return Ok(()) };
-        skip_to(&mut lines, file, &range)?;
-        while lines.offset() < range.end {
-            let offset = lines.offset();
-            let stop = |problem| Stop::Line { offset, problem };
-            let Some((_newline, line)) = lines.peek_line()?.split_last() else { break };
-            let row = table_row(&grammar, line, strings).map_err(stop)?;
-            if row.is_some_and(|(id, value)| take(id, value).is_break()) {
-                break;
+    /// A plain file is read ahead up to `end`.
+    fn lines_from_top(&self, first_bytes: Vec<u8>, end: u64) -> Result<Lines<'a>> {
+        Ok(match self.encoding {
+            Encoding::Plain => {
+                Lines::new(Stream::plain(self.file, first_bytes.len() as u64..end), 0, first_bytes)
             }
-            let bytes = line.len() + 1;
-            lines.consume(bytes);
+            encoding => Lines::new(Stream::whole(self.file, encoding, first_bytes)?, 0, Vec::new()),
+        })
+    }
+
+    /// As [`explain`], with the options under which the file could be read, if there are any.
+    fn advise(&self, stop: Stop) -> Error {
+        let Text { file, encoding, request, .. } = *self;
+        let try_options = |problem| {
+            let mut lines = Lines::new(Stream::whole(file, encoding, Vec::new()).ok()?, 0, Vec::new());
+            let top = starting_by(lines.peek_ahead(TRIAL_BYTES as u64).ok()?, TRIAL_BYTES);
+            Some(advice::advice(problem, top, &file.url, request))
+        };
+        let advice = if let Stop::Line { problem, .. } = &stop { try_options(problem) } else { None };
+        match explain(stop, file, encoding) {
+            Error::BadInput(message) => Error::BadInput(message + &advice.unwrap_or_default()),
+            error => error,
         }
-        Ok(())
-    };
-    read().map_err(|stop| advise(stop, file, Encoding::Plain, request))
-}
-
-/// Returns the id and any number of a line, unless that is blank or a comment.
-fn table_row(
-    grammar: &Grammar,
-    line: &[u8],
-    strings: Option<NumberOf<'_>>,
-) -> Result<Option<(i128, Option<Number>)>, LineProblem> {
-    let fields =
-        if strings.is_some() { grammar.fields_with_strings(line) } else { grammar.fields_with_numbers(line) };
-    let Some([Some(id), value, _]) = fields? else { return Ok(None) };
-    let id = match strings {
-        Some(number_of) => grammar.string_id(id, line, number_of)?.into(),
-        None => parse_id(id.text)?,
-    };
-    Ok(Some((id, value.map(|value| parse_value(value.text.trim_ascii())).transpose()?)))
-}
-
-fn parse_value(field: &[u8]) -> Result<Number, LineProblem> {
-    let text = str::from_utf8(field).unwrap_or_default();
-    let integer = text.parse().map(Number::U64).or_else(|_| text.parse().map(Number::I64));
-    integer.or_else(|_| text.parse().map(Number::F64)).map_err(|_| LineProblem::NotAValue(excerpt(field)))
-}
-
-fn lines_from_top<'a>(file: &'a InputFile, first_bytes: Vec<u8>, range: &Range<u64>) -> Lines<'a> {
-    Lines::new(Stream::plain(file, first_bytes.len() as u64..range.end), 0, first_bytes)
+    }
 }
 
 /// Moves on to the first line that starts in `range` or later.
@@ -198,20 +159,6 @@ fn read_rows(
         if rows.is_full() && rows.flush(content, sink).is_break() {
             return Ok(ControlFlow::Break(()));
         }
-    }
-}
-
-/// As [`explain`], with the options under which the file could be read, if there are any.
-fn advise(stop: Stop, file: &InputFile, encoding: Encoding, request: &Request) -> Error {
-    let try_options = |problem| {
-        let mut lines = Lines::new(Stream::whole(file, encoding, Vec::new()).ok()?, 0, Vec::new());
-        let top = starting_by(lines.peek_ahead(TRIAL_BYTES as u64).ok()?, TRIAL_BYTES);
-        Some(advice::advice(problem, top, &file.url, request))
-    };
-    let advice = if let Stop::Line { problem, .. } = &stop { try_options(problem) } else { None };
-    match explain(stop, file, encoding) {
-        Error::BadInput(message) => Error::BadInput(message + &advice.unwrap_or_default()),
-        error => error,
     }
 }
 

@@ -67,6 +67,15 @@ pub(super) enum LineProblem {
          --no-quotes if the quote is part of the text"
     )]
     UnclearQuote(String),
+    #[error(
+        "{0:?} escapes with backslashes and has one in an id, which other lines would spell differently; write the file \
+         with doubled quotes, in Spark with escape='\"', or as Parquet"
+    )]
+    EscapedBackslash(String),
+    #[error("in the column {0:?}, {1}; correct or remove the line")]
+    Property(String, String),
+    #[error("{0:?} {1}")]
+    Syntax(String, &'static str),
     #[error("{0:?} could be split at several delimiters; name the right one with --delimiter")]
     UnclearDelimiter(String),
     #[error(

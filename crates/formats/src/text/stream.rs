@@ -3,11 +3,11 @@
 use std::io::{self, BufRead, Read};
 use std::ops::Range;
 
-use flate2::bufread::MultiGzDecoder;
 use zstd::stream::raw::{InBuffer, Operation, OutBuffer, WriteBuf};
 use zstd::zstd_safe::{DCtx, get_error_name};
 
 use crate::Result;
+use crate::file::decoders::{GzipMembers, zstd_context};
 use crate::file::encoding::Encoding;
 use crate::file::room::UNASKED_BYTES;
 use crate::file::{FOLDER_READ_BYTES, GLANCE_BYTES, InputFile, damaged};
@@ -29,10 +29,10 @@ impl<'a> Stream<'a> {
         let stored = Stored { file, wanted: first_bytes.len() as u64..file.object.bytes };
         let buffered = |stored| Buffered { stored, buffer: first_bytes, consumed: 0 };
         let decoder: Box<dyn Read> = match encoding {
-            Encoding::Gzip => Box::new(MultiGzDecoder::new(buffered(stored))),
+            Encoding::Gzip => Box::new(GzipMembers::new(buffered(stored))),
             Encoding::Zstd => {
                 let frames =
-                    ZstdFrames { file, context: DCtx::create(), decoded_bytes: 0, admitted_bytes: 0 };
+                    ZstdFrames { file, context: zstd_context(), decoded_bytes: 0, admitted_bytes: 0 };
                 Box::new(zstd::stream::zio::Reader::new(buffered(stored), frames))
             }
             Encoding::Plain | Encoding::Parquet => return Ok(Stream::Plain(stored)),

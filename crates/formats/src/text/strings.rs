@@ -5,7 +5,7 @@
 
 use lockstep_protocol::Delimiter;
 
-use super::fields::Field;
+use super::fields::{Field, Quoting};
 use super::grammar::{Grammar, WantedFields, checked_line};
 use super::lines::BYTE_ORDER_MARK;
 use super::problem::{LineProblem, excerpt};
@@ -33,6 +33,9 @@ impl Grammar {
         line: &'a [u8],
     ) -> Result<Option<WantedFields<'a>>, LineProblem> {
         let line = checked_line(line)?;
+        if self.is_output && !line.is_empty() {
+            return self.wanted_fields(line).map(Some);
+        }
         if self.dialect.is_blank(line) {
             return Ok(None);
         }
@@ -64,11 +67,12 @@ impl Grammar {
         line: &[u8],
         number_of: NumberOf<'_>,
     ) -> Result<u64, LineProblem> {
-        let (Field { text, is_quoted }, line) = (field, line.strip_suffix(b"\r").unwrap_or(line));
+        let (text, line) = (field.text, line.strip_suffix(b"\r").unwrap_or(line));
+        let is_quoted = field.quoting.is_some();
         match str::from_utf8(text).map_err(|_| LineProblem::NotText)? {
             "" => Err(LineProblem::EmptyId(excerpt(line))),
             // MySQL, PostgreSQL and Hive write a null in this way.
-            "\\N" if !is_quoted => Err(LineProblem::EmptyId(excerpt(line))),
+            "\\N" if !is_quoted && !self.is_output => Err(LineProblem::EmptyId(excerpt(line))),
             // A UUID is usually written with hyphens.
             id if self.has_binary_ids => match hex::decode(id.replace('-', "")) {
                 Ok(bytes) if !bytes.is_empty() => Ok(number_of(&hex::encode(bytes))),
@@ -84,7 +88,11 @@ impl Grammar {
             id if self.refuses_tabs && !is_quoted && id.contains('\t') => {
                 Err(LineProblem::UnclearDelimiter(excerpt(line)))
             }
-            id if is_quoted && id.contains('"') => Ok(number_of(&id.replace("\"\"", "\""))),
+            // In a line that has no escaped quote to show its dialect, this id would be read as another.
+            id if field.quoting == Some(Quoting::Backslash) && id.contains(r"\\") => {
+                Err(LineProblem::EscapedBackslash(excerpt(line)))
+            }
+            id if is_quoted && id.contains('"') => Ok(number_of(&field.unescape(id))),
             id => Ok(number_of(id)),
         }
     }

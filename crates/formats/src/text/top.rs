@@ -1,15 +1,18 @@
 //! What the top of a text file says about its rows: their delimiter, whether there is a header, and the columns.
 
+use std::collections::BTreeSet;
+
 use lockstep_protocol::Delimiter;
 
 use super::comments::{Comments, check_no_mark};
-use super::fields::{Dialect, could_be_header, possible_delimiters};
+use super::fields::{Dialect, Field, could_be_header, possible_delimiters};
 use super::first_row::{self, is_integer};
 use super::grammar::{Grammar, checked_line, is_comment};
 use super::lines::{BYTE_ORDER_MARK, Lines, Stop};
 use super::problem::{LineProblem, excerpt};
-use crate::file::GLANCE_BYTES;
+use super::syntax;
 use crate::file::encoding::Encoding;
+use crate::file::{GLANCE_BYTES, extension};
 use crate::reader::columns::{Request, Table};
 use crate::reader::names;
 
@@ -27,6 +30,14 @@ pub(super) fn read(
 ) -> Result<Option<Grammar>, Stop> {
     if lines.peek_line()?.starts_with(BYTE_ORDER_MARK) {
         lines.consume(BYTE_ORDER_MARK.len());
+    }
+    if let Some((delimiter, width)) = request.written_with() {
+        let columns = request
+            .by_position(url, width)
+            .map_err(|why| Stop::Line { offset: 0, problem: LineProblem::Columns(why) })?;
+        let mut grammar = Grammar::new(request, Dialect::of_output(delimiter), columns, width, None);
+        grammar.refuses_padding = false;
+        return Ok(Some(grammar));
     }
     // If the first column may hold text, then `#rust` may be the start of a row.
     let starts_with_number =
@@ -51,9 +62,15 @@ pub(super) fn read(
             comments.add(line, text.names_in_comment());
         } else if !(FirstLine { line, below: b"", url, request }).is_blank() {
             let (line, text) = (&line.to_vec(), lines.peek_ahead(LEAST_BYTES_AHEAD)?);
-            let below = text.splitn(2, |&byte| byte == b'\n').nth(1).unwrap_or_default();
-            let (grammar, is_header) =
-                FirstLine { line, below, url, request }.grammar(&comments).map_err(stop)?;
+            let below = below_first(text);
+            let (first, seen_bytes) = (FirstLine { line, below, url, request }, text.len());
+            if first.heads_an_empty_table() && lines.ends_within(seen_bytes) {
+                return Ok(None);
+            }
+            let text = lines.peek_ahead(LEAST_BYTES_AHEAD)?;
+            let (grammar, is_header) = FirstLine { line, below: below_first(text), url, request }
+                .grammar(&comments)
+                .map_err(stop)?;
             if is_header {
                 lines.skip_line()?;
             }
@@ -61,6 +78,10 @@ pub(super) fn read(
         }
         lines.skip_line()?;
     }
+}
+
+fn below_first(text: &[u8]) -> &[u8] {
+    text.splitn(2, |&byte| byte == b'\n').nth(1).unwrap_or_default()
 }
 
 /// The first line that is neither blank nor a comment.
@@ -88,22 +109,25 @@ impl FirstLine<'_> {
         // A quoted header shows that the file's writer quotes, and a padded one that it pads.
         let mut as_header = Dialect { quotes: dialect.quotes.or(Some(true)), ..dialect };
         as_header.trims |= as_header.has_padding(line);
-        let header = as_header.names(line).unwrap_or_default();
+        let mut header = as_header.names(line).unwrap_or_default();
         let in_comment = comments.header(header.len());
         let below = self.below.split(|&byte| byte == b'\n').take(MOST_ROWS_BELOW);
         let below = below.filter(|line| !as_header.is_blank(line) && (has_strings || !is_comment(line)));
         let below = Vec::from_iter(below.filter_map(|line| as_header.names(checked_line(line).ok()?).ok()));
         if self.is_header(&borrowed(&header), &below, comments)? {
             self.check_no_index_is_hidden(header.len())?;
-            let columns =
-                request.by_name(url, &borrowed(&as_header.names(line)?)).map_err(|why| {
-                    match below.iter().find(|row| request.is_named_by(&borrowed(row))) {
-                        Some(_) if !request.is_named_by(&borrowed(&header)) => {
-                            LineProblem::AboveHeader(excerpt(line))
-                        }
-                        _ => LineProblem::Columns(why),
+            as_header.split(line, |_, _| ())?;
+            if self.lacks_a_name_for_row_names(as_header, header.len(), &below)? {
+                header.insert(0, String::new());
+            }
+            let columns = request.by_name(url, &borrowed(&header)).map_err(|why| {
+                match below.iter().find(|row| request.is_named_by(&borrowed(row))) {
+                    Some(_) if !request.is_named_by(&borrowed(&header)) => {
+                        LineProblem::AboveHeader(excerpt(line))
                     }
-                })?;
+                    _ => LineProblem::Columns(why),
+                }
+            })?;
             if first_row::has_an_index_of_its_own(&borrowed(&header), &below) {
                 request.check_beside_an_index(&header[columns.source]).map_err(LineProblem::Columns)?;
             }
@@ -126,6 +150,7 @@ impl FirstLine<'_> {
                     && fields.len() > 3
                     && fields.pop_if(|it| it.is_empty()).is_some()
                 {}
+                self.check_syntax(dialect, &fields)?;
                 self.check_ids_are_first(&borrowed(&fields), &below)?;
                 request.by_position(url, fields.len())
             }
@@ -140,6 +165,80 @@ impl FirstLine<'_> {
         }
         comments.check_none(|line| grammar.could_be_a_row(line))?;
         Ok((grammar, false))
+    }
+
+    /// Whether the line is surely a header, and no row has been seen below it. Such a part agrees with any schema. pandas
+    /// writes `""` for a frame without columns.
+    fn heads_an_empty_table(&self) -> bool {
+        let Request { header, table, .. } = *self.request;
+        let is_a_header = |names: Vec<String>| {
+            let names = borrowed(&names);
+            // Among vertices, a lone `node` may be one.
+            (table == Table::Edges || !self.request.ids.are_strings() || self.request.gives_names())
+                && could_be_header(self.line)
+                && self.request.is_named_by(&names)
+        };
+        self.below.trim_ascii().is_empty()
+            && header != Some(false)
+            && (self.line == b"\"\""
+                || Dialect { quotes: Some(true), ..self.dialect_of(self.line) }
+                    .names(self.line)
+                    .is_ok_and(is_a_header))
+    }
+
+    /// Whether this header of `width` names is one short, as R's `write.table` leaves it above its row names. R quotes the
+    /// header and those names, which are numbers that do not repeat. It fails if the rows only may be so.
+    fn lacks_a_name_for_row_names(
+        &self,
+        dialect: Dialect,
+        width: usize,
+        below: &[Vec<String>],
+    ) -> Result<bool, LineProblem> {
+        let has_one_more = |row: &Vec<String>| row.len() == width + 1 && !row[width].is_empty();
+        if below.is_empty()
+            || !below.iter().all(has_one_more)
+            || !self.first_rows().chain([self.line]).all(|row| row.starts_with(b"\""))
+        {
+            return Ok(false);
+        }
+        let row_names = BTreeSet::from_iter(below.iter().map(|row| &row[0]).filter(|name| is_integer(name)));
+        // A writer that quotes every number shows nothing by quoting the first.
+        let mut quotes_numbers = false;
+        for row in self.first_rows() {
+            let is_a_number =
+                |it: Field| it.quoting.is_some() && is_integer(&String::from_utf8_lossy(it.text));
+            dialect.split(checked_line(row)?, |at, field| quotes_numbers |= at == 1 && is_a_number(field))?;
+        }
+        if row_names.len() == below.len() && !quotes_numbers && self.request.positions().is_none() {
+            return Ok(true);
+        }
+        Err(LineProblem::Syntax(
+            excerpt(self.line),
+            "has one name fewer than the rows have cells, so those may begin with row names; name every column, or in R \
+             write the file with row.names=FALSE",
+        ))
+    }
+
+    /// Fails if the first rows of a file without names, of which this line has the `fields`, are no plain list.
+    fn check_syntax(&self, dialect: Dialect, fields: &Vec<String>) -> Result<(), LineProblem> {
+        let below =
+            Vec::from_iter(self.first_rows().filter_map(|row| dialect.names(checked_line(row).ok()?).ok()));
+        let (rows, request) = (Vec::from_iter([fields].into_iter().chain(&below)), self.request);
+        let has_bare_strings = request.ids.are_strings() && !self.line.starts_with(b"\"");
+        let has_unchosen_ends = request.table == Table::Edges && request.names.is_empty();
+        let why = if let Some(why) = syntax::marks_around_ids(&rows).filter(|_| has_bare_strings) {
+            why
+        } else if has_unchosen_ends
+            && (syntax::has_a_link_between_ids(&rows) || fields.len() == 3 && extension(self.url) == "sif")
+        {
+            "seems to have the kind of its edge between the source and the target; choose the columns with --columns"
+        } else if has_unchosen_ends && first_row::may_be_a_matrix(&rows) {
+            "could begin a list of weighted edges or an adjacency matrix; pass --columns 1,2,3 if it is an edge, and \
+             otherwise write one edge on each line"
+        } else {
+            return Ok(());
+        };
+        Err(LineProblem::Syntax(excerpt(self.line), why))
     }
 
     fn is_blank(&self) -> bool {
@@ -200,8 +299,7 @@ impl FirstLine<'_> {
     }
 
     fn is_named_csv(&self) -> bool {
-        let extension = Encoding::strip_compression(self.url).rsplit_once('.');
-        extension.is_some_and(|(_, extension)| extension.eq_ignore_ascii_case("csv"))
+        extension(self.url) == "csv"
     }
 
     /// The other tables of a job are often an earlier job's output, so the option counts for them only if it fits.
@@ -242,9 +340,19 @@ impl FirstLine<'_> {
 
     /// Fails if the first row of a file without names leaves it open whether the ids are in its first columns.
     fn check_ids_are_first(&self, fields: &[&str], below: &[Vec<String>]) -> Result<(), LineProblem> {
-        let Request { table, names: given, .. } = self.request;
+        let Request { table, names: given, values_are_weights, .. } = self.request;
+        // A lone seed needs no weight.
+        let may_list_seeds = *values_are_weights
+            && below.is_empty()
+            && !self.url.contains("/part-")
+            && self.dialect_of(self.line).delimiter != b'\t'
+            && matches!(fields, [one, other] if is_integer(one) && is_integer(other) && *other != "1");
         let why = match table {
-            _ if !given.is_empty() || fields.len() <= table.needed_columns() => return Ok(()),
+            _ if !given.is_empty() => return Ok(()),
+            _ if may_list_seeds => {
+                "the second number could be a weight or another seed, and each seed needs a line of its own"
+            }
+            _ if fields.len() <= table.needed_columns() => return Ok(()),
             Table::Edges if first_row::may_start_with_an_index(fields, below, self.has_commas()) => {
                 "the first column counts the rows, so it could be the source or pandas' index"
             }
@@ -254,7 +362,7 @@ impl FirstLine<'_> {
                         fields,
                         below,
                         self.dialect_of(self.line).delimiter,
-                        *table,
+                        *table == Table::Vertices || *values_are_weights,
                     ) =>
             {
                 "the second column could hold ids or the rest of a number, and no names say what it is"
@@ -312,7 +420,7 @@ impl FirstLine<'_> {
             None if request.table != Table::Edges && request.insists_on_positions() && could_be_a_row => {
                 return Ok(false);
             }
-            // A job writes no header, and two string ids could be one.
+            // A job writes no header, and its parts may have been compressed since.
             None if request.table == Table::Labels
                 && could_be_a_row
                 && request.names.is_empty()
@@ -388,14 +496,13 @@ impl FirstLine<'_> {
             let is_header = fields.iter().zip(below.first()?).any(is_above_an_id);
             return (!is_header || request.names.is_empty()).then_some(is_header);
         }
-        let is_a_part = request.table == Table::Vertices && names::is_named_as_a_part(self.url);
+        let is_a_part = request.table != Table::Edges && names::is_named_as_a_part(self.url);
         if fields.iter().any(|field| field.parse::<f64>().is_ok()) {
             return is_a_part.then_some(false);
         }
         let may_be_a_vertex = request.table == Table::Vertices
-            && (!request.names.is_empty()
-                || first_row::is_among_codes(fields, below)
-                || is_a_part && first_row::has_a_label(fields, below));
+            && (!request.names.is_empty() || first_row::is_among_codes(fields, below))
+            || is_a_part && first_row::has_a_label(fields, below);
         (!may_be_a_vertex).then_some(true)
     }
 
@@ -451,6 +558,14 @@ impl FirstLine<'_> {
 
     /// A string id may hold any delimiter, so a row that has several kinds does not show which is the file's.
     fn delimiter_of_string_row(&self, likeliest: u8) -> Result<u8, LineProblem> {
+        let lines = [self.line].into_iter().chain(self.first_rows());
+        let lines = Vec::from_iter(lines.map(|line| String::from_utf8_lossy(line).into_owned()));
+        let is_from_hive = lines.iter().all(|line| line.contains('\x01'));
+        if !self.line.contains(&b'\t')
+            && (is_from_hive || syntax::has_a_rarer_delimiter(&lines, likeliest.into()))
+        {
+            return Err(LineProblem::UnclearDelimiter(excerpt(self.line)));
+        }
         if self.request.table == Table::Vertices {
             let has_one_column = self.request.positions().is_none_or(|positions| positions == [0]);
             let tab_or_comma = possible_delimiters(self.line).into_iter().find(|byte| b"\t,".contains(byte));

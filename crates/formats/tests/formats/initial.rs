@@ -87,7 +87,7 @@ fn what_is_not_a_whole_set_of_ids_and_numbers_is_refused() {
         ("comma", b"4,1\n5,0,25\n", "line 2: \"5,0,25\" has 3 columns"),
         ("indexed", b"0,7,0.5\n1,8,0.5\n", "--initial-columns"),
         ("numbered", b"0,1\n7,0.5\n", "name:0,name:1"),
-        ("a.gz", &gzip(b"1 2\n"), "plain text, or Parquet"),
+        ("a.gz", &gzip(b"1 2\n3 half\n"), "line 2: \"half\""),
         ("a.parquet", b"PAR1 and no more", "not a Parquet file"),
     ] {
         folder.write(name, content);

@@ -6,8 +6,12 @@ use std::io::Write;
 use std::ops::ControlFlow;
 use std::process::Command;
 
-use lockstep_formats::{Batch, EdgeWriter, Error, Listing, ReadAhead, Reader, Result, Split, Weights};
-use lockstep_protocol::{Ids, InputSpec, OutputFormat};
+use lockstep_formats::{
+    Batch, EdgeWriter, Error, IdsSeen, Listing, NumberOf, PropertyReader, ReadAhead, Reader, Result, Room,
+    Split, TableReader, Weights,
+};
+use lockstep_program::{Number, NumberKind, Property, PropertyOwner};
+use lockstep_protocol::{Ids, InputSpec, OutputFormat, VertexTable};
 use tempfile::TempDir;
 
 pub type Edge = (u64, u64, f64);
@@ -89,37 +93,85 @@ pub fn edges(input: &InputSpec) -> Vec<Edge> {
 
 /// Each edge as `source|target|weight`.
 pub fn string_edges(input: InputSpec) -> Result<Vec<String>> {
-    read_strings(input).map(|(edges, _)| edges)
+    spelled(&InputSpec { ids: Ids::String, ..input }).map(|(edges, _)| edges)
 }
 
 pub fn string_vertices(input: InputSpec) -> Result<Vec<String>> {
-    read_strings(input).map(|(_, vertices)| vertices)
+    spelled(&InputSpec { ids: Ids::String, ..input }).map(|(_, vertices)| vertices)
 }
 
-fn read_strings(input: InputSpec) -> Result<(Vec<String>, Vec<String>)> {
-    let input = InputSpec { ids: Ids::String, ..input };
-    let (listing, strings) = (Listing::list(&input)?, RefCell::new(Vec::new()));
-    let (mut edges, mut vertices) = (Vec::new(), Vec::new());
+/// Returns the edges, each as `source|target|weight`, and the listed vertices.
+pub fn spelled(input: &InputSpec) -> Result<(Vec<String>, Vec<String>)> {
+    let (listing, mut edges, mut vertices) = (Listing::list(input)?, Vec::new(), Vec::new());
+    spelling(input, |strings, spell| {
+        for split in listing.splits(5) {
+            Reader::new(&listing, input, Weights::Any)?.read_with(
+                &split,
+                &ReadAhead::default(),
+                strings,
+                &mut |batch| {
+                    match batch {
+                        Batch::Vertices(ids) => vertices.extend(ids.iter().copied().map(spell)),
+                        Batch::Edges { sources, targets, weights } => {
+                            for row in 0..sources.len() {
+                                let [source, target] = [sources, targets].map(|ids| spell(ids[row]));
+                                edges.push(format!("{source}|{target}|{}", weights.get(row).unwrap_or(&1.0)));
+                            }
+                        }
+                    }
+                    ControlFlow::Continue(())
+                },
+            )?;
+        }
+        Ok((edges, vertices))
+    })
+}
+
+/// Calls `read` with what numbers the input's strings, if it has any, and with what spells an id.
+fn spelling<T>(input: &InputSpec, read: impl FnOnce(Option<NumberOf>, &dyn Fn(u64) -> String) -> T) -> T {
+    let strings = RefCell::new(Vec::new());
     let number_of = |id: &str| {
         strings.borrow_mut().push(id.to_owned());
         strings.borrow().len() as u64 - 1
     };
-    for split in listing.splits(5) {
-        Reader::new(&listing, &input, Weights::Any)?.read_strings(&split, &number_of, &mut |batch| {
-            let strings = strings.borrow();
-            match batch {
-                Batch::Vertices(ids) => vertices.extend(ids.iter().map(|&id| strings[id as usize].clone())),
-                Batch::Edges { sources, targets, weights } => {
-                    for row in 0..sources.len() {
-                        let [source, target] = [sources, targets].map(|ids| &strings[ids[row] as usize]);
-                        edges.push(format!("{source}|{target}|{}", weights.get(row).unwrap_or(&1.0)));
-                    }
-                }
-            }
-            ControlFlow::Continue(())
-        })?;
+    match input.ids {
+        Ids::Number => read(None, &|id| id.cast_signed().to_string()),
+        _ => read(Some(&number_of), &|id| strings.borrow()[id as usize].clone()),
     }
-    Ok((edges, vertices))
+}
+
+pub fn table_rows(input: &InputSpec, table: VertexTable) -> Result<Vec<(String, Number)>> {
+    let (reader, mut rows) = (TableReader::new(&Listing::list(input)?, input, table)?.unwrap(), Vec::new());
+    spelling(input, |strings, spell| {
+        for split in reader.splits() {
+            reader.read_each(&split, IdsSeen::default().decide()?, strings, &mut |id, value| {
+                rows.push((id.map_or_else(|negative| negative.to_string(), spell), value));
+                ControlFlow::Continue(())
+            })?;
+        }
+        Ok(rows)
+    })
+}
+
+/// Returns each edge as `source|target|amount`, where the column `amount` is read as a property of integers.
+pub fn amounts(input: &InputSpec) -> Result<Vec<String>> {
+    let properties = [Property { name: "amount".into(), kind: NumberKind::I64, length: None }];
+    let reader = PropertyReader::new(
+        &Listing::list(input)?,
+        input,
+        (PropertyOwner::Edge, &properties),
+        Room::default(),
+    )?;
+    spelling(input, |strings, spell| {
+        let mut rows = Vec::new();
+        for split in reader.splits() {
+            reader.read(&split, strings, &mut |row| {
+                rows.push(format!("{}|{}|{}", spell(row[0]), spell(row[1]), row[2].cast_signed()));
+                ControlFlow::Continue(())
+            })?;
+        }
+        Ok(rows)
+    })
 }
 
 pub fn with_columns(input: InputSpec, names: &[&str]) -> InputSpec {

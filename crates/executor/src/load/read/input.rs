@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use lockstep_engine::{Error, Result};
-use lockstep_formats::prepared::StringReader;
+use lockstep_formats::prepared::{Provenance, StringReader};
 use lockstep_formats::{Batch, IdsSeen, Listing, NumberOf, ReadAhead, Reader, Split, Stamp};
 use lockstep_graph::{Chunk, Sample, Strings};
 use lockstep_program::Weights;
@@ -126,8 +126,8 @@ impl Input {
     }
 
     /// It covers every split that this member has spooled.
-    pub fn has_mirrored_entries(&self) -> bool {
-        self.reader.has_mirrored_entries()
+    pub fn provenance(&self) -> Provenance {
+        self.reader.provenance()
     }
 
     /// Fails if the `edges` of all splits' chunks together are not as many as the input declares.

@@ -35,7 +35,7 @@ pub(in crate::listing) fn check(set: &FileSet, role: Role, input: &InputSpec) ->
     for object in set.files.iter().filter(|file| file.bytes > 0) {
         let url = set.url_of(object);
         for (key, value) in split_path(&url).0.split('/').filter_map(|folder| folder.split_once('=')) {
-            if !is_needed(key) {
+            if !is_needed(key) && !names::is_numbered(key) {
                 continue;
             }
             let column = key.to_ascii_lowercase();
@@ -45,7 +45,11 @@ pub(in crate::listing) fn check(set: &FileSet, role: Role, input: &InputSpec) ->
                 continue;
             }
             let file = InputFile { is_glance: true, ..set.open()?.file(object) };
-            if !has_column(&file, &column)? {
+            let present = column_names(&file)?;
+            let present = Vec::from_iter(present.iter().map(String::as_str));
+            // A numbered column matters only where positions decide, which then have shifted.
+            let is_beside_the_graph = !is_needed(key) && request.is_named_by(&present);
+            if !is_beside_the_graph && !present.iter().any(|name| name.eq_ignore_ascii_case(key)) {
                 return Err(Error::BadInput(format!(
                     "{url} has its column {key} only in the folder's name, {key}={value}, and Lockstep does not \
                      read columns from paths; write the data without partitioning by {key}, or, if it is no part of \
@@ -59,15 +63,15 @@ pub(in crate::listing) fn check(set: &FileSet, role: Role, input: &InputSpec) ->
     Ok(())
 }
 
-fn has_column(file: &InputFile, column: &str) -> Result<bool> {
-    let is_column = |name: &str| name.eq_ignore_ascii_case(column);
+/// For text, these are the words of its first line.
+fn column_names(file: &InputFile) -> Result<Vec<String>> {
     Ok(match Opened::read(file, false)? {
-        Opened::Parquet(footer) => footer.column_names().any(is_column),
+        Opened::Parquet(footer) => footer.column_names().map(String::from).collect(),
         Opened::Text { encoding, mut first_bytes, .. } => {
             let top = recognise::decoded_top(file, encoding, &mut first_bytes, GLANCE_BYTES)?;
             let top = String::from_utf8_lossy(&top);
             let header = top.lines().next().unwrap_or_default();
-            header.split(|it: char| !it.is_alphanumeric() && it != '_').any(is_column)
+            header.split(|it: char| !it.is_alphanumeric() && it != '_').map(String::from).collect()
         }
     })
 }

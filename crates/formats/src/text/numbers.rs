@@ -1,0 +1,61 @@
+//! Numbers in text. A whole number is never rounded on its way to an integer, however it is spelled.
+
+use lockstep_program::{Number, NumberKind};
+
+use super::problem::excerpt;
+
+/// Returns the number in a cell. A float that is too large to show whether it was rounded is given as the integer that
+/// its digits say, if they say one.
+pub(super) fn parse_value(cell: &[u8]) -> Option<Number> {
+    let text = str::from_utf8(cell.trim_ascii()).ok()?;
+    if let Some(integer) = text.parse().ok().and_then(Number::of_integer) {
+        return Some(integer);
+    }
+    let float: f64 = text.parse().ok()?;
+    let integer =
+        (float.abs() >= Number::ALL_WHOLE_FROM).then(|| as_whole(text).and_then(Number::of_integer));
+    Some(integer.flatten().unwrap_or(Number::F64(float)))
+}
+
+/// Returns the word that keeps a cell as this `kind`.
+pub(super) fn parse_word(cell: &[u8], kind: NumberKind) -> Result<u64, String> {
+    match parse_value(cell) {
+        None => Err(format!("{:?} is not a number, as a property must be", excerpt(cell))),
+        Some(Number::F64(_))
+            if kind != NumberKind::F64 && as_whole(&String::from_utf8_lossy(cell.trim_ascii())).is_none() =>
+        {
+            Err(format!("{} is not a whole number", excerpt(cell)))
+        }
+        Some(number) => kind.word_of(number),
+    }
+}
+
+/// Returns an id that has an exponent, unless its writer may have rounded it.
+///
+/// NumPy writes every digit, as in `5.000000000000000000e+00`. R writes `1e+05` where that is exact and shorter than the
+/// digits. A spreadsheet's `1.2E+11` and the six digits of C's `1.23457e+11` are rounded.
+pub(super) fn id_with_exponent(cell: &[u8]) -> Option<i128> {
+    const MOST_SHORT_DIGITS: usize = 5;
+    let text = str::from_utf8(cell).ok()?;
+    let magnitude = text.strip_prefix('-').unwrap_or(text);
+    let (mantissa, exponent) = magnitude.split_once("e+")?;
+    let (written, needed) =
+        (mantissa.bytes().filter(u8::is_ascii_digit).count(), usize::from(exponent.parse::<u8>().ok()?) + 1);
+    let is_exact = matches!(mantissa.as_bytes(), [b'0'..=b'9'] | [b'0'..=b'9', b'.', ..])
+        && (written >= needed || written <= MOST_SHORT_DIGITS && magnitude.len() < needed);
+    as_whole(text).filter(|id| is_exact && id.abs() < 1 << f64::MANTISSA_DIGITS)
+}
+
+/// Returns the whole number that a decimal stands for exactly, if it does.
+fn as_whole(text: &str) -> Option<i128> {
+    text.parse::<f64>().ok()?;
+    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let digits = [whole, fraction].concat();
+    let significant = digits.trim_end_matches('0');
+    if significant.trim_start_matches(['-', '+']).is_empty() {
+        return Some(0);
+    }
+    let zeros = i64::from(exponent.parse::<i32>().ok()?) + whole.len() as i64 - significant.len() as i64;
+    significant.parse::<i128>().ok()?.checked_mul(10i128.checked_pow(zeros.try_into().ok()?)?)
+}

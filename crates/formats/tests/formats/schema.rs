@@ -1,0 +1,158 @@
+//! A column means the same in all files of a table, and a row's ids and numbers arrive together and exactly.
+
+use lockstep_formats::{Listing, Weights};
+use lockstep_program::NumberKind;
+use lockstep_protocol::{IdTable, InputSpec, VertexTable};
+
+use crate::support::{Folder, amounts, assert_bad_input, edges, read, table_rows, with_columns};
+
+#[test]
+fn a_comment_among_rows_shifts_no_property() {
+    let folder = Folder::new();
+    for text in
+        ["src,dst,amount\n1,2,5\n#2,1,7\n# in prose\n2,3,60\n", "dst,amount,src\n2,5,1\n#1,7,2\n3,60,2\n"]
+    {
+        assert_eq!(amounts(&folder.write("edges.csv", text)).unwrap(), ["1|2|5", "2|3|60"]);
+    }
+}
+
+#[test]
+fn properties_go_by_each_files_own_header() {
+    let folder = Folder::new();
+    folder.write("a.csv", "buyer,seller,amount\n1,2,5\n");
+    folder.write("b.csv", "seller,buyer,amount\n3,4,7\n");
+    folder.write("c.csv", "user,user,amount\n5,6,9\n");
+    assert_eq!(amounts(&with_columns(folder.input(""), &["1", "2"])).unwrap(), ["1|2|5", "3|4|7", "5|6|9"]);
+}
+
+#[test]
+fn an_integer_in_text_is_exact_or_refused() {
+    let folder = Folder::new();
+    for (cell, exact) in [
+        ("1700000000123456789.0", Some(1_700_000_000_123_456_789)),
+        ("-1.700000000123456789e18", Some(-1_700_000_000_123_456_789)),
+        ("2.50e1", Some(25)),
+        ("-9223372036854775809", None),
+        ("9007199254740993.5", None),
+        ("4503599627370496.5", None),
+    ] {
+        let input = folder.write("edges.csv", format!("src,dst,amount\n1,2,{cell}\n"));
+        assert_eq!(amounts(&input).ok(), exact.map(|it: i64| vec![format!("1|2|{it}")]), "{cell}");
+        let input =
+            InputSpec { initial: Some(folder.write("initial", format!("5 {cell}\n")).edges), ..input };
+        let (_, number) = table_rows(&input, VertexTable::Initial).unwrap()[0];
+        assert_eq!(NumberKind::I64.word_of(number).ok(), exact.map(i64::cast_unsigned), "{cell}");
+        assert_eq!(Ok(f64::from(number)), cell.parse());
+    }
+    assert_bad_input(
+        amounts(&folder.write("edges.csv", "src,dst,amount\n1,2,1.00000000000000000001\n")),
+        &["whole number"],
+    );
+}
+
+#[test]
+fn a_column_has_one_unit_in_all_files() {
+    let folder = Folder::new();
+    folder.python(
+        "import os
+for name, types in dict(
+    times=[pa.timestamp('ns'), pa.timestamp('us')],
+    dates=[pa.date32(), pa.timestamp('ms')],
+    durations=[pa.duration('s'), pa.duration('ms')],
+    alike=[pa.duration('us')] * 2,
+).items():
+    os.mkdir(name)
+    for nth, it in enumerate(types):
+        pq.write_table(pa.table({'src': [1], 'dst': [2], 'amount': pa.array([5], it)}), f'{name}/{nth}.parquet')
+pl.read_parquet('alike/0.parquet').write_parquet('alike/2.parquet')",
+    );
+    let weighted = |name| with_columns(folder.input(name), &["src", "dst", "amount"]);
+    for (name, units) in [
+        ("times", ["in nanoseconds", "in microseconds"]),
+        ("dates", ["in days", "in milliseconds"]),
+        ("durations", ["in seconds", "in milliseconds"]),
+    ] {
+        assert_bad_input(amounts(&folder.input(name)), &units);
+        assert!(read(&weighted(name), Weights::Ignored, 1).is_ok());
+    }
+    assert_bad_input(read(&weighted("durations"), Weights::Any, 1), &["in seconds"]);
+    assert_eq!(edges(&weighted("alike")), [(1, 2, 5.0); 3]);
+}
+
+#[test]
+fn two_names_are_one_column_only_if_they_mean_the_same() {
+    let folder = Folder::new();
+    let two = |first, second| {
+        folder.write("table/a", first);
+        folder.write("table/b", second);
+        folder.input("table")
+    };
+    assert_eq!(
+        edges(&two("src,dst,weight\n1,2,5\n", "from,to,edge_weight\n3,4,6\n")),
+        [(1, 2, 5.0), (3, 4, 6.0)]
+    );
+    let mixed = two("src,dst,length\n1,2,5\n", "src,dst,cost\n3,4,6\n");
+    assert_bad_input(read(&mixed, Weights::Any, 1), &["\"length\"", "\"cost\""]);
+    assert_eq!(edges(&with_columns(mixed, &["1", "2", "3"])).len(), 2);
+    let graph = folder.write("edges", "1 2\n");
+    let initial = Some(two("id,age\n1,5\n", "id,height\n2,6\n").edges);
+    assert_bad_input(
+        table_rows(&InputSpec { initial, ..graph.clone() }, VertexTable::Initial),
+        &["\"age\"", "\"height\""],
+    );
+    let vertices = Some(two("id,age\n1,5\n", "age\n6\n").edges);
+    assert_bad_input(read(&InputSpec { vertices, ..graph }, Weights::Any, 1), &["\"id\"", "\"age\""]);
+}
+
+#[test]
+fn neither_row_numbers_nor_further_seeds_pass_for_values() {
+    let folder = Folder::new();
+    let graph = folder.write("edges", "1 2\n");
+    let seeds = |text| {
+        let table =
+            IdTable { url: folder.write("table", text).edges, columns: vec![], may_have_weights: true };
+        table_rows(&InputSpec { seeds: Some(table), ..graph.clone() }, VertexTable::Seeds)
+    };
+    for text in ["5 7 9\n", "5 7\n", "5,7\n", "5\t7\t9\n11\t13\t15\n"] {
+        assert_bad_input(seeds(text), &["--seed-columns"]);
+    }
+    assert_eq!(seeds("index,id\n0,5\n1,7\n").unwrap(), seeds("5\n7\n").unwrap());
+    assert_eq!(seeds("5 7\n9 2\n").unwrap(), seeds("id,weight\n5,7.0\n9,2.0\n").unwrap());
+    for text in ["index,id\n0,5\n", "id,component,score\n5,4,99\n"] {
+        let labels = Some(folder.write("table", text).edges);
+        assert_bad_input(Listing::list(&InputSpec { labels, ..graph.clone() }), &["--initial-columns"]);
+    }
+}
+
+#[test]
+fn the_least_weight_is_compared_in_the_columns_own_type() {
+    let folder = Folder::new();
+    folder.python(
+        "import numpy
+for kind in 'float16', 'float32', 'float64':
+    at = numpy.dtype(kind).type(0.9)
+    weights = numpy.array([at, numpy.nextafter(at, -at)])
+    pq.write_table(pa.table({'src': [1, 3], 'dst': [2, 4], 'weight': weights}), f'{kind}.parquet')
+pq.write_table(pa.table({'src': [5], 'dst': [6], 'weight': [float(numpy.float32(0.9))]}), 'widened.parquet')",
+    );
+    let graph = read(&InputSpec { min_weight: Some(0.9), ..folder.input("") }, Weights::Ignored, 1).unwrap();
+    assert_eq!(graph.edges, [(1, 2, 1.0); 3]);
+}
+
+#[test]
+fn a_numbered_column_that_is_only_in_the_path_or_the_metadata_is_refused() {
+    let folder = Folder::new();
+    folder.python("import pandas as pd\npd.DataFrame({1: [16], 2: [3]}, pd.RangeIndex(15, 16, name=0)).to_parquet('indexed.parquet')");
+    assert_bad_input(Listing::list(&folder.input("indexed.parquet")), &["--columns"]);
+    for (key, text) in
+        [("column0", "column1,column2\n16,3\n"), ("f0", "f1,f2\n16,3\n"), ("_c0", "16,3\n"), ("0", "16,3\n")]
+    {
+        folder.write(&format!("{key}=15/data.csv"), text);
+        assert_bad_input(
+            Listing::list(&folder.input(&format!("{key}=15"))),
+            &[key, "only in the folder's name"],
+        );
+    }
+    folder.write("named/v1=7/data.csv", "src,dst\n1,2\n");
+    assert_eq!(edges(&folder.input("named")), [(1, 2, 1.0)]);
+}

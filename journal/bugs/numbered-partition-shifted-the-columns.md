@@ -1,0 +1,13 @@
+# A partition by `column0` shifted the other columns
+
+**Harm:** wrong answer. **Status:** fixed. **Found by:** a tester of other tools' files.
+
+**How it showed.** Each edge of DuckDB's partitioned output led from its target to its weight.
+
+**Cause.** Only well-known names in a path were checked.
+
+**Fix.** A numbered name counts too, in a path and in pandas' metadata, unless the file's names settle its columns. Parts without a header under another name, such as `follower=5/`, cannot be told from those under `day=5/`.
+
+**Test.** `a_numbered_column_that_is_only_in_the_path_or_the_metadata_is_refused`.
+
+**Cost.** None.
