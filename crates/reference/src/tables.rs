@@ -26,7 +26,11 @@ pub(crate) fn read(
             number_of.as_ref().map(|it| it as _),
             &mut |id, number| {
                 match id.ok().and_then(|id| vertices.index_of(id)) {
-                    Some(vertex) if values[vertex].replace(number.into()).is_some() => {
+                    Some(vertex)
+                        if values[vertex].replace(number.into()).is_some_and(|earlier| {
+                            table != VertexTable::Seeds || earlier != f64::from(number)
+                        }) =>
+                    {
                         repeated = Some(vertex)
                     }
                     Some(_) => {}

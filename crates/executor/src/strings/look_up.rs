@@ -15,8 +15,10 @@ pub type Record = [u64; 3];
 /// What a table may hold.
 pub struct Rules {
     pub url: String,
-    /// What its values are called, if it has any. An id may then have only one row.
+    /// What its values are called, if it has any. An id may then have only one.
     pub values: Option<&'static str>,
+    /// Whether a row may come again with the same value.
+    pub allows_copies: bool,
     /// Whether anybody will ask which of its ids are no vertices.
     pub counts_missing: bool,
     /// Whether an id may have any number of rows, which all stay.
@@ -26,6 +28,9 @@ pub struct Rules {
 impl Rules {
     /// Leaves one of the sorted `rows` for each id, or fails if their values would have to be chosen from.
     pub fn remove_repeats(&self, rows: &mut Vec<Record>, name: impl FnOnce(u64) -> String) -> Result<()> {
+        if self.allows_copies {
+            rows.dedup();
+        }
         if let Some(values) = self.values
             && let Some([[id, ..], _]) = rows.windows(2).find(|pair| pair[0][0] == pair[1][0])
         {

@@ -129,7 +129,13 @@ impl<'a> PropertyRows<'a> {
             let records = (0..table.count() as u64).map(record).collect();
             Ok((table, records))
         };
-        let rules = Rules { url: String::new(), values: None, counts_missing: false, keeps_repeats: true };
+        let rules = Rules {
+            url: String::new(),
+            values: None,
+            allows_copies: false,
+            counts_missing: false,
+            keeps_repeats: true,
+        };
         let found = strings::look_up(assignment, budget, plan, splits, read, &rules)?;
         let answers = all_to_all.step(found, |(records, _), outbox: &mut Outbox<2>| {
             Ok(records

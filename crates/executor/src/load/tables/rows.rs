@@ -41,6 +41,7 @@ impl<'a> Rows<'a> {
         let rules = Rules {
             url: url.clone(),
             values: reader.has_values().then_some(values),
+            allows_copies: table == VertexTable::Seeds,
             counts_missing: table != VertexTable::Initial,
             keeps_repeats: false,
         };

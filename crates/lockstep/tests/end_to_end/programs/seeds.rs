@@ -23,6 +23,7 @@ fn seeds_are_read_with_or_without_weights_or_refused_with_advice() {
     for (name, text, options, first) in [
         ("a.txt", "1\n2\n2\n", "", "0.5"),
         ("b.tsv", "1\t3\n2\t1\n3\t0\n", "", "0.75"),
+        ("twice.tsv", "1\t3\n2\t1\n1\t3.0\n", "", "0.75"),
         ("c.csv", "trust,id\n0.75,1\n0.25,2\n", "", "0.75"),
         ("d.csv", "id,name\n1,a\n2,b\n", "--seed-columns id", "0.5"),
         ("e.csv", "id,a,b\n1,1,1\n2,1,3\n", "--seed-columns id,b", "0.25"),
