@@ -85,6 +85,11 @@ impl Library {
             return Err(refusal);
         }
         arguments.has_initial_values = self.manifest().initial && options.has_initial_values();
+        if arguments.has_initial_values && options.has_string_ids() && self.manifest().value[0].is_vertex {
+            return Err("its initial value is a VertexId, but --initial gives only numbers, and with string ids those \
+                        would name other vertices; leave out --initial"
+                .to_owned());
+        }
         if let Some(check) = self.check {
             // SAFETY: these are the words of the parameters that the library declared.
             self.call(|| unsafe { check(arguments.words.as_ptr()) }).into_result()?;

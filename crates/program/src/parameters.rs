@@ -159,6 +159,12 @@ impl Parameters {
         self.of_graph.or(self.of_options).unwrap_or_default()
     }
 
+    /// Whether the ids that the program sees stand for strings.
+    #[doc(hidden)]
+    pub fn has_string_ids(&self) -> bool {
+        self.numbers.is_some()
+    }
+
     /// Whether [`Self::signedness`] is final.
     pub fn is_graph_loaded(&self) -> bool {
         self.of_graph.is_some()

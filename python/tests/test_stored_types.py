@@ -1,0 +1,32 @@
+"""Ids and weights keep their types in a prepared graph, and from an output to the next job."""
+
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import lockstep
+from lockstep import Vertex, VertexId, program
+
+
+def test_a_prepared_graph_keeps_its_kind_of_ids_and_its_type_of_weights(store: str, tmp_path: Path) -> None:
+    pairs = {"src": [b"a", b"c"], "dst": [b"b", b"d"], "weight": pa.array([0.95, 0.5], pa.float32())}
+    pq.write_table(pa.table(pairs), file := tmp_path / "pairs.parquet")
+    cluster, graph = lockstep.connect(store), tmp_path / "graph"
+    cluster.prepare(file, graph, ids="binary")
+    labels = cluster.wcc(str(graph), ids="binary", min_weight=0.95).to_dict()
+    assert labels == {b"a": b"a", b"b": b"a", b"c": b"c", b"d": b"d"}
+    with pytest.raises(lockstep.Error, match="raw bytes"):
+        cluster.wcc(str(graph), ids="string")
+
+
+def test_a_number_does_not_pass_for_a_string_id_as_an_initial_value(store: str, tmp_path: Path) -> None:
+    @program()
+    def labels(vertex: Vertex[VertexId, int], messages):
+        vertex.value = vertex.id if vertex.initial is None else vertex.initial
+        vertex.vote_to_halt()
+
+    (file := tmp_path / "labels.csv").write_text("id,value\n1,1\n")
+    with pytest.raises(lockstep.Error, match="would name other vertices"):
+        lockstep.connect(store).run(labels, [("1", "2")], initial=file)
