@@ -58,6 +58,8 @@ class Cluster:
             policy += ["--max-store-transfers", settings["max_store_transfers"]]
         if bandwidth := settings.get("store_bandwidth"):
             policy += ["--store-bandwidth", bandwidth]
+        # Earlier releases lack the option, and ignore the variable.
+        os.environ["LOCKSTEP_CREATE_STORE"] = "1"
         for name, address in zip(self.coordinators, http, strict=True):
             self.start_lockstep(name, "coordinator", "--http", address, *policy)
         self.scratch_volume = scratch = scratch / "workers"

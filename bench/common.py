@@ -87,7 +87,7 @@ class Cluster(Processes):
 
     def start(self, words, cores):
         """The process is killed when the cluster ends."""
-        env = {"LOCKSTEP_LOG": "error", **os.environ, "TMPDIR": self.scratch}
+        env = {"LOCKSTEP_LOG": "error", **os.environ, "TMPDIR": self.scratch, "LOCKSTEP_CREATE_STORE": "1"}
         return super().start(words, env=env, preexec_fn=lambda: os.sched_setaffinity(0, cores))
 
     def add_workers(self, cores_by_name, coordinator_cores=None):

@@ -55,6 +55,7 @@ keep_running() {
             --mpi=none --input=none --quiet "$@" &
         [[ $name != watcher ]] || let_step_outlive $!
         wait $!
+        unset LOCKSTEP_CREATE_STORE
         sleep $pause_seconds
         pause_seconds=$((pause_seconds < 32 ? 2 * pause_seconds : 60))
     done
@@ -132,7 +133,7 @@ cancel_or_requeue() {
     if [[ $state == RUNNING || $state == SUSPENDED ]]; then
         scontrol requeue "$batch_job"
     else
-        lockstep coordinator --store "$store" &
+        lockstep coordinator "${coordinator_options[@]}" --store "$store" &
         lockstep cancel "$job" --store "$store" && rm -f "$notes/$job"
     fi
 }
@@ -141,11 +142,14 @@ trap 'trap "" TERM; kill 0' EXIT
 trap 'trap "" TERM; cancel_or_requeue; exit 1' TERM
 mapfile -t nodes < <(sinfo --Node --nodes="$SLURM_JOB_NODELIST" --partition="$SLURM_JOB_PARTITION" \
     --noheader --format='%N %o')
+# Only a first start may found the store. If a later one finds none, its node lacks the disk.
+((${SLURM_RESTART_COUNT:-0} > 0)) || export LOCKSTEP_CREATE_STORE=1
 for entry in "${nodes[0]}" "${nodes[-1]}"; do
     read -r node address <<<"$entry"
     keep_running coordinator --nodelist="$node" lockstep coordinator "${coordinator_options[@]}" \
         --store "$store" --listen 0.0.0.0:0 --advertise "$address" &
 done
+unset LOCKSTEP_CREATE_STORE
 # Any node may be the last one left, so all watch. The second and the last look in every tick, and the others take turns,
 # so that Slurm's controller is asked three times in a tick however many nodes there are.
 watch="$(declare -f watch_script requeue_if_killed requeue_without_node); watch_script $SLURMD_NODENAME"

@@ -152,6 +152,9 @@ class Process:
         if words[0] == "worker":
             # Ray chooses the node, and may choose another when it restarts the actor.
             words = [*words, f"--machine={host}"]
+        elif not ray.get_runtime_context().was_current_actor_reconstructed:
+            # A coordinator that finds no store after a restart is on a node that lacks the disk.
+            words = [*words, "--create-store"]
         self._ending = Future[str]()
         prctl, actor_pid = ctypes.CDLL(None).prctl, os.getpid()
 

@@ -13,6 +13,7 @@ BUILD = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve() / "d
 
 os.environ["PATH"] = os.pathsep.join([str(BUILD), str(Path(sys.executable).parent), os.environ["PATH"]])
 os.environ["PYTHONPATH"] = str(ROOT / "python")
+os.environ["LOCKSTEP_CREATE_STORE"] = "1"
 
 
 @pytest.fixture

@@ -38,7 +38,7 @@ class Cluster(Processes):
                 return probe.connect_ex(("127.0.0.1", port)) == 0
 
         process = self.start_node(
-            "coordinator", "--http", f"{host}:{port}", "--failure-timeout", FAILURE_TIMEOUT
+            "coordinator", "--create-store", "--http", f"{host}:{port}", "--failure-timeout", FAILURE_TIMEOUT
         )
         eventually("the coordinator serves HTTP", listens)
         return process

@@ -46,7 +46,7 @@ class ScrapedCluster(Cluster):
     """A leader, a standby and three workers, all of which ask for the token."""
 
     def start_servers(self):
-        self.leader = self.serve("leader", "coordinator")
+        self.leader = self.serve("leader", "coordinator", "--create-store")
         self.members = [self.serve(name, "worker", "--name", name, "--threads", 1) for name in "abc"]
         self.await_workers("abc")
         self.standby = self.serve("standby", "coordinator")

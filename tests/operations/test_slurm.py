@@ -1,6 +1,7 @@
 """deploy/slurm/lockstep.sbatch, on a real Slurm."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -393,6 +394,17 @@ def test_workers_are_as_large_as_the_allocation_and_scancel_cancels_the_job(slur
     slurm("scancel", batch.id)
     assert batch.end() == ("CANCELLED", 1)
     batch.assert_cancelled()
+
+
+def test_every_coordinator_of_the_script_gets_the_users_options(slurm, tmp_path):
+    traced = tmp_path / "traced.sbatch"
+    traced.write_text(SCRIPT.read_text().replace("\nset -u\n", "\nset -ux\n"))
+    allocation = ("--mem=1000", "--export=ALL,LOCKSTEP_COORDINATOR_OPTIONS=--retention=365d")
+    batch = Batch(slurm, tmp_path, *ENDLESS_JOB, allocation=allocation, script=traced)
+    batch.await_checkpoint()
+    slurm("scancel", batch.id)
+    assert batch.end() == ("CANCELLED", 1)
+    assert set(re.findall(r"lockstep coordinator (--[a-z]+)", batch.log.read_text())) == {"--retention"}
 
 
 def test_the_time_limit_cancels_the_job(slurm, tmp_path):

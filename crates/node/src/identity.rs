@@ -120,6 +120,18 @@ pub(crate) fn establish(store: &Store) -> Result<StoreId> {
     }
 }
 
+/// Returns an error of this `kind` for a folder in which no coordinator has founded a store. It may be the mount point of a missing disk.
+pub(crate) fn check_founded(store: &Store, kind: fn(String) -> Error) -> Result<()> {
+    if !store.is_local() || has_log(store)? || StoreIdentity::read(store)?.is_some() {
+        return Ok(());
+    }
+    Err(kind(format!(
+        "there is no store at {}; if its disk is missing, mount it. For a new cluster, give its first coordinator \
+         --create-store, once",
+        store.url()
+    )))
+}
+
 pub(crate) fn has_log(store: &Store) -> Result<bool> {
     match store.head(&log::path(0)) {
         Err(Error::NotFound(_)) => Ok(false),

@@ -18,6 +18,15 @@ pub struct StoreArg {
 }
 
 #[derive(Args)]
+pub struct FoundingArg {
+    /// Begin a new store if the folder has none; give this only at a cluster's first start
+    // It is off because the mount point of a missing disk looks just like a new store, and jobs that were accepted there would
+    // vanish when the disk returns. See journal/bugs/unlisted-disk-of-a-store-is-not-missed.md.
+    #[arg(long, env = "LOCKSTEP_CREATE_STORE", value_parser = clap::builder::FalseyValueParser::new())]
+    pub create_store: bool,
+}
+
+#[derive(Args)]
 pub struct FstabArg {
     /// Accept a path on a disk that /etc/fstab lists, although it is not mounted
     // This lets a machine with a stale line in that table use the folder under it. It is off because a missing disk may
@@ -57,6 +66,8 @@ pub struct CoordinatorArgs {
     pub fstab: FstabArg,
     #[command(flatten)]
     pub address: AddressArgs,
+    #[command(flatten)]
+    pub founding: FoundingArg,
     /// The store will not outlive this coordinator's parent
     // This frees the cluster's claims on outputs once its parent is gone, a gain that was not measured. It is
     // off because a lasting store's jobs outlive their coordinator. Only a local cluster with a temporary
@@ -75,6 +86,8 @@ pub struct WorkerArgs {
     pub fstab: FstabArg,
     #[command(flatten)]
     pub address: AddressArgs,
+    #[command(flatten)]
+    pub founding: FoundingArg,
     /// Where to serve /healthz and /metrics [default: nowhere]
     // This gives a worker a probe and metrics of its own, a gain that was not measured. No reason for leaving
     // it off is recorded, but no alert in deploy/prometheus needs it. Turn it on where an orchestrator probes

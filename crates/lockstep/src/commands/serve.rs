@@ -24,6 +24,7 @@ pub fn coordinator(args: CoordinatorArgs, build: Build) -> Result<()> {
         max_store_transfers: args.policy.max_store_transfers,
         store_bytes_per_second: args.policy.store_bytes_per_second,
         retention: args.policy.retention,
+        creates_store: args.founding.create_store,
         ephemeral: args.ephemeral,
         ignore_fstab: args.fstab.is_ignored,
     })?)
@@ -54,6 +55,7 @@ pub fn worker(args: WorkerArgs, build: Build) -> Result<()> {
         scratch_limit_bytes: args.resources.scratch_limit_bytes,
         tls: args.resources.tls.unwrap_or_default(),
         only_job: args.only_job,
+        creates_store: args.founding.create_store,
         ignore_fstab: args.fstab.is_ignored,
     })?)
 }

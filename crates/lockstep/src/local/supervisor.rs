@@ -50,6 +50,7 @@ struct Family {
     living: HashMap<Pid, (Role, String)>,
     /// The leader of every process group that has been started, living or not.
     groups: Vec<Pid>,
+    has_founded: bool,
     workers_started: u32,
     restarts_left: u32,
     raise: Box<dyn Fn(Alarm) + Send>,
@@ -71,6 +72,7 @@ impl Supervisor {
             lifeline: Some(sweeper.lifeline),
             living: HashMap::new(),
             groups: vec![sweeper.pid],
+            has_founded: false,
             workers_started: 0,
             restarts_left: BASE_RESTARTS.saturating_add(workers.saturating_mul(2)),
             raise: Box::new(raise),
@@ -160,6 +162,8 @@ impl Family {
         let name = match role {
             Role::Coordinator => {
                 command.arg("coordinator").args(store).args(&self.lineup.coordinator_options);
+                // A successor that finds no store has lost its disk.
+                command.args((!std::mem::replace(&mut self.has_founded, true)).then_some("--create-store"));
                 "the coordinator".to_owned()
             }
             Role::Worker => {

@@ -2,6 +2,7 @@
 
 mod driver;
 mod event_sender;
+mod witness;
 
 use std::os::unix::process::parent_id;
 use std::sync::mpsc;
@@ -47,6 +48,8 @@ pub struct CoordinatorOptions {
     pub store_bytes_per_second: Option<u64>,
     /// How long an ended job stays listed, with its history.
     pub retention: Duration,
+    /// Whether to found a store in a folder that has none.
+    pub creates_store: bool,
     /// The cluster ends with this process's parent, so its claims on outputs are void once that is gone.
     pub ephemeral: bool,
     /// Whether to use the store although `/etc/fstab` lists a disk above it that is not mounted.
@@ -58,6 +61,12 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     let notice = Notice::listen()?;
     let store = Store::open(&options.store_url)?;
     admin::check_usable(&store)?;
+    if !options.creates_store && !options.ephemeral {
+        await_store(|| {
+            known_stores::check_store_mounted(store.url(), options.ignore_fstab)?;
+            identity::check_founded(&store, lockstep_store::Error::Refused)
+        })?;
+    }
     // A store that is in use already is served wherever it lies.
     await_store(|| match Secret::read(&store) {
         Err(lockstep_store::Error::NotFound(_)) => {
@@ -69,6 +78,7 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     let operations = Operations::at_home_in(&in_use);
     await_store(|| in_use.check_atomic_create())?;
     let store_id = await_store(|| identity::establish(&in_use))?;
+    await_store(|| witness::check_log_is_whole(&in_use))?;
     if !options.ephemeral {
         await_store(|| known_stores::remember(&in_use))?;
     }

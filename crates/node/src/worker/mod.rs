@@ -54,6 +54,8 @@ pub struct WorkerOptions {
     /// By default the size of the scratch disk.
     pub scratch_limit_bytes: Option<u64>,
     pub tls: Tls,
+    /// Whether to make the secret that HTTP needs in a folder that has no store, instead of waiting for a coordinator to found one.
+    pub creates_store: bool,
     /// The one job to serve, if not any.
     pub only_job: Option<JobId>,
     /// Whether to use the store although `/etc/fstab` lists a disk above it that is not mounted.
@@ -104,6 +106,9 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
     let (inputs, inbox) = mpsc::channel();
     if let Some(listen) = &options.http {
         let (http_port, probes) = (HttpPort::open(listen, &port.advertised)?, inputs.clone());
+        if !options.creates_store {
+            await_store(|| crate::identity::check_founded(&store, lockstep_store::Error::Unavailable))?;
+        }
         let (secret, _) = set_up_store(&store, options.ignore_fstab)?;
         let probe = move |answer| drop(probes.send(Input::Probe(answer)));
         http_port.serve(&secret, |listener, token| lockstep_http::serve_worker(listener, token, probe))?;

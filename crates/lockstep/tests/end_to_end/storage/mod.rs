@@ -10,6 +10,7 @@ mod clocks;
 mod commit;
 mod copies;
 mod damage;
+mod founding;
 mod full_disks;
 mod identity;
 mod log_faults;

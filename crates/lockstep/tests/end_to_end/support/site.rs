@@ -79,7 +79,7 @@ impl Site {
         command.args(["--pdeathsig", "KILL"]).arg(executable);
         command.current_dir(self.folder.0.path()).envs(self.env.clone()).env("TMPDIR", self.path("tmp"));
         // Tests already fill the cores, so `verify` and `generate` should not each take them all.
-        command.env("RAYON_NUM_THREADS", "2");
+        command.env("RAYON_NUM_THREADS", "2").env("LOCKSTEP_CREATE_STORE", "1");
         command
     }
 
