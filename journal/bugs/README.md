@@ -6,6 +6,9 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Open
 
+- [Damage to spilled messages fails the job, and is blamed on its program](damaged-spill-is-blamed-on-the-program.md)
+- [A vertex that sends to its neighbours twice fails a job that has the advised memory](second-broadcast-needs-memory-that-is-not-admitted.md)
+- [Rust's `Harness` panics if a message is dropped in a superstep that changes the graph](harness-panics-on-a-dropped-message-beside-a-change.md)
 - [A sound machine is left, a second stalled connection costs a rollback, and redone supersteps go uncounted](three-open-bugs-of-the-leader.md)
 
 ## Late recovery
