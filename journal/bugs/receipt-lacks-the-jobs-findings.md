@@ -1,0 +1,9 @@
+# A job that is done by its receipt reports no skipped seeds, tolerance or aggregators
+
+**Harm:** a wrong report, with exit code 0. **Status:** open. **Found by:** a tester of the operator's tools.
+
+**How it showed.** PageRank skipped a seed and missed its tolerance, and said so. After a restore of the store the job was done again by its receipt. Its report then had `missing_seeds.count` 0, a null `converged` and no `aggregators`, and `wait` mentioned neither the seed nor the tolerance. `louvain` lost its modularity.
+
+**Cause.** `Receipt` in `crates/control/src/output/receipt.rs` has none of these, so `Meter::show_receipt` leaves what the backup had.
+
+**Test.** `test_a_job_that_is_done_by_its_receipt_keeps_what_its_report_has_found`, in `python/tests/known_issues/test_known_upkeep.py`, is expected to fail.
