@@ -6,12 +6,11 @@
 
 | The case | The job | The harness |
 |---|---|---|
-| A message to an unknown id is dropped in a superstep that changes the graph. | It is done. | It panics. |
 | The vertices -1 and 2 are contracted. | The group is -1. | The group is 2. |
 | The seeds are 1, 1 and 2. | Each weighs 1/2. | Each weighs 1/3. |
 | A seed is no vertex, or an id has two initial values. | It fails. | It passes. |
 
-**Cause.** `apply` in `crates/program/src/harness/changes.rs` looks up the group of every message's target, and orders ids without their sign.
+**Cause.** `apply` in `crates/program/src/harness/changes.rs` orders ids without their sign.
 `Harness::seeds` and `Harness::initial` check nothing.
 
-**Test.** The four tests of the harness in `crates/program/tests/known_differences.rs`.
+**Test.** The three tests of the harness in `crates/program/tests/known_differences.rs`.

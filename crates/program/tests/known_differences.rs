@@ -2,9 +2,8 @@
 
 use lockstep_program::{Edges, Harness, Messages, Output, Parameters, Program, Sum, Vertex};
 
-/// Takes its weight as a seed. On request it sends to an id that is no vertex, and joins its neighbours.
+/// Takes its weight as a seed. On request it joins its neighbours.
 struct Probe {
-    strays: bool,
     contracts: bool,
 }
 
@@ -20,16 +19,12 @@ impl Program for Probe {
 
     fn new(parameters: &mut Parameters) -> Result<Self, String> {
         parameters.has_seeds();
-        let strays = parameters.optional("strays")?.unwrap_or(false);
-        Ok(Probe { strays, contracts: parameters.optional("contracts")?.unwrap_or(false) })
+        Ok(Probe { contracts: parameters.optional("contracts")?.unwrap_or(false) })
     }
 
     fn compute(&self, vertex: &mut Vertex<Self>, _: Messages<Self>) {
         if vertex.superstep() == 0 {
             *vertex.value = vertex.seed_weight().unwrap_or(0.0);
-            if self.strays {
-                vertex.send(99, 1.0);
-            }
             if self.contracts {
                 vertex.edges().for_each(|edge| vertex.contract_with(edge.target));
             }
@@ -45,12 +40,6 @@ impl Program for Probe {
 fn harness(flags: &[&str]) -> Harness<Probe> {
     let options = Vec::from_iter(flags.iter().map(|&flag| (flag, "true")).chain([("seeds", "")]));
     Harness::from_options(&options).unwrap().edges([(1, 2)])
-}
-
-#[test]
-#[should_panic(expected = "no entry found for key")]
-fn the_harness_drops_a_message_to_an_unknown_id_while_the_graph_changes() {
-    assert!(harness(&["strays", "contracts"]).seeds([(1, 1.0)]).run().is_ok());
 }
 
 #[test]
