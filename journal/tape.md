@@ -100,4 +100,5 @@ With room the queue is as before, since on a graph with a wide frontier the scan
 5. **Outlets take 8 bytes a vertex** and could take about 3. **Ids and names are always in memory,** which is 8 to 11 bytes a vertex with hashes.
 6. **About 50 MiB stay unused** at a tight limit, for decoding fragments after a loss. Pages could have them until then.
 7. **An index by sender is outside the pager** and lasts from one attempt to the next. If it drew on the allowance, it could be built only for the blocks that need it.
-8. **A read that fails within a compiled Python program's call for an edge** unwinds through the compiled code. That path has no test.
+8. **A read that fails within a compiled Python program's call for an edge** unwinds through the compiled code, and costs one recovery
+   (`a_read_that_fails_within_a_python_program_costs_only_a_recovery`). The arrays of that one call are not freed.

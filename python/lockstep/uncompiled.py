@@ -17,7 +17,7 @@ from .changes import Changes
 from .errors import UsageError
 from .folds import Broadcast, Fold, greatest, least
 from .inputs import EDGES, INITIAL, ROLES, VERTICES, Role, Table
-from .layout import FLOAT, ID, Layout, ids_of_graph
+from .layout import FLOAT, ID, INT, Layout, ids_of_graph
 from .randomness import EMPTY_RANGE, random_words
 from .source import Place
 from .vertex import SECOND_PASS, UNDECLARED_PROPERTIES, Edge, InEdge
@@ -26,6 +26,8 @@ if TYPE_CHECKING:
     from .definition import Definition
 
 OPTIONS = {"undirected", *(role.option for role in ROLES)}
+NUMBERED = "source", "personalise"
+"""Among string ids, a parameter of these names is a vertex even if it is declared as an int."""
 
 
 def strings_in(edges: list[Any], vertices: list[Any]) -> list[str]:
@@ -163,7 +165,7 @@ class Job:
         """Gives the parameters that name vertices, with numbers for any strings."""
 
         def number(name: str, given: Any) -> int:
-            vertex: Any = self.numbers.get(given) if self.strings else given
+            vertex: Any = self.numbers.get(str(given)) if self.strings else given
             if vertex not in self.values:
                 raise UsageError(f"{name}: the graph has no vertex {given!r}")
             return int(vertex)
@@ -173,7 +175,8 @@ class Job:
                 [number(it.name, each) for each in given] if it.is_set else number(it.name, given)
             )
             for it in self.program.parameters
-            if it.word is ID and (given := parameters[it.name]) is not None
+            if it.word is ID or self.strings and it.name in NUMBERED and it.word is INT
+            if (given := parameters[it.name]) is not None
         }
 
     def has_signed_ids(self) -> bool:

@@ -188,6 +188,16 @@ def test_a_parameter_that_would_change_on_its_way_is_refused_both_ways(given, te
             run([(1, 2)], **{"source": 1} | given)
 
 
+def test_a_source_that_is_declared_as_an_int_is_a_string_id_both_ways(cluster):
+    @program()
+    def marks(vertex: Vertex[int, int], messages, source: int):
+        vertex.value = vertex.id == source
+        vertex.vote_to_halt()
+
+    links, expected = [("2", "3"), ("3", "4")], {"2": 1, "3": 0, "4": 0}
+    assert cluster.run(marks, links, source=2).to_dict() == marks.run_uncompiled(links, source=2) == expected
+
+
 class Trip(NamedTuple):
     target: VertexId
     at: int

@@ -40,6 +40,7 @@ pub struct ProgramInfo {
     /// The output's columns after `id`, without any rows.
     pub columns: Vec<NamedColumn>,
     pub id_columns: Vec<&'static str>,
+    pub id_aggregators: Vec<&'static str>,
     pub required_vertices: Vec<VertexId>,
     pub supersteps: Option<u64>,
     pub lumps_sinks_until: u64,
@@ -71,6 +72,7 @@ impl ProgramInfo {
             contracts: false,
             columns: P::Value::columns(&[]),
             id_columns: Vec::new(),
+            id_aggregators: Vec::new(),
             properties: Properties::default(),
             required_vertices: Vec::new(),
             supersteps: None,

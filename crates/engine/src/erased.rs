@@ -22,6 +22,7 @@ impl<P: Program> AnyProgram for P {
             required_vertices: self.required_vertices(),
             columns: self.rows(&[], &P::Aggregator::identity()).columns,
             id_columns: self.id_columns(),
+            id_aggregators: self.id_aggregators(),
             properties: self.properties(),
             value_bytes: (size_of::<P::Value>() + self.heap_bytes().0) as u64,
             message_bytes: (size_of::<P::Message>() + self.heap_bytes().1) as u64,

@@ -23,6 +23,7 @@ use lockstep_protocol::{
 use lockstep_recovery::{InputCosts, Outcome};
 use lockstep_store::Store;
 
+use crate::aggregators;
 use crate::compute::Running;
 use crate::id_writer::{self, IdWriter};
 use crate::load::tables::Tables;
@@ -448,12 +449,16 @@ impl Executor {
             ),
             false => IdWriter::agree_on_integers(&assignment.mesh, plan, computation, ids, id_columns)?,
         };
+        let mut summary = computation.summary();
+        if self.has_string_ids() && !self.program_info.id_aggregators.is_empty() {
+            aggregators::spell(&mut summary, &self.program_info.id_aggregators, &assignment.mesh, plan)?;
+        }
         let staged = output::write(assignment, &self.staging, &self.job.spec, plan, computation, &ids, room)?;
         assignment.turn_to(None);
         let summary = (assignment.mesh.rank() == Rank(0)).then(|| {
             Box::new(Summary {
                 missing_seeds: self.missing_seeds.clone().unwrap_or_default(),
-                ..computation.summary()
+                ..aggregators::bounded(summary)
             })
         });
         Ok(Event::Staged(Staged { summary, ..staged }))

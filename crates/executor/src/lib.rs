@@ -7,6 +7,7 @@
 //! The stages are `load/`, `compute/` and `output.rs`, with `save/` behind them. A job may instead prepare a
 //! graph (`prepare.rs`) or be a checkup (`checkup/`). The other modules serve all stages.
 
+mod aggregators;
 mod all_to_all;
 mod attempt;
 mod checkup;

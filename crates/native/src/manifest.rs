@@ -77,12 +77,16 @@ pub struct Field {
     #[serde(default)]
     pub is_vertex: bool,
     #[serde(default)]
-    is_bool: bool,
+    pub is_bool: bool,
     /// If there is one, the field is an array of so many numbers.
     pub length: Option<NonZero<usize>>,
 }
 
 impl Field {
+    pub fn names_of_ids(fields: &[Field]) -> Vec<&str> {
+        fields.iter().filter(|field| field.is_vertex).map(|field| field.name.as_str()).collect()
+    }
+
     /// Returns each of a record's `fields` with the place of its words.
     pub fn places(fields: &[Field]) -> impl Iterator<Item = (&Field, Range<usize>)> {
         fields.iter().scan(0usize, |end, field| {

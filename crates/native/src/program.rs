@@ -12,6 +12,7 @@ use lockstep_program::{
 use crate::Library;
 use crate::abi::{self, Word};
 use crate::callbacks::{Extras, Frame};
+use crate::manifest::Field;
 use crate::parameters::Arguments;
 use crate::record::Record;
 use crate::shape::Shape;
@@ -200,12 +201,15 @@ impl<S: Shape> Program for Native<S> {
     }
 
     fn id_columns(&self) -> Vec<&'static str> {
-        let fields = self.library.manifest().value.iter();
-        fields.filter(|field| field.is_vertex).map(|field| field.name.as_str()).collect()
+        Field::names_of_ids(&self.library.manifest().value)
     }
 
     fn aggregator_names(&self) -> Vec<&'static str> {
         self.library.manifest().aggregate.iter().map(|field| field.name.as_str()).collect()
+    }
+
+    fn id_aggregators(&self) -> Vec<&'static str> {
+        Field::names_of_ids(&self.library.manifest().aggregate)
     }
 
     fn precision(&self) -> Precision {

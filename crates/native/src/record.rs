@@ -52,6 +52,7 @@ pub fn show_aggregators(aggregate: &[Word]) -> impl Iterator<Item = (String, Jso
         match field.number {
             Number::F64 => show(field, words.map(f64::from_bits)),
             Number::I64 => show(field, words.map(Word::cast_signed)),
+            Number::U64 if field.is_bool => show(field, words.map(|word| word != 0)),
             Number::U64 => show(field, words),
         }
     })

@@ -146,31 +146,33 @@ pub fn describe_aggregators<P: Program>(program: &P, aggregate: &Aggregate<P>) -
     values.into_iter().take(MOST_DESCRIBED_AGGREGATORS).enumerate().map(named).collect()
 }
 
-/// The aggregators go into the log with the job's end, so their size is bounded.
-const MOST_REPORTED_BYTES: usize = 64 << 10;
-
-/// The name and the value of each aggregator, for the job's report. One that is too long has its description instead.
+/// The name and the value of each aggregator, for the job's report.
 pub fn report_aggregators<P: Program>(program: &P, aggregate: &Aggregate<P>) -> Vec<(String, Json)> {
-    let (names, mut values, mut room) = (program.aggregator_names(), Vec::new(), MOST_REPORTED_BYTES);
+    let (names, mut values) = (program.aggregator_names(), Vec::new());
     P::Aggregator::report(aggregate, &mut values);
-    let described = describe_aggregators(program, aggregate);
-    let named = |(nth, value): (usize, Json)| match room.checked_sub(value.to_string().len()) {
-        Some(left) => {
-            room = left;
-            (aggregator_name(&names, nth), value)
-        }
-        None => (aggregator_name(&names, nth), described.get(nth).map(|it| it.1.as_str()).into()),
-    };
-    values.into_iter().enumerate().map(named).collect()
+    values.into_iter().enumerate().map(|(nth, value)| (aggregator_name(&names, nth), value)).collect()
 }
 
 fn aggregator_name(names: &[&str], nth: usize) -> String {
-    names.get(nth).map_or_else(|| format!("aggregator {nth}"), |name| (*name).to_owned())
+    let Some(name) = names.get(nth) else { return format!("aggregator {nth}") };
+    match names[..nth].iter().filter(|&earlier| earlier == name).count() {
+        0 => (*name).to_owned(),
+        earlier => format!("{name} ({})", earlier + 1),
+    }
 }
 
 impl Parameters {
     /// Builds a program, refusing any option that it does not take.
     pub fn build<P: Program>(options: BTreeMap<String, String>) -> Result<P, String> {
         Parameters::take_all(options, P::new)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn no_two_aggregators_have_one_name() {
+        let names = [0, 1, 2, 3].map(|nth| super::aggregator_name(&["total", "most", "total"], nth));
+        assert_eq!(names, ["total", "most", "total (2)", "aggregator 3"]);
     }
 }

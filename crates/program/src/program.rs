@@ -174,8 +174,13 @@ pub trait Program: Sized + Send + Sync + 'static {
     }
 
     /// What the job page and the report call the aggregators, in the order in which they are written in [`Self::Aggregator`].
-    /// Those without a name are numbered.
+    /// Those without a name are numbered, and a second `total` is `total (2)`.
     fn aggregator_names(&self) -> Vec<&'static str> {
+        Vec::new()
+    }
+
+    /// The names of the aggregators that hold only ids of vertices. If ids are strings, the report has those.
+    fn id_aggregators(&self) -> Vec<&'static str> {
         Vec::new()
     }
 

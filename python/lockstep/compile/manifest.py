@@ -1,15 +1,17 @@
 """How a library describes itself to the executor. Its declarations follow from what was compiled."""
 
 import inspect
+import itertools
 import json
 import math
 from typing import Any
 
 from .. import layout
 from ..definition import ABSENT, Definition, Parameter
-from ..folds import Broadcast, Max, Min, Sum
+from ..folds import Broadcast, Fold, Max, Min, Sum
 from ..layout import MAX_WORDS, Layout
 from ..source import CompileError, Place
+from . import syntax
 from .host import CHANGES, ON_IN_EDGES, VERSION, Callback, Host
 
 
@@ -44,11 +46,7 @@ def describe_program(host: Host) -> dict[str, Any]:
         "combiner": describe_combiner(program),
         "message_identity": combiner.layout.bits(combiner.identity) if combiner else [],
         "aggregate_identity": identities,
-        "aggregate": [
-            field | {"name": f"{name}.{field['name']}" if fold.layout.record else name}
-            for fold, name in host.aggregator_names.items()
-            for field in describe_fields(fold.layout)
-        ],
+        "aggregate": describe_aggregators(host),
         "parameters": [describe_parameter(parameter) for parameter in program.parameters],
         "edges": "own" if Callback.EDGE in used else "both" if program.undirected else "out",
         "in_edges": in_edges,
@@ -83,6 +81,23 @@ def describe_fields(of: Layout) -> list[dict[str, Any]]:
         }
         for name, kind in zip(of.names, of.kinds, strict=True)
     ]
+
+
+def describe_aggregators(host: Host) -> list[dict[str, Any]]:
+    """Of two with one name, that which the program's own function means by it keeps it."""
+    outside, names = syntax.surroundings_of(host.program.function), host.aggregator_names
+    described: dict[Fold[Any], list[dict[str, Any]]] = {}
+    for fold in sorted(names, key=lambda it: outside.get(names[it]) is not it):
+        taken = {field["name"] for fields in described.values() for field in fields}
+        for nth in itertools.count(1):
+            name = names[fold] if nth == 1 else f"{names[fold]} ({nth})"
+            described[fold] = [
+                field | {"name": f"{name}.{field['name']}" if fold.layout.record else name}
+                for field in describe_fields(fold.layout)
+            ]
+            if taken.isdisjoint(field["name"] for field in described[fold]):
+                break
+    return [field for fold in names for field in described[fold]]
 
 
 def describe_combiner(program: Definition) -> str | None:

@@ -4,7 +4,7 @@ Arrays are thus shared exactly as in Python, and a loop that makes one in each t
 those that it still has. A *block* is from `malloc`, and is a count followed by words.
 
 numba counts the references of variables, arguments and results. An operation borrows its operands, and
-`Emitter.finish` settles the rest. A call that fails frees nothing, since its job is over.
+`Emitter.finish` settles the rest. A call that fails frees nothing, but it ends its attempt.
 """
 
 from collections.abc import Callable, Iterator

@@ -69,6 +69,17 @@ pub fn number_parameters(mesh: &Mesh, plan: &Plan, program: &ProgramSpec) -> Res
     Ok(mesh.all_reduce(own, |a, b| a.into_iter().chain(b).collect())?)
 }
 
+/// Returns the string of each of the `numbers` that is a vertex. All members call this together, with the same.
+pub fn strings_of(mesh: &Mesh, plan: &Plan, numbers: Vec<u64>) -> Result<BTreeMap<u64, String>> {
+    let bounds = Bounds::agree(mesh, runs(plan))?;
+    let own = BTreeMap::from_iter(numbers.into_iter().filter_map(|number| {
+        let (id, run) = runs(plan).find(|&(id, _)| Some(id) == bounds.run_of(number))?;
+        let string = run.cursor().get((number - bounds.first_of(id)) as usize).to_vec();
+        Some((number, String::from_utf8_lossy(&string).into_owned()))
+    }));
+    Ok(mesh.all_reduce(own, |a, b| a.into_iter().chain(b).collect())?)
+}
+
 /// Returns whether a message names a vertex by its number.
 pub fn names_a_vertex(message: &str) -> bool {
     spell_vertices(message, |_| Some(String::new())) != message
@@ -77,12 +88,11 @@ pub fn names_a_vertex(message: &str) -> bool {
 /// Returns the first of the members' messages, with strings for the vertices in it. All members call this together.
 pub fn spell_message(mesh: &Mesh, plan: &Plan, own: Option<String>) -> Result<Option<String>> {
     let Some(message) = mesh.all_reduce(own, Option::or)? else { return Ok(None) };
-    let (bounds, mut own) = (Bounds::agree(mesh, runs(plan))?, BTreeMap::new());
+    let mut numbers = Vec::new();
     spell_vertices(&message, |number| {
-        let (id, run) = runs(plan).find(|&(id, _)| Some(id) == bounds.run_of(number))?;
-        let string = run.cursor().get((number - bounds.first_of(id)) as usize).to_vec();
-        own.insert(number, String::from_utf8_lossy(&string).into_owned())
+        numbers.push(number);
+        None
     });
-    let strings = mesh.all_reduce(own, |a, b| a.into_iter().chain(b).collect())?;
+    let strings = strings_of(mesh, plan, numbers)?;
     Ok(Some(spell_vertices(&message, |number| strings.get(&number).cloned())))
 }

@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 
 use lockstep_protocol::{JobState, JobStatus};
 
+use crate::support::own_programs::compile;
 use crate::support::storage_rig::build_shim;
 use crate::support::{Cluster, Limits, Process, Site};
 
@@ -18,12 +19,7 @@ const AMPLE: Limits = Limits { memory_mebibytes: 1024, ..TIGHT };
 /// computes from its disk. Returns the job's status before then, and its report.
 fn run_with(strike: impl FnOnce(&Site, &Cluster, &str)) -> (JobStatus, JobStatus) {
     let site = Site::new();
-    let mut cluster = Cluster::new(&site, "store");
-    cluster.add_coordinator("--failure-timeout 2s");
-    add_faulty_worker(&site, &mut cluster, TIGHT);
-    (1..3).for_each(|number| AMPLE.add_worker(&mut cluster, number));
-    cluster.await_workers(3);
-
+    let cluster = start_three_workers(&site, TIGHT);
     let job =
         cluster.submit(&format!("{QUESTION} --output out --workers 3 --min-workers 2 --checkpoint-every 5"));
     let before = cluster.await_status(&job, |it| it.state == JobState::Running && it.superstep >= 7);
@@ -31,6 +27,15 @@ fn run_with(strike: impl FnOnce(&Site, &Cluster, &str)) -> (JobStatus, JobStatus
     let report = cluster.await_done(&job);
     site.lockstep(&format!("verify {QUESTION} --output out")).succeeded();
     (before, report)
+}
+
+fn start_three_workers(site: &Site, of_faulty: Limits) -> Cluster {
+    let mut cluster = Cluster::new(site, "store");
+    cluster.add_coordinator("--failure-timeout 2s");
+    add_faulty_worker(site, &mut cluster, of_faulty);
+    (1..3).for_each(|number| AMPLE.add_worker(&mut cluster, number));
+    cluster.await_workers(3);
+    cluster
 }
 
 fn add_faulty_worker(site: &Site, cluster: &mut Cluster, limits: Limits) {
@@ -90,6 +95,39 @@ fn a_job_goes_on_without_a_worker_whose_pages_can_no_longer_be_read() {
         let (_, report) = run_with(|site, _, _| site.write(fault, ""));
         assert!(!has_faulty_worker(&report), "{fault}: {report:?}");
     }
+}
+
+/// It holds an array and a list while it asks for each edge.
+const COUNTS_EDGES: &str = "
+import numpy
+from lockstep import Sum, Vertex, program
+
+edges = Sum(int)
+
+@program()
+def counts(vertex: Vertex[int, int], messages):
+    count, targets = numpy.zeros(1), []
+    for edge in vertex.edges:
+        count += 1
+        targets.append(edge.target)
+    assert targets[-1] == max(targets) if targets else vertex.out_degree == 0
+    vertex.aggregate(edges, int(count[0]))
+    if vertex.superstep == 1:
+        vertex.vote_to_halt()
+";
+
+#[test]
+fn a_read_that_fails_within_a_python_program_costs_only_a_recovery() {
+    let site = Site::new();
+    site.write("counts.py", COUNTS_EDGES);
+    compile(&site, &site.path("counts.py"), "counts");
+    site.write("faulty.broken-for-programs", "");
+    let cluster = start_three_workers(&site, Limits { memory_mebibytes: 120, ..TIGHT });
+    let job =
+        cluster.submit("counts.so --input generated:web?scale=20 --output out --workers 3 --min-workers 2");
+    let report = cluster.await_done(&job);
+    assert!(report.attempt.0 > 1, "no read has failed: {report:?}");
+    assert_eq!(report.aggregators["edges"].to_json(), report.edges);
 }
 
 #[test]

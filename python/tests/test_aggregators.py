@@ -1,0 +1,65 @@
+"""A result has each aggregator whole, under its own name, and with the user's own ids."""
+
+from typing import NamedTuple
+
+import numpy
+import pytest
+
+from lockstep import Array, Max, Min, Sum, Vertex, VertexId, program
+
+
+def edge_counter():
+    total = Sum(int)
+    return lambda vertex: vertex.aggregate(total, vertex.out_degree)
+
+
+def test_aggregators_of_one_name_are_both_reported(cluster):
+    total, count_edges = Sum(int), edge_counter()
+
+    @program()
+    def census(vertex: Vertex[int, int], messages):
+        count_edges(vertex)
+        vertex.aggregate(total, vertex.id)
+        vertex.vote_to_halt()
+
+    assert cluster.run(census, [(100, 200), (200, 300)]).aggregators == {"total": 600, "total (2)": 2}
+
+
+def test_the_largest_aggregator_is_reported_whole(cluster):
+    longest, grid = -1.2345678901234567e-300, Sum(Array[float, 64, 64])
+
+    @program()
+    def fills(vertex: Vertex[int, int], messages):
+        vertex.aggregate(grid, numpy.full((64, 64), longest))
+        vertex.vote_to_halt()
+
+    assert cluster.run(fills, [(1, 1)]).aggregators == {"grid": [longest] * 4096}
+
+
+class Hub(NamedTuple):
+    degree: int
+    vertex: VertexId
+    has_edges: bool
+
+
+largest, ends, unused = Max(Hub), Min(Array[VertexId, 2]), Min(VertexId)
+
+
+@program()
+def find_hub(vertex: Vertex[int, int], messages):
+    vertex.aggregate(largest, Hub(vertex.out_degree, vertex.id, vertex.out_degree > 0))
+    for edge in vertex.edges:
+        vertex.aggregate(ends, (vertex.id, edge.target))
+    vertex.aggregated(unused)
+    vertex.vote_to_halt()
+
+
+def test_ids_in_aggregators_are_the_users_strings(cluster):
+    found = cluster.run(find_hub, [("7", str(target)) for target in range(10, 500)]).aggregators
+    assert found.pop("largest.has_edges") is True
+    assert found == {"largest.degree": 490, "largest.vertex": "7", "ends": ["7", "10"], "unused": None}
+
+
+@pytest.mark.xfail(strict=True, reason="a report writes floats that are not finite as such strings")
+def test_an_id_that_is_spelt_as_infinity_stays_a_string(cluster):
+    assert cluster.run(find_hub, [("inf", "sup")]).aggregators["largest.vertex"] == "inf"
