@@ -239,11 +239,11 @@ class Result:
             raise UnavailableError(f"cannot read the result at {self.url}: {error}") from error
 
     def _check_folder(self) -> None:
-        if self.report["program"] == "prepare":
+        if self.report.get("program") == "prepare":
             raise UsageError(
                 f"{self.url} is in the format of a prepared graph; give it to a job as its edges"
             )
-        if (form := self.report["options"]["output_format"]) != "parquet":
+        if (form := self.report["options"].get("output_format", "parquet")) != "parquet":
             raise UsageError(f"a result reads only Parquet; read the {form} files at {self.url} yourself")
         found = versions(self.url)
         if "_SUCCESS" not in found:
