@@ -97,6 +97,10 @@ def double(array):
     return array
 
 
+def sum_of_doublings(array):
+    return sum([double(array) for _ in range(3)])
+
+
 def on_arrays(c, _):
     """All numbers are exact, so the order in which NumPy adds does not show."""
     vector = numpy.array([c.x, c.y, 1.0])
@@ -164,6 +168,7 @@ def test_arrays_in_a_loop_take_no_memory_that_lasts_for_the_call(tmp_path):
         (lambda c, _: c._replace(x=numpy.exp(c.n > 0)), "not for NumPy's bools"),
         (lambda c, _: c._replace(x=double(MIXING[0])[0]), "changes an array from outside"),
         (lambda c, _: c._replace(x=MASKED[0]), "or a plain array"),
+        (lambda c, _: c._replace(x=sum_of_doublings(numpy.ones(2))[0]), "summed from a list"),
         (lambda c, _: c._replace(x=numpy.linalg.solve(MIXING, numpy.ones(2))[0]), "as long as the right"),
     ],
 )

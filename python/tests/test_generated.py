@@ -55,7 +55,8 @@ FORMS = {
     "V": """$U  $U  m[0]  m[$X]  both.one  both[1]  ($V if $B else $V)  ($V, $V)[$X]  choose($B, $V, $V)
         layers.aggregate($V, $R)  ($U if maybe is None else maybe)  $V.copy()  ($V + $R)  ($N - $V)  (-$V)
         (+$V)  ($V / 2)  numpy.array($V)  first_row($V)  numpy.array([$N, 0.25])  (STEP * 2)  sum(($V, $V))
-        sum((row for row in m if $B), start=$V)""",
+        sum((row for row in m if $B), start=$V)  sum(layers.aggregate($U, row) for row in m)
+        sum([choose(f, row, $U) for row in m], start=$U)""",
     # What is only read.
     "R": "$U  STEP  $V  $N  $P",
     # A vector of ints, and a position in a vector.

@@ -38,6 +38,7 @@ from .kinds import (
     may_be_numpy,
     members_of,
     shape_of,
+    with_origin,
 )
 from .scalars import DTYPES, as_numpy, convert
 from .unions import cases, has_any, of_one, of_two, tag_of
@@ -136,9 +137,22 @@ def writable(emitter: Emitter, array: Value) -> Value:
     if Origin.CONSTANT in array.type.origin:
         is_constant = cgutils.is_null(emitter.builder, emitter.builder.extract_value(array.ir, 0))
         emitter.fail_if(is_constant, f"ValueError: {CHANGES_A_CONSTANT}")
-    if Origin.EDGE_PROPERTIES in array.type.origin:
-        emitter.context.met.changes_edge_properties = True
+    emitter.context.met.changed |= array.type.origin
     return array
+
+
+def sum_of_list(loop: Operation, has_start: bool, emitter: Emitter, *operands: Value) -> Value:
+    """Python makes the whole list first, and the `loop` adds as it goes. That shows if arrays change.
+
+    The operands are what is looped over, any start, and the variables that the comprehension reads.
+    """
+    marked = [Value(with_origin(it.type, Origin.OUTSIDE_A_SUM), it.ir) for it in operands]
+    if has_start:
+        marked[1] = operands[1]
+    total = loop(emitter, *marked)
+    if is_array(total) and Origin.OUTSIDE_A_SUM in emitter.context.known.changed:
+        raise Refusal("arrays cannot be summed from a list while making such a list changes one; use a loop")
+    return total
 
 
 # Arithmetic.

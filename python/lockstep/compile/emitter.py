@@ -39,6 +39,7 @@ from .kinds import (
     Scalar,
     describe,
     tag_for,
+    tuple_of,
 )
 from .plain import redefined_by
 
@@ -131,8 +132,7 @@ class Emitter:
         if record:
             check_plain(record)
         fields = list(fields)
-        kinds = [field.type for field in fields]
-        of = Record(kinds, record) if record else types.BaseTuple.from_types(kinds)
+        of = tuple_of([field.type for field in fields], record)
         return Value(of, self.context.make_tuple(self.builder, of, [field.ir for field in fields]))
 
     def unpack(self, value: Value) -> list[Value]:

@@ -8,11 +8,13 @@ from collections.abc import Hashable
 from dataclasses import dataclass, field, replace
 from typing import Any
 
+from .kinds import Origin
+
 
 @dataclass
 class Facts:
-    changes_edge_properties: bool = False
-    """Whether the program may write to an array that is a property of an edge."""
+    changed: Origin = Origin.CALL
+    """Where the arrays may come from that the program writes to."""
     contents: dict[tuple[Hashable, int], Any] = field(default_factory=dict)
     """By the place that makes a collection: the type of its items or keys at 0, and of its values at 1."""
     same_as: dict[Hashable, Hashable] = field(default_factory=dict)

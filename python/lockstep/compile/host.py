@@ -218,7 +218,7 @@ class EdgeList:
 
     def lasting(self, emitter: Emitter, edges: Value) -> Value:
         """Reads all the edges now if the program changes their arrays, so that it finds its changes again."""
-        if not (self.item.has_arrays and emitter.context.known.changes_edge_properties):
+        if not (self.item.has_arrays and Origin.EDGE_PROPERTIES in emitter.context.known.changed):
             return edges
         builder, held = emitter.builder, HeldEdges(self.item)
         count = builder.trunc(self.length(emitter, edges.ir).ir, I64)

@@ -58,6 +58,8 @@ class Origin(Flag):
     CALL = auto()
     CONSTANT = auto()
     EDGE_PROPERTIES = auto()
+    OUTSIDE_A_SUM = auto()
+    """It is seen from within `sum([... for ...])`, and was there before."""
 
 
 class ArrayType(Numeric):
@@ -149,6 +151,21 @@ class Record(types.NamedTuple):
 
     def can_convert_to(self, context: Any, other: types.Type) -> Conversion | None:
         return Conversion.safe if self.unify(context, other) == other else None
+
+
+def with_origin(of: Any, origin: Origin) -> Any:
+    """The type whose arrays may also have this origin. Its values are kept in the same way."""
+    if isinstance(of, types.Optional):
+        return types.Optional(with_origin(of.type, origin))
+    if isinstance(of, types.BaseTuple):
+        return tuple_of([with_origin(field, origin) for field in of], getattr(of, "instance_class", None))
+    if isinstance(of, OneOf):
+        return union_of(*(with_origin(member, origin) for member in of.members))
+    return ArrayType(of.item, of.shape, of.origin | origin) if isinstance(of, ArrayType) else of
+
+
+def tuple_of(fields: list[Any], record: type | None) -> Any:
+    return Record(fields, record) if record else types.BaseTuple.from_types(fields)
 
 
 class Range(types.Type):

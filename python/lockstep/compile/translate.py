@@ -496,7 +496,7 @@ class Translation:
             steps = syntax.summing(str(start))
         if kind == (Counter,) and not isinstance(over, syntax.Comprehension):
             steps = syntax.COUNTER
-        result = self.loop(node, steps, over, given)
+        result = self.loop(node, steps, over, given, sums_a_list=is_list and kind[0] is sum)
         if kind[0] is not sum:
             return result
         is_of_items_alone = not given
@@ -509,7 +509,13 @@ class Translation:
         return self.apply(node, checked_sum, result, *([self.value(over)] if is_of_items_alone else []))
 
     def loop(
-        self, node: ast.expr, steps: tuple[str, str, str], over: ast.expr, given: list[ast.expr]
+        self,
+        node: ast.expr,
+        steps: tuple[str, str, str],
+        over: ast.expr,
+        given: list[ast.expr],
+        *,
+        sums_a_list: bool = False,
     ) -> ast.expr:
         """Takes these steps for the items of a comprehension, or of anything else."""
         body, read = syntax.spell_out(steps, over, node), []
@@ -519,10 +525,16 @@ class Translation:
             over = over.generators[0].iter
         names = map(syntax.hidden, ("items", "given"))
         operands = dict(zip(names, (self.read_once(over), *map(self.value, given)), strict=False))
-        return self.call_inner(node, body, operands, read)
+        return self.call_inner(node, body, operands, read, sums_a_list=sums_a_list)
 
     def call_inner(
-        self, node: ast.expr, body: list[ast.stmt], operands: dict[str, ast.expr], read: list[str]
+        self,
+        node: ast.expr,
+        body: list[ast.stmt],
+        operands: dict[str, ast.expr],
+        read: list[str],
+        *,
+        sums_a_list: bool = False,
     ) -> ast.expr:
         """Runs statements within an expression, as a function that is also handed the variables it reads."""
         for name in (name for name in read if name in self.variables):
@@ -532,6 +544,8 @@ class Translation:
         called: Any = {syntax.hidden(it.__name__): it for it in (*OF_REDUCTIONS, *syntax.KINDS)}
         outside = ChainMap(called, self.outside)  # type: ignore[arg-type]
         inner = self.compiler.operation_from(Translation(self.compiler, source, self.file, outside))
+        if sums_a_list:
+            inner = partial(arrays.sum_of_list, inner, syntax.hidden("given") in operands)
         return self.apply(node, inner, *operands.values())
 
     def clash(self, one: ast.expr, other: ast.expr) -> bool:
