@@ -6,7 +6,7 @@
 
 **Cause.** The decoders kept their libraries' limits, the footer's parser reads a field by its number alone, and formats were known only by magic numbers.
 
-**Fix.** The first three are read. A file that is no text is also named by its ending.
+**Fix.** The first three are read. A file that is no text is also named by its ending, and Parquet's LZO and `BIT_PACKED` are refused by name.
 
 **Test.** `a_long_window_and_padding_are_no_damage`, `a_writers_private_field_in_a_footer_is_passed_over`, `a_binary_format_is_named_by_its_start_or_else_by_its_ending`.
 

@@ -167,6 +167,14 @@ impl<V: ValueDecoder> ColumnReader<V> {
     fn next_page(&mut self) -> Result<(), Fault> {
         let page = guarded(|| self.pages.get_next_page()).map_err(Fault::Damaged)?;
         let page = page.ok_or_else(|| Fault::Damaged("a column has too few rows".to_owned()))?;
+        #[expect(deprecated)]
+        if self.allows_nulls
+            && matches!(page, Page::DataPage { def_level_encoding: Encoding::BIT_PACKED, .. })
+        {
+            let problem = "its nulls have the obsolete encoding BIT_PACKED, which Lockstep does not read; write the \
+                           file again with a current library";
+            return Err(Fault::Value { index: 0, problem: problem.to_owned() });
+        }
         self.begin_page(page).ok_or_else(Fault::undecodable)
     }
 

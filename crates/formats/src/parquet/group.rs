@@ -2,6 +2,7 @@
 
 use std::ops::{ControlFlow, Range};
 
+use parquet::basic::Compression;
 use parquet::file::metadata::RowGroupMetaData;
 
 use super::cells::Cells;
@@ -105,6 +106,7 @@ impl Group<'_> {
 
     /// The column's next row is `first_row`.
     pub(super) fn open<'a>(&self, leaf: &Leaf<'a>, first_row: u64) -> Result<Cells<'a>> {
+        self.check_codec(leaf.index)?;
         let mut cells = self.window.guarded(|| {
             let file = self.window.ending_at(leaf.bytes_in(self.metadata).end);
             Cells::open(file, self.metadata, leaf.index, leaf.kind)
@@ -112,6 +114,16 @@ impl Group<'_> {
         let skipped = cells.skip((first_row - self.first_row) as usize);
         skipped.map_err(|fault| self.explain(fault, leaf.name, self.first_row))?;
         Ok(cells)
+    }
+
+    pub(super) fn check_codec(&self, column: usize) -> Result<()> {
+        if self.metadata.columns().get(column).is_some_and(|chunk| chunk.compression() == Compression::LZO) {
+            return Err(Error::BadInput(format!(
+                "{} is compressed with LZO, which Lockstep does not read; write it with zstd or snappy",
+                self.window.url()
+            )));
+        }
+        Ok(())
     }
 
     /// `fault` lies in the batch that starts at `batch_row`.

@@ -128,3 +128,21 @@ open('edges.parquet', 'wb').write(body[:start] + footer + len(footer).to_bytes(4
     );
     assert_eq!(edges(&folder.input("edges.parquet")), [(5, 6, 1.0)]);
 }
+
+#[test]
+fn parquet_with_an_obsolete_codec_or_encoding_is_not_called_damaged() {
+    let folder = Folder::new();
+    folder.python(
+        r"pq.write_table(pa.table({'src': [5], 'dst': [6]}), 'plain', compression=None,
+    use_dictionary=False, data_page_version='1.0')
+plain = open('plain', 'rb').read()
+open('LZO', 'wb').write(plain.replace(b'src\x15\x00', b'src\x15\x06'))
+open('BIT_PACKED', 'wb').write(plain.replace(b'\x15\x00\x15\x06\x15\x06', b'\x15\x00\x15\x08\x15\x06'))",
+    );
+    for name in ["LZO", "BIT_PACKED"] {
+        assert_bad_input(
+            Listing::list(&folder.input(name)),
+            &[&format!("{name}, which Lockstep does not read")],
+        );
+    }
+}
