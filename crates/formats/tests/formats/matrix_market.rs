@@ -152,3 +152,24 @@ fn options_that_would_be_ignored_are_refused() {
         assert_bad_input(read(&vertices, Weights::Any, 1), &["not a list of vertices"]);
     }
 }
+
+#[test]
+fn a_symmetric_matrix_may_use_either_triangle_for_an_entry_but_not_both() {
+    let folder = Folder::new();
+    let ending_in = |entry| folder.write("matrix.mtx", SYMMETRIC.replace("5 4 7", entry));
+    assert!(edges(&ending_in("4 5 1.5D+01")).ends_with(&[(4, 5, 15.0), (5, 4, 15.0)]));
+    for undirected in [false, true] {
+        let input = InputSpec { undirected, ..ending_in("1 2 803") };
+        assert_bad_input(read(&input, Weights::Any, 1), &["both 2 1 and 1 2"]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "no error")]
+fn mirror_images_that_lie_far_apart_are_refused() {
+    let text = format!(
+        "%%MatrixMarket matrix coordinate pattern symmetric\n2 2 9002\n2 1\n{}1 2\n",
+        "1 1\n".repeat(9000)
+    );
+    assert_bad_input(read(&Folder::new().write("matrix.mtx", text), Weights::Any, 1), &["both 2 1 and 1 2"]);
+}

@@ -27,6 +27,7 @@ const SKEW_UNDIRECTED: &str = "the two directions of an edge have opposite weigh
 
 pub(super) struct MatrixMarket {
     has_values: bool,
+    is_symmetric: bool,
     mirror_factor: Option<f64>,
     weights: Weights,
 }
@@ -65,14 +66,25 @@ impl MatrixMarket {
             (b"skew-symmetric", _) => Some(-1.0),
             _ => return Err(malformed()),
         };
-        Ok(MatrixMarket { has_values, mirror_factor: mirror_factor.filter(|_| !is_undirected), weights })
+        Ok(MatrixMarket {
+            has_values,
+            is_symmetric: mirror_factor.is_some(),
+            mirror_factor: mirror_factor.filter(|_| !is_undirected),
+            weights,
+        })
     }
 
     /// An entry of a pattern has the value 1, which needs storing only if its mirror image is to be -1.
     fn weight(&self, value: Option<&[u8]>) -> Result<Option<f64>, LineProblem> {
         match value {
             _ if self.weights == Weights::Ignored => Ok(None),
-            Some(value) => parse_weight(value, self.weights).map(Some),
+            Some(value) => {
+                // Fortran writes the exponent of a double after a D.
+                let with_e =
+                    || Vec::from_iter(value.iter().map(|&it| if b"dD".contains(&it) { b'e' } else { it }));
+                let as_fortran = |problem| parse_weight(&with_e(), self.weights).map_err(|_| problem);
+                parse_weight(value, self.weights).or_else(as_fortran).map(Some)
+            }
             None => Ok((self.mirror_factor == Some(-1.0)).then_some(1.0)),
         }
     }
@@ -131,6 +143,10 @@ impl Syntax for MatrixMarket {
 
     fn starts_entry(byte: u8) -> bool {
         byte.is_ascii_digit()
+    }
+
+    fn is_symmetric(&self) -> bool {
+        self.is_symmetric
     }
 
     fn mirror_factor(&self) -> Option<f64> {

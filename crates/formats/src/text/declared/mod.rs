@@ -10,6 +10,7 @@ pub(crate) mod matrix_market;
 pub(super) mod problem;
 mod syntax;
 
+use std::collections::HashSet;
 use std::ops::{ControlFlow, Range};
 use std::sync::atomic::Ordering;
 
@@ -135,12 +136,16 @@ fn read_entries<S: Syntax>(
     end: u64,
     sink: &mut Sink<'_>,
 ) -> Result<Option<u64>, Stop> {
-    let mut entries = 0;
+    let (mut entries, mut twice) = (0, None);
     let parse = |text: &[u8], rows: &mut Rows| parse_lines(syntax, sizes, text, rows);
     let mut mirrored = syntax.mirror_factor().map(|factor| (factor, Rows::new()));
     let flow = read_rows(lines, end, Content::Edges, parse, &mut |batch| {
         let Batch::Edges { sources, targets, weights } = batch else { unreachable!("entries are edges") };
         entries += sources.len() as u64;
+        twice = syntax.is_symmetric().then(|| in_both_triangles(sources, targets)).flatten();
+        if twice.is_some() {
+            return ControlFlow::Break(());
+        }
         let Some((factor, rows)) = &mut mirrored else { return sink(batch) };
         // Each reverse edge follows its entry, so the order of the edges does not depend on the splits.
         for (row, (&source, &target)) in sources.iter().zip(targets).enumerate() {
@@ -155,7 +160,18 @@ fn read_entries<S: Syntax>(
         }
         rows.flush(Content::Edges, sink)
     })?;
-    Ok(flow.is_continue().then_some(entries))
+    match twice {
+        Some((row, column)) => Err(DeclaredProblem::BothTriangles { row, column }.at(0)),
+        None => Ok(flow.is_continue().then_some(entries)),
+    }
+}
+
+/// Returns an entry whose mirror image is in the same batch. Published files use either triangle, or mix them.
+fn in_both_triangles(rows: &[u64], columns: &[u64]) -> Option<(u64, u64)> {
+    let entries = || rows.iter().copied().zip(columns.iter().copied());
+    entries().find(|(row, column)| row > column)?;
+    let upper = HashSet::<_>::from_iter(entries().filter(|(row, column)| row < column));
+    entries().find(|&(row, column)| upper.contains(&(column, row)))
 }
 
 /// Parses the whole lines of `text` until `rows` is full, and returns the bytes that they took.

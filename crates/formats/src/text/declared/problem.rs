@@ -13,6 +13,11 @@ pub(crate) enum DeclaredProblem {
          bipartite, write a list of edges in which rows and columns have different ids"
     )]
     NotSquare { rows: u64, columns: u64 },
+    #[error(
+        "the banner says that each entry stands for both directions, but there are both {row} {column} and {column} \
+         {row}; call the matrix general, or keep one triangle"
+    )]
+    BothTriangles { row: u64, column: u64 },
     #[error("{0}")]
     Unsuitable(&'static str),
 }

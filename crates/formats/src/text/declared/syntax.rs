@@ -51,6 +51,10 @@ pub(super) trait Syntax: Sized {
     fn starts_entry(byte: u8) -> bool;
     /// If each entry off the diagonal also stands for the reverse edge, the factor that gives its weight.
     fn mirror_factor(&self) -> Option<f64>;
+    /// Whether an entry stands for both directions, whoever adds the other.
+    fn is_symmetric(&self) -> bool {
+        false
+    }
 
     fn is_comment(line: &[u8]) -> bool {
         line.trim_ascii_start().first().is_none_or(|&first| first == Self::COMMENT)
