@@ -6,7 +6,7 @@
 
 **Cause.** Text has no length, and Spark's `_SUCCESS` names no parts.
 
-**Fix.** The job now reports a last line without its end, a gap among numbered parts, and an ending like a download's. It cannot refuse for these: editors leave out the last newline, and Spark skips the numbers of empty partitions. No whole fix is possible, since a list that is cut between two lines is byte for byte the file of a smaller graph.
+**Fix.** A download such as `b.csv.40917352` is refused, unless its digits could be a date or a count. The job reports a last line without its end, a gap among numbered parts, and any other ending like a download's. It cannot refuse for these: editors leave out the last newline, and Spark skips the numbers of empty partitions. No whole fix is possible, since a list that is cut between two lines is byte for byte the file of a smaller graph.
 
 **Test.** `a_sign_that_a_sound_input_can_have_too_is_reported`. `text_that_is_cut_between_two_lines_is_noticed` is expected to fail.
 

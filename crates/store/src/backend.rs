@@ -28,9 +28,7 @@ pub(crate) trait Backend: Any + Send + Sync {
     fn read_range(&self, object: &Object, range: Range<u64>, into: &mut Vec<u8>) -> Result<()>;
     /// In any order.
     fn list(&self, folder: &str) -> Result<Vec<Object>>;
-    fn list_from(&self, prefix: &str, _is_wanted: &dyn Fn(&str) -> bool) -> Result<Vec<Object>> {
-        Ok(self.list("")?.into_iter().filter(|object| object.path.starts_with(prefix)).collect())
-    }
+    fn list_from(&self, prefix: &str, is_wanted: &dyn Fn(&str) -> bool) -> Result<Vec<Object>>;
     fn sample_names(&self, folder: &str, most: usize) -> Result<Vec<String>>;
     fn put(&self, path: &str, content: Bytes, existing: Existing) -> Result<()>;
     /// Who may read an object in a bucket is for the bucket's policy to say.

@@ -196,7 +196,8 @@ impl Store {
     }
 
     /// Lists the objects whose paths begin with `prefix`, which may end within a name, sorted by path. A key in a bucket
-    /// that is no valid path, such as `a//b`, is [`Error::Corrupt`], but only if it `is_wanted`.
+    /// that is no valid path, such as `a//b`, is [`Error::Corrupt`], but only if it `is_wanted`. Likewise, a broken
+    /// link or a closed folder on a disk is [`Error::Refused`] only then.
     pub fn list_from(&self, prefix: &str, is_wanted: &dyn Fn(&str) -> bool) -> Result<Vec<Object>> {
         let mut objects = self.call().list_from(prefix, is_wanted)?;
         objects.sort_unstable_by(|a, b| a.path.cmp(&b.path));

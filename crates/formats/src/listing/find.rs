@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::glob::{GLOB_CHARACTERS, Glob, is_visible};
+use super::table_kinds::may_be_a_log;
 use crate::file::InputFile;
 use crate::file::encoding::Encoding;
 use crate::output::marker::MARKER;
@@ -44,7 +45,8 @@ impl FileSet {
             other => other.map_err(|error| Error::from_store(url, error)),
         };
         // A real name wins over a pattern, so that `edges[2024]` needs no escaping.
-        let all = if file.is_ok() { list(url)? } else { unless_refused(list(url))? };
+        let all = list(url, &|path| is_visible(path, ""));
+        let all = if file.is_ok() { all? } else { unless_refused(all)? };
         let files: Vec<Object> = all.iter().filter(|file| is_visible(&file.path, "")).cloned().collect();
         match (file, files.is_empty()) {
             (_, false) => Ok((set(url, files).without_other_objects(&all)?, all)),
@@ -55,6 +57,7 @@ impl FileSet {
                 };
                 let glob = Glob::new(root, pattern)?;
                 let all = list_for(root, &glob)?;
+                glob.check_depth(root, &all)?;
                 let files = all.iter().filter(|file| glob.matches(&file.path)).cloned().collect();
                 Ok((set(root, files).without_other_objects(&all)?, all))
             }
@@ -239,15 +242,19 @@ pub(crate) fn open(url: &str) -> Result<Store> {
     Store::open(url).map_err(|error| Error::from_store(url, error))
 }
 
-fn list(url: &str) -> Result<Vec<Object>> {
-    open(url)?.list("").map_err(|error| Error::from_store(url, error))
+/// What cannot be described, such as a broken link, is an error only if it `may_be_read`, or may be a table's log.
+fn list(url: &str, may_be_read: &dyn Fn(&str) -> bool) -> Result<Vec<Object>> {
+    let store = open(url)?;
+    let is_wanted = |path: &str| may_be_read(path) || may_be_a_log(path);
+    let listed = if store.is_local() { store.list_from("", &is_wanted) } else { store.list("") };
+    listed.map_err(|error| Error::from_store(url, error))
 }
 
 /// Lists what a glob may match, and the hidden markers beside that, by which a folder is known to be whole.
 fn list_for(root: &str, glob: &Glob) -> Result<Vec<Object>> {
     let store = open(root)?;
     if store.is_local() {
-        return list(root);
+        return list(root, &|path| glob.could_match_at_or_under(path));
     }
     let list_from = |prefix| {
         store.list_from(prefix, &|path| glob.matches(path)).map_err(|it| Error::from_store(root, it))

@@ -1,6 +1,7 @@
 //! Patterns for the paths under a folder.
 
 use globset::GlobBuilder;
+use lockstep_store::Object;
 use regex::{Captures, Regex};
 use regex_automata::hybrid::dfa::DFA;
 use regex_automata::{Anchored, Input};
@@ -42,6 +43,24 @@ impl Glob {
         is_visible(path, &self.pattern)
             && (matches_files && self.regex.is_match(path)
                 || folders.any(|folder| self.regex.is_match(folder)))
+    }
+
+    /// In a shell `**.csv` stays in one folder, while for gsutil it reaches into all. This fails if that makes a difference.
+    pub fn check_depth(&self, root: &str, all: &[Object]) -> Result<()> {
+        let deepen = |name: &str| match name.strip_prefix("**") {
+            Some(rest) if !rest.is_empty() => format!("**/*{rest}"),
+            _ => name.to_owned(),
+        };
+        let deep = Glob::new(root, &Vec::from_iter(self.pattern.split('/').map(deepen)).join("/"))?;
+        if deep.pattern == self.pattern
+            || all.iter().all(|it| deep.matches(&it.path) == self.matches(&it.path))
+        {
+            return Ok(());
+        }
+        Err(Error::BadInput(format!(
+            "{root}{} may or may not mean the files in subfolders too; write {} if it does, and otherwise one star",
+            self.pattern, deep.pattern
+        )))
     }
 
     /// Whether `path` matches, or some file under it would.

@@ -11,6 +11,7 @@ pub(crate) mod reach;
 pub(crate) mod several;
 mod split;
 mod stamp;
+mod table_kinds;
 mod warnings;
 
 use std::collections::BTreeMap;

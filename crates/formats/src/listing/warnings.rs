@@ -9,7 +9,8 @@ use lockstep_store::Object;
 use rayon::prelude::*;
 use regex::Regex;
 
-use super::find::FileSet;
+use super::find::{FileSet, split_glob};
+use super::glob::Glob;
 use crate::Result;
 use crate::file::encoding::Encoding;
 use crate::file::{GLANCE_BYTES, InputFile};
@@ -26,9 +27,19 @@ static PART: LazyLock<Regex> = LazyLock::new(|| {
         .expect("it is valid")
 });
 
+/// It finds the braces of a glob, unless they hold endings as `.{csv,tsv}` does, or an empty alternative.
+static ALTERNATIVES: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"^((?:[^{]*[^{.])?)\{([^{},.][^{},]*(?:,[^{},]+)+)\}(.*)$").expect("it is valid")
+});
+
 /// Returns at most one warning of each kind.
 pub(super) fn about_files(set: &FileSet) -> Result<Vec<String>> {
-    Ok(unended_line(set)?.into_iter().chain(gap_among_parts(set)).chain(possible_download(set)).collect())
+    Ok(unended_line(set)?
+        .into_iter()
+        .chain(gap_among_parts(set))
+        .chain(possible_download(set))
+        .chain(unmatched_alternative(set)?)
+        .collect())
 }
 
 fn unended_line(set: &FileSet) -> Result<Option<String>> {
@@ -79,6 +90,28 @@ fn possible_download(set: &FileSet) -> Option<String> {
     let (with, without): (Vec<_>, Vec<_>) = set.files.iter().partition(has_the_ending);
     let url = set.url_of(with.first().filter(|_| !without.is_empty())?);
     Some(format!("{url} is named like an unfinished download, so check that it is whole"))
+}
+
+/// `day-{1,3}.csv` may mean both files, or whichever there is.
+fn unmatched_alternative(set: &FileSet) -> Result<Option<String>> {
+    if set.root.is_empty()
+        || set.url == set.root
+        || !set.url.contains('{')
+        || set.files.iter().any(|it| it.path.contains('{'))
+    {
+        return Ok(None);
+    }
+    let Some((root, pattern)) = split_glob(&set.url)? else { return Ok(None) };
+    let Some((_, [before, all, after])) = ALTERNATIVES.captures(pattern).map(|it| it.extract()) else {
+        return Ok(None);
+    };
+    for pattern in all.split(',').map(|it| format!("{before}{it}{after}")) {
+        if Glob::new(root, &pattern).is_ok_and(|glob| !set.files.iter().any(|file| glob.matches(&file.path)))
+        {
+            return Ok(Some(format!("no file matches {root}{pattern}, so check that none is missing")));
+        }
+    }
+    Ok(None)
 }
 
 /// `ends` are the first sources and targets of a `file` that neither a header nor an option describes.

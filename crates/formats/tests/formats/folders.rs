@@ -145,6 +145,7 @@ fn a_file_that_is_a_copy_or_holds_no_edges_is_refused_among_edge_files() {
         ("notes.md", "documentation"),
         ("nodes.csv", "--vertices"),
         ("vertices/part-0.csv", "--vertices"),
+        ("more.csv.40917352", "unfinished"),
         ("links.v", "--vertices"),
     ] {
         let folder = folder_of(&["links.csv", other]);

@@ -1,6 +1,8 @@
 //! Which files make up an input, and what happens when they change.
 
+use std::ffi::OsStr;
 use std::ops::ControlFlow;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::symlink;
 use std::process::Command;
 use std::{fs, thread};
@@ -227,4 +229,35 @@ fn a_small_file_that_is_rewritten_with_its_size_and_time_has_changed() {
 #[should_panic(expected = "the change has gone unnoticed")]
 fn a_large_file_that_is_rewritten_with_its_size_time_and_start_has_changed() {
     assert_a_disguised_change_is_found(5_000_000);
+}
+
+#[test]
+fn a_name_that_cannot_be_followed_matters_only_if_it_would_be_read() {
+    let folder = Folder::new();
+    let path = |name: &str| folder.input(name).edges;
+    folder.write("data/edges.csv", "1 2\n");
+    symlink("gone", path("data/.#edges.csv")).unwrap();
+    assert_eq!(edges(&folder.input("data")).len(), 1);
+    symlink("gone", path("data/latest")).unwrap();
+    assert_bad_input(Listing::list(&folder.input("data")), &["latest"]);
+    fs::write(OsStr::from_bytes(&[path("data/caf").as_bytes(), b"\xe9"].concat()), "").unwrap();
+    assert_eq!(edges(&folder.input("data/e*.csv")).len(), 1);
+    assert_bad_input(Listing::list(&folder.input("data/[ce]*")), &["not UTF-8"]);
+    for name in ["e2.csv", "_delta_log"] {
+        symlink("gone", path(&format!("data/{name}"))).unwrap();
+        assert_bad_input(Listing::list(&folder.input("data/e*.csv")), &[name]);
+        fs::remove_file(path(&format!("data/{name}"))).unwrap();
+    }
+}
+
+#[test]
+fn a_glob_leaves_out_no_file_in_silence_that_it_may_mean() {
+    let folder = Folder::new();
+    folder.write("p1.csv", "1 2\n");
+    assert_eq!(edges(&folder.input("**.csv")).len(), 1);
+    folder.write("day/p2.csv", "3 4\n");
+    assert_bad_input(Listing::list(&folder.input("**.csv")), &["write **/*.csv"]);
+    let warnings = |glob| Listing::list(&folder.input(glob)).unwrap().reading().warnings.concat();
+    assert!(warnings("p{1,3}.csv").contains("p3.csv"));
+    assert_eq!(warnings("{p1,day/p2}.{csv,tsv}") + &warnings("*.{csv,tsv}") + &warnings("*.csv{,.gz}"), "");
 }

@@ -161,6 +161,10 @@ impl Backend for Anchored {
         self.confirmed(|it| it.list(folder))
     }
 
+    fn list_from(&self, prefix: &str, is_wanted: &dyn Fn(&str) -> bool) -> Result<Vec<Object>> {
+        self.confirmed(|it| it.list_from(prefix, is_wanted))
+    }
+
     fn sample_names(&self, folder: &str, most: usize) -> Result<Vec<String>> {
         self.confirmed(|it| it.sample_names(folder, most))
     }

@@ -1,7 +1,7 @@
 //! Listing the regular files under a directory, through symbolic links.
 //!
 //! A listing decides which edges a graph has, so what might be an input but cannot be described, such
-//! as a broken link, is an error and is never skipped. A named pipe is listed as an empty file, for the
+//! as a broken link, is an error unless the caller says that it does not want that path. A named pipe is listed as an empty file, for the
 //! caller to refuse. What is deleted during the walk is left out, but not what is only out of sight
 //! for a moment, as during a remount.
 
@@ -21,12 +21,12 @@ use crate::{Error, Object, Result};
 /// A directory that is still not settled after so many walks counts as an outage.
 const MOST_WALKS: usize = 16;
 
-pub(super) fn list(root: &str, folder: &str) -> Result<Vec<Object>> {
-    list_with(root, folder, &mut metadata_of)
+pub(super) fn list(root: &str, folder: &str, is_wanted: &IsWanted<'_>) -> Result<Vec<Object>> {
+    list_with(root, folder, is_wanted, &mut metadata_of)
 }
 
-fn list_with(root: &str, folder: &str, look: &mut Look<'_>) -> Result<Vec<Object>> {
-    let mut walk = Walk { root, look, ancestors: Vec::new(), objects: Vec::new() };
+fn list_with(root: &str, folder: &str, is_wanted: &IsWanted<'_>, look: &mut Look<'_>) -> Result<Vec<Object>> {
+    let mut walk = Walk { root, is_wanted, look, ancestors: Vec::new(), objects: Vec::new() };
     if let Some(metadata) = walk.look_at(folder)?.filter(Metadata::is_dir) {
         walk.descend(folder, identity(&metadata))?;
     }
@@ -39,6 +39,7 @@ pub(super) fn sample_names(directory: &Path, most: usize) -> Result<Vec<String>>
     Ok(names.filter(|name| !name.starts_with(UNFINISHED_PREFIX)).collect())
 }
 
+type IsWanted<'a> = dyn Fn(&str) -> bool + 'a;
 type Look<'a> = dyn FnMut(&Path) -> Result<Option<Metadata>> + 'a;
 
 /// The device and inode of a directory.
@@ -50,6 +51,7 @@ fn identity(metadata: &Metadata) -> Identity {
 
 struct Walk<'a, 'b> {
     root: &'a str,
+    is_wanted: &'a IsWanted<'a>,
     look: &'a mut Look<'b>,
     /// The directories that are being walked, to notice a link back to one.
     ancestors: Vec<Identity>,
@@ -92,10 +94,28 @@ impl Walk<'_, '_> {
 
     /// Returns the paths that vanished before they were described, or `None` if the directory did before it was read.
     fn visit(&mut self, folder: &str) -> Result<Option<Vec<String>>> {
-        let Some(names) = names_in(Path::new(&join(self.root, folder)))? else { return Ok(None) };
+        let entries = match entries_in(Path::new(&join(self.root, folder)), usize::MAX) {
+            Err(Error::Refused(_)) if !folder.is_empty() && !(self.is_wanted)(folder) => Some(Vec::new()),
+            entries => entries?,
+        };
+        // The entries keep their directory open, which a deep walk must not.
+        let Some(names) = entries.map(|it| Vec::from_iter(it.iter().map(DirEntry::file_name))) else {
+            return Ok(None);
+        };
         let mut missed = Vec::new();
-        for path in names.iter().map(|name| join(folder, name)) {
-            match self.look_at(&path)? {
+        for name in names.iter().filter(|name| !name.to_string_lossy().starts_with(UNFINISHED_PREFIX)) {
+            let path = join(folder, &name.to_string_lossy());
+            let found = match name.to_str() {
+                Some(_) => self.look_at(&path),
+                None => Err(Error::Refused(format!(
+                    "the name of {:?} is not UTF-8; rename it",
+                    Path::new(&join(self.root, folder)).join(name)
+                ))),
+            };
+            if matches!(found, Err(Error::Refused(_))) && !(self.is_wanted)(&path) {
+                continue;
+            }
+            match found? {
                 Some(metadata) if metadata.is_dir() => {
                     let is_there = self.descend(&path, identity(&metadata))?;
                     missed.extend((!is_there).then_some(path));
@@ -142,18 +162,6 @@ fn entries_in(directory: &Path, most: usize) -> Result<Option<Vec<DirEntry>>> {
         Err(error) if is_absence(&error) => Ok(None),
         Err(error) => Err(io_error("list", directory, error)),
     }
-}
-
-fn names_in(directory: &Path) -> Result<Option<Vec<String>>> {
-    let Some(entries) = entries_in(directory, usize::MAX)? else { return Ok(None) };
-    let names = entries.iter().map(|entry| {
-        let refuse = |_| Error::Refused(format!("the name of {:?} is not UTF-8; rename it", entry.path()));
-        entry.file_name().into_string().map_err(refuse)
-    });
-    names
-        .filter(|name| !name.as_ref().is_ok_and(|name| name.starts_with(UNFINISHED_PREFIX)))
-        .collect::<Result<_>>()
-        .map(Some)
 }
 
 fn is_a_loop(error: &io::Error) -> bool {
@@ -205,7 +213,7 @@ mod tests {
             meddle(&root, looks.next().unwrap());
             found
         };
-        list_with(root.to_str().unwrap(), "", look).unwrap().len()
+        list_with(root.to_str().unwrap(), "", &|_| true, look).unwrap().len()
     }
 
     #[test]

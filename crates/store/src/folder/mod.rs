@@ -135,7 +135,12 @@ impl Backend for Folder {
     }
 
     fn list(&self, folder: &str) -> Result<Vec<Object>> {
-        listing::list(&self.url, folder)
+        listing::list(&self.url, folder, &|_| true)
+    }
+
+    fn list_from(&self, prefix: &str, is_wanted: &dyn Fn(&str) -> bool) -> Result<Vec<Object>> {
+        let objects = listing::list(&self.url, "", is_wanted)?;
+        Ok(objects.into_iter().filter(|object| object.path.starts_with(prefix)).collect())
     }
 
     fn sample_names(&self, folder: &str, most: usize) -> Result<Vec<String>> {

@@ -133,7 +133,14 @@ fn is_download_of_aws(path: &str) -> bool {
         [char::is_lowercase, char::is_uppercase].into_iter().filter(|case| ending.contains(case)).count();
     ending.len() == 8
         && ending.bytes().all(|byte| byte.is_ascii_hexdigit())
-        && (cases == 2 || cases == 1 && stem(name) != name)
+        && (cases == 2 || stem(name) != name && (cases == 1 || !is_a_date_or_count(ending)))
+}
+
+/// Whether eight digits have a day and a month side by side, or are padded or round.
+fn is_a_date_or_count(digits: &str) -> bool {
+    let pairs = [0, 2, 4, 6].map(|at| digits[at..at + 2].parse().unwrap_or(0u8));
+    let is_a_day = |&[one, other]: &[u8; 2]| (1..=12).contains(&one.min(other)) && one.max(other) <= 31;
+    pairs.array_windows().any(is_a_day) || digits.starts_with("00") || digits.contains("000")
 }
 
 fn is_documentation(path: &str) -> bool {
