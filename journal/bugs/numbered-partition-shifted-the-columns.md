@@ -6,7 +6,7 @@
 
 **Cause.** Only well-known names in a path were checked.
 
-**Fix.** A numbered name counts too, in a path and in pandas' metadata, unless the file's names settle its columns. Parts without a header under another name, such as `follower=5/`, cannot be told from those under `day=5/`.
+**Fix.** A numbered name counts too, in a path and in pandas' metadata, unless the file's names settle its columns. Other names are [still open](parts-without-a-header-hide-what-they-mean.md).
 
 **Test.** `a_numbered_column_that_is_only_in_the_path_or_the_metadata_is_refused`.
 

@@ -255,16 +255,14 @@ pub(super) fn is_comment(line: &[u8]) -> bool {
 /// and `#####` for one that is too wide.
 fn starts_with_an_error_value(line: &[u8]) -> bool {
     /// All others end in `!` or `?`.
-    const UNMARKED: [&str; 20] = [
+    const UNMARKED: [&str; 18] = [
         "N/A",
         "N/D",
         "N/B",
         "N/V",
         "NV",
-        "ND",
         "N.A.",
         "I/T",
-        "IT",
         "N/K",
         "BRAK",
         "YOK",

@@ -156,3 +156,21 @@ fn a_numbered_column_that_is_only_in_the_path_or_the_metadata_is_refused() {
     folder.write("named/v1=7/data.csv", "src,dst\n1,2\n");
     assert_eq!(edges(&folder.input("named")), [(1, 2, 1.0)]);
 }
+
+#[test]
+#[should_panic(expected = "no error")]
+fn a_source_that_is_only_in_the_path_is_refused_under_any_name() {
+    let folder = Folder::new();
+    folder.write("follower=15/data.csv", "16,3\n");
+    assert_bad_input(Listing::list(&folder.input("")), &["follower"]);
+}
+
+#[test]
+#[should_panic(expected = "no error")]
+fn two_names_for_the_weight_are_refused_after_a_file_without_names() {
+    let folder = Folder::new();
+    for (name, text) in [("a", "5,6,7\n"), ("b", "src,dst,length\n1,2,5\n"), ("c", "src,dst,cost\n3,4,6\n")] {
+        folder.write(name, text);
+    }
+    assert_bad_input(read(&folder.input(""), Weights::Any, 1), &["\"length\"", "\"cost\""]);
+}
