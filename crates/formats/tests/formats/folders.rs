@@ -257,3 +257,15 @@ fn shards_are_refused_only_if_one_that_the_input_stands_for_is_missing() {
         assert_bad_input(Listing::list(&folder.input(url)), &["files by its name"]);
     }
 }
+
+#[test]
+fn the_marker_of_an_earlier_write_does_not_vouch_for_an_append() {
+    let folder = folder_of(&["day=1/part-0.tsv", "day=2/part-0.tsv", "_temporary/0/part-1.tsv", "_SUCCESS"]);
+    for name in ["day=1/part-0.tsv", "_SUCCESS"] {
+        fs::File::open(folder.input(name).edges).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    }
+    for url in ["", "day=2"] {
+        assert_bad_input(Listing::list(&folder.input(url)), &["_temporary"]);
+    }
+    assert_eq!(edges(&folder.input("day=1")).len(), 1);
+}

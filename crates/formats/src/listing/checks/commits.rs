@@ -35,7 +35,8 @@ fn check_hive(set: &FileSet) -> Result<()> {
 }
 
 /// Hadoop's committer writes parts under `_temporary/ATTEMPT/`, moves them out one by one, and then writes
-/// `_SUCCESS`. A straggling task can leave files there even after that.
+/// `_SUCCESS`. A straggling task can leave files there even after that. An append leaves the earlier write's marker in
+/// place, so a marker vouches only for the parts that are not newer.
 fn check_hadoop(set: &FileSet, all: &[Object]) -> Result<()> {
     let root = open(&set.root)?;
     // On a disk `_temporary` may hold only empty folders, which a listing does not show.
@@ -48,12 +49,13 @@ fn check_hadoop(set: &FileSet, all: &[Object]) -> Result<()> {
     let parent =
         |url: &String| split_url(url).filter(|(_, name)| name.contains('=')).map(|(parent, _)| parent);
     let above = std::iter::successors(Some(root.url().to_owned()), parent).skip(1);
-    for url in under.into_iter().map(|folder| set.url_at(folder)).chain(above) {
-        if is_unfinished(&open(&url)?).map_err(|error| Error::from_store(&url, error))? {
+    for (url, folder) in under.into_iter().map(|it| (set.url_at(it), it)).chain(above.map(|url| (url, ""))) {
+        let parts = set.files.iter().filter(|file| file.path.starts_with(folder));
+        if is_unfinished(&open(&url)?, parts).map_err(|error| Error::from_store(&url, error))? {
             return Err(Error::BadInput(format!(
-                "there is a folder {}/_temporary and no _SUCCESS beside it, so the job that writes there is running \
-                 or has failed, and parts may be missing; wait for that job or run it again, or remove _temporary \
-                 if you know that the parts are complete",
+                "there is a folder {}/_temporary and no _SUCCESS beside it that is as new as the parts, so \
+                 the job that writes there is running or has failed, and parts may be missing; wait for that \
+                 job or run it again, or remove _temporary if you know that the parts are complete",
                 url.trim_end_matches('/')
             )));
         }
@@ -62,7 +64,10 @@ fn check_hadoop(set: &FileSet, all: &[Object]) -> Result<()> {
 }
 
 /// A folder that the user may not look into counts as finished.
-fn is_unfinished(folder: &Store) -> lockstep_store::Result<bool> {
+fn is_unfinished<'a>(
+    folder: &Store,
+    mut parts: impl Iterator<Item = &'a Object>,
+) -> lockstep_store::Result<bool> {
     const SAMPLED_NAMES: usize = 100;
     let attempts = match folder.sample_names("_temporary", SAMPLED_NAMES) {
         Err(lockstep_store::Error::Refused(_)) => return Ok(false),
@@ -73,7 +78,9 @@ fn is_unfinished(folder: &Store) -> lockstep_store::Result<bool> {
     }
     match folder.head("_SUCCESS") {
         Err(lockstep_store::Error::NotFound(_)) => Ok(true),
-        found => found.map(|_| false),
+        found => {
+            found.map(|marker| parts.any(|part| part.modified_unix_seconds > marker.modified_unix_seconds))
+        }
     }
 }
 
