@@ -30,3 +30,9 @@ def test_a_number_does_not_pass_for_a_string_id_as_an_initial_value(store: str, 
     (file := tmp_path / "labels.csv").write_text("id,value\n1,1\n")
     with pytest.raises(lockstep.Error, match="would name other vertices"):
         lockstep.connect(store).run(labels, [("1", "2")], initial=file)
+
+
+def test_a_prepared_graph_of_numbers_takes_earlier_labels(store: str, tmp_path: Path) -> None:
+    cluster = lockstep.connect(store)
+    graph = cluster.prepare([(2, 3)], tmp_path / "graph")
+    assert cluster.wcc(graph, initial={-1: -1, 2: -1}).to_dict() == {-1: -1, 2: -1, 3: -1}

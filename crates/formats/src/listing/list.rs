@@ -66,7 +66,9 @@ impl Listing {
         let vertices = beside_edges(input.vertices.as_ref(), Role::Vertices)?;
         let labels = beside_edges(input.labels.as_ref(), Role::Table(VertexTable::Initial))?;
         if let Some(set) = &labels {
-            if recipe.is_some() || !matches!(edges, Edges::Files(_)) {
+            // The strings of a prepared graph are numbered already, so none can be added.
+            let has_numbers = matches!(&edges, Edges::Prepared(folder) if !folder.has_strings());
+            if recipe.is_some() || !(has_numbers || matches!(edges, Edges::Files(_))) {
                 return Err(Error::BadInput(format!(
                     "{} is a whole graph, so the labels in --initial cannot be added to it; give the new edges as files",
                     input.edges
