@@ -8,12 +8,14 @@ use std::ops::ControlFlow;
 
 use lockstep_protocol::{FirstEdge, InputSpec, VertexTable};
 
+use super::checks::partitions;
 use super::find::FileSet;
 use super::preview::{Look, MOST_SHOWN_CHARACTERS, TableLook};
 use super::{Edges, Listing, warnings};
 use crate::reader::batch::{Batch, Content, Weights};
 use crate::reader::columns::{Request, Table};
 use crate::reader::schema::Schema;
+use crate::tables::columns_of;
 use crate::text::schema_of_output;
 use crate::{Error, Reader, Result, Room};
 
@@ -52,7 +54,27 @@ impl Look {
         for set in listing.sets().map(|(_, set)| set).chain(listing.tables.values()) {
             look.warnings.extend(warnings::about_files(set)?);
         }
+        look.check_paths(listing, input)?;
         Ok(look)
+    }
+
+    /// Looks in the files' paths for a column that a schema lacks, unless the user has chosen the columns.
+    fn check_paths(&mut self, listing: &Listing, input: &InputSpec) -> Result<()> {
+        if let (Edges::Files(set), Some(schema), []) = (&listing.edges, &self.edges, &input.columns[..]) {
+            self.doubt_about_weights = partitions::check_edges(set, schema)?;
+        }
+        let found = |table| listing.tables.get(&table).zip(self.tables.get(&table)?.schema.as_ref());
+        let has_weights = input.seeds.as_ref().is_some_and(|seeds| seeds.may_have_weights);
+        for (table, found) in [
+            (VertexTable::Initial, listing.labels.as_ref().zip(self.labels.as_ref())),
+            (VertexTable::Initial, found(VertexTable::Initial)),
+            (VertexTable::Seeds, found(VertexTable::Seeds).filter(|_| has_weights)),
+        ] {
+            if let (Some((set, schema)), []) = (found, columns_of(input, table)) {
+                partitions::check_values(set, schema, table)?;
+            }
+        }
+        Ok(())
     }
 }
 

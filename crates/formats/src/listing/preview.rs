@@ -19,6 +19,8 @@ pub(crate) struct Look {
     pub(crate) labels: Option<Schema>,
     pub(crate) tables: BTreeMap<VertexTable, TableLook>,
     pub(super) first_edge: Option<FirstEdge>,
+    /// It says why a job that uses weights cannot run, if those may be only in the files' paths.
+    pub(crate) doubt_about_weights: Option<String>,
     pub(super) warnings: Vec<String>,
     /// This estimates the rows of edge files that are Parquet, whose sizes say little of that.
     pub(super) parquet_rows: Option<u64>,

@@ -90,6 +90,9 @@ impl Reader {
             return Err(Error::BadInput(format!("{} has no weights; leave out --min-weight", input.edges)));
         }
         let weights = min_weight.map_or(weights, MinWeight::weights_to_read);
+        if let Some(why) = listing.look.doubt_about_weights.clone().filter(|_| weights != Weights::Ignored) {
+            return Err(Error::BadInput(why));
+        }
         let source = |set: &FileSet, request| {
             set.open().map(|stores| Source {
                 stores,

@@ -49,9 +49,12 @@ pub(crate) fn is_target(name: &str) -> bool {
     names_an_end(name, &TARGET_WORDS)
 }
 
+pub(crate) fn is_value(name: &str) -> bool {
+    VALUES.iter().any(|words| is_among(name, words))
+}
+
 pub(crate) fn is_well_known(name: &str) -> bool {
-    let is_value = VALUES.iter().any(|words| is_among(name, words));
-    is_source(name) || is_target(name) || is_weight(name) || is_id(name) || is_value
+    is_source(name) || is_target(name) || is_weight(name) || is_id(name) || is_value(name)
 }
 
 /// Rules out most ids as names of a source or a target, quickly enough to be asked of every row.

@@ -120,7 +120,7 @@ impl Schema {
         Ok(())
     }
 
-    fn position_of(&self, name: &str) -> Option<usize> {
+    pub(crate) fn position_of(&self, name: &str) -> Option<usize> {
         self.names.iter().position(|own| own == name)
     }
 }

@@ -158,6 +158,41 @@ fn a_numbered_column_that_is_only_in_the_path_or_the_metadata_is_refused() {
 }
 
 #[test]
+fn a_column_in_the_path_is_refused_where_the_files_leave_its_role_open() {
+    let folder = Folder::new();
+    let by = |key: &str, text: &str| {
+        for value in [15, 16] {
+            folder.write(&format!("{key}/{key}={value}/data.csv"), text);
+        }
+        folder.input(key)
+    };
+    assert_bad_input(Listing::list(&by("Edge%20Weight", "src,dst\n1,2\n")), &["Edge Weight"]);
+    assert_bad_input(Listing::list(&by("follower", "17,3\n")), &["follower", "--columns 1,2"]);
+    let roads = by("km", "src,dst\n1,2\n");
+    assert_bad_input(read(&roads, Weights::Any, 1), &["km", "could be the weight"]);
+    assert!(read(&roads, Weights::Ignored, 1).is_ok());
+    for input in
+        [with_columns(roads, &["1", "2"]), by("event_day", "17,3\n"), by("lanes", "src,dst,cost\n1,2,3\n")]
+    {
+        assert_eq!(edges(&input).len(), 2);
+    }
+    let graph = folder.write("edges", "1 2\n");
+    for key in ["weight", "trust"] {
+        let seeds = |may_have_weights| {
+            let table = IdTable { url: by(key, "id\n1\n").edges, columns: vec![], may_have_weights };
+            Listing::list(&InputSpec { seeds: Some(table), ..graph.clone() })
+        };
+        assert_bad_input(seeds(true), &[key, "--seed-columns"]);
+        assert!(seeds(false).is_ok());
+    }
+    let labels = |key, text| Listing::list(&InputSpec { labels: Some(by(key, text).edges), ..graph.clone() });
+    for key in ["value", "component"] {
+        assert_bad_input(labels(key, "id,size\n1,2\n"), &[key, "--initial-columns"]);
+    }
+    assert!(labels("rank", "id,value\n1,2\n").is_ok());
+}
+
+#[test]
 #[should_panic(expected = "no error")]
 fn a_source_that_is_only_in_the_path_is_refused_under_any_name() {
     let folder = Folder::new();

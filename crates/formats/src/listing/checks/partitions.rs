@@ -3,7 +3,11 @@
 //! Spark and Arrow leave a partition's column out of its files, and Lockstep does not read values from paths.
 //! The remaining columns could then pass for the source and the target, or the weights could be lost.
 
-use lockstep_protocol::InputSpec;
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use lockstep_protocol::{InputSpec, VertexTable};
+use percent_encoding::percent_decode_str;
 
 use super::paths::split_path;
 use super::role::Role;
@@ -12,8 +16,78 @@ use crate::listing::find::FileSet;
 use crate::reader::columns::{Request, Table};
 use crate::reader::names;
 use crate::reader::opened::Opened;
+use crate::reader::schema::Schema;
 use crate::{Error, Result, Weights, recognise};
 
+/// A key with one of these words says when or in which share its rows were written, or what kind they are of.
+const DIVIDING_WORDS: &str = "year month week day hour minute quarter date time timestamp dt ds ts hr yyyy mm dd hh part \
+                              partition p bucket shard chunk batch split hash mod run version snapshot region country \
+                              tenant type kind group";
+
+/// Returns the keys and values of the folders in a path. Writers escape them as in a URL.
+fn keys_in(path: &str) -> impl Iterator<Item = [Cow<'_, str>; 2]> {
+    let pairs = split_path(path).0.split('/').filter_map(|folder| folder.split_once('='));
+    pairs.map(|(key, value)| [key, value].map(|it| percent_decode_str(it).decode_utf8_lossy()))
+}
+
+/// Returns a key of no known meaning that may be a column of data: it has several numbers, and the `schema` lacks it.
+fn unknown_column(set: &FileSet, schema: &Schema) -> Option<String> {
+    let divides = |word: &str| DIVIDING_WORDS.split(' ').any(|it| it.eq_ignore_ascii_case(word));
+    let mut first_values = BTreeMap::new();
+    let mut all = set.files.iter().flat_map(|file| keys_in(&file.path));
+    let [key, _] = all.find(|[key, value]| {
+        value.parse::<f64>().is_ok()
+            && first_values.entry(key.clone()).or_insert_with(|| value.clone()) != value
+            && !key.split(|it: char| !it.is_alphabetic()).any(divides)
+            && schema.position_of(key).is_none()
+    })?;
+    Some(key.into_owned())
+}
+
+fn only_in_the_path(set: &FileSet, key: &str, role: &str, option: &str) -> String {
+    format!(
+        "{} has the column {key} only in its folders' names, where Lockstep does not read it, and it could be {role}; \
+         write the data without partitioning by {key}, or, if it is not, pass {option}",
+        set.url
+    )
+}
+
+/// Fails if a column in the path could be an end of the edges. If it could be their weight, this returns the refusal for a
+/// job that uses weights.
+pub(in crate::listing) fn check_edges(set: &FileSet, schema: &Schema) -> Result<Option<String>> {
+    let has_no_weight = schema.describe(Table::Edges.roles()).len() < 3;
+    let Some(key) = unknown_column(set, schema).filter(|_| has_no_weight) else { return Ok(None) };
+    match schema.file_without_names() {
+        Some(_) => {
+            Err(Error::BadInput(only_in_the_path(set, &key, "the source or the target", "--columns 1,2")))
+        }
+        None => Ok(Some(only_in_the_path(set, &key, "the weight", "--columns SOURCE,TARGET"))),
+    }
+}
+
+/// Fails if a column in the path could hold the weights of seeds, or initial values or labels.
+pub(in crate::listing) fn check_values(set: &FileSet, schema: &Schema, table: VertexTable) -> Result<()> {
+    let (is_value, option): (fn(&str) -> bool, _) = match table {
+        VertexTable::Seeds => {
+            (|it| names::is_weight(it) || it.eq_ignore_ascii_case("value"), "--seed-columns ID[,WEIGHT]")
+        }
+        _ => (names::is_value, Table::InitialValues.option()),
+    };
+    let chosen = schema.describe(Table::InitialValues.roles());
+    let name = chosen.get(1).and_then(|column| column.name.as_deref());
+    if name.is_some_and(is_value) {
+        return Ok(());
+    }
+    // A folder above the table counts only if another column would take the place of its key.
+    let path = if name.is_some() { &chosen[0].file } else { &set.files[0].path };
+    let well_known = keys_in(path).find(|[key, _]| is_value(key)).map(|[key, _]| key.into_owned());
+    let key = well_known.or_else(|| unknown_column(set, schema));
+    key.map_or(Ok(()), |key| {
+        Err(Error::BadInput(only_in_the_path(set, &key, "what the job needs of each id", option)))
+    })
+}
+
+/// Fails if a column in the path has a well-known name for an id, or for an edge's weight.
 pub(in crate::listing) fn check(set: &FileSet, role: Role, input: &InputSpec) -> Result<()> {
     let (table, is_needed): (_, fn(&str) -> bool) = match role {
         Role::Edges => {
@@ -34,7 +108,8 @@ pub(in crate::listing) fn check(set: &FileSet, role: Role, input: &InputSpec) ->
     let mut found_in_a_file = Vec::new();
     for object in set.files.iter().filter(|file| file.bytes > 0) {
         let url = set.url_of(object);
-        for (key, value) in split_path(&url).0.split('/').filter_map(|folder| folder.split_once('=')) {
+        for [key, value] in keys_in(&url) {
+            let key = &*key;
             if !is_needed(key) && !names::is_numbered(key) {
                 continue;
             }
