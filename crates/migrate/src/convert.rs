@@ -10,6 +10,7 @@ use lockstep_protocol::{CodeKind, JobKey, JobState, JobStatus, PinnedInput, Subm
 use lockstep_store::Result;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::old_input;
 use crate::old_log::{OldJob, Part, Stage};
 use crate::old_output::Marked;
 
@@ -51,6 +52,9 @@ impl Fate {
             None if job.spec.program.code.is_some_and(|code| code.kind == CodeKind::Executable) => failed(
                 "its program was built with an earlier release of Lockstep; build it again, and submit it with --retry",
             ),
+            None if let Err(why) = old_input::identify(job).and_then(|_| old_input::check_meaning(job)) => {
+                failed(&format!("{why}; submit it again with --retry"))
+            }
             None if job.has_started() => Fate::RunsAgain,
             None => Fate::StaysQueued,
         })
@@ -79,9 +83,11 @@ pub(crate) fn new_key(job: &OldJob) -> JobKey {
 
 /// Returns the entries that stand for the job, in the object at this position.
 pub(crate) fn entries(job: &OldJob, fate: &Fate, most_workers: u32, position: u64) -> Vec<Entry> {
+    // What cannot be identified keeps its old record, if any, which no changed input matches.
+    let input = old_input::identify(job).unwrap_or(job.input);
     let submitted = Entry::Submitted {
         // A job that runs again must read the same files as before. Without a listing, the coordinator makes one and compares it.
-        input: job.input.map_or_else(SubmittedInput::default, |files| {
+        input: input.map_or_else(SubmittedInput::default, |files| {
             SubmittedInput::Pinned(Box::new(PinnedInput { files, ..PinnedInput::default() }))
         }),
         id: job.id.clone(),
@@ -110,7 +116,7 @@ pub(crate) fn entries(job: &OldJob, fate: &Fate, most_workers: u32, position: u6
         }
     };
     let has_ended = status.state.has_ended();
-    let input_by_receipt = job.input.filter(|_| has_ended);
+    let input_by_receipt = input.filter(|_| has_ended);
     let tally = Box::new(Tally { status, input_by_receipt, ..Tally::default() });
     let migrated = Entry::Migrated {
         id: job.id.clone(),

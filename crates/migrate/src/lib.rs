@@ -16,6 +16,7 @@
 //! |---|---|
 //! | `format_0`, `decode` | The old encodings |
 //! | `old_log` | What an old log adds up to |
+//! | `old_input` | Whether an old job's input is unchanged, and still means the same |
 //! | `old_output` | What an old job has left in and beside its output |
 //! | `convert` | Each job's fate, and its entries in the present format |
 //! | `old_files` | Histories, programs and checkpoints in the store |
@@ -24,6 +25,7 @@ mod convert;
 mod decode;
 mod format_0;
 mod old_files;
+mod old_input;
 mod old_log;
 mod old_output;
 
@@ -51,7 +53,10 @@ pub enum Provenance {
 pub fn migrate(store: &Store, provenance: Provenance, mounts: &[PathBuf]) -> Result<Vec<String>> {
     let old = OldLog::read(store)?;
     let owns_output = |job: &OldJob| job.is_open() && provenance == Provenance::Original;
-    old.jobs.iter().filter(|job| owns_output(job)).try_for_each(|job| check_claimed_for(store, job))?;
+    old.jobs
+        .iter()
+        .filter(|job| !old.is_converted && owns_output(job))
+        .try_for_each(|job| check_claimed_for(store, job))?;
     let fate_of = |job| Fate::of(job, |commit| Ok(visit_output(job, |it| it.find_marked(commit))?.flatten()));
     let fates = old.jobs.iter().map(fate_of).collect::<Result<Vec<_>>>()?;
     let jobs = || old.jobs.iter().zip(&fates);
@@ -92,10 +97,18 @@ fn commit(store: &Store, end: LogEnd, entries: Vec<Entry>) -> Result<()> {
     }
 }
 
-/// An old store has no record of its URL, so only its jobs' claims can show that it is a copy.
+/// An old store has no record of its URL, so only its jobs' claims can show that it is a copy. A job has its claim from its start until
+/// its end is decided, so one that is missing shows that the log is out of date, or that the output's disk is away.
 fn check_claimed_for(store: &Store, job: &OldJob) -> Result<()> {
-    match visit_output(job, |output| output.claimant())?.flatten() {
-        Some(url) if url != real_url(store.url())? => Err(Error::Refused(format!(
+    match visit_output(job, |output| output.claimant())? {
+        Some(None) if job.must_have_its_claim() => Err(Error::Refused(format!(
+            "job {} has started, but has no claim on its output {}; mount that disk and migrate again. If {} is a copy, or \
+             that folder is gone for good, run `lockstep store adopt` on the store",
+            job.id,
+            job.spec.output,
+            store.url()
+        ))),
+        Some(Some(url)) if url != real_url(store.url())? => Err(Error::Refused(format!(
             "job {} belongs to the store {url}; migrate the store by that URL, or if {} is a copy, run \
              `lockstep store adopt` on it",
             job.id,

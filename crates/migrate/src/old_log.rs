@@ -34,14 +34,19 @@ pub(crate) struct OldLog {
 }
 
 pub(crate) struct OldJob {
+    /// The format of the log in which it was submitted.
+    pub format: u32,
     pub id: JobId,
     pub key: JobKey,
     pub submission: SubmissionKey,
     pub spec: JobSpec,
     pub status: JobStatus,
     pub stage: Stage,
+    /// How many attempts it has begun, with those that moves began.
+    pub attempts: u64,
     pub submitted_at_position: u64,
     pub ended_at_position: Option<u64>,
+    pub started_unix_seconds: Option<f64>,
     /// The files that the job has read. Format 0 has no fingerprints, and format 1 took those of inputs in another way.
     pub input: Option<Fingerprint>,
     pub published: Option<Fingerprint>,
@@ -186,6 +191,8 @@ impl OldLog {
                 let defaults = JobSpec::new(ProgramSpec::named(""), InputSpec::default(), String::new());
                 self.numbers.insert(id.clone(), self.jobs.len());
                 self.jobs.push(OldJob {
+                    format,
+                    attempts: 0,
                     id,
                     key,
                     submission: submission.unwrap_or(SubmissionKey(key.0)),
@@ -194,6 +201,7 @@ impl OldLog {
                     stage: Stage::Active,
                     submitted_at_position: self.end.length,
                     ended_at_position: None,
+                    started_unix_seconds: None,
                     input: None,
                     published: None,
                     commit: None,
@@ -211,7 +219,7 @@ impl OldLog {
                 }
                 let start = job.start.clone().unwrap_or_default();
                 self.most_workers = self.most_workers.max(start.cluster_workers);
-                job.input = tally.input_by_receipt.or(start.input).filter(|_| format >= 2);
+                job.input = tally.input_by_receipt.or(start.input);
                 let status = JobStatus {
                     workers: vec![MemberStatus::default()],
                     checkup: Some(Box::default()),
@@ -219,6 +227,10 @@ impl OldLog {
                 };
                 job.status = with_defaults(&recode(&tally)?, &Tally { status, ..Tally::default() })?.status;
                 (job.status.build, job.status.reading) = (start.build, start.reading.unwrap_or_default());
+                if job.has_started() {
+                    job.started_unix_seconds
+                        .get_or_insert(job.status.submitted_unix_seconds + job.status.seconds.total);
+                }
             }
         }
         Ok(())
@@ -234,10 +246,17 @@ impl OldJob {
         self.start.is_some()
     }
 
-    /// The other events are about attempts and checkpoints, which no later build can carry on.
+    pub fn must_have_its_claim(&self) -> bool {
+        self.has_started()
+            && self.spec.checkup.is_none()
+            && matches!(self.stage, Stage::Active | Stage::Committed)
+    }
+
+    /// The other events are about pauses and checkpoints, which no later build can carry on.
     fn apply(&mut self, event: &str, content: &Value, position: u64) -> Decoding<()> {
         match event {
             "Started" => self.start = recode(content)?,
+            "Attempt" | "Move" => self.attempts += 1,
             "Committed" => {
                 (self.stage, self.commit) = (Stage::Committed, Some(recode::<Commit>(content)?.parts))
             }

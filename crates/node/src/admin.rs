@@ -148,5 +148,5 @@ fn beacons(store: &Store) -> Result<Vec<Object>> {
 }
 
 pub(crate) fn delete_beacons(store: &Store) -> Result<()> {
-    beacons(store)?.iter().try_for_each(|beacon| store.delete(&beacon.path))
+    store.delete_own(Beacon::FOLDER, Owned::Beacons)
 }

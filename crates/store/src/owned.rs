@@ -13,6 +13,15 @@ pub enum Owned {
         /// The job's key.
         key: u64,
     },
+    /// `jobs/ID` of a release that had no keys in its names, or had one in those of listings too.
+    EarlierJob {
+        /// The job's key, if the names end in it.
+        key: Option<u64>,
+        /// The job's last attempt. Without a key, only this tells a saved file from a user's `graph/2024-11`.
+        attempts: u64,
+        /// The hash of the job's program, which was once all of its name.
+        code: Option<u128>,
+    },
     /// `jobs/ID` of a checkup, whose id is random.
     Checkup,
     /// `jobs/ID/checkpoints/ATTEMPT-SUPERSTEP`.
@@ -42,7 +51,7 @@ impl Owned {
 
     /// In a pattern, `#` is a number without leading zeros, `$` is the job's key, `?` is one
     /// digit, `%` is 16 hexadecimal digits, and `*` is the rest of a name. `~` is a dot and the number that
-    /// marks a saved file's writer, or nothing in the files of an earlier version.
+    /// marks a saved file's writer, or nothing in the files of an earlier version. `@` is one of the job's attempts, and `&` the hash of its program.
     fn patterns(self) -> &'static [&'static str] {
         match self {
             Owned::Job { .. } => &[
@@ -53,6 +62,16 @@ impl Owned {
                 "checkpoints/#-#/#~.$",
                 "checkpoints/#-#/#-#~.$",
             ],
+            Owned::EarlierJob { key: Some(_), .. } => &[
+                "input-%.$",
+                "input-%-copy.$",
+                "graph/#-#~.$",
+                "checkpoints/#-#/#~.$",
+                "checkpoints/#-#/#-#~.$",
+            ],
+            Owned::EarlierJob { key: None, .. } => {
+                &["code/&", "input-%", "graph/@-#", "checkpoints/@-#/#", "checkpoints/@-#/#-#"]
+            }
             Owned::Checkup => &[
                 "input-%.lockstep",
                 "trials/#",
@@ -97,13 +116,29 @@ impl Owned {
             let symbol = pattern.chars().next()?;
             let run = |fits: fn(&u8) -> bool| path.bytes().take_while(fits).count();
             let length = match symbol {
-                '#' => {
+                '#' | '@' => {
+                    let most = match self {
+                        Owned::EarlierJob { attempts, .. } if symbol == '@' => attempts,
+                        _ => u64::MAX,
+                    };
                     let digits = &path[..run(u8::is_ascii_digit)];
-                    digits.parse::<u64>().is_ok_and(|it| it.to_string() == digits).then_some(digits.len())?
+                    digits
+                        .parse::<u64>()
+                        .is_ok_and(|it| it <= most && it.to_string() == digits)
+                        .then_some(digits.len())?
                 }
                 '$' => {
-                    let (Owned::Job { key } | Owned::Checkpoint { key }) = self else { return None };
+                    let (Owned::Job { key }
+                    | Owned::Checkpoint { key }
+                    | Owned::EarlierJob { key: Some(key), .. }) = self
+                    else {
+                        return None;
+                    };
                     path.starts_with(&format!("{key:016x}")).then_some(16)?
+                }
+                '&' => {
+                    let Owned::EarlierJob { code: Some(hash), .. } = self else { return None };
+                    path.starts_with(&format!("{hash:032x}")).then_some(32)?
                 }
                 '~' => path
                     .rfind('.')

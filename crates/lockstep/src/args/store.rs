@@ -1,15 +1,23 @@
 //! The options of `lockstep store`.
 
-use clap::Subcommand;
+use clap::{Args, Subcommand};
 
-use super::StoreArg;
+use super::{FstabArg, StoreArg};
 
 #[derive(Subcommand)]
 pub enum StoreCommand {
     /// Update the store of an earlier release; stop its cluster first, and run this again if it is interrupted
-    Migrate(StoreArg),
+    Migrate(UpkeepArgs),
     /// Take a copy of a store into use, with a new id and secret; its open jobs are held until `lockstep resume`
-    Adopt(StoreArg),
+    Adopt(UpkeepArgs),
     /// Allow this URL too, for the same store that has been moved or is mounted elsewhere
-    Alias(StoreArg),
+    Alias(UpkeepArgs),
+}
+
+#[derive(Args)]
+pub struct UpkeepArgs {
+    #[command(flatten)]
+    pub store: StoreArg,
+    #[command(flatten)]
+    pub fstab: FstabArg,
 }

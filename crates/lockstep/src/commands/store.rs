@@ -7,21 +7,26 @@ use crate::args::{CancelArgs, StoreCommand};
 use crate::display;
 
 pub fn store(command: StoreCommand) -> Result<()> {
+    let (StoreCommand::Migrate(args) | StoreCommand::Adopt(args) | StoreCommand::Alias(args)) = &command;
+    let store = &args.store;
+    if args.fstab.is_ignored {
+        lockstep_store::fstab::ignore();
+    }
     match command {
-        StoreCommand::Migrate(store) => match admin::migrate(&store.url)? {
+        StoreCommand::Migrate(_) => match admin::migrate(&store.url)? {
             None => display::note(format_args!("the store {} is up to date", store.url)),
             Some(notes) => {
                 notes.iter().for_each(display::note);
                 display::note(format_args!("the store {} is migrated", store.url));
             }
         },
-        StoreCommand::Adopt(store) => {
+        StoreCommand::Adopt(_) => {
             for job in admin::adopt(&store.url)? {
                 display::note(format_args!("job {job} is held until `lockstep resume` or `lockstep cancel`"));
             }
             display::note(format_args!("the store {} is adopted, and has a new secret and token", store.url));
         }
-        StoreCommand::Alias(store) => display::note(format_args!(
+        StoreCommand::Alias(_) => display::note(format_args!(
             "the store may be used as {}",
             admin::alias(&store.url)?.join(" and as ")
         )),

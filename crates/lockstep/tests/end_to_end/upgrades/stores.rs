@@ -53,12 +53,7 @@ impl Recording {
         let supersteps: u64 = cluster.history("done").supersteps.iter().map(|span| span.count).sum();
         assert_eq!(supersteps, cluster.await_done("done").superstep + 1);
         assert!(cluster.history("failed").first_error.unwrap().message.contains("bad.tsv"));
-        let root = &self.root;
-        let same = format!(
-            "submit pagerank --input {root}/small.tsv --workers 2 --iterations 7 --damping 0.8 --output-format tsv \
-             --job-id done --output {root}/done"
-        );
-        cluster.lockstep(&same).exited_with(0, &["no new job was started"]);
+        cluster.lockstep(&self.repeated_submission()).exited_with(0, &["no new job was started"]);
 
         let programs =
             [("committed", "sssp --source 1"), ("running", "checksum --iterations 20000"), ("queued", "wcc")];
@@ -72,6 +67,15 @@ impl Recording {
             JobState::Done => self.verify(site, "queued-python", "wcc"),
             _ => assert!(python.reason.as_ref().unwrap().contains("compiled for interface"), "{python:?}"),
         }
+    }
+
+    /// Returns the command that submitted the job `done`.
+    fn repeated_submission(&self) -> String {
+        let root = &self.root;
+        format!(
+            "submit pagerank --input {root}/small.tsv --workers 2 --iterations 7 --damping 0.8 --output-format tsv \
+             --job-id done --output {root}/done"
+        )
     }
 
     fn verify(&self, site: &Site, job: &str, program: &str) {
@@ -177,6 +181,25 @@ fn a_migration_that_is_killed_at_any_step_is_finished_by_the_next() {
 }
 
 #[test]
+fn a_migration_deletes_no_file_of_a_user_and_follows_no_link() {
+    side_by_side(MIGRATED_RELEASES, |release| {
+        let recording = Recording::of(release);
+        let (site, root) = (Site::new(), &recording.root);
+        let in_store =
+            ["graph/2024-11", "checkpoints/2025-1/7"].map(|name| format!("store/jobs/running/{name}"));
+        let own = [&in_store[0], &in_store[1], "archive/1-0"];
+        own.iter().for_each(|path| site.write(&format!("{root}/{path}"), "1 2\n"));
+        fs::create_dir_all(format!("{root}/store/jobs/done")).unwrap();
+        std::os::unix::fs::symlink(format!("{root}/archive"), format!("{root}/store/jobs/done/graph"))
+            .unwrap();
+
+        Cluster::new(&site, &recording.store).lockstep("store migrate").succeeded();
+        let files = recording.files(&site);
+        assert_eq!(own.into_iter().find(|path| !files.contains_key(*path)), None);
+    });
+}
+
+#[test]
 fn a_job_whose_marker_was_published_but_not_logged_is_done() {
     side_by_side(MIGRATED_RELEASES, |release| {
         let recording = Recording::of(release);
@@ -209,13 +232,56 @@ fn a_queued_job_that_had_not_yet_claimed_its_output_runs_after_the_migration() {
 }
 
 #[test]
-fn a_job_that_runs_again_does_not_answer_for_an_input_that_has_changed_since_it_started() {
+fn no_job_answers_for_an_input_that_has_changed_before_or_after_the_migration() {
+    side_by_side(MIGRATED_RELEASES, |release| {
+        for changes_first in [true, false] {
+            let recording = Recording::of(release);
+            let site = Site::new();
+            let cluster = Cluster::new(&site, &recording.store);
+            let change = || fs::write(format!("{}/small.tsv", recording.root), "1 2\n").unwrap();
+            changes_first.then(change);
+            cluster.lockstep("store migrate").succeeded();
+            (!changes_first).then(change);
+            let cluster = cluster.with_processes(3, "--threads 1");
+            cluster.lockstep("wait running").exited_with(1, &["changed"]);
+            cluster.lockstep(&recording.repeated_submission()).exited_with(1, &["input"]);
+        }
+    });
+}
+
+#[test]
+fn a_job_of_the_first_release_fails_if_this_version_would_take_other_columns() {
+    for (header, fate) in [
+        ("target_id,source_id,weight", "is failed: this version would take other columns"),
+        ("src,dst,minutes,length", "is failed: this version would take other columns"),
+        ("src,dst,id", "is failed: this version would take other columns"),
+        ("dst,src,weight", "runs again"),
+        ("source_id,target_id", "runs again"),
+    ] {
+        let recording = Recording::of("cfb7f4f");
+        let input = format!("{}/small.tsv", recording.root);
+        let written = fs::metadata(&input).unwrap().modified().unwrap();
+        let row = ["1", "2", "3", "4"][..header.split(',').count()].join(",");
+        fs::write(&input, format!("{header}\n{row}\n").replace(',', "\t")).unwrap();
+        File::open(&input).unwrap().set_modified(written).unwrap();
+        fs::remove_dir_all(format!("{}/coordinators", recording.store)).unwrap();
+        let migration = Cluster::new(&Site::new(), &recording.store).lockstep("store migrate");
+        migration.exited_with(0, &[&format!("job committed {fate}")]);
+    }
+}
+
+#[test]
+fn a_store_is_not_migrated_while_a_started_job_lacks_its_claim() {
     let recording = Recording::of("8565f6d");
     let site = Site::new();
     let cluster = Cluster::new(&site, &recording.store);
-    fs::write(format!("{}/small.tsv", recording.root), "1 2\n").unwrap();
-    cluster.lockstep("store migrate").succeeded();
-    cluster.with_processes(3, "--threads 1").lockstep("wait running").exited_with(1, &["changed"]);
+    let [claim, away] = [".running.lockstep", "away"].map(|name| format!("{}/{name}", recording.root));
+    fs::rename(&claim, &away).unwrap();
+    let before = recording.files(&site);
+    cluster.lockstep("store migrate").exited_with(1, &["job running", "mount that disk", "store adopt"]);
+    assert_eq!(recording.files(&site), before);
+    fs::rename(&away, &claim).unwrap();
+    cluster.lockstep("store migrate").exited_with(0, &["job running runs again"]);
 }
 
 #[test]
