@@ -49,7 +49,7 @@ pub(crate) fn check(
     }
     let found = Quotient::of(edges, &labels);
     for (one, row) in found.rows.iter().enumerate() {
-        let expected = |other: usize| resolution * found.volumes[one] * found.volumes[other] / found.total;
+        let expected = |other: usize| resolution * found.volumes[one] * (found.volumes[other] / found.total);
         if let Some((&other, _)) =
             row.range(one + 1..).find(|&(&other, weight)| weight - expected(other) > ROUNDING * found.total)
         {
@@ -151,7 +151,8 @@ fn serial_modularity(edges: Edges, vertices: usize, resolution: f64) -> f64 {
             });
             let own = labels[vertex];
             volumes[own] -= degree;
-            let gain = |label: usize| (weights[label] - resolution * degree * volumes[label] / total) / total;
+            let gain =
+                |label: usize| (weights[label] - resolution * degree * (volumes[label] / total)) / total;
             let best =
                 candidates.iter().copied().max_by(|&a, &b| gain(a).total_cmp(&gain(b)).then(b.cmp(&a)));
             if let Some(best) = best.filter(|&best| gain(best) - gain(own) > ROUNDING * degree / total) {

@@ -29,6 +29,8 @@ const LEAST_SWEEP_GAIN: f64 = 3e-3;
 const HUB_EDGES: u64 = 64;
 /// A vertex stays unless a move gains this share of its degree, so rounding moves none.
 const LEAST_MOVE_GAIN: f64 = 1e-12;
+/// The squares of degrees could underflow in a graph whose weights sum to less than this.
+const TINY_TOTAL: f64 = 1e-100;
 
 /// Each vertex becomes a community.
 const START: u8 = 0;
@@ -149,11 +151,18 @@ impl Program for Louvain {
             if !(degrees * degrees).is_finite() {
                 fail("the weights are too large to add up");
             }
+            if degrees.is_subnormal() {
+                fail("the weights are too small to divide by; rescale them");
+            }
             // Without any weight, nothing gains and the modularity is 0.
             schedule.total = if degrees > 0.0 { degrees } else { 1.0 };
+            if schedule.total < TINY_TOTAL {
+                // The vertices start again, now that they know the unit.
+                return master.aggregated.1 = schedule;
+            }
         }
-        let modularity = schedule.removed_modularity
-            + (loops - self.resolution * squares / schedule.total) / schedule.total;
+        let expected = squares / (schedule.total / schedule.unit()).powi(2);
+        let modularity = schedule.removed_modularity + (loops / schedule.total - self.resolution * expected);
         schedule.sweep_gain += 2.0 * gain / schedule.total;
         schedule.phase = match schedule.phase {
             START => {
@@ -204,7 +213,8 @@ impl Louvain {
             degree += edge.weight;
             loops += if edge.target == id { edge.weight } else { 0.0 };
         }
-        vertex.aggregate((0.0, Schedule::default(), (0.0, degree, loops, degree * degree)));
+        let square = (degree / vertex.aggregated().1.unit()).powi(2);
+        vertex.aggregate((0.0, Schedule::default(), (0.0, degree, loops, square)));
         (degree, loops)
     }
 
@@ -244,6 +254,12 @@ impl Louvain {
 }
 
 impl Schedule {
+    /// Returns the unit in which degrees are squared. It is 1 until the total is known.
+    #[inline]
+    fn unit(&self) -> f64 {
+        if self.total > 0.0 && self.total < TINY_TOTAL { self.total } else { 1.0 }
+    }
+
     #[inline]
     fn rounds(&self) -> u8 {
         ROUNDS[usize::from(self.sweep).min(ROUNDS.len() - 1)]
@@ -273,5 +289,27 @@ impl Schedule {
 impl Output for Member {
     fn columns(values: &[Self]) -> Vec<NamedColumn> {
         vec![("value", Column::U64(values.iter().map(|member| member.community).collect()))]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_program::Harness;
+
+    use super::*;
+
+    #[test]
+    fn the_modularity_does_not_depend_on_the_unit_of_the_weights() {
+        let modularity = |weight| {
+            let triangles = [(0, 1), (1, 2), (2, 0), (3, 4), (4, 5), (5, 3), (0, 3)];
+            let harness = Harness::<Louvain>::from_options(&[("weighted", "true")])?;
+            let report = harness.weighted_edges(triangles.map(|(from, to)| (from, to, weight))).run()?;
+            Ok::<_, String>(report.aggregates.last().unwrap().0)
+        };
+        for weight in [1.0, 1e150, 1e-101, 1e-160, 1e-170, f64::MIN_POSITIVE] {
+            assert!((modularity(weight).unwrap() - 5.0 / 14.0).abs() < 1e-12, "{weight:e}");
+        }
+        assert!(modularity(1e-320).unwrap_err().contains("too small"));
+        assert!(modularity(1e160).unwrap_err().contains("too large"));
     }
 }

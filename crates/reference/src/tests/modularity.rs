@@ -23,3 +23,14 @@ fn communities_must_be_well_named_connected_unmergeable_and_good() {
         assert!(verify(labels).is_err_and(|error| error.contains(why)), "{labels:?}: {:?}", verify(labels));
     }
 }
+
+#[test]
+fn right_communities_are_accepted_in_any_unit_of_the_weights() {
+    for weight in ["1e-170", "1", "1e150"] {
+        let edges =
+            ["0 1", "1 2", "2 0", "3 4", "4 5", "5 3", "0 3"].map(|ends| format!("{ends} {weight}\n"));
+        Case::new("louvain weighted=true", &edges.concat())
+            .verify_rows("0 0; 1 0; 2 0; 3 3; 4 3; 5 3")
+            .unwrap();
+    }
+}
