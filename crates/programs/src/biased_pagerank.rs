@@ -6,7 +6,7 @@
 //! Ranks start at `p`. Each update gives a vertex
 //! `(1 - d) * p + d * (sum of rank * weight/out-weight over its in-edges + dangling * p)`, where `dangling` is
 //! the rank of all vertices whose out-edges weigh nothing. So a vertex that no seed leads to has rank 0.
-//! Initial values take the place of `p` at the start, as they do that of `1/N` in [`PageRank`].
+//! With initial values, ranks start as they do in [`PageRank`], whatever the preferences are.
 
 use std::collections::BTreeSet;
 
@@ -298,5 +298,12 @@ mod tests {
         let options = [("personalise", "0"), ("damping", "1"), ("iterations", "1")];
         let ranks = ranks(Harness::from_options(&options).unwrap().weighted_edges(star)).unwrap();
         assert!((ranks[1] * 4096.0 - 1.0).abs() < 1e-15, "{:e}", ranks[1] * 4096.0 - 1.0);
+    }
+
+    #[test]
+    fn a_vertex_without_an_initial_value_starts_at_an_even_share_whatever_its_preference() {
+        let options = [("personalise", "0"), ("damping", "1"), ("iterations", "1"), ("initial", "")];
+        let ring = Harness::from_options(&options).unwrap().edges([(0, 1), (1, 2), (2, 3), (3, 0)]);
+        assert_eq!(ranks(ring.initial([(2, 0.125), (3, 0.375)])).unwrap(), [0.375, 0.25, 0.25, 0.125]);
     }
 }

@@ -28,7 +28,7 @@ pub use louvain::Louvain;
 pub use pagerank::PageRank;
 pub use predecessors::ShortestPathTree;
 pub use scc::StrongComponents;
-pub use search::{DistanceSearch, EachSource, RouteSearch};
+pub use search::{DistanceSearch, EachSource, NearestSearch, RouteSearch};
 pub use sssp::ShortestPaths;
 pub use triangles::{Clustering, TriangleSearch, Triangles};
 pub use wcc::{Components, SizedComponents};

@@ -60,13 +60,14 @@ impl PageRank {
         }
     }
 
-    /// Returns the rank that a vertex starts with, before that is [scaled](Self::scale).
+    /// Returns the rank that a vertex starts with, before that is [scaled](Self::scale). With initial values, its
+    /// `preference` does not count.
     #[inline(always)]
-    pub(crate) fn first_rank<P: Program>(&self, vertex: &Vertex<P>, otherwise: f64) -> f64 {
+    pub(crate) fn first_rank<P: Program>(&self, vertex: &Vertex<P>, preference: f64) -> f64 {
         if !self.starts_warm {
-            return otherwise;
+            return preference;
         }
-        let rank = vertex.initial().unwrap_or(otherwise);
+        let rank = vertex.initial().unwrap_or(1.0 / vertex.vertex_count() as f64);
         if !(rank >= 0.0 && rank.is_finite()) {
             fail(format!("its initial value {rank} is no rank, which is finite and 0 or more"));
         }

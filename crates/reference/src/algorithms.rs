@@ -43,7 +43,7 @@ const MOST_UPDATES: u64 = 100_000;
 /// Power iteration from the preferences `p`, which go by the weights of the `seeds` or else are even:
 /// `(1 - d) * p + d * (sum of rank * weight / out-weight over in-edges + dangling rank * p)`, never renormalised.
 /// It ends early after the first update whose changes sum to less than `tolerance`.
-/// Any `initial` ranks take the place of `p` at the start, which is then scaled to sum to 1.
+/// With `initial` ranks it starts from those, and from `1/N` where there is none, all scaled to sum to 1.
 ///
 /// It also gives the *close calls*: the other updates after which rounding could rightly have stopped a job.
 pub(crate) fn pagerank(
@@ -70,7 +70,10 @@ pub(crate) fn pagerank(
 
     let mut ranks: Vec<f64> = (0..vertices).map(preference).collect();
     if let Some(initial) = initial {
-        ranks.iter_mut().zip(initial).for_each(|(rank, given)| *rank = given.unwrap_or(*rank));
+        ranks
+            .iter_mut()
+            .zip(initial)
+            .for_each(|(rank, given)| *rank = given.unwrap_or(1.0 / vertices as f64));
         let sum = compensated_sum(ranks.iter().copied());
         ranks.iter_mut().for_each(|rank| *rank /= sum);
     }
@@ -118,6 +121,18 @@ pub(crate) fn sssp(graph: &Graph, sources: &[usize]) -> Result<Vec<f64>, Error> 
 /// The distances that are beyond the `limit` may be too large.
 pub(crate) fn dijkstra(targets: &Adjacency, vertices: usize, sources: &[usize], limit: f64) -> Vec<f64> {
     let mut distances = vec![f64::INFINITY; vertices];
+    lower_distances(targets, &mut distances, sources, limit, |_, _| {});
+    distances
+}
+
+/// Searches as far as the `sources` give less than the known `distances`, and tells `lowered` of each that it lowers.
+pub(crate) fn lower_distances(
+    targets: &Adjacency,
+    distances: &mut [f64],
+    sources: &[usize],
+    limit: f64,
+    mut lowered: impl FnMut(usize, f64),
+) {
     sources.iter().for_each(|&source| distances[source] = 0.0);
     // Floats that are not negative are ordered as their bits are.
     let mut frontier: BinaryHeap<_> =
@@ -130,11 +145,11 @@ pub(crate) fn dijkstra(targets: &Adjacency, vertices: usize, sources: &[usize], 
         for (target, weight) in targets.weighted(vertex) {
             if distance + weight < distances[target] {
                 distances[target] = distance + weight;
+                lowered(target, distances[target]);
                 frontier.push(Reverse((distances[target].to_bits(), target)));
             }
         }
     }
-    distances
 }
 
 /// Breadth-first search with a queue.

@@ -8,7 +8,7 @@ use lockstep_protocol::{InputSpec, VertexTable};
 use rayon::prelude::*;
 
 use crate::adjacency::{Adjacency, Direction};
-use crate::algorithms::dijkstra;
+use crate::algorithms::{dijkstra, lower_distances};
 use crate::graph::Graph;
 use crate::output::Parts;
 use crate::program::Search;
@@ -93,6 +93,10 @@ fn answer(search: &Search, input: &InputSpec, graph: &Graph) -> Result<Vec<Row>,
         return Ok(sources.par_iter().flat_map_iter(of_source).collect());
     }
     let (rows, distances) = written_from(&sources);
+    if search.nearest && !search.predecessors {
+        let nearest = smallest_sources(&edges, &distances, &sources);
+        return Ok(rows.into_iter().map(|row| Row { source: Some(nearest[row.vertex]), ..row }).collect());
+    }
     let routes = routes(&edges, &distances, &sources, search.nearest);
     let with_route = |row: Row| {
         let (source, predecessor) = routes[row.vertex].unwrap_or((row.vertex, row.vertex));
@@ -103,6 +107,25 @@ fn answer(search: &Search, input: &InputSpec, graph: &Graph) -> Result<Vec<Row>,
         }
     };
     Ok(rows.into_iter().map(with_route).collect())
+}
+
+/// Returns the smallest source that gives each vertex its distance. A source, or a vertex that is not reached, is its own.
+///
+/// It searches from one source after another, in ascending order. Each search turns back where an earlier one was as near,
+/// or where it is farther behind than the rounding of any path could make up for.
+fn smallest_sources(edges: &Adjacency, distances: &[f64], sources: &[usize]) -> Vec<usize> {
+    let farthest = distances.iter().copied().filter(|it| it.is_finite()).fold(0.0, f64::max);
+    let rounding = 8.0 * f64::EPSILON * distances.len() as f64 * farthest;
+    let mut to_beat = Vec::from_iter(distances.iter().map(|distance| (distance + rounding).next_up()));
+    let mut nearest = Vec::from_iter(0..distances.len());
+    for &source in sources {
+        lower_distances(edges, &mut to_beat, &[source], farthest, |vertex, distance| {
+            if distance == distances[vertex] && sources.binary_search(&vertex).is_err() {
+                nearest[vertex] = source;
+            }
+        });
+    }
+    nearest
 }
 
 /// Returns each reached vertex's source and predecessor. Among the edges that give its distance exactly, it takes the

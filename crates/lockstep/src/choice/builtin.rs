@@ -9,8 +9,8 @@ use lockstep_native::Library;
 use lockstep_program::{ComponentProgram, Parameters, Program, Usage};
 use lockstep_programs::{
     BreadthFirst, Checksum, Clustering, Communities, Components, CoreNumbers, DistanceSearch, EachSource,
-    Harmonic, Louvain, PageRank, PersonalisedPageRank, RouteSearch, ShortestPathTree, ShortestPaths,
-    SizedComponents, StrongComponents, Triangles, WeightedPageRank,
+    Harmonic, Louvain, NearestSearch, PageRank, PersonalisedPageRank, RouteSearch, ShortestPathTree,
+    ShortestPaths, SizedComponents, StrongComponents, Triangles, WeightedPageRank,
 };
 use lockstep_protocol::ProgramSpec;
 
@@ -106,6 +106,7 @@ fn paths(spec: &mut ProgramSpec) -> Result<Builtin, String> {
     spec.parameters.extend(flags.iter().filter(|flag| flag.1).map(|flag| (flag.0.into(), "true".into())));
     Ok(match each_source {
         true => Builtin::of::<EachSource>(),
+        false if nearest && !predecessors && !hops => Builtin::of::<NearestSearch>(),
         false if nearest || predecessors => Builtin::of::<RouteSearch>(),
         false => Builtin::of::<DistanceSearch>(),
     })

@@ -6,11 +6,13 @@ use lockstep_program::{Datum, Fold, Signedness, VertexId, record};
 
 use crate::predecessors::Path;
 
-pub trait Label: Datum + Copy + PartialOrd {
+pub trait Label: Datum + Best {
     /// It is greater than the label of any path.
     const UNREACHED: Self;
     /// Whether it holds a source and a predecessor.
     const HAS_ROUTE: bool;
+    /// Whether it holds the paths from several sources, which may pass through other sources and need not form a tree.
+    const HAS_RIVALS: bool = false;
 
     /// Returns the label of a source, whose [sort key](Signedness::sort_key) is `source`.
     fn start(source: u64) -> Self;
@@ -22,6 +24,31 @@ pub trait Label: Datum + Copy + PartialOrd {
     fn is_news(&self, known: &Self) -> bool;
     /// Returns the source's sort key and the predecessor.
     fn route(&self) -> (u64, VertexId);
+}
+
+/// How labels are compared, and what is kept of two.
+pub trait Best: Sized {
+    fn improves_on(&self, known: &Self) -> bool;
+    fn keep_best(&mut self, other: Self);
+
+    /// Drops those of several paths that are longer than `limit`, or no better than the `known` ones.
+    #[inline]
+    fn pruned(self, _known: &Self, _limit: f64) -> Self {
+        self
+    }
+}
+
+/// Of two single paths, the lesser is better.
+impl<L: Copy + PartialOrd> Best for L {
+    #[inline]
+    fn improves_on(&self, known: &L) -> bool {
+        self < known
+    }
+
+    #[inline]
+    fn keep_best(&mut self, other: L) {
+        *self = if other < *self { other } else { *self };
+    }
 }
 
 impl Label for f64 {
@@ -130,6 +157,6 @@ impl<L: Label> Fold for Least<L> {
 
     #[inline]
     fn fold(into: &mut L, label: L) {
-        *into = if label < *into { label } else { *into };
+        into.keep_best(label);
     }
 }

@@ -3,6 +3,7 @@
 //! They are programs of their own, so that the plain ones pay for none of this. The option `hops` makes them `bfs`.
 
 mod each_source;
+mod front;
 mod horizon;
 mod label;
 mod query;
@@ -10,10 +11,13 @@ mod rare_list;
 mod single;
 
 pub use self::each_source::EachSource;
+use self::front::Front;
 use self::label::Route;
 use self::single::Search;
 
 /// One search from all sources, which finds distances.
 pub type DistanceSearch = Search<f64>;
-/// One search from all sources, which also finds each vertex's nearest source, its predecessor, or both.
+/// One search from all sources, which also finds each vertex's nearest source where weights may be 0 or be rounded.
+pub type NearestSearch = Search<Front>;
+/// One search from all sources, which also finds a forest of shortest paths: each vertex's root, its predecessor, or both.
 pub type RouteSearch = Search<Route>;

@@ -10,6 +10,8 @@ use lockstep_program::Datum;
 pub struct RareList<T>(Option<Box<Vec<T>>>);
 
 impl<T: Datum> RareList<T> {
+    pub const EMPTY: Self = RareList(None);
+
     pub fn push(&mut self, item: T) {
         self.0.get_or_insert_default().push(item);
     }

@@ -3,13 +3,14 @@
 //! The nearest source is found in a second phase. In one phase, a label that is later improved could already have
 //! given its source to a vertex beyond, if rounding makes the two distances equal there, and the answer would depend on
 //! the order of messages. So the first phase finds the distances, with [`NO_SOURCE`] in every label. The second passes
-//! the least source along the edges that give those distances exactly. A source is its own nearest.
+//! the least source along the edges that give those distances exactly, and along those that nearly do if the label
+//! [has rivals](Label::HAS_RIVALS). A source is its own nearest.
 
 use std::marker::PhantomData;
 
 use lockstep_program::{
-    Broadcast, Column, Declarations, Delivery, Fold, Master, Messages, Min, NamedColumn, Output, Parameters,
-    Program, Rows, Vertex, VertexId, Weights, record,
+    Aggregate, Broadcast, Column, Declarations, Delivery, Fold, Master, Max, Messages, Min, NamedColumn,
+    Output, Parameters, Program, Rows, Vertex, VertexId, Weights, record,
 };
 
 use super::horizon::Targets;
@@ -40,24 +41,24 @@ const SOURCE: u8 = 1;
 const TARGET: u8 = 2;
 const STOP: u8 = 4;
 
-/// The least distance that the vertex of `--stop-at` has had in any superstep.
-pub struct StopDistance;
+/// Folds the distances of all supersteps so far.
+pub struct SoFar<F>(PhantomData<F>);
 
-impl Fold for StopDistance {
+impl<F: Fold<Item = f64>> Fold for SoFar<F> {
     type Item = f64;
 
     #[inline]
     fn identity() -> f64 {
-        f64::INFINITY
+        F::identity()
     }
 
     #[inline]
     fn fold(into: &mut f64, distance: f64) {
-        Min::<f64>::fold(into, distance);
+        F::fold(into, distance);
     }
 
     fn carry(earlier: &f64, into: &mut f64) {
-        StopDistance::fold(into, *earlier);
+        F::fold(into, *earlier);
     }
 }
 
@@ -71,7 +72,7 @@ impl<L: Label> Search<L> {
             if L::HAS_ROUTE { L::UNREACHED.leaving(vertex.id(), self.query.ids) } else { L::UNREACHED };
         *vertex.value = Place { label, roles };
         if is_target {
-            vertex.aggregate((Targets::LISTED, f64::INFINITY, false));
+            vertex.aggregate((Targets::LISTED, f64::INFINITY, false, 0.0));
         }
         if is_source {
             self.take(vertex, self.leaving(vertex, L::start(NO_SOURCE)));
@@ -86,18 +87,34 @@ impl<L: Label> Search<L> {
     /// Gives the vertex a better `label`, and passes that on.
     #[inline]
     fn take(&self, vertex: &mut Vertex<Self>, label: L) {
-        let Place { label: known, roles } = *vertex.value;
-        if roles & TARGET != 0 && known.distance() == f64::INFINITY {
-            vertex.aggregate((Targets::reached_at(label.distance()), f64::INFINITY, false));
+        let roles = vertex.value.roles;
+        if roles & TARGET != 0 && vertex.value.label.distance() == f64::INFINITY {
+            vertex.aggregate((Targets::reached_at(label.distance()), f64::INFINITY, false, 0.0));
         }
         if roles & STOP != 0 {
-            vertex.aggregate((Targets::identity(), label.distance(), false));
+            vertex.aggregate((Targets::identity(), label.distance(), false, 0.0));
         }
-        if label.is_news(&known) {
-            let leaving = self.leaving(vertex, label);
-            vertex.send_to_neighbours(self.query.hop().map_or(leaving, |hop| leaving.along(hop)));
+        if !vertex.aggregated().2 {
+            vertex.aggregate((Targets::identity(), f64::INFINITY, false, label.distance()));
         }
-        vertex.value.label = label;
+        if label.is_news(&vertex.value.label) {
+            let leaving = self.leaving(vertex, label.clone());
+            vertex.send_to_neighbours(self.query.hop().into_iter().fold(leaving, L::along));
+        }
+        vertex.value.label.keep_best(label);
+    }
+
+    /// Returns the greatest distance at which a path to this vertex can still matter.
+    #[inline]
+    fn limit(&self, vertex: &Vertex<Self>) -> f64 {
+        let (targets, stop_distance, labels_sources, farthest) = *vertex.aggregated();
+        let limit = targets.horizon().min(stop_distance).min(self.query.max_distance).min(f64::MAX);
+        if !(L::HAS_RIVALS && labels_sources) {
+            return limit;
+        }
+        // Each further edge brings two sums closer by at most one unit in the last place. The factor 2 is a margin.
+        let slack = 2.0 * f64::EPSILON * vertex.vertex_count() as f64 * farthest;
+        limit.min(vertex.value.label.distance() + slack)
     }
 }
 
@@ -105,8 +122,8 @@ impl<L: Label> Program for Search<L> {
     type Value = Place<L>;
     type Message = L;
     type Combiner = Least<L>;
-    /// The last says that the second phase has begun.
-    type Aggregator = (Targets, StopDistance, Broadcast<bool>);
+    /// After the targets come the distance of `--stop-at`, whether the second phase has begun, and a bound on all distances.
+    type Aggregator = (Targets, SoFar<Min<f64>>, Broadcast<bool>, SoFar<Max<f64>>);
 
     const WEIGHTS: Weights = Weights::NonNegative;
     const DELIVERY: Delivery = Delivery::AnyOrder;
@@ -125,18 +142,18 @@ impl<L: Label> Program for Search<L> {
 
     #[inline]
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
-        let (targets, stop_distance, labels_sources) = *vertex.aggregated();
+        let labels_sources = vertex.aggregated().2;
         if vertex.superstep() == 0 {
             self.begin(vertex);
-        } else if vertex.value.roles & SOURCE == 0 {
-            let label = messages.combined();
-            let limit = targets.horizon().min(stop_distance).min(f64::MAX);
-            if label.distance() <= limit && !self.is_superseded(&label, vertex.value) {
-                self.take(vertex, label);
+        } else {
+            let is_source = vertex.value.roles & SOURCE != 0;
+            let mut label = if is_source && !L::HAS_RIVALS { L::UNREACHED } else { messages.combined() };
+            if is_source && labels_sources {
+                label.keep_best(self.leaving(vertex, L::start(self.query.ids.sort_key(vertex.id()))));
             }
-        } else if labels_sources {
-            let label = self.leaving(vertex, L::start(self.query.ids.sort_key(vertex.id())));
-            if label < vertex.value.label {
+            let limit = self.limit(vertex);
+            let label = label.pruned(&vertex.value.label, limit);
+            if label.distance() <= limit && label.improves_on(&vertex.value.label) {
                 self.take(vertex, label);
             }
         }
@@ -162,10 +179,10 @@ impl<L: Label> Program for Search<L> {
 
     #[inline]
     fn is_superseded(&self, label: &L, place: &Place<L>) -> bool {
-        *label >= place.label || label.distance() > self.query.max_distance
+        !label.improves_on(&place.label) || label.distance() > self.query.max_distance
     }
 
-    fn rows(&self, places: &[Place<L>], &(_, stop_distance, _): &(Targets, f64, bool)) -> Rows {
+    fn rows(&self, places: &[Place<L>], &(_, stop_distance, ..): &Aggregate<Self>) -> Rows {
         // If the vertex to stop at is not reached, all that are reached are written.
         let limit = if self.stop_at.is_some() { stop_distance.min(f64::MAX) } else { f64::INFINITY };
         let is_written = |&nth: &usize| {
@@ -173,15 +190,16 @@ impl<L: Label> Program for Search<L> {
             distance <= limit && self.query.writes(places[nth].roles & TARGET != 0, distance)
         };
         let vertices = Vec::from_iter((0..places.len()).filter(is_written));
-        let labels = || vertices.iter().map(|&nth| places[nth].label);
+        let labels = || vertices.iter().map(|&nth| &places[nth].label);
         let mut columns = vec![self.query.value_column(labels().map(|label| label.distance()))];
         if self.finds_nearest {
-            // A vertex that is not reached is its own predecessor, and its own source too.
-            let source = |label: L| match label.route() {
+            // A vertex that is not reached is its own source. So is a source, even if a smaller one has passed through it.
+            let source = |Place { label, roles }: &Place<L>| match label.route() {
                 (_, itself) if label.distance() == f64::INFINITY => itself,
+                (_, itself) if L::HAS_RIVALS && roles & SOURCE != 0 => itself,
                 (key, _) => self.query.ids.sort_key(key),
             };
-            columns.push(("source", Column::U64(labels().map(source).collect())));
+            columns.push(("source", Column::U64(vertices.iter().map(|&nth| source(&places[nth])).collect())));
         }
         if self.finds_predecessors {
             columns.push(("predecessor", Column::U64(labels().map(|label| label.route().1).collect())));
@@ -206,7 +224,7 @@ impl<L: Label> Program for Search<L> {
     }
 
     fn aggregator_names(&self) -> Vec<&'static str> {
-        vec!["targets", "distance to stop at", "labelling sources"]
+        vec!["targets", "distance to stop at", "labelling sources", "farthest distance"]
     }
 }
 

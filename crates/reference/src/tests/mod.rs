@@ -87,6 +87,13 @@ fn pagerank_spreads_dangling_rank_and_counts_duplicate_edges() {
 }
 
 #[test]
+fn a_warm_start_gives_a_new_vertex_an_even_share_even_if_it_is_no_seed() {
+    let mut case = Case::new("pagerank iterations=1 damping=1 personalise=1", "1 2\n2 1\n");
+    case.input.initial = Some(case.write("initial.txt", "1 1.5\n"));
+    case.verify_rows("1 0.25; 2 0.75").unwrap();
+}
+
+#[test]
 fn pagerank_stops_after_the_first_update_that_changes_less_than_the_tolerance() {
     // The updates change the ranks by 1/4, 1/16, 1/64...
     Case::new("pagerank damping=0.5 tolerance=0.25", "1 2\n").verify_rows("1 0.40625; 2 0.59375").unwrap();

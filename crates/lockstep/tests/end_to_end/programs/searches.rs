@@ -74,6 +74,15 @@ fn each_option_gives_the_rows_that_it_is_defined_to() {
     }
 }
 
+#[test]
+fn the_smallest_source_counts_beyond_another_source_and_where_rounding_makes_the_tie() {
+    let site = Site::new();
+    site.write("edges.txt", "1 2 0\n2 3 5\n1 4 0.1\n4 5 0.2\n7 5 0.3\n5 6 1\n");
+    let cluster = Cluster::start(&site, 2);
+    let found = rows(&cluster, "sssp --nearest --input edges.txt --source 1,2,7");
+    assert_eq!(Vec::from_iter(found).join(" "), "1,0.0,1 2,0.0,2 3,5.0,1 4,0.1,1 5,0.3,7 6,1.3,1 7,0.0,7");
+}
+
 /// Weights of tenths make ties that rounding decides, and those of 0 make level edges.
 fn awkward_roads(side: u64, name: impl Fn(u64) -> String) -> String {
     let edge = |&(from, to): &(u64, u64)| {
