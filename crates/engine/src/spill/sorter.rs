@@ -7,6 +7,7 @@
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -290,6 +291,17 @@ impl<M: Datum> Merge<M> {
         std::iter::from_fn(move || if self.next_vertex()? == vertex { Some(self.next()?.1) } else { None })
     }
 
+    /// Hands the stream to `read`, which calls a program. If messages were missing, that is the error, even if the program
+    /// has panicked for the lack of them.
+    pub fn read_by<T>(mut self, read: impl FnOnce(&mut Self) -> T) -> Result<T> {
+        let outcome = catch_unwind(AssertUnwindSafe(|| read(&mut self)));
+        self.finish().map(|()| outcome.unwrap_or_else(|panic| resume_unwind(panic)))
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.failure.is_some()
+    }
+
     pub fn finish(self) -> Result<()> {
         self.failure.map_or(Ok(()), Err)
     }
@@ -345,5 +357,21 @@ mod tests {
             Error::FailureReason(FailureReason::Refused(_))
         ));
         assert!(matches!(failure(ErrorKind::StorageFull), Error::FailureReason(FailureReason::Unfit(_))));
+    }
+
+    #[test]
+    fn a_program_that_panics_for_lack_of_damaged_messages_is_not_blamed() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut sorter = Sorter::new(&Arc::new(Spill::new(folder.path().into())), 1);
+        sorter.push(7, 1u64).unwrap();
+        let runs = sorter.finish().unwrap();
+        let read = || Merge::<u64>::new(runs.clone()).read_by(|merge| merge.messages_for(7).next().unwrap());
+        assert_eq!(read().unwrap(), 1);
+        let RunPage::Spilled(extent) = &runs[0].pages[0] else { panic!("nothing was spilled") };
+        extent.damage();
+        assert!(matches!(
+            read(),
+            Err(Error::FailureReason(FailureReason::Unfit(_) | FailureReason::Broken(_)))
+        ));
     }
 }

@@ -89,15 +89,17 @@ impl<P: Program> ShardState<P> {
             Waiting::Singly(runs) => {
                 let vertices =
                     Vertices { values, active: &active, awake: &mut self.awake, senders, outgoing, caller };
-                let mut merge = Merge::new(std::mem::take(runs));
-                let computed =
+                Merge::new(std::mem::take(runs)).read_by(|merge| {
                     call_active(program, superstep, shard, vertices, outbox, |program, call, _| {
+                        if merge.has_failed() {
+                            return Outcome { halted: true, to_neighbours: None };
+                        }
                         let mut messages = merge.messages_for(call.vertex as u32);
                         let outcome = call.run_singly(program, &mut messages);
                         messages.for_each(drop);
                         outcome
-                    });
-                merge.finish().map(|()| computed)
+                    })
+                })
             }
         }
     }
