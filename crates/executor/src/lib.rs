@@ -30,7 +30,7 @@ mod strings;
 mod threads;
 
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
@@ -97,11 +97,22 @@ pub fn serve(
     } else if let Some(code) = binary_of(&job).filter(|_| !is_users_binary) {
         reexec::run(&control_channel, &job, &resources, code)
     } else {
+        empty_standard_input()?;
         let pager = guard::PagerCell::default();
         if job.spec.program.code.is_some() {
             guard::start(control_channel.clone(), &job, &resources, pager.clone())?;
         }
         run_program(&control_channel, &job, &resources, &pager, find_program)
+    }
+}
+
+/// A program that read its standard input would otherwise take the worker's orders from the executor.
+fn empty_standard_input() -> io::Result<()> {
+    let (nothing, _) = io::pipe()?;
+    // SAFETY: both descriptors are open, and the channel to the worker has one of its own.
+    match unsafe { libc::dup2(nothing.as_raw_fd(), libc::STDIN_FILENO) } {
+        -1 => Err(io::Error::last_os_error()),
+        _ => Ok(()),
     }
 }
 

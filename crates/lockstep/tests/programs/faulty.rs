@@ -159,6 +159,7 @@ impl Faulty {
     fn go_wrong(&self) {
         match &*self.fault {
             "none" => {}
+            "read-input" => assert_eq!(std::io::stdin().lines().count(), 0),
             "lost-code-once" if fs::File::create_new("crashed").is_err() => {}
             "panic" => panic!("as asked"),
             // SAFETY: there is none. Nothing is mapped there, and the crash is what is wanted.

@@ -198,3 +198,11 @@ fn a_call_that_waits_for_a_paused_peer_is_not_taken_for_stuck() {
     signal(peer, Signal::CONT);
     assert_eq!(cluster.await_done(&job).attempt, Attempt(1));
 }
+
+#[test]
+fn a_program_finds_its_standard_input_empty() {
+    let site = site();
+    let cluster = cluster_with_long_timeout(&site, 1);
+    let job = submit(&cluster, "--fault read-input");
+    cluster.lockstep(&format!("wait {job}")).succeeded();
+}
