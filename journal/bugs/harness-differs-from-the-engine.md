@@ -1,6 +1,6 @@
 # Rust's `Harness` differs from the engine
 
-**Harm:** a misleading unit test. **Status:** open. **Found by:** a tester of the connectors.
+**Harm:** a misleading unit test. **Status:** fixed. **Found by:** a tester of the connectors.
 
 **How it showed.** One program ran both in the harness and as its own binary.
 
@@ -13,4 +13,8 @@
 **Cause.** `apply` in `crates/program/src/harness/changes.rs` orders ids without their sign.
 `Harness::seeds` and `Harness::initial` check nothing.
 
-**Test.** The three tests of the harness in `crates/program/tests/known_differences.rs`.
+**Fix.** The harness orders and names ids by the signedness in its options, and holds its tables to the rules of a job's.
+
+**Test.** Those in `crates/program/tests/harness.rs`.
+
+**Cost.** A unit test whose tables would fail a job now fails too.

@@ -65,7 +65,7 @@ pub use failure::fail;
 pub use fold::{Broadcast, Combiner, Fold, Max, Min, NoCombiner, Sum, combine_all};
 pub use harness::{Harness, Report};
 pub use number::Number;
-pub use output::{Column, NamedColumn, Output, Rows};
+pub use output::{Column, NamedColumn, Output, Rows, as_list_item};
 pub use parameters::{Parameters, Usage};
 pub use program::{Aggregate, Edge, Master, Messages, Program, Vertex};
 pub use properties::{

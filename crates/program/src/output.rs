@@ -84,12 +84,20 @@ macro_rules! tuples {
 
 tuples!((0 A, 1 B) (0 A, 1 B, 2 C) (0 A, 1 B, 2 C, 3 D));
 
-/// Written as text, with spaces between the items.
+/// Written as text, with spaces between the [items](as_list_item).
 impl<T: Display> Output for Vec<T> {
     fn columns(values: &[Self]) -> Vec<NamedColumn> {
-        let text = |items: &Vec<T>| Vec::from_iter(items.iter().map(T::to_string)).join(" ");
+        let text = |items: &Vec<T>| {
+            Vec::from_iter(items.iter().map(|item| as_list_item(&item.to_string()))).join(" ")
+        };
         vec![("value", Column::Text(values.iter().map(text).collect()))]
     }
+}
+
+/// Spaces part the items of a list, so a string that could be misread is quoted as in RFC 4180.
+pub fn as_list_item(string: &str) -> String {
+    let is_plain = !string.is_empty() && !string.contains(|it: char| it == '"' || it.is_whitespace());
+    if is_plain { string.to_owned() } else { format!("\"{}\"", string.replace('"', "\"\"")) }
 }
 
 #[cfg(test)]
@@ -104,5 +112,12 @@ mod tests {
         let expected =
             [("value", Column::F64(vec![0.5])), ("value_2", Column::U64(vec![7])), ("value_3", lists)];
         assert_eq!(Output::columns(&values), expected);
+    }
+
+    #[test]
+    fn the_items_of_a_list_can_be_told_apart() {
+        let lists = [vec!["new york", "x"], vec!["new", "york x"], vec!["", "6\""], vec![]];
+        let expected = [r#""new york" x"#, r#"new "york x""#, r#""" "6""""#, ""];
+        assert_eq!(Output::columns(&lists), [("value", Column::Text(expected.map(Into::into).into()))]);
     }
 }

@@ -6,6 +6,8 @@
 use std::io::{self, Write};
 use std::ops::Range;
 
+pub use lockstep_program::as_list_item;
+
 use super::column::Column;
 use super::row_groups::ParquetField;
 
@@ -86,10 +88,4 @@ impl<W: Write> DelimitedWriter<W> {
             self.buffer.extend_from_slice(text.as_bytes());
         }
     }
-}
-
-/// Spaces part the items of a list, so a string that could be misread is quoted as in RFC 4180.
-pub fn as_list_item(string: &str) -> String {
-    let is_plain = !string.is_empty() && !string.contains(|it: char| it == '"' || it.is_whitespace());
-    if is_plain { string.to_owned() } else { format!("\"{}\"", string.replace('"', "\"\"")) }
 }

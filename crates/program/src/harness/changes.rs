@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::state::{State, Vertices, add_edge, sort_edges};
 use crate::host::{self, Change};
-use crate::{Edge, Program, VertexId};
+use crate::{Edge, Program, Signedness, VertexId};
 
 /// The vertices that one change took out of the graph, each with its group and its last value.
 pub(super) type Retired<V> = Vec<(VertexId, VertexId, V)>;
 
 pub(super) fn apply<P: Program>(
     program: &P,
+    ids: Signedness,
     superstep: u64,
     changes: &[(VertexId, Change)],
     vertices: &mut Vertices<P::Value>,
@@ -23,20 +24,20 @@ pub(super) fn apply<P: Program>(
             Change::AddEdge { target, .. } | Change::ContractWith(target)
                 if !vertices.contains_key(&target) =>
             {
-                return Err(host::unknown_in_change(target.into(), superstep));
+                return Err(host::unknown_in_change(ids.number(target), superstep));
             }
             Change::RemoveEdges { target } => _ = dropped.insert((id, target)),
             Change::AddEdge { target, weight } => edges.push((id, Edge { target, weight })),
             Change::ContractWith(other) => {
-                let [one, other] = [id, other].map(|id| root(&mut parents, id));
-                parents.insert(one.max(other), one.min(other));
+                let [one, other] = [id, other].map(|id| ids.sort_key(root(&mut parents, id)));
+                parents.insert(ids.sort_key(one.max(other)), ids.sort_key(one.min(other)));
             }
             Change::Remove => removed.push(id),
         }
     }
     let groups = BTreeMap::from_iter(vertices.keys().map(|&id| (id, root(&mut parents, id))));
     let removed = BTreeSet::from_iter(removed.iter().map(|id| groups[id]));
-    let heir = |id| Some(groups[&id]).filter(|group| !removed.contains(group));
+    let heir = |id| groups.get(&id).copied().filter(|group| !removed.contains(group));
 
     let mut retired = Vec::new();
     for (id, State { value, edges: own, .. }) in std::mem::take(vertices) {
@@ -64,6 +65,8 @@ pub(super) fn apply<P: Program>(
             inboxes.entry(heir).or_default().extend(messages);
         }
     }
+    // A group that was removed comes before its members, which take their values from it.
+    retired.sort_by_key(|&(id, group, _)| id != group);
     Ok(retired)
 }
 
@@ -82,7 +85,6 @@ pub(super) fn expand<P: Program>(
     history: Vec<Retired<P::Value>>,
     values: &mut BTreeMap<VertexId, P::Value>,
 ) {
-    // A group has the smallest id of its members, so one that was removed comes before them.
     for (id, group, mut value) in history.into_iter().rev().flatten() {
         if group != id {
             program.expand(&mut value, &values[&group]);

@@ -6,6 +6,7 @@ mod changes;
 mod mailboxes;
 mod rows;
 mod state;
+mod tables;
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -14,9 +15,11 @@ use std::rc::Rc;
 use self::mailboxes::{Mailboxes, Sent};
 use self::rows::words_of;
 use self::state::{State, add_edge, sort_edges};
+use self::tables::Tables;
 use crate::host::{self, Call, Failure, Given, Neighbourhoods, Superstep};
 use crate::{
-    Aggregate, Datum, Edge, Edges, Fold, Number, Parameters, Program, PropertyOwner, VertexId, Weights,
+    Aggregate, Datum, Edge, Edges, Fold, Number, Parameters, Program, PropertyOwner, Signedness, VertexId,
+    Weights,
 };
 
 const DEFAULT_SUPERSTEP_LIMIT: u64 = 100_000;
@@ -69,7 +72,8 @@ pub struct Harness<P: Program> {
     edges: Vec<(VertexId, VertexId, f64, Vec<Number>)>,
     vertex_properties: BTreeMap<VertexId, Vec<Number>>,
     vertices: Vec<VertexId>,
-    given: BTreeMap<VertexId, Given>,
+    tables: Tables,
+    ids: Signedness,
     is_undirected: bool,
     superstep_limit: u64,
 }
@@ -91,7 +95,8 @@ impl<P: Program> Harness<P> {
             program,
             edges: Vec::new(),
             vertices: Vec::new(),
-            given: BTreeMap::new(),
+            tables: Tables::default(),
+            ids: Signedness::Unsigned,
             vertex_properties: BTreeMap::new(),
             is_undirected: false,
             superstep_limit: DEFAULT_SUPERSTEP_LIMIT,
@@ -99,9 +104,12 @@ impl<P: Program> Harness<P> {
     }
 
     /// Builds the program as a job would, from options such as `[("iterations", "3")]`.
+    /// A graph with negative ids needs `(Parameters::SIGNED_IDS, "true")` among them.
     pub fn from_options(options: &[(&str, &str)]) -> Result<Self, String> {
+        let is_signed = options.contains(&(Parameters::SIGNED_IDS, "true"));
+        let ids = if is_signed { Signedness::Signed } else { Signedness::Unsigned };
         let options = options.iter().map(|&(name, value)| (name.into(), value.into()));
-        Parameters::build(options.collect()).map(Harness::new)
+        Parameters::build(options.collect()).map(|program| Harness { ids, ..Harness::new(program) })
     }
 
     /// Adds edges of weight 1, each from a source to a target.
@@ -136,25 +144,19 @@ impl<P: Program> Harness<P> {
     /// Adds values for [`Vertex::initial`](crate::Vertex::initial). To have the program told that there are any,
     /// give [`Self::from_options`] an `("initial", "")`.
     pub fn initial(mut self, values: impl IntoIterator<Item = (VertexId, impl Into<Number>)>) -> Self {
-        values
-            .into_iter()
-            .for_each(|(id, value)| self.given.entry(id).or_default().initial = Some(value.into()));
+        self.tables.initial.extend(values.into_iter().map(|(id, value)| (id, value.into())));
         self
     }
 
     /// Sets the seeds, whose weights are scaled to sum to 1. Give [`Self::from_options`] a `("seeds", "")` too.
     pub fn seeds(mut self, seeds: impl IntoIterator<Item = (VertexId, f64)>) -> Self {
-        let seeds = Vec::from_iter(seeds);
-        let total: f64 = seeds.iter().map(|seed| seed.1).sum();
-        seeds
-            .into_iter()
-            .for_each(|(id, weight)| self.given.entry(id).or_default().seed_weight = Some(weight / total));
+        self.tables.seeds.extend(seeds);
         self
     }
 
     /// Adds targets. Give [`Self::from_options`] a `("targets", "")` too.
     pub fn targets(mut self, ids: impl IntoIterator<Item = VertexId>) -> Self {
-        ids.into_iter().for_each(|id| self.given.entry(id).or_default().is_target = true);
+        self.tables.targets.extend(ids);
         self
     }
 
@@ -180,7 +182,7 @@ impl<P: Program> Harness<P> {
 
     fn run_supersteps(&self) -> Result<Report<P>, String> {
         let (program, mut vertices) = (&self.program, self.graph()?);
-        let vertex_count = vertices.len() as u64;
+        let (vertex_count, given) = (vertices.len() as u64, self.tables.by_vertex(&vertices, self.ids)?);
         let mut superstep = Superstep { number: 0, vertex_count, aggregated: P::Aggregator::identity() };
         let (mut inboxes, mut responses) = (BTreeMap::new(), BTreeMap::new());
         let (mut aggregates, mut messages, mut history) = (Vec::new(), 0, Vec::new());
@@ -189,14 +191,14 @@ impl<P: Program> Harness<P> {
                 return Err(host::not_halted(superstep.number));
             }
             let (sent, mut aggregate) =
-                self.compute(&superstep, &mut vertices, inboxes, &responses, !history.is_empty());
+                self.compute(&superstep, &mut vertices, inboxes, &responses, &given, !history.is_empty());
             messages += sent.messages.values().map(|inbox| inbox.len() as u64).sum::<u64>();
             if !program.drops_unknown_ids() {
                 if let Some(&id) = sent.messages.keys().find(|id| !vertices.contains_key(id)) {
-                    return Err(host::unknown_target(id.into(), superstep.number));
+                    return Err(host::unknown_target(self.ids.number(id), superstep.number));
                 }
                 if let Some(&id) = sent.requests.values().find(|id| !vertices.contains_key(id)) {
-                    return Err(host::unknown_requested(id.into(), superstep.number));
+                    return Err(host::unknown_requested(self.ids.number(id), superstep.number));
                 }
             }
             let has_requests = !sent.requests.is_empty();
@@ -211,6 +213,7 @@ impl<P: Program> Harness<P> {
                 }
                 history.push(changes::apply(
                     program,
+                    self.ids,
                     superstep.number,
                     &sent.changes,
                     &mut vertices,
@@ -267,7 +270,7 @@ impl<P: Program> Harness<P> {
             .values_mut()
             .for_each(|state| Rc::make_mut(&mut state.rows).0[PropertyOwner::Edge as usize].sort());
         match self.program.required_vertices().into_iter().find(|id| !vertices.contains_key(id)) {
-            Some(id) => Err(format!("the program was given {id}, which is not a vertex")),
+            Some(id) => Err(format!("the program was given {}, which is not a vertex", self.ids.number(id))),
             None => Ok(vertices),
         }
     }
@@ -279,6 +282,7 @@ impl<P: Program> Harness<P> {
         vertices: &mut BTreeMap<VertexId, State<P::Value>>,
         mut inboxes: BTreeMap<VertexId, Vec<P::Message>>,
         responses: &BTreeMap<VertexId, P::Value>,
+        given: &BTreeMap<VertexId, Given>,
         has_changed: bool,
     ) -> (Sent<P::Message>, Aggregate<P>) {
         let (program, mut sent, mut aggregate) = (&self.program, Sent::default(), P::Aggregator::identity());
@@ -287,7 +291,7 @@ impl<P: Program> Harness<P> {
         for (&id, State { value, halted, edges, in_edges, rows }) in vertices {
             let Some(mut inbox) = inboxes.remove(&id).or((!*halted).then(Vec::new)) else { continue };
             inbox.sort_by(Datum::order);
-            let (given, response) = (self.given.get(&id).copied().unwrap_or_default(), responses.get(&id));
+            let (given, response) = (given.get(&id).copied().unwrap_or_default(), responses.get(&id));
             let mut mailboxes = Mailboxes {
                 program,
                 id,

@@ -1,6 +1,6 @@
-//! Open bugs that programs in Rust meet. Each test demands the right outcome, and is expected to fail.
+//! The harness treats signed ids, tables and dropped messages as a job does.
 
-use lockstep_program::{Edges, Harness, Messages, Output, Parameters, Program, Sum, Vertex};
+use lockstep_program::{Edges, Harness, Messages, Parameters, Program, Sum, Vertex};
 
 /// Takes its weight as a seed. On request it joins its neighbours.
 struct Probe {
@@ -43,7 +43,6 @@ fn harness(flags: &[&str]) -> Harness<Probe> {
 }
 
 #[test]
-#[should_panic(expected = "the group has another member's value")]
 fn the_harness_takes_a_negative_id_for_the_smallest_of_its_group() {
     let negative = (-1i64).cast_unsigned();
     let harness = harness(&["contracts", Parameters::SIGNED_IDS]).edges([(negative, 1)]);
@@ -52,21 +51,60 @@ fn the_harness_takes_a_negative_id_for_the_smallest_of_its_group() {
 }
 
 #[test]
-#[should_panic(expected = "the weights do not sum to 1")]
 fn the_harness_counts_a_repeated_seed_once() {
     let report = harness(&[]).seeds([(1, 1.0), (1, 1.0), (2, 1.0)]).run().unwrap();
     assert_eq!(report.values, [(1, 0.5), (2, 0.5)].into(), "the weights do not sum to 1");
 }
 
 #[test]
-#[should_panic(expected = "the run has passed")]
 fn the_harness_fails_a_seed_that_is_no_vertex() {
     assert!(harness(&[]).seeds([(1, 1.0), (9, 1.0)]).run().is_err(), "the run has passed");
 }
 
 #[test]
-#[should_panic(expected = "two lists are written alike")]
-fn lists_of_strings_with_spaces_can_be_told_apart_in_the_output() {
-    let written = |items: [&str; 2]| Output::columns(&[Vec::from(items.map(String::from))]);
-    assert_ne!(written(["new york", "city"]), written(["new", "york city"]), "two lists are written alike");
+fn the_harness_fails_the_tables_that_fail_a_job() {
+    let fails =
+        |harness: Harness<Probe>, why| assert!(harness.run().is_err_and(|it| it.contains(why)), "{why}");
+    fails(harness(&[]).targets([9]), "9 is not a vertex");
+    fails(harness(&[]).seeds([(1, 1.0), (1, 2.0)]), "two weights");
+    fails(harness(&[]).seeds([(1, 0.0)]), "not all 0");
+    fails(harness(&[]).initial([(1, 1.0), (1, 2.0)]), "two initial values");
+}
+
+/// Removes vertex 1, and in the same superstep sends to the next id, which the last vertex lacks.
+struct Shrink;
+
+impl Program for Shrink {
+    type Value = u64;
+    type Message = u64;
+    type Combiner = Sum<u64>;
+    type Aggregator = ();
+
+    const SENDS_BY_ID: bool = true;
+    const CHANGES_GRAPH: bool = true;
+
+    fn new(_: &mut Parameters) -> Result<Self, String> {
+        Ok(Shrink)
+    }
+
+    fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
+        *vertex.value = messages.combined();
+        if vertex.superstep() == 0 {
+            vertex.send(vertex.id() + 1, vertex.id());
+        }
+        if vertex.id() == 1 {
+            vertex.remove();
+        }
+        vertex.vote_to_halt();
+    }
+
+    fn drops_unknown_ids(&self) -> bool {
+        true
+    }
+}
+
+#[test]
+fn a_message_to_an_unknown_id_is_dropped_in_a_superstep_that_changes_the_graph() {
+    let report = Harness::new(Shrink).edges([(1, 2), (2, 3)]).run().unwrap();
+    assert_eq!(report.values, [(1, 0), (2, 1), (3, 2)].into());
 }
