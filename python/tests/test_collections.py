@@ -10,6 +10,7 @@ from test_language import ALLOCATED, Case, Pair, assert_agrees, compiled
 from lockstep import CompileError
 
 MIXING = numpy.array([[0.5, -1.0, 2.0], [3.0, 0.25, 1.0], [-2.0, 4.0, 0.0]])
+ORIGIN = Pair(0.0)
 MASKED = numpy.ma.array([1.0, 2.0], mask=[True, False])
 
 
@@ -128,12 +129,15 @@ def on_arrays(c, _):
         return c._replace(
             x=sum(float(it) for it in total), y=numpy.sqrt(numpy.minimum(total**2, 64.0)).mean()
         )
+    if c.which == 5:
+        own = double(MIXING.copy())
+        return c._replace(x=MIXING.dot(vector)[0] + MIXING.sum(), y=ORIGIN._replace(first=own.max()).first)
     solution = numpy.linalg.solve(MIXING * c.x, vector)
     return c._replace(n=round(1e6 * numpy.linalg.norm(solution)), x=round(1e6 * solution[1]) + 0.0)
 
 
 def test_arrays(tmp_path):
-    assert_agrees(on_arrays, tmp_path, cases(6))
+    assert_agrees(on_arrays, tmp_path, cases(7))
 
 
 def accumulates(c, _):

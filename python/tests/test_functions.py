@@ -35,6 +35,7 @@ KINDS = {"number": 7, "whole": 5, "vector": 4, "matrix": 4, "either": 11}
 LIMITS = [
     "compiled integers have 127 bits",
     "this float is too large for an integer",
+    "`sum` rounds in another way after an int beyond 64 bits",
     "a negative power of an int",
     "two NaNs meet",
     "a NaN has no place",

@@ -35,6 +35,8 @@ SYMBOLS: dict[type, str] = {
 }
 VARIES = object()
 """In place of an expression's value, if that is not known when compiling."""
+HAS_METHODS = numpy.ndarray | numpy.generic | tuple
+"""The methods of such a constant are compiled as those of a variable are."""
 
 
 class Compiler(Protocol):
@@ -430,6 +432,8 @@ class Translation:
 
     def on_Call(self, node: ast.Call) -> ast.expr:
         function, arguments = self.known(node.func), list(node.args)
+        if isinstance(node.func, ast.Attribute) and isinstance(self.known(node.func.value), HAS_METHODS):
+            function = VARIES
         names = [
             keyword.arg or self.refuse(node, "**keywords cannot be compiled") for keyword in node.keywords
         ]
