@@ -38,3 +38,7 @@ This costs one more entry in the log and one more listing. It removed the final 
 
 - **The retraction, and the erasure in buckets.** Without them, a part that is lost between the commit and the marker fails a finished job, as [it once did](bugs/part-lost-after-the-commit-fails-the-job.md).
 - **The staged copy of the commit.** Without it, [a restore during the publication](bugs/restore-during-publication-fails-the-job.md) fails the job on its own parts.
+
+## Since then
+
+A submitter that may not write there [is refused](bugs/cluster-writes-where-its-submitter-cannot-see.md), and [the marker alone no longer makes a job done](output-settlement.md).

@@ -10,6 +10,8 @@ A job that has begun to take its commit back cannot be done any more, so it too 
 
 **Fix.** [The parts are verified before the marker and never after it](../output-token.md#the-marker), so a job whose marker exists is done, and no marker is removed. `wait` reports the replaced part.
 
-**Test.** `a_job_whose_marker_exists_is_done_under_any_leader_whatever_has_become_of_its_parts_staging_and_label` (machines).
+**Test.** `a_marker_over_a_replaced_part_is_removed_under_any_leader_whatever_has_become_of_its_staging_and_label` (machines).
 
 **Cost.** One more entry in the log for each job.
+
+**Since then.** This fix [called jobs done over wrong parts](job-is-done-over-a-lost-or-replaced-part.md), and has been replaced.

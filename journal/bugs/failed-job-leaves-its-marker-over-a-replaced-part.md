@@ -19,7 +19,7 @@ And it is there for a moment in any case, so where other programs may write into
 
 **Cost.** A committed job that fails lists its output once more, or four times on a disk. The entry of a final retraction has a new field, so an earlier release cannot read a log that has one. No other entry changes.
 
-**The tests today.** `a_job_that_fails_on_a_part_that_was_replaced_during_the_markers_copy_leaves_no_marker` has become `a_part_that_is_replaced_before_the_last_listing_gets_no_marker_and_one_after_it_is_reported`.
-`a_new_leader_finishes_the_removal_of_a_false_marker_and_the_old_one_removes_no_later_marker` has become `a_job_whose_marker_exists_is_done_under_any_leader_whatever_has_become_of_its_parts_staging_and_label`.
+**The tests today.** `a_job_that_fails_on_a_part_that_was_replaced_during_the_markers_copy_leaves_no_marker` has become `a_part_that_is_replaced_at_any_point_before_the_marker_fails_the_job_and_is_all_that_stays`.
+`a_new_leader_finishes_the_removal_of_a_false_marker_and_the_old_one_removes_no_later_marker` has become `a_marker_over_a_replaced_part_is_removed_under_any_leader_whatever_has_become_of_its_staging_and_label`.
 `a_job_that_fails_leaves_a_marker_alone_that_is_another_programs_or_may_be_old` has become `another_programs_marker_makes_a_verified_job_done_only_over_its_own_parts_and_is_left_alone`.
 `a_job_removes_its_marker_if_another_program_has_replaced_a_part_during_the_markers_copy` has become `no_command_succeeds_if_another_program_has_replaced_a_part_during_the_markers_copy`.

@@ -15,3 +15,5 @@ provider bounds its time. So the marker can still be seen beside missing parts f
 **Test.** `a_marker_of_a_retracted_commit_that_a_bucket_finishes_late_is_removed_and_marks_no_other_parts`.
 
 **Cost.** Such a job writes its output a third time. A late marker that stays has the old receipt, so its job is not recognised as done if the log later loses its last commit.
+
+**Since then.** Such a marker is [also removed if the job ends first](late-files-stay-in-a-cancelled-jobs-output.md).

@@ -12,7 +12,7 @@ it fails and leaves the output empty.
 without reading it, so [the marker is replaced](lost-marker-retracts-sound-parts.md). An upload in a commit from before has no origin. It is now neither marked nor removed, and its job fails.
 So does a job that has lost five markers in a row, which used to remove its sound parts too.
 
-**Test.** `a_job_that_has_lost_only_its_marker_keeps_its_parts_although_one_was_an_upload`, `a_job_whose_storage_loses_every_marker_fails_in_the_end_and_keeps_its_parts` and, on a disk and on S3,
+**Test.** `a_job_that_has_lost_only_its_marker_keeps_its_parts_although_one_was_an_upload`, `a_job_whose_storage_loses_every_marker_fails_in_the_end_and_leaves_nothing` and, on a disk and on S3,
 `a_job_that_is_put_back_to_its_commit_marks_its_parts_again_and_needs_no_worker`.
 
 **Cost.** None beyond that of the origins.

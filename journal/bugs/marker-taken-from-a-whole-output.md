@@ -19,4 +19,4 @@ On a disk, a marker also counts as the job's own if it is a link to its staged s
 a part that was spoilt just before the marker appeared.
 And a part that another program adds during the copy of the marker no longer fails the job, although `wait` reports it.
 
-**The tests today.** `on_a_disk_without_labels_a_job_that_fails_removes_its_own_marker_and_no_other` has become `a_job_whose_marker_exists_is_done_under_any_leader_whatever_has_become_of_its_parts_staging_and_label`.
+**The tests today.** `on_a_disk_without_labels_a_job_that_fails_removes_its_own_marker_and_no_other` has become `a_marker_over_a_replaced_part_is_removed_under_any_leader_whatever_has_become_of_its_staging_and_label`.

@@ -12,4 +12,4 @@
 
 **Cost.** The receipt has two more fields, which earlier releases ignore. Recognising a job takes a request for each part, and a read of the whole output if the origins differ.
 
-**The tests today.** `a_job_whose_log_has_lost_its_end_is_not_done_by_a_part_that_has_changed_but_kept_its_size` has become `a_job_whose_log_has_lost_its_end_does_not_vouch_for_a_part_that_is_gone_or_has_changed_but_kept_its_size`.
+**The tests today.** `a_job_whose_log_has_lost_its_end_is_not_done_by_a_part_that_has_changed_but_kept_its_size` has become `a_job_whose_log_has_lost_its_end_stays_done_but_does_not_vouch_for_a_part_that_is_gone_or_has_changed`.

@@ -37,6 +37,11 @@ impl Error {
         matches!(self, Error::Unavailable(why) if why.contains(NO_DISK))
     }
 
+    /// Returns whether a call has found another folder than the one that is meant, by either sign.
+    pub fn is_misplaced(&self) -> bool {
+        self.lacks_token() || self.lacks_disk()
+    }
+
     /// Returns the outage of a folder whose listed disk is missing.
     pub fn no_disk(complaint: &str) -> Error {
         Error::Unavailable(format!("{complaint}; {NO_DISK}"))

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `jobs/ID`: code, graph, checkpoints | When the job ends |
 //! | `history/ID` | When the job *expires*, a retention after its end. It is then no longer listed |
+//! | What an unsettled job has in or beside its output | As soon as it can be removed, if that is before the job expires |
 //! | *Strays*: `clients/NAME`, and the code and listing of a job that was refused | Unused for a retention, and a day at least |
 //!
 //! Only the files that the cluster wrote go, as [`Owned`] names them, so a user's stay wherever they lie.
@@ -15,7 +16,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lockstep_protocol::{Beacon, CoordinatorId, JobId, JobKey, JobSpec};
+use lockstep_protocol::{Beacon, CoordinatorId, JobId, JobKey, JobSpec, SubmissionKey};
 use lockstep_store::{Error, Object, Owned};
 use tracing::Instrument;
 
@@ -24,6 +25,7 @@ use crate::config::Config;
 use crate::io::{Io, Task};
 use crate::ledger::{JobRecord, Ledger};
 use crate::log::{self, Log, Ticket};
+use crate::output::settlement::Settlement;
 use crate::output::{Output, claim};
 
 /// Where clients keep the tables that they send, and results that were given no place.
@@ -43,6 +45,9 @@ pub(super) struct Retention {
     horizon: u64,
     sweep: Sweep,
     cleanups: Vec<Task<()>>,
+    /// One for each of the ledger's unsettled jobs that this leader has taken up and still pursues, with its position in the log.
+    settlements: Vec<(u64, Task<()>)>,
+    settlements_begun: usize,
 }
 
 enum Sweep {
@@ -73,7 +78,15 @@ type OwnFolder = (String, Owned);
 impl Retention {
     pub fn new(io: &Io, coordinator: CoordinatorId) -> Retention {
         let sweep = Sweep::Due(io.now());
-        Retention { io: io.clone(), coordinator, horizon: 0, sweep, cleanups: Vec::new() }
+        Retention {
+            io: io.clone(),
+            coordinator,
+            horizon: 0,
+            sweep,
+            cleanups: Vec::new(),
+            settlements: Vec::new(),
+            settlements_begun: 0,
+        }
     }
 
     pub fn has_expired(&self, job: &JobRecord) -> bool {
@@ -81,13 +94,16 @@ impl Retention {
     }
 
     pub fn clean_up_after(&mut self, config: &Config, job: &JobRecord) {
-        let (folder, output) = ((job.folder(), files_of(job)), Output::of(job));
-        let clean_up = |io| clean_up(io, config.clone(), folder, output, job.key).in_current_span();
+        let (folder, output) =
+            ((job.folder(), files_of(job)), Some(Output::of(job)).filter(|_| !job.is_unsettled));
+        let clean_up =
+            |io| clean_up(io, config.clone(), folder, output, job.key, job.submission).in_current_span();
         self.cleanups.push(Task::start(&self.io, clean_up));
     }
 
     pub fn step(&mut self, config: &Config, log: &mut Log) {
         self.cleanups.retain_mut(|cleanup| cleanup.poll().is_none());
+        self.settle(log.ledger());
         let next = Sweep::Due(self.io.now() + (config.retention / 10).clamp(SHORTEST_PAUSE, LONGEST_PAUSE));
         self.sweep = match std::mem::replace(&mut self.sweep, Sweep::Due(Tick::default())) {
             Sweep::Due(time) if self.io.has_reached(time) => {
@@ -112,6 +128,15 @@ impl Retention {
             },
             waiting => waiting,
         };
+    }
+
+    fn settle(&mut self, ledger: &Ledger) {
+        for (position, remains) in ledger.unsettled.iter().skip(self.settlements_begun) {
+            let pursue = |io| Settlement::new(&io, remains.clone()).pursue();
+            self.settlements.push((*position, Task::start(&self.io, pursue)));
+        }
+        self.settlements_begun = ledger.unsettled.len();
+        self.settlements.retain_mut(|(position, task)| *position >= self.horizon && task.poll().is_none());
     }
 
     /// Returns the folders whose files are due, and the code of refused jobs. That goes object by object, since
@@ -215,12 +240,21 @@ async fn delete(io: Io, config: Config, folders: Vec<OwnFolder>, strays: BTreeMa
 }
 
 /// An ended job's executors may not have stopped, and an upload may outlive its executor, so what they
-/// write to is deleted once more a little later.
-async fn clean_up(io: Io, config: Config, folder: OwnFolder, output: Output, key: JobKey) {
+/// write to is deleted once more a little later. The output of an unsettled job is left to its settlement.
+async fn clean_up(
+    io: Io,
+    config: Config,
+    folder: OwnFolder,
+    output: Option<Output>,
+    key: JobKey,
+    submission: SubmissionKey,
+) {
     delete_own(&io, &config.store_url, &folder).await;
     io.sleep(config.failure_timeout).await;
     delete_own(&io, &config.store_url, &folder).await;
-    claim::release(&io, &output, key, None).await.ok();
+    if let Some(output) = output {
+        claim::release(&io, &output, key, Some(submission)).await.ok();
+    }
 }
 
 async fn delete_own(io: &Io, store_url: &str, (folder, owned): &OwnFolder) {

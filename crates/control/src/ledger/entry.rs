@@ -102,14 +102,13 @@ pub enum JobEvent {
     /// From here on the job cannot be cancelled, and any leader publishes exactly these files.
     /// It is logged again, with the same parts, if only the marker is lost.
     Committed(Commit),
-    /// The output holds exactly those parts, with this fingerprint. Only now may `_SUCCESS` be created, and once that
-    /// exists the job is done.
+    /// The output holds exactly those parts, with this fingerprint. Only now may `_SUCCESS` be created.
     Verified(Fingerprint),
     /// One of those files is lost, so any leader takes all of them out of the output again.
     Retracting(Retraction),
     /// The output is empty, and nothing of the commit can reach it any more. The job's next attempt writes it anew.
     Retracted,
-    /// `_SUCCESS` is in the output folder, which holds these files.
+    /// One listing has shown `_SUCCESS` and the verified parts, which are these files. The job is done, whatever becomes of them.
     Published(Fingerprint),
     /// The job will end in this state, once its staging and its claim are gone.
     Stopping {
@@ -121,6 +120,9 @@ pub enum JobEvent {
     Recounted,
     /// While the job was queued, the cluster has come to have this many workers, which is more than the log had.
     ClusterGrew(u32),
+    /// The job is about to end although files of it may be left in or beside its output, or may still arrive there. Every
+    /// leader goes on removing them until the job expires.
+    Unsettled,
 }
 
 impl JobEvent {
@@ -176,6 +178,16 @@ pub struct Commit {
     pub parts: Vec<Part>,
     /// The empty file that becomes `_SUCCESS`.
     pub marker: String,
+    /// Its version, by which a link to it is known on a disk that keeps no labels.
+    #[serde(default)]
+    pub marker_version: Option<String>,
+}
+
+impl Commit {
+    /// Whether its storage tells the parts from equal ones that another job has written.
+    pub fn has_origins(&self) -> bool {
+        self.parts.iter().any(|part| part.origin.is_some())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 
 mod ancestry;
 mod entry;
+mod remains;
 mod status;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +20,7 @@ use lockstep_protocol::{
 pub use self::ancestry::Ancestor;
 use self::ancestry::Ancestry;
 pub use self::entry::*;
+pub use self::remains::Remains;
 
 const CHECKPOINTS_KEPT: usize = 2;
 
@@ -35,6 +37,8 @@ pub struct Ledger {
     pub open_jobs: Vec<JobId>,
     /// The most workers that the cluster is on record as having had at once.
     pub most_workers: u32,
+    /// The jobs that have ended [unsettled](JobEvent::Unsettled), each with the position that says so, in that order.
+    pub unsettled: Vec<(u64, Remains)>,
     submissions: usize,
     /// How many positions of the log this covers.
     pub length: u64,
@@ -83,7 +87,8 @@ pub struct JobRecord {
     /// The markers' names and the parts' origins of those, since a server may still have been copying such a file.
     pub retracted_files: BTreeSet<String>,
     /// The markers that the present commit has lost.
-    replaced_markers: Vec<String>,
+    pub replaced_markers: Vec<String>,
+    pub is_unsettled: bool,
     /// Of the output, once it is whole.
     pub published: Option<Fingerprint>,
     pub tally: Tally,
@@ -220,6 +225,9 @@ impl Ledger {
                     {
                         self.most_workers = self.most_workers.max(cluster_workers);
                     }
+                    if event == JobEvent::Unsettled {
+                        self.unsettled.push((self.length, record.remains()));
+                    }
                     record.apply(event, author);
                 }
                 if record.start.is_none() || record.paused_for().is_some() {
@@ -288,6 +296,7 @@ impl JobRecord {
             retractions: 0,
             retracted_files: BTreeSet::new(),
             replaced_markers: Vec::new(),
+            is_unsettled: false,
             published: None,
             tally: Tally { status, ..Tally::default() },
         }
@@ -351,6 +360,20 @@ impl JobRecord {
         matches!(self.stage, Stage::Active | Stage::Committed | Stage::Verified(_) | Stage::Retracting(_))
     }
 
+    /// For a job that is stopping or has been published, and has yet to end.
+    pub fn remains(&self) -> Remains {
+        Remains {
+            key: self.key,
+            submission: self.submission,
+            output: self.spec.output.clone(),
+            ignore_fstab: self.ignore_fstab,
+            state: if let Stage::Stopping { state, .. } = self.stage { state } else { JobState::Done },
+            commit: self.commit.clone(),
+            replaced_markers: self.replaced_markers.clone(),
+            retracted_files: self.retracted_files.clone(),
+        }
+    }
+
     /// A worker that was started for `only_job` serves no other, although a checkup may borrow it.
     pub fn may_use(&self, only_job: Option<&JobId>) -> bool {
         self.spec.checkup.is_some() || only_job.is_none_or(|id| *id == self.id)
@@ -412,7 +435,7 @@ impl JobRecord {
                 let Stage::Retracting(retraction) = std::mem::replace(&mut self.stage, Stage::Active) else {
                     panic!("a retraction ends only after it has begun")
                 };
-                let Commit { parts, marker } = self.commit.take().expect("only a commit is retracted");
+                let Commit { parts, marker, .. } = self.commit.take().expect("only a commit is retracted");
                 let origins = parts.into_iter().filter_map(|part| part.origin);
                 self.retracted_files.extend(origins.chain(self.replaced_markers.drain(..)).chain([marker]));
                 self.retractions += 1;
@@ -422,6 +445,7 @@ impl JobRecord {
             JobEvent::Published(files) => (self.stage, self.published) = (Stage::Published, Some(files)),
             JobEvent::Stopping { state, reason } => self.stage = Stage::Stopping { state, reason },
             JobEvent::Recounted => {}
+            JobEvent::Unsettled => self.is_unsettled = true,
             JobEvent::Ended => {
                 self.stage = Stage::Ended;
                 (self.attempt, self.commit) = (None, None);

@@ -8,6 +8,7 @@ use std::time::Duration;
 use lockstep_protocol::{JobId, JobKey};
 use lockstep_store::Error;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 
 use super::layout::path;
 use crate::io::Io;
@@ -29,6 +30,13 @@ struct ForeignBody {
 struct ForeignEntry {
     submitted: Option<Box<Submitted>>,
     job: Option<Box<ForeignJob>>,
+    adopted: Option<IgnoredAny>,
+    resumed: Option<Box<Resumed>>,
+}
+
+#[derive(Deserialize)]
+struct Resumed {
+    id: JobId,
 }
 
 #[derive(Deserialize)]
@@ -53,16 +61,21 @@ struct Status {
     ended_unix_seconds: Option<f64>,
 }
 
-/// The beginning or the end of a job.
+/// The beginning or the end of a job, or a change of the cluster that answers for it.
 pub enum Milestone {
     Submitted(JobId, JobKey),
     Ended(JobId),
+    Adopted,
+    Resumed(JobId),
 }
 
 /// Returns the milestones in the object at a position of any log, and none if it cannot be read.
 pub fn skim(position: u64, object: &[u8]) -> Vec<Milestone> {
     let milestone = |entry: ForeignEntry| match (entry.submitted, entry.job) {
         (Some(job), _) => Some(Milestone::Submitted(job.id, job.key)),
+        (_, None) => {
+            entry.adopted.map(|_| Milestone::Adopted).or(entry.resumed.map(|it| Milestone::Resumed(it.id)))
+        }
         (_, job) => {
             job.filter(|it| it.tally.status.ended_unix_seconds.is_some()).map(|it| Milestone::Ended(it.id))
         }
@@ -77,6 +90,8 @@ pub(crate) enum Fate {
     Ended,
     /// The log ends without the job. It may have been restored, or be another machine's under the same name.
     Unrecorded,
+    /// The log is that of a copy which was adopted while the job was open, and has not resumed it. It says nothing of the original.
+    Copied,
     /// This is the answer in any doubt.
     MayBeOpen,
 }
@@ -84,7 +99,7 @@ pub(crate) enum Fate {
 /// It waits for as long as that log's store is down, so the caller must set a deadline.
 pub(crate) async fn fate_of(io: &Io, store_url: &str, job: &JobId, key: JobKey) -> Fate {
     let (store, mut retries) = (io.store(store_url), io.retries());
-    let (mut position, mut is_submitted, mut batch) = (0, false, 1);
+    let (mut position, mut is_submitted, mut is_held, mut batch) = (0, false, false, 1);
     loop {
         let peek = |position| store.peek(&path(position), MOST_ENTRY_BYTES);
         let reads = Vec::from_iter((position..position + batch).map(peek));
@@ -107,8 +122,12 @@ pub(crate) async fn fate_of(io: &Io, store_url: &str, job: &JobId, key: JobKey) 
             for milestone in skim(position, &bytes) {
                 match milestone {
                     Milestone::Submitted(id, its_key) => is_submitted |= id == *job && its_key == key,
-                    Milestone::Ended(id) if is_submitted && id == *job => return Fate::Ended,
+                    Milestone::Ended(id) if is_submitted && id == *job => {
+                        return if is_held { Fate::Copied } else { Fate::Ended };
+                    }
                     Milestone::Ended(_) => {}
+                    Milestone::Adopted => is_held = is_submitted,
+                    Milestone::Resumed(id) => is_held &= id != *job,
                 }
             }
             position += 1;

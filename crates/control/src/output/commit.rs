@@ -6,7 +6,7 @@ use lockstep_store::outputs::is_upload_record;
 
 use super::Output;
 use super::lost_commit::{self, StagedCommit};
-use super::proof::{altered, by_path, is_altered, vanished};
+use super::proof::{altered, by_path, is_altered, unless_vanished, vanished};
 use super::receipt::Receipt;
 use super::retry::{LISTING_LAG, outlast};
 use super::tenure::Tenure;
@@ -59,7 +59,8 @@ pub(crate) async fn prepare(
     parts: Vec<Part>,
 ) -> Result<Result<Commit, Flaw>, Error> {
     let output = &tenure.output;
-    let mut commit = Commit { parts, marker: stage_marker(&io, &tenure, Some(&receipt)).await? };
+    let marker = stage_marker(&io, &tenure, Some(&receipt)).await?;
+    let mut commit = Commit { parts, marker, marker_version: None };
     if let Some(flaw) = find_flaw(&io, output, tenure.key, &mut commit).await? {
         return Ok(Err(flaw));
     }
@@ -78,9 +79,12 @@ pub(crate) async fn replace_marker(
     let staging = tenure.output.staging_store(io, tenure.key);
     let replace = || async {
         let name = fresh_marker(io);
-        staging.put_labelled(&name, receipt.label_of(&name)).await.map(|_| Ok(name))
+        staging.put_labelled(&name, receipt.label_of(&name)).await?;
+        let version = unless_vanished(staging.head(&name).await)?.map(|it| it.version);
+        Ok(Ok((name, version)))
     };
-    Ok(Commit { marker: tenure.in_staging(io, replace).await?, ..commit })
+    let (marker, marker_version) = tenure.in_staging(io, replace).await?;
+    Ok(Commit { marker, marker_version, ..commit })
 }
 
 fn fresh_marker(io: &Io) -> String {
@@ -96,7 +100,7 @@ pub(crate) enum Flaw {
     Part(String, String),
 }
 
-/// Compares the staging folder with what the members have written. The seals of sound parts get the versions that it has seen.
+/// Compares the staging folder with what the members have written. The marker and the seals of sound parts get the versions that it has seen.
 async fn find_flaw(
     io: &Io,
     output: &Output,
@@ -116,6 +120,7 @@ async fn find_flaw(
             };
             Some(Flaw::Part(part.path.clone(), format!("{}/{} {what}", output.url_of(&staging), part.path)))
         };
+        commit.marker_version = find(&commit.marker).map(|it| it.version.clone());
         let mut flaw =
             find(&commit.marker).map_or(Some(Flaw::NoMarker), |_| commit.parts.iter().find_map(flaw_of));
         for Part { path, seal, .. } in &mut commit.parts {

@@ -1,21 +1,17 @@
 //! Creating `_SUCCESS`, once the log says that the parts are verified.
 //!
-//! Invariant: the marker is tried only directly after a listing has shown exactly the verified parts. Once it exists the job is
-//! done, and no later harm changes that. No store can make a write depend on other files, so another program's write between
-//! that listing and the marker counts as one after the marker. The fingerprint in the log is that of the verified parts, so
-//! a client is told of either.
+//! Invariant: the marker is tried only directly after a listing has shown exactly the verified parts, and the job is done only
+//! once one listing has shown both. No store can make a write depend on other files, so a part may be harmed just before the
+//! marker appears. The job then logs a retraction or its failure, and either removes the marker first.
 //!
-//! Invariant: the job turns away from its marker only after a definite refusal. It first deletes the marker's source, which
-//! fences every try that is in doubt, and then sees that the output has no marker of its own.
-
-use std::cell::Cell;
+//! Invariant: the job turns away from its marker only after a definite setback. It first deletes the marker's source, which
+//! fences every try that is in doubt, and then sees that the output is not whole.
 
 use lockstep_store::outputs::SUCCESS;
 use lockstep_store::{Error, Object};
 
-use super::proof::{unless_vanished, vanished};
+use super::proof::by_path;
 use super::publication::{Escape, Publication, Setback};
-use super::receipt;
 use super::retry::{LISTING_LAG, TIMEOUT, outlast};
 use super::tenure::Tenure;
 use crate::fingerprint;
@@ -27,13 +23,11 @@ pub(crate) struct Marker<'a> {
     tenure: &'a Tenure,
     commit: &'a Commit,
     verified: Fingerprint,
-    /// Set once the store has said that the marker in the output is not a copy of ours.
-    has_met_another: Cell<bool>,
 }
 
 impl<'a> Marker<'a> {
     pub fn new(io: &'a Io, tenure: &'a Tenure, commit: &'a Commit, verified: Fingerprint) -> Marker<'a> {
-        Marker { io, tenure, commit, verified, has_met_another: Cell::new(false) }
+        Marker { io, tenure, commit, verified }
     }
 
     /// Returns `Published`, or `Verified` if the parts are intact but no longer have the versions in the log.
@@ -44,18 +38,25 @@ impl<'a> Marker<'a> {
         let (mut retries, mut failures, mut is_created) = (io.retries(), Streak::default(), false);
         loop {
             let listing = publication.list(&output.name).await?;
-            if let Some(marker) = listing.get(&output.path_of(SUCCESS)) {
-                if is_created || self.is_own().await? {
-                    return Ok(published(self.verified, marker));
-                }
-                // Another's marker, or a late one of an earlier commit, is true only if it stands over our parts alone.
-                return Ok(published(publication.complete().await?, marker));
+            let marker = listing.get(&output.path_of(SUCCESS)).cloned();
+            if let Some(marker) = &marker
+                && !is_created
+                && self.has_ended_before(marker).await?
+            {
+                return Ok(published(self.verified, marker));
             }
             if publication.fingerprint(&publication.own_files(listing).await?) != self.verified {
                 match publication.complete().await? {
                     parts if parts == self.verified => continue,
                     parts => return Ok(JobEvent::Verified(parts)),
                 }
+            }
+            if let Some(marker) = &marker {
+                // Publishing it again makes it durable, if it is ours. Another's is just as true over these parts.
+                if !is_created {
+                    io.persist(|| self.publish()).await.ok();
+                }
+                return Ok(published(self.verified, marker));
             }
             let outcome = self.publish().await;
             let was_created = std::mem::replace(&mut is_created, outcome.is_ok());
@@ -74,7 +75,7 @@ impl<'a> Marker<'a> {
         }
     }
 
-    /// Makes sure that no try can create the marker any more, and returns `Published` if one has. It waits for as long as
+    /// Makes sure that no try can create the marker any more, and returns `Published` if the output is whole. It waits for as long as
     /// the output cannot be listed, since nothing else can tell whether the job is done.
     pub async fn fence(&self) -> Option<JobEvent> {
         let (io, output) = (self.io, &self.tenure.output);
@@ -84,13 +85,18 @@ impl<'a> Marker<'a> {
         if !output.is_on_a_disk() {
             io.sleep(LISTING_LAG).await;
         }
-        let look = || async {
-            let Some(marker) = output.files(io).await?.into_iter().find(|it| it.path == SUCCESS) else {
-                return Ok(None);
-            };
-            Ok::<_, Error>(self.may_be_own().await?.then(|| published(self.verified, &marker)))
-        };
-        io.retry_unless(|_| false, look).await.ok()?
+        self.find_whole().await
+    }
+
+    /// Returns `Published` if one listing shows a marker over exactly the verified parts.
+    pub async fn find_whole(&self) -> Option<JobEvent> {
+        let (io, output) = (self.io, &self.tenure.output);
+        let listing =
+            by_path(io.retry_unless(|_| false, || output.parent(io).list(&output.name)).await.ok()?);
+        let marker = listing.get(&output.path_of(SUCCESS))?.clone();
+        let publication = Publication::new(io, self.tenure, self.commit, Escape::default());
+        let parts = publication.fingerprint(&publication.own_files(listing).await.ok()?);
+        (parts == self.verified).then(|| published(parts, &marker))
     }
 
     fn source(&self) -> String {
@@ -102,24 +108,13 @@ impl<'a> Marker<'a> {
         output.parent(self.io).publish(&self.source(), output.path_of(SUCCESS)).await.map(drop)
     }
 
-    /// Publishing a marker that is there says whether it is a copy of ours, and makes it durable.
-    async fn is_own(&self) -> Result<bool, Error> {
-        match self.io.persist(|| self.publish()).await {
-            Ok(()) => return Ok(true),
-            Err(Error::AlreadyExists(_)) => self.has_met_another.set(true),
-            Err(_) => {}
-        }
-        outlast(self.io, &self.tenure.output, || self.may_be_own()).await
-    }
-
-    /// Goes by the marker's label. One without a label is ours unless the store has said otherwise, since some drop labels.
-    async fn may_be_own(&self) -> Result<bool, Error> {
-        let Tenure { output, key, retracted_files, .. } = self.tenure;
-        let label = unless_vanished(receipt::read(self.io, output).await)?;
-        Ok(match label.ok_or_else(|| vanished(output, &output.path_of(SUCCESS)))? {
-            Some((name, receipt)) => receipt.key == *key && !retracted_files.contains(&name),
-            None => !self.has_met_another.get(),
-        })
+    /// Whether the job has been done in entries that the log has lost. Its output may then have been changed by its owner.
+    async fn has_ended_before(&self, marker: &Object) -> Result<bool, Error> {
+        let (io, Tenure { output, key, .. }) = (self.io, self.tenure);
+        // On a disk this listing has found the job's token, which its end would have removed.
+        Ok(!output.is_on_a_disk()
+            && outlast(io, output, || output.is_released_by(io, *key)).await?
+            && self.tenure.owns_marker(io, marker, self.commit).await?)
     }
 
     async fn has_lost_source(&self, publication: &Publication<'_>) -> Result<bool, Error> {

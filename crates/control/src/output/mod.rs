@@ -22,19 +22,23 @@
 //! | `commit` | Checking the staged files before they are named in the log |
 //! | `publication`, `marker` | Publishing and verifying the parts, and then creating `_SUCCESS` |
 //! | `retraction` | Emptying the output again if a part is lost before that |
+//! | `settlement`, `eraser` | Removing what a job must not leave at its end, however late it comes |
 //! | `receipt`, `lost_commit` | Recognising a job's own files after the store has been restored |
-//! | `proof`, `retry` | Whether a file is a certain part, and how long errors are borne |
+//! | `proof`, `provenance`, `retry` | Whether a file is a certain part or of a certain commit, and how long errors are borne |
 
 pub(crate) mod claim;
 pub(crate) mod commit;
+mod eraser;
 mod lost_commit;
 pub(crate) mod marker;
 mod proof;
+mod provenance;
 pub(crate) mod publication;
 pub(crate) mod receipt;
 pub(crate) mod retraction;
 pub(crate) mod retry;
 mod rivals;
+pub(crate) mod settlement;
 pub(crate) mod tenure;
 mod uploads;
 
@@ -45,7 +49,7 @@ use lockstep_store::outputs::{self, CLAIM_PREFIX, MOST_NAMES, STAGING_PREFIX, SU
 use lockstep_store::{Error, Object, split_url};
 
 use crate::io::{Io, Proof, Remote};
-use crate::ledger::JobRecord;
+use crate::ledger::{JobRecord, Remains};
 
 /// Where an output and its companions lie. Paths are relative to `parent_url`.
 #[derive(Clone)]
@@ -68,9 +72,17 @@ impl Output {
 
     /// Returns the folder that the job's submitter saw.
     pub fn of(record: &JobRecord) -> Output {
-        let named = Output::at(&record.spec.output).expect("a submission's output has been checked");
-        let mut output = named.submitted_as(record.submission, record.ignore_fstab);
-        output.proof.tokens.extend(output.is_on_a_disk().then(|| output.claim(record.key)));
+        Output::of_job(&record.spec.output, record.key, record.submission, record.ignore_fstab)
+    }
+
+    fn left_by(remains: &Remains) -> Output {
+        Output::of_job(&remains.output, remains.key, remains.submission, remains.ignore_fstab)
+    }
+
+    fn of_job(url: &str, key: JobKey, submission: SubmissionKey, ignore_fstab: bool) -> Output {
+        let named = Output::at(url).expect("a submission's output has been checked");
+        let mut output = named.submitted_as(submission, ignore_fstab);
+        output.proof.tokens.extend(output.is_on_a_disk().then(|| output.claim(key)));
         output
     }
 
@@ -135,6 +147,14 @@ impl Output {
 
     async fn is_claimed_by(&self, io: &Io, key: JobKey) -> Result<bool, Error> {
         Ok(keys(&self.companions(io).await?, CLAIM_PREFIX).contains(&key))
+    }
+
+    /// Whether all that shows the folder to be the job's is gone, as after its end. A disk that is away looks the same.
+    async fn is_released_by(&self, io: &Io, key: JobKey) -> Result<bool, Error> {
+        match self.is_claimed_by(io, key).await {
+            Err(outage) if outage.lacks_token() => Ok(true),
+            is_claimed => Ok(!is_claimed? && !self.is_on_a_disk()),
+        }
     }
 
     /// The files that the output folder holds now, by their paths within it.

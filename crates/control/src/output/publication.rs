@@ -14,7 +14,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use lockstep_protocol::{JobKey, Part};
+use lockstep_protocol::Part;
 use lockstep_store::outputs::SUCCESS;
 use lockstep_store::{Error, Object};
 
@@ -31,6 +31,9 @@ use crate::ledger::{Commit, Fingerprint};
 /// How long a job waits for a copy that has failed, and for an upload that is gone.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// More would share a slow disk so thinly that it would seem not to answer.
+const MOST_READINGS_AT_ONCE: usize = 4;
+
 /// Lets a committed job be cancelled after all, for as long as its storage refuses the first part.
 #[derive(Clone, Default)]
 pub(crate) struct Escape(Rc<Cell<bool>>);
@@ -39,23 +42,6 @@ impl Escape {
     pub fn is_open(&self) -> bool {
         self.0.get()
     }
-}
-
-/// Withdraws the output of a job that was cancelled after its commit. Fails unless nothing is published and nothing can be any more,
-/// since a copy may have been on its way, or a deposed leader may have the rights that this one lacks.
-pub(crate) async fn withdraw(io: Io, output: Output, key: JobKey) -> Result<(), Error> {
-    let check = || async {
-        // Without the claim, an earlier leader has done this, and the folder may be a later job's.
-        if !output.by_name().is_claimed_by(&io, key).await? {
-            return Ok(());
-        }
-        output.parent(&io).delete_folder(&output.staging(key)).await?;
-        match output.visible_files(&io).await?.first() {
-            Some(file) => Err(Error::Refused(format!("{} was published before the cancellation", file.path))),
-            None => Ok(()),
-        }
-    };
-    io.persist(check).await.map_err(|error| output.incomplete(&error))
 }
 
 /// Why a commit cannot be published.
@@ -84,6 +70,7 @@ struct Copy<'a> {
 pub(crate) struct Publication<'a> {
     io: &'a Io,
     tenure: &'a Tenure,
+    commit: &'a Commit,
     output: &'a Output,
     staging: String,
     /// The parts are in the order of their names.
@@ -103,7 +90,7 @@ impl<'a> Publication<'a> {
         };
         let mut parts = Vec::from_iter(commit.parts.iter().map(copy));
         parts.sort_by(|a, b| a.to.cmp(&b.to));
-        Publication { io, tenure, output, staging, parts, marker: output.path_of(SUCCESS), escape }
+        Publication { io, tenure, commit, output, staging, parts, marker: output.path_of(SUCCESS), escape }
     }
 
     /// Publishes the parts that the output lacks, and verifies all of them. Returns their fingerprint.
@@ -160,22 +147,52 @@ impl<'a> Publication<'a> {
         let own = Listing::from_iter(names.filter_map(|to| others.remove_entry(to)));
         let has_marker = own.contains_key(&self.marker);
         let is_whole = own.len() == self.parts.len() + 1;
-        if has_marker && !is_whole {
-            self.check_not_late(&self.marker).await?;
+        if let Some(marker) = own.get(&self.marker)
+            && let Some(lacking) = self.parts.iter().find(|copy| !own.contains_key(&copy.to))
+        {
+            self.check_not_late(marker).await?;
+            // Readers believe the marker, so there is no time to wait for that part.
+            if self.tenure.owns_marker(self.io, marker, self.commit).await? {
+                let url = self.output.url_of(&lacking.to);
+                return Err(Setback::Loss(Error::NotFound(format!("{url} is missing"))));
+            }
         }
         // Such a marker is not ours, and a reader would take it to mean that our first part is everything.
         if has_marker && own.len() == 1 && !self.parts.is_empty() {
             return Err(self.output.intrusion(&self.marker).into());
         }
         // Readers skip hidden names, such as the claim of a job inside our output that is about to give up.
-        // Once there is a marker, a reader may have put any file beside it.
+        // Once there is a marker, a reader may have put any file beside it but a further part, such as a part's checksum.
         let is_harmless = |path: &str| {
             let inner = &path[self.output.name.len()..];
-            inner.contains("/.") || (is_whole && !inner.starts_with("/part"))
+            let is_about_a_part = || self.parts.iter().any(|copy| path.starts_with(&copy.to));
+            inner.contains("/.") || (is_whole && (!inner.starts_with("/part") || is_about_a_part()))
         };
-        let Some(path) = others.keys().find(|path| !is_harmless(path)) else { return Ok(own) };
-        self.check_not_late(path).await?;
-        Err(self.output.intrusion(path).into())
+        let Some(file) = others.values().find(|file| !is_harmless(&file.path)) else { return Ok(own) };
+        self.check_not_late(file).await?;
+        Err(self.output.intrusion(&file.path).into())
+    }
+
+    /// Reads the parts, since a disk may damage one and keep its size and time. The files of a prepared graph have
+    /// checksums of their own. Returns a part that has vanished before it could be read.
+    async fn read_back(&self, published: &Listing) -> Result<Option<&Copy<'a>>, Setback> {
+        let (io, output) = (self.io, self.output);
+        let is_plain = |copy: &&Copy| !copy.to.ends_with(".prepared");
+        let sealed = self.parts.iter().filter(is_plain).filter_map(|it| Some((it, it.part.seal.as_ref()?)));
+        let (sealed, store) = (Vec::from_iter(sealed), output.parent(io));
+        let checksums =
+            io.ask_each(&sealed, MOST_READINGS_AT_ONCE, |(copy, _)| store.checksum(&copy.to)).await;
+        for ((copy, _), _) in sealed.iter().zip(checksums).filter(|((_, seal), it)| *it != Ok(seal.checksum))
+        {
+            let found = &published[&copy.to];
+            let look = || async { unless_vanished(has_content_of(io, output, found, copy.part).await) };
+            match outlast(io, output, look).await? {
+                Some(true) => {}
+                Some(false) => return Err(Setback::Loss(Error::Corrupt(altered(output, found)))),
+                None => return Ok(Some(copy)),
+            }
+        }
+        Ok(None)
     }
 
     /// A link shares its source's version. A copy in a bucket need not, but nothing there is changed in place, so it is
@@ -186,6 +203,8 @@ impl<'a> Publication<'a> {
         if !self.output.is_on_a_disk() {
             self.copy_all(&self.parts).await?;
             staged = self.list(&self.staging).await?;
+        } else if let vanished @ Some(_) = self.read_back(published).await? {
+            return Ok(vanished);
         }
         for copy in &self.parts {
             let differs = |found| {
@@ -223,7 +242,9 @@ impl<'a> Publication<'a> {
             let find = |fits: fn(&Error) -> bool| failed.iter().find(|(_, error)| fits(error));
             let Some((_, error)) = find(is_refusal).or(failed.first()) else { return Ok(()) };
             if let Some((copy, _)) = find(|it| matches!(it, Error::AlreadyExists(_))) {
-                self.check_not_late(&copy.to).await?;
+                if let Some(file) = self.list(&self.output.name).await?.get(&copy.to) {
+                    self.check_not_late(file).await?;
+                }
                 return Err(self.output.intrusion(&copy.to).into());
             }
             if find(|it| matches!(it, Error::NotFound(_))).is_some() {
@@ -309,11 +330,12 @@ impl<'a> Publication<'a> {
     }
 
     /// Only a retraction can remove a late file.
-    async fn check_not_late(&self, path: &str) -> Result<(), Setback> {
-        if !self.tenure.is_late(self.io, &path[self.output.name.len() + 1..]).await? {
+    async fn check_not_late(&self, file: &Object) -> Result<(), Setback> {
+        let within_output = Object { path: file.path[self.output.name.len() + 1..].into(), ..file.clone() };
+        if !self.tenure.is_late(self.io, &within_output).await? {
             return Ok(());
         }
-        let url = self.output.url_of(path);
+        let url = self.output.url_of(&file.path);
         Err(Setback::Loss(Error::Corrupt(format!("{url} has come late, from an earlier commit"))))
     }
 }

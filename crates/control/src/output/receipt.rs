@@ -92,7 +92,8 @@ impl Receipt {
     }
 }
 
-/// Returns the job's receipt and its files, if its output is whole. `commit` is the one that the log has.
+/// Returns the job's receipt, if its output is whole or the job has ended with it. The fingerprint of its files is missing if they
+/// have changed since. `commit` is the one that the log has.
 ///
 /// A job's end removes its token, and its own receipt proves the disk as well. So without the token this looks by name,
 /// and anything but that receipt is an outage.
@@ -103,7 +104,8 @@ pub(crate) async fn find(
     commit: Option<Commit>,
     is_retracting: bool,
     retracted_files: &BTreeSet<String>,
-) -> Result<Option<(Receipt, Fingerprint)>, Error> {
+) -> Result<Option<(Receipt, Option<Fingerprint>)>, Error> {
+    let proven = output;
     let output = &match read(io, output).await {
         Err(Error::NotFound(_)) => return Ok(None),
         Err(outage) if outage.lacks_token() && is_left_by(io, output, key).await => output.by_name(),
@@ -115,18 +117,21 @@ pub(crate) async fn find(
     if retracted_files.contains(&marker) {
         return Ok(None);
     }
+    let staged = format!("{}/{marker}", output.staging(key));
+    let is_staged = !matches!(io.persist(|| store.head(&staged)).await, Err(Error::NotFound(_)));
     // That commit's parts may be damaged, or its marker may not be durable yet.
-    if commit.is_some_and(|commit| commit.marker == marker) {
-        let staged = format!("{}/{marker}", output.staging(key));
-        if is_retracting || !matches!(io.persist(|| store.head(&staged)).await, Err(Error::NotFound(_))) {
-            return Ok(None);
-        }
+    if commit.as_ref().is_some_and(|commit| commit.marker == marker) && (is_retracting || is_staged) {
+        return Ok(None);
     }
-    output.check_folder(io).await?;
+    // A commit that the log has may have deleted its marker's source in order to turn away from it.
+    let has_ended = !is_staged && (commit.is_none() || proven.is_released_by(io, key).await?);
+    if !has_ended {
+        output.check_folder(io).await?;
+    }
     let files = io.persist(|| fingerprint::output_files(io, output)).await?;
     let (markers, parts): (Vec<_>, Vec<_>) = files.iter().partition(|file| file.path == SUCCESS);
     let is_whole = !markers.is_empty() && receipt.vouches_for(io, output, &parts).await?;
-    Ok(is_whole.then(|| (receipt, fingerprint::of(&files))))
+    Ok((is_whole || has_ended).then(|| (receipt, is_whole.then(|| fingerprint::of(&files)))))
 }
 
 /// Returns the job's own marker, once that is there and the job's token is not. The job has then ended before, in entries that

@@ -18,13 +18,10 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::proof::{is_copy_of, unless_vanished, vanished};
 use super::retry::{MOST_COPIES_AT_ONCE, each, outlast};
 use super::tenure::Tenure;
-use super::{Output, published_name, receipt};
+use super::{Output, eraser, published_name, receipt};
 use crate::fingerprint;
 use crate::io::Io;
 use crate::ledger::{Commit, Retraction};
-
-const ERASER: &str = "eraser";
-const NOTICE: &str = "Lockstep is removing this file";
 
 pub(crate) enum RetractionCause {
     Loss(Error),
@@ -79,7 +76,7 @@ async fn prove_files(
 /// Returns a number for each file that no other of its name has. In a bucket, equal files have equal versions.
 async fn identify(io: &Io, output: &Output, commit: &Commit, files: &[Object]) -> Result<Vec<u64>, Error> {
     let mut identities = Vec::from_iter(files.iter().map(fingerprint::of_file));
-    if commit.parts.iter().all(|part| part.origin.is_none()) {
+    if !commit.has_origins() {
         return Ok(identities);
     }
     let store = output.parent(io);
@@ -99,14 +96,11 @@ async fn is_left_by(io: &Io, output: &Output, commit: &Commit, file: &Object) ->
     if file.path == SUCCESS && file.bytes == 0 {
         Ok(receipt::read(io, output).await?.is_some_and(|(name, _)| name == commit.marker))
     } else {
-        let path = output.path_of(&file.path);
-        let is_short = (1..4 * NOTICE.len() as u64).contains(&file.bytes);
-        let store = output.parent(io);
-        Ok(is_short && store.peek(&path, NOTICE.len() as u64).await?.starts_with(NOTICE.as_bytes()))
+        eraser::has_replaced(io, output, file).await
     }
 }
 
-/// Fails unless each of these files came from this commit, or late from an earlier one. A marker whose source is gone may have been there for long.
+/// Fails unless each of these files came from this commit, or late from an earlier one.
 async fn check_own(
     io: &Io,
     tenure: &Tenure,
@@ -119,7 +113,9 @@ async fn check_own(
     for files in files.chunks(MOST_COPIES_AT_ONCE) {
         let mut checks = Vec::new();
         for file in files {
-            if tenure.is_late(io, &file.path).await? {
+            if tenure.is_late(io, file).await?
+                || (file.path == SUCCESS && tenure.owns_marker(io, file, commit).await?)
+            {
                 continue;
             }
             let (part, to) = (parts.get(file.path.as_str()), output.path_of(&file.path));
@@ -166,9 +162,8 @@ async fn stage_eraser(io: &Io, tenure: &Tenure) -> Result<String, Error> {
     let staging = tenure.output.staging_store(io, tenure.key);
     tenure
         .in_staging(io, || async {
-            let folder = format!("{ERASER}-{:016x}", io.nonce());
-            let content = format!("{NOTICE}, by way of {folder}.\n");
-            staging.put(&format!("{folder}/{ERASER}"), content).await?;
+            let (folder, path, content) = eraser::draw(io);
+            staging.put(&path, content).await?;
             Ok(Ok(folder))
         })
         .await
@@ -201,7 +196,6 @@ pub(crate) async fn carry_out(
 /// Removes the files from the output, unless one of them has not been found to be the commit's.
 async fn erase(io: &Io, tenure: &Tenure, commit: &Commit, retraction: &Retraction) -> Result<(), Error> {
     let (output, store) = (&tenure.output, tenure.output.parent(io));
-    let eraser = format!("{}/{}/{ERASER}", output.staging(tenure.key), retraction.eraser);
     // Their records may be what was lost.
     let mut uploads = store.list_uploads(&output.name).await?;
     let parts = by_name(commit);
@@ -212,14 +206,7 @@ async fn erase(io: &Io, tenure: &Tenure, commit: &Commit, retraction: &Retractio
     if !identify(io, output, commit, &files).await?.iter().all(|identity| own.contains(identity)) {
         return Ok(());
     }
-    let (marker, names): (Vec<_>, Vec<_>) =
-        files.iter().map(|it| it.path.as_str()).partition(|it| *it == SUCCESS);
-    // The first part keeps other jobs from publishing, so it goes last.
-    let (first, others) = names.split_at(names.len().min(1));
-    for names in [&marker[..], others, first] {
-        each(names, |name| store.unpublish(&eraser, &output.path_of(name))).await?;
-    }
-    Ok(())
+    eraser::erase(io, output, tenure.key, &retraction.eraser, &files).await
 }
 
 fn by_name(commit: &Commit) -> BTreeMap<&str, &Part> {

@@ -56,8 +56,8 @@ impl Claim {
 struct Rival {
     key: JobKey,
     holder: String,
-    /// Whether the log that its claim names lacks it, so that nobody could cancel it there.
-    is_unrecorded: bool,
+    /// What the log that its claim names says of it.
+    fate: Fate,
 }
 
 impl Rival {
@@ -74,14 +74,16 @@ impl Rival {
             }
             false => format!("remove {}", claimed.url_of(&claimed.claims())),
         };
-        let advice = match self.is_unrecorded {
-            true => {
+        let advice = match self.fate {
+            Fate::Copied => {
+                "that store is an adopted copy here, and the original may still run the job. Choose another folder, or if the \
+                 original is gone for good"
+            }
+            Fate::Unrecorded => {
                 "that store has no record of that job, as after a restore or if it was emptied. Choose another folder, \
                  or unless the job is of another cluster whose store has the same name"
             }
-            false => {
-                "wait for that job, cancel it, or choose another folder. If its cluster is gone for good"
-            }
+            _ => "wait for that job, cancel it, or choose another folder. If its cluster is gone for good",
         };
         Error::Refused(format!("the output {} {trouble} by {}; {advice}, {remedy}", output.url, self.holder))
     }
@@ -135,7 +137,7 @@ async fn first_rival(io: &Io, output: &Output, own: Option<JobKey>) -> Result<Op
             ClaimantLiveness::Live(rival) => return Ok(Some(rival)),
             ClaimantLiveness::Stale(submission) => {
                 tracing::info!("breaking the stale claim {}", output.url_of(&output.claim(key)));
-                release(io, output, key, submission).await?;
+                io.persist(|| release(io, output, key, submission)).await?;
             }
             ClaimantLiveness::Gone => {}
         }
@@ -168,7 +170,7 @@ async fn judge(io: &Io, output: &Output, key: JobKey, deadline: Tick) -> Result<
     };
     Ok(match fate {
         Fate::Ended => ClaimantLiveness::Stale(claim.and_then(|it| it.submission)),
-        fate => ClaimantLiveness::Live(Rival { key, holder, is_unrecorded: fate == Fate::Unrecorded }),
+        fate => ClaimantLiveness::Live(Rival { key, holder, fate }),
     })
 }
 
@@ -186,7 +188,8 @@ async fn fate_of(io: &Io, key: JobKey, claim: &Claim, deadline: Tick) -> Fate {
 /// anything to publish.
 ///
 /// Each of these names is the job's alone, so it may be deleted on any disk. But in a bare mount point a deletion succeeds and
-/// does nothing, so the claim goes only once the staging is known to be gone from the right one.
+/// does nothing, so the claim goes only once the staging is known to be gone from the right one. It waits out any outage but a
+/// missing disk or token. An earlier release that has taken the tokens gives that too.
 pub(crate) async fn release(
     io: &Io,
     output: &Output,
@@ -198,17 +201,14 @@ pub(crate) async fn release(
     io.await_puts(&output.staging_url(key), "").await;
     let delete_staging = || async {
         match output.parent(io).delete_folder(&staging).await {
-            // An earlier release has taken the tokens, or this machine lacks the disk. The next job breaks a claim that stays.
-            Err(outage) if outage.lacks_token() => {
+            Err(outage) if outage.is_misplaced() => {
                 by_name.delete_folder(&staging).await.ok();
-                Ok(false)
+                Ok(Err(outage))
             }
-            outcome => outcome.map(|_| true),
+            outcome => outcome.map(Ok),
         }
     };
-    if !io.persist(delete_staging).await? {
-        return Ok(());
-    }
+    io.persist(delete_staging).await??;
     // An earlier leader may be releasing the claim too, and take the tokens meanwhile.
     uploads::dismiss_witnesses(io, &output.by_name()).await;
     io.persist(|| by_name.delete(&output.claim(key))).await?;

@@ -4,15 +4,17 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lockstep_protocol::JobKey;
-use lockstep_store::Error;
 use lockstep_store::outputs::SUCCESS;
+use lockstep_store::{Error, Object};
 
+use super::Output;
+use super::proof::unless_vanished;
+use super::provenance::{is_late, is_marker_of};
 use super::retry::{TIMEOUT, outlast};
 use super::rivals::{Claim, check_not_nested, check_unrivalled};
-use super::{Output, receipt};
 use crate::config::Config;
 use crate::io::Io;
-use crate::ledger::{Fingerprint, JobRecord};
+use crate::ledger::{Commit, Fingerprint, JobRecord};
 use crate::log::read_ledger;
 
 const STAGING_RECHECK: Duration = Duration::from_secs(2);
@@ -24,7 +26,8 @@ pub(crate) struct Tenure {
     claim: Claim,
     /// The fingerprint of the files that the job reads.
     pub(super) input: Fingerprint,
-    pub(super) retracted_files: BTreeSet<String>,
+    retracted_files: BTreeSet<String>,
+    replaced_markers: Vec<String>,
 }
 
 impl Tenure {
@@ -35,28 +38,25 @@ impl Tenure {
             claim: Claim::new(config, record),
             input: record.started().input,
             retracted_files: record.retracted_files.clone(),
+            replaced_markers: record.replaced_markers.clone(),
         }
     }
 
-    /// Whether the output's file of this name is from a commit that has been taken back. Deleting its source stops no copy
-    /// that a server has begun, so it may have come at any time since. A link is never late, and on a disk another's file may
-    /// have the time of a retracted part.
-    pub(super) async fn is_late(&self, io: &Io, name: &str) -> Result<bool, Error> {
-        if self.retracted_files.is_empty() || self.output.is_on_a_disk() {
+    /// Whether this file of the output [is late](is_late). One that has vanished is no obstacle, and so counts as late too.
+    pub(super) async fn is_late(&self, io: &Io, file: &Object) -> Result<bool, Error> {
+        if self.retracted_files.is_empty() {
             return Ok(false);
         }
-        let output = &self.output;
-        let look = || async {
-            let trace = match name {
-                SUCCESS => receipt::read(io, output).await.map(|label| label.map(|(marker, _)| marker)),
-                _ => output.parent(io).origin(&output.path_of(name)).await,
-            };
-            match trace {
-                Err(Error::NotFound(_)) => Ok(false),
-                trace => Ok(trace?.is_some_and(|it| self.retracted_files.contains(&it))),
-            }
-        };
-        outlast(io, output, look).await
+        let look = || async { unless_vanished(is_late(io, &self.output, file, &self.retracted_files).await) };
+        Ok(outlast(io, &self.output, look).await?.unwrap_or(true))
+    }
+
+    /// Whether the output's marker is still there, and is this commit's.
+    pub(super) async fn owns_marker(&self, io: &Io, marker: &Object, commit: &Commit) -> Result<bool, Error> {
+        let Tenure { output, replaced_markers, .. } = self;
+        let look =
+            || async { unless_vanished(is_marker_of(io, output, marker, commit, replaced_markers).await) };
+        Ok(outlast(io, output, look).await? == Some(true))
     }
 
     /// Refuses unless the output is empty, or has only late files, which the retraction of the next commit removes.
@@ -67,7 +67,7 @@ impl Tenure {
         }
         self.output.check_folder(io).await?;
         for file in io.persist(|| self.output.files(io)).await? {
-            if !self.is_late(io, &file.path).await? {
+            if !self.is_late(io, &file).await? {
                 return outcome;
             }
         }
@@ -106,7 +106,7 @@ impl Tenure {
             let look = || async {
                 match self.output.is_claimed_by(&io, self.key).await {
                     // Only these outages are retried here, and so shown. The members' own words say more of any other.
-                    Err(outage) if outage.lacks_token() || outage.lacks_disk() => Err(outage),
+                    Err(outage) if outage.is_misplaced() => Err(outage),
                     outcome => Ok(outcome.ok()),
                 }
             };

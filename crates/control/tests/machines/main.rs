@@ -4,6 +4,7 @@ mod admission;
 mod checkpoints;
 mod connections;
 mod culprits;
+mod endings;
 mod former_members;
 mod handover;
 mod history;

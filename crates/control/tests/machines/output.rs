@@ -11,17 +11,17 @@ use lockstep_store::outputs::WITNESS_PREFIX;
 
 use crate::world::*;
 
-const WHOLE_OUTPUT: [&str; 3] = ["out/_SUCCESS", "out/part-00000.tsv", "out/part-00001.tsv"];
+pub const WHOLE_OUTPUT: [&str; 3] = ["out/_SUCCESS", "out/part-00000.tsv", "out/part-00001.tsv"];
 
 /// Longer than a committed job bears an error that should be final.
 const LONG_TIME: std::time::Duration = std::time::Duration::from_secs(16 * 60);
 
 /// Returns a job of two workers that is committed, and whose copies into the output fail until the meddler is removed.
-fn committed() -> World {
+pub fn committed() -> World {
     committed_to("/data/out")
 }
 
-fn committed_to(output: &str) -> World {
+pub fn committed_to(output: &str) -> World {
     let mut world = World::running(2, JobSpec { output: output.into(), ..spec("out", 2) });
     world.storage.meddler = Some(|url, call| {
         is_copy_to(url, call, "/out/").then(|| Err(Error::Unavailable("the copy is held".into())))
@@ -31,12 +31,12 @@ fn committed_to(output: &str) -> World {
     world
 }
 
-fn is_copy_to(url: &str, call: &StoreCall, fragment: &str) -> bool {
+pub fn is_copy_to(url: &str, call: &StoreCall, fragment: &str) -> bool {
     matches!(call, StoreCall::Publish { .. }) && url.contains(fragment)
 }
 
 /// The URL of the newest object in a staging folder that has this in its name.
-fn staged(world: &World, name: &str) -> String {
+pub fn staged(world: &World, name: &str) -> String {
     world.storage.objects.keys().rfind(|url| url.contains("/staging-") && url.contains(name)).unwrap().clone()
 }
 
@@ -49,14 +49,6 @@ fn assert_written_again(world: &mut World) {
     world.assert_job(Done, 2, "");
     assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT);
     assert!(WHOLE_OUTPUT[1..].iter().all(|part| world.storage.objects[&format!("/data/{part}")] == "job"));
-}
-
-/// Checks that the job is done, and that its client is told that the output is not as the job wrote it.
-#[track_caller]
-fn assert_done_and_changed_since(world: &mut World) {
-    world.assert_job(Done, 1, "");
-    let finding = world.ask(Request::CheckOutput(id("job")));
-    assert!(matches!(finding, Reply::Checked(Finding::Changed(_))), "{finding:?}");
 }
 
 /// Adds a cluster of two workers that shares only the output's store.
@@ -726,7 +718,7 @@ fn a_leader_frozen_at_any_operation_of_replacing_a_marker_does_not_mark_a_later_
 }
 
 /// Returns a committed job whose second part is held back until the meddler is removed.
-fn half_published() -> World {
+pub fn half_published() -> World {
     let mut world = committed();
     world.storage.meddler = Some(|url, call| {
         is_copy_to(url, call, "/out/part-00001").then(|| Err(Error::Unavailable("the copy is held".into())))
@@ -825,7 +817,7 @@ fn a_job_that_has_its_answer_outlasts_a_coordinator_that_may_not_write_or_read_b
 }
 
 #[test]
-fn a_job_whose_leader_has_died_just_after_the_marker_is_done_and_a_part_that_is_altered_then_is_reported() {
+fn a_job_whose_leader_has_died_just_after_the_marker_takes_it_back_if_a_part_is_altered_then() {
     let mut world = World::running(2, spec("out", 2));
     world.storage.meddler = Some(|url, call| hold_if(is_copy_to(url, call, "_SUCCESS")));
     world.finish();
@@ -845,8 +837,10 @@ fn a_job_whose_leader_has_died_just_after_the_marker_is_done_and_a_part_that_is_
     world.run(2 * TIMEOUT);
     world.storage.meddler = None;
     world.run(3 * SECOND);
-    assert_done_and_changed_since(&mut world);
-    assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT);
+    assert_eq!(world.storage.under("/data/out"), [""; 0]);
+    world.finish();
+    world.assert_job(Done, 2, "");
+    assert_eq!(world.storage.objects["/data/out/part-00001.tsv"], "job");
 }
 
 #[test]
@@ -909,9 +903,9 @@ fn a_retraction_removes_what_a_zombie_has_published_since_it_began() {
     }
 }
 
-type Meddler = fn(&str, &StoreCall) -> Option<Outcome>;
+pub type Meddler = fn(&str, &StoreCall) -> Option<Outcome>;
 
-fn hold_if(is_held: bool) -> Option<Outcome> {
+pub fn hold_if(is_held: bool) -> Option<Outcome> {
     is_held.then(|| Err(Error::Unavailable("held".into())))
 }
 
@@ -1183,7 +1177,7 @@ fn anothers_file_on_a_disk_is_not_removed_for_having_the_size_and_the_time_of_a_
 }
 
 #[test]
-fn a_job_whose_storage_loses_every_marker_fails_in_the_end_and_keeps_its_parts() {
+fn a_job_whose_storage_loses_every_marker_fails_in_the_end_and_leaves_nothing() {
     let mut world = half_published();
     for _ in 0..5 {
         world.storage.objects.remove(&staged(&world, "success-"));
@@ -1195,7 +1189,7 @@ fn a_job_whose_storage_loses_every_marker_fails_in_the_end_and_keeps_its_parts()
         world.run(3 * SECOND);
     }
     world.assert_job(Failed, 1, "the output is incomplete");
-    assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT[1..]);
+    assert_eq!(world.storage.under("/data"), [""; 0]);
 }
 
 #[test]
@@ -1291,7 +1285,7 @@ fn a_job_that_has_lost_only_its_marker_keeps_its_parts_although_one_was_an_uploa
     // Nothing proves whose such a part is, so it is neither marked nor removed.
     let mut world = restored_to_the_commit(|part| (part.seal, part.origin) = (None, None));
     world.assert_job(Failed, 1, "");
-    assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT[1..]);
+    assert_eq!(world.storage.under("/data"), [""; 0]);
 }
 
 #[test]
@@ -1552,9 +1546,9 @@ fn a_part_that_is_altered_while_the_markers_copy_waits_gets_no_marker() {
 }
 
 #[test]
-fn a_part_that_is_replaced_before_the_last_listing_gets_no_marker_and_one_after_it_is_reported() {
+fn a_part_that_is_replaced_at_any_point_before_the_marker_fails_the_job_and_is_all_that_stays() {
     let (part, marker) = ("s3://data/out/part-00001.tsv", "s3://data/out/_SUCCESS");
-    let mut states = Vec::new();
+    let mut points = Vec::new();
     for operations in 0.. {
         let mut world = committed_to("s3://data/out");
         (world.storage.meddler, world.freeze_after) = (None, Some(operations));
@@ -1570,15 +1564,12 @@ fn a_part_that_is_replaced_before_the_last_listing_gets_no_marker_and_one_after_
         world.freeze_after = None;
         world.wake_coordinator(0);
         world.run(12 * SECOND);
-        match is_after_the_listing {
-            true => assert_done_and_changed_since(&mut world),
-            false => world.assert_job(Failed, 1, "written by another job or program"),
-        }
-        assert_eq!(world.storage.objects.contains_key(marker), is_after_the_listing, "after {operations}");
+        world.assert_job(Failed, 1, "written by another job or program");
+        assert_eq!(world.storage.under("s3://data"), ["out/part-00001.tsv"], "after {operations}");
         assert_eq!(world.storage.objects[part], "jab");
-        states.push(world.status().state);
+        points.push(is_after_the_listing);
     }
-    assert!(states.len() > 3 && states.ends_with(&[Failed, Done]), "{states:?}");
+    assert!(points.len() > 3 && points.ends_with(&[false, true]), "{points:?}");
 }
 
 fn is_frozen_in_the_markers_copy(world: &World) -> bool {
@@ -1610,30 +1601,29 @@ fn marked_over_a_replaced_part(output: &str) -> World {
 }
 
 #[test]
-fn a_job_whose_marker_exists_is_done_under_any_leader_whatever_has_become_of_its_parts_staging_and_label() {
-    let meddlers: [Option<Meddler>; 2] = [None, Some(keep_no_labels)];
-    for (output, meddler) in
-        ["s3://data/out", "/data/out"].into_iter().flat_map(|it| meddlers.map(|m| (it, m)))
-    {
-        for deleted in ["nothing", "/staging-", "/.out.lockstep/"] {
+fn a_marker_over_a_replaced_part_is_removed_under_any_leader_whatever_has_become_of_its_staging_and_label() {
+    let storages: [(_, Option<Meddler>); 3] =
+        [("s3://data", None), ("/data", None), ("/data", Some(keep_no_labels))];
+    for (root, meddler) in storages {
+        // In a bucket, a job whose marker is there and whose claim is not has ended before.
+        let claims = (root == "/data").then_some("/.out.lockstep/");
+        for deleted in ["nothing", "/staging-"].into_iter().chain(claims) {
             for operations in 0.. {
-                let mut world = marked_over_a_replaced_part(output);
+                let mut world = marked_over_a_replaced_part(&format!("{root}/out"));
                 world.storage.objects.retain(|url, _| !url.contains(deleted));
                 (world.storage.meddler, world.freeze_after) = (meddler, Some(operations));
                 world.wake_coordinator(0);
-                world.run(5 * SECOND);
+                world.run(3 * SECOND);
                 let was_frozen = world.coordinators[0].is_frozen;
                 world.freeze_after = None;
                 world.add_coordinator();
-                world.run(8 * TIMEOUT);
-                assert_done_and_changed_since(&mut world);
+                world.run(4 * TIMEOUT);
+                world.assert_job(Failed, 1, "written by another job or program");
                 world.wake_coordinator(0);
                 world.run(2 * TIMEOUT);
-                assert_eq!(
-                    world.storage.under(&output.replace("/out", "")),
-                    WHOLE_OUTPUT,
-                    "after {operations}"
-                );
+                let left = world.storage.under(&format!("{root}/out"));
+                assert!(!left.contains(&"_SUCCESS".into()), "{root}, {deleted}, after {operations}");
+                assert_eq!(world.storage.objects[&format!("{root}/out/part-00001.tsv")], "jab");
                 if !was_frozen {
                     break;
                 }
@@ -1663,7 +1653,7 @@ fn a_job_is_done_although_a_reader_has_put_a_checksum_beside_a_part_or_has_copie
     }
 }
 
-fn keep_no_labels(_: &str, call: &StoreCall) -> Option<Outcome> {
+pub fn keep_no_labels(_: &str, call: &StoreCall) -> Option<Outcome> {
     matches!(call, StoreCall::Label).then(|| Ok(Answer::Bytes("".into())))
 }
 
@@ -1686,12 +1676,14 @@ fn another_programs_marker_makes_a_verified_job_done_only_over_its_own_parts_and
                 assert_eq!(world.ask(Request::CheckOutput(id("job"))), Reply::Checked(Finding::Unchanged))
             }
         }
-        assert_eq!(world.storage.under(&output.replace("/out", "")), WHOLE_OUTPUT);
+        let stays = |path: &&str| !is_replaced || !path.ends_with("part-00000.tsv");
+        let expected = Vec::from_iter(WHOLE_OUTPUT.into_iter().filter(stays));
+        assert_eq!(world.storage.under(&output.replace("/out", "")), expected);
     }
 }
 
 /// Returns a job whose parts are verified, and whose marker is held back until the meddler is removed.
-fn verified(output: &str) -> World {
+pub fn verified(output: &str) -> World {
     let mut world = committed_to(output);
     world.storage.meddler = Some(|url, call| hold_if(is_copy_to(url, call, "/out/_SUCCESS")));
     world.run(3 * SECOND);
@@ -1770,21 +1762,20 @@ fn a_part_that_is_altered_at_any_point_before_the_markers_copy_is_written_again(
         let mut world = committed();
         (world.storage.meddler, world.freeze_after) = (None, Some(operations));
         world.run(SECOND);
-        let is_too_late = is_frozen_in_the_markers_copy(&world);
+        let is_last = is_frozen_in_the_markers_copy(&world);
         for (_, content) in world.storage.objects.iter_mut().filter(|(url, _)| url.contains("part-00001")) {
             *content = "jab".into();
         }
         world.freeze_after = None;
         world.wake_coordinator(0);
         world.run(8 * SECOND);
-        if is_too_late {
-            assert!(operations > 3);
-            return assert_done_and_changed_since(&mut world);
-        }
         assert_eq!(world.storage.under("/data/out"), [""; 0], "after {operations} operations");
         world.finish();
         assert_eq!(world.status().state, Done);
         assert_eq!(world.storage.objects["/data/out/part-00001.tsv"], "job");
+        if is_last {
+            return assert!(operations > 3);
+        }
     }
 }
 

@@ -163,17 +163,15 @@ fn a_job_whose_log_has_lost_its_end_is_not_done_by_another_jobs_output() {
 }
 
 #[test]
-fn a_job_whose_log_has_lost_its_end_does_not_vouch_for_a_part_that_is_gone_or_has_changed_but_kept_its_size()
-{
+fn a_job_whose_log_has_lost_its_end_stays_done_but_does_not_vouch_for_a_part_that_is_gone_or_has_changed() {
     let lose_part = |world: &mut World| drop(world.storage.objects.remove("/data/out/part-00001.tsv"));
     let alter = |world: &mut World| {
         drop(world.storage.objects.insert("/data/out/part-00001.tsv".into(), "JOB".into()))
     };
     for harm in [lose_part, alter] {
-        // The longest two of these logs say that the parts were verified, so the marker has made the job done.
         for (nth, (status, finding)) in statuses_after_losing_the_end(harm).into_iter().rev().enumerate() {
             let is_reported = status.state == Done && matches!(finding, Reply::Checked(Finding::Changed(_)));
-            assert!(if nth < 2 { is_reported } else { status.state == Failed }, "{nth}: {status:?}");
+            assert!(is_reported, "{nth}: {status:?}");
         }
     }
 }
@@ -557,6 +555,24 @@ fn a_cluster_on_a_copy_leaves_alone_an_output_that_the_live_job_has_yet_to_claim
     world.finish();
     assert!(world.storage.under("/data").is_empty());
     world.stale_mounts.clear();
+    assert_done_after_the_drill(world, drill);
+}
+
+#[test]
+fn a_cluster_on_a_copy_does_not_break_the_claim_of_a_live_job_that_it_has_cancelled() {
+    let mut world = World::running(2, spec("out", 2));
+    let drill = start_a_drill(&mut world);
+    world.send(drill, Request::Cancel(id("job")));
+    world.run(SECOND);
+    // On the drill's machine, the URL in the claim leads to the copy.
+    let (_, claim) = world.storage.objects.iter_mut().find(|(url, _)| url.contains("/claim-")).unwrap();
+    *claim = String::from_utf8_lossy(claim).replace("/store", "/backup").into();
+    let before = world.storage.under("/data");
+    let submission = Request::Submit(id("next"), spec("out", 2).into(), SUBMISSION, Default::default());
+    let connection = world.send(drill, submission);
+    world.run(SECOND);
+    assert_refused(world.reply(connection).unwrap(), "is an adopted copy");
+    assert_eq!(world.storage.under("/data"), before);
     assert_done_after_the_drill(world, drill);
 }
 

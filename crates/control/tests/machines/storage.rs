@@ -225,7 +225,10 @@ impl Storage {
     fn describe(&self, url: &str, path: String) -> Object {
         let content = &self.objects[url];
         let modified_unix_seconds = self.written_at.get(url).unwrap_or(&self.clock).as_secs();
-        Object { path, bytes: content.len() as u64, version: format!("{content:?}"), modified_unix_seconds }
+        // Markers are all empty, but each has a time of its own.
+        let source = self.sources.get(url).map_or(url, String::as_str);
+        let version = if self.labels.contains_key(source) { source.into() } else { format!("{content:?}") };
+        Object { path, bytes: content.len() as u64, version, modified_unix_seconds }
     }
 
     fn create(&mut self, url: String, content: Bytes) -> Outcome {

@@ -86,7 +86,10 @@ fn apply(world: &World, cluster: usize, entry: Entry, memories_in_sight: &[u64])
 fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
     let plan = &world.scenario.jobs[job.index];
     ensure!(job.end.is_none(), "{event:?} is logged after the job's end");
-    let is_of_ending = matches!(event, JobEvent::Stopping { .. } | JobEvent::Published(_) | JobEvent::Ended);
+    let is_of_ending = matches!(
+        event,
+        JobEvent::Stopping { .. } | JobEvent::Published(_) | JobEvent::Unsettled | JobEvent::Ended
+    );
     let is_of_commit = matches!(
         event,
         JobEvent::Committed(_)
@@ -239,7 +242,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
         JobEvent::Paused(_) => {
             job.attempts.last_mut().ok_or("a job pauses before its start")?.has_paused = true;
         }
-        JobEvent::Ended => {}
+        JobEvent::Unsettled | JobEvent::Ended => {}
     }
     Ok(())
 }

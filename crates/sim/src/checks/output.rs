@@ -93,8 +93,9 @@ pub fn before_change(world: &World, path: &str, bytes: Option<&[u8]>, source: Op
     }
     if let Some(eraser) = source.filter(|source| source.contains("/eraser-")) {
         let job = jobs.values().find(|job| eraser.contains(&format!("/staging-{:016x}/", job.key.0)));
-        let job =
-            job.filter(|job| job.is_retracting).ok_or_else(|| format!("{path} is erased out of turn"))?;
+        let job = job
+            .filter(|job| job.is_retracting || job.is_stopping)
+            .ok_or_else(|| format!("{path} is erased out of turn"))?;
         ensure!(!job.has_published_success, "{path} is erased after _SUCCESS");
         world.see(Seen::PartErased);
         return Ok(());

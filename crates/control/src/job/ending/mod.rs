@@ -4,12 +4,12 @@
 //!                 the next attempt ◀─ Retracted ◀─ empty the output ◀─ Retracting
 //!                                                                        ▲ a part is lost
 //! check the parts and the input ─▶ Committed ─▶ publish ─▶ Verified ─────┴▶ _SUCCESS ─▶ Published ─┐
-//!                                  Stopping ─▶ executors stop ─────────────────────────────────────┴▶ release ─▶ Ended
+//!                                  Stopping ─▶ executors stop ─────────────────────────────────────┴▶ settle ─▶ Ended
 //! ```
 //!
-//! Invariant: a job that was ever committed ends only after its staging is gone, or else leaves its claim, which nobody
-//! breaks without deleting that staging. Each procedure may be
-//! repeated from its start, which is how a new leader finishes what it finds begun.
+//! Invariant: a job ends only after a listing has shown its output as the log demands and its staging is gone, or else after the
+//! log has recorded it as unsettled. It then leaves its claim, which nobody breaks without deleting that staging. Each procedure
+//! may be repeated from its start, which is how a new leader finishes what it finds begun.
 
 mod input_check;
 mod precommit;
@@ -24,19 +24,19 @@ pub(super) use self::precommit::Precommit;
 pub(super) use self::receipt_check::ReceiptCheck;
 use super::status::Meter;
 use crate::Tick;
-use crate::io::{Io, Streak, Task};
+use crate::io::{Io, Task};
 use crate::job::context::Context;
-use crate::ledger::{JobEvent, JobRecord, Stage};
+use crate::ledger::{JobEvent, JobRecord, Remains, Stage};
+use crate::output::commit;
 use crate::output::marker::Marker;
-use crate::output::publication::{self, Escape, Publication, Setback};
+use crate::output::publication::{Escape, Publication, Setback};
 use crate::output::receipt::Receipt;
 use crate::output::retraction::{self, RetractionCause};
+use crate::output::settlement::Settlement;
 use crate::output::tenure::Tenure;
-use crate::output::{Output, claim, commit};
 use crate::scheduler::Preemption;
 
-/// How long a job that has nothing to publish waits for its output's store. Its claim then stays behind,
-/// for the next job to find stale.
+/// How long a job that has nothing to publish waits for its output's store. It then ends unsettled.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(75);
 
 /// How long a committed job tries to clean up while its storage refuses that.
@@ -56,8 +56,8 @@ pub(super) struct Ending {
     markers: Vec<String>,
     committed_since: Option<Tick>,
     escape: Escape,
-    withdrawal: Option<Task<Result<(), Error>>>,
-    release: Option<Task<()>>,
+    /// It gives the next event of a job that is stopping or published, as this stage says.
+    settlement: Option<(Stage, Task<JobEvent>)>,
     stopping_since: Option<Tick>,
 }
 
@@ -106,27 +106,28 @@ impl Ending {
         }
         self.publication = None;
 
-        let was_committed = record.commit.is_some();
-        if was_committed && matches!(record.stage, Stage::Stopping { state: JobState::Cancelled, .. }) {
-            let start = || Task::start(io, |io| publication::withdraw(io, Output::of(record), record.key));
-            let withdrawal = self.withdrawal.get_or_insert_with(start);
-            let outcome = withdrawal.poll().cloned();
-            meter.obstruct(withdrawal.obstacle());
-            if let Err(error) = outcome? {
-                return Some(JobEvent::failure(error.to_string()));
-            }
+        if record.is_unsettled {
+            self.settlement = None;
+            return Some(JobEvent::Ended);
         }
+        let is_committed = record.commit.is_some();
         let since = *self.stopping_since.get_or_insert(io.now());
         // An executor that is still writing could leave files in a bucket after the deletion.
-        let may_be_writing = !was_committed && context.membership.anyone_works_on(record.key);
-        if self.release.is_none() && may_be_writing && !io.has_reached(since + context.config.failure_timeout)
+        let may_be_writing = !is_committed && context.membership.anyone_works_on(record.key);
+        if self.settlement.is_none()
+            && may_be_writing
+            && !io.has_reached(since + context.config.failure_timeout)
         {
             return None;
         }
-        let release = self.release.get_or_insert_with(|| release(io, record));
-        let is_over = release.poll().is_some() || (!was_committed && io.has_reached(since + RELEASE_TIMEOUT));
-        meter.obstruct(release.obstacle());
-        is_over.then_some(JobEvent::Ended)
+        self.settlement.take_if(|(stage, _)| *stage != record.stage);
+        let start = || (record.stage.clone(), Task::start(io, |io| settle(io, record.remains(), since)));
+        let (_, settlement) = self.settlement.get_or_insert_with(start);
+        let event = settlement.poll().cloned();
+        meter.obstruct(settlement.obstacle());
+        event.or_else(|| {
+            (!is_committed && io.has_reached(since + RELEASE_TIMEOUT)).then_some(JobEvent::Unsettled)
+        })
     }
 }
 
@@ -172,7 +173,7 @@ fn start_publishing(
                 }
                 match overcome(setback).await {
                     // What has stood in the way may be the marker itself, which a bucket has finished late.
-                    Err(error) => marker.fence().await.ok_or(error),
+                    Err(error) => marker.find_whole().await.ok_or(error),
                     event => event,
                 }
             }
@@ -184,16 +185,31 @@ fn start_publishing(
     })
 }
 
-/// An output that refuses us may be the very reason why an uncommitted job fails.
-fn release(io: &Io, record: &JobRecord) -> Task<()> {
-    let (output, was_committed) = (Output::of(record), record.commit.is_some());
-    let (key, submission) = (record.key, Some(record.submission));
-    Task::start(io, |io| async move {
-        let mut refusals = Streak::default();
-        let is_final = |_: &Error| !was_committed || refusals.exceeds(&io, true, REFUSAL_TIMEOUT);
-        if let Err(error) = io.retry_unless(is_final, || claim::release(&io, &output, key, submission)).await
-        {
-            tracing::warn!("leaving the claim on the output behind: {error}");
+/// Returns the next event of a job whose end has been decided `since` that time.
+async fn settle(io: Io, remains: Remains, since: Tick) -> JobEvent {
+    let is_committed = remains.commit.is_some();
+    let is_cancelled_late = is_committed && remains.state == JobState::Cancelled;
+    let settlement = Settlement::new(&io, remains);
+    // An output that refuses us may be the very reason why an uncommitted job fails.
+    let is_final = |error: &Error| match error {
+        Error::Unavailable(_) => error.is_misplaced(),
+        _ => !is_committed || io.now() > since + REFUSAL_TIMEOUT,
+    };
+    let failure = |error| JobEvent::failure(settlement.output().incomplete(&error).to_string());
+    let outcome = match io.retry_unless(is_final, || settlement.withdraw()).await {
+        // A deposed leader may have the rights that this one lacks, so the job is cancelled only if its output is empty for good.
+        Err(error) if is_cancelled_late && !error.is_misplaced() => return failure(error),
+        Ok(left) if is_cancelled_late && !left.is_empty() => {
+            return failure(Error::Refused(format!(
+                "{} was published before the cancellation",
+                left[0].path
+            )));
         }
-    })
+        Err(error) => Err(error),
+        Ok(_) => io.retry_unless(is_final, || settlement.release()).await,
+    };
+    if let Err(error) = &outcome {
+        tracing::warn!("the job's files in and beside its output will be removed later: {error}");
+    }
+    if outcome.is_ok() && !settlement.expects_late_files() { JobEvent::Ended } else { JobEvent::Unsettled }
 }

@@ -16,6 +16,10 @@ use crate::output::{Output, marker};
 /// How long the search for a job's receipt bears refusals, which may be the very reason why the job fails.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Stands for the files of a job that was done, and whose output has changed since. No listing has this fingerprint, so
+/// clients are told of the change, as they were before the log lost the job's end.
+const CHANGED_FILES: Fingerprint = Fingerprint { files: 0, digest: 1 };
+
 pub(crate) struct ReceiptCheck {
     io: Io,
     search: Option<Search>,
@@ -98,8 +102,12 @@ impl Search {
                     || (is_refusal && suspicion == Suspicion::Copy)
             };
             let find = || receipt::find(&io, &output, key, commit.clone(), is_retracting, &retracted);
-            let found = io.retry_unless(is_final, find).await.ok()?;
-            found.filter(|(it, _)| suspicion != Suspicion::Copy || it.input == input)
+            let (receipt, files) = io.retry_unless(is_final, find).await.ok()??;
+            let files = match suspicion {
+                Suspicion::LostEntries => files.unwrap_or(CHANGED_FILES),
+                Suspicion::Copy => files.filter(|_| receipt.input == input)?,
+            };
+            Some((receipt, files))
         });
         let failing_since = (suspicion == Suspicion::Copy).then(|| io.now());
         Search { search, premise, failing_since }

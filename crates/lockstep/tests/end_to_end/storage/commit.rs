@@ -163,7 +163,7 @@ fn a_job_that_has_lost_its_staging_neither_marks_nor_removes_another_file_of_its
         rig.coordinator_tap.heal();
         let wait = rig.cluster.lockstep(&format!("wait {job}"));
         wait.exited_with(1, &["was written by another job or program"]);
-        assert_eq!(rig.paths_in("results/out"), published);
+        assert_eq!(rig.paths_in("results/out"), published[..1]);
     });
 }
 
@@ -221,9 +221,9 @@ fn no_command_succeeds_if_another_program_has_replaced_a_part_during_the_markers
         let parts = rig.paths_in("results/out");
         rig.volume.put(&format!("results/out/{}", parts[0]), "another's".into()).unwrap();
         rig.coordinator_tap.heal();
-        rig.cluster.lockstep(&format!("wait {job}")).exited_with(1, &["has been replaced or changed"]);
-        assert_eq!(rig.cluster.status(&job).state, JobState::Done);
-        assert_eq!(rig.paths_in("results/out"), [vec!["_SUCCESS".to_owned()], parts].concat());
+        rig.cluster.lockstep(&format!("wait {job}")).exited_with(1, &["written by another job or program"]);
+        assert_eq!(rig.cluster.status(&job).state, JobState::Failed);
+        assert_eq!(rig.paths_in("results/out"), parts[..1]);
     });
 }
 

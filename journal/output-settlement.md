@@ -1,0 +1,24 @@
+# Every ending settles its output
+
+## The problem
+
+Testers found a job that was done with half of its rows, a marker that stayed in a cancelled job's folder, and claims that outlived their jobs.
+Each ending had its own idea of what to clean, and forgot whatever it could not do at once.
+
+## The rule
+
+The log says how a job ends, and one procedure, the *settlement*, drives the output to that state until a listing confirms it. A job that is done keeps its whole answer. Any other keeps no file.
+
+| Choice | Other option | Why |
+|---|---|---|
+| A job is done once one listing shows the marker and the verified parts | [The marker alone decides](output-token.md#the-marker) | That called a job done over a loss that its leader knew of |
+| The eraser of a settlement is not logged | A final retraction in the log | Files must also be removed after the job's end. Staging the eraser before looking for rival claims fences a zombie just as well, since the next job deletes that staging |
+| The log says only that a job is unsettled | A further entry once it is settled | A missing token cannot tell a finished release from a missing disk, and a bucket's copy has no deadline. So often nobody could write that entry, and repeating a settlement is harmless |
+| A failed job without its claim leaves its parts | Removing them | After a restore, they may be those of an output that was confirmed |
+| A job whose marker is there and whose claim is gone has ended before | Checking its parts again | Its owner may have changed them since. `wait` reports that, as it did before the restore |
+
+In a bucket, the last rule mistakes one case. If the claim is deleted by hand and a part is harmed, both between the last listing and the next leader's look at the marker, the job is done and only `wait` fails.
+
+## Reading the parts back
+
+On a disk the leader reads four parts at a time, after they have been linked into the output. Asking the workers would spread that load, but a committed job needs no workers.
