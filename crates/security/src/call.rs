@@ -28,6 +28,8 @@ enum Step {
     /// The caller, which gives its worker's name, wants the files that the worker keeps.
     AskingForFiles(String),
     ServingFiles,
+    /// The caller is the worker's own executor, on a direct connection, so clear bytes follow.
+    ServingOwnFiles,
 }
 
 /// What a caller wants of a worker.
@@ -64,21 +66,28 @@ impl Connection {
     pub fn ask_for_files(self, own_name: &str, timeout: Duration) -> io::Result<Stream> {
         self.stream.socket().set_read_timeout(Some(timeout))?;
         channel::send(&self.stream, &Step::AskingForFiles(own_name.to_owned()))?;
-        self.await_step(Step::ServingFiles)?;
-        Ok(self.into_file_stream())
+        match channel::receive(&self.stream)? {
+            Step::ServingFiles => Ok(self.stream),
+            Step::ServingOwnFiles => Ok(Stream::clear(self.stream.into_socket())),
+            _ => Err(astray()),
+        }
     }
 
-    /// At the worker: finds out what the caller wants.
-    pub fn take_caller(self, timeout: Duration) -> io::Result<Caller> {
+    /// At the worker of this name: finds out what the caller wants.
+    pub fn take_caller(self, own_name: &str, timeout: Duration) -> io::Result<Caller> {
         self.stream.socket().set_read_timeout(Some(timeout))?;
         match channel::receive(&self.stream)? {
             Step::Greeting(hello) => {
                 let call = Call { hello, needs_session: self.needs_second_session() };
                 Ok(Caller::Executor(call, self.stream.into_socket()))
             }
+            Step::AskingForFiles(name) if name == own_name && !self.needs_second_session() => {
+                channel::send(&self.stream, &Step::ServingOwnFiles)?;
+                Ok(Caller::Files(name, Stream::clear(self.stream.into_socket())))
+            }
             Step::AskingForFiles(name) => {
                 channel::send(&self.stream, &Step::ServingFiles)?;
-                Ok(Caller::Files(name, self.into_file_stream()))
+                Ok(Caller::Files(name, self.stream))
             }
             _ => Err(astray()),
         }
@@ -86,13 +95,8 @@ impl Connection {
 
     /// At a port that serves no files: gives what the executor needs in order to answer.
     pub fn take_call(self, timeout: Duration) -> io::Result<(Call, TcpStream)> {
-        let Caller::Executor(call, socket) = self.take_caller(timeout)? else { return Err(astray()) };
+        let Caller::Executor(call, socket) = self.take_caller("", timeout)? else { return Err(astray()) };
         Ok((call, socket))
-    }
-
-    /// Files stay in the first session unless the connection is direct, so their bytes cannot be changed on the way.
-    fn into_file_stream(self) -> Stream {
-        if self.needs_second_session() { self.stream } else { Stream::clear(self.stream.into_socket()) }
     }
 
     fn needs_second_session(&self) -> bool {

@@ -11,13 +11,16 @@ const MASK: &str = "***";
 /// A shorter value is no real secret, and masking it would garble ordinary words.
 const SHORTEST_SECRET_BYTES: usize = 16;
 
+/// A parameter of a query may hold a credential if its name has one of these in it.
+const SECRET_PARAMETERS: [&str; 8] = ["sig", "key", "token", "secret", "pass", "pwd", "credential", "auth"];
+
 static SECRETS: LazyLock<Vec<String>> = LazyLock::new(|| {
     let variables =
         env::vars_os().filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
     variables.flat_map(|(name, value)| secrets_in(&name, &value)).collect()
 });
 
-/// Masks each URL's user, password and query, and the environment's keys to buckets. JSON stays valid, since no
+/// Masks each URL's user and password, a query that may be signed, and the environment's keys to buckets. JSON stays valid, since no
 /// quote or escape is touched.
 ///
 /// ```
@@ -43,10 +46,22 @@ pub fn mask_credentials(text: &str) -> String {
         safe += "://";
         let place = after_login(&after[..end], is_http).inspect(|_| safe += MASK).unwrap_or(&after[..end]);
         let (address, query) = split_off_query(place, is_http);
-        safe.extend([address, query.map_or("", |_| MASK)]);
+        let has_login = place.len() < end;
+        safe.extend([
+            address,
+            query.map_or("", |query| if has_login || may_be_signed(query) { MASK } else { query }),
+        ]);
         rest = &after[end - place.len() + address.len() + query.map_or(0, str::len)..];
     }
     safe + rest
+}
+
+/// Other queries are kept, since URLs are also the ids of vertices and the names of outputs.
+fn may_be_signed(query: &str) -> bool {
+    let names_a_secret =
+        |name: &str| SECRET_PARAMETERS.iter().any(|word| name.to_ascii_lowercase().contains(word));
+    query.contains("://")
+        || query.split('&').any(|it| it.split_once('=').is_none_or(|(name, _)| names_a_secret(name)))
 }
 
 fn secrets_in(name: &str, value: &str) -> Vec<String> {
@@ -119,7 +134,13 @@ mod tests {
 
     #[test]
     fn other_text_is_kept() {
-        let urls = ["s3://bucket/part-?.tsv", "s3://bucket/me@home", "http://host:80/ann@home a@b why?x=é"];
+        let urls = [
+            "https://x.org/?p=1&q=2",
+            "s3://bucket/ranks?day=1",
+            "s3://bucket/part-?.tsv",
+            "s3://bucket/me@home",
+            "http://host:80/ann@home a@b why?x=é",
+        ];
         for text in ["", "://"].into_iter().chain(urls) {
             assert_eq!(mask_credentials(text), text);
         }

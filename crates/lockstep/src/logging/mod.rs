@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 use std::{env, panic};
 
 use tracing::Level;
-use tracing_subscriber::filter::Targets;
+use tracing_subscriber::filter::{Targets, filter_fn};
 use tracing_subscriber::prelude::*;
 
 use self::line::{Format, Line};
@@ -26,6 +26,7 @@ pub const FILTER_VARIABLE: &str = "LOCKSTEP_LOG";
 const FORMAT_VARIABLE: &str = "LOCKSTEP_LOG_FORMAT";
 /// Says nothing while all is well.
 pub const QUIET: &str = "warn";
+const HTTP_LIBRARIES: [&str; 6] = ["h2", "hyper", "object_store", "reqwest", "rustls", "tower"];
 const SERVING: &str = "warn,lockstep=info";
 
 static FORMAT: LazyLock<Format> = LazyLock::new(|| match env::var(FORMAT_VARIABLE).as_deref() {
@@ -42,7 +43,11 @@ pub fn start(is_server: bool) {
     let chosen = env::var(FILTER_VARIABLE).ok().and_then(|text| text.parse().inspect_err(ignore).ok());
     let filter: Targets =
         chosen.unwrap_or_else(|| if is_server { SERVING } else { QUIET }.parse().expect("a valid filter"));
-    tracing_subscriber::registry().with(Recorder(*FORMAT)).with(filter).init();
+    // The libraries for HTTP trace their requests, with logins and headers in forms that no masking could foresee.
+    let is_safe = filter_fn(|line| {
+        *line.level() <= Level::INFO || !HTTP_LIBRARIES.iter().any(|it| line.target().starts_with(it))
+    });
+    tracing_subscriber::registry().with(Recorder(*FORMAT)).with(filter).with(is_safe).init();
     if *FORMAT == Format::Json {
         panic::set_hook(Box::new(|panic| say(Level::ERROR, panic.to_string())));
     }

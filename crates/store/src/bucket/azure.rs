@@ -8,7 +8,7 @@ use object_store::azure::{AzureConfigKey as Key, MicrosoftAzureBuilder};
 pub(super) fn with_usual_variables(
     builder: MicrosoftAzureBuilder,
     settings: &BTreeMap<String, String>,
-) -> MicrosoftAzureBuilder {
+) -> Result<MicrosoftAzureBuilder, String> {
     let get = |name: &str| settings.get(name).map(|value| value.trim()).filter(|value| !value.is_empty());
     let (named, usual) = (get("AZURE_STORAGE_ACCOUNT_NAME"), get("AZURE_STORAGE_ACCOUNT"));
     let values = match (named, get("AZURE_STORAGE_CONNECTION_STRING")) {
@@ -20,10 +20,18 @@ pub(super) fn with_usual_variables(
             (Key::AccessKey, get("AZURE_STORAGE_KEY").map(str::to_owned)),
         ],
     };
-    values
+    // A field that lacks its semicolon takes in the next, which may be a key. Errors would then show that as part of a URL.
+    if values.iter().any(|(_, value)| value.as_ref().is_some_and(|it| it.contains(char::is_whitespace))) {
+        return Err(
+            "one of Azure's settings has a space or a line break in it; the fields of a connection string \
+            must be separated by semicolons"
+                .to_owned(),
+        );
+    }
+    Ok(values
         .into_iter()
         .filter_map(|(key, value)| Some((key, value?)))
-        .fold(builder, |builder, (key, value)| builder.with_config(key, value))
+        .fold(builder, |builder, (key, value)| builder.with_config(key, value)))
 }
 
 fn in_connection_string(text: &str) -> Vec<(Key, Option<String>)> {

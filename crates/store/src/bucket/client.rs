@@ -22,6 +22,12 @@ use crate::url::Provider;
 /// A bucket's URL, and the settings that override the environment.
 type Identity = (String, Vec<(String, String)>);
 
+// These take the place of the library's complaints, which quote what they could not use, and so perhaps a key.
+const GOOGLE_ADVICE: &str = "Google's credentials cannot be used; GOOGLE_APPLICATION_CREDENTIALS or GOOGLE_SERVICE_ACCOUNT must be \
+    the path of a readable key file, or else GOOGLE_SERVICE_ACCOUNT_KEY that file's JSON";
+const AZURE_ADVICE: &str = "Azure's settings cannot be used; check the account's name, the endpoint, and that the key is in \
+    Base64 or the SAS token is a whole query";
+
 static OPEN: Mutex<BTreeMap<Identity, Weak<Client>>> = Mutex::new(BTreeMap::new());
 
 pub(super) struct Client {
@@ -82,11 +88,13 @@ fn build(
             let builder =
                 GoogleCloudStorageBuilder::from_env().with_client_options(options).with_retry(retry);
             let builder = configure(builder, "GOOGLE_", overrides, GoogleCloudStorageBuilder::with_config)?;
-            in_both_roles(builder.with_http_connector(middleware.clone()).with_url(bucket_url).build()?)
+            let client = builder.with_http_connector(middleware.clone()).with_url(bucket_url).build();
+            in_both_roles(client.map_err(|_| bad_settings(GOOGLE_ADVICE.to_owned()))?)
         }
         Provider::Azure => {
             let builder = MicrosoftAzureBuilder::from_env().with_client_options(options).with_retry(retry);
-            let builder = azure::with_usual_variables(builder, &settings(overrides).collect());
+            let builder =
+                azure::with_usual_variables(builder, &settings(overrides).collect()).map_err(bad_settings)?;
             let builder = configure(builder, "AZURE_", overrides, MicrosoftAzureBuilder::with_config)?;
             if builder.get_config_value(&AzureConfigKey::AccountName).is_none()
                 && builder.get_config_value(&AzureConfigKey::UseEmulator).is_none_or(|it| it == "false")
@@ -96,7 +104,8 @@ fn build(
                         .to_owned(),
                 ));
             }
-            let client = builder.with_http_connector(middleware.clone()).with_url(bucket_url).build()?;
+            let client = builder.with_http_connector(middleware.clone()).with_url(bucket_url).build();
+            let client = client.map_err(|_| bad_settings(AZURE_ADVICE.to_owned()))?;
             azure_credentials = Some(client.credentials().clone());
             in_both_roles(client)
         }

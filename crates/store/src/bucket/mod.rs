@@ -58,7 +58,9 @@ impl Bucket {
         prefix: String,
         settings: &[(String, String)],
     ) -> Result<Self> {
-        let refuse = |error| Error::Refused(format!("cannot open {}: {error}", join(&url, &prefix)));
+        let refuse = |error| {
+            Error::Refused(crate::mask_credentials(&format!("cannot open {}: {error}", join(&url, &prefix))))
+        };
         let client = client::shared(provider, &url, settings).map_err(refuse)?;
         let key = Path::parse(&prefix).map_err(|error| refuse(error.into()))?;
         Ok(Bucket { root: Remote { client, key, url: join(&url, &prefix) } })

@@ -328,3 +328,18 @@ fn a_listing_by_prefix_on_azure_has_the_blob_of_that_very_name_and_passes_over_a
     assert_eq!(Vec::from_iter(listed.iter().map(|it| it.path.as_str())), ["edges", "edges-2"]);
     assert_fails!(azure(&endpoint).list_from("edges", &|_| true), Corrupt, "edges//odd");
 }
+
+#[test]
+fn a_key_in_the_wrong_variable_is_not_quoted() {
+    let key = r#"{"type": "service_account", "private_key": "hunter2"}"#;
+    let unseparated = "AccountName=a;BlobEndpoint=http://127.0.0.1:9\nSharedAccessSignature=sig=hunter2";
+    for (url, name, value) in [
+        ("gs://bucket", "GOOGLE_APPLICATION_CREDENTIALS", key),
+        ("gs://bucket", "GOOGLE_SERVICE_ACCOUNT", key),
+        ("gs://bucket", "GOOGLE_SERVICE_ACCOUNT_KEY", &format!("{key:?}")),
+        ("az://box", "AZURE_STORAGE_CONNECTION_STRING", unseparated),
+    ] {
+        let Err(Error::Refused(why)) = open(url, &[(name, value)]) else { panic!("{name} is accepted") };
+        assert!(!why.contains("hunter2"), "{why}");
+    }
+}

@@ -89,11 +89,13 @@ fn credentials_in_a_url_reach_no_log() {
     let env = [
         ("AWS_ENDPOINT", &*endpoint),
         ("AWS_ALLOW_HTTP", "true"),
+        ("LOCKSTEP_LOG", "trace"),
         ("AWS_ACCESS_KEY_ID", "ann"),
         ("AWS_SECRET_ACCESS_KEY", "hunter2"),
     ];
     let coordinator = spawn(&site, &env, "coordinator --store s3://bucket/store");
-    let has_complained = |log: &String| log.contains(&nowhere.to_string());
+    let has_complained =
+        |log: &String| log.lines().any(|line| line.contains("WARN") && line.contains(&nowhere.to_string()));
     let log = eventually(|| Some(coordinator.log()).filter(has_complained).ok_or(coordinator.log()));
     assert!(!log.contains("hunter2"), "{log}");
 }
