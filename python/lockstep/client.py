@@ -302,8 +302,9 @@ class Connection(Client):
         return cast(Job, submitter.run(program, edges, *args, **options))
 
     def job(self, id: str) -> Job:
-        """Returns the job that has this id, whoever has submitted it."""
-        return Job(self._cluster, self._cluster.status(str(id))["job"])
+        """Returns the job that has this id now, whoever has submitted it."""
+        status = self._cluster.status(str(id))
+        return Job(self._cluster, f"{status['job']}@{status['key']}")
 
     def close(self) -> None:
         """If `lockstep.pagerank` and the like use this cluster, they go back to the one before it.

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple, Protocol
 
 from .arguments import option_words
 from .command import Command, call
-from .errors import Error, JobError, QueueFullError, UnavailableError
+from .errors import CommittedError, Error, JobError, QueueFullError, UnavailableError
 from .progress import Progress
 from .storage import Scratch
 
@@ -82,7 +82,7 @@ class RunningCluster:
         return self._with_room(request, follows=True)
 
     def submit(self, request: Request) -> str:
-        """Returns the id of a job that the cluster has accepted. Its folders are still kept."""
+        """Returns `ID@KEY` of a job that the cluster has accepted. Its folders are still kept."""
         return str(self._with_room(request, follows=False)["job"])
 
     def wait(self, job: str, progress: Progress, timeout: float | None = None) -> dict[str, Any]:
@@ -97,12 +97,8 @@ class RunningCluster:
 
     def cancel(self, job: str) -> None:
         """Returns once the job has ended. One that is committed runs to its end."""
-        try:
-            while not self._try_to_cancel(job):
-                time.sleep(COMMIT_POLL_SECONDS)
-        except Error as error:
-            if "too late to cancel" not in str(error):
-                raise
+        while not self._try_to_cancel(job):
+            time.sleep(COMMIT_POLL_SECONDS)
 
     def _is_seen_to_have_ended(self, job: str, timeout: float) -> bool:
         status = Command("status", self._store, "--json", "--", job, timeout=timeout)
@@ -130,9 +126,9 @@ class RunningCluster:
         # A random name is this call's alone. One that the caller chose is so only once it has been accepted.
         is_own_name = not request.job
         verb, words = words[0], [*words[1:], self._store, f"--job-id={job}"]
-        # Either command prints the job's id when it is accepted. `prepare` then follows the job by itself.
+        # Either command prints the job's id and key when it is accepted. `prepare` then follows it by itself.
         submit = Command("submit", *words) if verb == "run" else Command(verb, *words, report=True)
-        with submit, self._wait_command(job) as wait:
+        with submit:
             is_over = False
             try:
                 for folder in folders:
@@ -142,11 +138,10 @@ class RunningCluster:
                 if not submit.finish(progress):
                     raise JobError(f"the lockstep command ended early, as it submitted job {job}")
                 if not follows:
-                    return {"job": job}
-                if verb == "run":
-                    wait.finish(progress)
+                    return {"job": submit.printed()}
+                last = self.wait(submit.printed(), progress) if verb == "run" else submit.report()
                 is_over = True
-                return (wait if verb == "run" else submit).report()
+                return last
             except KeyboardInterrupt as interruption:
                 progress.note(f"cancelling job {job}; Ctrl-C again leaves it running")
                 is_over = self._cancel(job, submit, is_own_name)
@@ -166,16 +161,16 @@ class RunningCluster:
 
     def _cancel(self, job: str, submit: Command, is_own_name: bool) -> bool:
         """Cancels the job if it is this call's, and tells whether that is now sure not to be running."""
-        while not (submit.has_printed() or submit.has_ended()):
+        while not (submit.printed() or submit.has_ended()):
             time.sleep(POLL_SECONDS)
-        if not submit.has_printed():
+        if not submit.printed():
             with suppress(Error):
                 if submit.has_started() and not submit.complaint:
                     submit.finish()
             if _is_refused(submit) or not is_own_name:
                 return _is_refused(submit)
         try:
-            self.cancel(job)
+            self.cancel(submit.printed() or job)
         except Error:
             return False
         return True
@@ -184,15 +179,16 @@ class RunningCluster:
         """Tells whether the job has ended. A committed one needs its folders until then, and may reopen."""
         try:
             call("cancel", self._store, "--", job)
-        except Error as error:
-            if "its output is committed" not in str(error):
-                raise
+        except CommittedError:
             return self.status(job)["state"] in ENDED
+        except JobError:
+            if self.status(job)["state"] not in ENDED:
+                raise
         return True
 
 
 def _is_refused(submit: Command) -> bool:
-    """Whether the command has surely started no job. When it cannot tell, it advises to submit again."""
+    """Whether the command has surely started no job."""
     if not submit.has_started():
         return True
-    return bool(submit.complaint) and not submit.has_printed() and "submit again with" not in submit.complaint
+    return bool(submit.complaint) and not submit.printed() and submit.code != "unconfirmed"

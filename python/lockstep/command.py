@@ -20,10 +20,19 @@ from pathlib import Path
 from typing import IO, Any, Self, cast
 
 from . import children
-from .errors import Error, JobError, QueueFullError, UnavailableError, UsageError
+from .errors import (
+    CommittedError,
+    Error,
+    IdTakenError,
+    JobError,
+    QueueFullError,
+    UnavailableError,
+    UsageError,
+)
 from .progress import Progress
 
 WRONG_USAGE = 2
+ERROR_OF_CODE = {"queue-full": QueueFullError, "id-taken": IdTakenError, "committed": CommittedError}
 
 
 class Command:
@@ -40,6 +49,8 @@ class Command:
         self._process: subprocess.Popen[str] | None = None
         self.complaint = ""
         """The error that the command itself has ended with, once that has been read."""
+        self.code = ""
+        """That error's code, by which alone anything is decided."""
 
     def __enter__(self) -> Self:
         return self
@@ -63,27 +74,27 @@ class Command:
     def has_ended(self) -> bool:
         return self._process is None or self._process.poll() is not None
 
-    def has_printed(self) -> bool:
-        return self._process is not None and self._stdout.stat().st_size > 0
+    def printed(self) -> str:
+        """Returns the standard output so far, without the end of its last line."""
+        return "" if self._process is None else self._stdout.read_text().rstrip("\n")
 
     def finish(self, progress: Progress | None = None) -> str:
         """Gives the command's standard output, or raises its error."""
         process = self._process or self.start()
         with _killed_after(self._timeout, process):
-            self.complaint = complaint = _follow(process, progress or Progress(False))
-            code = process.wait()
+            self.complaint, self.code = _follow(process, progress or Progress(False))
+            complaint, status = self.complaint, process.wait()
         report = self.report() if self._report.exists() and self._report.stat().st_size else None
         # In a process that ignores SIGCHLD every status is 0, so success needs other evidence.
         is_done = report is not None and report["state"] == "done" and report["reason"] is None
-        if code == 0 and (is_done if self._has_report else not complaint):
+        if status == 0 and (is_done if self._has_report else not complaint):
             return self._stdout.read_text()
-        if code == WRONG_USAGE:
+        if status == WRONG_USAGE:
             raise UsageError(complaint)
-        if complaint.startswith("no coordinator answers"):
+        if self.code in ("unavailable", "unconfirmed"):
             raise UnavailableError(complaint)
-        if complaint.startswith("the cluster is full, and so is its queue"):
-            raise QueueFullError(complaint)
-        raise JobError(complaint or f"the lockstep command ended early, with status {code}", report)
+        kind = ERROR_OF_CODE.get(self.code, JobError)
+        raise kind(complaint or f"the lockstep command ended early, with status {status}", report)
 
     def report(self) -> dict[str, Any]:
         return dict(json.loads(self._report.read_text()))
@@ -149,13 +160,15 @@ def _killed_after(seconds: float | None, process: "subprocess.Popen[str]") -> It
         raise TimeoutError
 
 
-def _follow(process: "subprocess.Popen[str]", progress: Progress) -> str:
-    """Reads standard error to its end, and gives the error that it ends with, if any."""
-    complaint = ""
+def _follow(process: "subprocess.Popen[str]", progress: Progress) -> tuple[str, str]:
+    """Reads standard error to its end, and gives the error that it ends with, if any, and its code."""
+    complaint = code = ""
     try:
         for line in cast(IO[str], process.stderr):
             if line.startswith('{"progress":'):
                 progress.show(**json.loads(line)["progress"])
+            elif line.startswith('{"error":"'):
+                code = line.split('"')[3]
             elif complaint or line.startswith("error: "):
                 complaint += line
             else:
@@ -164,7 +177,7 @@ def _follow(process: "subprocess.Popen[str]", progress: Progress) -> str:
         progress.erase()
     for advice_for_a_shell in "\nUsage:", "\nFor more information":
         complaint = complaint.partition(advice_for_a_shell)[0]
-    return complaint.removeprefix("error: ").strip()
+    return complaint.removeprefix("error: ").strip(), code
 
 
 def call(*words: str) -> str:

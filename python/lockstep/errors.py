@@ -28,3 +28,11 @@ class JobError(Error):
 
 class QueueFullError(JobError):
     """The cluster's queue has no room, and no job was started. Try later, or pass `wait_for_room=`."""
+
+
+class IdTakenError(JobError):
+    """Another job has the `job_id`, and no job was started."""
+
+
+class CommittedError(JobError):
+    """The job cannot be cancelled, since its output is committed."""

@@ -13,25 +13,27 @@ from .storage import Scratch
 class Job:
     """A job that a cluster has accepted. It runs on if this object is forgotten, or if Python ends.
 
+    It stays the same job even if a retry takes its `id`.
     Its temporary files are removed once this object has seen its end, or else by the cluster's retention.
     """
 
     def __init__(
         self,
         cluster: RunningCluster,
-        id: str,
+        id_and_key: str,
         tables: Sequence[Scratch] = (),
         output: Scratch | None = None,
         reword: Callable[[JobError], None] | None = None,
     ) -> None:
-        self.id = id
+        self.id = id_and_key.partition("@")[0]
+        self._id_and_key = id_and_key
         self._cluster, self._tables, self._output, self._reword = cluster, tables, output, reword
         self._result: Result | None = None
         self._has_ended = False
 
     def status(self) -> dict[str, Any]:
         """Returns the job's status now, as `lockstep status JOB --json` gives it."""
-        status = self._cluster.status(self.id)
+        status = self._cluster.status(self._id_and_key)
         self._note(status)
         return status
 
@@ -47,7 +49,7 @@ class Job:
         if self._result is not None:
             return self._result
         try:
-            report = self._cluster.wait(self.id, Progress(progress), timeout)
+            report = self._cluster.wait(self._id_and_key, Progress(progress), timeout)
         except JobError as error:
             if error.report:
                 self._note(error.report)
@@ -60,7 +62,7 @@ class Job:
 
     def cancel(self) -> bool:
         """Returns once the job has ended, and tells whether it is cancelled. A committed one is not."""
-        self._cluster.cancel(self.id)
+        self._cluster.cancel(self._id_and_key)
         return bool(self.status()["state"] == "cancelled")
 
     def __repr__(self) -> str:

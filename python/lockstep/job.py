@@ -9,7 +9,7 @@ from typing import Any, Literal, NamedTuple, TypedDict, cast
 from . import graphs, inputs, snapshots, spark, tables
 from .arguments import check_columns_of_file, column_names, flag, flag_words, option_words
 from .cluster import Cluster, Request
-from .errors import JobError, UsageError
+from .errors import IdTakenError, JobError, UsageError
 from .progress import Progress
 from .result import PreparedGraph
 from .storage import Location, Scratch, absolute_url, creating
@@ -203,7 +203,7 @@ def staged(
             message = str(error)
             for url, name in table_names.items():
                 message = message.replace(url, name)
-            if folders and "exists, with other options" in message:
+            if folders and isinstance(error, IdTakenError):
                 message += (
                     ". A call with a table, or without `output=`, is always another job; "
                     "to follow the earlier one, use `lockstep wait`"

@@ -173,6 +173,17 @@ def test_a_submitted_job_outlasts_a_timeout_and_keeps_its_table_until_it_is_canc
     assert files_of_clients(store) == []
 
 
+def test_a_handle_stays_with_its_job_when_a_retry_takes_the_id(cluster: lockstep.Connection) -> None:
+    handles = cluster.submit("pagerank", EDGES, iterations=10**9, job_id="twice"), cluster.job("twice")
+    assert handles[1].cancel()
+    retry = cluster.submit("pagerank", EDGES, iterations=10**9, job_id="twice", retry=True)
+    for first in handles:
+        assert first.id == "twice" and first.has_ended() and first.cancel()
+        with pytest.raises(lockstep.JobError, match="cancelled"):
+            first.wait()
+    assert not retry.has_ended() and retry.cancel()
+
+
 def test_an_output_is_read_from_where_the_command_takes_its_url_to_be(store, monkeypatch):
     # The command prefers the endpoint for S3 to the general one.
     if endpoint := os.environ.get("AWS_ENDPOINT_URL") or os.environ.get("AWS_ENDPOINT"):

@@ -49,25 +49,14 @@ pub(crate) fn check_output(io: &Io, record: &JobRecord) -> Task<Finding> {
     })
 }
 
-pub(crate) fn check_input(io: &Io, record: &JobRecord) -> Task<Finding> {
-    let read = record.tally.input_by_receipt.or(record.start.as_ref().map(|start| start.input));
-    let input = record.spec.input.clone();
+pub(crate) fn find_input(io: &Io, record: &JobRecord) -> Task<Result<Fingerprint, String>> {
+    let (url, find) = (record.spec.input.edges.clone(), Operation::FindInput(record.spec.input.clone()));
     Task::start(io, |io| async move {
-        let Some(read) = read else {
-            return Finding::Unknown("the log has no record of the files that the job read".to_owned());
-        };
-        let url = &input.edges;
-        match io.within(TIMEOUT, io.start(Operation::FindInput(input.clone()))).await {
-            Some(Ok(Answer::Objects(files))) if of(&files) == read => Finding::Unchanged,
-            Some(Ok(Answer::Objects(files))) if files.is_empty() => {
-                Finding::Unknown(format!("no files found at {url}"))
-            }
-            Some(Ok(Answer::Objects(_))) => {
-                Finding::Changed(format!("its input has changed since it read {url}"))
-            }
+        match io.within(TIMEOUT, io.start(find)).await {
+            Some(Ok(Answer::Objects(files))) => Ok(of(&files)),
             Some(Ok(other)) => panic!("the driver answered a listing with {other:?}"),
-            Some(Err(error)) => Finding::Unknown(error.to_string()),
-            None => Finding::Unknown(format!("listing {url} takes too long")),
+            Some(Err(error)) => Err(error.to_string()),
+            None => Err(format!("listing {url} takes too long")),
         }
     })
 }

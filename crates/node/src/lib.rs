@@ -35,7 +35,7 @@ pub mod own_program;
 mod slow_calls;
 mod worker;
 
-pub use client::{Client, PageLink, RUN_ANEW, Submission, Submitted, workers_of_open_job};
+pub use client::{Client, Comparison, PageLink, RUN_ANEW, Submission, Submitted, workers_of_open_job};
 pub use coordinator::{CoordinatorOptions, serve_coordinator};
 pub use error::Error;
 pub use host::default_memory_bytes;

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Attempt, AttemptPlan, Build, ClusterStatus, CoordinatorId, FileOrders, Incarnation, InputView,
-    JobHistory, JobId, JobKey, JobSetup, JobSpec, JobStatus, KeptFiles, Orders, Permit, Progress, Rank,
-    StoreId, SubmissionKey, SubmittedInput, Term,
+    Attempt, AttemptPlan, Build, ClusterStatus, CoordinatorId, FileOrders, Fingerprint, Incarnation,
+    InputView, JobHistory, JobId, JobKey, JobRef, JobSetup, JobSpec, JobStatus, KeptFiles, Orders, Permit,
+    Progress, Rank, StoreId, SubmissionKey, SubmittedInput, Term,
 };
 
 /// What each coordinator overwrites in the store several times a failure timeout, so as to be found.
@@ -264,23 +264,31 @@ impl Submitter {
 pub enum Request {
     Submit(JobId, Box<JobSpec>, Submitter, SubmittedInput),
     Cluster,
-    Status(JobId),
+    Status(JobRef),
+    /// Like `Status`, but the leader first looks whether it still leads. The answer is in doubt if it cannot see that.
+    Resolve(JobRef),
     /// Like `Status`, but answered after a tenth of a second, or as soon as the job has ended.
-    Watch(JobId),
+    Watch(JobRef),
     /// Answered once the job has ended, or refused if its output is committed.
-    Cancel(JobId),
+    Cancel(JobRef),
     /// Releases a job that an adopted store holds. Any other job is left as it is.
-    Resume(JobId),
+    Resume(JobRef),
     /// For a job that has ended, this is read from the store.
-    History(JobId),
+    History(JobRef),
     /// For a job that is done: whether its output folder still holds the files that it published.
-    CheckOutput(JobId),
-    /// For a job that is done: whether its input is still the files that it read.
-    CheckInput(JobId),
+    CheckOutput(JobRef),
+    /// Which files the leader now finds at the URLs of a job's input.
+    FindInput(JobRef),
     /// Why a request that needs an entry in the log is not being answered.
     Obstacle,
     /// Whether the leader's beacon may now have this beat in the store. If not, the asker may be reading a copy of that store.
     Beat(u64),
+}
+
+impl Request {
+    pub fn is_a_change(&self) -> bool {
+        matches!(self, Request::Submit(..) | Request::Cancel(_) | Request::Resume(_))
+    }
 }
 
 /// With `in_doubt` the sender may have been deposed, and the client looks for a newer leader.
@@ -288,15 +296,17 @@ pub enum Request {
 pub enum Reply {
     NotLeader,
     Submitted,
-    /// Another submission has put the same job in the log under this id.
-    SubmittedBefore(Box<JobStatus>),
+    /// Another submission has put the same job in the log under this id. It has these input files, if the log knows them.
+    SubmittedBefore(Box<JobStatus>, Option<Fingerprint>),
+    /// The error says why the files could not be listed.
+    InputFound(Result<Fingerprint, String>),
     Checked(Finding),
     /// `None` if nothing keeps the leader from writing the log.
     Obstacle(Option<String>),
     Beat {
         is_current: bool,
     },
-    Refused(String),
+    Refused(Refusal, String),
     NoSuchJob,
     Job {
         status: Box<JobStatus>,
@@ -310,6 +320,19 @@ pub enum Reply {
         history: Box<JobHistory>,
         in_doubt: bool,
     },
+}
+
+/// What a client can do about a refusal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// The same submission may succeed later.
+    QueueFull,
+    /// A job with other options or code has the id.
+    IdTaken,
+    /// The job is past being cancelled, unless its commit is taken back.
+    Committed,
+    /// Only the message says what to change.
+    Other,
 }
 
 /// How some files compare with what the log has recorded of them.

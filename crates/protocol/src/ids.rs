@@ -20,7 +20,7 @@ macro_rules! identifier {
 }
 
 identifier! {
-    /// The name by which users know a job; unique within one store.
+    /// The name by which users know a job; unique within one store. A retry takes it over.
     JobId(String)
 }
 identifier! {
@@ -31,7 +31,7 @@ identifier! {
 }
 identifier! {
     /// A random number that a client draws for each submission. It tells a request that is repeated after a
-    /// lost reply from a later submission of the same job.
+    /// lost reply from a later submission of the same job. Clients know a job by the key of the one that started it.
     #[derive(Copy)]
     SubmissionKey(u64)
 }
@@ -132,5 +132,25 @@ impl Rank {
 impl PartitionId {
     pub fn index(self) -> usize {
         self.0 as usize
+    }
+}
+
+/// A status gives its key as text, since many readers of JSON round large numbers.
+pub(crate) mod hexadecimal {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::SubmissionKey;
+
+    pub fn parse(text: &str) -> Option<SubmissionKey> {
+        u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16).map(SubmissionKey)
+    }
+
+    pub fn serialize<S: Serializer>(key: &SubmissionKey, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&format!("{:016x}", key.0))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<SubmissionKey, D::Error> {
+        parse(&String::deserialize(deserializer)?).ok_or_else(|| D::Error::custom("not a job's key"))
     }
 }

@@ -9,9 +9,9 @@ use crate::{Build, PreparedGraph, Reading};
 pub enum SubmittedInput {
     /// The job reads these versions of these files, or fails.
     Pinned(Box<PinnedInput>),
-    /// The submitter has read files that no job accepts. The job fails for this reason.
+    /// The submitter has found no files, or files that no job accepts. The job fails for this reason.
     Bad(String),
-    /// The submitter's machine does not have the input, so the coordinator pins it before it acknowledges the job.
+    /// The submitter cannot reach the input's buckets, so the coordinator pins it before it acknowledges the job.
     Unseen { ignore_fstab: bool },
 }
 

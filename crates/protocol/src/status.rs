@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AggregatorValue, Attempt, Build, CheckupStatus, Exchange, JobId, MissingIds, OptionValue, Phases,
-    Reading, WorkerBuild, describe_builds,
+    Reading, SubmissionKey, WorkerBuild, describe_builds,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -24,24 +24,23 @@ pub struct ClusterStatus {
     pub coordinator: Usage,
 }
 
-/// Counts the ended jobs that have not expired, but are too many to list.
+/// Counts the ended jobs that have not expired, but are too many to list or have been retried.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct OlderJobs {
     pub done: u64,
     pub failed: u64,
     pub cancelled: u64,
-    /// It is 0 if none has failed.
+    /// It covers expired jobs too, and is 0 if none has failed.
     pub last_failure_unix_seconds: f64,
 }
 
 impl OlderJobs {
-    pub fn add(&mut self, job: &JobStatus) {
+    pub fn add(&mut self, job: &JobStatus, has_expired: bool) {
+        let failed_at = job.ended_unix_seconds.filter(|_| job.state == JobState::Failed);
+        self.last_failure_unix_seconds = self.last_failure_unix_seconds.max(failed_at.unwrap_or(0.0));
         match job.state {
-            JobState::Failed => {
-                self.failed += 1;
-                self.last_failure_unix_seconds =
-                    self.last_failure_unix_seconds.max(job.ended_unix_seconds.unwrap_or(0.0));
-            }
+            _ if has_expired => {}
+            JobState::Failed => self.failed += 1,
             JobState::Cancelled => self.cancelled += 1,
             _ => self.done += 1,
         }
@@ -122,6 +121,9 @@ impl JobState {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct JobStatus {
     pub job: JobId,
+    /// Tells the job from those that have had its id, or will have it.
+    #[serde(default, with = "crate::ids::hexadecimal")]
+    pub key: SubmissionKey,
     pub program: String,
     /// The URL of the edges. This and the next two fields have no credentials in them.
     pub input: String,

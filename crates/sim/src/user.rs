@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use lockstep_protocol::{Reply, Request, SubmissionKey, Submitter};
+use lockstep_protocol::{Refusal, Reply, Request, SubmissionKey, Submitter};
 use lockstep_store::outputs;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -53,16 +53,16 @@ async fn submit(process: &Rc<Process>, client: &mut Client, job: usize) -> bool 
         let (mut twin, request) = (Client::new(process, job), request.clone());
         process.spawn(async move { drop(twin.call(request).await) });
     }
-    if let Reply::Refused(reason) = client.call(request).await {
-        return !reason.contains("queue");
+    if let Reply::Refused(refusal, _) = client.call(request).await {
+        return refusal != Refusal::QueueFull;
     }
-    while let Reply::Job { status, .. } = client.call(Request::Watch(plan.id.clone())).await
+    while let Reply::Job { status, .. } = client.call(Request::Watch(plan.id.clone().into())).await
         && !status.state.has_ended()
     {
         process.sleep(dice.up_to(millis(600))).await;
     }
     // Whoever leads now must tell the same end.
-    client.call(Request::Status(plan.id.clone())).await;
+    client.call(Request::Status(plan.id.clone().into())).await;
     true
 }
 
@@ -70,5 +70,5 @@ async fn cancel(process: Rc<Process>, job: usize) {
     let world = &process.world;
     await_moment(&process).await;
     world.checks.cancelled.borrow_mut().insert(job);
-    Client::new(&process, job).call(Request::Cancel(world.scenario.jobs[job].id.clone())).await;
+    Client::new(&process, job).call(Request::Cancel(world.scenario.jobs[job].id.clone().into())).await;
 }

@@ -180,8 +180,7 @@ impl Leader {
         let submitted = ledger.open_records().skip(self.jobs.len());
         self.jobs
             .extend(submitted.map(|record| Job::new(&self.io, config, ledger, record, record.is_resumed)));
-        // The history of a job that is retried gives way to the next run's.
-        self.history_recorders.retain_mut(|it| ledger.jobs[it.job()].stage == Stage::Ended && it.linger());
+        self.history_recorders.retain_mut(HistoryRecorder::linger);
     }
 
     /// Steps the jobs in the order in which the scheduler serves them, each with what it is granted.
@@ -201,7 +200,7 @@ impl Leader {
             is_log_ready: log.is_ready(),
             store_contact: self.io.now() - self.doubted_at,
         };
-        let cancelled: BTreeSet<&JobId> = self.requests.cancellations().collect();
+        let cancelled: BTreeSet<&JobId> = self.requests.cancellations(ledger).collect();
         let mut entries = Vec::new();
         let open_jobs = self.jobs.iter().map(|job| job.for_scheduler(&ledger.jobs[job.id()], &context));
         let grants = schedule(&Vec::from_iter(open_jobs), &self.pool(membership));

@@ -152,9 +152,9 @@ impl Retention {
                     && Owned::Job { key: 0 }.has_file(file)
             };
             let job = ledger.jobs.get(&JobId::of_folder(name));
-            let retried = job.and_then(|job| job.earlier_runs.iter().find(|(folder, _)| *folder == path));
+            let retried = job.and_then(|job| job.earlier_runs.iter().find(|run| run.folder() == path));
             let due = match (kind, job) {
-                _ if let Some((_, key)) = retried => Some(Owned::Job { key: key.0 }),
+                _ if let Some(run) = retried => Some(files_of(run)),
                 (JobId::FOLDER, Some(job)) if job.folder() == path => {
                     job.ended_at_position.map(|_| files_of(job))
                 }

@@ -13,8 +13,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, Checkpoint, CheckpointId, CheckpointName, CoordinatorId, Exchange, JobId, JobKey, JobSpec,
-    JobState, JobStatus, Phases, Rank, SavedFile, SubmissionKey, SubmittedInput, Term,
+    Attempt, Checkpoint, CheckpointId, CheckpointName, CoordinatorId, Exchange, JobId, JobKey, JobRef,
+    JobSpec, JobState, JobStatus, Phases, Rank, SavedFile, SubmissionKey, SubmittedInput, Term,
 };
 
 pub use self::ancestry::Ancestor;
@@ -50,8 +50,10 @@ pub struct JobRecord {
     pub key: JobKey,
     pub submission: SubmissionKey,
     folder: String,
-    /// The folder and the key of each job under this id that has been retried.
-    pub earlier_runs: Vec<(String, JobKey)>,
+    /// The jobs under this id that have been retried, oldest first. Only the newest job's record has them.
+    pub earlier_runs: Vec<JobRecord>,
+    /// Whether another job has had this id before.
+    is_retry: bool,
     pub spec: JobSpec,
     pub input: SubmittedInput,
     /// See [`lockstep_protocol::Submitter::ignore_fstab`].
@@ -170,6 +172,14 @@ impl Ledger {
         self.open_jobs.iter().map(|id| &self.jobs[id])
     }
 
+    pub fn find(&self, job: &JobRef) -> Option<&JobRecord> {
+        let newest = self.jobs.get(&job.id)?;
+        [newest]
+            .into_iter()
+            .chain(&newest.earlier_runs)
+            .find(|it| job.key.is_none_or(|key| key == it.submission))
+    }
+
     /// Takes the entries at the log's next position.
     pub fn extend(&mut self, entries: Vec<Entry>) {
         entries.into_iter().for_each(|entry| self.apply(entry));
@@ -202,10 +212,11 @@ impl Ledger {
                 let mut record = JobRecord::new(id.clone(), key, submission, *spec, self.submissions);
                 self.submissions += 1;
                 record.folder = folder;
-                if let Some(JobRecord { stage, folder, key, mut earlier_runs, .. }) = self.jobs.remove(&id) {
-                    assert!(stage == Stage::Ended, "job {id} was submitted twice");
-                    earlier_runs.push((folder, key));
-                    record.earlier_runs = earlier_runs;
+                if let Some(mut earlier) = self.jobs.remove(&id) {
+                    assert!(earlier.stage == Stage::Ended, "job {id} was submitted twice");
+                    (record.earlier_runs, record.is_retry) =
+                        (std::mem::take(&mut earlier.earlier_runs), true);
+                    record.earlier_runs.push(earlier);
                 }
                 (record.submitted_at_position, record.waiting_since) = (self.length, Some(self.length));
                 (record.input, record.ignore_fstab) = (input, ignore_fstab);
@@ -270,6 +281,7 @@ impl JobRecord {
         JobRecord {
             folder: id.folder(),
             earlier_runs: Vec::new(),
+            is_retry: false,
             id,
             key,
             submission,
@@ -311,6 +323,27 @@ impl JobRecord {
 
     pub fn folder(&self) -> String {
         self.folder.clone()
+    }
+
+    /// A retry has a folder of its own, so that no late write of the job before it replaces its history.
+    pub fn history_folder(&self) -> String {
+        let name = JobRef { id: self.id.clone(), key: self.is_retry.then_some(self.submission) };
+        format!("{}/{name}", JobId::HISTORY_FOLDER)
+    }
+
+    /// Returns the files that the job's answer is for, if the log knows them.
+    pub fn input_files(&self) -> Option<Fingerprint> {
+        let pinned = if let SubmittedInput::Pinned(it) = &self.input { Some(it.files) } else { None };
+        self.tally.input_by_receipt.or(self.start.as_ref().map(|start| start.input)).or(pinned)
+    }
+
+    /// Whether the job has failed or was cancelled, or is on its way to such an end. A retry may then take its id.
+    pub fn has_stopped(&self) -> bool {
+        match self.stage {
+            Stage::Stopping { .. } => true,
+            Stage::Ended => self.tally.status.state != JobState::Done,
+            _ => false,
+        }
     }
 
     pub(crate) fn started(&self) -> &Start {

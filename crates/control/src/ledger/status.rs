@@ -8,16 +8,18 @@ use std::collections::BTreeMap;
 
 use lockstep_protocol::{
     AggregatorValue, Attempt, Bottleneck, Build, CheckupStatus, Exchange, JobId, JobState, JobStatus,
-    MemberStatus, MissingIds, OptionValue, Phases, Reading, Saving, Seconds,
+    MemberStatus, MissingIds, OptionValue, Phases, Reading, Saving, Seconds, SubmissionKey,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "JobStatus")]
 pub(super) struct StoredStatus {
-    // The submission has these five.
+    // The submission has these six.
     #[serde(skip)]
     job: JobId,
+    #[serde(skip)]
+    key: SubmissionKey,
     #[serde(skip)]
     program: String,
     #[serde(skip)]

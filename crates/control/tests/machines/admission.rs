@@ -115,7 +115,7 @@ fn a_missing_input_fails_the_job_and_frees_its_output() {
 fn a_job_shows_as_cancelled_only_once_its_executors_and_staging_are_gone() {
     let mut world = World::running(2, spec("out", 2));
     world.write_part(0);
-    let Reply::Job { status, .. } = world.ask(Request::Cancel(id("job"))) else { panic!("no status") };
+    let Reply::Job { status, .. } = world.ask(Request::Cancel(id("job").into())) else { panic!("no status") };
     assert_eq!(status.state, Cancelled);
     assert!(world.executors.is_empty() && world.storage.under("/data").is_empty());
     assert!(world.storage.under("/store/jobs").is_empty());
@@ -161,7 +161,7 @@ fn a_job_keeps_its_place_in_the_queue_for_as_long_as_it_is_shown_there() {
         assert_eq!(world.submit(name, spec(name, 1)), Reply::Submitted);
     }
     world.storage.down_url = Some("/data");
-    world.send(0, Request::Cancel(id("third")));
+    world.send(0, Request::Cancel(id("third").into()));
     world.run(SECOND);
     assert_eq!(world.status_of("third").state, Queued);
     let elsewhere = JobSpec { output: "/elsewhere/fourth".into(), ..spec("fourth", 1) };
@@ -207,7 +207,7 @@ fn a_checkup_can_try_the_workers_of_a_paused_job() {
     world.add_worker();
     world.run(3 * TIMEOUT);
     world.assert_job(Paused, 1, "once a checkup has tried its workers");
-    world.send(1, Request::Cancel(id("checkup")));
+    world.send(1, Request::Cancel(id("checkup").into()));
     world.run(TIMEOUT);
     world.assert_job(Running, 2, "");
     assert_eq!([0, 1].map(|worker| world.executor(worker).id), executors, "they have kept what they held");

@@ -270,7 +270,7 @@ fn a_refusal_of_one_machine_fails_no_job_while_the_other_machines_serve_another(
     world.submit("other", spec("other", 4));
     keep_complaining(&mut world, &members, refusal(), 400);
     assert!(!world.status().state.has_ended(), "{:?}", world.status().reason);
-    world.ask(Request::Cancel(id("other")));
+    world.ask(Request::Cancel(id("other").into()));
     keep_complaining(&mut world, &members, refusal(), 60);
     assert_eq!(world.status().state, Running);
 }
@@ -284,7 +284,7 @@ fn breakdowns_on_one_machine_fail_no_job_while_the_other_machines_serve_another(
     keep_crashing(&mut world, &members);
     keep_crashing(&mut world, &members);
     assert_eq!(world.status().state, Paused);
-    world.ask(Request::Cancel(id("other")));
+    world.ask(Request::Cancel(id("other").into()));
     keep_crashing(&mut world, &members);
     assert_eq!(world.status().state, Running);
 }
@@ -428,7 +428,7 @@ fn a_job_that_waits_for_room_on_scratch_lets_the_queue_pass_and_then_has_its_tur
         assert_eq!([world.status().state, world.status_of("next").state], [Paused, Running]);
 
         world.submit("last", spec("last", 2));
-        world.send(0, Request::Cancel(id("next")));
+        world.send(0, Request::Cancel(id("next").into()));
         world.run(TIMEOUT);
         assert_eq!([world.status().state, world.status_of("last").state], [Running, Queued]);
         assert_eq!(world.resumed_superstep().unwrap(), 7);

@@ -71,14 +71,14 @@ fn retracted() -> (World, [impl Fn(&mut World); 2]) {
 fn a_job_is_cancelled_only_after_the_late_files_of_its_retracted_commit_are_gone() {
     let (mut world, copies) = retracted();
     copies.iter().for_each(|land| land(&mut world));
-    world.ask(Request::Cancel(id("job")));
+    world.ask(Request::Cancel(id("job").into()));
     assert_eq!((world.status().state, world.storage.under("s3://data")), (Cancelled, Vec::new()));
 }
 
 #[test]
 fn any_leader_removes_the_files_that_a_bucket_finishes_long_after_their_job_was_cancelled() {
     let (mut world, copies) = retracted();
-    world.ask(Request::Cancel(id("job")));
+    world.ask(Request::Cancel(id("job").into()));
     for land in copies {
         world.run(60 * SECOND);
         land(&mut world);
@@ -104,7 +104,7 @@ fn a_part_of_a_retracted_commit_that_joins_the_finished_output_is_removed() {
 fn a_leader_frozen_at_any_operation_of_removing_late_files_spares_the_equal_output_of_a_later_job() {
     for operations in 0.. {
         let (mut world, copies) = retracted();
-        world.ask(Request::Cancel(id("job")));
+        world.ask(Request::Cancel(id("job").into()));
         world.add_coordinator();
         copies.iter().for_each(|land| land(&mut world));
         world.freeze_after = Some(operations);
@@ -142,7 +142,7 @@ fn what_a_job_could_not_remove_at_its_end_goes_once_its_disk_is_back_under_any_l
         for is_taken_over in [false, true] {
             let mut world = World::running(2, spec("out", 2));
             (world.storage.is_unmounted, world.storage.meddler) = (is_unmounted, meddler);
-            world.send(0, Request::Cancel(id("job")));
+            world.send(0, Request::Cancel(id("job").into()));
             world.run(100 * SECOND);
             world.assert_job(Cancelled, 1, "");
             if is_taken_over {
@@ -165,7 +165,7 @@ fn a_bare_mount_point_does_not_pass_for_the_empty_output_of_a_cancelled_job() {
     world.storage.sources.insert("/data/out/part-00000.tsv".into(), staged(&world, "part-00000"));
     world.storage.objects.insert("/data/out/part-00000.tsv".into(), "job".into());
     world.storage.is_unmounted = true;
-    world.ask(Request::Cancel(id("job")));
+    world.ask(Request::Cancel(id("job").into()));
     world.assert_job(Cancelled, 1, "");
     world.run(2 * TIMEOUT);
     world.storage.is_unmounted = false;

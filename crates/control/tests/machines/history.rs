@@ -14,7 +14,7 @@ use crate::world::*;
 const SAVED: Duration = Duration::from_secs(3);
 
 pub fn history(world: &mut World) -> JobHistory {
-    match world.ask(Request::History(id("job"))) {
+    match world.ask(Request::History(id("job").into())) {
         Reply::History { history, .. } => *history,
         other => panic!("no history: {other:?}"),
     }

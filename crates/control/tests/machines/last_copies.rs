@@ -88,7 +88,7 @@ fn leavers_that_a_checkup_has_borrowed_still_hand_the_checkpoint_on() {
         assert!(!world.status_of("checkup").state.has_ended());
         world.give_notice(1);
         world.run(SECOND);
-        world.send(0, Request::Cancel(id("checkup")));
+        world.send(0, Request::Cancel(id("checkup").into()));
         assert_pauses_and_keeps_checkpoint(&mut world, &[1]);
     }
 }
@@ -285,7 +285,7 @@ fn leavers_hand_on_although_the_leader_changes_within_their_notice() {
     (0..2).for_each(|worker| world.give_notice(worker));
     world.run(6 * SECOND);
     world.kill_coordinator(0);
-    while world.ask(Request::Status(id("job"))) == Reply::NotLeader {
+    while world.ask(Request::Status(id("job").into())) == Reply::NotLeader {
         world.run(MOMENT);
     }
     world.assert_resumes_from(50);
@@ -487,7 +487,7 @@ fn a_leaver_of_a_paused_job_waits_for_an_heir_that_is_late_to_find_the_new_leade
         world.run(4 * TIMEOUT);
         world.workers[2].is_frozen = true;
         world.kill_coordinator(0);
-        while world.ask(Request::Status(id("job"))) == Reply::NotLeader {
+        while world.ask(Request::Status(id("job").into())) == Reply::NotLeader {
             world.run(MOMENT);
         }
         world.give_notice(1);

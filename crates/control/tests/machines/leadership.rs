@@ -107,8 +107,10 @@ fn a_woken_leader_does_not_deny_a_job_that_its_successor_took() {
     world.submit("later", spec("later", 1));
     world.cut_from_stores.push(0);
     world.wake_coordinator(0);
-    let (unknown, known) =
-        (world.send(0, Request::Status(id("later"))), world.send(0, Request::Status(id("job"))));
+    let (unknown, known) = (
+        world.send(0, Request::Status(id("later").into())),
+        world.send(0, Request::Status(id("job").into())),
+    );
     world.run(3 * TIMEOUT);
     assert_eq!(world.reply(unknown), None);
     assert!(matches!(world.reply(known), Some(Reply::Job { in_doubt: true, .. })));
@@ -197,7 +199,7 @@ fn a_deposed_leader_that_takes_a_job_for_paused_says_that_it_may_be_wrong() {
     (world.cut_from_stores, world.cut_from_workers) = (vec![0], vec![0]);
     world.run(6 * TIMEOUT);
     world.assert_job(Running, 1, "");
-    for request in [Request::Status(id("job")), Request::Cluster] {
+    for request in [Request::Status(id("job").into()), Request::Cluster] {
         let connection = world.send(0, request);
         let status = match world.reply(connection) {
             Some(Reply::Job { status, .. }) => *status,
@@ -213,7 +215,7 @@ fn a_deposed_leader_that_takes_a_job_for_paused_says_that_it_may_be_wrong() {
 fn a_reader_at_a_fixed_address_hears_nothing_from_a_deposed_leader_but_its_doubt() {
     let mut world = World::running(2, spec("out", 2));
     let read = |world: &mut World| {
-        let (connection, request) = (ConnectionId(u64::MAX), Box::new(Request::Status(id("job"))));
+        let (connection, request) = (ConnectionId(u64::MAX), Box::new(Request::Status(id("job").into())));
         world.coordinators[0].inbox.push_back(Event::Asked(connection, request));
         world.run(3 * SECOND / 2);
         world.reply(connection).expect("a reader is not kept waiting")
@@ -235,7 +237,7 @@ fn a_leader_that_wakes_looks_at_the_log_before_it_answers_a_waiting_reader() {
     world.add_coordinator();
     world.coordinators[0].is_frozen = true;
     world.run(3 * TIMEOUT);
-    let (connection, request) = (ConnectionId(u64::MAX), Box::new(Request::Status(id("job"))));
+    let (connection, request) = (ConnectionId(u64::MAX), Box::new(Request::Status(id("job").into())));
     world.coordinators[0].inbox.push_back(Event::Asked(connection, request));
     world.wake_coordinator(0);
     world.run(MOMENT);
@@ -277,7 +279,7 @@ fn a_new_leader_waits_for_a_member_whose_dead_namesake_is_still_in_a_paused_job(
     world.kill_coordinator(0);
     world.workers[namesake].is_frozen = true;
     world.add_coordinator();
-    while world.ask(Request::Status(id("job"))) == Reply::NotLeader {
+    while world.ask(Request::Status(id("job").into())) == Reply::NotLeader {
         world.run(MOMENT / 4);
     }
     let reason = world.status().reason.unwrap_or_default();
@@ -511,7 +513,7 @@ fn a_new_leader_shows_no_job_as_running_with_only_some_of_its_workers() {
         world.run(TIMEOUT);
         world.hanging_prefix = Some("log");
         if is_cancelled {
-            world.send(1, Request::Cancel(id("job")));
+            world.send(1, Request::Cancel(id("job").into()));
         }
         (1..4).for_each(|worker| world.kill_worker(worker));
         for _ in 0..20 {

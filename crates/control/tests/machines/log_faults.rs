@@ -73,7 +73,7 @@ fn a_job_whose_build_stays_away_says_so_and_runs_again_under_any_leader() {
             world.add_coordinator_with(|config| config.build = Build { source: 1, dependencies: 1 });
             world.run(2 * TIMEOUT);
         }
-        ["queued", "newer"].into_iter().for_each(|job| _ = world.ask(Request::Cancel(id(job))));
+        ["queued", "newer"].into_iter().for_each(|job| _ = world.ask(Request::Cancel(id(job).into())));
         world.run(2 * TIMEOUT);
         world.assert_job(Running, 2, "");
         let status = world.status();
@@ -90,7 +90,7 @@ fn a_job_whose_build_stays_away_says_so_and_runs_again_under_any_leader() {
 #[test]
 fn a_job_of_another_protocol_can_be_cancelled() {
     let mut world = upgraded_to(!lockstep_protocol::VERSION);
-    world.ask(Request::Cancel(id("job")));
+    world.ask(Request::Cancel(id("job").into()));
     assert_eq!(["job", "queued"].map(|job| world.status_of(job).state), [Cancelled, Running]);
 }
 
@@ -294,7 +294,7 @@ fn a_deposed_leader_that_wakes_does_not_write_where_its_successors_entry_was() {
     world.run(3 * TIMEOUT);
     world.kill_coordinator(1);
     world.storage.objects.remove(&url(hole)).expect("the successor's bid");
-    world.send(0, Request::Cancel(id("job")));
+    world.send(0, Request::Cancel(id("job").into()));
     world.wake_coordinator(0);
     world.run(TIMEOUT);
     assert!(world.exits[&0].contains(&format!("{} is missing", url(hole))), "{:?}", world.exits);

@@ -22,7 +22,7 @@ fn counts(job: &mut ComputingJob) -> (u32, u32, u64) {
 }
 
 fn events(job: &mut ComputingJob, kind: EventKind) -> Vec<HistoryEvent> {
-    let Reply::History { history, .. } = job.world.ask(Request::History(id("job"))) else { panic!() };
+    let Reply::History { history, .. } = job.world.ask(Request::History(id("job").into())) else { panic!() };
     history.events.into_iter().filter(|event| event.kind == kind).collect()
 }
 

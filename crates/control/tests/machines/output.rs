@@ -72,7 +72,7 @@ fn the_commit_waits_for_every_part_and_publishes_the_marker_last_even_if_replies
         world.assert_job(Done, 1, "");
         assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT);
         assert_eq!(world.storage.published.last().unwrap(), "/data/out/_SUCCESS");
-        assert_refused(world.ask(Request::Cancel(id("job"))), "committed");
+        assert_refused(world.ask(Request::Cancel(id("job").into())), "committed");
         assert_refused(world.submit("again", spec("out", 2)), "not empty");
     }
 }
@@ -223,7 +223,7 @@ fn a_leader_frozen_at_any_operation_aborts_no_upload_of_its_successor_or_of_a_la
             assert_eq!(world.submit("job", spec("out", workers)), Reply::Submitted);
             assert!(world.storage.uploads.is_empty(), "frozen after {operations}");
             if wakes_into == "later" {
-                world.ask(Request::Cancel(id("job")));
+                world.ask(Request::Cancel(id("job").into()));
                 world.run(2 * TIMEOUT);
                 assert_eq!(world.submit("later", spec("out", 2)), Reply::Submitted);
             }
@@ -267,7 +267,7 @@ fn of_two_clusters_that_race_for_a_folder_exactly_one_gets_it() {
     world.run(TIMEOUT);
     assert_eq!(submissions.map(|it| world.reply(it)), [const { Some(Reply::Submitted) }; 2]);
     let states = [0, other].map(|coordinator| {
-        let connection = world.send(coordinator, Request::Status(id("job")));
+        let connection = world.send(coordinator, Request::Status(id("job").into()));
         let Some(Reply::Job { status, .. }) = world.reply(connection) else { panic!("no status") };
         status.state
     });
@@ -282,7 +282,7 @@ fn a_claim_is_broken_only_when_its_job_has_ended_or_its_passing_cluster_is_gone(
     world.add_worker();
     world.submit("ended", spec("first", 1));
     let left_behind = world.storage.objects.clone().into_iter().filter(|(url, _)| url.starts_with("/data"));
-    world.ask(Request::Cancel(id("ended")));
+    world.ask(Request::Cancel(id("ended").into()));
     world.storage.objects.extend(left_behind);
     world.submit("live", spec("second", 1));
     world.write_part(0);
@@ -343,7 +343,7 @@ fn a_claim_is_taken_to_stand_if_its_clusters_store_never_answers() {
 fn a_part_that_lands_just_after_a_cancel_is_deleted_too() {
     let mut world = World::running(1, spec("out", 1));
     let late_part = format!("{}/1/part-00000.tsv", world.executor(0).setup.as_ref().unwrap().staging_url);
-    world.ask(Request::Cancel(id("job")));
+    world.ask(Request::Cancel(id("job").into()));
     world.storage.objects.insert(late_part, "late".into());
     world.run(TIMEOUT + MOMENT);
     assert_eq!(world.storage.under("/data"), [""; 0]);
@@ -1225,7 +1225,7 @@ fn a_checkup_borrows_the_workers_of_a_job_whose_commit_is_retracted_and_the_job_
         world.run(3 * TIMEOUT);
         world.assert_job(Paused, 1, "once a checkup has tried its workers");
         assert_eq!(world.storage.under("/data/out"), [""; 0]);
-        world.send(is_taken_over.into(), Request::Cancel(id("checkup")));
+        world.send(is_taken_over.into(), Request::Cancel(id("checkup").into()));
         world.run(2 * TIMEOUT);
         assert_eq!(
             [0, 1].map(|worker| world.executor(worker).id),
@@ -1409,7 +1409,7 @@ fn a_committed_job_counts_as_cancelled_only_if_nothing_is_published_and_nothing_
                 (is_write && url.starts_with("/data")).then(|| Err(Error::Refused("denied".into())))
             });
         }
-        world.send(0, Request::Cancel(id("job")));
+        world.send(0, Request::Cancel(id("job").into()));
         world.run(30 * SECOND);
         world.assert_job(Failed, 1, "the output is incomplete unless it has _SUCCESS");
     }
@@ -1673,7 +1673,10 @@ fn another_programs_marker_makes_a_verified_job_done_only_over_its_own_parts_and
         match is_replaced {
             true => world.assert_job(Failed, 1, "written by another job or program"),
             false => {
-                assert_eq!(world.ask(Request::CheckOutput(id("job"))), Reply::Checked(Finding::Unchanged))
+                assert_eq!(
+                    world.ask(Request::CheckOutput(id("job").into())),
+                    Reply::Checked(Finding::Unchanged)
+                )
             }
         }
         let stays = |path: &&str| !is_replaced || !path.ends_with("part-00000.tsv");
@@ -1704,7 +1707,7 @@ fn a_verified_job_cannot_be_cancelled_and_fails_only_once_it_has_seen_that_it_ha
             Some(|url, _| url.starts_with("/data").then(|| Err(Error::Refused("denied".into()))));
         world.run(2 * LONG_TIME);
         world.assert_job(Paused, 1, "denied");
-        assert_refused(world.ask(Request::Cancel(id("job"))), "committed");
+        assert_refused(world.ask(Request::Cancel(id("job").into())), "committed");
         world.storage.meddler =
             Some(|url, call| is_copy_to(url, call, "/out/").then(|| Err(Error::Refused("denied".into()))));
         world.run(10 * SECOND);
@@ -1899,7 +1902,7 @@ fn the_coordinator_leaves_the_token_of_a_client_that_cannot_before_it_answers_an
     world.storage.meddler = None;
     world.run(2 * SECOND);
     assert_eq!((world.reply(request), world.storage.tokens.len()), (Some(Reply::Submitted), 1));
-    world.ask(Request::Cancel(id("job")));
+    world.ask(Request::Cancel(id("job").into()));
     assert_eq!(
         (world.storage.under("/data"), world.storage.tokens.len()),
         (vec!["taken/notes".to_owned()], 0)
@@ -2030,13 +2033,13 @@ fn an_output_that_takes_no_links_or_no_deletions_is_refused_before_the_job_start
 fn a_committed_job_whose_output_refuses_it_can_be_cancelled_and_otherwise_fails_in_the_end() {
     for cancels in [true, false] {
         let mut world = committed();
-        assert_refused(world.ask(Request::Cancel(id("job"))), "committed");
+        assert_refused(world.ask(Request::Cancel(id("job").into())), "committed");
         world.storage.meddler =
             Some(|url, call| is_copy_to(url, call, "/out/").then(|| Err(Error::Refused("denied".into()))));
         world.run(60 * SECOND);
         world.assert_job(Paused, 1, "denied");
         if cancels {
-            assert!(matches!(world.ask(Request::Cancel(id("job"))), Reply::Job { .. }));
+            assert!(matches!(world.ask(Request::Cancel(id("job").into())), Reply::Job { .. }));
             world.assert_job(Cancelled, 1, "");
         } else {
             world.run(LONG_TIME);

@@ -252,7 +252,7 @@ fn halted_while_its_member_ran_on() -> World {
 #[test]
 fn a_halted_job_that_is_stopped_does_not_show_the_end_that_its_members_reached() {
     let mut world = halted_while_its_member_ran_on();
-    world.send(0, Request::Cancel(id("job")));
+    world.send(0, Request::Cancel(id("job").into()));
     for leader in 0..2 {
         world.run(3 * TIMEOUT);
         let held = world.status();

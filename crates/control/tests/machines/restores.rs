@@ -4,7 +4,7 @@ use lockstep_control::io::StoreCall;
 use lockstep_control::ledger::Entry;
 use lockstep_control::{log, sealed};
 use lockstep_protocol::JobState::{Done, Failed, Paused, Queued, Running};
-use lockstep_protocol::{Finding, JobStatus, LogEnd, Reply, Request, StoreId};
+use lockstep_protocol::{Finding, JobStatus, LogEnd, Reply, Request, StoreId, SubmissionKey, Submitter};
 use lockstep_store::{Error, Object};
 
 use crate::world::*;
@@ -126,7 +126,7 @@ fn statuses_after_losing_the_end(meanwhile: fn(&mut World)) -> Vec<(JobStatus, R
             world.run(8 * TIMEOUT);
         }
         assert_eq!(world.storage.under("/data/out"), output, "with {kept} entries");
-        (world.status(), world.ask(Request::CheckOutput(id("job"))))
+        (world.status(), world.ask(Request::CheckOutput(id("job").into())))
     };
     (2..length).map(status_with).collect()
 }
@@ -195,7 +195,9 @@ fn the_claim_of_a_job_that_a_restore_has_forgotten_is_refused_with_advice_that_w
     world.storage.objects.extend(backup);
     world.add_coordinator();
     world.run(4 * TIMEOUT);
-    let Reply::Refused(reason) = world.submit("job", spec("out", 2)) else { panic!("the claim was broken") };
+    let Reply::Refused(_, reason) = world.submit("job", spec("out", 2)) else {
+        panic!("the claim was broken")
+    };
     assert!(reason.contains("has no record of that job") && !reason.contains("cancel"), "{reason}");
     world.storage.delete_under(reason.split_once("remove ").unwrap().1);
     assert_eq!(world.submit("job", spec("out", 2)), Reply::Submitted);
@@ -397,10 +399,12 @@ fn a_job_that_is_done_again_knows_which_input_it_has_read() {
         restart_coordinator(&mut world);
         world.run(4 * TIMEOUT);
         assert_eq!(world.status().state, Done);
-        let finding = world.ask(Request::CheckInput(id("job")));
-        assert!(matches!(finding, Reply::Checked(Finding::Changed(_))), "{finding:?}");
         world.storage.input_files[0].version = "first".into();
-        assert_eq!(world.ask(Request::CheckInput(id("job"))), Reply::Checked(Finding::Unchanged));
+        let read = Some(lockstep_control::fingerprint_of(&world.storage.input_files));
+        let submitter = Submitter { key: SubmissionKey(2), ..SUBMISSION };
+        let again =
+            world.ask(Request::Submit(id("job"), spec("out", 2).into(), submitter, Default::default()));
+        assert!(matches!(again, Reply::SubmittedBefore(_, files) if files == read), "{again:?}");
     }
 }
 
@@ -562,7 +566,7 @@ fn a_cluster_on_a_copy_leaves_alone_an_output_that_the_live_job_has_yet_to_claim
 fn a_cluster_on_a_copy_does_not_break_the_claim_of_a_live_job_that_it_has_cancelled() {
     let mut world = World::running(2, spec("out", 2));
     let drill = start_a_drill(&mut world);
-    world.send(drill, Request::Cancel(id("job")));
+    world.send(drill, Request::Cancel(id("job").into()));
     world.run(SECOND);
     // On the drill's machine, the URL in the claim leads to the copy.
     let (_, claim) = world.storage.objects.iter_mut().find(|(url, _)| url.contains("/claim-")).unwrap();

@@ -1,13 +1,15 @@
 //! A job that is submitted again, and what has become of its output.
 
+use lockstep_control::ConnectionId;
+use lockstep_control::coordinator::Event;
 use lockstep_protocol::JobState::{Cancelled, Done, Running};
 use lockstep_protocol::OptionValue::{Count, Text};
-use lockstep_protocol::{Finding, Reply, Request, SubmissionKey, Submitter};
+use lockstep_protocol::{Finding, JobRef, Reply, Request, SubmissionKey, SubmittedInput, Submitter};
 
 use crate::world::*;
 
 fn check_output(world: &mut World) -> Finding {
-    match world.ask(Request::CheckOutput(id("job"))) {
+    match world.ask(Request::CheckOutput(id("job").into())) {
         Reply::Checked(finding) => finding,
         other => panic!("{other:?}"),
     }
@@ -26,7 +28,7 @@ fn a_new_leader_tells_a_repeated_request_from_a_later_submission() {
         Submitter { key: SubmissionKey(2), ..SUBMISSION },
         Default::default(),
     ));
-    assert!(matches!(&later, Reply::SubmittedBefore(status) if status.state == Running), "{later:?}");
+    assert!(matches!(&later, Reply::SubmittedBefore(status, _) if status.state == Running), "{later:?}");
 }
 
 #[test]
@@ -40,7 +42,7 @@ fn an_output_that_cannot_be_listed_is_neither_there_nor_gone() {
     assert_eq!(check_output(&mut world), Finding::Unknown("the store is down".into()));
     world.storage.down_url = None;
     world.hanging_prefix = Some("out");
-    let hung = world.send(1, Request::CheckOutput(id("job")));
+    let hung = world.send(1, Request::CheckOutput(id("job").into()));
     world.run(11 * SECOND);
     assert_eq!(
         world.reply(hung),
@@ -77,16 +79,90 @@ fn retry(world: &mut World, key: u64) -> Reply {
 #[test]
 fn a_retry_replaces_only_a_job_that_has_stopped_and_does_so_once() {
     let mut world = World::running(1, spec("out", 1));
-    assert!(matches!(retry(&mut world, 2), Reply::SubmittedBefore(status) if status.state == Running));
-    world.ask(Request::Cancel(id("job")));
+    assert!(matches!(retry(&mut world, 2), Reply::SubmittedBefore(status, _) if status.state == Running));
+    world.ask(Request::Cancel(id("job").into()));
     assert_eq!((retry(&mut world, 3), world.status().state), (Reply::Submitted, Running));
 
     // The same request comes again, as after a lost reply.
-    world.ask(Request::Cancel(id("job")));
+    world.ask(Request::Cancel(id("job").into()));
     assert_eq!((retry(&mut world, 3), world.status().state), (Reply::Submitted, Cancelled));
     assert_eq!(retry(&mut world, 4), Reply::Submitted);
     world.finish();
-    assert!(matches!(retry(&mut world, 5), Reply::SubmittedBefore(status) if status.state == Done));
+    assert!(matches!(retry(&mut world, 5), Reply::SubmittedBefore(status, _) if status.state == Done));
+}
+
+#[test]
+fn no_request_with_a_jobs_key_sees_or_changes_the_retry_that_has_taken_its_id() {
+    let mut world = World::running(1, spec("out", 1));
+    world.advance_to(7);
+    let first = JobRef::from(&world.status());
+    world.ask(Request::Cancel(first.clone()));
+    let requests = {
+        use Request::*;
+        [Status, Resolve, Watch, Cancel, Resume, History, CheckOutput].map(|request| request(first.clone()))
+    };
+    let ask_all = |world: &mut World| requests.clone().map(|request| world.ask(request));
+    let before = ask_all(&mut world);
+    retry(&mut world, 2);
+    assert_eq!(ask_all(&mut world), before);
+    world.run(TIMEOUT);
+    world.assert_job(Running, 1, "");
+
+    world.finish();
+    world.run(TIMEOUT);
+    world.kill_coordinator(0);
+    world.add_coordinator();
+    world.run(2 * TIMEOUT);
+    world.assert_job(Done, 1, "");
+    assert_eq!(ask_all(&mut world), before);
+}
+
+#[test]
+fn a_submission_that_is_repeated_after_its_job_was_retried_starts_nothing() {
+    let mut world = World::with_workers(1);
+    for key in [2, 3] {
+        retry(&mut world, key);
+        world.ask(Request::Cancel(id("job").into()));
+    }
+    assert_eq!((retry(&mut world, 2), world.status().state), (Reply::Submitted, Cancelled));
+}
+
+#[test]
+fn a_deposed_leader_confirms_nothing_of_an_id_that_may_have_been_retried() {
+    let mut world = World::running(1, spec("out", 1));
+    let job = || JobRef::from(id("job"));
+    world.ask(Request::Cancel(job()));
+    world.add_coordinator();
+    world.run(TIMEOUT);
+    world.cut_from_stores.push(0);
+    world.run(6 * TIMEOUT);
+    assert_eq!(retry(&mut world, 2), Reply::Submitted);
+
+    let submitter = Submitter { key: SubmissionKey(3), ..SUBMISSION };
+    let again = Request::Submit(id("job"), spec("out", 1).into(), submitter, Default::default());
+    let [status, cancel, again] =
+        [Request::Status(job()), Request::Cancel(job()), again].map(|it| world.send(0, it));
+    let over_http = ConnectionId(u64::MAX);
+    world.coordinators[0].inbox.push_back(Event::Asked(over_http, Request::Status(job()).into()));
+    world.run(TIMEOUT);
+    assert!(matches!(world.reply(status), Some(Reply::Job { in_doubt: true, .. })));
+    assert_eq!([cancel, again, over_http].map(|it| world.reply(it)), [None, None, None]);
+}
+
+#[test]
+fn a_failure_is_counted_although_its_job_has_been_retried() {
+    let mut world = World::with_workers(1);
+    world.ask(Request::Submit(
+        id("job"),
+        spec("out", 1).into(),
+        SUBMISSION,
+        SubmittedInput::Bad("no".into()),
+    ));
+    world.run(SECOND);
+    let failed_at = world.status().ended_unix_seconds.unwrap();
+    retry(&mut world, 2);
+    let Reply::Cluster { status, .. } = world.ask(Request::Cluster) else { panic!("no status") };
+    assert_eq!((status.older_jobs.failed, status.older_jobs.last_failure_unix_seconds), (1, failed_at));
 }
 
 #[test]
@@ -95,7 +171,7 @@ fn the_files_of_a_retried_run_go_under_any_leader_and_those_of_the_retry_stay() 
     world.checkpoint(4);
     let earlier =
         world.storage.objects.clone().into_iter().filter(|(url, _)| url.starts_with("/store/jobs/job/"));
-    world.ask(Request::Cancel(id("job")));
+    world.ask(Request::Cancel(id("job").into()));
     retry(&mut world, 2);
     world.run(2 * TIMEOUT);
     let files = world.storage.under("/store/jobs");

@@ -107,7 +107,7 @@ fn a_job_computes_on_if_the_urgent_one_is_cancelled_before_its_next_barrier() {
     world.ignores_stops = true;
     submit(&mut world, "urgent", 2, 1);
     assert!(world.executor(0).orders.stop.is_some());
-    world.ask(Request::Cancel(id("urgent")));
+    world.ask(Request::Cancel(id("urgent").into()));
     world.run(SECOND);
     assert!(world.executor(0).orders.stop.is_none());
     world.assert_job(Running, 1, "");

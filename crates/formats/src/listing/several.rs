@@ -54,7 +54,6 @@ fn all_files_of(list: &str) -> Result<Vec<Object>> {
         Some(Object { path, .. }) => {
             Err(Error::missing(path, format!("{list} names {path}, and there is no such file")))
         }
-        None if found.is_empty() => Err(Error::BadInput(format!("the list {list} names no files"))),
         None => Ok(found),
     }
 }
@@ -67,6 +66,9 @@ pub(super) fn describe_entries(list: &str) -> Result<(Vec<Object>, Vec<Object>)>
         root: String::new(),
         files: entries(list)?.into_iter().map(unknown).collect(),
     };
+    if named.files.is_empty() {
+        return Err(Error::BadInput(format!("the list {list} names no files")));
+    }
     let found = named.look_again()?;
     let is_there = BTreeSet::from_iter(found.iter().map(|file| &file.path));
     named.files.retain(|file| !is_there.contains(&file.path));

@@ -16,7 +16,7 @@ pub use self::handle::{Coordinator, Role};
 use hyper::header::{HeaderValue, LOCATION};
 use hyper::{Method, StatusCode};
 use lockstep_page::{Asset, Charts};
-use lockstep_protocol::{JobId, JobState, Reply, Request};
+use lockstep_protocol::{JobId, JobRef, JobState, Reply, Request};
 use serde_json::json;
 
 use self::overview::overview;
@@ -59,7 +59,7 @@ struct CoordinatorRoutes {
 impl Routes for CoordinatorRoutes {
     async fn respond(&self, head: &Head, has_token: bool) -> Response {
         let path = head.uri.path();
-        let job = |id: &str| JobId(percent_encoding::percent_decode_str(id).decode_utf8_lossy().into_owned());
+        let job = |id: &str| JobRef::parse(&percent_encoding::percent_decode_str(id).decode_utf8_lossy());
         match path.split('/').skip(1).collect::<Vec<_>>()[..] {
             ["api", "jobs", id, "cancel"] if head.method == Method::POST => self.cancel(job(id)).await,
             ["api", "jobs", _, "cancel"] => respond::only("POST"),
@@ -109,7 +109,7 @@ impl CoordinatorRoutes {
         }
     }
 
-    async fn charts(&self, job: JobId, query: Option<&str>, has_token: bool) -> Response {
+    async fn charts(&self, job: JobRef, query: Option<&str>, has_token: bool) -> Response {
         let Some(width_px) = query.and_then(|query| query.strip_prefix("width=")?.parse().ok()) else {
             return respond::error(StatusCode::BAD_REQUEST, "charts need their width, as in ?width=1200");
         };
@@ -129,14 +129,14 @@ impl CoordinatorRoutes {
         }
     }
 
-    async fn cancel(&self, job: JobId) -> Response {
+    async fn cancel(&self, job: JobRef) -> Response {
         let call = |answer| self.coordinator.call(Request::Cancel(job), answer);
         match await_answer(CANCEL_TIMEOUT, call).await {
             Some(Reply::Job { status, .. }) if status.state != JobState::Cancelled => {
                 let message = format!("job {} cannot be cancelled: it has already failed", status.job);
                 respond::error(StatusCode::CONFLICT, &message)
             }
-            Some(Reply::Refused(reason)) => respond::error(StatusCode::CONFLICT, &reason),
+            Some(Reply::Refused(_, reason)) => respond::error(StatusCode::CONFLICT, &reason),
             Some(reply) => self.tell(&Told::new(reply)).await,
             None => respond::no_answer(),
         }
@@ -154,14 +154,15 @@ impl CoordinatorRoutes {
                 );
             }
             // A question is refused only for the store's trouble.
-            Reply::Refused(reason) => return respond::error(StatusCode::SERVICE_UNAVAILABLE, reason),
+            Reply::Refused(_, reason) => return respond::error(StatusCode::SERVICE_UNAVAILABLE, reason),
             Reply::NotLeader => {
                 let body =
                     json!({"error": "this coordinator is a standby", "leader": self.leader_url().await});
                 return respond::json(StatusCode::SERVICE_UNAVAILABLE, &body);
             }
             Reply::Submitted
-            | Reply::SubmittedBefore(_)
+            | Reply::SubmittedBefore(..)
+            | Reply::InputFound(_)
             | Reply::Checked(_)
             | Reply::Obstacle(_)
             | Reply::Beat { .. } => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use clap::Args;
 use lockstep_node::Submission;
-use lockstep_protocol::{Compress, Exchange, JobId, JobSpec, OutputFormat, check_worker_counts};
+use lockstep_protocol::{Compress, Exchange, JobId, JobRef, JobSpec, OutputFormat, check_worker_counts};
 
 use super::{Choice, FstabArg, InputArgs, PolicyArgs, ResourceArgs, StoreArg, UsageError, values};
 use crate::choice::ChosenProgram;
@@ -44,8 +44,8 @@ pub struct SubmitArgs<P: Choice> {
 #[derive(Args)]
 pub struct StatusArgs {
     /// The id that `submit` printed [default: the whole cluster]
-    #[arg(value_parser = values::job_id)]
-    pub job: Option<JobId>,
+    #[arg(value_parser = values::job_ref)]
+    pub job: Option<JobRef>,
     #[command(flatten)]
     pub store: StoreArg,
     /// Print one JSON object
@@ -58,8 +58,8 @@ pub struct StatusArgs {
 #[derive(Args)]
 pub struct WaitArgs {
     /// The id that `submit` printed
-    #[arg(value_parser = values::job_id)]
-    pub job: JobId,
+    #[arg(value_parser = values::job_ref)]
+    pub job: JobRef,
     #[command(flatten)]
     pub store: StoreArg,
     /// Write the job's final status to this file as JSON, however it ends
@@ -71,8 +71,8 @@ pub struct WaitArgs {
 #[derive(Args)]
 pub struct CancelArgs {
     /// The id that `submit` printed
-    #[arg(value_parser = values::job_id)]
-    pub job: JobId,
+    #[arg(value_parser = values::job_ref)]
+    pub job: JobRef,
     #[command(flatten)]
     pub store: StoreArg,
 }

@@ -9,7 +9,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use lockstep_formats::LIST_SCHEME;
 use lockstep_formats::Share;
 use lockstep_generate::Recipe;
-use lockstep_protocol::{Compress, Exchange, Ids, JobId, OutputFormat, Tls};
+use lockstep_protocol::{Compress, Exchange, Ids, JobId, JobRef, OutputFormat, Tls};
 
 /// Makes a relative path absolute, since the processes that use it have other working directories.
 pub fn url(text: &str) -> Result<String, lockstep_store::Error> {
@@ -102,6 +102,10 @@ pub fn failure_timeout(text: &str) -> Result<FailureTimeout, &'static str> {
 pub fn job_id(text: &str) -> Result<JobId, &'static str> {
     let is_valid = !text.is_empty() && !text.contains(char::is_control);
     is_valid.then(|| JobId(text.into())).ok_or("expected a name, on one line")
+}
+
+pub fn job_ref(text: &str) -> Result<JobRef, &'static str> {
+    job_id(text).map(|_| JobRef::parse(text))
 }
 
 pub fn file_format() -> impl TypedValueParser<Value = OutputFormat> {

@@ -7,14 +7,15 @@ use std::ops::ControlFlow;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
-use lockstep_node::{Client, RUN_ANEW, Submission, Submitted};
-use lockstep_protocol::{Finding, JobId, JobState, JobStatus};
+use lockstep_node::{Client, Comparison, RUN_ANEW, Submission, Submitted};
+use lockstep_protocol::{JobRef, JobState, JobStatus};
 use lockstep_store::mask_credentials;
 use lockstep_store::outputs::check_outside;
 use serde::de::IgnoredAny;
 
 use crate::args::{CancelArgs, Choice, StatusArgs, StoreArg, SubmitArgs, WaitArgs};
 use crate::display::{self, Progress};
+use crate::driven;
 
 /// These tell a report of any version from other JSON.
 const FIELDS_OF_EVERY_REPORT: [&str; 5] = ["job", "program", "state", "attempt", "superstep"];
@@ -24,14 +25,14 @@ pub fn submit(args: SubmitArgs<impl Choice>) -> Result<()> {
     let submission = args.job.to_submission()?;
     let mut client = Client::connect(&args.store.url)?;
     let submitted = client.submit(submission)?;
-    if let Some(link) = client.link(Some(&submitted.id)) {
+    if let Some(link) = client.link(Some(&submitted.job.id)) {
         display::note(display::link(&link));
     }
-    display::result(&submitted.id)?;
+    if driven::is_on() { display::result(&submitted.job) } else { display::result(&submitted.job.id) }?;
+    review_earlier(&mut client, &submitted)?;
     let Some(mut status) = submitted.earlier else { return Ok(()) };
-    review_earlier(&mut client, &status)?;
     if status.state == JobState::Done {
-        status.reason = client.output_fault(&status.job)?;
+        status.reason = client.output_fault(&submitted.job)?;
     }
     if status.state.has_ended() { check_success(&status) } else { Ok(()) }
 }
@@ -39,34 +40,48 @@ pub fn submit(args: SubmitArgs<impl Choice>) -> Result<()> {
 /// Submits a job for a command that will then wait for it.
 pub fn submit_to_follow(client: &mut Client, submission: Submission) -> Result<Submitted> {
     let submitted = client.submit(submission)?;
-    submitted.earlier.iter().try_for_each(|status| review_earlier(client, status))?;
-    Ok(submitted)
+    review_earlier(client, &submitted).map(|()| submitted)
 }
 
-/// Says that a submission has given an earlier job. It fails if that job's answer is for other input files
-/// than the submission now names.
-fn review_earlier(client: &mut Client, status: &JobStatus) -> Result<()> {
-    let job = &status.job;
+/// An earlier job that does not answer a submission, for the reason in this status.
+#[derive(Debug, thiserror::Error)]
+#[error("job {} is {}, but {}", .0.job, .0.state.name(), .0.reason.as_deref().unwrap_or_default())]
+pub struct UnfitJob(pub JobStatus);
+
+/// Says so if a submission has given an earlier job. It fails unless that job is known to be for the input files that there are now.
+fn review_earlier(client: &mut Client, submitted: &Submitted) -> Result<()> {
+    let Some(status) = &submitted.earlier else { return Ok(()) };
     display::warning(format_args!(
-        "no new job was started: job {job} is an earlier job, which was already submitted at {} and is {}",
+        "no new job was started: job {} is an earlier job, which was already submitted at {} and is {}",
+        status.job,
         display::moment(status.submitted_unix_seconds),
         status.state.name()
     ));
-    match status.state {
-        JobState::Done => match client.check_input(job)? {
-            Finding::Unchanged => {}
-            Finding::Unknown(why) => {
-                display::warning(format_args!("cannot tell whether the input has changed since: {why}"))
-            }
-            Finding::Changed(how) => match client.output_fault(job)? {
-                Some(fault) => bail!("job {job} is done, but {how}, and {fault}"),
-                None => bail!("job {job} is done, but {how}, so its output is out of date; {RUN_ANEW}"),
-            },
+    let doubt = match &submitted.input {
+        None => {
+            display::note("To run it again, add --retry.");
+            return Ok(());
+        }
+        Some(Comparison::Same) => return Ok(()),
+        Some(Comparison::Gone) => {
+            display::warning(format_args!("its input {} is gone", status.input));
+            return Ok(());
+        }
+        Some(Comparison::Changed) => format!("its input has changed since it listed {}", status.input),
+        Some(Comparison::Unknown(why)) => {
+            format!("this command cannot tell whether the input has changed ({why})")
+        }
+    };
+    let reason = match status.state {
+        JobState::Done => match client.output_fault(&submitted.job)? {
+            Some(fault) => format!("{doubt}, and {fault}"),
+            None => format!("{doubt}, so its output counts as out of date; {RUN_ANEW}"),
         },
-        JobState::Failed | JobState::Cancelled => display::note("To run it again, add --retry."),
-        _ => {}
-    }
-    Ok(())
+        _ => format!(
+            "{doubt}; to compute the answer for the present files, cancel it and submit it with --retry"
+        ),
+    };
+    Err(UnfitJob(JobStatus { reason: Some(reason), ..status.clone() }).into())
 }
 
 pub fn token(store: StoreArg) -> Result<()> {
@@ -76,8 +91,8 @@ pub fn token(store: StoreArg) -> Result<()> {
 pub fn status(args: StatusArgs) -> Result<()> {
     let mut client = Client::connect(&args.store.url)?;
     display::result(mask_credentials(&match (args.job, args.json) {
-        (Some(job), true) => serde_json::to_string(&client.status(&job)?)?,
-        (Some(job), false) => display::job_text(&client.status(&job)?),
+        (Some(job), true) => serde_json::to_string(&client.status(job)?)?,
+        (Some(job), false) => display::job_text(&client.status(job)?),
         (None, true) => serde_json::to_string(&client.cluster_status()?)?,
         (None, false) => display::cluster_text(&client.cluster_status()?),
     }))
@@ -89,7 +104,7 @@ pub fn wait(args: WaitArgs) -> Result<()> {
 }
 
 /// Shows a job's progress, and gives its last status.
-pub fn follow(client: &mut Client, job: &JobId) -> Result<JobStatus> {
+pub fn follow(client: &mut Client, job: &JobRef) -> Result<JobStatus> {
     let mut progress = Progress::new();
     Ok(client.wait(job, |status, link| {
         if let Some(link) = link {
@@ -103,7 +118,6 @@ pub fn follow(client: &mut Client, job: &JobId) -> Result<JobStatus> {
 pub fn cancel(args: CancelArgs) -> Result<()> {
     let status = Client::connect(&args.store.url)?.cancel(&args.job)?;
     if status.state != JobState::Cancelled {
-        // The Python package looks for "too late to cancel" before it removes a job's tables.
         bail!("it is too late to cancel job {}: it is {}", status.job, display::state_and_reason(&status));
     }
     display::note(format_args!("job {} is cancelled", status.job));

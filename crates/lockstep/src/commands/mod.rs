@@ -66,5 +66,6 @@ pub fn exit_code(outcome: anyhow::Result<()>) -> ExitCode {
         display::note("\nFor more information, try '--help'.");
         return ExitCode::from(2);
     }
+    driven::tell_code(&error);
     ExitCode::FAILURE
 }

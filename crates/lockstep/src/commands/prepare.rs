@@ -15,17 +15,18 @@ pub fn prepare(args: PrepareArgs) -> Result<()> {
         None => run::run_locally(submission, None, args.resources, &args.policy)?,
         Some(url) => {
             let mut client = Client::connect(url)?;
-            let Submitted { id, earlier } = job::submit_to_follow(&mut client, submission)?;
+            let Submitted { job, earlier, .. } = job::submit_to_follow(&mut client, submission)?;
             // A driver may cancel the job once it knows that the id was not refused.
             if driven::is_on() {
-                display::result(&id)?;
+                display::result(&job)?;
             }
             if earlier.is_none() {
                 display::note(format_args!(
-                    "submitted as job {id}, which goes on even if this command is stopped"
+                    "submitted as job {}, which goes on even if this command is stopped",
+                    job.id
                 ));
             }
-            job::follow(&mut client, &id)?
+            job::follow(&mut client, &job)?
         }
     };
     job::conclude(&status, args.report.as_deref())

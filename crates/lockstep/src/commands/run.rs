@@ -9,8 +9,8 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use lockstep_node::{Client, PageLink, Submission, Submitted};
-use lockstep_protocol::{JobId, JobState, JobStatus, OptionValue};
+use lockstep_node::{Client, Error, PageLink, Submission, Submitted};
+use lockstep_protocol::{JobId, JobRef, JobState, JobStatus, OptionValue, Refusal};
 use lockstep_store::real_url;
 
 use crate::args::{Choice, PolicyArgs, ResourceArgs, RunArgs, UsageError};
@@ -81,7 +81,7 @@ pub fn run_locally(
 /// when it submitted the job, and that one holds.
 fn submit_with_earlier_workers(client: &mut Client, mut submission: Submission) -> Result<Submitted> {
     let refusal = match job::submit_to_follow(client, submission.clone()) {
-        Err(error) if matches!(error.downcast_ref(), Some(lockstep_node::Error::Refused(_))) => error,
+        Err(error) if matches!(error.downcast_ref(), Some(Error::Declined(Refusal::IdTaken, _))) => error,
         outcome => return outcome,
     };
     let Some(Ok(earlier)) = submission.id.as_ref().map(|id| client.status(id)) else { return Err(refusal) };
@@ -115,7 +115,7 @@ enum Event {
     Status(Box<JobStatus>),
     PageLink(PageLink),
     /// The job was refused, or can no longer be followed.
-    ClientFailed(String),
+    ClientFailed(anyhow::Error),
     /// The cancellation was refused, since the output is committed.
     TooLate,
 }
@@ -145,7 +145,7 @@ impl Runner {
         Ok(Runner { cluster, has_lasting_store, only_job, is_sized_by_machine: false, sender, events })
     }
 
-    /// Always gives the status of a job that has ended, made up here if the cluster could not give one.
+    /// Gives the job's last status. One that has not ended counts as failed only if it goes with its store.
     /// A job that a later run could resume is cancelled only by Ctrl-C.
     pub fn run(&mut self, mut submission: Submission) -> JobStatus {
         let mut latest = lockstep_node::describe(&submission.spec, JobStatus::default());
@@ -157,7 +157,7 @@ impl Runner {
         };
         let sender = self.sender.clone();
         self.in_background(move |client| {
-            let job = submit(client, submission)?.id;
+            let job = submit(client, submission)?.job;
             let last = client.wait(&job, |status, link| {
                 let mut events =
                     link.map(Event::PageLink).into_iter().chain([Event::Status(status.clone().into())]);
@@ -168,14 +168,14 @@ impl Runner {
             })?;
             Ok(last)
         });
-        let (state, reason) = match self.follow(&mut latest) {
+        let breakdown = match self.follow(&mut latest) {
             ControlFlow::Continue(()) => return latest,
             ControlFlow::Break(Alarm::Terminated) if is_resumable => {
                 return left_open(latest, "it got SIGTERM");
             }
             ControlFlow::Break(Alarm::Broken(reason)) if is_resumable => return left_open(latest, &reason),
-            ControlFlow::Break(Alarm::Interrupted | Alarm::Terminated) => (JobState::Cancelled, None),
-            ControlFlow::Break(Alarm::Broken(reason)) => (JobState::Failed, Some(reason)),
+            ControlFlow::Break(Alarm::Interrupted | Alarm::Terminated) => None,
+            ControlFlow::Break(Alarm::Broken(reason)) => Some(reason),
         };
         if self.cluster.has_coordinator() {
             self.cancel(&mut latest);
@@ -185,12 +185,32 @@ impl Runner {
             return latest;
         }
         // Only the log can say that a job was not committed.
-        if state == JobState::Cancelled && !latest.state.has_ended() && latest.job != JobId::default() {
+        if breakdown.is_none() && !latest.state.has_ended() && latest.job != JobId::default() {
             let reason = "it was stopped before it could be cancelled, so its output may hold parts; they are \
                           whole only with _SUCCESS";
-            return JobStatus { state: JobState::Failed, reason: Some(reason.to_owned()), ..latest };
+            return self.given_up(latest, reason.to_owned());
         }
-        JobStatus { state, reason, ..latest }
+        match breakdown {
+            Some(reason) => self.given_up(latest, reason),
+            None => JobStatus { state: JobState::Cancelled, reason: None, ..latest },
+        }
+    }
+
+    fn after_failure(&self, error: anyhow::Error, latest: JobStatus) -> JobStatus {
+        match error.downcast() {
+            Ok(job::UnfitJob(status)) => status,
+            Err(error) => self.given_up(latest, format!("{error:#}")),
+        }
+    }
+
+    /// Returns the status of a job that this command has stopped following.
+    fn given_up(&self, latest: JobStatus, reason: String) -> JobStatus {
+        let is_kept = self.has_lasting_store && latest.job != JobId::default();
+        JobStatus {
+            state: if is_kept { latest.state } else { JobState::Failed },
+            reason: Some(reason),
+            ..latest
+        }
     }
 
     fn follow(&mut self, latest: &mut JobStatus) -> ControlFlow<Alarm> {
@@ -198,8 +218,9 @@ impl Runner {
         while !latest.state.has_ended() {
             match self.events.recv().expect("this runner holds a sender") {
                 Event::Alarm(alarm) => return ControlFlow::Break(alarm),
-                Event::ClientFailed(reason) => {
-                    (latest.state, latest.reason) = (JobState::Failed, Some(reason))
+                Event::ClientFailed(error) => {
+                    *latest = self.after_failure(error, latest.clone());
+                    break;
                 }
                 Event::Status(status) => *latest = *status,
                 Event::PageLink(link) => {
@@ -225,10 +246,10 @@ impl Runner {
         while !latest.state.has_ended() {
             // A submission that is still on its way has no id to cancel yet.
             if !has_asked && latest.job != JobId::default() {
-                let (job, sender) = (latest.job.clone(), self.sender.clone());
+                let (job, sender) = (JobRef::from(&*latest), self.sender.clone());
                 self.in_background(move |client| {
                     let outcome = client.cancel(&job);
-                    if let Err(lockstep_node::Error::Refused(_)) = outcome {
+                    if let Err(Error::Declined(Refusal::Committed, _)) = outcome {
                         sender.send(Event::TooLate).ok();
                     }
                     Ok(outcome?)
@@ -256,11 +277,11 @@ impl Runner {
             let outcome = Client::connect(&store_url).map_err(Into::into).and_then(|mut it| call(&mut it));
             sender.send(match outcome {
                 Ok(status) => Event::Status(status.into()),
-                Err(error) => Event::ClientFailed(format!("{error:#}")),
+                Err(error) => Event::ClientFailed(error),
             })
         });
         if let Err(error) = started {
-            self.sender.send(Event::ClientFailed(error.to_string())).ok();
+            self.sender.send(Event::ClientFailed(error.into())).ok();
         }
     }
 }
@@ -268,5 +289,5 @@ impl Runner {
 /// The status of a run that has stopped, and whose job is still in the store.
 fn left_open(latest: JobStatus, why: &str) -> JobStatus {
     let reason = format!("{why}; the job was not cancelled, so the same command resumes it");
-    JobStatus { state: JobState::Failed, reason: Some(reason), ..latest }
+    JobStatus { reason: Some(reason), ..latest }
 }

@@ -78,9 +78,7 @@ impl Finder {
     /// so an old beacon that has stayed here counts only against a request that changes something.
     pub fn is_confirmed_for(&self, request: &Request) -> bool {
         let is_refuted = self.leader.as_ref().is_some_and(|it| self.refuted.contains(&it.coordinator));
-        self.standing == Standing::Confirmed
-            && !(is_refuted
-                && matches!(request, Request::Submit(..) | Request::Cancel(_) | Request::Resume(_)))
+        self.standing == Standing::Confirmed && !(is_refuted && request.is_a_change())
     }
 
     /// Takes in the leader's word on the beat of its beacon here.
@@ -198,7 +196,7 @@ mod tests {
             (finder.leader, finder.standing) = (Some(beacon.clone()), Standing::Disowned(disowned));
             finder.compare(Some(&beacon), began);
             finder.heed(true);
-            assert_eq!(finder.is_confirmed_for(&Request::Cancel(JobId("job".into()))), may_cancel);
+            assert_eq!(finder.is_confirmed_for(&Request::Cancel(JobId("job".into()).into())), may_cancel);
             assert!(finder.is_confirmed_for(&Request::Cluster));
         }
     }

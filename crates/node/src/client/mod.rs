@@ -1,6 +1,7 @@
 //! Submits, watches and cancels jobs.
 //!
-//! Every request is safe to repeat, so a call simply asks whoever seems to lead until one answers.
+//! Every request is safe to repeat, so a call simply asks whoever seems to lead until one answers. A call that makes
+//! several requests, or changes a job, names the job by its key, since a retry may take the id at any moment.
 
 mod finder;
 mod log_check;
@@ -16,13 +17,13 @@ use std::time::{Duration, Instant};
 
 use self::timeouts::{CHANGE_TIMEOUT, STATUS_TIMEOUT};
 use lockstep_protocol::{
-    Beacon, ClusterStatus, CodeKind, CoordinatorId, Finding, FromCoordinator, JobHistory, JobId, JobState,
-    JobStatus, Reply, Request, SubmissionKey, Submitter, ToCoordinator, VERSION, channel,
+    Beacon, ClusterStatus, CodeKind, CoordinatorId, Finding, Fingerprint, FromCoordinator, JobHistory, JobId,
+    JobRef, JobState, JobStatus, Reply, Request, SubmissionKey, Submitter, ToCoordinator, VERSION, channel,
 };
 use lockstep_security::{Introduction, Stream};
 use lockstep_store::Store;
 use submission::upload_code;
-pub use submission::{Submission, Submitted};
+pub use submission::{Comparison, Submission, Submitted};
 use timeouts::{LONGEST_RETRY_DELAY, SHORTEST_RETRY_DELAY, outlast_outage};
 
 use self::finder::Finder;
@@ -56,6 +57,8 @@ pub struct PageLink {
 pub struct Client {
     finder: Finder,
     connection: Option<(CoordinatorId, Stream)>,
+    /// In the present call.
+    has_sent_a_change: bool,
 }
 
 impl Client {
@@ -66,7 +69,7 @@ impl Client {
 
     /// Like [`Client::connect`], for a store that is already open.
     pub fn of(store: Store) -> Client {
-        Client { finder: Finder::new(store), connection: None }
+        Client { finder: Finder::new(store), connection: None, has_sent_a_change: false }
     }
 
     /// Returns once the job is in the log. The same id with the same spec gives that job, not a second.
@@ -91,7 +94,7 @@ impl Client {
             Some(build) => announcing(format!("the listing of the input {}", spec.input.edges), || {
                 Pin::take((&folder, key), &spec.input, build, ignore_fstab)
             })?,
-            None => Pin::left_to_the_coordinator(ignore_fstab),
+            None => Pin::left_to_the_coordinator(&spec.input, ignore_fstab),
         };
         let (request, mut token) =
             (Request::Submit(id.clone(), Box::new(spec), submitter, Default::default()), None);
@@ -108,17 +111,23 @@ impl Client {
         };
         let reply = self.call_after(prepare, request, Some(CHANGE_TIMEOUT));
         // After an error the job may yet be in the log, and need its token and its listing.
-        if let Ok(Reply::Refused(_) | Reply::SubmittedBefore(_)) = reply {
+        if let Ok(Reply::Refused(..) | Reply::SubmittedBefore(..)) = reply {
             token.into_iter().for_each(Token::remove);
             pin.discard(self.finder.store(), &folder);
         }
         match reply {
-            Ok(Reply::Refused(reason)) => Err(Error::Refused(reason)),
-            Ok(Reply::Submitted) => Ok(Submitted { id, earlier: None }),
-            Ok(Reply::SubmittedBefore(status)) => Ok(Submitted { id, earlier: Some(*status) }),
+            Ok(Reply::Refused(refusal, reason)) => Err(Error::Declined(refusal, reason)),
+            Ok(Reply::Submitted) => {
+                Ok(Submitted { job: JobRef { id, key: Some(key) }, earlier: None, input: None })
+            }
+            Ok(Reply::SubmittedBefore(status, files)) => {
+                let job = JobRef::from(&*status);
+                let has_stopped = matches!(status.state, JobState::Failed | JobState::Cancelled);
+                let input = (!has_stopped).then(|| pin.compare(files, || self.find_input(&job)));
+                Ok(Submitted { job, earlier: Some(*status), input })
+            }
             Ok(other) => Err(unexpected(&other)),
-            // By "submit again with", the Python package knows that it must keep the job's tables.
-            Err(Error::Unavailable(why)) => Err(Error::Unavailable(format!(
+            Err(Error::Unconfirmed(why)) => Err(Error::Unconfirmed(format!(
                 "{why}. To be sure of one job, submit again with --job-id {id}"
             ))),
             Err(error) => Err(error),
@@ -132,8 +141,8 @@ impl Client {
         }
     }
 
-    pub fn status(&mut self, job: &JobId) -> Result<JobStatus, Error> {
-        self.call_about(job, Request::Status, Some(STATUS_TIMEOUT))
+    pub fn status(&mut self, job: impl Into<JobRef>) -> Result<JobStatus, Error> {
+        self.call_about(&job.into(), Request::Status, Some(STATUS_TIMEOUT))
     }
 
     /// By the leader that answered the last call, so it asks nobody. Without a job, to the cluster's page.
@@ -143,7 +152,8 @@ impl Client {
         Some(PageLink { url, confined_to: http::confined_to(leader).map(Into::into) })
     }
 
-    pub fn history(&mut self, job: &JobId) -> Result<JobHistory, Error> {
+    pub fn history(&mut self, job: impl Into<JobRef>) -> Result<JobHistory, Error> {
+        let job = job.into();
         match self.call(Request::History(job.clone()), Some(STATUS_TIMEOUT))? {
             Reply::History { history, .. } => Ok(*history),
             Reply::NoSuchJob => Err(Error::NoSuchJob(job.clone())),
@@ -157,15 +167,16 @@ impl Client {
     /// A job that is done is given with a `reason` if its output is not there: see [`Client::output_fault`].
     pub fn wait(
         &mut self,
-        job: &JobId,
+        job: &JobRef,
         mut on_status: impl FnMut(&JobStatus, Option<PageLink>) -> ControlFlow<()>,
     ) -> Result<JobStatus, Error> {
+        let job = &self.resolve(job, None)?;
         let mut status = self.call_about(job, Request::Status, None)?;
         loop {
             if status.state == JobState::Done {
                 status.reason = self.output_fault(job)?;
             }
-            if on_status(&status, self.link(Some(job))).is_break() || status.state.has_ended() {
+            if on_status(&status, self.link(Some(&job.id))).is_break() || status.state.has_ended() {
                 return Ok(status);
             }
             status = self.call_about(job, Request::Watch, None)?;
@@ -174,15 +185,15 @@ impl Client {
 
     /// For a job that is done: why its output cannot be relied on, unless it is still as it was published.
     /// The coordinator looks, so this process need not reach the output's storage.
-    pub fn output_fault(&mut self, job: &JobId) -> Result<Option<String>, Error> {
+    pub fn output_fault(&mut self, job: &JobRef) -> Result<Option<String>, Error> {
         let mut first_failure = None;
         loop {
-            match self.check(Request::CheckOutput(job.clone()), None)? {
+            match self.check_output(job)? {
                 Finding::Unchanged => return Ok(None),
                 Finding::Changed(how) => return Ok(Some(format!("{how}; {RUN_ANEW}"))),
                 Finding::Unknown(why) => {
                     if first_failure.is_none() {
-                        tracing::warn!("cannot yet check the output of job {job}: {why}; trying again");
+                        tracing::warn!("cannot yet check the output of job {}: {why}; trying again", job.id);
                     }
                     if first_failure.get_or_insert_with(Instant::now).elapsed() > CHANGE_TIMEOUT {
                         return Ok(Some(format!(
@@ -195,33 +206,46 @@ impl Client {
         }
     }
 
-    /// For a job that is done: whether its input is still the files that it read.
-    pub fn check_input(&mut self, job: &JobId) -> Result<Finding, Error> {
-        self.check(Request::CheckInput(job.clone()), Some(CHANGE_TIMEOUT))
+    fn find_input(&mut self, job: &JobRef) -> Result<Fingerprint, String> {
+        match self.call(Request::FindInput(job.clone()), Some(CHANGE_TIMEOUT)) {
+            Ok(Reply::InputFound(files)) => files,
+            Ok(other) => Err(unexpected(&other).to_string()),
+            Err(error) => Err(error.to_string()),
+        }
     }
 
-    fn check(&mut self, request: Request, timeout: Option<Duration>) -> Result<Finding, Error> {
-        match self.call(request, timeout)? {
+    fn check_output(&mut self, job: &JobRef) -> Result<Finding, Error> {
+        match self.call(Request::CheckOutput(job.clone()), None)? {
             Reply::Checked(finding) => Ok(finding),
             other => Err(unexpected(&other)),
         }
     }
 
     /// Returns the job's last status once it has ended: cancelled, or failed if that came first.
-    /// A job whose output is committed is [`Error::Refused`].
-    pub fn cancel(&mut self, job: &JobId) -> Result<JobStatus, Error> {
+    /// A job whose output is committed is [`Error::Declined`].
+    pub fn cancel(&mut self, job: &JobRef) -> Result<JobStatus, Error> {
+        let job = &self.resolve(job, Some(CHANGE_TIMEOUT))?;
         self.call_about(job, Request::Cancel, Some(CHANGE_TIMEOUT))
     }
 
     /// Releases a job that an adopted store holds, and returns its status.
-    pub fn resume(&mut self, job: &JobId) -> Result<JobStatus, Error> {
+    pub fn resume(&mut self, job: &JobRef) -> Result<JobStatus, Error> {
+        let job = &self.resolve(job, Some(CHANGE_TIMEOUT))?;
         self.call_about(job, Request::Resume, Some(CHANGE_TIMEOUT))
+    }
+
+    /// Adds the key of the job that has the id now, unless there is one.
+    fn resolve(&mut self, job: &JobRef, timeout: Option<Duration>) -> Result<JobRef, Error> {
+        match job.key {
+            Some(_) => Ok(job.clone()),
+            None => Ok((&self.call_about(job, Request::Resolve, timeout)?).into()),
+        }
     }
 
     fn call_about(
         &mut self,
-        job: &JobId,
-        request: fn(JobId) -> Request,
+        job: &JobRef,
+        request: fn(JobRef) -> Request,
         timeout: Option<Duration>,
     ) -> Result<JobStatus, Error> {
         match self.call(request(job.clone()), timeout)? {
@@ -233,13 +257,26 @@ impl Client {
 
     fn call(&mut self, request: Request, timeout: Option<Duration>) -> Result<Reply, Error> {
         match self.call_after(|_, _| Ok(()), request, timeout)? {
-            Reply::Refused(reason) => Err(Error::Refused(reason)),
+            Reply::Refused(refusal, reason) => Err(Error::Declined(refusal, reason)),
             reply => Ok(reply),
         }
     }
 
     /// `prepare` is called once the store has named a leader, so a client writes nothing where there is no cluster.
     fn call_after(
+        &mut self,
+        prepare: impl FnOnce(&Store, &mut Request) -> Result<(), Error>,
+        request: Request,
+        timeout: Option<Duration>,
+    ) -> Result<Reply, Error> {
+        self.has_sent_a_change = false;
+        self.ask_until_answered(prepare, request, timeout).map_err(|error| match self.has_sent_a_change {
+            true => Error::Unconfirmed(format!("{error}. The request may have taken effect")),
+            false => error,
+        })
+    }
+
+    fn ask_until_answered(
         &mut self,
         prepare: impl FnOnce(&Store, &mut Request) -> Result<(), Error>,
         mut request: Request,
@@ -295,9 +332,9 @@ impl Client {
                 std::thread::sleep((began.elapsed() / 8).clamp(SHORTEST_RETRY_DELAY, LONGEST_RETRY_DELAY));
             }
             match self.finder.look(LOOKUP_TIMEOUT) {
-                // A call that has no time limit outlasts the renewal of credentials, but no refusal that stays.
+                // A call that has no time limit, or has sent a change, outlasts the renewal of credentials, but no refusal that stays.
                 Err(lockstep_store::Error::Refused(reason))
-                    if timeout.is_some()
+                    if timeout.is_some() && !self.has_sent_a_change
                         || self.finder.leader().is_none()
                         || refused_since.get_or_insert_with(Instant::now).elapsed() > STATUS_TIMEOUT =>
                 {
@@ -307,7 +344,7 @@ impl Client {
                 Ok(()) => refused_since = None,
             }
             if !is_turned_away && let Some(fault) = log_check.poll(self.finder.store()) {
-                return Err(Error::Refused(format!("no coordinator answers, and {fault}")));
+                return Err(Error::Unavailable(format!("no coordinator answers, and {fault}")));
             }
             // A store that has never named a coordinator is more likely a slip than an outage.
             let timeout = match timeout {
@@ -374,6 +411,7 @@ impl Client {
             _ => self.dial(leader, timeout)?,
         };
         stream.socket().set_read_timeout(Some(timeout))?;
+        self.has_sent_a_change |= request.is_a_change();
         channel::send(&stream, &ToCoordinator::Request(leader.coordinator, Box::new(request.clone())))?;
         let message = channel::receive(&stream).map_err(|error| match error.kind() {
             io::ErrorKind::WouldBlock => io::ErrorKind::TimedOut.into(),

@@ -1,68 +1,101 @@
-//! Pins a job's input to the files that its submitter sees.
+//! Pins a job's input to the files that its submitter sees, and compares those with an earlier job's.
+//!
+//! A path on a disk means this machine's files and no others. Only a bucket's URL means the same everywhere, so only an input
+//! that lies wholly in buckets may be left to the coordinator.
 
 use std::time::{Duration, Instant};
 
-use lockstep_control::io::Answer;
-use lockstep_protocol::{Build, InputSpec, PinnedInput, SubmissionKey, SubmittedInput};
+use lockstep_control::fingerprint_of;
+use lockstep_protocol::{Build, Fingerprint, InputSpec, PinnedInput, SubmissionKey, SubmittedInput};
 use lockstep_store::{Bytes, Error, Store, cluster};
 
+use super::submission::Comparison;
 use super::timeouts::CHANGE_TIMEOUT;
-use crate::inspector::{self, Question};
+use crate::inspector::{self, Finding, Question};
 use crate::slow_calls::announcing;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// What this machine has found, until that is in the store.
 pub(super) struct Pin {
+    spec: InputSpec,
     input: SubmittedInput,
     /// The encoded listing, and its path in the store.
     listing: Option<(Bytes, String)>,
 }
 
 impl Pin {
-    pub fn left_to_the_coordinator(ignore_fstab: bool) -> Pin {
-        Pin { input: SubmittedInput::Unseen { ignore_fstab }, listing: None }
+    pub fn left_to_the_coordinator(spec: &InputSpec, ignore_fstab: bool) -> Pin {
+        Pin { spec: spec.clone(), input: SubmittedInput::Unseen { ignore_fstab }, listing: None }
     }
 
-    /// Lists the input. It fails only if a disk of this machine does not answer, since the coordinator's may hold other files.
+    /// Lists the input. It fails only if a disk of this machine is missing or does not answer, since the coordinator's may hold other files.
     pub fn take(
         (folder, key): (&str, SubmissionKey),
         spec: &InputSpec,
         build: Build,
         ignore_fstab: bool,
     ) -> Result<Pin, Error> {
-        let is_on_a_disk = lockstep_formats::urls_of(spec).iter().any(|url| url.starts_with('/'));
         let (began, mut has_refused, mut has_warned) = (Instant::now(), false, false);
-        let why_unseen = loop {
-            match inspector::ask(Question::List { input: spec.clone(), ignore_fstab }) {
-                Ok(Answer::Input { listing, pinned }) => {
+        let (input, listing) = loop {
+            match inspector::examine(&Question::List { input: spec.clone(), ignore_fstab }) {
+                Finding::Listed { listing, pinned } => {
                     let input = SubmittedInput::Pinned(Box::new(PinnedInput { build, ..pinned }));
-                    return Ok(Pin {
-                        input,
-                        listing: Some((listing, PinnedInput::listing_path(folder, key.0))),
-                    });
+                    break (input, Some((listing.into(), PinnedInput::listing_path(folder, key.0))));
                 }
-                Ok(Answer::Denied(why)) => break why,
-                Ok(other) => unreachable!("a listing was answered with {other:?}"),
-                Err(Error::Unavailable(why)) if !is_on_a_disk => break why,
-                Err(outage @ Error::Unavailable(_)) if began.elapsed() > CHANGE_TIMEOUT => {
-                    return Err(outage);
+                Finding::Denied(why) | Finding::Unavailable(why) if !is_on_a_disk(spec) => {
+                    tracing::warn!("this machine cannot list the input, so the coordinator will: {why}");
+                    return Ok(Pin::left_to_the_coordinator(spec, ignore_fstab));
                 }
-                Err(Error::Unavailable(why)) => {
+                Finding::Unmounted(why) => return Err(Error::Refused(why)),
+                Finding::Unavailable(why) if began.elapsed() > CHANGE_TIMEOUT => {
+                    return Err(Error::Unavailable(why));
+                }
+                Finding::Unavailable(why) => {
                     if !std::mem::replace(&mut has_warned, true) {
                         tracing::warn!("{why}; trying again");
                     }
-                    std::thread::sleep(RETRY_DELAY)
                 }
-                // The first reading may have been a misread.
-                Err(Error::Refused(_)) if !std::mem::replace(&mut has_refused, true) => {}
-                Err(error) => {
-                    return Ok(Pin { input: SubmittedInput::Bad(error.to_string()), listing: None });
+                // The first reading may have met a remount or a misread.
+                Finding::Bad(_) | Finding::Lacking(_) if !std::mem::replace(&mut has_refused, true) => {}
+                Finding::Bad(why) | Finding::Corrupt(why) => break (SubmittedInput::Bad(why), None),
+                Finding::Lacking(why) | Finding::Denied(why) => {
+                    let why = format!("{why}. A job reads only files that its submitter sees");
+                    break (SubmittedInput::Bad(why), None);
                 }
+                Finding::Found(_) | Finding::Unchanged => unreachable!("these answer other questions"),
             }
+            std::thread::sleep(RETRY_DELAY)
         };
-        tracing::warn!("this machine cannot list the input, so the coordinator will: {why_unseen}");
-        Ok(Pin::left_to_the_coordinator(ignore_fstab))
+        Ok(Pin { spec: spec.clone(), input, listing })
+    }
+
+    /// Compares the input with the `earlier` files of the job that has the id. The leader is asked for its view only if this
+    /// machine has none, or finds nothing on a disk that it may simply lack.
+    pub fn compare(
+        &self,
+        earlier: Option<Fingerprint>,
+        ask_leader: impl FnOnce() -> Result<Fingerprint, String>,
+    ) -> Comparison {
+        if lockstep_formats::urls_of(&self.spec).is_empty() {
+            return Comparison::Same;
+        }
+        let found = match &self.input {
+            SubmittedInput::Pinned(pinned) => Ok(pinned.files),
+            SubmittedInput::Unseen { .. } => ask_leader(),
+            SubmittedInput::Bad(why) => match inspector::examine(&Question::Find(self.spec.clone())) {
+                Finding::Found(files) if files.is_empty() && is_on_a_disk(&self.spec) => ask_leader(),
+                Finding::Found(files) => Ok(fingerprint_of(&files)),
+                _ => Err(why.clone()),
+            },
+        };
+        match (found, earlier) {
+            (Err(why), _) => Comparison::Unknown(why),
+            (Ok(found), _) if found.files == 0 => Comparison::Gone,
+            (Ok(_), None) => Comparison::Unknown("the log has no record of the job's files".to_owned()),
+            (Ok(found), Some(earlier)) if found == earlier => Comparison::Same,
+            _ => Comparison::Changed,
+        }
     }
 
     /// Puts the listing in the store. If that fails, the coordinator makes it again and compares the fingerprints.
@@ -88,4 +121,8 @@ impl Pin {
             store.remove_folder_if_empty(folder).ok();
         }
     }
+}
+
+fn is_on_a_disk(spec: &InputSpec) -> bool {
+    lockstep_formats::urls_of(spec).iter().any(|url| url.starts_with('/'))
 }

@@ -1,6 +1,6 @@
 //! A job on its way to the cluster: what is submitted, the upload of its code, and the cluster's answer.
 
-use lockstep_protocol::{Build, JobId, JobSpec, JobStatus};
+use lockstep_protocol::{Build, JobId, JobRef, JobSpec, JobStatus};
 use lockstep_store::{Bytes, Store, cluster, code};
 
 use super::timeouts::outlast_outage;
@@ -36,9 +36,20 @@ impl Submission {
 
 /// A job that is in the log.
 pub struct Submitted {
-    pub id: JobId,
+    pub job: JobRef,
     /// The job's status, if an earlier submission had put it there and this one has started nothing.
     pub earlier: Option<JobStatus>,
+    /// How the input now compares with that job's, unless the job has failed or was cancelled.
+    pub input: Option<Comparison>,
+}
+
+pub enum Comparison {
+    Same,
+    Changed,
+    /// It has no files at all, wherever it could be looked for.
+    Gone,
+    /// It holds the reason why nobody can tell.
+    Unknown(String),
 }
 
 pub(super) fn upload_code(store: &Store, folder: &str, bytes: &Bytes) -> Result<(), Error> {

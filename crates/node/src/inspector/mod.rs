@@ -11,7 +11,8 @@ use std::io;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use self::report::{Finding, Report};
+pub(crate) use self::report::Finding;
+use self::report::Report;
 use lockstep_control::io::{Answer, Outcome};
 use lockstep_formats::{Listing, find_files, input_bytes_read, with_strict_versions};
 use lockstep_protocol::{InputFault, InputSpec, PinnedInput, abridged, channel};
@@ -47,10 +48,25 @@ pub(crate) enum Question {
     Check(Vec<u8>),
 }
 
+/// Gives the finding as the outcome of a machine's operation.
 pub(crate) fn ask(question: Question) -> Outcome {
+    match examine(&question) {
+        Finding::Listed { listing, pinned } => Ok(Answer::Input { listing: listing.into(), pinned }),
+        Finding::Found(files) => Ok(Answer::Objects(files)),
+        Finding::Unchanged => Ok(Answer::Done),
+        Finding::Corrupt(why) => Err(Error::Corrupt(why)),
+        Finding::Lacking(why) | Finding::Denied(why) if !matches!(question, Question::Find(_)) => {
+            Ok(Answer::Denied(why))
+        }
+        Finding::Bad(why) | Finding::Lacking(why) | Finding::Denied(why) => Err(Error::Refused(why)),
+        Finding::Unavailable(why) | Finding::Unmounted(why) => Err(Error::Unavailable(why)),
+    }
+}
+
+pub(crate) fn examine(question: &Question) -> Finding {
     let mut command = own_program::command();
     command.arg("inspect");
-    let encoded = channel::encode(&question);
+    let encoded = channel::encode(question);
     let mut outages = OUTAGES.lock();
     outages.retain(|it| it.last_tried.elapsed() < LONGEST_TIMEOUT);
     let began = outages.extract_if(.., |it| it.question == encoded).last().map(|it| it.began);
@@ -59,28 +75,22 @@ pub(crate) fn ask(question: Question) -> Outcome {
     let timeout = began.filter(|_| !matches!(question, Question::Find(_)));
     let timeout = timeout.map_or(Duration::ZERO, |began| LONGEST_TIMEOUT.min(began.elapsed()));
     let limits = Limits::usual(began.is_none() && !matches!(question, Question::Find(_)));
-    let finding = watch::run(command, channel::encode(&(&question, timeout)), limits);
+    let finding = watch::run(command, channel::encode(&(question, timeout)), limits);
     if let Ok(Finding::Unavailable(_)) | Err(Fault::Passing(_)) = finding {
         let now = Instant::now();
         OUTAGES.lock().push(Outage { question: encoded, began: began.unwrap_or(now), last_tried: now });
     }
-    match (finding, &question) {
-        (Ok(Finding::Listed { listing, pinned }), _) => Ok(Answer::Input { listing: listing.into(), pinned }),
-        (Ok(Finding::Found(files)), _) => Ok(Answer::Objects(files)),
-        (Ok(Finding::Unchanged), _) => Ok(Answer::Done),
-        (Ok(Finding::Corrupt(why)), _) => Err(Error::Corrupt(why)),
-        (Ok(Finding::Denied(why)), Question::List { .. } | Question::Check(_)) => Ok(Answer::Denied(why)),
-        (Ok(Finding::Bad(why) | Finding::Denied(why)), _) => Err(Error::Refused(why)),
-        (Ok(Finding::Unavailable(why) | Finding::Unmounted(why)), _) => Err(Error::Unavailable(why)),
+    match (finding, question) {
+        (Ok(finding), _) => finding,
         // This is told from a refusal, which may come of a missing mount and is worth a second listing.
-        (Err(Fault::Lasting(deed)), Question::List { input, .. }) => Err(Error::Corrupt(format!(
+        (Err(Fault::Lasting(deed)), Question::List { input, .. }) => Finding::Corrupt(format!(
             "the process that lists the input {} and reads its first rows {deed}; a file there is damaged or was \
              made to do harm, or there are too many",
             input.edges
-        ))),
+        )),
         // A job that has done all its work is not given up for what has appeared beside its input.
         (Err(Fault::Lasting(deed) | Fault::Passing(deed)), _) => {
-            Err(Error::Unavailable(format!("the process that lists the input {deed}")))
+            Finding::Unavailable(format!("the process that lists the input {deed}"))
         }
     }
 }
@@ -106,11 +116,16 @@ pub fn inspect() -> io::Result<()> {
         outcome = answer(&question);
     }
     tell(Report::Done(outcome.unwrap_or_else(|error| match error {
+        lockstep_formats::Error::Inaccessible { fault: InputFault::Denied, url, why }
+            if !url.starts_with('/') =>
+        {
+            Finding::Denied(abridged(why))
+        }
         lockstep_formats::Error::Inaccessible {
             fault: InputFault::Missing | InputFault::Denied,
             why,
             ..
-        } => Finding::Denied(abridged(why)),
+        } => Finding::Lacking(abridged(why)),
         lockstep_formats::Error::BadInput(why)
         | lockstep_formats::Error::Inaccessible { why, .. }
         | lockstep_formats::Error::NoRoom { why, .. } => Finding::Bad(abridged(why)),

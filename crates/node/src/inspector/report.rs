@@ -12,15 +12,18 @@ pub(super) enum Report {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum Finding {
+pub(crate) enum Finding {
     Listed {
         listing: Vec<u8>,
         pinned: PinnedInput,
     },
     Found(Vec<Object>),
     Unchanged,
+    /// There are no such files, or they lie on a disk and this user may not read them.
+    Lacking(String),
+    /// A bucket refuses this machine.
     Denied(String),
-    /// The listing to check against does not decode.
+    /// The listing to check against does not decode, or a file has ended the inspector.
     Corrupt(String),
     Bad(String),
     /// A disk that `/etc/fstab` lists is missing.

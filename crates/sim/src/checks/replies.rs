@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{JobState, JobStatus, Reply, Request, Term};
+use lockstep_protocol::{JobState, JobStatus, Refusal, Reply, Request, Term};
 
 use super::{Verdict, judge, segments};
 use crate::coverage::Seen;
@@ -64,12 +64,12 @@ impl ReplyChecker {
                 world.see(Seen::SubmitRetried)
             }
             (Request::Submit(..), Reply::Submitted, Some(_)) => {}
-            (Request::Submit(..), Reply::Refused(reason), _) if !self.was_logged => {
-                let is_full = reason.contains("queue");
+            (Request::Submit(..), Reply::Refused(refusal, _), _) if !self.was_logged => {
+                let is_full = *refusal == Refusal::QueueFull;
                 ensure!(is_full || world.scenario.has_rival(self.job), "a sound submission is refused");
                 world.see(if is_full { Seen::QueueFull } else { Seen::OutputRefused });
             }
-            (Request::Cancel(_), Reply::Refused(_), Some(job))
+            (Request::Cancel(_), Reply::Refused(Refusal::Committed, _), Some(job))
                 if job.commit.is_some() || job.retracted_attempt > 0 =>
             {
                 world.see(Seen::CancelCameTooLate);

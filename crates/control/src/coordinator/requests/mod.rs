@@ -1,9 +1,10 @@
 //! Answers to clients.
 //!
-//! What the ledger holds stays true, so "submitted" and a job's end are told at once. What it lacks may
-//! be in a successor's, so "no such job" and "the queue is full" wait until the log has confirmed that
-//! we still lead. A running job's status is told even when the store is down, marked as in doubt.
-//! A caller that needs proof gets it without that mark only after the same confirmation.
+//! What the ledger holds of a job that is named by its key stays true, so "submitted" and that job's end are told at once.
+//! A successor's ledger may have more jobs, and may have given an id to a retry. So "no such job", "the queue is full" and all
+//! that is said of a stopped job by its id alone wait until the log has confirmed that we still lead.
+//! A status is told even when the store is down, marked as in doubt. A caller that needs proof gets it without that mark only
+//! after the same confirmation.
 
 mod held;
 mod submission;
@@ -12,7 +13,7 @@ mod view;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lockstep_protocol::{Finding, JobHistory, JobId, JobState, Reply, Request};
+use lockstep_protocol::{Finding, Fingerprint, JobHistory, JobId, JobRef, JobState, Refusal, Reply, Request};
 use lockstep_store::Error;
 use submission::SubmissionDecision;
 pub(super) use view::View;
@@ -20,7 +21,7 @@ pub(super) use view::View;
 use crate::action::{Outbox, reply};
 use crate::io::{Io, Task};
 use crate::job::history;
-use crate::ledger::{Entry, JobRecord, Stage};
+use crate::ledger::{Entry, JobRecord, Ledger, Stage};
 use crate::log::{Log, Ticket};
 use crate::{ConnectionId, Tick, fingerprint};
 
@@ -37,10 +38,13 @@ pub(super) struct Requests {
 struct Caller {
     request: Request,
     needs_proof: bool,
+    /// Whether the request came without a key. It gets that of the job that it first finds, and so follows no retry.
+    is_by_id: bool,
     since: Tick,
     validation: Option<submission::Validation>,
     recalling: Option<Task<Result<JobHistory, Error>>>,
     checking: Option<Task<Finding>>,
+    finding_input: Option<Task<Result<Fingerprint, String>>>,
     ticket: Option<Ticket>,
 }
 
@@ -55,10 +59,12 @@ impl Requests {
             Caller {
                 request,
                 needs_proof,
+                is_by_id: false,
                 since: self.io.now(),
                 validation: None,
                 recalling: None,
                 checking: None,
+                finding_input: None,
                 ticket: None,
             },
         );
@@ -73,9 +79,9 @@ impl Requests {
         outbox.extend(self.callers.into_keys().map(|connection| reply(connection, Reply::NotLeader)));
     }
 
-    pub fn cancellations(&self) -> impl Iterator<Item = &JobId> {
+    pub fn cancellations<'a>(&self, ledger: &'a Ledger) -> impl Iterator<Item = &'a JobId> {
         self.callers.values().filter_map(|caller| match &caller.request {
-            Request::Cancel(id) => Some(id),
+            Request::Cancel(job) => ledger.find(job).filter(|it| it.stage != Stage::Ended).map(|it| &it.id),
             _ => None,
         })
     }
@@ -86,8 +92,7 @@ impl Requests {
         self.callers.retain(|connection, caller| {
             let answer = match caller.rule(&self.io, view, log) {
                 SubmissionDecision::Wait => None,
-                SubmissionDecision::Tell(answer) if caller.needs_proof => caller.prove(&self.io, log, answer),
-                SubmissionDecision::Tell(answer) => Some(answer),
+                SubmissionDecision::Tell(answer) => caller.prove(&self.io, log, answer),
                 SubmissionDecision::TellIfStillLeading(answer) => caller.is_confirmed(log).then_some(answer),
                 SubmissionDecision::Log(entry) => {
                     submission.get_or_insert(entry);
@@ -117,6 +122,20 @@ fn with_doubt_told(mut answer: Reply) -> Reply {
     answer
 }
 
+fn job_of(request: &mut Request) -> Option<&mut JobRef> {
+    match request {
+        Request::Status(job)
+        | Request::Resolve(job)
+        | Request::Watch(job)
+        | Request::Cancel(job)
+        | Request::Resume(job)
+        | Request::History(job)
+        | Request::CheckOutput(job)
+        | Request::FindInput(job) => Some(job),
+        Request::Submit(..) | Request::Cluster | Request::Obstacle | Request::Beat(_) => None,
+    }
+}
+
 impl Caller {
     /// Whether we are known to have led after the request came.
     fn is_confirmed(&mut self, log: &mut Log) -> bool {
@@ -126,8 +145,19 @@ impl Caller {
 
     /// Holds back an answer that a successor may have outdated, until it is confirmed or marked.
     fn prove(&mut self, io: &Io, log: &mut Log, mut answer: Reply) -> Option<Reply> {
+        let may_be_retried = self.is_by_id
+            && job_of(&mut self.request)
+                .and_then(|job| log.ledger().find(job))
+                .is_some_and(JobRecord::has_stopped);
+        // A reader over HTTP never sees the mark.
+        if may_be_retried && (self.needs_proof || self.request.is_a_change()) {
+            return self.is_confirmed(log).then_some(answer);
+        }
         let in_doubt = match &mut answer {
-            Reply::Job { status, .. } if status.state.has_ended() => return Some(answer),
+            _ if !(may_be_retried || self.needs_proof || matches!(self.request, Request::Resolve(_))) => {
+                return Some(answer);
+            }
+            Reply::Job { status, .. } if status.state.has_ended() && !may_be_retried => return Some(answer),
             Reply::Job { in_doubt, .. }
             | Reply::Cluster { in_doubt, .. }
             | Reply::History { in_doubt, .. } => in_doubt,
@@ -143,27 +173,14 @@ impl Caller {
 
     fn rule(&mut self, io: &Io, view: &View, log: &Log) -> SubmissionDecision {
         let ledger = log.ledger();
-        let id = match &self.request {
+        let job = match &self.request {
             Request::Submit(id, spec, submitter, input) => {
-                return match ledger.jobs.get(id) {
-                    Some(record)
-                        if record.submission == submitter.key && submission::awaits_pin(view, record) =>
-                    {
-                        SubmissionDecision::Wait
-                    }
-                    Some(record) if !submission::is_retry(record, *submitter) => {
-                        SubmissionDecision::Tell(submission::rule_again(view, record, spec, submitter.key))
-                    }
-                    Some(record) if record.stage != Stage::Ended => SubmissionDecision::Wait,
-                    _ => submission::rule(
-                        io,
-                        view,
-                        ledger,
-                        (id, spec, *submitter, input),
-                        self.since,
-                        &mut self.validation,
-                    ),
-                };
+                let again =
+                    ledger.jobs.get(id).and_then(|it| submission::rule_again(view, it, spec, *submitter));
+                let call = (id, &**spec, *submitter, input);
+                return again.unwrap_or_else(|| {
+                    submission::rule(io, view, ledger, call, self.since, &mut self.validation)
+                });
             }
             Request::Beat(_) => unreachable!("the coordinator answers for its beacon"),
             Request::Obstacle => {
@@ -177,17 +194,12 @@ impl Caller {
                     in_doubt: view.in_doubt,
                 });
             }
-            Request::Status(id)
-            | Request::Watch(id)
-            | Request::Cancel(id)
-            | Request::Resume(id)
-            | Request::History(id)
-            | Request::CheckOutput(id)
-            | Request::CheckInput(id) => id,
+            _ => job_of(&mut self.request).expect("the other requests are about a job"),
         };
-        let Some(record) = ledger.jobs.get(id) else {
+        let Some(record @ JobRecord { id, .. }) = ledger.find(job) else {
             return SubmissionDecision::TellIfStillLeading(Reply::NoSuchJob);
         };
+        self.is_by_id |= job.key.replace(record.submission).is_none();
         if record.is_held
             && let Some(entry) = held::entry_for(&self.request, record, view.config.unix_seconds(io))
         {
@@ -203,11 +215,18 @@ impl Caller {
         match self.request {
             Request::History(_) => self.rule_history(io, view, record),
             Request::CheckOutput(_) => self.rule_check(|| fingerprint::check_output(io, record)),
-            Request::CheckInput(_) => self.rule_check(|| fingerprint::check_input(io, record)),
-            // The Python package looks for "its output is committed", and then waits for the job's end.
-            Request::Cancel(_) if is_too_late() => SubmissionDecision::Tell(Reply::Refused(format!(
-                "job {id} cannot be cancelled: its output is committed"
-            ))),
+            Request::FindInput(_) => {
+                let found =
+                    self.finding_input.get_or_insert_with(|| fingerprint::find_input(io, record)).poll();
+                found
+                    .cloned()
+                    .map(Reply::InputFound)
+                    .map_or(SubmissionDecision::Wait, SubmissionDecision::Tell)
+            }
+            Request::Cancel(_) if is_too_late() => SubmissionDecision::Tell(Reply::Refused(
+                Refusal::Committed,
+                format!("job {id} cannot be cancelled: its output is committed"),
+            )),
             Request::Cancel(_) if is_open => SubmissionDecision::Wait,
             Request::Watch(_) if is_open && !io.has_reached(self.since + WATCH_INTERVAL) => {
                 SubmissionDecision::Wait
@@ -234,12 +253,12 @@ impl Caller {
         let tell = |history, in_doubt| {
             SubmissionDecision::Tell(Reply::History { history: Box::new(history), in_doubt })
         };
-        if let Some(job) = view.jobs.iter().find(|job| *job.id() == record.id) {
+        if let Some(job) = view.jobs.iter().find(|job| job.key() == record.key) {
             return tell(job.history(view.membership), view.in_doubt);
         }
         let recall = || history::recall(io, &view.config.store_url, record);
         let past =
-            match view.history_recorders.iter().find(|history_recorder| *history_recorder.job() == record.id)
+            match view.history_recorders.iter().find(|history_recorder| history_recorder.job() == record.key)
             {
                 Some(history_recorder) => Some(Ok(history_recorder.history(None, view.membership))),
                 None => self.recalling.get_or_insert_with(recall).poll().cloned(),
@@ -247,10 +266,10 @@ impl Caller {
         match past {
             None => SubmissionDecision::Wait,
             Some(Ok(history)) => tell(history::conclude(history, &record.tally.status), false),
-            Some(Err(error)) => SubmissionDecision::Tell(Reply::Refused(format!(
-                "cannot read the history of job {}: {error}",
-                record.id
-            ))),
+            Some(Err(error)) => SubmissionDecision::Tell(Reply::Refused(
+                Refusal::Other,
+                format!("cannot read the history of job {}: {error}", record.id),
+            )),
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lockstep_protocol::{
-    JobId, JobKey, JobSpec, JobState, Reply, SubmissionKey, SubmittedInput, Submitter, check_worker_counts,
+    JobId, JobKey, JobSpec, Refusal, Reply, SubmittedInput, Submitter, check_worker_counts,
 };
 use lockstep_store::Error;
 
@@ -23,39 +23,42 @@ pub(super) type Validation = Task<Result<(), Error>>;
 
 /// Whether a job that is in the log is not yet acknowledged, since the coordinator is listing its input. An outage of a
 /// bucket holds no submitter up, because no other files can appear in the bucket's place.
-pub(super) fn awaits_pin(view: &View, record: &JobRecord) -> bool {
+fn awaits_pin(view: &View, record: &JobRecord) -> bool {
     let is_held_up = || view.jobs.iter().any(|job| *job.id() == record.id && job.is_held_up_here());
     record.awaits_pin() && !(record.spec.input.urls().all(|url| url.contains("://")) && is_held_up())
 }
 
-/// Whether the submission takes the place of this job, which has failed or was cancelled, or is on its way to such an end.
-pub(super) fn is_retry(record: &JobRecord, submitter: Submitter) -> bool {
-    let has_stopped = match record.stage {
-        Stage::Stopping { .. } => true,
-        Stage::Ended => record.tally.status.state != JobState::Done,
-        _ => false,
-    };
-    submitter.may_retry && submitter.key != record.submission && has_stopped
-}
-
-/// Decides on a submission whose id is in the log already.
+/// Decides on a submission whose id is in the log already. Returns `None` if it is to take that job's place.
 pub(super) fn rule_again(
     view: &View,
     record: &JobRecord,
     spec: &JobSpec,
-    submission: SubmissionKey,
-) -> Reply {
-    if record.spec != *spec {
+    submitter: Submitter,
+) -> Option<SubmissionDecision> {
+    let is_own = record.submission == submitter.key;
+    let is_about_to_fail =
+        matches!(record.input, SubmittedInput::Bad(_)) && record.stage == Stage::Active && !record.is_held;
+    let answer = if record.earlier_runs.iter().any(|run| run.submission == submitter.key) {
+        return Some(SubmissionDecision::Tell(Reply::Submitted));
+    } else if awaits_pin(view, record) || is_about_to_fail && !is_own {
+        return Some(SubmissionDecision::Wait);
+    } else if submitter.may_retry && !is_own && record.has_stopped() {
+        return (record.stage != Stage::Ended).then_some(SubmissionDecision::Wait);
+    } else if record.spec != *spec {
         let what = if record.spec.program.code == spec.program.code { "options" } else { "code" };
-        Reply::Refused(format!("job {} exists, with other {what}; choose another id", record.id))
-    } else if record.submission == submission {
-        Reply::Submitted
+        Reply::Refused(
+            Refusal::IdTaken,
+            format!("job {} exists, with other {what}; choose another id", record.id),
+        )
+    } else if is_own {
+        return Some(SubmissionDecision::Tell(Reply::Submitted));
     } else {
-        Reply::SubmittedBefore(Box::new(view.job(record)))
-    }
+        Reply::SubmittedBefore(Box::new(view.job(record)), record.input_files())
+    };
+    Some(SubmissionDecision::TellIfStillLeading(answer))
 }
 
-/// For an id that is not in the log, or whose job is [retried](is_retry).
+/// For an id that is not in the log, or whose job is retried.
 pub(super) fn rule(
     io: &Io,
     &View { config, membership, .. }: &View,
@@ -72,16 +75,18 @@ pub(super) fn rule(
     let checked = id.check().and(check_worker_counts(spec.workers, spec.min_workers));
     let output = match checked.and(Output::at(&spec.output)) {
         Ok(output) => output,
-        Err(reason) => return SubmissionDecision::Tell(Reply::Refused(reason)),
+        Err(reason) => return SubmissionDecision::Tell(Reply::Refused(Refusal::Other, reason)),
     };
-    if let Err(reason) = check_room(config, ledger, spec) {
-        return SubmissionDecision::TellIfStillLeading(Reply::Refused(reason));
+    if let Err((refusal, reason)) = check_room(config, ledger, spec) {
+        return SubmissionDecision::TellIfStillLeading(Reply::Refused(refusal, reason));
     }
     let output = output.submitted_as(submission, submitter.ignore_fstab);
     let needs_token = output.is_on_a_disk() && !has_left_token;
     let validate = |io| claim::validate(io, output, needs_token);
     match validation.get_or_insert_with(|| Task::start(io, validate)).poll() {
-        Some(Err(error)) => SubmissionDecision::TellIfStillLeading(Reply::Refused(error.to_string())),
+        Some(Err(error)) => {
+            SubmissionDecision::TellIfStillLeading(Reply::Refused(Refusal::Other, error.to_string()))
+        }
         None if needs_token || !io.has_reached(since + VALIDATION_TIMEOUT) => SubmissionDecision::Wait,
         _ => {
             let entry = Entry::Submitted {
@@ -97,25 +102,28 @@ pub(super) fn rule(
             };
             match check_readable(&entry) {
                 Ok(()) => SubmissionDecision::Log(entry),
-                Err(reason) => SubmissionDecision::Tell(Reply::Refused(reason)),
+                Err(reason) => SubmissionDecision::Tell(Reply::Refused(Refusal::Other, reason)),
             }
         }
     }
 }
 
-fn check_room(config: &Config, ledger: &Ledger, spec: &JobSpec) -> Result<(), String> {
+fn check_room(config: &Config, ledger: &Ledger, spec: &JobSpec) -> Result<(), (Refusal, String)> {
     if let Some(holder) = ledger.open_records().find(|job| job.spec.output == spec.output) {
-        return Err(format!(
-            "the output {} is in use: it is claimed by job {}; wait for that job, cancel it, or choose \
+        return Err((
+            Refusal::Other,
+            format!(
+                "the output {} is in use: it is claimed by job {}; wait for that job, cancel it, or choose \
              another folder",
-            spec.output, holder.id
+                spec.output, holder.id
+            ),
         ));
     }
     // One that is being cancelled is shown as queued until it has ended, so it counts.
     let queued = ledger.open_records().filter(|job| job.start.is_none()).count();
     if queued >= config.max_queued_jobs as usize && !ledger.open_jobs.is_empty() {
-        // The Python package knows this refusal by its first words.
-        return Err(format!("the cluster is full, and so is its queue of {queued} jobs; try again later"));
+        let reason = format!("the cluster is full, and so is its queue of {queued} jobs; try again later");
+        return Err((Refusal::QueueFull, reason));
     }
     Ok(())
 }

@@ -33,7 +33,7 @@ pub(crate) struct View<'a> {
 
 impl View<'_> {
     pub(super) fn job(&self, record: &JobRecord) -> JobStatus {
-        let open = self.jobs.iter().find(|job| *job.id() == record.id);
+        let open = self.jobs.iter().find(|job| job.key() == record.key);
         let status = open.map_or_else(|| record.tally.status.clone(), |job| job.status(self.membership));
         let status = held::shown(record, status);
         // A job that has ended before a migration has these in its status alone.
@@ -41,7 +41,13 @@ impl View<'_> {
         let reading = record.start.as_ref().map_or(&status.reading, |start| &start.reading).clone();
         describe(
             &record.spec,
-            JobStatus { attempt: status.attempt.max(Attempt(1)), build, reading, ..status },
+            JobStatus {
+                key: record.submission,
+                attempt: status.attempt.max(Attempt(1)),
+                build,
+                reading,
+                ..status
+            },
         )
     }
 
@@ -59,12 +65,15 @@ impl View<'_> {
             build: worker.build,
             job: job_of.get(&worker.incarnation).map(|id| (*id).clone()),
         };
-        let mut records: Vec<&JobRecord> =
-            ledger.jobs.values().filter(|job| !self.retention.has_expired(job)).collect();
+        let (expired, mut records): (Vec<&JobRecord>, Vec<_>) =
+            ledger.jobs.values().partition(|job| self.retention.has_expired(job));
         records.sort_by_key(|record| record.ended_at_position.map(Reverse));
         let listed = records.len().min(ledger.open_jobs.len() + MOST_ENDED_JOBS_LISTED);
         let mut older_jobs = OlderJobs::default();
-        records.drain(listed..).for_each(|record| older_jobs.add(&record.tally.status));
+        let retried = ledger.jobs.values().flat_map(|job| &job.earlier_runs);
+        for record in records.drain(listed..).chain(expired).chain(retried) {
+            older_jobs.add(&record.tally.status, self.retention.has_expired(record));
+        }
         records.sort_by_key(|record| record.number);
         let refused =
             self.membership.refused().map(|(name, build)| WorkerBuild { name: name.to_owned(), build });

@@ -11,7 +11,7 @@ mod members;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, CheckpointId, EventKind, HistoryEvent, JobHistory, JobId, JobState, JobStatus, Span, Term,
+    Attempt, CheckpointId, EventKind, HistoryEvent, JobHistory, JobKey, JobState, JobStatus, Span, Term,
 };
 use lockstep_store::Error;
 
@@ -88,7 +88,7 @@ impl HistoryRecorder {
         history_recorder
     }
 
-    pub fn job(&self) -> &JobId {
+    pub fn job(&self) -> JobKey {
         self.history_store.job()
     }
 

@@ -87,7 +87,7 @@ impl World {
     }
 
     pub fn status_of(&mut self, name: &str) -> JobStatus {
-        match self.ask(Request::Status(id(name))) {
+        match self.ask(Request::Status(id(name).into())) {
             Reply::Job { status, .. } => *status,
             other => panic!("no status of {name}: {other:?}"),
         }
@@ -274,7 +274,7 @@ impl World {
 
 #[track_caller]
 pub fn assert_refused(reply: Reply, reason: &str) {
-    assert!(matches!(&reply, Reply::Refused(text) if text.contains(reason)), "{reply:?}");
+    assert!(matches!(&reply, Reply::Refused(_, text) if text.contains(reason)), "{reply:?}");
 }
 
 /// Returns the paths in the store of the segments that a member is to read.

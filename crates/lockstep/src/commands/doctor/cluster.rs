@@ -50,7 +50,7 @@ pub(super) fn check(
         ..Submission::new(Some(id.clone()), spec(args, &id, time_left()))
     };
     client.submit(submission).inspect_err(|error| {
-        if matches!(error, lockstep_node::Error::Refused(_)) {
+        if !matches!(error, lockstep_node::Error::Unconfirmed(_)) {
             shared.lock().report.job = None;
         }
     })?;
@@ -84,7 +84,7 @@ fn verdict(args: &DoctorArgs, present: Vec<String>, status: &JobStatus) -> Optio
 /// If the coordinator does not answer, it ends the checkup by itself once the time limit has passed.
 pub(super) fn cancel(url: &str, job: JobId, timeout: Duration) {
     let url = url.to_owned();
-    within(timeout, move || Client::connect(&url)?.cancel(&job)).ok();
+    within(timeout, move || Client::connect(&url)?.cancel(&job.into())).ok();
 }
 
 /// Returns the first status that shows a worker of any build.

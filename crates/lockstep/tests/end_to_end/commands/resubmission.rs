@@ -6,7 +6,7 @@ use lockstep_protocol::JobState;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::support::{Cluster, ENDLESS, Site};
+use crate::support::{Cluster, ENDLESS, Site, side_by_side};
 
 const JOB: &str = "checksum --iterations 3 --input edges --output out --output-format tsv --workers 2";
 const EARLIER: &str = "job nightly is an earlier job, which was already submitted at 20";
@@ -68,7 +68,7 @@ fn submitting_again_fails_if_the_input_has_changed_but_not_if_it_is_gone() {
     site.write("edges/a.tsv", "1\t2\n2\t3\n3\t9\n");
     submit_again(&cluster, 1, "its input has changed");
     fs::remove_dir_all(site.path("edges")).unwrap();
-    submit_again(&cluster, 0, "cannot tell whether the input has changed");
+    submit_again(&cluster, 0, "edges is gone");
 }
 
 #[test]
@@ -106,6 +106,64 @@ fn submitting_again_fails_for_a_changed_input_that_a_new_job_would_refuse() {
     site.write("edges/_temporary/0/part-0.tsv", "1\t2\n");
     fs::remove_file(site.path("edges/a.tsv")).unwrap();
     submit_again(&cluster, 1, "its input has changed");
+}
+
+#[test]
+fn no_change_of_a_folder_or_a_list_passes_for_the_input_of_an_open_or_a_done_job() {
+    let changes = [
+        "echo 5 6 > in/c.tsv && echo in/c.tsv >> list",
+        "echo 7 8 9 > in/a.tsv",
+        "rm in/b.tsv",
+        "ln -s late.tsv in/c.tsv && echo in/c.tsv >> list",
+        "echo 7 8 9 > in/a.tsv && mkfifo in/pipe",
+        "rm in/a.tsv && : > list",
+    ];
+    side_by_side([(0, "queued"), (1, "done")], |(workers, state)| {
+        let site = Site::new();
+        let cluster = Cluster::start(&site, workers);
+        for (case, change) in changes.iter().enumerate() {
+            for (name, text) in
+                [("in/a.tsv", "1 2\n"), ("in/b.tsv", "3 4\n"), ("list", "in/a.tsv\nin/b.tsv\n")]
+            {
+                site.write(&format!("{case}/{name}"), text);
+            }
+            let jobs = [
+                (format!("folder-{case}"), format!("{case}/in")),
+                (format!("list-{case}"), format!("list:{case}/list")),
+            ];
+            let lines = jobs.map(|(job, input)| {
+                let line =
+                    format!("submit wcc --input {input} --output {job} --job-id {job} --retry --workers 1");
+                cluster.lockstep(&line).succeeded();
+                cluster.await_status(&job, |status| status.state.name() == state);
+                cluster.lockstep(&line).exited_with(0, &["earlier job"]);
+                line
+            });
+            let mut shell = site.program("sh");
+            assert!(shell.args(["-c", &format!("cd {case} && {change}")]).status().unwrap().success());
+            for line in lines {
+                cluster.lockstep(&line).exited_with(1, &[&format!("is {state}, but"), "input has changed"]);
+            }
+        }
+    });
+}
+
+#[test]
+fn the_report_of_run_has_the_state_of_a_job_that_is_done_or_left_open() {
+    let site = Site::new();
+    site.write("edges", "1\t2\n");
+    let options = "--input edges --workers 1 --store store --report report";
+    let line = format!("run wcc {options} --output done --job-id done");
+    site.lockstep(&line).succeeded();
+    site.write("edges", "1\t23\n");
+    site.lockstep(&line).exited_with(1, &["its input has changed"]);
+    assert_eq!(site.report("report").state, JobState::Done);
+
+    let run = site.spawn(&format!("run {ENDLESS} {options} --output open --job-id open"));
+    run.await_log("superstep");
+    run.signal_group(Signal::TERM);
+    run.finish().exited_with(1, &["same command resumes it"]);
+    assert!(!site.report("report").state.has_ended());
 }
 
 #[test]

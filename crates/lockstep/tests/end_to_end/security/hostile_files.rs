@@ -4,7 +4,7 @@ use lockstep_protocol::JobState;
 use lockstep_testkit::nested_parquet;
 use rustix::process::kill_process;
 
-use crate::support::storage_rig::{FOLDER, in_each_case};
+use crate::support::storage_rig::{BUCKET, FOLDER, in_each_case};
 use crate::support::{Cluster, Process, Signal, Site, graphs};
 
 /// Returns the reason.
@@ -38,20 +38,27 @@ fn a_parquet_schema_that_is_too_deep_or_too_large_fails_its_job_wherever_it_is_m
 #[test]
 fn a_crash_in_listing_an_input_fails_only_that_job_and_a_kill_fails_none() {
     let cases = [(Signal::ABORT, true), (Signal::KILL, true), (Signal::ABORT, false), (Signal::KILL, false)];
-    in_each_case(cases.map(|case| (FOLDER, case)), |rig, (signal, submitter_lists)| {
-        rig.start("", 1);
-        rig.release_brake();
-        let job = rig.submit_held(submitter_lists, |_| {
-            kill_process(rig.cluster.site.processes_running("inspect")[0].pid, signal).unwrap()
-        });
-        if signal == Signal::ABORT {
-            rig.assert_ends_without_output(&job, JobState::Failed, &["volume/input", "crashed"]);
-            let next = rig.submit_as("next", "out", "");
-            rig.finish(&next);
-        } else {
-            rig.finish(&job);
-        }
-    });
+    in_each_case(
+        cases.map(|case| (if case.1 { FOLDER } else { BUCKET }, case)),
+        |rig, (signal, submitter_lists)| {
+            rig.start("", 1);
+            rig.release_brake();
+            let job = rig.submit_held(submitter_lists, |_| {
+                kill_process(rig.cluster.site.processes_running("inspect")[0].pid, signal).unwrap()
+            });
+            if signal == Signal::ABORT {
+                rig.assert_ends_without_output(
+                    &job,
+                    JobState::Failed,
+                    &[&format!("{}/input", rig.volume.url()), "crashed"],
+                );
+                let next = rig.submit_as("next", "out", "");
+                rig.finish(&next);
+            } else {
+                rig.finish(&job);
+            }
+        },
+    );
 }
 
 #[test]

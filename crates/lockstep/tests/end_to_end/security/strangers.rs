@@ -83,8 +83,8 @@ fn messages_without_tls_and_garbage_get_no_answer_and_one_line_in_the_log() {
     let request = |request| channel::encode(&ToCoordinator::Request(coordinator, Box::new(request)));
     let [worker_hello, peer_hello] = greetings(&rig);
     let tries = [
-        request(Request::Cancel(id.clone())),
-        request(Request::Status(id)),
+        request(Request::Cancel(id.clone().into())),
+        request(Request::Status(id.into())),
         worker_hello,
         peer_hello,
         b"GET / HTTP/1.1\r\n\r\n".to_vec(),

@@ -220,21 +220,32 @@ fn a_job_whose_disk_goes_while_it_is_queued_never_answers_for_the_old_copy_and_o
 
 #[test]
 #[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
-fn an_input_is_the_submitters_unless_only_the_cluster_has_one() {
+fn an_input_on_a_disk_is_the_submitters_whatever_the_cluster_has_at_its_path() {
     let site = Site::new();
     site.write("disk/edges.tsv", "1\t2\n");
     let cluster = Cluster::start(&site, 1);
     let submit_after = |setup: &str, job: &str| {
         let script = format!(
             "mount -t tmpfs tmpfs disk && {setup} && \
-             exec $0 submit wcc --store store --input disk/edges.tsv --output {job} --job-id {job}"
+             exec $0 submit wcc --store store --input disk/edges.tsv --vertices disk/ids --output {job} --job-id {job}"
         );
         with_fstab(&site, "other auto noauto", &script).finish()
     };
-    submit_after("echo 3 4 > disk/edges.tsv", "own-disk").succeeded();
+    site.write("disk/ids", "1\n");
+    let own_files = "echo 3 4 > disk/edges.tsv && echo 3 > disk/ids";
+    submit_after(own_files, "own-disk").succeeded();
     cluster.lockstep("wait own-disk").exited_with(1, &["has changed since the job listed it"]);
-    submit_after("true", "no-files").exited_with(0, &["cannot list the input, so the coordinator will"]);
-    assert_eq!(cluster.await_done("no-files").vertices, 2);
+    for (setup, job) in [("true", "no-files"), ("echo 3 4 > disk/edges.tsv", "one-table")] {
+        submit_after(setup, job).succeeded();
+        cluster.lockstep(&format!("wait {job}")).exited_with(1, &["only files that its submitter sees"]);
+    }
+
+    submit_after("umount disk", "shared").succeeded();
+    cluster.await_done("shared");
+    submit_after(own_files, "shared").exited_with(1, &["its input has changed"]);
+    submit_after("true", "shared").succeeded();
+    site.write("disk/edges.tsv", "1\t23\n");
+    submit_after("true", "shared").exited_with(1, &["its input has changed"]);
 }
 
 #[test]

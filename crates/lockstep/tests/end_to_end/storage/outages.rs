@@ -273,7 +273,7 @@ fn a_process_that_starts_on_a_mount_which_hangs_says_so_and_goes_on_once_it_answ
 
 #[test]
 fn whoever_lists_an_input_says_soon_that_it_does_not_answer() {
-    in_each_case([(FOLDER, true), (FOLDER, false)], |rig, submitter_lists| {
+    in_each_case([(FOLDER, true), (BUCKET, false)], |rig, submitter_lists| {
         rig.start("", 1);
         rig.release_brake();
         let job = rig.submit_held(submitter_lists, |submitter| {

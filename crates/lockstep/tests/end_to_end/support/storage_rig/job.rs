@@ -55,7 +55,7 @@ impl StorageRig {
         let question = question.replace(INPUT, INPUT.rsplit_once('/').unwrap().0);
         let held = if submitter_lists { &tap } else { &self.coordinator_tap };
         if !submitter_lists {
-            tap.deny_looks(INPUT);
+            tap.proxy().turn_away(|line| line.contains("/input"));
         }
         held.hold_reads(INPUT);
         let submitter = self.spawn(&format!("submit {question} --job-id {id}"), &tap);
