@@ -13,5 +13,4 @@ after any write, and removes that file with the rest.
 **Test.** `test_a_result_is_renewed_for_as_long_as_it_is_held`. The machines' test of the retention already shows that one fresh file spares
 a folder.
 
-**Cost.** One write an hour for each result that is held. A client that is suspended for longer than the retention still loses its result,
-and reading it raises.
+**Cost.** One write an hour for each result that is held. A client that was suspended for longer [still lost its result](suspended-client-lost-its-result.md).

@@ -14,7 +14,8 @@ class Job:
     """A job that a cluster has accepted. It runs on if this object is forgotten, or if Python ends.
 
     It stays the same job even if a retry takes its `id`.
-    Its temporary files are removed once this object has seen its end, or else by the cluster's retention.
+    Its temporary files are removed once this object has seen its end, and otherwise its tables go with
+    the cluster's retention.
     """
 
     def __init__(

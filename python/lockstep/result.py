@@ -21,7 +21,7 @@ import pyarrow.parquet as pq
 
 from . import spark
 from .errors import Error, UnavailableError, UsageError
-from .storage import Scratch, Version, reading, versions
+from .storage import Scratch, Version, output_digest, reading, versions
 
 if TYPE_CHECKING:
     import pandas
@@ -249,6 +249,13 @@ class Result:
         if "_SUCCESS" not in found:
             raise UsageError(f"the result at {self.url} was closed or removed; give `output=` to keep one")
         if not self._versions:
+            # Another job may have written to a user's folder before this process first saw it.
+            digest = None if self._scratch else self.report.get("output_digest")
+            if digest and digest != output_digest(self.url):
+                raise UsageError(
+                    f"files of the result at {self.url} were removed or replaced after its job; "
+                    "run the job again"
+                )
             parts = [name for name in found if name.startswith("part-") and name.endswith(".parquet")]
             if not parts:
                 self._check_count(0)

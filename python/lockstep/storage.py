@@ -140,6 +140,11 @@ def versions(url: str) -> dict[str, Version]:
     return found
 
 
+def output_digest(url: str) -> str:
+    """Returns what a job's report has under this name, if the folder holds that job's output."""
+    return _ask("digest", url).decode().strip()
+
+
 @contextmanager
 def reading(url: str, version: Version) -> Iterator[pa.NativeFile]:
     """Opens that very version of a file, or raises `OSError`. One in a bucket is held in memory."""

@@ -55,7 +55,9 @@ def test_a_result_that_has_lost_a_part_cannot_be_read(store):
     with pytest.raises(lockstep.UsageError, match="removed or replaced"):
         list(batches)
     assert_unreadable(result, "removed or replaced")
-    assert_unreadable(lockstep.Result(result.url, result.report, None), "rows, and not 401")
+    assert_unreadable(lockstep.Result(result.url, result.report, None), "removed or replaced")
+    unsigned = result.report | {"output_digest": None}
+    assert_unreadable(lockstep.Result(result.url, unsigned, None), "rows, and not 401")
 
 
 def test_a_result_does_not_give_the_rows_of_a_later_job(store, tmp_path):
@@ -65,7 +67,7 @@ def test_a_result_does_not_give_the_rows_of_a_later_job(store, tmp_path):
         assert copied.to_dict()[3] == 3
         shutil.rmtree(first.url)
         assert cluster.bfs(PATH[:3], 1, output=first.url).to_dict()[3] == 2
-    for result in first, copied:
+    for result in first, copied, lockstep.Result(first.url, first.report, None):
         assert_unreadable(result, "removed or replaced")
 
 

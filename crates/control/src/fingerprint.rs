@@ -50,7 +50,8 @@ pub(crate) fn check_output(io: &Io, record: &JobRecord) -> Task<Finding> {
 }
 
 pub(crate) fn find_input(io: &Io, record: &JobRecord) -> Task<Result<Fingerprint, String>> {
-    let (url, find) = (record.spec.input.edges.clone(), Operation::FindInput(record.spec.input.clone()));
+    let url = record.spec.input.edges.clone();
+    let find = Operation::FindInput { input: record.spec.input.clone(), ignore_fstab: record.ignore_fstab };
     Task::start(io, |io| async move {
         match io.within(TIMEOUT, io.start(find)).await {
             Some(Ok(Answer::Objects(files))) => Ok(of(&files)),

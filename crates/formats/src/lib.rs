@@ -33,7 +33,7 @@ pub use file::read_ahead::ReadAhead;
 pub use file::room::Room;
 pub use id_type::{IdType, IdsSeen, Integer};
 pub use listing::glob::GLOB_CHARACTERS;
-pub use listing::reach::{linked_from, reaches_into, would_include};
+pub use listing::reach::{linked_from, missing_disk_of, reaches_into, would_include};
 pub use listing::several::LIST_SCHEME;
 pub use listing::{
     Listing, Split, Stamp, declared_scale, find_files, urls_of, with_listed_folders, with_strict_versions,

@@ -43,6 +43,6 @@ pub use http::read_token;
 pub use hung_calls::watch_hung_calls;
 pub use inspector::inspect;
 pub use known_stores::check_store_mounted;
-pub use lockstep_control::describe;
+pub use lockstep_control::{describe, fingerprint};
 pub use notice::expect_notice;
 pub use worker::{WorkerOptions, serve_worker};

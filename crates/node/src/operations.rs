@@ -116,8 +116,12 @@ impl Operations {
             Operation::ListInput { input, ignore_fstab } => {
                 inspector::ask(Question::List { input, ignore_fstab })
             }
-            Operation::FindInput(input) => inspector::ask(Question::Find(input)),
-            Operation::CheckInput(listing) => inspector::ask(Question::Check(listing.into())),
+            Operation::FindInput { input, ignore_fstab } => {
+                inspector::ask(Question::Find { input, ignore_fstab })
+            }
+            Operation::CheckInput { listing, ignore_fstab } => {
+                inspector::ask(Question::Check { listing: listing.into(), ignore_fstab })
+            }
             Operation::ProbeAddress(address) => Ok(Answer::Gone(connection::is_gone(&address))),
             Operation::ProbeProcess(process) => Ok(Answer::Gone(host::has_ended(&process))),
         }

@@ -58,6 +58,12 @@ pub struct Fingerprint {
     pub digest: u64,
 }
 
+impl Fingerprint {
+    pub fn to_text(self) -> String {
+        format!("{:016x}", self.digest)
+    }
+}
+
 /// How an input file fails its check on one machine. Another machine may find the file sound.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum InputFault {

@@ -163,6 +163,9 @@ pub struct JobStatus {
     pub edges: u64,
     /// How many rows the output has, once it is written, if that need not be one for each vertex.
     pub rows: Option<u64>,
+    /// A hash of the names, sizes and versions of the output's files, once it is whole.
+    #[serde(default)]
+    pub output_digest: Option<String>,
     /// The program's aggregators after the last superstep, by name, once the output is written.
     pub aggregators: BTreeMap<String, AggregatorValue>,
     /// Whether the program has reached its tolerance, if it has one, once the output is written.

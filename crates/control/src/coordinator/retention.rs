@@ -5,7 +5,7 @@
 //! | `jobs/ID`: code, graph, checkpoints | When the job ends |
 //! | `history/ID` | When the job *expires*, a retention after its end. It is then no longer listed |
 //! | What an unsettled job has in or beside its output | As soon as it can be removed, if that is before the job expires |
-//! | *Strays*: `clients/NAME`, and the code and listing of a job that was refused | Unused for a retention, and a day at least |
+//! | *Strays*: `clients/NAME` unless it has a whole result, and the code and listing of a job that was refused | Unused for a retention, and a day at least |
 //!
 //! Only the files that the cluster wrote go, as [`Owned`] names them, so a user's stay wherever they lie.
 //!
@@ -31,8 +31,7 @@ use crate::output::{Output, claim};
 /// Where clients keep the tables that they send, and results that were given no place.
 const CLIENTS_FOLDER: &str = "clients";
 
-/// Files that no job owns may be about to be submitted, or be a result that somebody has yet to read. A client
-/// that still holds a result writes a file in its folder every hour.
+/// Files that no job owns may be about to be submitted. A client that still holds a folder writes a file there every hour.
 const SHORTEST_STRAY_LIFE: Duration = Duration::from_secs(24 * 60 * 60);
 
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
@@ -160,6 +159,8 @@ impl Retention {
                 }
                 (JobId::HISTORY_FOLDER, Some(job)) => self.has_expired(job).then_some(Owned::History),
                 _ if folder.is_spared || unended().any(|job| mentions(&job.spec, &path)) => None,
+                // A client that is silent may only be suspended, and a result cannot be sent again as a table can.
+                (CLIENTS_FOLDER, _) if files.clone().any(|file| file == "result/_SUCCESS") => None,
                 (CLIENTS_FOLDER, _) => is_named_by_a_client(name).then_some(Owned::Client),
                 (JobId::FOLDER, _) if files.clone().all(is_submitted) => {
                     strays.insert(path, folder);

@@ -20,9 +20,9 @@ pub enum Operation {
     /// Lists a job's input files. Gives [`Answer::Input`], or [`Answer::Denied`] if this machine does not have them.
     ListInput { input: InputSpec, ignore_fstab: bool },
     /// Gives [`Answer::Objects`]: the files that `ListInput` would give, even if it would refuse them.
-    FindInput(InputSpec),
+    FindInput { input: InputSpec, ignore_fstab: bool },
     /// Refuses if a file in this encoded listing has changed. Gives [`Error::Corrupt`] if the listing is damaged.
-    CheckInput(Bytes),
+    CheckInput { listing: Bytes, ignore_fstab: bool },
     /// Gives [`Answer::Gone`]: whether this address refuses connections, or hangs up on them at once.
     ProbeAddress(String),
     /// Gives [`Answer::Gone`]: whether this process was on this host and has certainly ended.

@@ -54,6 +54,7 @@ pub(super) fn pin(io: &Io, config: &Config, record: &JobRecord) -> Task<Result<P
     let (store_url, build, submitted) = (config.store_url.clone(), config.build, record.input.clone());
     let (folder, input, is_checkup) =
         (record.folder(), record.spec.input.clone(), record.spec.checkup.is_some());
+    let ignore_fstab = record.ignore_fstab;
     Task::start(io, |io| async move {
         let (listing, pinned) = match submitted {
             _ if is_checkup => Default::default(),
@@ -64,7 +65,7 @@ pub(super) fn pin(io: &Io, config: &Config, record: &JobRecord) -> Task<Result<P
             }
             SubmittedInput::Pinned(it) => {
                 let cause = "the job's list of input files is missing, or is another build's";
-                list_again(&io, &store_url, &input, it.files, cause).await?
+                list_again(&io, &store_url, &input, ignore_fstab, it.files, cause).await?
             }
         };
         let (store, path) = (io.store(&store_url), PinnedInput::listing_path(&folder, io.nonce()));
@@ -116,10 +117,11 @@ async fn list_again(
     io: &Io,
     store_url: &str,
     input: &InputSpec,
+    ignore_fstab: bool,
     files: Fingerprint,
     cause: &str,
 ) -> Result<(Bytes, PinnedInput), Error> {
-    let listed = list(io, store_url, input, true).await;
+    let listed = list(io, store_url, input, ignore_fstab).await;
     let listed =
         listed.map_err(|error| Error::Refused(format!("{cause}, and cannot be made again: {error}")))?;
     check_same(listed.1.files, files, cause).map(|()| listed)
@@ -135,6 +137,7 @@ pub(super) struct Original {
     store_url: String,
     path: String,
     input: InputSpec,
+    ignore_fstab: bool,
     fingerprint: Fingerprint,
     /// Whether this coordinator would write a listing that the job's members can read.
     is_of_this_build: bool,
@@ -147,6 +150,7 @@ impl Original {
             store_url: config.store_url.clone(),
             path: start.listing.clone(),
             input: record.spec.input.clone(),
+            ignore_fstab: record.ignore_fstab,
             fingerprint: start.input,
             is_of_this_build: start.build == config.build,
         }
@@ -157,7 +161,8 @@ impl Original {
         if self.check_by_listing(&io, &PinnedInput::copies_of(&self.path)[1]).await?.is_ok() {
             return Ok(());
         }
-        match outlast_refusals(&io, || io.start(Operation::FindInput(self.input.clone()))).await? {
+        let find = Operation::FindInput { input: self.input.clone(), ignore_fstab: self.ignore_fstab };
+        match outlast_refusals(&io, || io.start(find.clone())).await? {
             Answer::Objects(files) if files.is_empty() => Ok(()),
             Answer::Objects(files) => check_same(fingerprint::of(&files), self.fingerprint, &loss),
             other => panic!("the driver answered a listing with {other:?}"),
@@ -182,7 +187,7 @@ impl Original {
                 "{loss}, and the coordinator has another build than the job"
             )));
         }
-        Ok(list_again(io, &self.store_url, &self.input, self.fingerprint, loss).await?.0)
+        Ok(list_again(io, &self.store_url, &self.input, self.ignore_fstab, self.fingerprint, loss).await?.0)
     }
 
     /// Returns the listing at this path, or what has happened to it if it is of no use.
@@ -195,7 +200,10 @@ impl Original {
             listing => listing?,
         };
         let check = || async {
-            match io.start(Operation::CheckInput(listing.clone())).await {
+            match io
+                .start(Operation::CheckInput { listing: listing.clone(), ignore_fstab: self.ignore_fstab })
+                .await
+            {
                 Ok(Answer::Denied(why)) => Err(Error::Refused(format!(
                     "{why}; the coordinator must see that the input has not changed"
                 ))),

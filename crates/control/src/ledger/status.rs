@@ -47,6 +47,8 @@ pub(super) struct StoredStatus {
     vertices: u64,
     edges: u64,
     rows: Option<u64>,
+    #[serde(skip)]
+    output_digest: Option<String>,
     aggregators: BTreeMap<String, AggregatorValue>,
     converged: Option<bool>,
     missing_seeds: MissingIds,

@@ -28,6 +28,7 @@ pub(super) struct Supervisor {
     job: JobId,
     work: Work,
     listing_path: String,
+    ignore_fstab: bool,
     input_check: Option<Task<InputView>>,
     /// Whether `work` should be reported now.
     has_news: bool,
@@ -57,6 +58,7 @@ impl Supervisor {
             job: setup.id.clone(),
             work,
             listing_path: setup.listing.clone(),
+            ignore_fstab: setup.ignore_fstab,
             input_check: None,
             has_news: false,
             last_news_at: io.now(),
@@ -170,7 +172,8 @@ impl Supervisor {
         }
         self.work.halted |= job_directive.orders.halt;
         if job_directive.checks_input {
-            let look = |io| view_input(io, store_url.to_owned(), self.listing_path.clone());
+            let look =
+                |io| view_input(io, store_url.to_owned(), self.listing_path.clone(), self.ignore_fstab);
             self.input_check.get_or_insert_with(|| Task::start(&self.io, look));
         }
         // A permit lasts to the end of its transfer, even if a new leader has yet to hear of it.

@@ -244,3 +244,13 @@ fn members_vouch_for_an_input_that_the_only_coordinator_cannot_reach_before_the_
         assert_eq!(world.status().state, state);
     }
 }
+
+#[test]
+#[should_panic(expected = "the input changed")]
+fn an_idle_machine_vouches_for_the_input_of_a_job_that_runs_on_one_other() {
+    let mut world = World::on_machines(3, 3, spec("out", 1));
+    let idle = (0..3).filter(|worker| !world.executors.contains_key(worker)).collect();
+    (world.storage.input_has_changed, world.see_listed_input) = (true, idle);
+    world.finish();
+    world.assert_job(Done, 1, "");
+}

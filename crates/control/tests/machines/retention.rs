@@ -86,13 +86,18 @@ fn no_sweep_deletes_a_file_that_the_cluster_did_not_write() {
 }
 
 #[test]
-fn old_strays_go_unless_they_are_in_use_or_are_not_ours() {
+fn old_strays_go_unless_they_are_in_use_or_are_results_or_are_not_ours() {
     let mut job = spec("ranks", 2);
     job.input.edges = "file:///store/clients/lockstep-000000000000000a/edges.parquet".into();
     let mut world = World::running(2, job);
     let (own_code, refused_code) = (format!("jobs/job/{CODE}"), format!("jobs/refused/{CODE}"));
-    let doomed = ["clients/lockstep-000000000000000b/result/_SUCCESS", &refused_code];
+    let doomed = [
+        "clients/lockstep-000000000000000b/edges.parquet",
+        "clients/lockstep-000000000000000e/result/part-0",
+        &refused_code,
+    ];
     let kept = [
+        "clients/lockstep-000000000000000d/result/_SUCCESS",
         "clients/lockstep-000000000000000a/edges.parquet",
         "clients/lockstep-000000000000000c/edges.parquet",
         "clients/acme/contract.pdf",

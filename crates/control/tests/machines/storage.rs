@@ -113,12 +113,12 @@ impl Storage {
                     ..Default::default()
                 },
             }),
-            Operation::FindInput(_) => Ok(Answer::Objects(self.input_files.clone())),
-            Operation::CheckInput(_) if self.denies_input => Ok(Answer::Denied("denied".into())),
-            Operation::CheckInput(_) if self.input_has_changed => {
+            Operation::FindInput { .. } => Ok(Answer::Objects(self.input_files.clone())),
+            Operation::CheckInput { .. } if self.denies_input => Ok(Answer::Denied("denied".into())),
+            Operation::CheckInput { .. } if self.input_has_changed => {
                 Err(Error::Refused("the input changed".into()))
             }
-            Operation::CheckInput(_) => Ok(Answer::Done),
+            Operation::CheckInput { .. } => Ok(Answer::Done),
             Operation::ProbeProcess(process) => Ok(Answer::Gone(self.dead_pids.contains(&process.pid))),
             Operation::ProbeAddress(_) => unreachable!("the world answers that"),
         }

@@ -37,6 +37,7 @@ const FOLDER_CALL_TIMEOUTS: u32 = 3;
 const SCRATCH_CALL_TIMEOUTS: u32 = 12;
 
 pub struct ControlChannel {
+    pub(super) ignore_fstab: bool,
     /// The state machine is given the time since this moment.
     started: Instant,
     pub state: Mutex<State>,
@@ -105,7 +106,7 @@ impl ControlChannel {
 
     pub(crate) fn new(job: Arc<JobSetup>) -> ControlChannel {
         let state = State {
-            member: Member::new(job),
+            member: Member::new(job.clone()),
             activity: None,
             last_words: None,
             current: None,
@@ -115,6 +116,7 @@ impl ControlChannel {
             is_successor: false,
         };
         ControlChannel {
+            ignore_fstab: job.ignore_fstab,
             started: Instant::now(),
             state: Mutex::new(state),
             heard: Condvar::new(),

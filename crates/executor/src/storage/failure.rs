@@ -1,7 +1,7 @@
 //! What the errors of the store and of the input mean for an attempt.
 
 use lockstep_engine::Error;
-use lockstep_protocol::{FailureReason, Footprint, abridged};
+use lockstep_protocol::{FailureReason, Footprint, InputFault, abridged};
 
 pub fn of_store(error: lockstep_store::Error) -> Error {
     match error.after_contact() {
@@ -45,6 +45,17 @@ pub fn of_code(error: lockstep_store::Error, path: String) -> Error {
 
 pub fn damaged(what: impl ToString) -> Error {
     Error::FailureReason(FailureReason::CheckpointDamaged(what.to_string()))
+}
+
+/// An old copy under a bare mount point says nothing of the input, which is only missing on this machine.
+pub fn unless_disk_is_missing(failure: FailureReason) -> FailureReason {
+    match failure {
+        FailureReason::Unreadable { url, .. } if let Some(why) = lockstep_formats::missing_disk_of(&url) => {
+            let why = format!("{url} has vanished since the job listed it: {why}");
+            FailureReason::Unreadable { url, fault: InputFault::Missing, why }
+        }
+        failure => failure,
+    }
 }
 
 pub fn of_input(error: lockstep_formats::Error) -> Error {

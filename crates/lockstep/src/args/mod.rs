@@ -100,6 +100,8 @@ pub enum Command {
 pub enum FilesArgs {
     /// Print the files under a folder as JSON
     List { url: String },
+    /// Print what a job's report has as `output_digest` if these are its files
+    Digest { url: String },
     /// Copy a file that has been listed to standard output, unless it has changed
     Get { url: String, bytes: u64, version: String },
     /// Copy standard input to a file

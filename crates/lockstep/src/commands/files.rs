@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 
 use anyhow::{Context, Result};
+use lockstep_node::fingerprint;
 use lockstep_store::{Object, Store, split_url};
 
 use crate::args::FilesArgs;
@@ -13,6 +14,11 @@ const PIECE_BYTES: u64 = 32 << 20;
 pub fn files(args: FilesArgs) -> Result<()> {
     match args {
         FilesArgs::List { url } => display::result(serde_json::to_string(&Store::open(&url)?.list("")?)?),
+        FilesArgs::Digest { url } => {
+            let mut files = Store::open(&url)?.list("")?;
+            files.retain(|file| fingerprint::is_of_output(&file.path));
+            display::result(fingerprint::of(&files).to_text())
+        }
         FilesArgs::Get { url, bytes, version } => {
             let (folder, path) = within_folder(&url)?;
             let (object, mut piece) = (Object { path, bytes, version, modified_unix_seconds: 0 }, Vec::new());

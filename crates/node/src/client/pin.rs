@@ -19,6 +19,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// What this machine has found, until that is in the store.
 pub(super) struct Pin {
     spec: InputSpec,
+    ignore_fstab: bool,
     input: SubmittedInput,
     /// The encoded listing, and its path in the store.
     listing: Option<(Bytes, String)>,
@@ -26,7 +27,12 @@ pub(super) struct Pin {
 
 impl Pin {
     pub fn left_to_the_coordinator(spec: &InputSpec, ignore_fstab: bool) -> Pin {
-        Pin { spec: spec.clone(), input: SubmittedInput::Unseen { ignore_fstab }, listing: None }
+        Pin {
+            spec: spec.clone(),
+            ignore_fstab,
+            input: SubmittedInput::Unseen { ignore_fstab },
+            listing: None,
+        }
     }
 
     /// Lists the input. It fails only if a disk of this machine is missing or does not answer, since the coordinator's may hold other files.
@@ -67,7 +73,7 @@ impl Pin {
             }
             std::thread::sleep(RETRY_DELAY)
         };
-        Ok(Pin { spec: spec.clone(), input, listing })
+        Ok(Pin { spec: spec.clone(), ignore_fstab, input, listing })
     }
 
     /// Compares the input with the `earlier` files of the job that has the id. The leader is asked for its view only if this
@@ -80,10 +86,11 @@ impl Pin {
         if lockstep_formats::urls_of(&self.spec).is_empty() {
             return Comparison::Same;
         }
+        let find = Question::Find { input: self.spec.clone(), ignore_fstab: self.ignore_fstab };
         let found = match &self.input {
             SubmittedInput::Pinned(pinned) => Ok(pinned.files),
             SubmittedInput::Unseen { .. } => ask_leader(),
-            SubmittedInput::Bad(why) => match inspector::examine(&Question::Find(self.spec.clone())) {
+            SubmittedInput::Bad(why) => match inspector::examine(&find) {
                 Finding::Found(files) if files.is_empty() && is_on_a_disk(&self.spec) => ask_leader(),
                 Finding::Found(files) => Ok(fingerprint_of(&files)),
                 _ => Err(why.clone()),

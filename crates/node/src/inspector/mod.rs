@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 pub(crate) use self::report::Finding;
 use self::report::Report;
 use lockstep_control::io::{Answer, Outcome};
-use lockstep_formats::{Listing, find_files, input_bytes_read, with_strict_versions};
+use lockstep_formats::{Listing, find_files, input_bytes_read, missing_disk_of, with_strict_versions};
 use lockstep_protocol::{InputFault, InputSpec, PinnedInput, abridged, channel};
 use lockstep_store::Error;
 use parking_lot::Mutex;
@@ -44,8 +44,8 @@ struct Outage {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Question {
     List { input: InputSpec, ignore_fstab: bool },
-    Find(InputSpec),
-    Check(Vec<u8>),
+    Find { input: InputSpec, ignore_fstab: bool },
+    Check { listing: Vec<u8>, ignore_fstab: bool },
 }
 
 /// Gives the finding as the outcome of a machine's operation.
@@ -55,7 +55,7 @@ pub(crate) fn ask(question: Question) -> Outcome {
         Finding::Found(files) => Ok(Answer::Objects(files)),
         Finding::Unchanged => Ok(Answer::Done),
         Finding::Corrupt(why) => Err(Error::Corrupt(why)),
-        Finding::Lacking(why) | Finding::Denied(why) if !matches!(question, Question::Find(_)) => {
+        Finding::Lacking(why) | Finding::Denied(why) if !matches!(question, Question::Find { .. }) => {
             Ok(Answer::Denied(why))
         }
         Finding::Bad(why) | Finding::Lacking(why) | Finding::Denied(why) => Err(Error::Refused(why)),
@@ -72,9 +72,9 @@ pub(crate) fn examine(question: &Question) -> Finding {
     let began = outages.extract_if(.., |it| it.question == encoded).last().map(|it| it.began);
     drop(outages);
     // A client waits for the files that are found, and asks again by itself.
-    let timeout = began.filter(|_| !matches!(question, Question::Find(_)));
+    let timeout = began.filter(|_| !matches!(question, Question::Find { .. }));
     let timeout = timeout.map_or(Duration::ZERO, |began| LONGEST_TIMEOUT.min(began.elapsed()));
-    let limits = Limits::usual(began.is_none() && !matches!(question, Question::Find(_)));
+    let limits = Limits::usual(began.is_none() && !matches!(question, Question::Find { .. }));
     let finding = watch::run(command, channel::encode(&(question, timeout)), limits);
     if let Ok(Finding::Unavailable(_)) | Err(Fault::Passing(_)) = finding {
         let now = Instant::now();
@@ -136,9 +136,18 @@ pub fn inspect() -> io::Result<()> {
 fn answer(question: &Question) -> lockstep_formats::Result<Finding> {
     match question {
         Question::List { input, ignore_fstab } => disks::while_mounted(input, *ignore_fstab, || list(input)),
-        Question::Find(input) => find_files(input).map(with_strict_versions).map(Finding::Found),
-        Question::Check(bytes) => match Listing::from_bytes(bytes) {
-            Ok(listing) => listing.check_unchanged().map(|()| Finding::Unchanged),
+        Question::Find { input, ignore_fstab } => disks::while_mounted(input, *ignore_fstab, || {
+            find_files(input).map(with_strict_versions).map(Finding::Found)
+        }),
+        Question::Check { listing, ignore_fstab } => match Listing::from_bytes(listing) {
+            Ok(listing) => match listing.check_unchanged() {
+                Err(lockstep_formats::Error::Inaccessible { ref url, .. })
+                    if !ignore_fstab && let Some(why) = missing_disk_of(url) =>
+                {
+                    Ok(Finding::Unmounted(why))
+                }
+                outcome => outcome.map(|()| Finding::Unchanged),
+            },
             Err(error) => Ok(Finding::Corrupt(error.to_string())),
         },
     }

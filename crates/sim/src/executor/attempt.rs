@@ -188,10 +188,12 @@ impl Executor {
         let read = async || {
             let listing =
                 storage::get(process, &resources.store_url, &job.listing).await.map_err(of_store)?;
-            storage::perform(process, Operation::CheckInput(listing)).await.map_err(|error| match error {
-                StoreError::Refused(change) => Error::FailureReason(FailureReason::Fatal(change)),
-                error => of_store(error),
-            })
+            storage::perform(process, Operation::CheckInput { listing, ignore_fstab: false }).await.map_err(
+                |error| match error {
+                    StoreError::Refused(change) => Error::FailureReason(FailureReason::Fatal(change)),
+                    error => of_store(error),
+                },
+            )
         };
         assignment.retry(Need::Essential, read).await.map(drop)
     }

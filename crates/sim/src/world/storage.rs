@@ -141,7 +141,7 @@ impl Request {
     fn ailment(&self) -> Option<Ailment> {
         let url = match &self.operation {
             Operation::Store { url, .. } => url,
-            Operation::ListInput { .. } | Operation::FindInput(_) | Operation::CheckInput(_) => {
+            Operation::ListInput { .. } | Operation::FindInput { .. } | Operation::CheckInput { .. } => {
                 crate::scenario::INPUTS
             }
             Operation::ProbeAddress(_) | Operation::ProbeProcess(_) => return None,
@@ -181,8 +181,8 @@ impl Request {
                     pinned: lockstep_protocol::PinnedInput { prepared, ..Default::default() },
                 })
             }
-            Operation::FindInput(_) => Ok(Answer::Objects(Vec::new())),
-            Operation::CheckInput(listing) => {
+            Operation::FindInput { .. } => Ok(Answer::Objects(Vec::new())),
+            Operation::CheckInput { listing, .. } => {
                 let (path, _): (&str, Option<Duration>) = postcard::from_bytes(listing).expect("a listing");
                 let changed = || Error::Refused(format!("{path} has changed since it was listed"));
                 (self.listing(path) == listing).then_some(Answer::Done).ok_or_else(changed)

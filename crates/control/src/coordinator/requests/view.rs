@@ -13,7 +13,7 @@ use crate::coordinator::retention::Retention;
 use crate::describe;
 use crate::job::Job;
 use crate::job::history::HistoryRecorder;
-use crate::ledger::{JobRecord, Ledger};
+use crate::ledger::{Fingerprint, JobRecord, Ledger};
 use crate::membership::Membership;
 
 /// The cluster's status is copied for every reader, so it only counts the ended jobs beyond these.
@@ -43,6 +43,7 @@ impl View<'_> {
             &record.spec,
             JobStatus {
                 key: record.submission,
+                output_digest: record.published.map(Fingerprint::to_text),
                 attempt: status.attempt.max(Attempt(1)),
                 build,
                 reading,

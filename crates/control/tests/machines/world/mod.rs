@@ -309,7 +309,7 @@ impl World {
             {
                 Err(lockstep_store::Error::Unavailable("stale file handle".into()))
             }
-            Operation::ListInput { .. } | Operation::CheckInput(_)
+            Operation::ListInput { .. } | Operation::CheckInput { .. }
                 if self.stale_mounts.contains(&index) || self.stale_inputs.contains(&index) =>
             {
                 Err(lockstep_store::Error::Unavailable("stale file handle".into()))
@@ -350,7 +350,7 @@ impl World {
             worker::Action::Close(own_end) => {
                 self.close_links(|_, link| (link.1, link.2) == (index, own_end))
             }
-            worker::Action::Perform(id, Operation::CheckInput(_))
+            worker::Action::Perform(id, Operation::CheckInput { .. })
                 if self.see_listed_input.contains(&index) =>
             {
                 self.workers[index].inbox.push_back(worker::Event::Answered(id, Ok(Answer::Done)));

@@ -25,7 +25,7 @@ fn a_history_outlives_the_worker_that_reports_it_and_two_leaders() {
     let mut rig = NetworkRig::start(Folder, 3);
     rig.add_standby();
     let store = rig.place.store("store");
-    let history = || Client::of(store.clone()).history(&JobId("job".into())).unwrap();
+    let history = || Client::of(store.clone()).history(JobId("job".into())).unwrap();
     let await_saved = |term: u64, text: &str| {
         eventually(|| {
             let saved = store.get(&format!("history/job/{term:010}")).map_err(|error| error.to_string())?;

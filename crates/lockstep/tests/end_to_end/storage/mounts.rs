@@ -3,9 +3,10 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 
-use lockstep_protocol::{ClusterStatus, JobState};
+use lockstep_protocol::{ClusterStatus, JobState, JobStatus};
 
-use crate::support::{Cluster, ENDLESS, Process, Site, graphs};
+use crate::support::storage_rig::{STAGING, Tap};
+use crate::support::{Cluster, ENDLESS, Process, Site, Storage, graphs};
 
 /// A link plays the mount: the folder `mount` shows this one.
 fn mount(site: &Site, folder: &str) {
@@ -288,6 +289,47 @@ fn a_job_is_done_although_its_coordinator_alone_has_an_old_copy_of_the_input() {
     let mut cluster = Cluster::new(&site, "store");
     cluster.add_worker("sound", "--threads 1");
     assert_eq!(cluster.check("wcc --input disk/edges.tsv", "--workers 1").vertices, 3);
+}
+
+#[test]
+#[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
+fn an_old_input_under_a_listed_disk_that_is_away_fails_no_job_as_it_loads_or_as_it_ends() {
+    let (site, brake) = (Site::new(), Tap::new(Storage::Folder));
+    site.write("disk/edges.tsv", "1\t2\n2\t3\n");
+    site.write("point/edges.tsv", "1\t2\n");
+    brake.hold_writes(STAGING);
+    let env = String::from_iter(brake.env().iter().map(|(name, value)| format!("{name}={value} ")));
+    let script = format!(
+        "mount --bind disk point || exit
+        setpriv --pdeathsig KILL $0 coordinator --store store &
+        $0 submit wcc --store store --input point/edges.tsv --output volume/out --job-id job --workers 1 && umount -l point
+        {env} setpriv --pdeathsig KILL $0 worker --store store --threads 1 &
+        for step in 1 2 3; do
+            until [ -e step-$step ]; do sleep 0.05; done
+            if [ $step = 2 ]; then umount -l point; else mount --bind disk point; fi && echo took step $step >&2
+        done
+        wait"
+    );
+    let (machine, cluster) = (with_fstab(&site, "point auto nofail", &script), Cluster::new(&site, "store"));
+    let take_step = |step| {
+        site.write(&format!("step-{step}"), "");
+        machine.await_log(&format!("took step {step}"));
+    };
+    let await_outage = || {
+        let blames_the_disk = |it: &JobStatus| it.reason.as_ref().is_some_and(|it| it.contains("/etc/fstab"));
+        let status = cluster.await_status("job", |it| it.state.has_ended() || blames_the_disk(it));
+        assert!(!status.state.has_ended(), "{status:?}");
+    };
+    machine.await_log("is submitted");
+    await_outage();
+    take_step(1);
+    brake.await_struck(STAGING);
+    cluster.await_status("job", |status| status.state == JobState::Writing && status.reason.is_none());
+    take_step(2);
+    brake.heal();
+    await_outage();
+    take_step(3);
+    assert_eq!(cluster.await_done("job").vertices, 3);
 }
 
 #[test]

@@ -272,6 +272,23 @@ fn a_process_that_starts_on_a_mount_which_hangs_says_so_and_goes_on_once_it_answ
 }
 
 #[test]
+fn a_submitter_that_is_denied_the_store_after_its_request_says_that_the_job_may_exist() {
+    in_each([BUCKET], |rig| {
+        rig.start("", 1);
+        rig.release_brake();
+        rig.coordinator_tap.hold_writes("/log/");
+        let tap = Tap::new(rig.storage);
+        let env = [tap.env(), vec![("LOCKSTEP_DRIVEN".into(), "1".into())]].concat();
+        let submitter = rig.cluster.spawn_in(&format!("submit {} --job-id job", rig.question("out")), &env);
+        rig.coordinator_tap.await_struck("/log/");
+        tap.proxy().answer_all_with(403);
+        submitter.finish().exited_with(1, &["may have taken effect", r#"{"error":"unconfirmed"}"#]);
+        rig.coordinator_tap.heal();
+        rig.cluster.await_done("job");
+    });
+}
+
+#[test]
 fn whoever_lists_an_input_says_soon_that_it_does_not_answer() {
     in_each_case([(FOLDER, true), (BUCKET, false)], |rig, submitter_lists| {
         rig.start("", 1);

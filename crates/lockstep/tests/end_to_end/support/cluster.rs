@@ -205,7 +205,7 @@ impl Cluster {
 
     #[track_caller]
     pub fn history(&self, job: &str) -> JobHistory {
-        Client::of(self.site.store(&self.store)).history(&JobId(job.into())).unwrap()
+        Client::of(self.site.store(&self.store)).history(JobId(job.into())).unwrap()
     }
 
     /// Polls a job until `wanted` holds, and fails the test if the job ends without that.
