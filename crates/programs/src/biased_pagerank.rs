@@ -11,25 +11,25 @@
 use std::collections::BTreeSet;
 
 use lockstep_program::{
-    Column, Edges, Master, Messages, NamedColumn, Output, Parameters, Precision, Program, Sum, Vertex,
-    VertexId, Weights, fail, record,
+    Column, DoubleDouble, Edges, Master, Messages, NamedColumn, Output, Parameters, Precision, Program, Sum,
+    Vertex, VertexId, Weights, combine_all, fail, record,
 };
 
 use crate::PageRank;
-use crate::pagerank::DanglingAndChange;
+use crate::pagerank::{DanglingAndChange, Total, rounded};
 
 /// A vertex sends its *share*, the rank for each unit of weight. With heavy edges that can be too small for a float,
 /// although what an edge carries is not. Such a share is sent multiplied by this, -2^1020, and its sign says so.
 const MAGNIFIED: f64 = -0.25 / f64::MIN_POSITIVE;
 
 /// PageRank that jumps only to some seeds. Every edge weighs 1.
-pub struct PersonalisedPageRank(Walk);
+pub struct PersonalisedPageRank<T = f64>(Walk<T>);
 
-impl Program for PersonalisedPageRank {
+impl<T: Total> Program for PersonalisedPageRank<T> {
     type Value = SeededRank;
-    type Message = f64;
-    type Combiner = Sum<f64>;
-    type Aggregator = DanglingAndChange;
+    type Message = T;
+    type Combiner = T::Sum;
+    type Aggregator = DanglingAndChange<T>;
 
     fn new(parameters: &mut Parameters) -> Result<Self, String> {
         Walk::new(parameters).map(PersonalisedPageRank)
@@ -50,7 +50,7 @@ impl Program for PersonalisedPageRank {
         self.0.plain.stop_at_tolerance(master);
     }
 
-    fn has_converged(&self, aggregated: &(f64, f64)) -> Option<bool> {
+    fn has_converged(&self, aggregated: &(T, T)) -> Option<bool> {
         self.0.plain.has_converged(aggregated)
     }
 
@@ -68,13 +68,13 @@ impl Program for PersonalisedPageRank {
 }
 
 /// PageRank that follows an edge in proportion to its weight. It may have seeds too.
-pub struct WeightedPageRank(Walk);
+pub struct WeightedPageRank<T = f64>(Walk<T>);
 
-impl Program for WeightedPageRank {
+impl<T: Total> Program for WeightedPageRank<T> {
     type Value = WeightedRank;
-    type Message = f64;
-    type Combiner = Sum<f64>;
-    type Aggregator = DanglingAndChange;
+    type Message = T;
+    type Combiner = T::Sum;
+    type Aggregator = DanglingAndChange<T>;
 
     const EDGES: Edges = Edges::Own;
     const WEIGHTS: Weights = Weights::NonNegative;
@@ -116,15 +116,16 @@ impl Program for WeightedPageRank {
     }
 
     #[inline]
-    fn along_edge(&self, share: f64, weight: f64) -> f64 {
-        share * weight * if share < 0.0 { 1.0 / MAGNIFIED } else { 1.0 }
+    fn along_edge(&self, share: T, weight: f64) -> T {
+        let share: f64 = share.into();
+        (share * weight * if share < 0.0 { 1.0 / MAGNIFIED } else { 1.0 }).into()
     }
 
     fn master(&self, master: &mut Master<Self>) {
         self.0.plain.stop_at_tolerance(master);
     }
 
-    fn has_converged(&self, aggregated: &(f64, f64)) -> Option<bool> {
+    fn has_converged(&self, aggregated: &(T, T)) -> Option<bool> {
         self.0.plain.has_converged(aggregated)
     }
 
@@ -141,25 +142,21 @@ impl Program for WeightedPageRank {
     }
 }
 
-/// Kahan's summation. An error in an out-weight would create or destroy rank in every update.
+/// An error in an out-weight would create or destroy rank in every update.
 fn compensated_sum(terms: impl Iterator<Item = f64>) -> f64 {
-    let add = |(sum, excess): (f64, f64), term: f64| {
-        let next = sum + (term - excess);
-        (next, if next.is_finite() { (next - sum) - (term - excess) } else { 0.0 })
-    };
-    terms.fold((0.0, 0.0), add).0
+    combine_all::<_, Sum<DoubleDouble>>(terms.map(DoubleDouble::from)).into()
 }
 
-struct Walk {
+struct Walk<T> {
     /// The plain PageRank, which holds the options.
-    plain: PageRank,
+    plain: PageRank<T>,
     /// The vertices that `--personalise` names.
     seeds: BTreeSet<VertexId>,
     has_seed_table: bool,
 }
 
-impl Walk {
-    fn new(parameters: &mut Parameters) -> Result<Walk, String> {
+impl<T: Total> Walk<T> {
+    fn new(parameters: &mut Parameters) -> Result<Self, String> {
         let seeds: BTreeSet<_> = parameters.optional_vertices("personalise")?.unwrap_or_default();
         let has_seed_table = parameters.has_weighted_seeds();
         if has_seed_table && !seeds.is_empty() {
@@ -189,21 +186,21 @@ impl Walk {
         share_of: impl FnOnce(f64) -> f64,
     ) -> SeededRank
     where
-        P: Program<Message = f64, Aggregator = DanglingAndChange>,
+        P: Program<Message = T, Aggregator = DanglingAndChange<T>>,
     {
         let PageRank { iterations, damping: d, .. } = self.plain;
-        let (dangling, change) = *vertex.aggregated();
+        let (dangling, change) = rounded(vertex.aggregated());
         let preference = if vertex.superstep() == 0 { self.preference(vertex) } else { preference };
         let scale = self.plain.scale(vertex, change, before, || least_weight(vertex) / out_weight);
         let rank = match vertex.superstep() {
             0 => self.plain.first_rank(vertex, preference),
-            _ => (1.0 - d) * preference + d * (scale * (messages.combined() + dangling * preference)),
+            _ => (1.0 - d) * preference + d * (scale * (messages.combined().into() + dangling * preference)),
         };
         let (dangling, share) = if out_weight == 0.0 { (rank, 0.0) } else { (0.0, share_of(rank)) };
-        vertex.aggregate((dangling, (rank - scale * before).abs()));
+        vertex.aggregate((dangling.into(), (rank - scale * before).abs().into()));
         if vertex.superstep() < iterations {
             // Even nothing, as a superstep in which all send is the cheapest.
-            vertex.send_to_neighbours(share);
+            vertex.send_to_neighbours(share.into());
         } else {
             vertex.vote_to_halt();
         }

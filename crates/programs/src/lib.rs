@@ -25,7 +25,7 @@ pub use checksum::Checksum;
 pub use harmonic::Harmonic;
 pub use kcore::CoreNumbers;
 pub use louvain::Louvain;
-pub use pagerank::PageRank;
+pub use pagerank::{PageRank, Total};
 pub use predecessors::ShortestPathTree;
 pub use scc::StrongComponents;
 pub use search::{DistanceSearch, EachSource, NearestSearch, RouteSearch};

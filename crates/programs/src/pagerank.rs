@@ -1,6 +1,9 @@
 use std::hint::cold_path;
+use std::marker::PhantomData;
 
-use lockstep_program::{Master, Messages, Parameters, Precision, Program, Sum, Vertex, fail};
+use lockstep_program::{
+    Datum, DoubleDouble, Fold, Master, Messages, Parameters, Precision, Program, Sum, Vertex, fail,
+};
 
 /// Each rank is promised to be within 1e-9. The rest of that is left to arithmetic on floats.
 const ROUNDING_ERROR: f64 = 8.5e-10;
@@ -26,16 +29,36 @@ const HARMLESS_SCALE: f64 = 1024.0;
 /// With initial values, ranks start at those, and at `1/N` for vertices that have none, all divided by their sum.
 /// So they sum to 1 whichever vertices have come or gone. The first update does the dividing, as only then is the
 /// sum known, and no superstep is added.
-pub struct PageRank {
+pub struct PageRank<T = f64> {
     pub(crate) iterations: u64,
     pub(crate) damping: f64,
     tolerance: f64,
     must_converge: bool,
     starts_warm: bool,
+    total: PhantomData<T>,
+}
+
+/// The type in which ranks are added up. A job with a tolerance needs [`DoubleDouble`], or the last bits that the order of
+/// its sums decides could decide when it stops.
+pub trait Total: Datum + Copy + From<f64> + Into<f64> {
+    type Sum: Fold<Item = Self>;
+}
+
+impl Total for f64 {
+    type Sum = Sum<f64>;
+}
+
+impl Total for DoubleDouble {
+    type Sum = Sum<DoubleDouble>;
 }
 
 /// The dangling rank, and the sum of the absolute changes.
-pub(crate) type DanglingAndChange = (Sum<f64>, Sum<f64>);
+pub(crate) type DanglingAndChange<T> = (<T as Total>::Sum, <T as Total>::Sum);
+
+#[inline(always)]
+pub(crate) fn rounded<T: Total>(&(dangling, change): &(T, T)) -> (f64, f64) {
+    (dangling.into(), change.into())
+}
 
 /// An update's changes sum to at most 2, and each update multiplies that sum by `damping` or less.
 fn updates_for(tolerance: f64, damping: f64) -> u64 {
@@ -43,13 +66,13 @@ fn updates_for(tolerance: f64, damping: f64) -> u64 {
     needed.max(*UPDATES_FOR_TOLERANCE.start()).min(*UPDATES_FOR_TOLERANCE.end()) as u64
 }
 
-impl PageRank {
+impl<T: Total> PageRank<T> {
     /// The master step of every kind of PageRank.
-    pub(crate) fn stop_at_tolerance<P: Program<Aggregator = DanglingAndChange>>(
+    pub(crate) fn stop_at_tolerance<P: Program<Aggregator = DanglingAndChange<T>>>(
         &self,
         master: &mut Master<P>,
     ) {
-        let (updates, change, tolerance) = (master.superstep(), master.aggregated.1, self.tolerance);
+        let (updates, change, tolerance) = (master.superstep(), rounded(master.aggregated).1, self.tolerance);
         if updates > 0 && change < tolerance {
             master.end_job();
         } else if self.must_converge && updates == self.iterations {
@@ -107,31 +130,31 @@ impl PageRank {
     /// Only the first two supersteps are `EARLY`. The others are compiled without their special cases.
     #[inline(always)]
     fn update<const EARLY: bool>(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
-        let (dangling, change) = *vertex.aggregated();
+        let (dangling, change) = rounded(vertex.aggregated());
         let (d, even_share) = (self.damping, 1.0 / vertex.vertex_count() as f64);
         let out_degree = vertex.out_degree() as f64;
         let scale = if EARLY { self.scale(vertex, change, *vertex.value, || 1.0 / out_degree) } else { 1.0 };
         let rank = match vertex.superstep() {
             0 if EARLY => self.first_rank(vertex, even_share),
-            _ => (1.0 - d) * even_share + d * (scale * (messages.combined() + dangling * even_share)),
+            _ => (1.0 - d) * even_share + d * (scale * (messages.combined().into() + dangling * even_share)),
         };
         // This is `rank` without out-edges, and 0 with any. A branch would often be mispredicted.
         let dangling = rank * (1.0 - out_degree.min(1.0));
-        vertex.aggregate((dangling, (rank - scale * *vertex.value).abs()));
+        vertex.aggregate((dangling.into(), (rank - scale * *vertex.value).abs().into()));
         *vertex.value = rank;
         if vertex.superstep() < self.iterations {
-            vertex.send_to_neighbours(rank / out_degree);
+            vertex.send_to_neighbours((rank / out_degree).into());
         } else {
             vertex.vote_to_halt();
         }
     }
 }
 
-impl Program for PageRank {
+impl<T: Total> Program for PageRank<T> {
     type Value = f64;
-    type Message = f64;
-    type Combiner = Sum<f64>;
-    type Aggregator = DanglingAndChange;
+    type Message = T;
+    type Combiner = T::Sum;
+    type Aggregator = DanglingAndChange<T>;
 
     fn new(parameters: &mut Parameters) -> Result<Self, String> {
         let tolerance: Option<f64> = parameters.optional("tolerance")?;
@@ -147,9 +170,14 @@ impl Program for PageRank {
             return Err("--initial needs at least one iteration".into());
         }
         match tolerance.unwrap_or(0.0) {
-            tolerance @ (0.0 | LEAST_TOLERANCE..) => {
-                Ok(PageRank { iterations, damping, tolerance, must_converge, starts_warm })
-            }
+            tolerance @ (0.0 | LEAST_TOLERANCE..) => Ok(PageRank {
+                iterations,
+                damping,
+                tolerance,
+                must_converge,
+                starts_warm,
+                total: PhantomData,
+            }),
             tolerance => Err(format!(
                 "--tolerance {tolerance:?}: must be 0, or at least {LEAST_TOLERANCE:e}, below which rounding decides \
                  when to stop; to go further, give --iterations instead"
@@ -174,8 +202,8 @@ impl Program for PageRank {
         self.stop_at_tolerance(master);
     }
 
-    fn has_converged(&self, &(_, change): &(f64, f64)) -> Option<bool> {
-        (self.tolerance > 0.0).then_some(self.iterations > 0 && change < self.tolerance)
+    fn has_converged(&self, &(_, change): &(T, T)) -> Option<bool> {
+        (self.tolerance > 0.0).then_some(self.iterations > 0 && change.into() < self.tolerance)
     }
 
     /// With a tolerance, the least error could move the last update by one, which changes ranks by far more than 1e-9.

@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use lockstep_executor::{AnyProgram, ProgramInfo, build, build_component_program};
 use lockstep_native::Library;
-use lockstep_program::{ComponentProgram, Parameters, Program, Usage};
+use lockstep_program::{ComponentProgram, DoubleDouble, Parameters, Program, Usage};
 use lockstep_programs::{
     BreadthFirst, Checksum, Clustering, Communities, Components, CoreNumbers, DistanceSearch, EachSource,
     Harmonic, Louvain, NearestSearch, PageRank, PersonalisedPageRank, RouteSearch, ShortestPathTree,
-    ShortestPaths, SizedComponents, StrongComponents, Triangles, WeightedPageRank,
+    ShortestPaths, SizedComponents, StrongComponents, Total, Triangles, WeightedPageRank,
 };
 use lockstep_protocol::ProgramSpec;
 
@@ -57,7 +57,8 @@ impl Builtin {
     /// Some names stand for several programs. This takes out of `spec` the options that only choose between those.
     fn choose(spec: &mut ProgramSpec) -> Result<Builtin, String> {
         match spec.name.as_str() {
-            "pagerank" => pagerank(spec),
+            "pagerank" if has_tolerance(spec) => pagerank::<DoubleDouble>(spec),
+            "pagerank" => pagerank::<f64>(spec),
             "sssp" | "bfs" => paths(spec),
             "cdlp" => Ok(Builtin::of::<Communities>()),
             "louvain" => Ok(Builtin::of::<Louvain>()),
@@ -73,11 +74,15 @@ impl Builtin {
     }
 }
 
-fn pagerank(spec: &mut ProgramSpec) -> Result<Builtin, String> {
+fn has_tolerance(spec: &ProgramSpec) -> bool {
+    spec.parameters.get("tolerance").is_some_and(|tolerance| tolerance.parse() != Ok(0.0))
+}
+
+fn pagerank<T: Total>(spec: &mut ProgramSpec) -> Result<Builtin, String> {
     Ok(match take_flag(spec, "weighted")? {
-        true => Builtin::of::<WeightedPageRank>(),
-        false if has_any(spec, &["personalise", "seeds"]) => Builtin::of::<PersonalisedPageRank>(),
-        false => Builtin::of::<PageRank>(),
+        true => Builtin::of::<WeightedPageRank<T>>(),
+        false if has_any(spec, &["personalise", "seeds"]) => Builtin::of::<PersonalisedPageRank<T>>(),
+        false => Builtin::of::<PageRank<T>>(),
     })
 }
 

@@ -5,7 +5,7 @@
 //! known as a semi-join, so that only the vertices that it names need to travel.
 
 use lockstep_engine::{Error, Plan};
-use lockstep_program::{Number, Sum, combine_all};
+use lockstep_program::{DoubleDouble, Number, Sum, combine_all};
 use lockstep_protocol::MissingIds;
 use rustc_hash::FxHashSet;
 
@@ -95,7 +95,7 @@ pub fn join<T: Send>(
                 |found| rows.iter().zip(&is_found).filter(move |row| *row.1 == found).map(|row| *row.0);
             let mut missing = MissingIds::default();
             those(false).for_each(|row| missing.add(plan.signedness.number(row[0])));
-            Ok((missing, combine_all::<f64, Sum<f64>>(those(true).map(|row| number_in(row).into()))))
+            Ok((missing, sum_of(those(true).map(|row| f64::from(number_in(row)).into()))))
         },
     )?;
     let by_shard = all_to_all.map(plan.shards.iter().zip(answers.delivered), |(shard, records)| {
@@ -103,9 +103,14 @@ pub fn join<T: Send>(
     })?;
     let (missing, sums): (Vec<_>, Vec<_>) = answers.results.into_iter().unzip();
     let missing = missing.into_iter().chain(rows.results).fold(MissingIds::default(), MissingIds::merge);
-    let own = (missing, sums.into_iter().sum::<f64>());
-    let (missing, sum) = all_to_all.mesh.all_reduce(own, |a, b| (a.0.merge(b.0), a.1 + b.1))?;
-    Ok(Joined { by_shard, missing, count: answers.records_sent, sum })
+    let own = (missing, sum_of(sums));
+    let (missing, sum) = all_to_all.mesh.all_reduce(own, |a, b| (a.0.merge(b.0), sum_of([a.1, b.1])))?;
+    Ok(Joined { by_shard, missing, count: answers.records_sent, sum: sum.into() })
+}
+
+/// The sum does not depend on how the rows are divided among the members.
+fn sum_of(terms: impl IntoIterator<Item = DoubleDouble>) -> DoubleDouble {
+    combine_all::<_, Sum<DoubleDouble>>(terms.into_iter())
 }
 
 fn all_ids(all_to_all: &AllToAll, rows: &[RecordBatches<3>]) -> Result<FxHashSet<u64>, Stop> {

@@ -37,3 +37,17 @@ fn a_job_that_needs_more_than_its_most_supersteps_fails() {
     cluster.lockstep(&format!("wait {job}")).exited_with(1, &["has not halted after 7 supersteps"]);
     assert!(site.names_in("out").is_empty());
 }
+
+#[test]
+fn the_change_that_decides_when_to_stop_has_the_same_bits_on_any_workers() {
+    let site = Site::new();
+    site.lockstep("generate road --side 40 --weights fractional --output edges").succeeded();
+    site.write("table.txt", String::from_iter((1..1500).map(|id| format!("{id} {}\n", 1.0 / f64::from(id)))));
+    let cluster = Cluster::start(&site, 3);
+    for kind in ["", "--weighted", "--seeds table.txt --missing-seeds skip", "--initial table.txt"] {
+        let question = format!("pagerank --input edges --tolerance 1e-5 {kind}");
+        let [one, others @ ..] = ["--workers 1", "--workers 2 --no-combiner", "--workers 3"]
+            .map(|how| cluster.check(&question, how).aggregators);
+        assert!(others.iter().all(|other| *other == one), "{kind}: {one:?} and {others:?}");
+    }
+}
