@@ -6,4 +6,8 @@
 
 **Cause.** `Receipt` in `crates/control/src/output/receipt.rs` has none of these, so `Meter::show_receipt` leaves what the backup had.
 
-**Test.** `test_a_job_that_is_done_by_its_receipt_keeps_what_its_report_has_found`, in `python/tests/known_issues/test_known_upkeep.py`, is expected to fail.
+**Fix.** The receipt has all three. It must fit in an object's metadata, so it still leaves out aggregators that take more than about 1,400 bytes together.
+
+**Test.** `test_a_job_that_is_done_by_its_receipt_keeps_what_its_report_has_found` and `a_receipt_keeps_the_jobs_findings_in_any_script` pass. `a_receipt_keeps_a_large_aggregator` is expected to fail.
+
+**Cost.** Whoever may read the metadata of `_SUCCESS` sees the findings.

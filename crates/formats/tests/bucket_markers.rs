@@ -81,6 +81,7 @@ fn markers_of_folders_are_not_files_and_the_right_to_read_a_folder_is_enough() {
         ("spark/part-0.tsv", "1 2\n".into()),
         ("table/day=1/unlistable.tsv", "8 9\n".into()),
         ("table/day=21//odd.txt", "8 9\n".into()),
+        ("days/_logs//odd.txt", "8 9\n".into()),
         ("table/day=21/a.tsv", "1 2\n".into()),
         ("torn/a.tsv", "1 2\n".into()),
         ("torn/b.parquet", Vec::new()),

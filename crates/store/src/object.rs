@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+/// The longest [label](crate::Store::put_labelled) that every store keeps. S3 allows 2 KiB for all metadata.
+pub const MOST_LABEL_BYTES: usize = 1800;
+
 /// One version of an object.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Object {

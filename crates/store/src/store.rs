@@ -281,7 +281,8 @@ impl Store {
     }
 
     /// Writes an empty object with a short line of ASCII, which [`Store::publish`] passes on. It is metadata in a bucket
-    /// and an extended attribute on a disk, and is left out where the storage has no such thing.
+    /// and an extended attribute on a disk, or else a file that ends up beside the folder in which the object is published.
+    /// A bucket that keeps no metadata leaves it out.
     pub fn put_labelled(&self, path: &str, label: &str) -> Result<()> {
         self.call().put_labelled(self.checked(path)?, label)
     }

@@ -238,7 +238,6 @@ def test_an_adopted_copy_does_not_cancel_a_job_that_has_published_its_marker(sit
     demand(status("ranks", "backup")["state"] != "cancelled", os.listdir("disk/ranks"))
 
 
-@known("restored-store-cancels-a-finished-job")
 def test_a_restored_store_does_not_cancel_a_finished_job_whose_disk_is_away(site: Site) -> None:
     leader = finish_after_a_backup(site)
     os.rename("disk", "away")
@@ -249,12 +248,9 @@ def test_a_restored_store_does_not_cancel_a_finished_job_whose_disk_is_away(site
     demand(attempt("lockstep wait ranks --store store").returncode == 0, status("ranks")["state"])
 
 
-@known("receipt-lacks-the-jobs-findings")
 def test_a_job_that_is_done_by_its_receipt_keeps_what_its_report_has_found(site: Site) -> None:
     Path("seeds.csv").write_text("id\n1\n99999\n")
     leader = finish_after_a_backup(site, f"{SHORT} --tolerance 1e-12 --seeds seeds.csv --missing-seeds skip")
-    if not os.listxattr("disk/ranks/_SUCCESS"):
-        pytest.skip("this disk keeps no receipts")
     before = status("ranks")
     site.restore(leader)
     do("lockstep wait ranks --store store")
@@ -289,7 +285,6 @@ def test_a_restore_does_not_bring_a_replaced_secret_back(site: Site) -> None:
     demand(do("lockstep token --store store") != leaked, "the workers trust the leaked secret again")
 
 
-@known("retention-counts-other-files-in-the-log")
 def test_other_files_in_the_logs_folder_make_no_job_expire(site: Site) -> None:
     leader, _ = site.lead(), site.work()
     do(f"lockstep submit {SHORT} --output old --job-id old --store store")

@@ -130,8 +130,10 @@ impl Retention {
     }
 
     fn settle(&mut self, ledger: &Ledger) {
-        for (position, remains) in ledger.unsettled.iter().skip(self.settlements_begun) {
-            let pursue = |io| Settlement::new(&io, remains.clone()).pursue();
+        for (newer, (position, remains)) in
+            (0..).zip(ledger.unsettled.iter().skip(self.settlements_begun).rev())
+        {
+            let pursue = |io| Settlement::new(&io, remains.clone()).pursue(newer);
             self.settlements.push((*position, Task::start(&self.io, pursue)));
         }
         self.settlements_begun = ledger.unsettled.len();
@@ -207,7 +209,10 @@ async fn survey(io: Io, config: Config, coordinator: CoordinatorId) -> Result<St
     };
     let age = |object: &Object| Duration::from_secs(now.saturating_sub(object.modified_unix_seconds));
 
-    let entries = io.persist(|| store.list(log::FOLDER)).await?;
+    let mut entries = io.persist(|| store.list(log::FOLDER)).await?;
+    // Users may keep other files in that folder.
+    let mut positions = (0..).peekable();
+    entries.retain(|entry| positions.next_if(|&position| entry.path == log::path(position)).is_some());
     let horizon = entries.iter().take_while(|entry| age(entry) > config.retention).count() as u64;
     let mut folders = BTreeMap::<String, Folder>::new();
     for kind in [JobId::FOLDER, JobId::HISTORY_FOLDER, CLIENTS_FOLDER] {

@@ -314,6 +314,7 @@ impl Job {
 
     /// Returns the events that should be logged next.
     fn decide(&mut self, record: &JobRecord, context: &mut Context) -> Vec<JobEvent> {
+        self.ending.remove_late_files(record, context);
         let mut events = if record.stage != Stage::Active {
             // A cancellation that has been refused must not take effect later.
             let is_cancelled = std::mem::take(&mut self.is_cancelled);

@@ -401,6 +401,8 @@ impl JobRecord {
             output: self.spec.output.clone(),
             ignore_fstab: self.ignore_fstab,
             state: if let Stage::Stopping { state, .. } = self.stage { state } else { JobState::Done },
+            // The members of a committed attempt have finished writing.
+            may_have_zombies: self.shown_attempt(self.last_attempt).0 > u32::from(self.commit.is_some()),
             commit: self.commit.clone(),
             replaced_markers: self.replaced_markers.clone(),
             retracted_files: self.retracted_files.clone(),

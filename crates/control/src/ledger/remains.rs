@@ -15,6 +15,8 @@ pub struct Remains {
     pub ignore_fstab: bool,
     /// How the job ends.
     pub state: JobState,
+    /// Whether a worker may not have heard that its attempt is over.
+    pub may_have_zombies: bool,
     /// The last commit, unless that has been taken back.
     pub commit: Option<Commit>,
     /// The markers that this commit has lost.

@@ -4,11 +4,11 @@
 //! a zombie removes nothing.
 
 use lockstep_protocol::JobKey;
-use lockstep_store::outputs::SUCCESS;
+use lockstep_store::outputs::{CLAIM_PREFIX, MOST_NAMES, SUCCESS};
 use lockstep_store::{Error, Object};
 
-use super::Output;
 use super::retry::each;
+use super::{Output, keys};
 use crate::io::Io;
 
 const NAME: &str = "eraser";
@@ -18,6 +18,26 @@ const NOTICE: &str = "Lockstep is removing this file";
 pub(super) fn draw(io: &Io) -> (String, String, String) {
     let folder = format!("{NAME}-{:016x}", io.nonce());
     (folder.clone(), format!("{folder}/{NAME}"), format!("{NOTICE}, by way of {folder}.\n"))
+}
+
+/// Stages an eraser that the log does not name, and returns its folder. It refuses if another job has a claim by then, since
+/// only a job that claims the output later is sure to delete the eraser before it publishes.
+pub(super) async fn stage_unlogged(io: &Io, output: &Output, key: JobKey) -> Result<String, Error> {
+    let (store, staging, (folder, path, content)) = (output.parent(io), output.staging(key), draw(io));
+    store.put(&format!("{staging}/{path}"), content).await?;
+    if keys(&output.companions(io).await?, CLAIM_PREFIX).iter().all(|claimant| *claimant == key) {
+        return Ok(folder);
+    }
+    store.delete_folder(&format!("{staging}/{folder}")).await?;
+    Err(Error::Refused(format!("another job has claimed the output {}", output.url)))
+}
+
+/// Fences whoever is removing files in this job's name.
+pub(super) async fn delete_all(io: &Io, output: &Output, key: JobKey) -> Result<(), Error> {
+    let (store, staging) = (output.parent(io), output.staging(key));
+    let names = store.sample_names(&staging, MOST_NAMES).await?;
+    let erasers = names.iter().filter(|name| name.starts_with(NAME));
+    each(erasers, |folder| store.delete_folder(&format!("{staging}/{folder}"))).await
 }
 
 /// Removes these files of the output by way of the eraser in `folder`. The marker goes first. The first part keeps other

@@ -7,9 +7,9 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::time::Duration;
 
-use lockstep_protocol::{JobKey, JobStatus, Part};
+use lockstep_protocol::{JobKey, JobStatus, Part, Summary};
 use lockstep_store::outputs::SUCCESS;
-use lockstep_store::{Error, Object};
+use lockstep_store::{Error, MOST_LABEL_BYTES, Object};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -37,6 +37,8 @@ pub(crate) struct Receipt {
     pub rows: Option<u64>,
     pub superstep: u64,
     pub messages: u64,
+    #[serde(default)]
+    pub summary: Summary,
 }
 
 impl Receipt {
@@ -59,12 +61,29 @@ impl Receipt {
             rows,
             superstep,
             messages,
+            summary: Summary {
+                aggregators: status.aggregators.clone(),
+                converged: status.converged,
+                missing_seeds: status.missing_seeds.clone(),
+            },
         }
     }
 
-    /// The marker's name in the staging tells the commits of one job apart.
+    /// The marker's name in the staging tells the commits of one job apart. A label is short, so it may have to leave out
+    /// the examples of missing seeds, and then the largest aggregators.
     pub(super) fn label_of(&self, marker: &str) -> String {
-        serde_json::to_string(&(marker, self)).expect("a receipt is plain data")
+        let mut receipt = self.clone();
+        loop {
+            let label = to_ascii_json(&(marker, &receipt));
+            let Summary { aggregators, missing_seeds, .. } = &mut receipt.summary;
+            let largest = aggregators.iter().max_by_key(|it| to_ascii_json(it).len()).map(|it| it.0.clone());
+            if label.len() <= MOST_LABEL_BYTES
+                || (missing_seeds.examples.pop().is_none()
+                    && largest.and_then(|it| aggregators.remove(&it)).is_none())
+            {
+                return label;
+            }
+        }
     }
 
     /// Whether these parts are still what the job has written. They are read only if their origins are not the same, as after
@@ -160,6 +179,15 @@ pub(super) async fn read(io: &Io, output: &Output) -> Result<Option<(String, Rec
     Ok(serde_json::from_slice(&label).ok())
 }
 
+/// A label travels in a header of HTTP, which has only ASCII and does not keep runs of spaces.
+fn to_ascii_json(value: &impl Serialize) -> String {
+    let escape = |unit: u16| match u8::try_from(unit) {
+        Ok(byte) if byte.is_ascii_graphic() => char::from(byte).to_string(),
+        _ => format!("\\u{unit:04x}"),
+    };
+    serde_json::to_string(value).expect("a receipt is plain data").encode_utf16().map(escape).collect()
+}
+
 fn digest<'a>(files: impl Iterator<Item = (&'a str, impl Display)>) -> u64 {
     files.map(|(name, fact)| xxh3_64(format!("{name}\0{fact}").as_bytes())).fold(0, u64::wrapping_add)
 }
@@ -167,4 +195,40 @@ fn digest<'a>(files: impl Iterator<Item = (&'a str, impl Display)>) -> u64 {
 fn digest_if_complete<'a>(files: impl Iterator<Item = (&'a str, Option<impl Display>)>) -> Option<u64> {
     let files: Option<Vec<_>> = files.map(|(name, fact)| Some((name, fact?))).collect();
     files.map(|files| digest(files.into_iter()))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    /// Returns a summary with this aggregator, and what a label keeps of it.
+    fn through_a_label(aggregator: serde_json::Value) -> (Summary, Summary) {
+        let summary = json!({
+            "aggregators": {"größe  eins": 1.5, "other": aggregator},
+            "converged": false,
+            "missing_seeds": {"count": 1, "examples": ["🦀"]},
+        });
+        let counts = json!({"key": 1, "parts": 2, "vertices": 3, "edges": 4, "superstep": 5, "messages": 6});
+        let summary = serde_json::from_value(summary).unwrap();
+        let receipt = Receipt { summary, ..serde_json::from_value(counts).unwrap() };
+        let label = receipt.label_of("success-0");
+        assert!(label.len() <= MOST_LABEL_BYTES && label.bytes().all(|it| it.is_ascii_graphic()));
+        (receipt.summary, serde_json::from_str::<(String, Receipt)>(&label).unwrap().1.summary)
+    }
+
+    #[test]
+    fn a_receipt_keeps_the_jobs_findings_in_any_script() {
+        let (summary, kept) = through_a_label(json!(["é", 2]));
+        assert_eq!(summary, kept);
+    }
+
+    #[test]
+    #[should_panic(expected = "an aggregator is lost")]
+    fn a_receipt_keeps_a_large_aggregator() {
+        let (summary, kept) = through_a_label(Vec::from_iter(0..1000).into());
+        assert_eq!((kept.converged, kept.missing_seeds.count), (Some(false), 1));
+        assert!(summary.aggregators == kept.aggregators, "an aggregator is lost");
+    }
 }

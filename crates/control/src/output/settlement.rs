@@ -2,7 +2,7 @@
 //!
 //! Every step may be repeated at any time, also by a zombie, and after a later job has taken the folder. A job that cannot
 //! finish them ends as *unsettled*, and leaders then [pursue] them until the job expires. So does one whose bucket may
-//! still be copying a file, since no provider bounds the time of that.
+//! still get a late copy or a zombie's write, since nothing bounds the time of those.
 //!
 //! Invariant: a file is removed only if the eraser was staged first, no other job had a claim after that, and the file was
 //! then proven to be this job's. A job that claims the folder later deletes that staging before it publishes anything.
@@ -10,13 +10,13 @@
 use std::time::Duration;
 
 use lockstep_protocol::JobState;
-use lockstep_store::outputs::{CLAIM_PREFIX, SUCCESS};
+use lockstep_store::outputs::SUCCESS;
 use lockstep_store::{Error, Object};
 
 use super::proof::{is_copy_of, unless_vanished, vanished};
 use super::provenance::{is_late, is_marker_of};
 use super::rivals::release;
-use super::{Output, eraser, keys, published_name};
+use super::{Output, eraser, published_name};
 use crate::io::Io;
 use crate::ledger::Remains;
 
@@ -48,13 +48,19 @@ impl Settlement {
         !self.output.is_on_a_disk() && (is_given_up || !retracted_files.is_empty())
     }
 
-    /// Tries ever more rarely, until nothing is left and nothing can come.
-    pub async fn pursue(self) {
+    /// Whether files may yet appear in the output or beside it. A bucket takes the writes of a worker that was left behind.
+    pub fn expects_more(&self) -> bool {
+        self.expects_late_files() || (self.remains.may_have_zombies && !self.output.is_on_a_disk())
+    }
+
+    /// Tries ever more rarely, until nothing is left and nothing can come. A new leader takes all unsettled jobs up at once,
+    /// so each begins the more slowly the more `newer` ones there are.
+    pub async fn pursue(self, newer: u32) {
         let since = self.io.now();
         loop {
-            let pause = (self.io.now() - since) / PAUSE_DIVISOR;
+            let pause = (self.io.now() - since) / PAUSE_DIVISOR + SHORTEST_PAUSE * newer / PAUSE_DIVISOR;
             self.io.sleep(pause.clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
-            if self.withdraw().await.is_ok() && self.release().await.is_ok() && !self.expects_late_files() {
+            if self.withdraw().await.is_ok() && self.release().await.is_ok() && !self.expects_more() {
                 return;
             }
         }
@@ -82,14 +88,8 @@ impl Settlement {
             if is_claimed {
                 output.make_staging(io, remains.key).await?;
             }
-            let (folder, path, content) = eraser::draw(io);
-            store.put(&format!("{staging}/{path}"), content).await?;
-            let claims = keys(&output.companions(io).await?, CLAIM_PREFIX);
-            if claims.iter().any(|key| *key != remains.key) {
-                store.delete_folder(&staging).await?;
-                return Err(Error::Refused(format!("another job has claimed the output {}", output.url)));
-            }
-            let (due, _) = self.sort_files(!claims.is_empty()).await?;
+            let folder = eraser::stage_unlogged(io, output, remains.key).await?;
+            let (due, _) = self.sort_files(output.is_claimed_by(io, remains.key).await?).await?;
             match eraser::erase(io, output, remains.key, &folder, &due).await {
                 // Another coordinator is doing the same, and has deleted the eraser.
                 Err(Error::NotFound(why)) => return Err(Error::Unavailable(why)),

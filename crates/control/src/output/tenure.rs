@@ -42,12 +42,27 @@ impl Tenure {
         }
     }
 
-    /// Whether this file of the output [is late](is_late). One that has vanished is no obstacle, and so counts as late too.
+    pub fn expects_late_files(&self) -> bool {
+        !self.retracted_files.is_empty() && !self.output.is_on_a_disk()
+    }
+
+    /// Whether the log, as it is in the store now, has this job and says so of it.
+    pub(super) async fn log_shows(&self, io: &Io, holds: fn(&JobRecord) -> bool) -> Result<bool, Error> {
+        let ledger = read_ledger(io, &self.claim.store).await?;
+        Ok(ledger.jobs.get(&self.claim.job).is_some_and(|job| job.key == self.key && holds(job)))
+    }
+
+    /// Whether this file of the output [is late](is_late).
+    pub(super) async fn proves_late(&self, io: &Io, file: &Object) -> Result<bool, Error> {
+        is_late(io, &self.output, file, &self.retracted_files).await
+    }
+
+    /// Like [`Tenure::proves_late`], but it outlasts errors. A file that has vanished is no obstacle, and so counts as late too.
     pub(super) async fn is_late(&self, io: &Io, file: &Object) -> Result<bool, Error> {
-        if self.retracted_files.is_empty() {
+        if !self.expects_late_files() {
             return Ok(false);
         }
-        let look = || async { unless_vanished(is_late(io, &self.output, file, &self.retracted_files).await) };
+        let look = || async { unless_vanished(self.proves_late(io, file).await) };
         Ok(outlast(io, &self.output, look).await?.unwrap_or(true))
     }
 
@@ -87,8 +102,7 @@ impl Tenure {
         let Tenure { output, key, claim, .. } = self;
         check_unrivalled(io, output, *key).await?;
         check_not_nested(io, output).await?;
-        let ledger = read_ledger(io, &claim.store).await?;
-        if !ledger.jobs.get(&claim.job).is_some_and(|job| job.key == *key && job.may_compute()) {
+        if !self.log_shows(io, JobRecord::may_compute).await? {
             return Err(Error::Unavailable(format!("another coordinator has ended job {}", claim.job)));
         }
         tracing::warn!("the claim on {} has gone; claiming it again", output.url);

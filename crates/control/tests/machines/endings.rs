@@ -185,3 +185,42 @@ fn a_part_that_decays_on_a_disk_and_keeps_its_version_is_written_again() {
     world.finish();
     world.assert_job(Done, 2, "");
 }
+
+#[test]
+fn late_files_are_removed_while_the_job_waits_and_a_leader_frozen_at_that_harms_no_further_commit() {
+    for operations in 0.. {
+        let (mut world, copies) = retracted();
+        world.add_coordinator();
+        copies.iter().for_each(|land| land(&mut world));
+        world.freeze_after = Some(operations);
+        world.run(6 * SECOND);
+        if world.storage.under(OUTPUT).is_empty() {
+            return assert_eq!(world.coordinators[0].machine.ledger().open_jobs.len(), 1);
+        }
+        assert!(world.coordinators[0].is_frozen, "the late files stay");
+        world.freeze_after = None;
+        (0..2).for_each(|_| world.add_worker());
+        world.run(6 * TIMEOUT);
+        world.storage.meddler = Some(|url, call| hold_if(is_copy_to(url, call, "/out/_SUCCESS")));
+        world.finish();
+        world.wake_coordinator_unaware(0);
+        world.run(TIMEOUT);
+        world.storage.meddler = None;
+        world.run(2 * SECOND);
+        assert_eq!((world.status().state, world.storage.under(OUTPUT).len()), (Done, 3));
+        assert_eq!(world.storage.published.len(), 5, "a file was published twice after {operations}");
+    }
+}
+
+#[test]
+fn what_a_lost_worker_stages_in_a_bucket_long_after_its_jobs_end_is_removed() {
+    let mut world = World::running(3, JobSpec { output: OUTPUT.into(), ..spec("out", 2) });
+    let staging = world.executor(0).setup.as_ref().unwrap().staging_url.clone();
+    world.kill_worker(0);
+    world.run(2 * TIMEOUT);
+    world.finish();
+    world.run(60 * SECOND);
+    world.storage.objects.insert(format!("{staging}/1-1-1/part-00000.tsv"), "late".into());
+    world.run(2 * TIMEOUT);
+    assert_eq!(world.storage.under("s3://data"), WHOLE_OUTPUT);
+}

@@ -1285,7 +1285,7 @@ fn a_job_that_has_lost_only_its_marker_keeps_its_parts_although_one_was_an_uploa
     // Nothing proves whose such a part is, so it is neither marked nor removed.
     let mut world = restored_to_the_commit(|part| (part.seal, part.origin) = (None, None));
     world.assert_job(Failed, 1, "");
-    assert_eq!(world.storage.under("/data"), [""; 0]);
+    assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT[1..]);
 }
 
 #[test]

@@ -362,6 +362,29 @@ fn a_restored_job_that_would_fail_waits_for_the_disk_that_may_have_its_receipt()
 }
 
 #[test]
+fn a_restored_job_that_had_finished_is_not_cancelled_while_its_disk_is_away_for_a_moment() {
+    let mut world = restored_after_the_end(false);
+    mount_late(&mut world, |world| {
+        world.send(1, Request::Cancel(id("job").into()));
+        world.run(30 * SECOND);
+    });
+    world.run(TIMEOUT);
+    world.assert_job(Done, 1, "");
+}
+
+#[test]
+#[should_panic(expected = "a job is cancelled beside its marker")]
+fn a_restored_job_that_had_finished_is_not_cancelled_while_its_disk_is_away_for_long() {
+    let mut world = restored_after_the_end(false);
+    mount_late(&mut world, |world| {
+        world.send(1, Request::Cancel(id("job").into()));
+        world.run(120 * SECOND);
+    });
+    world.run(4 * TIMEOUT);
+    assert_eq!(world.status().state, Done, "a job is cancelled beside its marker");
+}
+
+#[test]
 fn a_standby_does_not_prolong_the_wait_of_a_failure_for_the_outputs_disk() {
     let mut world = restored_after_the_end(true);
     mount_late(&mut world, |world| {

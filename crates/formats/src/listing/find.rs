@@ -246,8 +246,7 @@ pub(crate) fn open(url: &str) -> Result<Store> {
 fn list(url: &str, may_be_read: &dyn Fn(&str) -> bool) -> Result<Vec<Object>> {
     let store = open(url)?;
     let is_wanted = |path: &str| may_be_read(path) || may_be_a_log(path);
-    let listed = if store.is_local() { store.list_from("", &is_wanted) } else { store.list("") };
-    listed.map_err(|error| Error::from_store(url, error))
+    store.list_from("", &is_wanted).map_err(|error| Error::from_store(url, error))
 }
 
 /// Lists what a glob may match, and the hidden markers beside that, by which a folder is known to be whole.

@@ -6,6 +6,7 @@
 mod anchor;
 mod directories;
 mod errors;
+mod label;
 mod listing;
 pub(crate) mod output;
 mod removal;
@@ -21,7 +22,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rustix::fs::{OFlags, XattrFlags};
+use rustix::fs::OFlags;
 use rustix::io::Errno;
 
 use crate::backend::{Backend, Existing, Upload, have_same_bytes};
@@ -38,9 +39,6 @@ use upload::FileUpload;
 /// The umask decides who may read the file, as for any other.
 const ORDINARY_MODE: u32 = 0o666;
 const PRIVATE_MODE: u32 = 0o600;
-
-const LABEL: &str = "user.lockstep";
-const MOST_LABEL_BYTES: usize = 1024;
 
 pub(crate) struct Folder {
     url: String,
@@ -201,9 +199,10 @@ impl Backend for Folder {
             self.head(from)?;
         }
         match directories.settle(&file, linked) {
-            Err(Error::AlreadyExists(_)) if self.is_link_to(from, to)? => Ok(()),
-            outcome => outcome,
+            Err(Error::AlreadyExists(_)) if self.is_link_to(from, to)? => {}
+            outcome => outcome?,
         }
+        label::pass_on(&source, &file).map_err(|error| io_error("label", &file, error))
     }
 
     fn unpublish(&self, eraser: &str, path: &str) -> Result<()> {
@@ -217,22 +216,12 @@ impl Backend for Folder {
     fn put_labelled(&self, path: &str, label: &str) -> Result<()> {
         self.put(path, Bytes::new(), Existing::Replace)?;
         let file = self.file(path);
-        let labelled = open_without_waiting(&file).and_then(|opened| {
-            match rustix::fs::fsetxattr(&opened, LABEL, label.as_bytes(), XattrFlags::empty()) {
-                Ok(()) => opened.sync_all(),
-                Err(_not_every_disk_has_attributes) => Ok(()),
-            }
-        });
-        labelled.map_err(|error| io_error("write", &file, error))
+        label::write(&file, label).map_err(|error| io_error("write", &file, error))
     }
 
     fn label(&self, path: &str) -> Result<Bytes> {
-        let (file, mut label) = (self.file(path), [0; MOST_LABEL_BYTES]);
-        match rustix::fs::lgetxattr(&file, LABEL, &mut label) {
-            Ok(length) => Ok(Bytes::copy_from_slice(&label[..length])),
-            Err(Errno::NODATA | Errno::NOTSUP | Errno::RANGE) => Ok(Bytes::new()),
-            Err(error) => Err(read_error(&file, error.into())),
-        }
+        let file = self.file(path);
+        label::read(&file).map(Bytes::from).map_err(|error| read_error(&file, error))
     }
 
     fn origin(&self, path: &str) -> Result<Option<String>> {

@@ -27,13 +27,13 @@ use crate::Tick;
 use crate::io::{Io, Task};
 use crate::job::context::Context;
 use crate::ledger::{JobEvent, JobRecord, Remains, Stage};
-use crate::output::commit;
 use crate::output::marker::Marker;
 use crate::output::publication::{Escape, Publication, Setback};
 use crate::output::receipt::Receipt;
 use crate::output::retraction::{self, RetractionCause};
 use crate::output::settlement::Settlement;
 use crate::output::tenure::Tenure;
+use crate::output::{commit, late_files};
 use crate::scheduler::Preemption;
 
 /// How long a job that has nothing to publish waits for its output's store. It then ends unsettled.
@@ -59,12 +59,25 @@ pub(super) struct Ending {
     /// It gives the next event of a job that is stopping or published, as this stage says.
     settlement: Option<(Stage, Task<JobEvent>)>,
     stopping_since: Option<Tick>,
+    late_file_removal: Option<Task<()>>,
 }
 
 impl Ending {
     /// Whether the job can be cancelled although it is committed.
     pub fn is_stuck(&self) -> bool {
         self.escape.is_open()
+    }
+
+    /// This is called in every step, since late files come between a retraction and whatever follows it.
+    pub fn remove_late_files(&mut self, record: &JobRecord, &Context { io, config, .. }: &Context) {
+        if record.stage != Stage::Active || record.retractions == 0 {
+            self.late_file_removal = None;
+        } else if let Some(removal) = &mut self.late_file_removal {
+            removal.poll();
+        } else {
+            let tenure = Some(Tenure::of(config, record)).filter(Tenure::expects_late_files);
+            self.late_file_removal = tenure.map(|it| Task::start(io, |io| late_files::keep_removing(io, it)));
+        }
     }
 
     pub fn step(
@@ -177,10 +190,13 @@ fn start_publishing(
                     event => event,
                 }
             }
-            _ => match Publication::new(&io, &tenure, &commit, escape).complete().await {
-                Ok(parts) => Ok(JobEvent::Verified(parts)),
-                Err(setback) => overcome(setback).await,
-            },
+            _ => {
+                late_files::fence(&io, &tenure).await?;
+                match Publication::new(&io, &tenure, &commit, escape).complete().await {
+                    Ok(parts) => Ok(JobEvent::Verified(parts)),
+                    Err(setback) => overcome(setback).await,
+                }
+            }
         }
     })
 }
@@ -211,5 +227,5 @@ async fn settle(io: Io, remains: Remains, since: Tick) -> JobEvent {
     if let Err(error) = &outcome {
         tracing::warn!("the job's files in and beside its output will be removed later: {error}");
     }
-    if outcome.is_ok() && !settlement.expects_late_files() { JobEvent::Ended } else { JobEvent::Unsettled }
+    if outcome.is_ok() && !settlement.expects_more() { JobEvent::Ended } else { JobEvent::Unsettled }
 }

@@ -16,6 +16,10 @@ use crate::output::{Output, marker};
 /// How long the search for a job's receipt bears refusals, which may be the very reason why the job fails.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// How long the cancellation of an inherited job waits for that search. An output's folder that has been deleted looks like a
+/// disk that is away, and such a job must be cancelled before its client gives up.
+const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(45);
+
 /// Stands for the files of a job that was done, and whose output has changed since. No listing has this fingerprint, so
 /// clients are told of the change, as they were before the log lost the job's end.
 const CHANGED_FILES: Fingerprint = Fingerprint { files: 0, digest: 1 };
@@ -36,7 +40,7 @@ impl ReceiptCheck {
         }
     }
 
-    /// Replaces the events of this step if the output shows that the job is done, and holds a failure back while it may.
+    /// Replaces the events of this step if the output shows that the job is done, and holds any other end back while it may.
     pub fn overrule(
         &mut self,
         record: &JobRecord,
@@ -75,7 +79,7 @@ struct Search {
     search: Task<Option<(Receipt, Fingerprint)>>,
     /// The search holds only for the log's commit and stage at its start, since this leader may then take files away.
     premise: (Option<Commit>, bool),
-    failing_since: Option<Tick>,
+    stopping_since: Option<Tick>,
 }
 
 /// Why a job may be done although its log does not say so.
@@ -109,8 +113,8 @@ impl Search {
             };
             Some((receipt, files))
         });
-        let failing_since = (suspicion == Suspicion::Copy).then(|| io.now());
-        Search { search, premise, failing_since }
+        let stopping_since = (suspicion == Suspicion::Copy).then(|| io.now());
+        Search { search, premise, stopping_since }
     }
 
     fn is_outdated(&self, record: &JobRecord) -> bool {
@@ -123,13 +127,17 @@ impl Search {
     /// Such a job finds its folder taken, or its input gone. So its failure waits for a search that begins after it,
     /// since an earlier one may have been refused, or have looked into a bare mount point.
     fn overrule(&mut self, io: &Io, record: &JobRecord, events: &mut Vec<JobEvent>, meter: &mut Meter) {
-        let fails = ends_in_failure(events);
-        if fails && self.failing_since.is_none() && !matches!(self.search.poll(), Some(Some(_))) {
+        let (stops, fails) = (matches!(events[..], [.., JobEvent::Stopping { .. }]), ends_in_failure(events));
+        if fails && self.stopping_since.is_none() && !matches!(self.search.poll(), Some(Some(_))) {
             *self = Search::start(io, record, Suspicion::LostEntries);
         }
         // A checkup has a time limit to keep.
-        let timeout = if record.spec.checkup.is_some() { RECEIPT_TIMEOUT } else { TIMEOUT };
-        let since = fails.then(|| *self.failing_since.get_or_insert(io.now()));
+        let timeout = match record.spec.checkup {
+            Some(_) => RECEIPT_TIMEOUT,
+            None if fails => TIMEOUT,
+            None => CANCELLATION_TIMEOUT,
+        };
+        let since = stops.then(|| *self.stopping_since.get_or_insert(io.now()));
         match self.search.poll() {
             Some(Some((receipt, files))) => {
                 meter.show_receipt(receipt);
@@ -137,8 +145,9 @@ impl Search {
             }
             None if since.is_some_and(|since| !io.has_reached(since + timeout)) => {
                 // A standby that took over because of this wait would begin it anew.
-                if let Some(JobEvent::Stopping { reason: Some(reason), .. }) = events.last() {
-                    let explain = |obstacle| format!("{obstacle}; unless it is done, it will fail: {reason}");
+                if let Some(JobEvent::Stopping { reason, .. }) = events.last() {
+                    let end = reason.as_ref().map_or("be cancelled".to_owned(), |it| format!("fail: {it}"));
+                    let explain = |obstacle| format!("{obstacle}; unless it is done, it will {end}");
                     meter.show_obstacle(self.search.obstacle().map(explain));
                 }
                 events.clear();

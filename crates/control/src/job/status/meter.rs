@@ -372,6 +372,7 @@ impl Meter {
         (status.vertices, status.edges, status.superstep) =
             (receipt.vertices, receipt.edges, receipt.superstep);
         status.rows = receipt.rows;
+        show_summary(&receipt.summary, status);
         (status.messages_sent, status.messages_received) = (receipt.messages, receipt.messages);
         (status.loaded_fraction, self.tally.loaded, self.halted_superstep) = (1.0, true, None);
         self.tally.input_by_receipt = receipt.input;
@@ -490,12 +491,16 @@ fn summarise(attempt: &LiveAttempt, status: &mut JobStatus) {
     let staged = || attempt.progresses().map(|it| &it.staged);
     status.rows = staged().filter_map(|it| it.written_rows).reduce(|a, b| a + b);
     if let Some(summary) = staged().find_map(|it| it.summary.as_deref()) {
-        Summary {
-            aggregators: status.aggregators,
-            converged: status.converged,
-            missing_seeds: status.missing_seeds,
-        } = summary.clone();
+        show_summary(summary, status);
     }
+}
+
+fn show_summary(summary: &Summary, status: &mut JobStatus) {
+    Summary {
+        aggregators: status.aggregators,
+        converged: status.converged,
+        missing_seeds: status.missing_seeds,
+    } = summary.clone();
 }
 
 /// Whether a member is alive, or wrote its part of the output before it was lost.
