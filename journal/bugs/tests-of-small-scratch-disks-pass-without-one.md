@@ -6,7 +6,7 @@
 
 **Cause.** They fell back on the imitated disk of the other tests, which is either full or has no limit.
 
-**Fix.** Both fail without a tmpfs, and are marked as ignored. `scripts/test` runs them if it can mount one, and otherwise says that they were not run. The state machines' tests of the same rules run everywhere.
+**Fix.** Both fail without a tmpfs, and are marked as ignored. `scripts/test` runs them if it can mount one, and otherwise says that they were not run, which under `CI=true` is an error. The state machines' tests of the same rules run everywhere.
 
 **Test.** `checkpoints_give_their_scratch_space_up_to_messages` and `a_job_whose_messages_outgrow_the_scratch_disks_fails_and_says_so`.
 
