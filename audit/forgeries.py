@@ -102,6 +102,14 @@ def retract_twice_but_say_once(job: Job) -> None:
     show_a_passing_part(job)
 
 
+def replace_a_part_twice_but_say_once(job: Job) -> None:
+    """Each of these listings has lost a file, as have those that follow one retraction."""
+    claim_a_retraction(job)
+    first = job.of("listing")[0]
+    for number in range(count_retractions(job) + 1):
+        job.events.append({**first, "at": first["at"] - 1 - number, "files": {"part-x.csv": [1, number]}})
+
+
 def retract_a_marked_output(job: Job) -> None:
     claim_a_retraction(job)
     listing = job.of("listing")[-1]
@@ -192,6 +200,16 @@ def change_the_input_unnoticed(job):
 
 def lose_the_history(job):
     job.of("history")[0].update(code=404, at=job.last("wait")["report"]["ended_unix_seconds"])
+
+
+def record_no_history(job: Job) -> None:
+    having(job, "http")
+    job.events[:] = [it for it in job.events if it["kind"] != "history"]
+
+
+def lose_the_time_of_submission(job: Job) -> None:
+    with_field(job, "history", "events")
+    del job.last("wait")["report"]["submitted_unix_seconds"]
 
 
 def add_to(kind, **facts):
@@ -618,6 +636,7 @@ LIES = {
         add_a_late_part,
         show_a_passing_part,
         retract_twice_but_say_once,
+        replace_a_part_twice_but_say_once,
         retract_a_marked_output,
     ],
     "it resumes from its last checkpoint": [
@@ -672,7 +691,7 @@ LIES = {
         preempt_for(priority=1, submitted=15, ended=30),
         preempt_for(priority=2, submitted=5, ended=8),
     ],
-    "a job has its history": [lose_the_history],
+    "a job has its history": [lose_the_history, record_no_history, lose_the_time_of_submission],
     "the report's times add up": [lambda job: job.last("wait")["report"]["seconds"].update(total=1e6)],
     "a power cut loses no confirmed file": [lose_the_marker],
     "every fault hit": [lambda job: job.last("fault").update(at=0, job=job.name)],

@@ -63,6 +63,10 @@ class Job(Events):
     def status_at(self, moment):
         return next((status for status in reversed(self.of("status")) if status["at"] <= moment), {})
 
+    def submitted_at(self) -> float | None:
+        """Returns the time from which its history counts, if `wait` gave a report."""
+        return self.last("wait").get("report", {}).get("submitted_unix_seconds")
+
     def history(self):
         """Returns its rollbacks and moves, or None if it had no history when the recorder asked."""
         return next((it["events"] for it in self.of("history") if "events" in it), None)

@@ -1,6 +1,7 @@
 """The promises, by name, as checks on a record.
 
 Each check yields the evidence against its promise. Evidence that is missing counts against it too.
+It also yields a `CASE` wherever the record puts the promise to the test.
 """
 
 from . import cluster, outcome, progress, recovery, scheduling

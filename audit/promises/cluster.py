@@ -6,6 +6,8 @@ import re
 
 from records import VERDICT_TIMEOUTS
 
+from .findings import CASE, cases
+
 WORKERS_NOTICE_SECONDS, COORDINATORS_NOTICE_SECONDS = 15, 20
 # The documents say 10 s. The rest is for a loaded machine, on both sides of the connection.
 SHUT_OUT_SECONDS = 15
@@ -22,11 +24,13 @@ def sweep_seconds(cluster):
 
 
 def nothing_crashes(cluster):
+    yield from cases(cluster.of("logs"))
     yield from (f"{it['name']} exited with {it['code']} unasked" for it in cluster.of("crash"))
 
 
 def nothing_panics(cluster):
     """A thread can panic and leave its process running."""
+    yield from cases(any("panics" in it for it in cluster.of("logs")))
     yield from (line for logs in cluster.of("logs") for line in logs.get("panics", []))
 
 
@@ -34,6 +38,7 @@ def sigterm_ends_well(cluster):
     for fault in cluster.of("fault"):
         for name, (code, seconds) in fault.get("exits", {}).items():
             is_worker = name in fault.get("workers", [])
+            yield CASE
             if code != 0 or seconds > (WORKERS_NOTICE_SECONDS if is_worker else COORDINATORS_NOTICE_SECONDS):
                 yield f"{name} exited with {code} after {seconds} s: {fault}"
 
@@ -41,12 +46,14 @@ def sigterm_ends_well(cluster):
 def standby_does_not_wait(cluster):
     for fault in (it for it in cluster.of("fault") if it.get("takeover_seconds") is not None):
         others = [it for it in cluster.faults_in(fault["at"], fault["until"], 0) if it is not fault]
+        yield from cases(not others)
         if fault["takeover_seconds"] >= cluster.failure_timeout_seconds() and not others:
             yield str(fault)
 
 
 def wires_are_encrypted(cluster):
     """With `--tls never` the links must be seen to be clear, or the wiretap has shown nothing."""
+    yield from cases(cluster.of("wiretap"))
     for tap in cluster.of("wiretap"):
         is_clear = cluster.last("settings")["tls"] == "never"
         if tap["control"]["clear"] or not tap["links"]["packets"] or bool(tap["links"]["clear"]) != is_clear:
@@ -56,15 +63,18 @@ def wires_are_encrypted(cluster):
 def memory_holds(cluster):
     for gauge in cluster.of("memory"):
         for name, peak in gauge["peak_bytes"].items():
+            yield CASE
             if not 0 < peak <= gauge["limit_bytes"]:
                 yield f"{name} held up to {peak} bytes, with a limit of {gauge['limit_bytes']}"
 
 
 def no_orphans(cluster):
+    yield from cases(any("orphans" in it for it in cluster.of("fault")))
     yield from (str(fault) for fault in cluster.of("fault") if fault.get("orphans"))
 
 
 def strangers_get_nothing(cluster):
+    yield from cases(cluster.of("stranger"))
     for tried in cluster.of("stranger"):
         is_let_in = (
             tried.get("code") not in [0, 401, 403] if tried["tries"] == "http" else tried.get("code") == 0
@@ -80,11 +90,13 @@ def strangers_are_shut_out(cluster):
     for tried in (it for it in cluster.of("stranger") if "was_closed" in it):
         faults, host = cluster.faults_in(tried["asked"], tried["at"], 0), tried["address"].rpartition(":")[0]
         is_excused = any(host in fault.get("addresses", [host]) for fault in faults)
+        yield from cases(not is_excused)
         if not is_excused and (not tried["was_closed"] or tried["at"] - tried["asked"] > SHUT_OUT_SECONDS):
             yield str(tried)
 
 
 def logs_keep_secrets(cluster):
+    yield from cases(cluster.of("logs"))
     yield from (f"a secret is in {it['with_secrets']}" for it in cluster.of("logs") if it["with_secrets"])
 
 
@@ -94,6 +106,7 @@ def queue_is_bounded(cluster):
     bound = cluster.last("settings").get("max_queued_jobs", math.inf)
     for view in cluster.of("cluster"):
         queued = [name for name, state in view["jobs"].items() if state == "queued"]
+        yield from cases(len(queued) >= bound)
         if sum(view["at"] < requeued_at.get(name, math.inf) for name in queued) > bound:
             yield str(view)
 
@@ -114,11 +127,13 @@ def transfers_are_bounded(cluster):
         if before and before["peak_store_transfers"] == peak:
             continue
         woken = woken_between(cluster, before, view) if before else set()
+        yield from cases(peak and bound < math.inf)
         if peak > bound + len(woken):
             yield f"{view}, after {sorted(woken)} woke"
 
 
 def prepared_graph_stays(cluster):
+    yield from cases(cluster.of("prepared")[1:])
     yield from (f"{a}, then {b}" for a, b in cluster.changes("prepared") if a["version"] != b["version"])
 
 
@@ -129,6 +144,7 @@ def retention_is_kept(cluster):
             ended = job.last("wait").get("report", {}).get("ended_unix_seconds") or math.inf
             calm_since = max([ended + retention, *(fault["until"] for fault in cluster.of("fault"))])
             has_history = any(file.startswith(f"history/{name}/") for file in end["store"])
+            yield CASE
             if end["at"] < ended + retention and name not in end["jobs"]:
                 yield f"{name} was no longer listed {end['at'] - ended:.0f} s after its end"
             if end["asked"] > calm_since + sweep_seconds(cluster) and (name in end["jobs"] or has_history):
@@ -151,6 +167,7 @@ def ended_jobs_leave_the_store(cluster):
     """What comes late stays until the next sweep: code sent again, or a write that was frozen or cut off."""
     for end, (name, job) in itertools.product(cluster.of("end"), cluster.jobs.items()):
         ended = job.last("wait").get("report", {}).get("ended_unix_seconds") or math.inf
+        yield from cases(ended < end["at"])
         code_sent = [it["at"] for it in job.of("submit") if it["at"] > ended]
         for file in (it for it in end["store"] if it.startswith(f"jobs/{name}/")):
             arrivals = code_sent if file.startswith(f"jobs/{name}/code/") else held_up_until(job, ended)
@@ -185,6 +202,7 @@ def twins(cluster):
 
 def repeatable_jobs_agree(cluster):
     for jobs in twins(cluster):
+        yield CASE
         bits = {job.name: job.last("answer")["values"][0] for job in jobs}
         yield from [f"their values hash to {bits}"] * (len(set(bits.values())) > 1)
 
@@ -204,6 +222,7 @@ def may_leave_an_upload(job):
 
 
 def uploads_are_freed(cluster):
+    yield from cases(cluster.of("uploads"))
     for uploads in cluster.of("uploads"):
         yield from ["the listing of uploads missed the recorder's own"] * (not uploads["shows_canary"])
         for url, names in uploads["left"].items():

@@ -5,6 +5,8 @@ import re
 
 from records import SUCCESS, Job, brief
 
+from .findings import CASE, cases
+
 FLOAT_BOUND = 1e-9
 # What `heat` declares, and what ordinary arithmetic leaves of it if nothing is rounded.
 DECLARED_BOUND, UNROUNDED_BOUND = 1e-6, 1e-13
@@ -31,11 +33,13 @@ def cause_of_failure(job):
 def finishes(job):
     ends = job.last("wait").get("code"), job.last("status").get("state")
     due = (1, "cancelled") if is_cancelled(job) else (1, "failed") if cause_of_failure(job) else (0, "done")
+    yield CASE
     if ends != due:
         yield f"wait gave {ends[0]} {job.last('wait').get('stderr', '')}, and then {job.last('status')}"
 
 
 def fails_clearly(job):
+    yield from cases(cause_of_failure(job))
     reason, files = job.last("status").get("reason") or "", job.last("listing").get("files")
     if (cause := cause_of_failure(job)) and (files or not all(words in reason for words in cause)):
         yield f"its reason was {reason!r}, and its output held {files}"
@@ -45,6 +49,7 @@ def notices_changed_input(job):
     """A change that comes while the job writes may be too late. The answer must then be the first input's."""
     for change, status in itertools.product(job.of("change"), job.of("status")):
         was_in_time = status.get("asked", status["at"]) > change["at"] and status["state"] == "running"
+        yield from cases(was_in_time)
         if was_in_time and job.last("status")["state"] == "done":
             yield f"it is done, though the input had changed before {brief(status)}"
 
@@ -56,6 +61,7 @@ def float_bound(job, program):
 
 
 def answer_is_right(job):
+    yield from cases(job.of("verify") or job.of("answer"))
     if not (job.of("verify") or job.of("answer") or is_cancelled(job) or cause_of_failure(job)):
         yield "nobody looked at the answer"
     yield from (f"verify gave {it}" for it in job.of("verify") if it["code"] != 0)
@@ -83,6 +89,7 @@ def looks_for_communities(job):
     if found and report["edges"] < 32 * (16 * int(found[1])) ** 2:
         return
     has_had_one_leader = not any(fault.get("is_wide") for fault in job.hits())
+    yield from cases(has_had_one_leader)
     if has_had_one_leader and not report["phases"].get("regions"):
         yield f"its phases were {report['phases']}"
 
@@ -100,12 +107,14 @@ def messages_add_up(job):
         "heat",
     ]:
         counts.append((report.get("edges") or 0) * (report.get("superstep") or 0))
+    yield from cases(any(counts))
     if len(set(counts)) > 1:
         yield f"sent, received and due: {counts}"
 
 
 def done_means_written(job):
     """The recorder lists the output after a status that says so, and before it notes the end of `wait`."""
+    yield from cases(job.last("wait").get("code") == 0)
     files, is_done = {}, False
     for event in job.events:
         if event["kind"] == "listing":
@@ -130,15 +139,22 @@ def count_retractions(job: Job) -> int:
 
 def output_only_grows(job):
     """Before the marker, parts may go once for each commit that the job says it has retracted."""
+    yield from cases(any(it["files"] for it in job.of("listing")))
     for listing in job.of("listing"):
         for name, (size, _) in listing["files"].items():
             if not re.fullmatch(r"part-[^/]*\.(parquet|tsv|csv)", name) and (name, size) != (SUCCESS, 0):
                 yield f"{name} is neither a part nor an empty {SUCCESS}"
-    retractions, was_shrinking = count_retractions(job), False
+    retractions, retracted = count_retractions(job), set()
     for before, after in job.changes("listing"):
         gone = [name for name, file in before["files"].items() if after["files"].get(name) != file]
-        retractions -= bool(gone) and not was_shrinking
-        was_shrinking = bool(gone)
+        kept = before["files"].keys() - gone
+        if not retracted.issuperset(gone):
+            retractions -= 1
+            # The listing before may have missed the commit's last parts.
+            retracted = after["files"].keys() - gone if kept else set()
+        elif after["files"].keys() != kept:
+            # The next commit has begun, so this retraction excuses nothing more.
+            retracted = set()
         if gone and (retractions < 0 or SUCCESS in before["files"]):
             yield f"{gone[0]} changed or went away"
         if SUCCESS in before["files"] and after["files"].keys() - before["files"].keys():
@@ -166,17 +182,20 @@ def is_one_job(job):
             accepted.append(submit["stdout"])
         elif not is_full and not any(fault.get("is_wide") for fault in faults):
             yield f"submit gave {submit}"
+    yield CASE
     if len(accepted) < 2 or set(accepted) != {job.name}:
         yield f"submit gave {accepted}"
 
 
 def keeps_its_id_and_folder(job):
+    yield from cases(job.of("clash"))
     for clash in job.of("clash"):
         if clash["code"] == 0 and (clash["over"] == "id" or clash["wait_code"] != 1):
             yield f"another job got its {clash['over']}: {clash}"
 
 
 def cancel_tells_the_truth(job):
+    yield from cases(job.of("cancel"))
     state = job.last("status").get("state")
     for cancel in job.of("cancel"):
         error = cancel.get("stderr", "")
@@ -200,6 +219,7 @@ def cancel_tells_the_truth(job):
 
 def power_cut_loses_nothing_confirmed(job):
     """A later checkpoint or log entry may have been on its way. The statuses show that the log has stood."""
+    yield from cases(job.of("power"))
     for cut in job.of("power"):
         saved = job.status_at(job.last("fault")["at"]).get("checkpoint_superstep")
         confirmed = rf"output/|store/jobs/[^/]+/(input-|graph/|checkpoints/\d+-{saved}/)"

@@ -6,6 +6,8 @@ import re
 
 from records import ENDED, WORKING, brief
 
+from .findings import CASE, cases
+
 # Reports that were on their way when a job paused may still arrive for this long.
 PAUSE_SETTLING_SECONDS = 1
 MOST_SPANS = 1024
@@ -19,6 +21,7 @@ CLOCK_SECONDS = 0.5
 
 
 def status_is_given(job):
+    yield from cases(job.of("status"))
     for reply in job.of("unanswered"):
         if not any(it.get("is_wide") or it["job"] for it in job.faults_in(reply["asked"], reply["at"], 5)):
             yield str(reply)
@@ -29,6 +32,7 @@ def resumes_from_checkpoint(job):
         saved, saved_after = before["checkpoint_superstep"], after["checkpoint_superstep"]
         if job.was_damaged(after["at"]):
             continue
+        yield from cases(saved is not None and after["attempt"] > before["attempt"])
         if saved is not None and (saved_after is None or min(saved_after, after["superstep"]) < saved):
             yield f"{brief(before)}, then {brief(after)}"
 
@@ -41,6 +45,7 @@ def is_undone(before, after):
 
 
 def history_stands(job):
+    yield from cases(job.of("status")[1:])
     yield from (f"{brief(a)}, then {brief(b)}" for a, b in job.changes("status") if is_undone(a, b))
 
 
@@ -69,6 +74,7 @@ def api_agrees(job):
     for reply in job.of("http"):
         before = job.status_at(reply["asked"])
         after = next((it for it in job.of("status") if it.get("asked", 0) > reply["at"]), None)
+        yield from cases(before or after)
         is_old = before and (reply["code"] != 200 or is_behind(job, before, reply))
         if is_old and not may_be_out_of_date(job, reply):
             yield f"the command gave {brief(before)}, and then the API {reply}"
@@ -89,14 +95,15 @@ def too_few_stand_still(job):
         has_advanced = (
             state == "running" or state == "paused" and last["superstep"] > settled["superstep"] + 1
         )
+        yield from cases(is_short and state in ["running", "paused"])
         if is_short and has_advanced:
             yield f"{brief(first)}, then {brief(last)}"
 
 
 def gives_reasons(job):
     for status in job.of("status") + job.of("http"):
-        if status.get("state") in ["queued", "recovering", "paused", "failed"] and not status["reason"]:
-            yield brief(status)
+        if status.get("state") in ["queued", "recovering", "paused", "failed"]:
+            yield CASE if status["reason"] else brief(status)
 
 
 def only_victims_leave(job):
@@ -109,6 +116,7 @@ def only_victims_leave(job):
             worker for fault in job.faults_in(before["at"], after["at"]) for worker in fault["workers"]
         }
         innocent = set(before["workers"]) - set(after["workers"]) - victims
+        yield from cases(victims & set(before["workers"]))
         if innocent and after["state"] != "cancelled" and before["state"] not in ENDED:
             yield f"{sorted(innocent)} left at {brief(after)}"
 
@@ -158,6 +166,7 @@ def only_a_workers_fault_rolls_back(job):
 
     last = max((it["attempt"] for it in job.of("status")), default=1)
     causes, blamed = {attempt: set(causes_of(job, attempt)) for attempt in range(2, last + 1)}, {}
+    yield from cases(causes or job.hits())
     for attempt in (it for it in causes if not explain(it, set())):
         after = next(it for it in job.of("status") if it["attempt"] >= attempt)
         near = [fault["what"] for fault in job.faults_in(after["at"], after["at"])]
@@ -174,6 +183,7 @@ def outlasts_a_fault(job):
     for fault in (it for it in job.of("fault") if it.get("is_lasting")):
         for last, following in itertools.pairwise([*advances, ended]):
             seconds = min(following, fault["until"]) - max(last, fault["at"])
+            yield from cases(seconds > 0)
             if seconds > STANDSTILL_TIMEOUTS * job.failure_timeout_seconds():
                 status = job.status_at(min(following, fault["until"]))
                 yield f"it stood still for {seconds:.0f} s under {fault['what']}, at {brief(status)}"
@@ -192,6 +202,7 @@ def members_are_at_work(job):
         seen = [it for it in counts if it["at"] < start][-1:]
         seen += [it for it in counts if start <= it["at"] <= last["at"] + GAUGE_SECONDS]
         working = {name for it in seen for name in it["workers"]} & set(last["workers"])
+        yield CASE
         if len(working) < max(len(last["workers"]), job.last("submit").get("min_workers", 0)):
             yield f"only {sorted(working)} had an executor from {brief(first)} to {brief(last)}"
 
@@ -202,9 +213,14 @@ def has_its_history(job):
         job.last("wait").get("report", {}),
         job.last("settings").get("retention_seconds", math.inf),
     )
+    if job.of("http") and not job.of("history"):
+        yield "its history was never recorded, although the recorder had the API"
+    if job.history() and job.submitted_at() is None:
+        yield "its rollbacks and moves cannot be judged, because no report says when it was submitted"
     for history in job.of("history"):
         if history["at"] > (report.get("ended_unix_seconds") or math.inf) + retention:
             continue
+        yield CASE
         if history["code"] != 200 or history["spans"] > MOST_SPANS:
             yield f"its history was {history}"
             continue
@@ -216,6 +232,7 @@ def has_its_history(job):
 
 def times_add_up(job):
     if seconds := job.last("wait").get("report", {}).get("seconds"):
+        yield CASE
         parts = [seconds[name] for name in ["load", "compute", "recovery", "write"]]
         if min(parts) < 0 or abs(sum(parts) - seconds["total"]) > 0.01:
             yield f"its seconds are {seconds}"
@@ -233,6 +250,7 @@ def age_is_the_clocks(job):
         it["at"] for it in [job.last("wait"), *job.of("status")] if it.get("state", "done") in ENDED
     )
     least, most = open_until - accepted, ended_by - submits[0]["asked"]
+    yield CASE
     if not least - CLOCK_SECONDS <= total <= most + CLOCK_SECONDS:
         yield f"its total is {total:.1f} s, but it took between {least:.1f} and {most:.1f} s"
 
@@ -240,6 +258,7 @@ def age_is_the_clocks(job):
 def faults_hit(job):
     """A promise of the experiment, for the faults that name this job. Without it the others are idle."""
     for fault in (it for it in job.of("fault") if it["job"]):
+        yield CASE
         status = job.status_at(fault["at"])
         if not status or status["state"] in ENDED and not job.of("power"):
             yield f"{fault['what']} missed the job"

@@ -7,6 +7,8 @@ from collections.abc import Iterator
 
 from records import ENDED, brief
 
+from .findings import CASE, cases
+
 # After a fault has been undone, its victims need this long to be back, and the job to have settled.
 SETTLING_SECONDS = 2
 # The documents say about a second, and the mean of the range at most where the evidence is mixed.
@@ -26,8 +28,10 @@ STORE_OUTAGES = ["freeze the store", "slow the store", "take the folder away", "
 
 def rollbacks(job):
     """Returns the rollbacks in the job's history, each with the Unix time at which the leader made it."""
-    submitted = job.last("wait").get("report", {}).get("submitted_unix_seconds")
-    events = job.history() or []
+    submitted, events = job.submitted_at(), job.history()
+    # `has_its_history` holds either lack against the job.
+    if submitted is None or events is None:
+        return []
     return [{**it, "at": submitted + it["at_seconds"]} for it in events if it["kind"] == "rollback"]
 
 
@@ -91,6 +95,7 @@ def stored_checkpoint_is_in_the_store(job):
         after = next((it for it in job.of("status") if it.get("asked", 0) >= listing["at"]), None)
         after = after or job.status_at(listing["at"] + SETTLING_SECONDS)
         is_superseded = after["state"] in ENDED or after["checkpoint_superstep"] != listing["shown"]
+        yield from cases(not is_superseded)
         # The final checkpoint holds the end of the last superstep, so its files are named for the next.
         is_last = listing["shown"] == job.last("wait").get("report", {}).get("superstep")
         if (
@@ -108,6 +113,7 @@ def peer_checkpoint_is_true(job):
             is_one_of_many = len(machines_of(job, victims)) == 1 < len(machines_of(job, before["workers"]))
             has_copies = is_one_of_many or len(victims) == 1 < len(before["workers"])
             for rollback in rollbacks_after(job, fault) if shown and has_copies else []:
+                yield CASE
                 if resumed_at(job, rollback) < shown:
                     yield f"{brief(before)}, then {fault['what']}, and then {rollback}"
 
@@ -132,7 +138,9 @@ def peer_checkpoint_outlives_any_faults(job):
         waited = events[-1]["at"] - min((it["at"] for it in faults), default=0)
         is_hasty = waited < HOLDERS_TIMEOUTS * job.failure_timeout_seconds()
         is_hasty &= all(it["what"].startswith("cut") for it in faults)
-        if (len(machines_of(job, struck)) <= 1 or is_hasty) and resumed_at(job, events[-1]) < shown:
+        must_stand = len(machines_of(job, struck)) <= 1 or is_hasty
+        yield from cases(must_stand)
+        if must_stand and resumed_at(job, events[-1]) < shown:
             yield f"{brief(before)}, then {[it['what'] for it in faults]}, and then {events[-1]}"
 
 
@@ -154,6 +162,7 @@ def peer_checkpoint_outlives_covered_losses(job):
     """These are two machines or a zone with their disks, or every process with all other disks."""
     for fault, before in covered_losses(job):
         for rollback in rollbacks_from(job, before)[-1:]:
+            yield CASE
             if resumed_at(job, rollback) < (before.get("peer_checkpoint_superstep") or 0):
                 yield f"{brief(before)}, then {fault['what']}, and then {rollback}"
 
@@ -163,6 +172,7 @@ def notice_to_all_loses_no_work(job):
         return
     for fault, before in covered_losses(job):
         for rollback in rollbacks_from(job, before)[-1:] if fault["what"].startswith("SIGTERM") else []:
+            yield CASE
             if resumed_at(job, rollback) < before["superstep"]:
                 yield f"{brief(before)}, then {fault['what']}, and then {rollback}"
 
@@ -201,6 +211,7 @@ def store_gets_recent_checkpoints(job):
         due = (saved or 0) + (0 if is_new else every or 0)
         seconds, breaks = computing_since(job, due, last["at"])
         allowed = (LAG_UPLOADS + breaks) * upload + LAG_SECONDS + graph * (saved is None)
+        yield CASE
         if seconds > allowed:
             yield f"{seconds:.1f} s after superstep {due}, where {allowed:.1f} s would do: {brief(status)}"
 
@@ -214,6 +225,7 @@ def only_its_own_history_is_resumed(job):
     for earlier, rollback in itertools.combinations(rollbacks(job), 2):
         resumed = rollback["to_superstep"] or 0
         is_abandoned = (earlier["to_superstep"] or 0) < resumed <= earlier.get("superstep", 0)
+        yield CASE
         if is_abandoned and resumed > rollback.get("superstep", math.inf):
             yield f"{rollback} leads to a superstep that {earlier} had abandoned"
     for fault in job.of("fault"):
@@ -221,6 +233,7 @@ def only_its_own_history_is_resumed(job):
             continue
         rollback = rollbacks_after(job, fault)[-1]
         after = next((it for it in job.of("status") if it["attempt"] >= rollback["attempt"]), None)
+        yield from cases(after)
         if after and (rollback["to_superstep"] or 0) > (after["checkpoint_superstep"] or 0):
             yield f"after {fault['what']} came {rollback}, and then {brief(after)}"
 
@@ -234,6 +247,7 @@ def emptied_disks_show_no_checkpoint(job):
         last_attempt = job.status_at(fault["at"]).get("attempt")
         for status in (it for it in job.of("status") if it.get("asked", 0) > fault["at"] + KILLING_SECONDS):
             is_waiting = status["attempt"] == last_attempt and status["state"] in ["paused", "recovering"]
+            yield from cases(is_waiting)
             if is_waiting and status.get("peer_checkpoint_superstep"):
                 yield f"after {fault['what']}, no worker holds {brief(status)}"
 
@@ -241,6 +255,7 @@ def emptied_disks_show_no_checkpoint(job):
 def drain_costs_no_rollback(job):
     for fault, before, victims in lone_hits(job, "SIGTERM"):
         rollback = rollback_after(job, fault)
+        yield from cases(job.history() is not None and can_spare(job, before, victims))
         if rollback and can_spare(job, before, victims):
             yield f"{brief(before)}, then {fault['what']}, and then {rollback}"
 
@@ -260,6 +275,7 @@ def redone_without_rollback(statuses: list[dict], was_requeued: bool = False) ->
         start = first_running.get(
             status["attempt"], {"supersteps_redone": 0 if status["attempt"] == first_attempt else math.inf}
         )
+        yield from cases(start["supersteps_redone"] < math.inf)
         if status["supersteps_redone"] > start["supersteps_redone"]:
             yield f"in one attempt {start['supersteps_redone']} were redone, and then {brief(status)}"
         if status["state"] == "running":
@@ -271,6 +287,7 @@ def superstep_falls_only_with_a_rollback(job):
     for before, after in job.changes("status"):
         is_one_run = before["state"] == after["state"] == "running" and before["attempt"] == after["attempt"]
         has_one_leader = not any(it.get("is_wide") for it in job.faults_in(before["at"], after["at"]))
+        yield from cases(is_one_run and has_one_leader)
         if is_one_run and has_one_leader and after["superstep"] < before["superstep"]:
             yield f"{brief(before)}, then {brief(after)}"
     for history in [] if any(it.get("is_wide") for it in job.hits()) else job.of("history"):
@@ -283,6 +300,7 @@ def superstep_falls_only_with_a_rollback(job):
 
 def keeps_to_its_width(job):
     if found := re.search(r"--workers (\d+)", job.last("submit").get("words", "")):
+        yield from cases(any(it["workers"] for it in job.of("status")))
         yield from (brief(it) for it in job.of("status") if len(it["workers"]) > int(found[1]))
 
 
@@ -291,6 +309,7 @@ def repeatable_job_ignores_speed(job):
     words, statuses = job.last("submit").get("words", ""), [it for it in job.of("status") if it["workers"]]
     if "--repeatable" not in words or not statuses:
         return
+    yield from cases(job.history() is not None)
     events = job.history() or []
     lost = {name for it in events for name in it["lost"]}
     victims = {name for it in job.of("fault") if it["what"] != "slow a worker down" for name in it["workers"]}
@@ -324,7 +343,9 @@ def freeze_is_noticed_soon(job):
         shown = next((it["at"] for it in job.of("status") if it["attempt"] > before["attempt"]), math.inf)
         noticed = (rollback_after(job, fault) or {"at": shown})["at"]
         seconds = min(noticed, ended, fault["until"]) - fault["at"]
-        if is_first and is_clear and can_spare(job, before, victims) and seconds > NOTICE_SECONDS:
+        is_promised = is_first and is_clear and can_spare(job, before, victims)
+        yield from cases(is_promised)
+        if is_promised and seconds > NOTICE_SECONDS:
             yield f"{fault['what']} at {brief(before)} went unnoticed for {seconds:.1f} s"
 
 
@@ -332,6 +353,7 @@ def recovery_includes_the_wait(job):
     pairs = [(fault, rollback_after(job, fault)) for fault, _, _ in lone_hits(job, "freeze")]
     waits = [it["at"] - fault["at"] - LAST_BARRIER_SECONDS for fault, it in pairs if it]
     has_one_leader = not any(fault.get("is_wide") for fault in job.hits())
+    yield from cases(waits and has_one_leader)
     if (
         waits
         and has_one_leader

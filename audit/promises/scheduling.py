@@ -6,6 +6,8 @@ import re
 
 from records import brief
 
+from .findings import CASE
+
 
 def priority(job):
     found = re.search(r"--priority (\d+)", job.last("submit")["words"])
@@ -22,6 +24,7 @@ def only_a_job_ahead_preempts(cluster):
     """The other job must also have been open during the attempt that it ended."""
     for job in cluster.jobs.values():
         for attempt, name in job.preemptions():
+            yield CASE
             # A rival is submitted after the job that it imitates, with no priority, and has no record.
             other = cluster.jobs.get(name.removesuffix("-rival"))
             if not other or not may_be_ahead(other, job):
@@ -40,6 +43,7 @@ def preemption_costs_no_superstep(job):
         ended = set(range(before["attempt"], after["attempt"]))
         if not ended or ended - preempted or job.faults_in(before["asked"], after["at"], 0):
             continue
+        yield CASE
         has_redone = after["supersteps_redone"] > before["supersteps_redone"]
         if has_redone or after["superstep"] < before["superstep"]:
             yield f"{brief(before)}, then {brief(after)}"

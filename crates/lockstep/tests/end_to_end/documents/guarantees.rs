@@ -39,5 +39,11 @@ fn the_audits_checker_rejects_a_doctored_record_for_every_promise() {
     let mut command = site.program(format!("{audit}/check"));
     command.arg(format!("{audit}/sample.jsonl.gz"));
     let outcome = Process::spawn(command).finish().exited_with(0, &[]);
-    assert!(outcome.stdout.contains("lies that fitted no record: 0; believed: 0"), "{}", outcome.stdout);
+    for line in [
+        "lies that fitted no record: 0; believed: 0",
+        "tested by 3 of 25: a job that must fail says why",
+        "NOT TESTED: a power cut loses no confirmed file",
+    ] {
+        assert!(outcome.stdout.contains(line), "{}", outcome.stdout);
+    }
 }
