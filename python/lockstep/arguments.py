@@ -1,7 +1,9 @@
 """Python's values as the command's options. A value that would lose its meaning on the way is refused."""
 
+import csv
 import os
-from collections.abc import Iterable, Mapping, Set
+import re
+from collections.abc import Iterable, Mapping, Sequence, Set
 from numbers import Integral, Real
 from typing import Any
 from uuid import UUID
@@ -10,7 +12,8 @@ import numpy
 import pyarrow as pa
 
 from .errors import UsageError
-from .inputs import computed, has_default_index, is_a, is_networkx_view
+from .inputs import VERTICES, Role, computed, has_default_index, is_networkx_view
+from .libraries import is_a
 
 
 def option_words(options: Mapping[str, object]) -> list[str]:
@@ -80,7 +83,27 @@ def column_names(name: str, given: Any) -> list[str] | None:
         return None
     if isinstance(given, Set):
         raise UsageError(f"`{name}` is a set, which has no order; pass a list")
-    return given.split(",") if isinstance(given, str) else list(map(str, values_of(name, given)))
+    if not isinstance(given, str):
+        return list(map(str, values_of(name, given)))
+    return next(csv.reader([given])) if '"' in given else given.split(",")
+
+
+def spelt_columns(role: Role, names: Sequence[str]) -> str:
+    """Quotes names as in CSV, where the command splits the option at its commas."""
+
+    def quoted(name: str) -> str:
+        return '"' + name.replace('"', '""') + '"' if "," in name or '"' in name else name
+
+    return ",".join(names if role == VERTICES else map(quoted, names))
+
+
+def in_python(message: str, roles: Iterable[Role]) -> str:
+    """Spells the engine's advice on columns, such as `--columns src,dst`, as arguments."""
+    for role in roles:
+        option = _dashed(role.option)
+        message = re.sub(rf"{option} (ID\b(?!,)|[^\s;,]+,[^\s;]*[^\s;,])", rf'`{role.option}="\1"`', message)
+        message = message.replace(option, f"`{role.option}`")
+    return message
 
 
 def check_columns_of_file(name: str, given: Any) -> None:

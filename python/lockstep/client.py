@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any, Self, Unpack, cast
 
-from . import graphs, inputs, job
+from . import graphs, inputs, job, networkx_graphs
 from .arguments import distinct_ids, flag, flag_words, option_words, parameter_words
 from .cluster import Cluster, LocalCluster, Request, RunningCluster
 from .decorator import Program
@@ -82,7 +82,7 @@ class Client:
         personalise = distinct_ids("personalise", personalise)
         if graphs.has_undirected_loops(edges) and flag("undirected", options.get("undirected")) is not False:
             # NetworkX's PageRank follows a self-loop once, where `undirected` would count it twice.
-            edges = cast(Any, edges).to_directed(as_view=True)
+            edges = networkx_graphs.as_directed(edges)
             options.pop("undirected", None)
         parameters = option_words(
             {"iterations": iterations, "damping": damping, "tolerance": tolerance, "personalise": personalise}

@@ -1,9 +1,8 @@
 """NetworkX graphs and SciPy sparse matrices, which bring their own vertices and direction."""
 
 import math
-import re
 import sys
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from datetime import timedelta
 from numbers import Integral, Number
 from typing import Any, NamedTuple
@@ -11,11 +10,11 @@ from typing import Any, NamedTuple
 import numpy
 import pyarrow as pa
 
+from . import naming, networkx_graphs
+from .columns import column
 from .errors import UsageError
-from .inputs import EDGES, NO_PROPERTIES, VERTICES, Columns, PropertyNames, column, is_a, is_networkx_view
-
-WEIGHT_NAMES = "weight", "weights", "edgeweight", "cost", "distance", "dist", "length"
-"""Those that the engine knows. An attribute with such a name is never left out, whatever it holds."""
+from .inputs import EDGES, NO_PROPERTIES, VERTICES, Columns, PropertyNames, is_networkx_view
+from .libraries import is_a
 
 
 class Graph(NamedTuple):
@@ -26,14 +25,19 @@ class Graph(NamedTuple):
     undirected: bool | None
 
 
-def unpack(given: Graph, columns: Columns, properties: PropertyNames = NO_PROPERTIES) -> Graph:
+def unpack(
+    given: Graph,
+    columns: Columns,
+    properties: PropertyNames = NO_PROPERTIES,
+    reads_weights: Callable[[], bool] = lambda: True,
+) -> Graph:
     """Gives tables in place of another library's graph, and any other input as it is."""
     edges, sparse = given.edges, sys.modules.get("scipy.sparse")
     try:
         if is_networkx_view(edges):
             _check_view(edges, given.undirected)
         if is_a(edges, "networkx", "Graph"):
-            graph = _from_networkx(edges, given.undirected, columns, properties)
+            graph = _from_networkx(edges, given.undirected, columns, properties, reads_weights)
         elif sparse and sparse.issparse(edges):
             graph = _from_sparse(edges, given.undirected)
         else:
@@ -47,7 +51,8 @@ def unpack(given: Graph, columns: Columns, properties: PropertyNames = NO_PROPER
 
 def has_undirected_loops(edges: Any) -> bool:
     is_undirected = is_a(edges, "networkx", "Graph") and not edges.is_directed()
-    return is_undirected and sys.modules["networkx"].number_of_selfloops(edges) > 0
+    is_plain = is_undirected and not networkx_graphs.flaw(edges)
+    return is_plain and sys.modules["networkx"].number_of_selfloops(edges) > 0
 
 
 def _check_view(view: Any, undirected: bool | None) -> None:
@@ -61,7 +66,15 @@ def _check_view(view: Any, undirected: bool | None) -> None:
         raise ValueError("it gives each undirected edge once; pass the graph itself, or `undirected=True`")
 
 
-def _from_networkx(graph: Any, undirected: bool | None, columns: Columns, properties: PropertyNames) -> Graph:
+def _from_networkx(
+    graph: Any,
+    undirected: bool | None,
+    columns: Columns,
+    properties: PropertyNames,
+    reads_weights: Callable[[], bool],
+) -> Graph:
+    if flaw := networkx_graphs.flaw(graph):
+        raise ValueError(f"{flaw}; pass a plain graph of the nodes and edges that it stands for")
     if undirected is False and not graph.is_directed():
         raise ValueError("it is undirected, but the job is not; pass `graph.to_directed()`")
     nodes = list(graph)
@@ -79,13 +92,20 @@ def _from_networkx(graph: Any, undirected: bool | None, columns: Columns, proper
         name: ids.take(pa.array([places[edge[end]] for edge in edges], pa.int64()))
         for end, name in enumerate(["source", "target"])
     }
-    for name in _weight_attributes([attributes for _, _, attributes in edges], columns):
+    of_edges, of_nodes = properties.get(EDGES, ()), properties.get(VERTICES, ())
+    weights = _weight_attributes([attributes for _, _, attributes in edges], columns)
+    if taken := table.keys() & {*weights, *of_edges} or {"id"} & {*of_nodes}:
+        raise ValueError(
+            f"the job reads its attribute {min(taken)!r}, and that name stands for its nodes; "
+            "rename the attribute"
+        )
+    networkx_graphs.check_symmetry(graph, [*(weights if weights and reads_weights() else ()), *of_edges])
+    for name in weights:
         # NetworkX gives an edge without the attribute a weight of 1, and does not take None for that.
-        weights = (attributes.get(name, 1) for _, _, attributes in edges)
-        table[str(name)] = pa.array([_as_weight(weight) for weight in weights], pa.float64())
-    table |= _attributes(edges, properties.get(EDGES, ()))
-    of_nodes = _attributes(graph.nodes(data=True), properties.get(VERTICES, ()))
-    return Graph(pa.table(table), pa.table({"id": ids} | of_nodes), undirected or not graph.is_directed())
+        table[str(name)] = column([_as_weight(attributes.get(name, 1)) for _, _, attributes in edges])
+    table |= _attributes(edges, of_edges)
+    vertices = {"id": ids} | _attributes(graph.nodes(data=True), of_nodes)
+    return Graph(pa.table(table), pa.table(vertices), undirected or not graph.is_directed())
 
 
 def _attributes(owners: Any, names: Sequence[str]) -> dict[str, Any]:
@@ -107,12 +127,11 @@ def _weight_attributes(edges: list[dict[Any, Any]], columns: Columns) -> list[An
     names = dict.fromkeys(name for edge in edges for name in edge)
     return [
         name
-        for name in names
-        if name not in ("source", "target", "id")
-        and (
-            re.sub(r"[\W_]", "", str(name).lower()) in WEIGHT_NAMES
-            or any(_is_a_quantity(edge[name]) for edge in edges if name in edge)
-        )
+        for name, meaning in zip(names, naming.of(names).meanings, strict=True)
+        if meaning == "weight"
+        or meaning not in ("source", "target")
+        and name != "id"
+        and any(_is_a_quantity(edge[name]) for edge in edges if name in edge)
     ]
 
 
@@ -120,10 +139,10 @@ def _is_a_quantity(value: Any) -> bool:
     return isinstance(value, Number | timedelta) or not math.isnan(_as_weight(value))
 
 
-def _as_weight(weight: Any) -> float:
+def _as_weight(weight: Any) -> float | numpy.float32:
     """Text is read as in a file. What is no number becomes NaN, which fails only a job that reads weights."""
     try:
-        return float(weight)
+        return weight if isinstance(weight, numpy.float32) else float(weight)
     except (TypeError, ValueError):
         return math.nan
 
@@ -146,5 +165,7 @@ def _from_sparse(matrix: Any, undirected: bool | None) -> Graph:
             "`dict(source=it.row, target=it.col, weight=it.data)` to keep them"
         )
     ends = {"source": entries.row.astype(numpy.int64), "target": entries.col.astype(numpy.int64)}
-    table = pa.table(ends | {"weight": entries.data.astype(numpy.float64)})
+    # `min_weight` is compared in the weights' own type.
+    weights = entries.data if entries.dtype == numpy.float32 else entries.data.astype(numpy.float64)
+    table = pa.table(ends | {"weight": weights})
     return Graph(table, numpy.arange(matrix.shape[0]), undirected)

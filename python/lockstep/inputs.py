@@ -5,18 +5,19 @@ An object without names is read by position if it can mean only one thing. Anyth
 with what to pass instead.
 """
 
-import re
 import sys
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
-from dataclasses import dataclass
-from datetime import timedelta
+from dataclasses import dataclass, field
 from itertools import chain
-from numbers import Number
 from typing import Any, Protocol
 
 import numpy
 import pyarrow as pa
 import pyarrow.compute as pc
+
+from . import naming
+from .columns import column
+from .libraries import is_a
 
 
 class ArrowStream(Protocol):
@@ -40,6 +41,8 @@ class Role:
     """What its columns are, in order, if it does not name them."""
     required: int
     """How many of those it must have."""
+    properties: Sequence[str] = field(default=(), compare=False)
+    """The columns that the program reads as properties, where those are known."""
 
     @property
     def may_be_ids(self) -> bool:
@@ -65,20 +68,13 @@ PropertyNames = Mapping[Role, Sequence[str]]
 """The columns that a program reads as properties, beside those of the role."""
 NO_PROPERTIES: PropertyNames = {}
 
-# These are the engine's well-known names for a source and a target, from crates/formats/src/reader/names.rs.
-VERTEX_WORDS = "(id|node|vertex|page|url|user)*"
-END_NAMES = [
-    re.compile(f"{VERTEX_WORDS}({words}){VERTEX_WORDS}")
-    for words in ("src|source|from|origin", "dst|dest|destination|target|tgt|to")
-]
-
 ROW_LABELS = "row label"
 """The column that is made of a pandas index which has no name, but which might hold the ids."""
 
 
 def _like(role: Role) -> Role:
     """The one of `ROLES` whose advice suits this role."""
-    return role if role is EDGES else INITIAL if role.may_be_values else VERTICES
+    return role if role == EDGES else INITIAL if role.may_be_values else VERTICES
 
 
 def as_stream(data: Any, role: Role, columns: Columns) -> ArrowStream:
@@ -98,6 +94,8 @@ def as_stream(data: Any, role: Role, columns: Columns) -> ArrowStream:
             _check_shape(data.height, data.width, role)
         if not set(columns or ()) & set(data.columns):
             return _unnamed(data.get_columns(), role, columns)
+    if is_a(data, "polars", "DataFrame") and sys.modules["polars"].Object in data.dtypes:
+        return _named(data.to_dict().items(), role, columns)
     if is_a(data, "polars", "Series") or isinstance(data, pa.Array | pa.ChunkedArray):
         return _unnamed([data], role, columns)
     if is_a(data, "pandas", "MultiIndex"):
@@ -128,11 +126,6 @@ def as_reader(data: ArrowStream) -> pa.RecordBatchReader:
     return data if isinstance(data, pa.RecordBatchReader) else pa.RecordBatchReader.from_stream(data)
 
 
-def is_a(data: Any, module: str, name: str) -> bool:
-    """Imports nothing, as the module need not be installed."""
-    return isinstance(data, getattr(sys.modules.get(module), name, ()))
-
-
 def computed(data: Any) -> Any:
     """Gives pandas' own object for a frame or a Series of Dask's, and anything else as it is."""
     return data.compute() if hasattr(type(data), "__dask_graph__") and _has_labels(data) else data
@@ -161,95 +154,39 @@ def check_names(wanted: Columns, present: list[str], role: Role) -> None:
             raise ValueError(f"it must have one column {name!r}; choose `{role.option}` from {present}")
 
 
-def column(values: Any) -> pa.Array | pa.ChunkedArray:
-    """NaN stays NaN. A null weight is 1, so a NaN that became null would silently change the graph."""
-    if isinstance(values, pa.Array | pa.ChunkedArray):
-        return values
-    if is_a(values, "polars", "Series"):
-        return pa.chunked_array(values)
-    if type(values).__module__.partition(".")[0] == "pandas":
-        return _pandas_column(values)
-    if numpy.ma.is_masked(values):
-        raise ValueError("it has masked entries; drop those rows, or give them values with `filled`")
-    if isinstance(values, Mapping | Set | str):
-        raise ValueError(f"a column is a list or an array, and not a {type(values).__name__}")
-    if isinstance(values, numpy.ndarray) and values.dtype.kind in "US" and values.size:
-        # Arrow would cut each of NumPy's strings at its first NUL.
-        values = values.tolist()
-    if isinstance(values, Iterator):
-        values = list(values)
-    if type(values) is numpy.ndarray and values.ndim == 2 and values.shape[1]:
-        return pa.FixedSizeListArray.from_arrays(values.ravel(), values.shape[1])
-    values = _with_plain_floats(values)
-    try:
-        array = pa.array(values)
-    except OverflowError:
-        # Arrow takes Python's integers for signed, but ids go up to 2^64 - 1.
-        return pa.array(values, pa.uint64())
-    if not pa.types.is_duration(array.type):
-        return array
-    is_from_arrow = hasattr(values, "__arrow_array__") or hasattr(values, "__arrow_c_array__")
-    is_typed = is_from_arrow or (isinstance(values, numpy.ndarray) and values.dtype != object)
-    # Arrow makes a null of NumPy's NaT.
-    return _with_nan_for_null(array if is_typed else _durations(values, array.type))
-
-
-def _with_plain_floats(values: Any) -> Any:
-    """Among numbers of several types, Arrow would cut some of NumPy's floats to integers."""
-    is_untyped = isinstance(values, Sequence) or getattr(values, "dtype", None) == numpy.dtype(object)
-    if is_untyped and any(issubclass(kind, numpy.floating) for kind in set(map(type, values))):
-        return [float(it) if isinstance(it, numpy.floating) else it for it in values]
-    return values
-
-
-def _durations(values: Any, inferred: pa.DataType) -> pa.Array:
-    """Arrow would cut pandas' durations to microseconds, and take a number among them for that unit."""
-    units = set()
-    for value in values:
-        if isinstance(value, timedelta):
-            units.add(getattr(value, "unit", "us"))
-        elif isinstance(value, numpy.timedelta64 | pa.DurationScalar):
-            units.add(inferred.unit)
-        elif isinstance(value, Number) and value == value:
-            raise ValueError(f"a column has both durations and numbers, such as {value!r}; give one kind")
-    return pa.array(values, pa.duration(max(units, key=["s", "ms", "us", "ns"].index)), from_pandas=True)
-
-
-def _pandas_column(values: Any) -> pa.Array | pa.ChunkedArray:
-    """pandas does not tell NaN from a missing number, except that a column of integers can hold no NaN."""
-    is_object = values.dtype == object
-    if is_object and not values.isna().any():
-        array = column(list(values))
-    else:
-        array = pa.array(_with_plain_floats(values), from_pandas=True)
-    if is_object and pa.types.is_duration(array.type):
-        array = _durations(values, array.type)
-    return array if values.dtype.kind in "iu" else _with_nan_for_null(array)
-
-
-def _with_nan_for_null(array: pa.Array | pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
-    """For a column whose nulls may have been NaN or NaT. Text keeps them, as it is no weight."""
-    kind = array.type.value_type if pa.types.is_dictionary(array.type) else array.type
-    numeric = pa.types.is_floating, pa.types.is_integer, pa.types.is_decimal, pa.types.is_boolean
-    if array.null_count and pa.types.is_duration(kind):
-        array = array.cast(kind).cast(pa.int64())
-    elif not (array.null_count and any(is_kind(kind) for is_kind in (*numeric, pa.types.is_null))):
-        return array
-    return array.cast(pa.float64(), safe=False).fill_null(numpy.nan)
+def with_properties(columns: Columns, properties: Sequence[str]) -> Columns:
+    return columns and [*columns, *(name for name in properties if name not in columns)]
 
 
 def _named(named: Iterable[tuple[Any, Any]], role: Role, columns: Columns) -> pa.Table:
+    names, arrays = zip(*_converted(named, role, columns), strict=True)
+    return pa.table(list(arrays), list(names))
+
+
+def _converted(named: Iterable[tuple[Any, Any]], role: Role, columns: Columns) -> Iterator[tuple[str, Any]]:
     """Converts only the wanted columns, so that the others may hold anything."""
     pairs = [(str(name), values) for name, values in named]
     check_names(columns, [name for name, _ in pairs], role)
     pairs = [(name, values) for name, values in pairs if not columns or name in columns]
-    return pa.table([column(values) for _, values in pairs], [name for name, _ in pairs])
+    weights = _weights_among([name for name, _ in pairs], role, columns)
+    for name, values in pairs:
+        yield name, column(values, is_weight=name in weights and name not in role.properties)
+
+
+def _weights_among(names: list[str], role: Role, columns: Columns) -> Sequence[str]:
+    """Gives the columns that the job may take for weights."""
+    if role != EDGES:
+        return names if role == SEEDS else ()
+    if columns:
+        return columns[2:]
+    weight = naming.of(names).weight
+    return () if weight is None else [names[weight]]
 
 
 def _unnamed(values: Sequence[Any], role: Role, columns: Columns) -> pa.Table:
     if columns:
         return _named(enumerate(values), role, columns)
-    if role is EDGES:
+    if role == EDGES:
         _check_first_row([next(iter(it), None) for it in values])
     if not role.required <= len(values) <= len(role.names):
         advice = f"; choose some by number, as in `{role.option}={_numbers(role.required)}`"
@@ -262,8 +199,8 @@ def _unnamed(values: Sequence[Any], role: Role, columns: Columns) -> pa.Table:
 
 def _check_first_row(row: list[Any]) -> None:
     """`csv.reader` and a spreadsheet give their header as a row, whose words would become ids."""
-    words = {"".join(filter(str.isalnum, it)).lower() for it in row if isinstance(it, str)}
-    if all(any(map(name.fullmatch, words)) for name in END_NAMES):
+    words = [it for it in row if isinstance(it, str)]
+    if len(words) > 1 and {"source", "target"} <= set(naming.of(words).meanings):
         raise ValueError(
             f"its first row {tuple(row)} could be a header; if it is, pass "
             "`pandas.DataFrame(rows[1:], columns=rows[0])`, and if it is an edge, "
@@ -277,7 +214,7 @@ def _numbers(count: int) -> object:
 
 def _check_shape(rows: int, width: int, role: Role) -> None:
     """Refuses an array that could be an adjacency matrix, or could have a row where a column is expected."""
-    if len(role.names) == 1 or width < 2 or not (rows == width or rows == 2):
+    if len(role.names) == 1 or width < 2 or rows not in (width, 2, role.required):
         return
     has_rows = f"pass `{role.option}={_numbers(min(width, len(role.names)))}`"
     if role.may_be_values:
@@ -335,7 +272,7 @@ def _from_cursor(cursor: Any, role: Role, columns: Columns) -> pa.Table:
     """A database's cursor keeps the names of its columns apart from its rows."""
     # Some drivers have a description only until the last row, and others only after the first.
     description, rows = cursor.description, list(cursor)
-    if role is EDGES and not rows:
+    if role == EDGES and not rows:
         raise ValueError(
             "the cursor gives no rows; if an earlier call has read them, run the query again, "
             "and for a graph without edges pass `[]`"
@@ -379,7 +316,7 @@ def _from_rows(rows: list[Any], role: Role, columns: Columns) -> pa.Table:
     widths = set(map(len, rows))
     if not columns and not all(issubclass(kind, tuple) for kind in kinds):
         _check_shape(len(rows), max(widths), role)
-    if role is EDGES and widths == {2, 3}:
+    if role == EDGES and widths == {2, 3}:
         rows = [(*row, None)[:3] for row in rows]
     elif len(widths) > 1:
         raise ValueError(f"some of its rows have {min(widths)} fields and some have {max(widths)}")
@@ -421,8 +358,8 @@ def _from_mapping(data: Mapping[Any, Any], role: Role, columns: Columns) -> pa.T
             f"a dictionary is read as a list or an array for each column's name; {instead[_like(role)]}"
         )
     indexes = [values.index for values in data.values() if is_a(values, "pandas", "Series")]
-    if role is EDGES and not columns:
-        data = {name: column(values) for name, values in data.items()}
+    if role == EDGES and not columns:
+        data = dict(_converted(data.items(), role, None))
         if _may_have_ids_as_keys(data):
             raise ValueError(
                 "its keys could be vertices or the names of columns; for each vertex's neighbours, pass "
@@ -455,20 +392,28 @@ def _from_frame(frame: Any, role: Role, columns: Columns) -> pa.Table:
     """Levels of the index that have names are columns like any other."""
     values = [frame.iloc[:, nth] for nth in range(frame.shape[1])]
     index, is_numbered = frame.index, list(frame.columns) == list(range(len(values)))
-    if not columns and role is EDGES and len(index) == len(values) > 1 and set(index) == set(frame.columns):
+    if not columns and role == EDGES and len(index) == len(values) > 1 and set(index) == set(frame.columns):
         raise ValueError(
             "its rows and columns have the same labels, so it could be an adjacency matrix; if it is, pass "
             "`networkx.from_pandas_adjacency(it, networkx.DiGraph)`, and otherwise choose `columns` from "
             f"{list(frame.columns)}"
         )
-    if not columns and (index.names == [None] if role is EDGES else has_default_index(frame)):
+    if not columns and (index.names == [None] if role == EDGES else has_default_index(frame)):
         if is_numbered or _are_numbers_as_text(list(frame.columns)):
             _check_shape(len(frame), len(values), role)
         if is_numbered:
             return _unnamed(values, role, None)
+    if role == SEEDS and not columns and len(values) == 1 and _may_be_ids_or_weights(values[0]):
+        (meaning,) = naming.of(frame.columns).meanings
+        if meaning == "value" or meaning == "weight" and has_default_index(frame):
+            raise ValueError(
+                f"its column {frame.columns[0]!r} could hold ids, or the weights of those in its index; "
+                'choose it with `seed_columns`, or pass `it.rename_axis("id")`'
+            )
     named = list(zip(frame.columns, values, strict=True))
+    has_labels = _has_row_labels(frame, role, columns)
     for level, name in enumerate(index.names):
-        if name is None and (index.nlevels > 1 or role is not EDGES and not has_default_index(frame)):
+        if name is None and has_labels:
             name = ROW_LABELS if index.nlevels == 1 else f"{ROW_LABELS} {level}"
         if name is None or columns and str(name) not in columns:
             continue
@@ -483,8 +428,38 @@ def _from_frame(frame: Any, role: Role, columns: Columns) -> pa.Table:
     return _named(named, role, columns)
 
 
+def _has_row_labels(frame: Any, role: Role, columns: Columns) -> bool:
+    """Whether an index without a name could hold the ids. It is never taken for anything else."""
+    if role == EDGES:
+        return frame.index.nlevels > 1
+    names = [*frame.columns, *frame.index.names]
+    return not has_default_index(frame) and bool(columns or "id" not in naming.of(names).meanings)
+
+
+def _may_be_ids_or_weights(series: Any) -> bool:
+    """Whether a Series has integers, and an index that could be either ids or the numbers of rows."""
+    infer = sys.modules["pandas"].api.types.infer_dtype
+    kinds = {infer(numpy.asarray(it)) for it in (series, series.index)}
+    return series.index.names == [None] and kinds <= {"integer", "decimal"}
+
+
+def _check_series_of_seeds(series: Any) -> None:
+    """Seeds may be ids or weights, so integers count as ids only in a frame's whole column."""
+    (meaning,) = naming.of([series.name]).meanings
+    # The index of `value_counts` is no range, even if its ids are 0, 1, 2 and so on.
+    is_a_column = series.name is not None and is_a(series.index, "pandas", "RangeIndex")
+    is_unclear = _may_be_ids_or_weights(series) and not (is_a_column and meaning not in ("weight", "value"))
+    if not has_default_index(series) if meaning == "id" else is_unclear:
+        raise ValueError(
+            "its values could be the ids, or the weights of the ids in its index; "
+            "pass `it.to_list()` for ids, or `it.to_dict()` for weights"
+        )
+
+
 def _from_series(series: Any, role: Role, columns: Columns) -> pa.Table:
     """The ids could be its values or its index."""
+    if role == SEEDS:
+        _check_series_of_seeds(series)
     if role.may_be_ids and has_default_index(series) and not columns:
         return _unnamed([series], role, None)
     # A column of a frame has a name, and its index is then only the frame's row labels unless it has one too.

@@ -1,15 +1,24 @@
 """One job from Python: its tables go to a scratch folder, the cluster runs it, and the tables are removed."""
 
 import os
-import re
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from typing import Any, Literal, NamedTuple, TypedDict, cast
 
 from . import graphs, inputs, snapshots, spark, tables
-from .arguments import check_columns_of_file, column_names, flag, flag_words, option_words
+from .arguments import (
+    check_columns_of_file,
+    column_names,
+    flag,
+    flag_words,
+    in_python,
+    option_words,
+    spelt_columns,
+)
 from .cluster import Cluster, Request
 from .errors import IdTakenError, JobError, UsageError
+from .libraries import is_a
+from .needs import Needs
 from .progress import Progress
 from .result import PreparedGraph
 from .storage import Location, Scratch, absolute_url, creating
@@ -123,9 +132,16 @@ def staged(
         it.role: it.columns for it in own_tables
     }
     columns = {role: column_names(role.option, given) for role, given in chosen.items()}
+    needs = Needs(words, options.get("min_weight") is not None, properties)
+    if is_a(edges, "networkx", "Graph"):
+        properties = {role: needs.properties(role) for role in inputs.ROLES}
     graph = graphs.unpack(
-        graphs.Graph(edges, options.get("vertices"), undirected), columns[inputs.EDGES], properties
+        graphs.Graph(edges, options.get("vertices"), undirected),
+        columns[inputs.EDGES],
+        properties,
+        needs.weights,
     )
+    written: dict[inputs.Role, tables.Written] = {}
     urls: dict[str, str | list[str]] = {}
     table_names, folders = {}, [result] if result else []
 
@@ -133,7 +149,9 @@ def staged(
         given = graph.edges, graph.vertices, options.get("initial"), *(it.data for it in own_tables)
         for role, data in zip(chosen, given, strict=True):
             name = role.argument
-            snapshot = snapshots.of(data, columns[role]) if role is inputs.EDGES else None
+            snapshot = snapshots.of(data, columns[role], needs) if role is inputs.EDGES else None
+            if snapshot and not snapshot.urls:
+                data, snapshot = snapshot.without_rows(needs), None
             if not snapshot and (paths := _paths_in(data, role)):
                 check_columns_of_file(role.option, chosen[role])
                 urls[name] = paths
@@ -145,19 +163,22 @@ def staged(
                 if snapshot:
                     with creating(url) as file:
                         file.write(snapshot.as_list())
-                    url, schema = f"list:{url}", snapshot.schema
+                    url, columns[role] = f"list:{url}", snapshot.schema.names
+                    written[role] = tables.Written(snapshot.schema)
                 elif spark.writes(data, url):
-                    schema = spark.write(data, role, columns[role], url)
+                    schema = spark.write(data, role, columns[role], url, needs.properties(role))
+                    written[role] = tables.Written(schema)
                 else:
-                    schema = tables.write(
-                        cast(inputs.Table, data), role, columns[role], url, properties.get(role, ())
-                    )
+                    table = cast(inputs.Table, data)
+                    written[role] = tables.write(table, role, columns[role], url, needs.properties(role))
                 urls[name], table_names[url] = url, f"the table `{name}`"
-                if role is inputs.EDGES:
-                    ids = ids or tables.kind_of_ids(schema, columns[role])
-                # The engine would take a bare number for a position too.
-                if names := columns[role]:
-                    columns[role] = [f"name:{it}" if it.isascii() and it.isdigit() else it for it in names]
+
+        kind = tables.kind_of_ids(written, columns)
+        ids = ids or kind
+        for role in written:
+            # The engine would take a bare number for a position too.
+            if names := columns[role]:
+                columns[role] = [f"name:{it}" if it.isascii() and it.isdigit() else it for it in names]
 
         values = {
             name: options.get(name)
@@ -175,7 +196,7 @@ def staged(
         } | {
             "input": urls.pop("edges", None),
             **urls,
-            **{role.option: names and ",".join(names) for role, names in columns.items()},
+            **{role.option: names and spelt_columns(role, names) for role, names in columns.items()},
             "ids": ids,
             "output": absolute_url(options["output"]),
         }
@@ -208,7 +229,7 @@ def staged(
                     ". A call with a table, or without `output=`, is always another job; "
                     "to follow the earlier one, use `lockstep wait`"
                 )
-            error.args = (_in_python(message, chosen),)
+            error.args = (in_python(message, chosen),)
 
         try:
             yield request, reword
@@ -228,12 +249,3 @@ def _paths_in(data: Any, role: inputs.Role) -> list[str]:
     items = data if role is inputs.EDGES and isinstance(data, list | tuple) else [data]
     are_paths = all(isinstance(it, str | os.PathLike) for it in items)
     return [os.path.expanduser(it) for it in items] if are_paths else []
-
-
-def _in_python(message: str, roles: Iterable[inputs.Role]) -> str:
-    """Spells the engine's advice on columns, such as `--columns src,dst`, as arguments."""
-    for role in roles:
-        option = "--" + role.option.replace("_", "-")
-        message = re.sub(rf"{option} (ID\b(?!,)|[^\s;,]+,[^\s;]*[^\s;,])", rf'`{role.option}="\1"`', message)
-        message = message.replace(option, f"`{role.option}`")
-    return message

@@ -32,7 +32,7 @@ def flaw(graph: Any) -> str | None:
 
 def check_symmetry(graph: Any, attributes: Sequence[Hashable]) -> None:
     """Raises `ValueError` if an undirected edge has other `attributes` from one end than from the other."""
-    if not _may_be_one_sided(graph):
+    if not attributes or not _may_be_one_sided(graph):
         return
     for u, row in graph.adjacency():
         for v, ahead in row.items():

@@ -5,12 +5,27 @@ with the name of the feature and a way to read it through the library.
 """
 
 import os
+import posixpath
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from itertools import compress
+from pathlib import Path
 from typing import Any, NamedTuple
+from urllib.parse import unquote, urlsplit
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 
-from .errors import UsageError
-from .inputs import END_NAMES, Columns, is_a
+from . import naming
+from .arguments import in_python
+from .errors import JobError, UnavailableError, UsageError
+from .inputs import EDGES, Columns
+from .libraries import is_a
+from .needs import Needs
+from .storage import local_path
+
+FILES_AT_ONCE = 32
+FIELD_ID = b"PARQUET:field_id"
 
 # With these, each row of each listed file is a row of the table, or a check below finds that it is not.
 KNOWN_DELTA_FEATURES = {
@@ -29,28 +44,41 @@ THROUGH_ICEBERG = "scan.to_arrow_batch_reader()"
 class Snapshot(NamedTuple):
     urls: list[str]
     schema: pa.Schema
-    """The columns that the job may read."""
+    """The source, the target and any weight, under the names that every file has for them."""
+
+    def without_rows(self, needs: Needs) -> pa.Table:
+        """Returns a table that stands for a snapshot without files, since a list must name some."""
+        properties = [(name, pa.null()) for name in needs.properties(EDGES) if name not in self.schema.names]
+        return pa.schema([*self.schema, *properties]).empty_table()
 
     def as_list(self) -> bytes:
         """Returns the text that `--input list:URL` takes."""
         return "".join(f"{url}\n" for url in self.urls).encode()
 
 
-def of(edges: Any, columns: Columns) -> Snapshot | None:
+def of(edges: Any, columns: Columns, needs: Needs) -> Snapshot | None:
     """Returns None unless `edges` is a Delta table, the folder of one, or an Iceberg table or scan."""
     if isinstance(edges, str | os.PathLike) and os.path.isdir(f"{os.path.expanduser(edges)}/_delta_log"):
         edges = _open_delta(os.path.expanduser(edges))
     if is_a(edges, "pyiceberg.table", "Table"):
         edges = edges.scan()
     if is_a(edges, "deltalake", "DeltaTable"):
-        snapshot = _of_delta(edges, columns)
-    elif is_a(edges, "pyiceberg.table", "DataScan"):
-        snapshot = _of_iceberg(edges, columns)
-    else:
-        return None
-    if not snapshot.urls:
-        raise UsageError("the table has no rows; a graph needs at least one edge")
-    return snapshot
+        return _of_delta(edges, columns, needs)
+    return _of_iceberg(edges, columns, needs) if is_a(edges, "pyiceberg.table", "DataScan") else None
+
+
+def _chosen(schema: pa.Schema, columns: Columns, needs: Needs) -> pa.Schema:
+    """Chooses by the table's own names, since a file may lack some of them and have others."""
+    for name in *(columns or ()), *needs.properties(EDGES):
+        if name not in schema.names:
+            raise UsageError(f"the table has no column {name!r}, but only {schema.names}")
+    if columns:
+        return pa.schema(map(schema.field, columns))
+    names = naming.of(schema.names)
+    chosen = names.weighted_edges if needs.weights() else names.edges
+    if isinstance(chosen, str):
+        raise JobError(f"the table `edges`: {in_python(chosen, [EDGES])}")
+    return pa.schema(map(schema.field, chosen))
 
 
 def _open_delta(path: str) -> Any:
@@ -61,64 +89,141 @@ def _open_delta(path: str) -> Any:
     return deltalake.DeltaTable(path)
 
 
-def _of_delta(table: Any, columns: Columns) -> Snapshot:
-    def refuse(feature: str) -> UsageError:
-        return _refusal("Delta", feature, THROUGH_DELTA)
-
+def _of_delta(table: Any, columns: Columns, needs: Needs) -> Snapshot:
     features, metadata = set(table.protocol().reader_features or ()), table.metadata()
     if unknown := features - KNOWN_DELTA_FEATURES:
-        raise refuse(f"the feature {min(unknown)}")
+        raise _refuse_delta(f"the feature {min(unknown)}")
     if metadata.configuration.get("delta.columnMapping.mode", "none") != "none":
-        raise refuse("column mapping")
+        raise _refuse_delta("column mapping")
     if "deletionVectors" in features and any(batch.num_rows for batch in table.deletion_vectors()):
-        raise refuse("deletion vectors")
-    schema = _chosen(pa.schema(table.schema().to_arrow()), columns)
-    stored = [name for name in schema.names if name not in metadata.partition_columns]
-    # A partition's column is in no file. Without `columns`, the engine would choose among the others.
-    names_both_ends = all(any(end.fullmatch(name.lower()) for name in stored) for end in END_NAMES)
-    for name in set(schema.names) - set(stored):
-        if columns or not names_both_ends or "weight" in name.lower():
-            raise refuse(f"partitions by {name}, which may be a column of the graph")
-    return Snapshot(table.file_uris(), schema)
+        raise _refuse_delta("deletion vectors")
+    schema = _chosen(pa.schema(table.schema().to_arrow()), columns, needs)
+    for name in metadata.partition_columns:
+        # A partition's values are in the log, and not in the files.
+        if name in (*schema.names, *needs.properties(EDGES)):
+            raise _refuse_delta(f"partitions by {name}, which is a column of the graph")
+    _check_commits(table)
+    actions = pa.table(table.get_add_actions())
+    paths = actions["path"].to_pylist() if actions.num_rows else []
+    return Snapshot([_delta_url(table.table_uri, path) for path in paths], schema)
 
 
-def _of_iceberg(scan: Any, columns: Columns) -> Snapshot:
-    from pyiceberg.expressions import AlwaysTrue
+def _check_commits(table: Any) -> None:
+    """A crash can leave a commit on a disk without its bytes, and the library then skips it."""
+    if (log := local_path(_delta_url(table.table_uri, "_delta_log"))) is not None:
+        for commit in Path(log).glob("*.json"):
+            if commit.stem.isdigit() and int(commit.stem) <= table.version() and not commit.stat().st_size:
+                raise UsageError(f"the Delta table is damaged, since {commit} is empty; restore that file")
 
-    def refuse(feature: str) -> UsageError:
-        return _refusal("Iceberg", feature, THROUGH_ICEBERG)
 
+def _delta_url(root: str, path: str) -> str:
+    """The log has escaped URIs, which are relative unless the table is a clone. The engine has no escapes."""
+    base, own = urlsplit(root), urlsplit(path, allow_fragments=False)
+    if own.scheme:
+        base = own
+    whole = unquote(posixpath.join(base.path or "/", own.path))
+    return whole if base.scheme == "file" else f"{base.scheme}://{base.netloc}{whole}"
+
+
+def _of_iceberg(scan: Any, columns: Columns, needs: Needs) -> Snapshot:
     if scan.limit is not None or (tuple(scan.selected_fields) != ("*",) and not columns):
-        raise refuse("a scan with a limit, or with `selected_fields` in place of `columns`")
-    schema = _chosen(scan.projection().as_arrow(), columns)
-    # Iceberg knows a column by its id, and each file keeps the names that it was written with.
-    versions = [
-        {field.name: field.field_id for field in version.fields if not columns or field.name in columns}
-        for version in scan.table_metadata.schemas
+        raise _refuse_iceberg("a scan with a limit, or with `selected_fields` in place of `columns`")
+    schema = _chosen(scan.projection().as_arrow(), columns, needs)
+    fields = [scan.projection().find_field(name) for name in (*schema.names, *needs.properties(EDGES))]
+    try:
+        with ThreadPoolExecutor(FILES_AT_ONCE) as pool:
+            _check_manifests(scan, pool)
+            tasks = list(scan.plan_files())
+            tasks = list(compress(tasks, pool.map(partial(_takes_all_rows, scan), tasks)))
+            spellings = set(pool.map(partial(_names_in_file, scan, fields), tasks))
+    except OSError as error:
+        raise UnavailableError(f"cannot read the Iceberg table: {error}") from error
+    names, *others = spellings or [tuple(field.name for field in fields)]
+    if others or names[len(schema) :] != tuple(needs.properties(EDGES)):
+        raise _refuse_iceberg("a column whose name is spelt otherwise in some files")
+    stored = pa.schema(field.with_name(name) for field, name in zip(schema, names, strict=False))
+    return Snapshot([_iceberg_url(scan, task.file.file_path) for task in tasks], stored)
+
+
+def _check_manifests(scan: Any, pool: ThreadPoolExecutor) -> None:
+    """An Avro file that is cut between two blocks is still valid, and the library then finds fewer files."""
+    if (snapshot := scan.snapshot()) is None:
+        return
+    manifests = snapshot.manifests(scan.io)
+    lengths = pool.map(lambda it: len(scan.io.new_input(it.manifest_path)), manifests)
+    cut = [
+        it.manifest_path for it, length in zip(manifests, lengths, strict=True) if length < it.manifest_length
     ]
-    if any(version != versions[0] for version in versions):
-        raise refuse("columns that were renamed, added or dropped (`columns` may choose others)")
-    urls = []
-    for task in scan.plan_files():
-        if task.delete_files:
-            raise refuse("delete files or deletion vectors")
-        if task.file.file_format != "PARQUET":
-            raise refuse(f"files in the format {task.file.file_format.value}")
-        if task.residual != AlwaysTrue():
-            raise refuse("a filter that takes only some rows of a file")
-        url = task.file.file_path
-        urls.append("/" + url.removeprefix("file:").lstrip("/") if url.startswith("file:") else url)
-    return Snapshot(urls, schema)
+    # These counts are optional.
+    listed = [count for it in manifests for count in (it.added_files_count, it.existing_files_count)]
+    summary = getattr(snapshot.summary, "additional_properties", {})
+    if None not in listed and sum(listed) < int(summary.get("total-data-files", 0)):
+        cut.append(snapshot.manifest_list)
+    if cut:
+        raise UsageError(f"the Iceberg table's {cut[0]} is shorter than its metadata says; restore that file")
 
 
-def _chosen(schema: pa.Schema, columns: Columns) -> pa.Schema:
-    if missing := [name for name in columns or () if name not in schema.names]:
-        raise UsageError(f"the table has no column {missing[0]!r}; choose `columns` from {schema.names}")
-    return pa.schema(map(schema.field, columns)) if columns else schema
+def _takes_all_rows(scan: Any, task: Any) -> bool:
+    """Tells whether the scan has all rows of a file or none of them, and otherwise refuses it."""
+    from pyiceberg.expressions import AlwaysTrue
+    from pyiceberg.expressions.visitors import bind, extract_field_ids
+    from pyiceberg.io.pyarrow import ArrowScan
+    from pyiceberg.schema import prune_columns
+
+    if task.delete_files:
+        raise _refuse_iceberg("delete files or deletion vectors")
+    if task.file.file_format != "PARQUET":
+        raise _refuse_iceberg(f"files in the format {task.file.file_format.value}")
+    if task.residual == AlwaysTrue():
+        metadata = scan.table_metadata
+        tested = extract_field_ids(bind(metadata.schema(), scan.row_filter, scan.case_sensitive))
+        parts = enumerate(metadata.specs()[task.file.spec_id].fields)
+        values = [task.file.partition[nth] for nth, part in parts if part.source_id in tested]
+        if all(value is not None and value == value for value in values):
+            return True
+        # The residual compares null and NaN as Python does, so only the library's reader can judge these.
+        columns = prune_columns(metadata.schema(), tested)
+        reader = ArrowScan(metadata, scan.io, columns, scan.row_filter, scan.case_sensitive)
+        rows = sum(map(len, reader.to_record_batches([task])))
+        if rows in (0, task.file.record_count):
+            return rows > 0
+    raise _refuse_iceberg("a filter that takes only some rows of a file")
 
 
-def _refusal(kind: str, feature: str, reader: str) -> UsageError:
+def _names_in_file(scan: Any, fields: list[Any], task: Any) -> tuple[str, ...]:
+    """Iceberg knows a column by its id, and each file keeps the names that it was written with."""
+    from pyiceberg.io.pyarrow import schema_to_pyarrow
+    from pyiceberg.schema import make_compatible_name
+
+    with scan.io.new_input(task.file.file_path).open() as file:
+        stored = pq.read_schema(file)
+    by_id = {int(it.metadata[FIELD_ID]): it.name for it in stored if FIELD_ID in (it.metadata or {})}
+    if not by_id:
+        mapping = scan.table_metadata.name_mapping() or ()
+        by_id = {it.field_id: name for it in mapping for name in stored.names if name in it.names}
+    for field in fields:
+        # Writers escape a name that is no identifier, so that `edge weight` becomes `edge_x20weight`.
+        if by_id.get(field.field_id) not in (field.name, make_compatible_name(field.name)):
+            raise _refuse_iceberg(f"a file in which the column {field.name!r} is renamed or missing")
+        kind, wanted = stored.field(by_id[field.field_id]).type, schema_to_pyarrow(field.field_type)
+        if pa.types.is_temporal(wanted) and getattr(kind, "unit", None) != getattr(wanted, "unit", None):
+            raise _refuse_iceberg(f"a file in which the column {field.name!r} has another unit of time")
+    return tuple(by_id[field.field_id] for field in fields)
+
+
+def _iceberg_url(scan: Any, location: str) -> str:
+    from pyiceberg.io.pyarrow import PyArrowFileIO
+
+    scheme, _, path = PyArrowFileIO.parse_location(location, scan.io.properties)
+    return os.path.abspath(path) if scheme == "file" else location
+
+
+def _refusal(kind: str, reader: str, feature: str) -> UsageError:
     return UsageError(
         f"the workers cannot read this {kind} table's files as they are, since it has {feature}; "
         f"to read its rows through this process, pass `{reader}`"
     )
+
+
+_refuse_delta = partial(_refusal, "Delta", THROUGH_DELTA)
+_refuse_iceberg = partial(_refusal, "Iceberg", THROUGH_ICEBERG)

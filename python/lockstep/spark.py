@@ -4,13 +4,15 @@ Nothing here imports PySpark unless it is given one of its objects.
 """
 
 import re
+from collections.abc import Sequence
 from typing import Any
 
 import pyarrow as pa
 
 from . import arrow_types
 from .errors import UsageError
-from .inputs import Columns, Role, check_names, is_a
+from .inputs import Columns, Role, check_names, with_properties
+from .libraries import is_a
 from .storage import local_path
 
 # Hadoop's name for a place in Azure has the account, which an az:// URL lacks.
@@ -42,10 +44,9 @@ def writes(data: Any, url: str) -> bool:
     return is_a(data, "pyspark.sql", "DataFrame") and place(data.sparkSession, url) is not None
 
 
-def write(frame: Any, role: Role, columns: Columns, url: str) -> pa.Schema:
-    """Makes `url` a folder of Parquet files. With `columns`, it writes no others."""
-    from pyspark.sql.pandas.types import to_arrow_schema
-
+def write(frame: Any, role: Role, columns: Columns, url: str, properties: Sequence[str] = ()) -> pa.Schema:
+    """Makes `url` a folder of Parquet files. With `columns`, it writes no others but the `properties`."""
+    columns = with_properties(columns, properties)
     try:
         check_names(columns, frame.columns, role)
     except ValueError as error:
@@ -54,7 +55,17 @@ def write(frame: Any, role: Role, columns: Columns, url: str) -> pa.Schema:
         # Without the quotes, Spark would take a dot for a nested field.
         frame = frame.select(["`" + name.replace("`", "``") + "`" for name in columns])
     frame.write.parquet(place(frame.sparkSession, url))
-    return to_arrow_schema(frame.schema, timezone="UTC")
+    return pa.schema((it.name, _arrow_type(it.dataType)) for it in frame.schema)
+
+
+def _arrow_type(kind: Any) -> pa.DataType:
+    """A type that Arrow lacks holds no ids, and the job need not read it."""
+    from pyspark.sql.pandas.types import to_arrow_type
+
+    try:
+        return to_arrow_type(kind, timezone="UTC")
+    except TypeError:
+        return pa.null()
 
 
 def read(session: Any, folder: str, names: list[str]) -> Any:

@@ -165,7 +165,7 @@ def creating(url: str) -> Iterator[IO[bytes]]:
         with open(path, "wb") as file:
             yield file
         return
-    with _command("put", url) as process:
+    with _command("files", "put", url) as process:
         assert process.stdin is not None
         # The command's own error says why it has stopped reading.
         with suppress(BrokenPipeError):
@@ -178,14 +178,19 @@ def _version(status: os.stat_result) -> Version:
 
 
 def _ask(*words: str) -> bytes:
+    return answer_to(["files", *words])
+
+
+def answer_to(words: list[str], given: bytes | None = None) -> bytes:
+    """Runs a hidden command with `given` as its standard input. It raises `OSError` if that fails."""
     with _command(*words) as process:
-        return _finish(process)
+        return _finish(process, given)
 
 
 @contextmanager
 def _command(*words: str) -> Iterator["subprocess.Popen[bytes]"]:
-    """Runs `lockstep files`. An exception kills it before its input ends, so it stores no partial file."""
-    process = children.start([executable(), "files", *words], stdout=subprocess.PIPE)
+    """An exception kills the command before its input ends, so it stores no partial file."""
+    process = children.start([executable(), *words], stdout=subprocess.PIPE)
     try:
         yield process
     finally:
@@ -194,8 +199,8 @@ def _command(*words: str) -> Iterator["subprocess.Popen[bytes]"]:
             pass
 
 
-def _finish(process: "subprocess.Popen[bytes]") -> bytes:
-    output, log = process.communicate()
+def _finish(process: "subprocess.Popen[bytes]", given: bytes | None = None) -> bytes:
+    output, log = process.communicate(given)
     # In a process that ignores SIGCHLD every status is 0, so the complaint counts too.
     _, has_failed, complaint = ("\n" + log.decode(errors="replace")).partition("\nerror: ")
     if has_failed or process.returncode:

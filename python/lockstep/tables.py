@@ -5,31 +5,38 @@ of rules.
 """
 
 import os
-import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from typing import Any
+from dataclasses import replace
+from typing import Any, NamedTuple
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from . import arrow_types, naming
 from .errors import UnavailableError, UsageError
-from .graphs import WEIGHT_NAMES
-from .inputs import EDGES, Columns, Role, Table, as_reader, as_stream, check_names
+from .inputs import EDGES, Columns, Role, Table, as_reader, as_stream, check_names, with_properties
 from .storage import creating
 
 # Workers share a file by its row groups, and hold one at a time.
 ROW_GROUP_ROWS = 1 << 18
 
 
-def write(table: Table, role: Role, columns: Columns, url: str, properties: Sequence[str] = ()) -> pa.Schema:
-    """Holds one row group at a time beyond what `table` does. With `columns`, it writes no others.
+class Written(NamedTuple):
+    schema: pa.Schema
+    is_empty: bool = False
 
-    The `properties` are written in any case, and left out of the schema that it returns.
+
+def write(table: Table, role: Role, columns: Columns, url: str, properties: Sequence[str] = ()) -> Written:
+    """Holds one row group at a time beyond what `table` does.
+
+    With `columns`, it writes no others but the `properties`.
     """
     with _reading(table, role):
-        reader = _open(table, role, _with_properties(columns, properties))
-        schema = pa.schema(map(_plain, reader.schema))
+        reader, is_empty = _open(table, role, columns, properties), True
+        plain = pa.schema(map(_plain, reader.schema))
+        bare = arrow_types.changed(plain, lambda kind: kind if _storable(kind) == kind else _as_number(kind))
+        schema = arrow_types.changed(plain, _storable)
         if not columns and (of_pandas := (reader.schema.metadata or {}).get(b"pandas")):
             # pandas keeps an index that is a range only here, and it could hold the ids.
             schema = schema.with_metadata({b"pandas": of_pandas})
@@ -37,10 +44,11 @@ def write(table: Table, role: Role, columns: Columns, url: str, properties: Sequ
             # Ids are too varied for a dictionary to pay.
             with creating(url) as file, pq.ParquetWriter(file, schema, use_dictionary=False) as writer:
                 for rows in _row_groups(reader):
-                    writer.write_table(rows.cast(schema), ROW_GROUP_ROWS)
+                    writer.write_table(rows.cast(bare).cast(schema), ROW_GROUP_ROWS)
+                    is_empty = False
         except OSError as error:
             raise UnavailableError(f"cannot write the table to {url}: {error}") from error
-    return pa.schema(it for it in schema if it.name not in properties)
+    return Written(schema, is_empty)
 
 
 def rows_of(
@@ -53,9 +61,9 @@ def rows_of(
     with _reading(table, role):
         if isinstance(table, str | os.PathLike):
             raise ValueError("an uncompiled run reads no files; read it into a table first")
-        rows = _open(table, role, _with_properties(columns, properties)).read_all()
+        rows = _open(table, role, columns, properties).read_all()
         check_names(properties, rows.column_names, role)
-        if properties and role is EDGES and not columns and {"source", "target"} <= {*rows.column_names}:
+        if properties and role == EDGES and not columns and {"source", "target"} <= {*rows.column_names}:
             columns = ["source", "target", *_weights_among(rows.column_names)]
         own = [name for name in rows.column_names if name in role.names or not properties]
         names = columns or role.names[: max(len(own), role.required)]
@@ -71,46 +79,71 @@ def rows_of(
 
 
 def _weights_among(names: Sequence[str]) -> list[str]:
-    """Gives the columns with the best claim to be the weights. As in a job, `cost` yields to `weight`."""
-    known = [name for name in names if re.sub(r"[\W_]", "", name.lower()) in WEIGHT_NAMES]
-    return [name for name in known if "weight" in name.lower()] or known
+    """Gives the column that a job would take for the weights, or else all that have such a name."""
+    known = naming.of(names)
+    if known.weight is not None:
+        return [names[known.weight]]
+    return [name for name, meaning in zip(names, known.meanings, strict=True) if meaning == "weight"]
 
 
 def _cells_of(column: pa.ChunkedArray) -> list[Any]:
-    """Gives times as the integers that a job reads."""
-    if pa.types.is_temporal(column.type):
-        column = column.cast(pa.int32() if column.type.bit_width == 32 else pa.int64())
-    return list(column.to_pylist())
+    (kind,) = arrow_types.changed(pa.schema({"cells": column.type}), _as_number).types
+    return list(column.cast(kind).to_pylist())
 
 
-def _with_properties(columns: Columns, properties: Sequence[str]) -> Columns:
-    return columns and [*columns, *(name for name in properties if name not in columns)]
+def _as_number(kind: pa.DataType) -> pa.DataType:
+    """A job reads times as their integers."""
+    if not pa.types.is_temporal(kind):
+        return kind
+    return pa.int32() if kind.bit_width == 32 else pa.int64()
 
 
-def kind_of_ids(edges: pa.Schema, columns: Columns) -> str | None:
-    """Returns "string" or "binary" if the columns that could be the ends hold such ids.
+def _storable(kind: pa.DataType) -> pa.DataType:
+    """Parquet lacks these units of time, and would convert them. They keep their integers under another."""
+    if kind == pa.date64() or pa.types.is_timestamp(kind) and kind.unit == "s":
+        return pa.timestamp("ms")
+    return pa.time32("ms") if kind == pa.time32("s") else kind
 
-    A wrong guess fails the job; it changes no answer.
-    """
-    kinds = [it.value_type if pa.types.is_dictionary(it) else it for it in edges.types]
-    is_string = [kind in (pa.string(), pa.large_string(), pa.string_view()) for kind in kinds]
-    if _ends_are_among(is_string, kinds, edges, columns):
+
+def kind_of_ids(written: Mapping[Role, Written], columns: Mapping[Role, Columns]) -> str | None:
+    """Returns "string" or "binary" if the edges hold such ids. Without rows, the next table decides."""
+    kinds = {role: _kind_of_table(it.schema, role, columns[role]) for role, it in written.items()}
+    if EDGES not in written:
+        return None
+    return next((kinds[role] for role, it in written.items() if not it.is_empty), kinds[EDGES])
+
+
+def _kind_of_table(schema: pa.Schema, role: Role, columns: Columns) -> str | None:
+    count = 2 if role == EDGES else 1
+    chosen = columns or _positions(schema.names, role)
+    kinds = {_kind_in(schema.field(it), role) for it in chosen[:count]}
+    return kinds.pop() if len(kinds) == 1 else None
+
+
+def _positions(names: list[str], role: Role) -> list[int]:
+    """Gives none if the engine will refuse these names."""
+    known = naming.of(names)
+    verdicts = [known.edges] if role == EDGES else [known.vertices, known.values]
+    return next((it for it in verdicts if isinstance(it, list)), [])
+
+
+def _kind_in(ids: pa.Field, role: Role) -> str | None:
+    kind = ids.type.value_type if pa.types.is_dictionary(ids.type) else ids.type
+    stored = getattr(kind, "storage_type", kind)
+    if kind in (pa.string(), pa.large_string(), pa.string_view()):
         return "string"
-    stored = [getattr(kind, "storage_type", kind) for kind in kinds]
-    binary = pa.binary(), pa.large_binary(), pa.binary_view()
-    is_binary = [kind in binary or pa.types.is_fixed_size_binary(kind) for kind in stored]
-    return "binary" if _ends_are_among(is_binary, kinds, edges, columns) else None
-
-
-def _ends_are_among(
-    is_marked: list[bool], kinds: list[pa.DataType], edges: pa.Schema, columns: Columns
-) -> bool:
-    if columns:
-        return is_marked[0]
-    if sum(is_marked) < 2 or sum(pa.types.is_integer(it) or pa.types.is_decimal(it) for it in kinds) < 2:
-        return sum(is_marked) >= 2
-    sources = (nth for nth, name in enumerate(edges.names) if name.lower() in ("src", "source", "from"))
-    return is_marked[next(sources, 0)]
+    if not (
+        stored in (pa.binary(), pa.large_binary(), pa.binary_view()) or pa.types.is_fixed_size_binary(stored)
+    ):
+        return None
+    # An extension that this process does not know is named only in the metadata.
+    extension = getattr(kind, "extension_name", (ids.metadata or {}).get(b"ARROW:extension:name"))
+    if extension not in (None, "arrow.uuid"):
+        raise UsageError(
+            f"the ids in the column {ids.name!r} of `{role.argument}` are of the type "
+            f"{getattr(kind, 'type_name', extension)!r}; cast them to integers, strings or bytes"
+        )
+    return "binary"
 
 
 @contextmanager
@@ -121,9 +154,10 @@ def _reading(table: Table, role: Role) -> Iterator[None]:
         raise UsageError(f"cannot read a {type(table).__name__} as `{role.argument}`: {error}") from error
 
 
-def _open(table: Table, role: Role, columns: Columns) -> pa.RecordBatchReader:
-    """With `columns`, the reader gives no others."""
-    reader = as_reader(as_stream(table, role, columns))
+def _open(table: Table, role: Role, columns: Columns, properties: Sequence[str]) -> pa.RecordBatchReader:
+    """With `columns`, the reader gives no others but the `properties`."""
+    columns = with_properties(columns, properties)
+    reader = as_reader(as_stream(table, replace(role, properties=properties), columns))
     check_names(columns, reader.schema.names, role)
     schema = pa.schema(map(reader.schema.field, columns)) if columns else reader.schema
     return pa.RecordBatchReader.from_batches(schema, _checked_batches(reader, columns, schema))

@@ -2,6 +2,7 @@
 
 import json
 from pathlib import Path
+from typing import Any, NamedTuple
 
 import deltalake
 import pyarrow as pa
@@ -9,9 +10,10 @@ import pyarrow.dataset
 import pyarrow.parquet as pq
 import pytest
 from pyiceberg.catalog.sql import SqlCatalog
+from pyiceberg.transforms import IdentityTransform, TruncateTransform
 
 import lockstep
-from lockstep import snapshots
+from lockstep import Vertex, VertexId, program, snapshots
 
 ROWS = pa.table({"src": [1, 2, 3], "dst": [2, 3, 4], "day": ["a b/c%", "a b/c%", "x"]})
 WITHOUT_THE_SECOND = {1: 1, 2: 1, 3: 3, 4: 3}
@@ -116,3 +118,169 @@ def test_several_paths_and_an_arrow_dataset_are_one_graph(tmp_path):
         pq.write_table(ROWS.slice(row, 1), path)
     dataset = pyarrow.dataset.dataset(tmp_path).filter(pyarrow.dataset.field("src") != 2)
     assert components([paths[0], str(paths[2])]) == components(dataset) == WITHOUT_THE_SECOND
+
+
+@program()
+def total_weight(vertex: Vertex[float, float], messages):
+    vertex.value = sum(edge.weight for edge in vertex.edges)
+    vertex.vote_to_halt()
+
+
+class Sale(NamedTuple):
+    target: VertexId
+    price: int
+
+
+@program(edge_properties=Sale)
+def takings(vertex: Vertex[int, int], messages):
+    vertex.value = sum(sale.price for sale in vertex.edge_properties)
+    vertex.vote_to_halt()
+
+
+def test_a_delta_tables_partitions_count_among_its_columns(tmp_path: Path, cluster: Any) -> None:
+    rows = pa.table({"src_id": [1], "dst_id": [2], "minutes": [5]})
+    deltalake.write_deltalake(tmp_path, rows, partition_by=["minutes"])
+    assert cluster.wcc(tmp_path).to_dict() == {1: 1, 2: 1}
+    for run in (
+        lambda: cluster.sssp(tmp_path, 1),
+        lambda: cluster.wcc(tmp_path, min_weight=2),
+        lambda: cluster.pagerank(tmp_path, weighted=True),
+        lambda: cluster.prepare(tmp_path, f"{tmp_path}-prepared"),
+        lambda: cluster.run(total_weight, tmp_path),
+    ):
+        with pytest.raises(lockstep.JobError, match='uses weights.*`columns="src_id,dst_id"`'):
+            run()
+
+
+def test_a_weight_that_no_file_has_is_not_taken_from_another_column(tmp_path: Path, cluster: Any) -> None:
+    deltalake.write_deltalake(tmp_path, pa.table({"src": [1], "dst": [2], "length": [9.0], "price": [3]}))
+    deltalake.DeltaTable(tmp_path).alter.add_columns(deltalake.Field("weight", "double"))
+    assert cluster.run(takings, tmp_path).to_dict() == {1: 3, 2: 0}
+    with pytest.raises(lockstep.JobError, match='no column "weight"'):
+        cluster.sssp(tmp_path, 1)
+
+
+@pytest.mark.parametrize(
+    "root, path, url",
+    [
+        (
+            "s3://crawl/web%20r%C3%A9seau/",
+            "day=a%2520b/0.parquet",
+            "s3://crawl/web réseau/day=a%20b/0.parquet",
+        ),
+        ("gs://crawl", "0.parquet", "gs://crawl/0.parquet"),
+        ("file:///a%25/", "s3://other/a%20b/0.parquet", "s3://other/a b/0.parquet"),
+        ("s3://crawl/clone", "file:/first/0.parquet", "/first/0.parquet"),
+    ],
+)
+def test_the_paths_in_a_delta_log_are_uris(root: str, path: str, url: str) -> None:
+    assert snapshots._delta_url(root, path) == url
+
+
+def another(iceberg: Any, rows: pa.Table, **options: Any) -> Any:
+    return iceberg.catalog.create_table("web.others", rows.schema, **options)
+
+
+def test_an_iceberg_file_is_read_by_its_field_ids(iceberg: Any) -> None:
+    other = another(iceberg, ROWS.rename_columns(["dst", "src", "day"]))
+    other.add_files([task.file.file_path for task in iceberg.scan().plan_files()])
+    with pytest.raises(lockstep.UsageError, match="'src' is renamed"):
+        components(other)
+
+
+@pytest.mark.parametrize("names", [["src", "dst"], ["dst", "src"]])
+def test_an_iceberg_file_without_ids_is_read_by_the_name_mapping(
+    names: list[str], iceberg: Any, tmp_path: Path
+) -> None:
+    mapping = [{"field-id": id, "names": [name]} for id, name in enumerate([*names, "day"], 1)]
+    table = another(iceberg, ROWS, properties={"schema.name-mapping.default": json.dumps(mapping)})
+    pq.write_table(ROWS, tmp_path / "rows.parquet")
+    table.add_files([f"{tmp_path}/rows.parquet"])
+    if names[0] == "src":
+        assert set(components(table).values()) == {1}
+    else:
+        with pytest.raises(lockstep.UsageError, match="'src' is renamed"):
+            components(table)
+
+
+def test_an_iceberg_property_that_was_renamed_is_refused(iceberg: Any) -> None:
+    rows = pa.table({"src": [1], "dst": [2], "price": [120], "net": [100]})
+    (table := another(iceberg, rows)).append(rows)
+    for old, new in ("price", "gross"), ("net", "price"):
+        table.update_schema().rename_column(old, new).commit()
+    with pytest.raises(lockstep.UsageError, match="'price' is renamed"):
+        lockstep.run(takings, table, columns=["src", "dst"], workers=1)
+
+
+def test_an_iceberg_name_that_files_escape_keeps_its_role(iceberg: Any, cluster: Any) -> None:
+    rows = pa.table({"from-id": [1], "to.id": [2], "edge weight": [5.0], "length": [100.0]})
+    (table := another(iceberg, rows)).append(rows)
+    for columns in None, rows.column_names[:3]:
+        assert cluster.sssp(table, 1, columns=columns).to_dict() == {1: 0, 2: 5}
+
+
+@pytest.mark.parametrize("transform", [IdentityTransform(), TruncateTransform(4)], ids=str)
+def test_an_iceberg_scan_has_the_files_of_its_rows_although_a_partition_is_null(
+    transform: Any, iceberg: Any, tmp_path: Path
+) -> None:
+    rows = pa.table({"src": [1, 2, 3], "dst": [2, 3, 4], "kind": ["link", None, "spam"]})
+    table = another(iceberg, rows)
+    table.update_spec().add_field("kind", transform).commit()
+    for row in range(3):
+        pq.write_table(rows.slice(row, 1), file := f"{tmp_path}/{row}.parquet")
+        table.add_files([file])
+    for condition in (
+        "kind != 'junk'",
+        "kind not like 'spam%'",
+        "kind is null",
+        "kind not in ('ad', 'junk')",
+    ):
+        scan = table.scan(condition)
+        snapshot = snapshots.of(scan, None, snapshots.Needs(["run", "wcc"], False, {}))
+        sources = [it for url in snapshot.urls for it in pq.ParquetFile(url).read()["src"].to_pylist()]
+        assert sorted(sources) == sorted(scan.to_arrow()["src"].to_pylist()), condition
+
+
+@pytest.mark.parametrize("warehouse", ["warehouse", "file://./warehouse"])
+@pytest.mark.usefixtures("temporary")
+def test_an_iceberg_warehouse_may_be_relative(warehouse: str) -> None:
+    catalog = SqlCatalog("test", uri="sqlite://", warehouse=warehouse)
+    catalog.create_namespace("web")
+    (table := catalog.create_table("web.links", ROWS.schema)).append(ROWS)
+    assert set(components(table).values()) == {1}
+
+
+@pytest.mark.parametrize("is_list", [False, True])
+def test_an_iceberg_manifest_that_is_cut_between_blocks_is_refused(is_list: bool, iceberg: Any) -> None:
+    snapshot = iceberg.current_snapshot()
+    url = snapshot.manifest_list if is_list else snapshot.manifests(iceberg.io)[0].manifest_path
+    content = (file := Path(url.removeprefix("file://"))).read_bytes()
+    # The header and each block end with the same marker.
+    header, marker, _ = content.partition(content[-16:])
+    file.write_bytes(header + marker)
+    with pytest.raises(lockstep.UsageError, match="shorter than"):
+        components(iceberg)
+
+
+def test_a_delta_commit_without_its_bytes_is_refused(tmp_path: Path) -> None:
+    for row in range(3):
+        deltalake.write_deltalake(tmp_path, ROWS.slice(row, 1), mode="append")
+    (tmp_path / f"_delta_log/{1:020}.json").write_bytes(b"")
+    with pytest.raises(lockstep.UsageError, match="is empty"):
+        components(tmp_path)
+
+
+def test_a_shallow_clone_of_a_delta_table_is_read_from_the_originals_files(tmp_path: Path) -> None:
+    original, clone, commit = tmp_path / "original", tmp_path / "clone", f"_delta_log/{0:020}.json"
+    deltalake.write_deltalake(original, pa.table({"src": [1], "dst": [2]}))
+    actions = [json.loads(line) for line in (original / commit).read_text().splitlines()]
+    for added in (it["add"] for it in actions if "add" in it):
+        added["path"] = f"file:{original}/{added['path']}"
+    (clone / commit).parent.mkdir(parents=True)
+    (clone / commit).write_text("\n".join(map(json.dumps, actions)))
+    assert lockstep.wcc(clone, workers=1).to_dict() == {1: 1, 2: 1}
+
+
+def test_a_delta_table_without_pairs_keeps_the_earlier_labels(tmp_path: Path) -> None:
+    deltalake.write_deltalake(tmp_path, pa.table({"src": [1], "dst": [2]}).slice(0, 0))
+    assert lockstep.wcc(tmp_path, initial={1: 1, 2: 1}, workers=1).to_dict() == {1: 1, 2: 1}

@@ -92,7 +92,7 @@ def test_a_temporary_folder_is_removed_although_its_entries_vanish_meanwhile(tmp
 
 
 def test_an_upload_ends_although_a_process_was_forked_meanwhile(tmp_path: Path) -> None:
-    with storage._command("put", f"{tmp_path}/table") as upload:
+    with storage._command("files", "put", f"{tmp_path}/table") as upload:
         assert upload.stdin is not None
         upload.stdin.write(b"rows")
         with multiprocessing.get_context("fork").Pool(1):

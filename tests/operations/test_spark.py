@@ -150,3 +150,12 @@ def test_two_jobs_with_one_output_each_give_their_own_rows(
     shutil.rmtree(tmp_path / "labels")
     second = lockstep.wcc([(5, 6)], output=tmp_path / "labels", workers=1).to_spark(spark)
     assert (dict(first.collect()), dict(second.collect())) == ({1: 1, 2: 1}, {5: 5, 6: 5})
+
+
+def test_a_frame_keeps_its_properties_and_may_have_types_that_arrow_lacks(
+    spark: SparkSession, tmp_path: Path
+) -> None:
+    frame = spark.sql("select 1 src, 2 dst, 3 lanes, interval '1' year age")
+    assert lockstep.wcc(frame).to_dict() == {1: 1, 2: 1}
+    lockstep.spark.write(frame, lockstep.inputs.EDGES, ["src", "dst"], f"{tmp_path}/roads", ["lanes"])
+    assert spark.read.parquet(f"{tmp_path}/roads").columns == ["src", "dst", "lanes"]

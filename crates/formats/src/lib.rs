@@ -18,6 +18,7 @@ mod file;
 mod generated;
 mod id_type;
 mod listing;
+mod naming;
 mod output;
 mod parquet;
 pub mod prepared;
@@ -39,6 +40,7 @@ pub use listing::{
     Listing, Split, Stamp, declared_scale, find_files, urls_of, with_listed_folders, with_strict_versions,
 };
 pub use lockstep_program::Signedness;
+pub use naming::Naming;
 pub use output::export::{Files, Share, export};
 pub use output::export_error::ExportError;
 pub use output::{

@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use libloading::os::unix::{self as loader, RTLD_LOCAL, RTLD_NOW};
-use lockstep_program::{Parameters, Signedness, Usage};
+use lockstep_program::{Parameters, Properties, Signedness, Usage, Weights};
 
 use crate::manifest::Manifest;
 use crate::parameters::Arguments;
@@ -53,6 +53,14 @@ impl Library {
 
     pub fn name(&self) -> &str {
         &self.manifest().name
+    }
+
+    pub fn reads_weights(&self) -> bool {
+        self.manifest().declarations().weights != Weights::Ignored
+    }
+
+    pub fn properties(&self) -> Properties {
+        self.manifest().properties()
     }
 
     /// Refuses an option that is missing, unknown or bad.

@@ -88,12 +88,23 @@ pub enum Command {
     /// Reach a bucket for the Python package
     #[command(hide = true, subcommand)]
     Files(FilesArgs),
+    /// Answer a question of the Python package
+    #[command(hide = true, subcommand)]
+    Ask(AskArgs),
     /// Make a temporary folder, print its path, and remove it once standard input closes
     #[command(hide = true)]
     Sweep,
     /// Look at a job's input for the coordinator that started this process
     #[command(hide = true)]
     Inspect,
+}
+
+#[derive(clap::Subcommand)]
+pub enum AskArgs {
+    /// Print the columns that jobs would choose among the names in a JSON list on standard input
+    Names,
+    /// Print, as JSON, what the program in a file reads of its tables
+    Program { file: std::path::PathBuf },
 }
 
 #[derive(clap::Subcommand)]

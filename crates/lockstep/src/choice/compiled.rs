@@ -23,6 +23,18 @@ pub fn is_file(program: &str) -> bool {
 }
 
 pub fn choose(file: &Path, parameters: BTreeMap<String, String>) -> Result<ChosenProgram, String> {
+    let (library, bytes) = load(file)?;
+    let usage = library
+        .check(parameters.clone())
+        .and_then(args::refuse_shadowed)
+        .map_err(|why| format!("{}: {why}", file.display()))?;
+    let code = Code { kind: CodeKind::Library, hash: lockstep_store::code::hash(&bytes) };
+    let spec = ProgramSpec { name: library.name().into(), parameters, code: Some(code) };
+    Ok(ChosenProgram { spec, usage, code: Some(bytes.into()) })
+}
+
+/// Returns the library and its bytes.
+pub fn load(file: &Path) -> Result<(Library, Vec<u8>), String> {
     let unreadable = |error| format!("{} cannot be read: {error}", file.display());
     file.metadata().map_err(unreadable)?;
     let folder = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir();
@@ -32,15 +44,7 @@ pub fn choose(file: &Path, parameters: BTreeMap<String, String>) -> Result<Chose
         path = folder.path().join("program.so");
         compile(file, &path)?;
     }
-    let library = Library::open(&path)?;
-    let usage = library
-        .check(parameters.clone())
-        .and_then(args::refuse_shadowed)
-        .map_err(|why| format!("{}: {why}", file.display()))?;
-    let bytes = std::fs::read(&path).map_err(unreadable)?;
-    let code = Code { kind: CodeKind::Library, hash: lockstep_store::code::hash(&bytes) };
-    let spec = ProgramSpec { name: library.name().into(), parameters, code: Some(code) };
-    Ok(ChosenProgram { spec, usage, code: Some(bytes.into()) })
+    Ok((Library::open(&path)?, std::fs::read(&path).map_err(unreadable)?))
 }
 
 fn compile(source: &Path, library: &Path) -> Result<(), String> {

@@ -3,6 +3,7 @@
 //! Standard output carries only results; progress and logs go to standard error. The exit code is 0
 //! for success, 1 for a failure or a cancelled job, and 2 for wrong usage.
 
+mod ask;
 mod completions;
 mod demo;
 mod doctor;
@@ -53,6 +54,7 @@ pub fn command() -> ExitCode {
         Command::Completions(args) => completions::print(args),
         Command::Execute => return builtin::execute(),
         Command::Files(args) => files::files(args),
+        Command::Ask(args) => ask::ask(args),
         Command::Sweep => local::sweep(),
         Command::Inspect => lockstep_node::inspect().map_err(Into::into),
     };

@@ -1,0 +1,28 @@
+//! `ask`: what the Python package must know of the engine's rules, so that it keeps none of its own.
+
+use std::io;
+
+use anyhow::Result;
+use lockstep_formats::Naming;
+use lockstep_program::Properties;
+use serde_json::json;
+
+use crate::args::{AskArgs, UsageError};
+use crate::choice::compiled;
+use crate::display;
+
+pub fn ask(args: AskArgs) -> Result<()> {
+    match args {
+        AskArgs::Names => {
+            let names: Vec<String> = serde_json::from_reader(io::stdin().lock())?;
+            let naming = Naming::of(&Vec::from_iter(names.iter().map(String::as_str)));
+            display::result(serde_json::to_string(&naming)?)
+        }
+        AskArgs::Program { file } => {
+            let (library, _) = compiled::load(&file).map_err(UsageError)?;
+            let Properties { vertex, edge } = library.properties();
+            let [vertex, edge] = [vertex, edge].map(|all| Vec::from_iter(all.into_iter().map(|it| it.name)));
+            display::result(json!({"weights": library.reads_weights(), "vertices": vertex, "edges": edge}))
+        }
+    }
+}

@@ -1,0 +1,9 @@
+"""Recognising the objects of libraries that the package does not depend on."""
+
+import sys
+from typing import Any
+
+
+def is_a(data: Any, module: str, name: str) -> bool:
+    """Imports nothing, as the module need not be installed."""
+    return isinstance(data, getattr(sys.modules.get(module), name, ()))

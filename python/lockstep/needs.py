@@ -1,0 +1,33 @@
+"""What a job reads of its tables besides their ids."""
+
+import json
+from collections.abc import Sequence
+from functools import cached_property
+from typing import Any
+
+from .command import call
+from .inputs import NO_PROPERTIES, PropertyNames, Role
+
+
+class Needs:
+    """Only the command can look into a program's file, which may mean compiling it, so it is asked late."""
+
+    def __init__(self, words: Sequence[str], has_min_weight: bool, properties: PropertyNames) -> None:
+        """`words` are those of `lockstep run` or `prepare`, as far as they choose the program."""
+        self._words, self._has_min_weight, self._properties = words, has_min_weight, properties
+
+    def weights(self) -> bool:
+        verb, program, *options = self._words
+        is_known = self._has_min_weight or verb == "prepare" or program == "sssp" or "--weighted" in options
+        return is_known or self._of_file.get("weights", False)
+
+    def properties(self, role: Role) -> Sequence[str]:
+        if self._properties is NO_PROPERTIES:
+            return self._of_file.get(role.argument, ())
+        return self._properties.get(role, ())
+
+    @cached_property
+    def _of_file(self) -> dict[str, Any]:
+        verb, program, *_ = self._words
+        is_file = verb == "run" and program.endswith((".py", ".so"))
+        return json.loads(call("ask", "program", "--", program)) if is_file else {}
