@@ -347,7 +347,10 @@ class PlainVertex:
     @property
     def initial(self) -> Any:
         number = self._job.initial.get(self.id) if self.superstep == 0 else None
-        return None if number is None else self._job.program.value.kinds[0].item.convert(number)
+        kind = self._job.program.value.kinds[0].item
+        if kind is ID and self._job.strings and self._job.initial:
+            raise UsageError("`initial` gives only numbers, which name no vertex among string ids")
+        return None if number is None else kind.convert(number)
 
     @property
     def response(self) -> Any:

@@ -159,3 +159,13 @@ def test_a_view_is_refused_if_its_directions_differ_in_what_the_job_reads(cluste
         cluster.sssp(view, 2)
     with pytest.raises(lockstep.UsageError, match="leads only from 2 to 1"):
         cluster.wcc(networkx.subgraph_view(view, filter_edge=lambda u, v: u > v))
+
+
+def test_a_number_is_no_initial_vertex_among_strings() -> None:
+    @program()
+    def parent(vertex: Vertex[VertexId, int], messages):
+        vertex.value = vertex.id if vertex.initial is None else vertex.initial
+        vertex.vote_to_halt()
+
+    with pytest.raises(lockstep.UsageError, match="only numbers"):
+        parent.run_uncompiled([("a", "b")], initial={"a": 1})
