@@ -62,3 +62,19 @@ Counters are compiled for 64, 256 and 1,024 registers, and smaller numbers use t
 
 ALS is the slowest: 10 sweeps over 5 million ratings took 133 s of processor time on a busy machine, or 1.3 µs a message. The largest share is copying, since
 `along_edge` copies all 272 words to the stack and back to scale 16 of them. Sending only the factors, without a combiner, took 155 s.
+
+Counting references has a cost. These are the whole job's seconds, for 500,000 random edges on one thread of a busy machine, with a development
+build of the engine. The two compilers took turns.
+
+| Program | On the stack | Counted |
+|---|--:|--:|
+| `als.py`, 2 sweeps | 2.09, 2.72, 2.28 | 2.41, 2.23, 2.64 |
+| `average_features.py`, 20 hops | 2.43, 1.41, 1.51 | 2.13, 1.76, 1.70 |
+| Four operations on vectors of two floats for each edge, 31 supersteps | 0.62, 0.56, 0.48 | 0.84, 0.82, 0.71 |
+
+The last spends about 0.25 s on loading, so its computing takes nearly twice as long.
+
+## Checked
+
+`test_functions.py` compares each function with Python's on each kind of argument. `test_generated.py 0 800` ran 800 generated programs on 40 inputs
+each. In 31,749 cases every number and its kind agreed, and in 238 both raised. In 13 the compiled code failed because two NaNs met in tuples.

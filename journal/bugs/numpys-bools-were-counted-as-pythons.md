@@ -8,10 +8,9 @@ rounds an int before it compares.
 
 **Cause.** Only two operators were refused, and only where they were written out.
 
-**Fix.** In a program with such a constant, a comparison of floats has a type of its own. It may be tested, stored, combined with bools or floats, or
-given to `int`, and any other use is refused. A comparison for which NumPy would round an int fails the job.
+**Fix.** The first fix refused most uses of a comparison in a program with such a constant, and so
+[missed the scalars that arrays give](bools-from-arrays-counted-as-pythons.md). NumPy's scalars now have types of their own, and compute as NumPy does.
 
-**Test.** `test_what_would_differ_from_python_is_refused`, `test_what_would_differ_from_python_fails` and
-`test_a_comparison_with_a_float_of_numpy_serves_wherever_its_bool_is_like_pythons`.
+**Test.** `test_numpys_bools_count_and_its_floats_compare_in_their_own_way` and `test_what_would_differ_from_python_is_refused`.
 
-**Cost.** Such a program is compiled twice. It needs `int()` or a plain float to count with a comparison, as in `sum(x > limit for x in messages)`.
+**Cost.** None.

@@ -7,10 +7,10 @@ of NumPy's floats or an int beyond 64 bits. From 3.14 on it keeps that for ints 
 
 **Cause.** Compiled code followed only the usual case of 3.12.
 
-**Fix.** Ints are compensated if the compiling Python does so. Where that Python compensates, a program with one of NumPy's floats is refused if it sums
-floats other than those of its messages or edges, and an int that would end the compensation fails the job.
+**Fix.** Ints are compensated if the compiling Python does so. Where that Python compensates, one of NumPy's numbers ends the
+compensation as it does there, and an int that would end it fails the job.
 
-**Test.** `test_a_sum_that_numpys_float_would_make_less_exact_is_refused`, `test_sums_of_messages_and_of_ints_serve_beside_numpys_float` and
-`test_ints_in_a_sum_of_floats_are_rounded_as_in_python_or_fail`. They set the compiler's switches for those versions. They pass on 3.11, 3.12 and 3.13.
+**Test.** `test_numpys_float_ends_the_compensation_of_a_sum`, `test_sums_of_messages_and_of_ints_serve_beside_a_subclass_of_float` and
+`test_ints_in_a_sum_of_floats_are_rounded_as_in_python_or_fail`. They set the compiler's switches for those versions. They pass on 3.11 and 3.13.
 
-**Cost.** Such a program needs `float()` around its constant, where that is defined.
+**Cost.** A constant of any other subclass of float needs `float()` around it, where it is defined.
