@@ -12,3 +12,6 @@
 `a_cluster_on_an_adopted_copy_leaves_the_live_clusters_jobs_alone`.
 
 **Cost.** An operator who resumes a job in the copy while the original runs it can still make the original fail. No test does that.
+
+**Since then.** `resume` is refused while the job's claim names another store whose beacons still change, which `a_job_is_not_resumed_in_a_copy_while_the_original_cluster_runs_it` shows.
+An original that is stopped or out of sight at that moment cannot be told from one that is gone.

@@ -243,9 +243,8 @@ pub struct JobDirective {
 /// The call of a client that submits a job.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Submitter {
+    /// It names the token that the client has left beside an output on a disk.
     pub key: SubmissionKey,
-    /// Whether it has left the token that `key` names beside the output. Otherwise the coordinator does that before it answers.
-    pub has_left_token: bool,
     /// Whether the job's folders are meant as they are, although `/etc/fstab` may list a missing disk for them.
     pub ignore_fstab: bool,
     /// Whether the job is to run again if the last one under its id has failed or was cancelled.

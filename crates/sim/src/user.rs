@@ -42,7 +42,6 @@ async fn submit(process: &Rc<Process>, client: &mut Client, job: usize) -> bool 
     let (dice, plan) = (&process.world.dice, &process.world.scenario.jobs[job]);
     let submitter = Submitter {
         key: SubmissionKey(xxh3_64(format!("{} {}", plan.cluster, plan.id).as_bytes())),
-        has_left_token: true,
         ignore_fstab: false,
         may_retry: false,
     };

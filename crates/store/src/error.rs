@@ -56,7 +56,7 @@ impl Error {
     pub fn no_token(folder: &str, token: &str, cause: &str) -> Error {
         Error::Unavailable(format!(
             "on this machine, {folder} {NO_TOKEN}{cause}; mount its disk again, or if it has been deleted or emptied, \
-             make the empty file {token}"
+             repeat the submission under the same --job-id, or make the empty file {token}"
         ))
     }
 

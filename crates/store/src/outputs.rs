@@ -21,6 +21,9 @@ pub const STAGING_PREFIX: &str = "staging-";
 /// empty upload in the same folder, which shows that a job may be completing that one.
 pub const WITNESS_PREFIX: &str = ".lockstep-witness-";
 
+/// How much of a claim to read. A stranger may have planted a huge one.
+pub const MOST_CLAIM_BYTES: u64 = 16 << 10;
+
 /// How many names to read from a [`claims_folder`]. In a bucket the claims come first.
 pub const MOST_NAMES: usize = 100_000;
 

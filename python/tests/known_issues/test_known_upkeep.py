@@ -228,7 +228,6 @@ def finish_after_a_backup(site: Site, words: str = SHORT) -> Process:
     return leader
 
 
-@known("restored-store-cancels-a-finished-job")
 def test_an_adopted_copy_does_not_cancel_a_job_that_has_published_its_marker(site: Site) -> None:
     stop(finish_after_a_backup(site))
     os.rename("store", "lost")

@@ -46,18 +46,12 @@ impl ReadOnlySpell {
     }
 }
 
-/// Says whether the folder could be claimed now, so that a doomed submission can be refused. If the submitter means the cluster's
-/// folder, this goes by the output's name, and then leaves the token in the submitter's place.
-pub(crate) async fn validate(io: Io, output: Output, needs_token: bool) -> Result<(), Error> {
-    let seen = if needs_token { output.by_name() } else { output.clone() };
-    check_not_nested(&io, &seen).await?;
-    seen.check_folder(&io).await?;
-    check_unclaimed(&io, &seen).await?;
-    seen.check_empty(&io).await?;
-    if needs_token {
-        io.persist(|| seen.parent(&io).put(&output.proof.tokens[0], Vec::new())).await?;
-    }
-    Ok(())
+/// Says whether the folder could be claimed now, so that a doomed submission can be refused.
+pub(crate) async fn validate(io: Io, output: Output) -> Result<(), Error> {
+    check_not_nested(&io, &output).await?;
+    output.check_folder(&io).await?;
+    check_unclaimed(&io, &output).await?;
+    output.check_empty(&io).await
 }
 
 /// A loser leaves its claim in place until its failure is in the log. It may be a deposed coordinator,

@@ -24,6 +24,7 @@
 //! | `retraction`, `late_files` | Emptying the output again if a part is lost before that, and keeping it empty |
 //! | `settlement`, `eraser` | Removing what a job must not leave at its end, however late it comes |
 //! | `receipt`, `lost_commit` | Recognising a job's own files after the store has been restored |
+//! | `original` | Whether the cluster that an adopted store was copied from still runs a job, or has finished it |
 //! | `proof`, `provenance`, `retry` | Whether a file is a certain part or of a certain commit, and how long errors are borne |
 
 pub(crate) mod claim;
@@ -32,6 +33,7 @@ mod eraser;
 pub(crate) mod late_files;
 mod lost_commit;
 pub(crate) mod marker;
+pub(crate) mod original;
 mod proof;
 mod provenance;
 pub(crate) mod publication;

@@ -169,7 +169,7 @@ pub(crate) async fn watch_for_earlier_end(io: Io, output: Output, key: JobKey) -
 }
 
 /// Whether the marker that the output's name leads to has the receipt of this job.
-async fn is_left_by(io: &Io, output: &Output, key: JobKey) -> bool {
+pub(super) async fn is_left_by(io: &Io, output: &Output, key: JobKey) -> bool {
     read(io, &output.by_name()).await.is_ok_and(|label| label.is_some_and(|(_, it)| it.key == key))
 }
 

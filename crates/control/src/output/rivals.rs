@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{JobId, JobKey, SubmissionKey};
+use lockstep_protocol::{JobId, JobKey, StoreId, SubmissionKey};
 use lockstep_store::Error;
-use lockstep_store::outputs::{CLAIM_PREFIX, SUCCESS, if_readable, inside_finished, token};
+use lockstep_store::outputs::{CLAIM_PREFIX, MOST_CLAIM_BYTES, SUCCESS, if_readable, inside_finished, token};
 use serde::{Deserialize, Serialize};
 
 use super::{Output, keys, uploads};
@@ -24,13 +24,13 @@ const CLAIMANT_TIMEOUT: Duration = Duration::from_secs(75);
 /// An operator writes this in place of a claim whose cluster is gone, and the next job then releases it.
 const ABANDONED: &str = "abandoned";
 
-const MOST_CLAIM_BYTES: u64 = 16 << 10;
-
 /// Stored as JSON, for whoever finds one and wonders.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Claim {
     pub job: JobId,
     pub store: String,
+    /// It tells that store from its adopted copies, whose jobs have the same keys. Earlier releases did not write it.
+    pub store_id: Option<StoreId>,
     /// The process that runs a cluster which does not outlive it.
     pub lasts_as_long_as: Option<ProcessName>,
     /// It names the job's token, which goes with a stale claim.
@@ -42,6 +42,7 @@ impl Claim {
         Claim {
             job: record.id.clone(),
             store: config.store_url.clone(),
+            store_id: Some(config.store_id),
             lasts_as_long_as: config.ephemeral.clone(),
             submission: Some(record.submission),
         }

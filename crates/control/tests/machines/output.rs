@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use lockstep_control::io::{Answer, Operation, Outcome, ProcessName, StoreCall};
 use lockstep_protocol::JobState::{Cancelled, Done, Failed, Paused, Queued, Running};
-use lockstep_protocol::{CheckupSpec, Finding, JobSpec, Part, Phase, Reply, Request, Submitter};
+use lockstep_protocol::{CheckupSpec, Finding, JobSpec, Part, Phase, Reply, Request};
 use lockstep_store::Error;
 use lockstep_store::outputs::WITNESS_PREFIX;
 
@@ -1881,32 +1881,6 @@ fn a_job_whose_token_alone_is_deleted_goes_on_by_its_claim() {
     world.finish();
     world.assert_job(Done, 1, "");
     assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT);
-}
-
-#[test]
-fn the_coordinator_leaves_the_token_of_a_client_that_cannot_before_it_answers_and_none_for_a_refusal() {
-    let mut world = World::with_workers(0);
-    let submit = |world: &mut World, name: &str| {
-        let submitter = Submitter { has_left_token: false, ..SUBMISSION };
-        world.send(0, Request::Submit(id(name), spec(name, 1).into(), submitter, Default::default()))
-    };
-    world.storage.objects.insert("/data/taken/notes".into(), "".into());
-    let refused = submit(&mut world, "taken");
-    assert_refused(world.reply(refused).unwrap(), "not empty");
-    assert!(world.storage.tokens.is_empty());
-
-    world.storage.meddler = Some(|url, _| hold_if(url.contains("-token-")));
-    let request = submit(&mut world, "job");
-    world.run(10 * SECOND);
-    assert_eq!(world.reply(request), None);
-    world.storage.meddler = None;
-    world.run(2 * SECOND);
-    assert_eq!((world.reply(request), world.storage.tokens.len()), (Some(Reply::Submitted), 1));
-    world.ask(Request::Cancel(id("job").into()));
-    assert_eq!(
-        (world.storage.under("/data"), world.storage.tokens.len()),
-        (vec!["taken/notes".to_owned()], 0)
-    );
 }
 
 #[test]

@@ -69,8 +69,7 @@ fn the_status_shows_no_credentials_and_keeps_a_parameter_apart_from_an_option() 
 }
 
 fn retry(world: &mut World, key: u64) -> Reply {
-    let submitter =
-        Submitter { key: SubmissionKey(key), has_left_token: false, ignore_fstab: false, may_retry: true };
+    let submitter = Submitter { key: SubmissionKey(key), ignore_fstab: false, may_retry: true };
     let reply = world.ask(Request::Submit(id("job"), spec("out", 1).into(), submitter, Default::default()));
     world.run(SECOND);
     reply

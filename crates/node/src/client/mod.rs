@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use self::timeouts::{CHANGE_TIMEOUT, STATUS_TIMEOUT};
 use lockstep_protocol::{
     Beacon, ClusterStatus, CodeKind, CoordinatorId, Finding, Fingerprint, FromCoordinator, JobHistory, JobId,
-    JobRef, JobState, JobStatus, Reply, Request, SubmissionKey, Submitter, ToCoordinator, VERSION, channel,
+    JobRef, JobState, JobStatus, Reply, Request, Submitter, ToCoordinator, VERSION, channel,
 };
 use lockstep_security::{Introduction, Stream};
 use lockstep_store::Store;
@@ -33,7 +33,7 @@ use self::pin::Pin;
 use self::token::Token;
 use crate::fstab::Fstab;
 use crate::slow_calls::{COMPLAINT_INTERVAL, FIRST_COMPLAINT, announcing};
-use crate::{Error, connection, host, http};
+use crate::{Error, connection, http};
 
 /// A silent leader may be frozen, and soon replaced, or merely be waiting for a slow store.
 const FIRST_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -87,8 +87,8 @@ impl Client {
             }
             places::resolve_output(store_url, &spec)
         })?;
-        let key = SubmissionKey(host::random());
-        let submitter = Submitter { key, has_left_token: false, ignore_fstab, may_retry };
+        let key = token::draw_key(&spec.output);
+        let submitter = Submitter { key, ignore_fstab, may_retry };
         let folder = submitter.folder(&id);
         let pin = match inspector {
             Some(build) => announcing(format!("the listing of the input {}", spec.input.edges), || {
@@ -105,15 +105,21 @@ impl Client {
             };
             let what = format!("the file system of the output {}", spec.output);
             token = outlast_outage(&what, || Token::leave(&spec.output, submitter.key))?;
-            submitter.has_left_token = token.is_some();
             *input = pin.store(store);
             Ok(())
         };
         let reply = self.call_after(prepare, request, Some(CHANGE_TIMEOUT));
+        if let (Ok(Reply::SubmittedBefore(earlier, _)), Some(token)) = (&reply, &token)
+            && !earlier.state.has_ended()
+        {
+            token.renew(earlier.key);
+        }
         // After an error the job may yet be in the log, and need its token and its listing.
         if let Ok(Reply::Refused(..) | Reply::SubmittedBefore(..)) = reply {
             token.into_iter().for_each(Token::remove);
             pin.discard(self.finder.store(), &folder);
+        } else if reply.is_ok() {
+            token.into_iter().for_each(Token::hand_over);
         }
         match reply {
             Ok(Reply::Refused(refusal, reason)) => Err(Error::Declined(refusal, reason)),

@@ -6,6 +6,7 @@
 //! A status is told even when the store is down, marked as in doubt. A caller that needs proof gets it without that mark only
 //! after the same confirmation.
 
+mod decision;
 mod held;
 mod submission;
 mod view;
@@ -13,9 +14,9 @@ mod view;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use decision::SubmissionDecision;
 use lockstep_protocol::{Finding, Fingerprint, JobHistory, JobId, JobRef, JobState, Refusal, Reply, Request};
 use lockstep_store::Error;
-use submission::SubmissionDecision;
 pub(super) use view::View;
 
 use crate::action::{Outbox, reply};
@@ -41,7 +42,7 @@ struct Caller {
     /// Whether the request came without a key. It gets that of the job that it first finds, and so follows no retry.
     is_by_id: bool,
     since: Tick,
-    validation: Option<submission::Validation>,
+    validation: Option<decision::Validation>,
     recalling: Option<Task<Result<JobHistory, Error>>>,
     checking: Option<Task<Finding>>,
     finding_input: Option<Task<Result<Fingerprint, String>>>,
@@ -201,9 +202,9 @@ impl Caller {
         };
         self.is_by_id |= job.key.replace(record.submission).is_none();
         if record.is_held
-            && let Some(entry) = held::entry_for(&self.request, record, view.config.unix_seconds(io))
+            && let Some(decision) = held::rule(io, view.config, &self.request, record, &mut self.validation)
         {
-            return SubmissionDecision::Log(entry);
+            return decision;
         }
         let is_open = record.stage != Stage::Ended;
         let is_stuck = || view.jobs.iter().any(|job| job.id() == id && job.is_stuck());

@@ -5,8 +5,8 @@ use std::time::Duration;
 use lockstep_protocol::{
     JobId, JobKey, JobSpec, Refusal, Reply, SubmittedInput, Submitter, check_worker_counts,
 };
-use lockstep_store::Error;
 
+use super::decision::{SubmissionDecision, Validation};
 use super::view::View;
 use crate::Tick;
 use crate::config::Config;
@@ -17,9 +17,6 @@ use crate::output::{Output, claim};
 
 /// If the output's store is too slow to validate, the job is accepted, and its claim has the last word.
 const VALIDATION_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// The look at a new job's output.
-pub(super) type Validation = Task<Result<(), Error>>;
 
 /// Whether a job that is in the log is not yet acknowledged, since the coordinator is listing its input. An outage of a
 /// bucket holds no submitter up, because no other files can appear in the bucket's place.
@@ -63,7 +60,7 @@ pub(super) fn rule(
     io: &Io,
     &View { config, membership, .. }: &View,
     ledger: &Ledger,
-    (id, spec, submitter @ Submitter { key: submission, has_left_token, .. }, input): (
+    (id, spec, submitter @ Submitter { key: submission, .. }, input): (
         &JobId,
         &JobSpec,
         Submitter,
@@ -81,13 +78,12 @@ pub(super) fn rule(
         return SubmissionDecision::TellIfStillLeading(Reply::Refused(refusal, reason));
     }
     let output = output.submitted_as(submission, submitter.ignore_fstab);
-    let needs_token = output.is_on_a_disk() && !has_left_token;
-    let validate = |io| claim::validate(io, output, needs_token);
+    let validate = |io| claim::validate(io, output);
     match validation.get_or_insert_with(|| Task::start(io, validate)).poll() {
         Some(Err(error)) => {
             SubmissionDecision::TellIfStillLeading(Reply::Refused(Refusal::Other, error.to_string()))
         }
-        None if needs_token || !io.has_reached(since + VALIDATION_TIMEOUT) => SubmissionDecision::Wait,
+        None if !io.has_reached(since + VALIDATION_TIMEOUT) => SubmissionDecision::Wait,
         _ => {
             let entry = Entry::Submitted {
                 id: id.clone(),
@@ -126,11 +122,4 @@ fn check_room(config: &Config, ledger: &Ledger, spec: &JobSpec) -> Result<(), (R
         return Err((Refusal::QueueFull, reason));
     }
     Ok(())
-}
-
-pub(super) enum SubmissionDecision {
-    Wait,
-    Tell(Reply),
-    TellIfStillLeading(Reply),
-    Log(Entry),
 }

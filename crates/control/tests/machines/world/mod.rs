@@ -202,7 +202,7 @@ impl World {
     pub fn send(&mut self, coordinator: usize, mut request: Request) -> ConnectionId {
         if let Request::Submit(id, spec, submitter, _) = &mut request {
             submitter.key.0 ^= xxh3_64(format!("{id} {}", spec.output).as_bytes());
-            if let Some((parent, _)) = split_url(&spec.output).filter(|_| submitter.has_left_token) {
+            if let Some((parent, _)) = split_url(&spec.output) {
                 self.storage.tokens.insert(format!("{parent}/{}", outputs::token(submitter.key.0)));
             }
         }

@@ -15,8 +15,7 @@ use super::{Executor, SECOND, TIMEOUT, World};
 pub const MOMENT: Duration = Duration::from_millis(400);
 
 /// [`World::send`] makes its key differ between jobs, and leaves its token.
-pub const SUBMISSION: Submitter =
-    Submitter { key: SubmissionKey(1), has_left_token: true, ignore_fstab: false, may_retry: false };
+pub const SUBMISSION: Submitter = Submitter { key: SubmissionKey(1), ignore_fstab: false, may_retry: false };
 
 pub fn id(name: &str) -> JobId {
     JobId(name.into())

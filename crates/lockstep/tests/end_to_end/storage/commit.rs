@@ -241,6 +241,27 @@ fn adopt_a_copy(rig: &StorageRig) -> Cluster {
 }
 
 #[test]
+fn a_job_is_not_resumed_in_a_copy_while_the_original_cluster_runs_it() {
+    in_each([FOLDER, BUCKET], |rig| {
+        rig.start("", 2);
+        let job = rig.submit("--checkpoint-every 0");
+        job.until_state(JobState::Running);
+        let drill = adopt_a_copy(rig).with_processes(0, "");
+        drill.lockstep(&format!("resume {}", job.id)).exited_with(1, &["is still running job"]);
+        rig.finish(&job);
+    });
+}
+
+/// Resumes a job in the copy while the original seems to be gone.
+fn resume_unnoticed(rig: &StorageRig, copy: &Cluster, job: &str) {
+    let claim = rig.paths_in(COMPANIONS).into_iter().find(|name| name.starts_with("claim-")).unwrap();
+    let claim = format!("{COMPANIONS}/{claim}");
+    let content = rig.volume.get(&claim).unwrap();
+    rig.volume.put(&claim, String::from_utf8_lossy(&content).replace("/store", "/unmounted").into()).unwrap();
+    copy.lockstep(&format!("resume {job}")).succeeded();
+}
+
+#[test]
 fn a_job_and_its_resumed_copy_that_publish_at_once_never_mark_a_mixture_of_their_parts() {
     in_each_case(on_each_storage(["part-00000", "part-00016", "_SUCCESS"]), |rig, copy_is_held_at| {
         let [live_file, copys_file] = ["part-00000", copy_is_held_at].map(|name| format!("{OUTPUT}{name}"));
@@ -256,7 +277,7 @@ fn a_job_and_its_resumed_copy_that_publish_at_once_never_mark_a_mixture_of_their
         copy.add_coordinator_in("c0", "", &copys_tap.env());
         (0..3).for_each(|number| copy.add_worker(&format!("x{number}"), "--threads 1"));
         copy.await_workers(3);
-        copy.lockstep(&format!("resume {}", job.id)).succeeded();
+        resume_unnoticed(rig, &copy, &job.id);
         copys_tap.await_struck(&copys_file);
         [&rig.coordinator_tap, &copys_tap].into_iter().for_each(Tap::heal);
 
@@ -283,7 +304,7 @@ fn a_running_job_is_done_although_a_cluster_on_a_copy_of_the_store_finishes_its_
         job.until_state(JobState::Running);
         rig.set_brake(Duration::from_secs(1));
         let drill = adopt_a_copy(rig).with_processes(2, "");
-        drill.lockstep(&format!("resume {}", job.id)).succeeded();
+        resume_unnoticed(rig, &drill, &job.id);
         drill.await_done(&job.id);
         let written = rig.volume.list("results/out").unwrap();
         rig.release_brake();

@@ -387,3 +387,15 @@ fn a_job_whose_output_has_no_extended_attributes_is_still_done_after_a_restore()
         $0 wait job --store store --report report.json; grep -q '"vertices": *9' report.json"#;
     with_fstab(&Site::new(), "other auto noauto", script).finish().succeeded();
 }
+
+#[test]
+#[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
+fn a_repeated_submission_renews_the_token_of_a_deleted_folder_but_not_in_an_unlisted_bare_point() {
+    let script = r#"set -e; mkdir point disk; mount --bind disk point
+        start() { setpriv --pdeathsig KILL $0 "$@" --store store >>log 2>&1 & }
+        submit() { $0 submit wcc --input generated:web?scale=8 --output point/results/out --job-id job --store store; }
+        start coordinator; submit; umount -l point; submit; test -z "$(ls -A point)"
+        mv disk/results deleted; mount --bind disk point; submit
+        start worker --threads 1; $0 wait job --store store; test "$(ls -A disk/results)" = out"#;
+    with_fstab(&Site::new(), "other auto noauto", script).finish().succeeded();
+}

@@ -1,0 +1,53 @@
+//! What a held job's output shows of the cluster whose store has been copied. Nothing here writes.
+
+use std::time::Duration;
+
+use lockstep_protocol::JobKey;
+use lockstep_store::Error;
+use lockstep_store::outputs::MOST_CLAIM_BYTES;
+
+use super::rivals::Claim;
+use super::{Output, receipt};
+use crate::config::Config;
+use crate::io::Io;
+use crate::log::read_beacons;
+
+const BEACON_RECHECK: Duration = Duration::from_millis(250);
+
+/// Refuses if the original has finished the job, and has released its output.
+pub(crate) async fn check_unfinished(io: &Io, output: &Output, key: JobKey) -> Result<(), Error> {
+    let is_finished =
+        receipt::is_left_by(io, output, key).await && output.is_released_by(io, key).await == Ok(true);
+    if is_finished { Err(output.holds_a_result()) } else { Ok(()) }
+}
+
+/// Refuses if the job's claim is that of another store, in which a coordinator is still at work. It watches that store's
+/// beacons for as long as one may yet change, so the caller must set a deadline.
+pub(crate) async fn check_stopped(
+    io: &Io,
+    config: &Config,
+    output: &Output,
+    key: JobKey,
+) -> Result<(), Error> {
+    let claim = io.persist(|| output.by_name().parent(io).peek(&output.claim(key), MOST_CLAIM_BYTES)).await;
+    let claim = serde_json::from_slice::<Claim>(&claim.unwrap_or_default()).ok();
+    let is_foreign = |it: &Claim| it.store != config.store_url && it.store_id != Some(config.store_id);
+    let Some(Claim { job, store, .. }) = claim.filter(is_foreign) else { return Ok(()) };
+    let read_beats = || async {
+        let beacons = io.persist(|| read_beacons(io, &store)).await.unwrap_or_default();
+        let others = beacons.iter().filter(|it| !it.has_left && it.address != config.address);
+        Vec::from_iter(others.map(|it| it.beat))
+    };
+    let first = read_beats().await;
+    if first.is_empty() {
+        return Ok(());
+    }
+    loop {
+        io.sleep(BEACON_RECHECK).await;
+        if read_beats().await.iter().any(|beat| !first.contains(beat)) {
+            return Err(Error::Refused(format!(
+                "the cluster at {store} is still running job {job}, and has claimed its output; stop that cluster first"
+            )));
+        }
+    }
+}
