@@ -61,7 +61,9 @@ pub fn command() -> ExitCode {
     exit_code(outcome)
 }
 
+/// The last step of every command.
 pub fn exit_code(outcome: anyhow::Result<()>) -> ExitCode {
+    lockstep_node::end_inspectors();
     let Err(error) = outcome else { return ExitCode::SUCCESS };
     display::error(format_args!("{error:#}"));
     if error.is::<UsageError>() {

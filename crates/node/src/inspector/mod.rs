@@ -4,6 +4,7 @@
 //! overflow, a huge allocation or an endless loop, ends only the inspector, and becomes an error for that one job.
 
 mod disks;
+mod living;
 mod report;
 mod watch;
 
@@ -11,6 +12,7 @@ use std::io;
 use std::thread;
 use std::time::{Duration, Instant};
 
+pub use self::living::end_inspectors;
 pub(crate) use self::report::Finding;
 use self::report::Report;
 use lockstep_control::io::{Answer, Outcome};

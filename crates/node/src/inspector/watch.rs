@@ -14,6 +14,7 @@ use lockstep_protocol::channel;
 use parking_lot::{Mutex, MutexGuard};
 use rustix::process::{Pid, Signal, kill_process};
 
+use super::living;
 use super::report::{Finding, Report};
 use crate::event_loop::spawn;
 use crate::host::{self, ChildUsage};
@@ -105,7 +106,7 @@ pub(super) enum Fault {
 
 pub(super) fn run(mut command: Command, question: Vec<u8>, limits: Limits) -> Result<Finding, Fault> {
     let unstarted = |error| Fault::Passing(format!("cannot be started: {error}"));
-    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().map_err(unstarted)?;
+    let mut child = living::start(command.stdin(Stdio::piped()).stdout(Stdio::piped())).map_err(unstarted)?;
     let pipes = child.stdin.take().zip(child.stdout.take());
     let ((mut input, output), (sender, reports)) = (pipes.expect("both are pipes"), mpsc::channel());
     let listening = spawn("from-inspector", move || {
@@ -126,6 +127,7 @@ pub(super) fn run(mut command: Command, question: Vec<u8>, limits: Limits) -> Re
     let child = Arc::new(Mutex::new(child));
     let reap = move || drop(child.lock().wait());
     spawn("reap-inspector", reap.clone()).unwrap_or_else(|_| reap());
+    living::forget_the_dead();
     outcome
 }
 

@@ -85,11 +85,7 @@ fn a_run_whose_processes_cannot_serve_fails_with_their_reason() {
     for option in ["--store edges.tsv/store", "--scratch edges.tsv/scratch"] {
         let outcome = site.lockstep(&format!("run wcc --input edges.tsv --output out --workers 2 {option}"));
         outcome.exited_with(1, &["edges.tsv/s"]);
-        // The command may end while it lists the input. The kernel then kills its inspector, which takes a moment.
-        let mut others = site.processes();
-        others.retain(|it| it.words != ["inspect"]);
-        assert!(others.is_empty() && site.names_in("tmp").is_empty(), "{others:?}");
-        eventually(|| leftovers(&site));
+        assert_eq!(leftovers(&site), Ok(()));
     }
 }
 
