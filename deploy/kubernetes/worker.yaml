@@ -48,7 +48,6 @@ spec:
             - --advertise=$(POD_IP)
             - --http=0.0.0.0:7080
             - --threads=$(CPU_LIMIT)
-            - --memory=$(MEMORY_LIMIT_BYTES)
             - --scratch=/scratch
           envFrom:
             - configMapRef: {name: lockstep}
@@ -65,12 +64,11 @@ spec:
               valueFrom: {fieldRef: {fieldPath: status.podIP}}
             - name: CPU_LIMIT
               valueFrom: {resourceFieldRef: {resource: limits.cpu}}
-            - name: MEMORY_LIMIT_BYTES
-              valueFrom: {resourceFieldRef: {resource: limits.memory}}
           ports:
             - {name: cluster, containerPort: 7000}
             - {name: http, containerPort: 7080}
           # Every barrier waits for the slowest worker, so each is guaranteed all that it may use.
+          # The worker reads its limit from the cgroup, and leaves part of it to the kernel.
           resources:
             requests: {cpu: "4", memory: 16Gi}
             limits: {cpu: "4", memory: 16Gi}

@@ -140,10 +140,9 @@ def test_workers_have_their_pods_names_addresses_and_limits_and_the_service_lead
     for pod in deployed.workers:
         worker, limits = joined[pod.pod_name], pod.spec["resources"]["limits"]
         assert f"http://{worker['address']}" == pod.url("cluster", "")
-        assert (worker["threads"], worker["memory_bytes"]) == (
-            amount(limits["cpu"]),
-            amount(limits["memory"]),
-        )
+        assert worker["threads"] == amount(limits["cpu"])
+        # These pods have no cgroup of their own, from which the default would take the limit less a margin.
+        assert "memory" in limits and not any(it.startswith("--memory") for it in pod.spec["args"])
 
     (port,) = only(manifests, "Service")["spec"]["ports"]
     token = lockstep("token", deployed.store).strip()
