@@ -8,7 +8,7 @@ use lockstep_program::{
     Declarations, Delivery, Edges, InEdges, NamedColumn, Output, ParallelEdges, Program, Properties,
     PropertyOwner, Rows, VertexId, Weights,
 };
-use lockstep_protocol::{Footprint, JobSpec, Layout, Position, Span, Summary};
+use lockstep_protocol::{JobSpec, Layout, Position, Span, Summary};
 
 use crate::{
     Compression, GraphLoader, InitialValues, Links, Plan, ReadPieces, Result, Spent, Spill, WritePieces,
@@ -134,8 +134,8 @@ pub struct Settings {
     pub combine: bool,
     /// Unless this is none, all members must have the memory for their mirrors' histories.
     pub compression: Compression,
-    /// Whether there is memory to index edges by sender, or to queue all vertices of a job that settles, and if not, what that would take.
-    pub index: Result<(), Footprint>,
+    /// Whether there is memory to index edges by sender, or to queue all vertices of a job that settles.
+    pub has_memory_for_index: bool,
     pub spill: Arc<Spill>,
     /// Freed after superstep 0.
     pub initial: InitialValues,
@@ -150,12 +150,6 @@ impl Settings {
     pub(crate) fn for_another_graph(&self) -> Settings {
         let (initial, links) = Default::default();
         Settings { spill: self.spill.clone(), initial, links, loader: None, ..*self }
-    }
-}
-
-impl Settings {
-    pub fn has_memory_for_index(&self) -> bool {
-        self.index.is_ok()
     }
 }
 

@@ -43,7 +43,7 @@ impl<P: Program> AnyProgram for P {
         let rounding = CallScope::Building.run(|| Rounding::new(&*self, settings.compression));
         let engine: Box<dyn Engine<P>> = match P::DELIVERY {
             Delivery::AnyOrder if settings.settle => {
-                let has_memory = settings.has_memory_for_index();
+                let has_memory = settings.has_memory_for_index;
                 Box::new(Settling::new(program, own_plan, settings.initial, has_memory)?)
             }
             _ => Box::new(Strict::new(program, own_plan, settings)?),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lockstep_graph::Partitioning;
 use lockstep_net::Mesh;
-use lockstep_protocol::{Footprint, PartitionId};
+use lockstep_protocol::PartitionId;
 
 use crate::{Compression, EdgeLog, PagedPartition, Plan, Result};
 
@@ -18,7 +18,7 @@ pub struct ChangedGraph {
 pub struct Admitted {
     pub plan: Arc<Plan>,
     pub compression: Compression,
-    pub index: Result<(), Footprint>,
+    pub has_memory_for_index: bool,
 }
 
 /// All members make the same calls together. Each fails if its stage does not fit beside `retired_bytes` of other pages.

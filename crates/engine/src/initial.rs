@@ -17,6 +17,13 @@ pub struct InitialValues {
 
 impl InitialValues {
     pub const VERTEX_BYTES: u64 = size_of::<Option<Number>>() as u64;
+    pub const SEED_BYTES: u64 = size_of::<(u32, f64)>() as u64;
+    pub const TARGET_BYTES: u64 = size_of::<u32>() as u64;
+
+    pub fn bytes_of_seeds_and_targets(&self) -> u64 {
+        let seeds = self.seeds.iter().map(|it| size_of_val(&it[..]));
+        seeds.chain(self.targets.iter().map(|it| size_of_val(&it[..]))).sum::<usize>() as u64
+    }
 
     #[inline]
     pub(crate) fn get(&self, shard: usize, vertex: usize) -> Given {

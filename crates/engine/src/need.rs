@@ -31,6 +31,8 @@ const REQUEST_MERGING_BYTES: u64 = 72;
 /// While mirrors are numbered, each has its id in a list with repeats, and a count of edges.
 const MIRROR_NUMBERING_BYTES: u64 = 24;
 const IN_DEGREE_BYTES: u64 = 8;
+/// An in-edge is sorted with its list, its source and its weight. While runs are merged, it is there twice.
+const TRANSPOSING_BYTES: u64 = 2 * 20;
 /// This tells where a vertex's rows are in both tables of properties.
 const PROPERTY_PLACE_BYTES: u64 = 8;
 /// A batch of messages to in-neighbours takes this much with its frame.
@@ -56,6 +58,8 @@ pub struct Counts {
     /// These are the vertices with out-edges.
     pub senders: u64,
     pub edges: u64,
+    /// So many edges lead to its vertices, or 0 if that is not known.
+    pub in_edges: u64,
     /// Whether the weights need eight bytes each. Otherwise a job that settles keeps them in four.
     pub has_wide_weights: bool,
     pub rows: u64,
@@ -143,6 +147,14 @@ impl Counts {
         Counts { has_wide_weights: weights.is_wide(), ..counts }
     }
 
+    /// Returns how much one partition may have of the `bytes` that all edges take. Partitions are about equal, unless one holds a whole hub.
+    pub fn in_one_partition(&self, bytes: u64) -> u64 {
+        match self.largest_partition_edges * self.partitions > 2 * self.edges {
+            true => bytes.min(bytes.div_ceil(self.edges.max(1)) * self.largest_partition_edges),
+            false => bytes / self.partitions.max(1),
+        }
+    }
+
     /// Counts everything but the coded mirrors.
     pub fn of_plan(plan: &Plan) -> Counts {
         let counts = Counts::of_partitions(plan.shards.iter().map(|shard| &*shard.partition));
@@ -195,7 +207,8 @@ impl Need {
             let mirrors =
                 if counts.mirrors > 0 { counts.mirrors } else { rows }.min(counts.ghosts + vertices);
             share_bytes += mirrors * MIRROR_NUMBERING_BYTES.max(8 + message_bytes);
-            in_edge_thread_bytes = BLOCK_SENDERS as u64 * message_bytes + IN_EDGE_BATCH_BYTES;
+            in_edge_thread_bytes =
+                counts.senders.max(hubs).min(BLOCK_SENDERS as u64) * message_bytes + IN_EDGE_BATCH_BYTES;
             // Rows, senders and the others' mirrors each have a number. A message for a mirror waits in a frame.
             in_edge_bytes = (rows + counts.hub_rows + counts.senders + counts.arrivals) * 4
                 + mirrors * (4 + message_bytes);
@@ -215,7 +228,7 @@ impl Need {
         let needs_index = !by_mirror;
         // Without an index, a thread whose program reads edges holds a block and that block's index.
         let reading_bytes = if mode.reads_edges && !needs_index {
-            (counts.partition_bytes + index_bytes) / partitions.max(1)
+            counts.in_one_partition(counts.partition_bytes + index_bytes)
         } else {
             0
         };
@@ -255,7 +268,11 @@ impl Need {
         let dense_page_bytes = dense_page_bytes + in_edge_bytes + property_bytes + view_bytes;
         let unread_bytes =
             if by_mirror { 0 } else { rows * 3 } + if mode.settle { send_index_bytes } else { 0 };
-        let all_page_bytes = dense_page_bytes.max(least_page_bytes) + unread_bytes + counts.partition_bytes;
+        let transposing_bytes = counts.in_edges * TRANSPOSING_BYTES * u64::from(mode.in_edges.are_listed());
+        let all_page_bytes = dense_page_bytes.max(least_page_bytes)
+            + unread_bytes
+            + counts.partition_bytes
+            + transposing_bytes;
         // Waves shrink with the memory for their bins, a full batch lists no mirrors, and send indices are compressed.
         let folded_bytes =
             counts.receive_map_mirrors.saturating_sub(vertices * WAITING_MESSAGES_A_VERTEX) * message_bytes;

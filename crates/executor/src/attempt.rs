@@ -358,19 +358,24 @@ impl Executor {
         &mut self,
         assignment: &Arc<Assignment>,
         plan: &Arc<Plan>,
-        room: &Room,
+        room: &mut Room,
         segments: Segments,
         computes: bool,
     ) -> Result<Box<dyn Computation>> {
         assignment.begin(Activity::Restore);
         self.spill.allow(room.message_bytes);
         let initial = self.read_tables(assignment, plan, computes)?;
+        if let Some(budget) = self.budget.beside_tables(&initial) {
+            *room = budget.admit_supersteps(assignment, self.loader.survey(), plan, self.compression())?;
+            self.spill.allow(room.message_bytes);
+            self.holdings.allow_memory(room.replicas.copy_bytes);
+        }
         memory::keep_freed_memory();
         let settings = Settings {
             settle: self.budget.settles,
             combine: self.combine,
             compression: room.compression,
-            index: room.for_index,
+            has_memory_for_index: room.for_index,
             spill: self.spill.clone(),
             initial,
             links: std::mem::take(&mut self.loader.links),

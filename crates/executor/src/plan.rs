@@ -100,6 +100,7 @@ mod tests {
                 ids: IdsSeen::default().decide().unwrap(),
                 input_digest: digests[rank],
                 leaving_fraction: 1.0,
+                in_edge_skew: 1.0,
             };
             let (assignment, budget) =
                 (Assignment::new(plan, mesh, control_channel), Budget::for_preparing(&resources, false));

@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use lockstep_net::Mesh;
 use lockstep_program::{Program, Rows, host};
-use lockstep_protocol::{Footprint, Span, Summary};
+use lockstep_protocol::{Span, Summary};
 
 use self::fates::Fates;
 use self::history::Generation;
@@ -91,9 +91,12 @@ impl<P: Program> Changing<P> {
 
     /// Goes on in another graph, whose vertices are awake and have no values yet.
     fn enter(&mut self, global: GlobalState<P>, admitted: Admitted) -> Result<&mut Current<P>> {
-        let Admitted { plan, compression, index } = admitted;
-        let current =
-            self.start(global, plan, Settings { compression, index, ..self.settings.for_another_graph() })?;
+        let Admitted { plan, compression, has_memory_for_index } = admitted;
+        let current = self.start(
+            global,
+            plan,
+            Settings { compression, has_memory_for_index, ..self.settings.for_another_graph() },
+        )?;
         Ok(self.current.insert(current))
     }
 
@@ -168,10 +171,9 @@ impl<P: Program> Changing<P> {
     fn map_back(&mut self, mesh: &Mesh, global: GlobalState<P>) -> Result<()> {
         let (program, input, history) = (self.program.clone(), self.input.clone(), self.history.take());
         self.loader.admit_results(&input)?;
-        let no_index = Err(Footprint::default());
         let current = self.enter(
             global,
-            Admitted { plan: input.clone(), compression: Compression::NONE, index: no_index },
+            Admitted { plan: input.clone(), compression: Compression::NONE, has_memory_for_index: false },
         )?;
         history::expand(mesh, &*program, &input, history.unwrap_or_default(), current.engine.values_mut())
     }

@@ -201,6 +201,10 @@ impl Plan {
         Ok(self.shared_memory.bytes())
     }
 
+    pub fn shared_bytes(&self) -> usize {
+        self.shared_memory.bytes()
+    }
+
     pub fn own_vertices(&self) -> u64 {
         self.shards.iter().map(|shard| shard.ids.len() as u64).sum()
     }

@@ -247,7 +247,7 @@ impl<P: Program> Engine<P> for Strict<P> {
 impl<P: Program> Strict<P> {
     pub fn new(program: Arc<P>, plan: Arc<Plan>, settings: Settings) -> Result<Self> {
         let Declarations { edges, in_edges, .. } = CallScope::Building.run(|| program.declarations());
-        if edges == Edges::Own && !in_edges.are_listed() && settings.has_memory_for_index() {
+        if edges == Edges::Own && !in_edges.are_listed() && settings.has_memory_for_index {
             parallel_map(&plan.shards, |(), shard| shard.partition.own.index_by_target())?;
         }
         let bins = Bins::new(&plan.waves, &plan.pager)?;
@@ -268,7 +268,7 @@ impl<P: Program> Strict<P> {
             views: None,
             published: Vec::new(),
             program,
-            from_hubs: FromHubs::new(plan.partitioning.hubs().ids().len(), settings.has_memory_for_index()),
+            from_hubs: FromHubs::new(plan.partitioning.hubs().ids().len(), settings.has_memory_for_index),
             plan,
             settings,
             states,

@@ -6,8 +6,7 @@ use std::rc::Rc;
 use lockstep_graph::{EdgeOrder, Numbering, OutEdges, Sender};
 use lockstep_net::Round;
 use lockstep_program::host::{Change, Given, Host, Neighbourhoods, PropertySource};
-use lockstep_program::{Edges, Program, VertexId, combine_all};
-use lockstep_protocol::FailureReason;
+use lockstep_program::{Datum, Edges, Program, VertexId, combine_all};
 
 use super::requests::{Reader, Requests, Responses};
 use crate::change_log::ChangeLog;
@@ -32,6 +31,9 @@ pub(super) struct Outbox<'a, P: Program> {
     settings: &'a Settings,
     batch: Vec<(VertexId, P::Message)>,
     batch_bytes: usize,
+    /// A vertex's further messages to all its neighbours wait here, so that one search of a block finds the edges of many.
+    further: Vec<(Sender, P::Message)>,
+    further_bytes: usize,
     sent: Sent<P::Message>,
     responses: Reader<P::Value>,
     /// The caller sets this for the calls of a program that uses in-edges.
@@ -77,6 +79,8 @@ impl<'a, P: Program> Outbox<'a, P> {
             settings,
             batch: Vec::new(),
             batch_bytes: 0,
+            further: Vec::new(),
+            further_bytes: 0,
             sent: Sent::default(),
             responses: Responses::default().into_reader(),
             in_edges: None,
@@ -98,6 +102,7 @@ impl<'a, P: Program> Outbox<'a, P> {
 
     pub fn finish(mut self) -> Result<Sent<P::Message>> {
         self.flush_in_edges();
+        self.flush_further();
         self.flush();
         self.sent.changes.close(&self.plan.pager)?;
         self.failure.map_or(Ok(self.sent), Err)
@@ -110,7 +115,28 @@ impl<'a, P: Program> Outbox<'a, P> {
 
     /// Addresses the message of each of some ascending `senders` to all its neighbours.
     pub fn send_along_edges<'m>(&mut self, senders: &[Sender], message_of: impl Fn(usize) -> &'m P::Message) {
-        let (blocks, may_index) = (&self.shard.partition.own, self.settings.has_memory_for_index());
+        self.send_all_along_edges(senders, |sender| [message_of(sender)]);
+    }
+
+    fn flush_further(&mut self) {
+        let mut further = std::mem::take(&mut self.further);
+        if std::mem::take(&mut self.further_bytes) == 0 {
+            return;
+        }
+        further.sort_by_key(|&(sender, _)| sender);
+        let senders = Vec::from_iter(further.chunk_by(|a, b| a.0 == b.0).map(|same| same[0].0));
+        self.send_all_along_edges(&senders, |sender| {
+            let rest = &further[further.partition_point(|it| it.0.number < sender)..];
+            rest.iter().take_while(move |it| it.0.number == sender).map(|it| &it.1)
+        });
+    }
+
+    fn send_all_along_edges<'m, All: IntoIterator<Item = &'m P::Message>>(
+        &mut self,
+        senders: &[Sender],
+        messages_of: impl Fn(usize) -> All,
+    ) {
+        let (blocks, may_index) = (&self.shard.partition.own, self.settings.has_memory_for_index);
         let order = if self.program.declarations().edges == Edges::Own {
             EdgeOrder::ByTarget
         } else {
@@ -118,9 +144,10 @@ impl<'a, P: Program> Outbox<'a, P> {
         };
         let found =
             blocks.find_edges(senders, (order, may_index), |OutEdges { sender, rows, weights, targets }| {
-                let message = message_of(sender);
-                for (nth, &row) in rows.iter().enumerate() {
-                    self.send(targets.get(row as usize), along(self.program, message, || weights[nth]));
+                for message in messages_of(sender) {
+                    for (nth, &row) in rows.iter().enumerate() {
+                        self.send(targets.get(row as usize), along(self.program, message, || weights[nth]));
+                    }
                 }
                 Ok(())
             });
@@ -205,8 +232,7 @@ impl<P: Program> Host<P> for Outbox<'_, P> {
     #[inline]
     fn send(&mut self, to: VertexId, message: P::Message) {
         self.sent.addressed += 1;
-        self.batch_bytes +=
-            size_of::<(VertexId, P::Message)>() + lockstep_program::Datum::heap_bytes(&message);
+        self.batch_bytes += size_of::<(VertexId, P::Message)>() + message.heap_bytes();
         self.batch.push((to, message));
         if self.batch_bytes >= BATCH_BYTES {
             self.flush();
@@ -254,15 +280,12 @@ impl<P: Program> Host<P> for Outbox<'_, P> {
         if send_index.degree == HUB {
             self.send_from_hub(self.shard.hub_at(send_index), message);
         } else if send_index.degree > 0 && self.failure.is_none() {
-            // Without an index, each of these calls would search a block.
-            if let Err(footprint) = self.settings.index {
-                self.failure = Some(Error::FailureReason(FailureReason::OutOfMemory(footprint)));
-                return;
+            self.further_bytes += size_of::<(Sender, P::Message)>() + message.heap_bytes();
+            self.further
+                .push((Sender { number: send_index.place as usize, degree: send_index.degree }, message));
+            if self.further_bytes >= BATCH_BYTES {
+                self.flush_further();
             }
-            self.send_along_edges(
-                &[Sender { number: send_index.place as usize, degree: send_index.degree }],
-                |_| &message,
-            );
         }
     }
 }

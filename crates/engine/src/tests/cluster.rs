@@ -8,7 +8,7 @@ use std::time::Duration;
 use lockstep_graph::{Alone, Chunk, OriginalIds, Packed, Partition, Partitioning, Renumbering};
 use lockstep_net::Mesh;
 use lockstep_program::{Column, Edges, Number, Program, Weights};
-use lockstep_protocol::{Exchange, Footprint, PartitionId, Rank, Totals};
+use lockstep_protocol::{Exchange, PartitionId, Rank, Totals};
 use parking_lot::Mutex;
 
 use super::loader::PlainLoader;
@@ -33,7 +33,7 @@ pub struct Cluster<'a> {
     /// If it is set, the members share enough memory for messages of this size.
     pub shared_message_bytes: Option<usize>,
     pub compression: Compression,
-    pub index: Result<(), Footprint>,
+    pub has_memory_for_index: bool,
     pub wave_rows: u64,
     /// This is the allowance of each member's pager.
     pub page_bytes: u64,
@@ -60,7 +60,7 @@ pub const THREE: Cluster = Cluster {
     sets_sinks_apart: false,
     shared_message_bytes: None,
     compression: Compression::NONE,
-    index: Ok(()),
+    has_memory_for_index: true,
     wave_rows: u64::MAX,
     page_bytes: u64::MAX,
     allowance_bytes: 1 << 30,
@@ -184,7 +184,7 @@ impl Cluster<'_> {
                     settle,
                     combine,
                     compression: self.compression,
-                    index: self.index,
+                    has_memory_for_index: self.has_memory_for_index,
                     spill: spill.clone(),
                     initial,
                     links,

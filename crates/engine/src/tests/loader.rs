@@ -57,7 +57,7 @@ impl GraphLoader for PlainLoader {
             self.combine,
             &self.room,
         )?;
-        Ok(Admitted { plan: Arc::new(plan), compression: self.compression, index: Ok(()) })
+        Ok(Admitted { plan: Arc::new(plan), compression: self.compression, has_memory_for_index: true })
     }
 
     fn admit_results(&self, _: &Plan) -> Result<()> {

@@ -50,7 +50,7 @@ fn start(edges: &[Edge], mesh: &Mesh) -> Result<Box<dyn crate::Computation>> {
         settle: false,
         combine: true,
         compression: crate::Compression::NONE,
-        index: Ok(()),
+        has_memory_for_index: true,
         spill,
         initial,
         links: Default::default(),

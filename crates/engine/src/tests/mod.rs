@@ -30,7 +30,7 @@ use lockstep_program::{
 };
 use lockstep_programs::{Checksum, PageRank, ShortestPaths};
 use lockstep_protocol::Exchange::{Direct, Relayed};
-use lockstep_protocol::{FailureReason, Footprint};
+use lockstep_protocol::FailureReason;
 
 use self::cluster::{Cluster, Edge, THREE};
 use self::plain_components::Components;
@@ -256,14 +256,11 @@ fn a_stripe_may_have_more_mirrors_than_16_bits_count() {
 
 #[test]
 fn without_room_for_the_index_sparse_supersteps_search_for_their_edges() {
-    let cramped = Cluster { index: Err(Footprint::default()), ..THREE };
+    let cramped = Cluster { has_memory_for_index: false, ..THREE };
     let new = || program::<ShortestPaths>(&[("source", "2")]);
     assert!(cramped.run(new(), &graph()).unwrap().values == serial::run(new(), &graph()).0);
-    // A second message to all neighbours would cost a search of its own.
-    assert_eq!(
-        cramped.run(Erratic, &graph()).err(),
-        Some(Error::FailureReason(FailureReason::OutOfMemory(Footprint::default())))
-    );
+    // This one sends to its neighbours several times in a call.
+    assert!(cramped.run(Erratic, &graph()).unwrap().values == serial::run(Erratic, &graph()).0);
 }
 
 #[test]

@@ -2,8 +2,8 @@
 
 use lockstep_program::Program;
 use lockstep_programs::{PageRank, ShortestPaths, WeightedPageRank};
+use lockstep_protocol::Compress;
 use lockstep_protocol::Exchange::{Direct, Relayed};
-use lockstep_protocol::{Compress, Footprint};
 
 use super::cluster::{Cluster, THREE};
 use super::plain_components::Components;
@@ -54,14 +54,17 @@ fn batches_give_the_same_bits_whether_they_wait_in_memory_or_on_scratch_or_are_f
 
 #[test]
 fn sparse_supersteps_find_their_weighted_edges_on_scratch_with_or_without_an_index() {
-    for index in [Ok(()), Err(Footprint::default())] {
-        assert_paging_changes_nothing::<ShortestPaths>(Cluster { index, ..THREE }, &[("source", "2")]);
+    for has_memory_for_index in [true, false] {
+        assert_paging_changes_nothing::<ShortestPaths>(
+            Cluster { has_memory_for_index, ..THREE },
+            &[("source", "2")],
+        );
     }
 }
 
 #[test]
 fn a_program_that_reads_its_edges_gets_the_same_bits_without_an_index() {
-    let without_index = Cluster { index: Err(Footprint::default()), ..THREE };
+    let without_index = Cluster { has_memory_for_index: false, ..THREE };
     assert_paging_changes_nothing::<WeightedPageRank>(without_index, &[]);
     let run = |cluster: Cluster| cluster.run(program::<WeightedPageRank>(&[]), &graph()).unwrap().values;
     assert!(run(without_index) == run(THREE));

@@ -6,7 +6,7 @@ use lockstep_net::Mesh;
 use lockstep_program::{Delivery, Edges, Max, Messages, Min, Parameters, Program, Sum, Vertex};
 use lockstep_programs::{EachSource, ShortestPaths};
 use lockstep_protocol::Exchange::{Direct, Relayed};
-use lockstep_protocol::{FailureReason, Footprint};
+use lockstep_protocol::FailureReason;
 
 use super::cluster::{Cluster, Edge, THREE, partition};
 use super::{graph, program, scramble, serial};
@@ -24,11 +24,11 @@ fn assert_matches_serial_run<P: Program>(options: &[(&str, &str)], edges: &[Edge
         let cluster = Cluster { members, exchange, threads, ..SETTLING };
         let stopped = Cluster { stop_at: Some(stop_at), members: 4, ..cluster }.run(new(), edges).unwrap();
         assert!(stopped.values != values, "the snapshot of superstep {stop_at} has work left");
-        let with_and_without_room =
-            |resume_from| [Ok(()), Err(Footprint::default())].map(|it| (resume_from, it));
-        for (resume_from, index) in [&[][..], &stopped.snapshots].into_iter().flat_map(with_and_without_room)
+        let with_and_without_room = |resume_from| [true, false].map(|it| (resume_from, it));
+        for (resume_from, has_memory_for_index) in
+            [&[][..], &stopped.snapshots].into_iter().flat_map(with_and_without_room)
         {
-            let outcome = Cluster { resume_from, index, ..cluster }.run(new(), edges).unwrap();
+            let outcome = Cluster { resume_from, has_memory_for_index, ..cluster }.run(new(), edges).unwrap();
             assert!(outcome.values == values, "{members} members, resumed {}", !resume_from.is_empty());
             assert_eq!(outcome.totals.messages_sent, outcome.totals.messages_received);
         }

@@ -3,7 +3,6 @@
 use lockstep_graph::{Alone, Block, Chunk};
 use lockstep_program::{Messages, Parameters, Program, Sum, Vertex, Weights};
 use lockstep_protocol::Exchange::Relayed;
-use lockstep_protocol::Footprint;
 
 use super::cluster::{Cluster, Edge, THREE};
 use super::{scramble, serial};
@@ -58,7 +57,7 @@ impl<const TIMES: u64> Program for Murmur<TIMES> {
     }
 }
 
-const CRAMPED: Cluster = Cluster { index: Err(Footprint::in_memory(0, 0)), ..THREE };
+const CRAMPED: Cluster = Cluster { has_memory_for_index: false, ..THREE };
 
 #[test]
 fn a_few_hubs_and_others_that_send_match_a_serial_run() {

@@ -74,6 +74,7 @@ impl ChangedGraphLoader {
             partitioning: Arc::new(partitioning),
             chunk_bytes,
             leaving_fraction: 1.0,
+            in_edge_skew: 1.0,
             ..(*self.survey).clone()
         })
     }
@@ -130,6 +131,7 @@ impl GraphLoader for ChangedGraphLoader {
         let survey = Survey {
             partitioning: graph.partitioning.clone(),
             leaving_fraction: 1.0,
+            in_edge_skew: 1.0,
             ..(*self.survey).clone()
         };
         let admitted = self.keeping_progress(|| {
@@ -144,7 +146,11 @@ impl GraphLoader for ChangedGraphLoader {
             let shared_bytes =
                 plan.share_memory(mesh, self.program_info.message_bytes as usize, room.message_bytes / 4)?;
             self.spill.allow(room.message_bytes - shared_bytes);
-            Ok(Admitted { plan: Arc::new(plan), compression: room.compression, index: room.for_index })
+            Ok(Admitted {
+                plan: Arc::new(plan),
+                compression: room.compression,
+                has_memory_for_index: room.for_index,
+            })
         });
         memory::keep_freed_memory();
         admitted

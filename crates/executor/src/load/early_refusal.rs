@@ -13,7 +13,7 @@ use lockstep_protocol::{Footprint, Layout};
 use serde::{Deserialize, Serialize};
 
 use super::read::{SplitCounts, Spools};
-use super::survey::{Members, Survey};
+use super::survey::{Members, Survey, in_edge_skew};
 use crate::all_to_all::{draw, hash};
 use crate::member::Assignment;
 use crate::memory::Budget;
@@ -153,6 +153,7 @@ impl Extrapolation {
         let resample = layout.split_hubs.then_some(resample);
         let partitioning = Partitioning::choose(&members, &self.sample, self.stride, partitions, resample)?;
         let ids = assignment.mesh.all_reduce(spools.input().ids_seen(), |a, b| a.merge(b))?;
+        let in_edge_skew = in_edge_skew(assignment, budget, &partitioning, &self.sample)?;
         let need = need.ok_or(Error::Interrupted)?;
         let survey = Survey {
             partitioning: Arc::new(partitioning),
@@ -162,6 +163,7 @@ impl Extrapolation {
             ids: ids.decide().map_err(failure::of_input)?,
             input_digest: 0,
             leaving_fraction: 1.0,
+            in_edge_skew,
         };
         Err(budget.refuse_part(assignment, &survey, has_lesser_hubs.get(), need))
     }

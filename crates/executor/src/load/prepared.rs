@@ -86,6 +86,7 @@ impl Loader {
             assignment,
             survey,
             own.iter().map(|&id| reader.bytes(id, false)).sum(),
+            own.iter().map(|&id| reader.string_bytes(id)).sum(),
         )?;
 
         let (progress_range, with_weights) =

@@ -34,6 +34,8 @@ pub struct Survey {
     pub input_digest: u64,
     /// About this fraction of the edges lead out of their partitions. It is not saved, and is 1 where it is not known.
     pub leaving_fraction: f64,
+    /// The most edges that lead to any member's partitions are about this many times the mean. It too is 1 where it is not known.
+    pub in_edge_skew: f64,
 }
 
 /// What the runs of new ids in a renumbered graph stand for.
@@ -71,6 +73,7 @@ impl Survey {
             ids,
             input_digest: 0,
             leaving_fraction: 1.0,
+            in_edge_skew: 1.0,
         })
     }
 }
@@ -182,6 +185,7 @@ impl Surveyor<'_> {
         let (leaving, sampled, is_refused) =
             communicator.0.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1, a.2 || b.2))?;
         let survey = Survey {
+            in_edge_skew: in_edge_skew(self.assignment, self.budget, &partitioning, sample)?,
             partitioning: Arc::new(partitioning),
             chunk_bytes: all.chunk_bytes,
             renumbering: None,
@@ -197,6 +201,28 @@ impl Surveyor<'_> {
             None => Ok(survey),
         }
     }
+}
+
+/// Only a job that lists its in-edges needs to know this. All members call it together.
+pub(super) fn in_edge_skew(
+    assignment: &Assignment,
+    budget: &Budget,
+    partitioning: &Partitioning,
+    sample: &Sample,
+) -> Result<f64> {
+    if !budget.in_edges.are_listed() {
+        return Ok(1.0);
+    }
+    let (mesh, owners) = (&assignment.mesh, &assignment.plan.owners);
+    let mut by_member = vec![0u64; mesh.members()];
+    sample
+        .edges
+        .iter()
+        .for_each(|edge| by_member[owners[partitioning.partition_of(edge.1).index()].index()] += 1);
+    let own: u64 = Members(mesh).scatter(by_member)?.iter().sum();
+    let each = own as f64 / assignment.partitions().count() as f64;
+    let (most, all) = mesh.all_reduce((each, own), |a, b| (a.0.max(b.0), a.1 + b.1))?;
+    Ok((most * owners.len() as f64 / all.max(1) as f64).max(1.0))
 }
 
 fn sample_each(share: Share, of_split: impl Fn(usize) -> Result<Sample> + Sync) -> Result<Sample> {

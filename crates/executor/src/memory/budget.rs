@@ -55,6 +55,8 @@ pub struct Budget {
     /// What has been taken off the worker's limit to give `limit_bytes`.
     pub(super) margin_bytes: u64,
     pub(super) threads: u64,
+    /// The worker would use so many with more memory.
+    pub(super) most_threads: u32,
     pub(super) weight_bytes: u64,
     /// A job that only prepares a graph does not.
     pub(super) computes: bool,
@@ -67,7 +69,7 @@ pub struct Budget {
     /// Whether the graph is contracted rather than laid out.
     pub contracts: bool,
     pub(super) reads_edges: bool,
-    pub(super) in_edges: InEdges,
+    pub in_edges: InEdges,
     pub(super) property_bytes: [u64; 2],
     pub(super) requests: bool,
     pub(super) views_neighbours: bool,
@@ -81,6 +83,10 @@ pub struct Budget {
     pub(super) snapshots: bool,
     /// For each vertex, until superstep 0 is over.
     pub(super) initial_bytes: u64,
+    /// The seeds and targets take this much for as long. It is known once they have been read.
+    pub(super) table_bytes: u64,
+    /// They take up to this much for each vertex.
+    pub(super) table_row_bytes: u64,
     /// Whether snapshots or results go to a bucket.
     pub(super) uploads: bool,
     pub(super) value_bytes: u64,
@@ -110,6 +116,8 @@ impl Budget {
             contracts: program_info.contracts,
             snapshots: spec.checkpoint_every != Some(0),
             initial_bytes: if spec.input.initial.is_some() { InitialValues::VERTEX_BYTES } else { 0 },
+            table_row_bytes: InitialValues::SEED_BYTES * u64::from(spec.input.seeds.is_some())
+                + InitialValues::TARGET_BYTES * u64::from(spec.input.targets.is_some()),
             value_bytes: program_info.value_bytes,
             message_bytes: program_info.message_bytes,
             ..Budget::for_preparing(resources, uploads)
@@ -123,6 +131,7 @@ impl Budget {
         Budget {
             scratch_bytes: resources.scratch_bytes,
             threads: threads(resources),
+            most_threads: resources.threads,
             weight_bytes: 8,
             uploads,
             ..Budget::bare(resources.memory_bytes, pager)
@@ -137,6 +146,7 @@ impl Budget {
             scratch_bytes: u64::MAX,
             margin_bytes: 0,
             threads: 1,
+            most_threads: 1,
             weight_bytes: 0,
             computes: false,
             combine: false,
@@ -155,6 +165,8 @@ impl Budget {
             retired_bytes: None,
             snapshots: false,
             initial_bytes: 0,
+            table_bytes: 0,
+            table_row_bytes: 0,
             uploads: false,
             value_bytes: 0,
             message_bytes: 0,
@@ -169,9 +181,16 @@ impl Budget {
             retained_page_bytes: input.partition_bytes + retired_bytes,
             retired_bytes: Some(retired_bytes),
             initial_bytes: 0,
+            table_bytes: 0,
+            table_row_bytes: 0,
             property_bytes: [0; 2],
             ..self
         }
+    }
+
+    /// Returns the budget beside the seeds and targets that have been `read`, if the job has any. All members agree on that.
+    pub fn beside_tables(self, read: &InitialValues) -> Option<Budget> {
+        (self.table_row_bytes > 0).then(|| Budget { table_bytes: read.bytes_of_seeds_and_targets(), ..self })
     }
 
     pub fn ignore_weights(&mut self) {
@@ -382,6 +401,15 @@ mod tests {
         assert_eq!(changed.kept_file_bytes(counts), 5 * input.kept_file_bytes(counts));
         assert!(input.kept_file_bytes(counts) > 0);
         assert_eq!(Budget { snapshots: false, ..changed }.kept_file_bytes(counts), 0);
+    }
+
+    #[test]
+    fn a_few_vertices_with_wide_messages_and_in_edges_need_little_memory() {
+        let budget =
+            Budget { computes: true, in_edges: InEdges::Listed, message_bytes: 32 << 10, ..within(1 << 30) };
+        let counts =
+            Counts { partitions: 1, vertices: 4, senders: 4, edges: 4, rows: 4, ..Counts::default() };
+        assert!(budget.computing(counts).memory_bytes(1) < 64 * MIB);
     }
 
     #[test]

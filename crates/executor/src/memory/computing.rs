@@ -29,8 +29,7 @@ pub struct Room {
     pub message_bytes: usize,
     /// How many parts of the output can go to a bucket at once.
     pub uploads: usize,
-    /// Or what it would take.
-    pub for_index: Result<(), Footprint>,
+    pub for_index: bool,
     /// This is the job's, unless that is `auto` and any member lacks the memory for it.
     pub compression: Compression,
     pub replicas: ReplicaRoom,
@@ -86,6 +85,17 @@ impl Budget {
         wanted: Compression,
     ) -> Result<Room> {
         SCRATCH_USAGE.reserve(self.pager.take_peak_scratch_bytes());
+        self.admit_supersteps(assignment, survey, plan, wanted)
+    }
+
+    /// As [`Self::admit_planned`], and may follow it.
+    pub fn admit_supersteps(
+        &self,
+        assignment: &Assignment,
+        survey: &Survey,
+        plan: &Plan,
+        wanted: Compression,
+    ) -> Result<Room> {
         let (mesh, counts) = (&assignment.mesh, Counts::of_plan(plan));
         let string_bytes =
             plan.shards.iter().map(|shard| shard.partition.strings.heap_bytes() as u64).sum::<u64>();
@@ -93,26 +103,18 @@ impl Budget {
         let counts = Counts { resident_bytes: counts.resident_bytes + string_bytes, ..counts };
         let (need, footprint) = (self.engine_need(counts), self.computing(counts));
         let mut spare = self.admit(assignment, survey, Estimate::exact(counts), footprint, &[])?;
+        spare.deduct(plan.shared_bytes() as u64);
         let mut message_bytes = if self.sends_singly { spare.take(spare.free_bytes / 2) } else { 0 };
         let busy_bytes = need.dense_page_bytes - need.least_page_bytes;
 
-        // A program may turn out to need the index, so compression never takes its place. One that reads its edges would
+        // A program may turn out to be slow without the index, so compression never takes its place. One that reads its edges would
         // index them again in every superstep, so then the pages do not either.
         let before_index_bytes = if self.reads_edges { 0 } else { busy_bytes };
-        let for_index = match need.index_bytes <= spare.beyond(before_index_bytes) + message_bytes {
-            true => {
-                message_bytes -=
-                    need.index_bytes - spare.take(need.index_bytes.min(spare.beyond(before_index_bytes)));
-                Ok(())
-            }
-            false => {
-                let more_bytes = (before_index_bytes + need.index_bytes) / counts.partitions;
-                Err(Footprint {
-                    partition_bytes: footprint.partition_bytes + more_bytes + more_bytes / 8,
-                    ..footprint
-                })
-            }
-        };
+        let for_index = need.index_bytes <= spare.beyond(before_index_bytes) + message_bytes;
+        if for_index {
+            message_bytes -=
+                need.index_bytes - spare.take(need.index_bytes.min(spare.beyond(before_index_bytes)));
+        }
 
         let coded_mirrors =
             plan.mirrors_shared_with(|peer| wanted.may_code(mesh.routes(), mesh.rank(), peer));

@@ -81,7 +81,7 @@ impl Budget {
         Ok(Room {
             message_bytes: 0,
             uploads: 1 + (spare.free_bytes / 2 / BUCKET_WRITER_BYTES) as usize,
-            for_index: Ok(()),
+            for_index: true,
             compression: Compression::NONE,
             replicas: Default::default(),
         })

@@ -86,14 +86,23 @@ impl Budget {
             partitioning.edges().iter().max().map_or(0, |most| most + most / SAMPLING_SHARE);
         let leaving_edges = (edges as f64 * survey.leaving_fraction) as u64;
         let high = Counts {
-            resident_bytes: high.resident_bytes + string_bytes / 2 + name_bytes + hub_degree_bytes(high),
+            // The output needs the strings once more.
+            resident_bytes: high.resident_bytes
+                + string_bytes
+                + 2 * string_bytes / SAMPLING_SHARE
+                + name_bytes
+                + hub_degree_bytes(high),
+            in_edges: (edges as f64 * survey.in_edge_skew) as u64,
             senders: vertices.min(edges),
             has_wide_weights: true,
             largest_partition_rows: largest_partition_edges,
             largest_partition_edges,
             ..high
         };
-        Estimate { low, high: with_most_mirrors(assignment, partitioning, high, leaving_edges) }
+        Estimate {
+            low,
+            high: with_most_mirrors(assignment, partitioning, high, leaving_edges, self.most_threads),
+        }
     }
 
     pub(super) fn estimate_from_partitions<'a>(
@@ -129,6 +138,7 @@ fn with_most_mirrors(
     partitioning: &Partitioning,
     counts: Counts,
     leaving_edges: u64,
+    threads: u32,
 ) -> Counts {
     let (mesh, leaving_edges) = (&assignment.mesh, leaving_edges + leaving_edges / SAMPLING_SHARE);
     let arrivals = leaving_edges.min(counts.vertices * mesh.members() as u64);
@@ -139,7 +149,7 @@ fn with_most_mirrors(
     let all_vertices: u64 = partitioning.vertices().iter().sum();
     Counts {
         receive_map_mirrors: receive_map_mirrors + relayed_mirrors,
-        ghosts: leaving_edges.min(all_vertices * rayon::current_num_threads() as u64),
+        ghosts: leaving_edges.min(all_vertices * u64::from(threads)),
         arrivals,
         ..counts
     }

@@ -29,23 +29,24 @@ pub struct LoadingRoom {
 
 impl Budget {
     /// Admits reading this member's partitions from a prepared graph, where they take so many bytes without their weights.
+    /// The `string_bytes` among those cannot go to scratch.
     pub fn admit_prepared(
         &self,
         assignment: &Assignment,
         survey: &Survey,
         unweighted_bytes: u64,
+        string_bytes: u64,
     ) -> Result<()> {
-        let Estimate { low, high } = self.estimate_from_survey(assignment, survey, 0);
-        let low = Counts { partition_bytes: unweighted_bytes + low.edges * self.weight_bytes, ..low };
-        let later = [self.computing(low)];
-        self.admit(
-            assignment,
-            survey,
-            Estimate { low, high },
-            self.planning(&survey.partitioning, low),
-            &later,
-        )
-        .map(drop)
+        let Estimate { low, high } = self.estimate_from_survey(assignment, survey, string_bytes);
+        let low = Counts {
+            partition_bytes: unweighted_bytes - string_bytes + low.edges * self.weight_bytes,
+            ..low
+        };
+        // The buffers from which strings are decoded take no more than the copies that the output will need.
+        let computing = self.computing(Counts { resident_bytes: low.resident_bytes + string_bytes, ..low });
+        let planning = self.planning(&survey.partitioning, low);
+        let spare = self.admit(assignment, survey, Estimate { low, high }, planning, &[computing])?;
+        self.pager.allow(self.pager.allowance_bytes().min(spare.for_pages()))
     }
 
     /// As [`Self::room_for`], for a sample of so many edges.

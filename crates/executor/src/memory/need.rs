@@ -24,6 +24,9 @@ const BUILDER_BYTES: u64 = 76;
 /// A shuffled edge takes no more than this, without its weight.
 const MOST_SHUFFLED_BYTES: u64 = 16;
 
+/// A table's row, its vertex's question and the answer take this much while they are joined.
+const JOINING_BYTES: u64 = 64;
+
 /// A thread that saves or restores a partition's state holds it this many times.
 const SEGMENT_COPIES: u64 = 2;
 /// An executor that restores from fragments holds up to this much of them.
@@ -76,7 +79,7 @@ impl Budget {
     pub(super) fn computing(&self, counts: Counts) -> Footprint {
         let need = self.engine_need(counts);
         // A partition is read back whole to be saved.
-        let saving_bytes = 2 * counts.partition_bytes / counts.partitions;
+        let saving_bytes = 2 * counts.in_one_partition(counts.partition_bytes);
         let (state_bytes, page_bytes) = match self.computes {
             true => {
                 (need.share_bytes, need.tight_page_bytes + self.snapshot_bytes(counts) * LEAST_KEPT_SNAPSHOTS)
@@ -85,6 +88,7 @@ impl Budget {
         };
         let bytes = state_bytes
             + counts.vertices * self.initial_bytes
+            + self.table_bytes
             + self.decoding_bytes(counts)
             + self.inbox_bytes(counts);
         // A small share leaves enough of the fixed buffers unused for the binary's pages, but a larger one does not.
@@ -104,8 +108,27 @@ impl Budget {
         }
     }
 
-    /// Returns what a refusal advises: a footprint that is enough for all stages.
+    /// Returns what a refusal advises: a footprint that is enough for all stages, with as many threads as so much memory brings.
     pub(super) fn enough(&self, assignment: &Assignment, survey: &Survey, counts: Counts) -> Footprint {
+        // Any vertex may turn out to be a seed and a target.
+        let mut advised = Budget { table_bytes: counts.vertices * self.table_row_bytes, ..*self };
+        loop {
+            let enough = advised.enough_on_own_threads(assignment, survey, counts);
+            // The advice takes each figure from whichever member needs the most, so it may come to a little more.
+            let memory_bytes = enough.memory_bytes(counts.partitions + 1) / 8 * 9;
+            let threads = Footprint::threads_used(memory_bytes, self.most_threads);
+            if threads <= advised.threads {
+                // The coordinator adds this much for the further threads.
+                let added_bytes = (advised.threads - self.threads) * THREAD_BYTES;
+                return Footprint { fixed_bytes: enough.fixed_bytes - added_bytes, ..enough };
+            }
+            advised.threads = threads;
+        }
+    }
+
+    fn enough_on_own_threads(&self, assignment: &Assignment, survey: &Survey, counts: Counts) -> Footprint {
+        let has_tables = self.initial_bytes + self.table_row_bytes > 0;
+        let joining_bytes = counts.resident_bytes + counts.vertices * JOINING_BYTES * u64::from(has_tables);
         let settling = Budget { settles: self.may_settle, ..*self };
         let with_all_pages = |budget: &Budget| Footprint {
             page_bytes: budget.engine_need(counts).all_page_bytes / counts.partitions,
@@ -114,6 +137,7 @@ impl Budget {
         let stages = [
             self.loading(assignment, survey, counts),
             self.planning(&survey.partitioning, counts),
+            Footprint::in_memory(self.fixed_bytes(), joining_bytes / counts.partitions),
             with_all_pages(self),
             with_all_pages(&settling),
         ];

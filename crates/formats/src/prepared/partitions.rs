@@ -62,7 +62,12 @@ impl<'a> PartitionReader<'a> {
     /// What [`Self::read`] reads. Without weights, that is about what the partition takes in memory.
     pub fn bytes(&self, id: PartitionId, with_weights: bool) -> u64 {
         let [unweighted, weights] = keys(id).map(|key| self.bundles[&id].bytes(key));
-        unweighted + weights * u64::from(with_weights) + self.strings.bytes(id)
+        unweighted + weights * u64::from(with_weights) + self.string_bytes(id)
+    }
+
+    /// This much of [`Self::bytes`] is string ids.
+    pub fn string_bytes(&self, id: PartitionId) -> u64 {
+        self.strings.bytes(id)
     }
 
     pub fn read(&self, id: PartitionId, with_weights: bool, buffer: &mut Vec<u8>) -> Result<Partition> {

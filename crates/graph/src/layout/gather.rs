@@ -51,6 +51,13 @@ impl Edges {
         self.weights.clear();
     }
 
+    /// Frees the edges as they came, once they have been grouped.
+    pub fn free_runs(&mut self) {
+        self.near = Runs { bounds: std::mem::take(&mut self.near.bounds), ..Runs::default() };
+        self.far = Runs { bounds: std::mem::take(&mut self.far.bounds), ..Runs::default() };
+        self.weights = Vec::new();
+    }
+
     pub fn len(&self) -> usize {
         self.near.targets.len() + self.far.targets.len()
     }

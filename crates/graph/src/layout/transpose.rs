@@ -12,6 +12,9 @@ use crate::compact::numbering::bounds;
 use crate::compact::radix_sort::sort_by_key;
 use crate::{BLOCK_SENDERS, Block};
 
+/// A bin with more edges, such as that of a whole hub, frees its buffers as it goes. All at once would pass a builder's budget.
+const MOST_REUSED_EDGES: usize = 3 << 19;
+
 /// A far edge as it is sorted. Its target is counted from the least of its bin.
 trait FarEdge: Pod {
     const IS_WEIGHTED: bool = false;
@@ -110,12 +113,19 @@ impl Transposer {
         edges.near.group(order, near, |run, targets, _, _| run.copy_from_slice(targets));
         let far = first_edges::<Far>(&mut self.far, edges.far.targets.len());
         group_far(edges, order, least, far, &mut self.numbers_in_block);
+        let is_large = edges.len() > MOST_REUSED_EDGES;
+        if is_large {
+            edges.free_runs();
+        }
         let (near_bounds, far_bounds) = (&edges.near.bounds, &edges.far.bounds);
         let block = |first: usize| {
             let last = order.len().min(first + BLOCK_SENDERS);
             let far = &mut far[far_bounds[first] as usize..far_bounds[last] as usize];
             let spare = first_edges(&mut self.spare, far.len());
             sort_by_key(far, spare, Far::target);
+            if is_large {
+                self.spare = Vec::new();
+            }
             let (below, above) =
                 far.split_at(far.partition_point(|&it| least + it.target() < edges.window.start));
             self.rows.add_far(below, least);
@@ -123,7 +133,11 @@ impl Transposer {
             self.rows.add_far(above, least);
             Block::new(self.rows.finish(Far::IS_WEIGHTED), &mut self.for_blocks)
         };
-        (0..order.len()).step_by(BLOCK_SENDERS).map(block).collect()
+        let blocks = (0..order.len()).step_by(BLOCK_SENDERS).map(block).collect();
+        if is_large {
+            *self = Transposer::default();
+        }
+        blocks
     }
 }
 

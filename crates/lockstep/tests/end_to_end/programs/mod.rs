@@ -10,6 +10,7 @@ mod corners;
 mod faults;
 mod graphalytics;
 pub mod louvain;
+mod memory;
 mod networkx;
 mod paths;
 mod searches;
