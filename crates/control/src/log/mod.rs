@@ -4,8 +4,8 @@
 //! what is there before it goes on. So all agree on the log, and one that has been replaced cannot add to
 //! it: its successor's entry is in the way. Nothing is ever deleted, or a zombie could write it again.
 //!
-//! The store may still lose or damage an object. A coordinator scrubs the log before its first decision and
-//! regularly after that, and makes sure that it is not appending into a hole if it may have fallen behind, or if the entry
+//! The store may still lose or damage an object. A coordinator scrubs the log before its first decision, before
+//! it takes a job in, and regularly, and makes sure that it is not appending into a hole if it may have fallen behind, or if the entry
 //! cannot be taken back. A fault that it finds twice in a row ends the process.
 //!
 //! Nothing is appended that cannot be read back. An entry counts only if the store still has the one before it, and has none
@@ -57,6 +57,9 @@ pub(crate) struct Log {
     /// Of the object at each position that the ledger covers.
     checksums: Vec<u64>,
     scrub: Option<Task<Result<Versions, Error>>>,
+    /// How many scrubs have begun, and how many must have for the callers that wait for one.
+    scrubs_begun: u64,
+    scrubs_wanted: u64,
     /// What the latest scrub found, and the real time at which it ended.
     scrubbed: Option<(Versions, Tick)>,
     /// Whether this coordinator has been out of touch with the log since its last append, for long enough that
@@ -89,6 +92,8 @@ impl Log {
             ledger: Ledger::default(),
             checksums: Vec::new(),
             scrub: None,
+            scrubs_begun: 0,
+            scrubs_wanted: 0,
             scrubbed: None,
             may_be_behind: false,
             access: None,
@@ -152,7 +157,10 @@ impl Log {
             self.begin(|io| async move { outlast(&io, || read(&io, from.clone(), has_more)).await });
         }
         let interval = scrub_interval(self.failure_timeout, self.ledger.length);
-        if self.scrub.is_none() && self.scrubbed.as_ref().is_none_or(|(_, ended)| now >= *ended + interval) {
+        let is_due = self.scrubs_wanted > self.scrubs_begun
+            || self.scrubbed.as_ref().is_none_or(|(_, ended)| now >= *ended + interval);
+        if self.scrub.is_none() && is_due {
+            self.scrubs_begun += 1;
             let (url, checksums) = (self.store_url.clone(), self.checksums.clone());
             let before = self.scrubbed.as_mut().map(|(versions, _)| std::mem::take(versions));
             let before = before.unwrap_or_default();
@@ -219,6 +227,16 @@ impl Log {
         self.finished.is_some_and(|(number, _)| number >= ticket.0)
     }
 
+    /// Whether the whole log has been found sound since the first call with this `ticket`.
+    pub fn has_scrubbed(&mut self, ticket: &mut Option<Ticket>) -> bool {
+        let Ticket(number) = *ticket.get_or_insert_with(|| {
+            self.scrubs_wanted = self.scrubs_begun + 1;
+            self.io.step_soon();
+            Ticket(self.scrubs_wanted)
+        });
+        self.scrubs_begun - u64::from(self.scrub.is_some()) >= number
+    }
+
     /// For a leader: how long ago it was last known to lead, its own pauses included.
     pub fn unconfirmed_for(&self) -> Duration {
         self.finished.map_or(Duration::MAX, |(_, began)| self.io.clock().real - began)
@@ -226,6 +244,14 @@ impl Log {
 
     /// Why an append is not getting through.
     pub fn obstacle(&self) -> Option<String> {
+        if let Some(cause) = self
+            .scrub
+            .as_ref()
+            .filter(|_| self.scrubs_wanted >= self.scrubs_begun && !self.is_appending)
+            .and_then(Task::obstacle)
+        {
+            return Some(format!("waiting to write the log to the store: {cause}"));
+        }
         let access = self.access.as_ref().filter(|_| self.is_appending)?;
         let is_slow = self.io.clock().real - self.begun.1 > SLOW_APPEND;
         let cause = access.obstacle().or_else(|| is_slow.then(|| format!("{} is slow", self.store_url)))?;

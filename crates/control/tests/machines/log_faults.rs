@@ -144,6 +144,17 @@ fn any_run_of_missing_entries_is_refused_with_its_position() {
 }
 
 #[test]
+fn no_job_is_confirmed_behind_a_hole() {
+    let mut world = with_finished_job();
+    world.storage.objects.remove(&url(1));
+    let harmed = log_of(&world);
+    world.send_submission("later", spec("later", 1));
+    world.run(SECOND);
+    assert!(world.exits[&0].contains(&format!("{} is missing", url(1))), "{:?}", world.exits);
+    assert!(log_of(&world) == harmed, "the job was logged");
+}
+
+#[test]
 fn a_hole_is_refused_even_without_beacons() {
     let harm = |world: &mut World| {
         world.storage.delete_under("/store/coordinators");

@@ -47,6 +47,7 @@ struct Caller {
     checking: Option<Task<Finding>>,
     finding_input: Option<Task<Result<Fingerprint, String>>>,
     ticket: Option<Ticket>,
+    scrub: Option<Ticket>,
 }
 
 impl Requests {
@@ -67,6 +68,7 @@ impl Requests {
                 checking: None,
                 finding_input: None,
                 ticket: None,
+                scrub: None,
             },
         );
         self.io.step_soon();
@@ -91,7 +93,11 @@ impl Requests {
     pub fn step(&mut self, view: &View, log: &mut Log, outbox: &mut Outbox) -> Option<Entry> {
         let mut submission = None;
         self.callers.retain(|connection, caller| {
+            // No successor could read a job that is logged behind a hole.
+            let awaits_scrub =
+                matches!(caller.request, Request::Submit(..)) && !log.has_scrubbed(&mut caller.scrub);
             let answer = match caller.rule(&self.io, view, log) {
+                SubmissionDecision::Log(_) if awaits_scrub => None,
                 SubmissionDecision::Wait => None,
                 SubmissionDecision::Tell(answer) => caller.prove(&self.io, log, answer),
                 SubmissionDecision::TellIfStillLeading(answer) => caller.is_confirmed(log).then_some(answer),

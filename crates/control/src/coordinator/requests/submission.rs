@@ -92,7 +92,7 @@ pub(super) fn rule(
                 folder: submitter.folder(id),
                 spec: Box::new(spec.clone()),
                 input: input.clone(),
-                unix_seconds: config.unix_seconds(io),
+                unix_seconds: config.unix_seconds(io) - (io.now() - since).as_secs_f64(),
                 cluster_workers: membership.unlogged_size(ledger),
                 ignore_fstab: submitter.ignore_fstab,
             };

@@ -1,0 +1,13 @@
+# A leader confirmed a job behind a hole in the log
+
+**Harm:** lost data. **Status:** fixed. **Found by:** a tester of the core.
+
+**How it showed.** An old entry was deleted while the leader ran. It took a job in, and exited at its next scrub. No coordinator could then read that job.
+
+**Cause.** An append checks only the entries next to its own.
+
+**Fix.** A submission is logged only after a scrub that began after it arrived. The log still has one copy, so an entry that is lost later must come from a backup.
+
+**Test.** `no_job_is_confirmed_behind_a_hole`.
+
+**Cost.** A submission waits for one listing of the log, beside the look at its output. In a bucket that is one request for each thousand entries.
