@@ -27,9 +27,8 @@ pub(crate) fn with(code: StatusCode, content_type: &'static str, body: impl Into
     response
 }
 
-/// All JSON is made here, so none of it holds a URL's credentials.
 pub(crate) fn to_json(value: &impl Serialize) -> Bytes {
-    mask_credentials(&serde_json::to_string(value).expect("what is served is plain data")).into()
+    serde_json::to_string(value).expect("what is served is plain data").into()
 }
 
 pub(crate) fn json(code: StatusCode, value: &impl Serialize) -> Response {
@@ -37,7 +36,13 @@ pub(crate) fn json(code: StatusCode, value: &impl Serialize) -> Response {
 }
 
 pub(crate) fn error(code: StatusCode, message: &str) -> Response {
-    json(code, &json!({"error": message}))
+    json(code, &json!({"error": mask_credentials(message)}))
+}
+
+pub(crate) fn redirect(there: HeaderValue) -> Response {
+    let mut response = with(StatusCode::TEMPORARY_REDIRECT, "text/plain", "");
+    response.headers_mut().insert(header::LOCATION, there);
+    response
 }
 
 pub(crate) fn only(methods: &'static str) -> Response {

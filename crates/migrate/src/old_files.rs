@@ -1,7 +1,7 @@
 //! Converts a job's history and program in the store, and deletes what only its old build could read.
 
 use lockstep_control::sealed::seal;
-use lockstep_protocol::{EventKind, HistoryEvent, JobHistory, MemberHistory, Span};
+use lockstep_protocol::{Audience, EventKind, HistoryEvent, JobHistory, MemberHistory, Span};
 use lockstep_store::{Error, Owned, Result, Store, code};
 
 use crate::convert::{WHY_IT_RUNS_AGAIN, new_key};
@@ -30,6 +30,8 @@ fn convert_histories(store: &Store, job: &OldJob, runs_again: bool) -> Result<()
         supersteps: vec![Span::default()],
         events: vec![HistoryEvent::default()],
         workers: vec![MemberHistory::default()],
+        reason_audience: Audience::unknown(),
+        aggregator_audience: Audience::unknown(),
         ..JobHistory::default()
     };
     for file in store.list(&folder)?.iter().filter(|it| Owned::History.has_file(&it.path[folder.len() + 1..]))

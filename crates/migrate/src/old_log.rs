@@ -8,8 +8,8 @@ use ciborium::Value;
 use lockstep_control::ledger::{Fingerprint, Leadership, Tally};
 use lockstep_control::{log, sealed};
 use lockstep_protocol::{
-    Beacon, Build, InputSpec, JobId, JobKey, JobSpec, JobState, JobStatus, LogEnd, MemberStatus, ProgramSpec,
-    Reading, SubmissionKey,
+    Audience, Beacon, Build, InputSpec, JobId, JobKey, JobSpec, JobState, JobStatus, LogEnd, MemberStatus,
+    ProgramSpec, Reading, SubmissionKey,
 };
 use lockstep_store::{Bytes, Error, Result, Store};
 use serde::{Deserialize, Serialize};
@@ -223,6 +223,7 @@ impl OldLog {
                 let status = JobStatus {
                     workers: vec![MemberStatus::default()],
                     checkup: Some(Box::default()),
+                    reason_audience: Audience::unknown(),
                     ..JobStatus::default()
                 };
                 job.status = with_defaults(&recode(&tally)?, &Tally { status, ..Tally::default() })?.status;

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, JobState, Span};
+use crate::{Attempt, Audience, JobState, Span};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct JobHistory {
@@ -15,6 +15,12 @@ pub struct JobHistory {
     pub barrier: Option<BarrierStatus>,
     /// The first thing that made the job roll back, pause or fail, other than a preemption.
     pub first_error: Option<JobError>,
+    /// Who may read that, and the events' reasons.
+    #[serde(default = "Audience::unknown")]
+    pub reason_audience: Audience,
+    /// PageRank's aggregators are totals of ranks. Those of other programs may be ids or values.
+    #[serde(default = "Audience::unknown")]
+    pub aggregator_audience: Audience,
     /// What [`Span::aggregators`] are called.
     pub aggregator_names: Vec<String>,
     /// In the order in which they ran, so after a rollback the same supersteps come again.

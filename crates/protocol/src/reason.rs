@@ -1,5 +1,7 @@
 //! The reasons that jobs give. They may quote an input, so their length and their readers are limited.
 
+use serde::{Deserialize, Serialize};
+
 const MOST_REASON_BYTES: usize = 8 << 10;
 
 /// Cuts the middle out of a long reason. Its start says what is wrong and where, and its end says what to try.
@@ -14,12 +16,20 @@ pub fn abridged(reason: String) -> String {
     [&reason[..start], GAP, &reason[end..]].concat()
 }
 
-/// Ends a reason before the first thing that it quotes. Our messages put what they take from a file in double quotes,
-/// and the Parquet library's in single ones. All that follows goes too, since a file's name may hold a quote.
-pub fn withhold_quotes(reason: &mut String) {
-    if let Some(start) = ["\"", " '"].into_iter().filter_map(|quote| reason.find(quote)).min() {
-        reason.truncate(reason[..start].trim_end().len());
-        reason.push_str(" … (`lockstep status` shows the rest, which may quote a file)");
+/// Who may read a part of a job's status or history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Audience {
+    #[default]
+    Anyone,
+    /// It may hold something that was read from the job's files.
+    TokenHolders,
+}
+
+impl Audience {
+    /// Returns the audience of what was stored without one.
+    pub fn unknown() -> Audience {
+        Audience::TokenHolders
     }
 }
 
@@ -33,12 +43,5 @@ mod tests {
         assert!(
             reason.len() <= MOST_REASON_BYTES && reason.starts_with("a.csv") && reason.ends_with("--columns")
         );
-    }
-
-    #[test]
-    fn a_quote_in_a_files_name_does_not_turn_its_content_into_plain_text() {
-        let mut reason = r#"/in/a"b.tsv, line 1: "hunter2" is not a vertex id"#.to_owned();
-        withhold_quotes(&mut reason);
-        assert!(reason.starts_with("/in/a …") && !reason.contains("hunter2"), "{reason}");
     }
 }

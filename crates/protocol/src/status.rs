@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AggregatorValue, Attempt, Build, CheckupStatus, Exchange, JobId, MissingIds, OptionValue, Phases,
-    Reading, SubmissionKey, WorkerBuild, describe_builds,
+    AggregatorValue, Attempt, Audience, Build, CheckupStatus, Exchange, JobId, MissingIds, OptionValue,
+    Phases, Reading, SubmissionKey, WorkerBuild, describe_builds,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -134,6 +134,8 @@ pub struct JobStatus {
     pub state: JobState,
     /// Why the job is queued, recovering, paused or failed.
     pub reason: Option<String>,
+    /// Once something that reads the job's files has complained, its words may go into any later reason.
+    pub reason_audience: Audience,
     /// By the clock of the coordinator that took the job in.
     pub submitted_unix_seconds: f64,
     /// By the clock of the coordinator that saw it end.

@@ -68,6 +68,10 @@ impl Preparation {
         self.claim.obstacle().or(self.listing.obstacle())
     }
 
+    pub fn has_trouble_with_input(&mut self) -> bool {
+        self.listing.obstacle().is_some() || matches!(self.listing.poll(), Some(Err(_)))
+    }
+
     pub fn fits(&self, workers: &[&WorkerInfo], config: &Config) -> bool {
         workers.iter().filter(|worker| worker.build == config.build).count() as u32 >= self.awaited_workers
     }

@@ -348,6 +348,14 @@ impl Job {
         {
             self.meter.obstruct(self.log_obstacle(context));
         }
+        // The input is read at admission, by the members, and once more before the commit.
+        let fails = events.iter().any(|it| matches!(it, JobEvent::Stopping { reason: Some(_), .. }));
+        if self.preparation.as_mut().is_some_and(Preparation::has_trouble_with_input)
+            || self.attempt.iter().chain(&self.committed_attempt).any(status::audience::has_quoting_failure)
+            || (fails && self.precommit.is_some())
+        {
+            self.meter.restrict_reasons();
+        }
         let (state, reason) = self.meter.state();
         self.meter.span().in_scope(|| self.event_logger.log_state(state, reason));
         self.history_recorder.step(record, self.attempt.as_ref(), &self.meter, context.membership);

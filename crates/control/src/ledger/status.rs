@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 
 use lockstep_protocol::{
-    AggregatorValue, Attempt, Bottleneck, Build, CheckupStatus, Exchange, JobId, JobState, JobStatus,
-    MemberStatus, MissingIds, OptionValue, Phases, Reading, Saving, Seconds, SubmissionKey,
+    AggregatorValue, Attempt, Audience, Bottleneck, Build, CheckupStatus, Exchange, JobId, JobState,
+    JobStatus, MemberStatus, MissingIds, OptionValue, Phases, Reading, Saving, Seconds, SubmissionKey,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -30,6 +30,8 @@ pub(super) struct StoredStatus {
     options: BTreeMap<String, Option<OptionValue>>,
     state: JobState,
     reason: Option<String>,
+    #[serde(default = "Audience::unknown")]
+    reason_audience: Audience,
     submitted_unix_seconds: f64,
     ended_unix_seconds: Option<f64>,
     attempt: Attempt,

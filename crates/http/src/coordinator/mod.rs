@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use self::handle::{Coordinator, Role};
-use hyper::header::{HeaderValue, LOCATION};
+use hyper::header::HeaderValue;
 use hyper::{Method, StatusCode};
 use lockstep_page::{Asset, Charts};
 use lockstep_protocol::{JobId, JobRef, JobState, Reply, Request};
@@ -65,6 +65,9 @@ impl Routes for CoordinatorRoutes {
             ["api", "jobs", _, "cancel"] => respond::only("POST"),
             _ if !respond::is_reading(head) => respond::only("GET, HEAD"),
             [""] | ["jobs", _] => self.page(path).await,
+            // A browser sends the token only once it has been asked to, which no other page does on loopback.
+            ["login"] if has_token => respond::with(StatusCode::OK, "text/plain", "The token is accepted."),
+            ["login"] => crate::guard::Refusal::NoToken.into(),
             ["jobs", id, "charts"] => self.charts(job(id), head.uri.query(), has_token).await,
             ["assets", name] if let Some(asset) = lockstep_page::asset(name) => file(asset),
             ["api", "cluster"] => self.read(Request::Cluster, has_token).await,
@@ -100,11 +103,7 @@ impl CoordinatorRoutes {
 
     async fn page(&self, path: &str) -> Response {
         match self.leader_url().await.and_then(|leader| HeaderValue::try_from(leader + path).ok()) {
-            Some(there) => {
-                let mut response = respond::with(StatusCode::TEMPORARY_REDIRECT, "text/plain", "");
-                response.headers_mut().insert(LOCATION, there);
-                response
-            }
+            Some(there) => respond::redirect(there),
             None => file(lockstep_page::INDEX),
         }
     }

@@ -9,7 +9,6 @@ use std::path::Path;
 use anyhow::{Context, Result, bail};
 use lockstep_node::{Client, Comparison, RUN_ANEW, Submission, Submitted};
 use lockstep_protocol::{JobRef, JobState, JobStatus};
-use lockstep_store::mask_credentials;
 use lockstep_store::outputs::check_outside;
 use serde::de::IgnoredAny;
 
@@ -90,12 +89,12 @@ pub fn token(store: StoreArg) -> Result<()> {
 
 pub fn status(args: StatusArgs) -> Result<()> {
     let mut client = Client::connect(&args.store.url)?;
-    display::result(mask_credentials(&match (args.job, args.json) {
+    display::result(match (args.job, args.json) {
         (Some(job), true) => serde_json::to_string(&client.status(job)?)?,
         (Some(job), false) => display::job_text(&client.status(job)?),
         (None, true) => serde_json::to_string(&client.cluster_status()?)?,
         (None, false) => display::cluster_text(&client.cluster_status()?),
-    }))
+    })
 }
 
 pub fn wait(args: WaitArgs) -> Result<()> {
@@ -131,7 +130,7 @@ pub fn conclude(status: &JobStatus, report: Option<&Path>) -> Result<()> {
         display::note(display::summary(status));
     }
     if let Some(path) = report {
-        let text = mask_credentials(&serde_json::to_string(status)?) + "\n";
+        let text = serde_json::to_string(status)? + "\n";
         write_report(path, &text).with_context(|| {
             format!(
                 "the job is {}, but {} cannot be written",

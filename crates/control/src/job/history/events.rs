@@ -25,6 +25,7 @@ pub fn add(history: &mut JobHistory, mut event: HistoryEvent) {
     if is_known(&history.events, &event) {
         return;
     }
+    event.reason = event.reason.as_deref().map(lockstep_store::mask_credentials);
     // No clock spans two leaders, so the second's may start behind.
     event.at_seconds = event.at_seconds.max(history.events.last().map_or(0.0, |last| last.at_seconds));
     let is_error =

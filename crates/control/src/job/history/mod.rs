@@ -11,7 +11,8 @@ mod members;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, CheckpointId, EventKind, HistoryEvent, JobHistory, JobKey, JobState, JobStatus, Span, Term,
+    Attempt, Audience, CheckpointId, EventKind, HistoryEvent, JobHistory, JobKey, JobState, JobStatus, Span,
+    Term,
 };
 use lockstep_store::Error;
 
@@ -67,13 +68,18 @@ impl HistoryRecorder {
             let history_store = history_store.clone();
             async move { io.persist(|| history_store.read(&io)).await.ok().flatten() }
         };
+        let is_pagerank = record.spec.program.code.is_none() && record.spec.program.name == "pagerank";
         let mut history_recorder = HistoryRecorder {
             io: io.clone(),
             inheritance: is_inherited.then(|| Task::start(io, inherit)),
             history_store,
             term,
             is_kept: record.spec.checkup.is_none(),
-            history: JobHistory::default(),
+            history: JobHistory {
+                reason_audience: record.tally.status.reason_audience,
+                aggregator_audience: if is_pagerank { Audience::Anyone } else { Audience::TokenHolders },
+                ..JobHistory::default()
+            },
             has_takeover_to_note: is_inherited,
             noted_state: None,
             noted_attempt: (Attempt(1), Attempt(1)),
@@ -141,6 +147,7 @@ impl HistoryRecorder {
 
     fn note_status(&mut self, record: &JobRecord, attempt: Option<&LiveAttempt>, meter: &Meter) {
         let (state, reason) = meter.state();
+        self.history.reason_audience = self.history.reason_audience.max(meter.counters().reason_audience);
         // A new leader learns the job's age from its members.
         if attempt.is_some_and(LiveAttempt::is_being_taken_over) && state != JobState::Paused {
             return;
@@ -206,6 +213,7 @@ impl HistoryRecorder {
 
     fn go_on_from(&mut self, earlier: JobHistory) {
         let own = std::mem::replace(&mut self.history, earlier);
+        self.history.reason_audience = self.history.reason_audience.max(own.reason_audience);
         members::take_over(&mut self.history, &own);
         own.events.into_iter().for_each(|event| self.note(event));
     }
@@ -231,5 +239,6 @@ pub(crate) fn conclude(mut history: JobHistory, last: &JobStatus) -> JobHistory 
     let end =
         HistoryEvent { state: Some(last.state), reason: last.reason.clone(), ..events::moment_of(last) };
     events::add(&mut history, end);
+    history.reason_audience = history.reason_audience.max(last.reason_audience);
     history
 }

@@ -12,7 +12,12 @@ const SECRET_NAMES: [&str; 8] =
     ["secret", "password", "token", "credential", "credentials", "apikey", "accesskey", "secretkey"];
 
 /// Fills in the program, the input, the output and the options, with credentials masked.
-pub fn describe(spec: &JobSpec, status: JobStatus) -> JobStatus {
+pub fn describe(spec: &JobSpec, mut status: JobStatus) -> JobStatus {
+    // These may name a file by a URL from the spec.
+    let files = status.reading.columns.iter_mut().map(|column| &mut column.file);
+    for text in files.chain(&mut status.reading.warnings).chain(&mut status.reason) {
+        *text = mask_credentials(text);
+    }
     JobStatus {
         program: spec.program.name.clone(),
         input: Vec::from_iter(spec.input.edge_urls().map(|url| mask_credentials(url))).join(", "),

@@ -418,6 +418,11 @@ impl Meter {
         &self.tally.status
     }
 
+    /// From now on, the job's reasons may quote its files.
+    pub fn restrict_reasons(&mut self) {
+        self.tally.status.reason_audience = lockstep_protocol::Audience::TokenHolders;
+    }
+
     /// The tally to log with an entry that ends in this event.
     pub fn tally_for(
         &self,

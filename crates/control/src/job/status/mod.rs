@@ -1,6 +1,7 @@
 //! What users are told of a job while it lasts. Nothing here decides anything.
 
 mod age;
+pub(super) mod audience;
 mod bottleneck;
 mod checkpoint_obstacle;
 mod description;

@@ -90,7 +90,9 @@ fn without_the_token_nothing_is_shown_of_a_file_that_a_job_has_read() {
         assert!(owner.get(path).json(200).to_string().contains("hunter2"), "{path}");
         assert!(!stranger.get(path).json(200).to_string().contains("hunter2"), "{path}");
     }
-    assert!(stranger.get("/api/jobs/failed").body.contains("edges/b.csv"));
+    assert!(owner.get("/api/jobs/failed").body.contains("edges/b.csv"));
+    assert!(stranger.get("/api/jobs/failed").body.contains("give the token at /login"));
+    stranger.get("/login").json(401);
     assert!(!stranger.get("/jobs/failed/charts?width=800").json(200).to_string().contains("hunter2"));
 }
 
@@ -113,5 +115,47 @@ fn without_the_token_neither_a_long_number_nor_a_property_of_a_file_is_shown() {
             cluster.await_status(job, |status| status.state.has_ended()).reason.unwrap().contains(SECRET)
         );
         assert!(!stranger.get(&format!("/api/jobs/{job}")).body.contains(SECRET), "{job}");
+    }
+}
+
+#[test]
+fn a_marker_in_any_cell_of_any_table_reaches_no_reader_without_the_token() {
+    const MARKER: &str = "7355608123456";
+    let site = Site::new();
+    let cluster = Cluster::start(&site, 1);
+    for (name, rows) in [
+        ("edges.csv", "src,dst,weight\n#,#1,#\n#1,#,#\n"),
+        ("negative.csv", "src,dst,weight\n1,#,-#\n"),
+        ("twice.csv", "id,value\n#,1\n#,2\n"),
+        ("below.csv", "id,value\n#,-#\n"),
+        ("absent.csv", "id\n#\n#2\n"),
+        ("files.txt", "#.csv\n"),
+    ] {
+        site.write(name, rows.replace('#', MARKER));
+    }
+    let stranger = Caller::of(&cluster.coordinators[0]);
+    let owner = stranger.with_token_of(&cluster);
+    let questions = [
+        "scc --input edges.csv",
+        "sssp --source 1 --input negative.csv",
+        "wcc --input list:files.txt",
+        "pagerank --input edges.csv --initial twice.csv",
+        "pagerank --input edges.csv --initial below.csv",
+        "pagerank --input edges.csv --seeds twice.csv",
+        "pagerank --input edges.csv --seeds below.csv",
+        "pagerank --input edges.csv --seeds absent.csv",
+        "pagerank --input edges.csv --seeds absent.csv --missing-seeds skip",
+    ];
+    let cases = questions.into_iter().flat_map(|it| [it.to_owned(), format!("{it} --ids string")]);
+    for (number, question) in cases.enumerate() {
+        let job = cluster.submit(&format!("{question} --output out-{number}"));
+        cluster.await_status(&job, |status| status.state.has_ended());
+        let status = format!("/api/jobs/{job}");
+        assert!(owner.get(&status).body.contains(MARKER), "{question} has nothing to withhold");
+        let (history, charts) = (format!("{status}/history"), format!("/jobs/{job}/charts?width=800"));
+        for path in [&status, &history, &charts, "/api/cluster", "/metrics"] {
+            let body = stranger.get(path).body;
+            assert!(!body.contains(MARKER), "{question}, at {path}: {body}");
+        }
     }
 }
