@@ -22,3 +22,6 @@ In a bucket, the last rule mistakes one case. If the claim is deleted by hand an
 ## Reading the parts back
 
 On a disk the leader reads four parts at a time, after they have been linked into the output. Asking the workers would spread that load, but a committed job needs no workers.
+
+Writing 228 MB of TSV took 2.65, 0.57 and 0.42 s before, and 1.85, 0.65 and 0.68 s after. That is only a rough bound: the machine was crowded, the new build was not a release build, and the parts were in the page cache.
+Over NFS the whole output must cross the leader's link, which has not been measured.
