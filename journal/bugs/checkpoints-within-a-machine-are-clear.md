@@ -6,8 +6,8 @@
 
 **Cause.** Any direct connection within one kernel went clear.
 
-**Fix.** Only a worker's own executor gets a clear stream.
+**Fix.** Files never leave their TLS session, even between a worker and its own executor.
 
-**Test.** `files_go_in_clear_only_between_a_worker_and_its_own_executor`.
+**Test.** `files_are_encrypted_even_on_a_direct_connection`.
 
-**Cost.** Workers on one host encrypt their fragments.
+**Cost.** Each checkpoint is encrypted and decrypted once more.

@@ -28,8 +28,6 @@ enum Step {
     /// The caller, which gives its worker's name, wants the files that the worker keeps.
     AskingForFiles(String),
     ServingFiles,
-    /// The caller is the worker's own executor, on a direct connection, so clear bytes follow.
-    ServingOwnFiles,
 }
 
 /// What a caller wants of a worker.
@@ -62,28 +60,21 @@ impl Connection {
         Ok(second.into_link())
     }
 
-    /// At a caller that wants files: gives the stream on which the worker serves them.
+    /// At a caller that wants files: gives the stream on which the worker serves them. It is always encrypted.
     pub fn ask_for_files(self, own_name: &str, timeout: Duration) -> io::Result<Stream> {
         self.stream.socket().set_read_timeout(Some(timeout))?;
         channel::send(&self.stream, &Step::AskingForFiles(own_name.to_owned()))?;
-        match channel::receive(&self.stream)? {
-            Step::ServingFiles => Ok(self.stream),
-            Step::ServingOwnFiles => Ok(Stream::clear(self.stream.into_socket())),
-            _ => Err(astray()),
-        }
+        self.await_step(Step::ServingFiles)?;
+        Ok(self.stream)
     }
 
-    /// At the worker of this name: finds out what the caller wants.
-    pub fn take_caller(self, own_name: &str, timeout: Duration) -> io::Result<Caller> {
+    /// At the worker: finds out what the caller wants.
+    pub fn take_caller(self, timeout: Duration) -> io::Result<Caller> {
         self.stream.socket().set_read_timeout(Some(timeout))?;
         match channel::receive(&self.stream)? {
             Step::Greeting(hello) => {
                 let call = Call { hello, needs_session: self.needs_second_session() };
                 Ok(Caller::Executor(call, self.stream.into_socket()))
-            }
-            Step::AskingForFiles(name) if name == own_name && !self.needs_second_session() => {
-                channel::send(&self.stream, &Step::ServingOwnFiles)?;
-                Ok(Caller::Files(name, Stream::clear(self.stream.into_socket())))
             }
             Step::AskingForFiles(name) => {
                 channel::send(&self.stream, &Step::ServingFiles)?;
@@ -95,7 +86,7 @@ impl Connection {
 
     /// At a port that serves no files: gives what the executor needs in order to answer.
     pub fn take_call(self, timeout: Duration) -> io::Result<(Call, TcpStream)> {
-        let Caller::Executor(call, socket) = self.take_caller("", timeout)? else { return Err(astray()) };
+        let Caller::Executor(call, socket) = self.take_caller(timeout)? else { return Err(astray()) };
         Ok((call, socket))
     }
 

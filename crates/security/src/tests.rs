@@ -176,16 +176,16 @@ fn both_ends_can_write_more_than_the_sockets_hold_while_they_read() {
 }
 
 #[test]
-fn files_go_in_clear_only_between_a_worker_and_its_own_executor() {
-    for (caller, is_clear) in [("w0", true), ("w1", false)] {
-        let ours = identity(Tls::Auto);
+fn files_are_encrypted_even_on_a_direct_connection() {
+    for tls in [Tls::Auto, Tls::Never] {
+        let ours = identity(tls);
         let [near, far] = complete(begin(&ours, &ours, sockets())).map(Result::unwrap);
-        let worker = thread::spawn(|| far.take_caller("w0", TIMEOUT).unwrap());
-        let stream = near.ask_for_files(caller, TIMEOUT).unwrap();
+        let worker = thread::spawn(|| far.take_caller(TIMEOUT).unwrap());
+        let stream = near.ask_for_files("w1", TIMEOUT).unwrap();
         let Caller::Files(_, served) = worker.join().unwrap() else { panic!("files were asked for") };
         (&stream).write_all(b"a value").and_then(|()| (&stream).flush()).unwrap();
         let mut on_the_wire = [0; 7];
         served.socket().read_exact(&mut on_the_wire).unwrap();
-        assert_eq!(&on_the_wire == b"a value", is_clear, "{caller}");
+        assert_ne!(&on_the_wire, b"a value");
     }
 }

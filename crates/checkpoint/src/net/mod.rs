@@ -8,7 +8,7 @@
 //! ```
 //!
 //! A chunk is a 4-byte length of at most a page, and then that many bytes. An empty chunk ends the content, so a file
-//! that is cut off never passes for a whole one. Streams are either encrypted or stay in one kernel, so chunks need no checksums.
+//! that is cut off never passes for a whole one. Streams are encrypted, so chunks need no checksums.
 
 pub(crate) mod client;
 pub(crate) mod server;

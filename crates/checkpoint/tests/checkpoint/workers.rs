@@ -58,7 +58,7 @@ impl Worker {
                 let (server, handshake) =
                     (server.clone(), Handshake::as_server(&client(Tls::Auto).identity, socket));
                 thread::spawn(move || {
-                    let caller = handshake.unwrap().complete(TIMEOUT).map(|it| it.take_caller("", TIMEOUT));
+                    let caller = handshake.unwrap().complete(TIMEOUT).map(|it| it.take_caller(TIMEOUT));
                     if let Ok(Ok(Caller::Files(_, stream))) = caller {
                         server.serve(stream);
                     }

@@ -117,9 +117,9 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
     let tell_of_files = move |event| drop(events.send(Input::Event(Event::Files(event))));
     let files = Service::start(location, cluster::in_use(&store), config.name.clone(), tell_of_files)
         .map_err(|error| Error::Unavailable(error.to_string()))?;
-    let (served_files, own_name) = (files.clone(), config.name.clone());
+    let served_files = files.clone();
     let keyring = Keyring::new(store, options.tls);
-    let take_call = move |connection: Connection| match connection.take_caller(&own_name, HELLO_TIMEOUT) {
+    let take_call = move |connection: Connection| match connection.take_caller(HELLO_TIMEOUT) {
         Ok(Caller::Executor(call, socket)) => drop(peers.send(Input::Peer(call, socket))),
         Ok(Caller::Files(_, stream)) => served_files.serve(stream),
         Err(_) => {}

@@ -270,7 +270,7 @@ impl Network {
         to: &str,
         target: SocketAddr,
     ) -> io::Result<(String, [Stream; 2], bool)> {
-        let (call, socket) = match caller.take_caller("", TIMEOUT)? {
+        let (call, socket) = match caller.take_caller(TIMEOUT)? {
             Caller::Executor(call, socket) => (call, socket),
             Caller::Files(from, _)
                 if self.state.lock().files_blocked.contains(&(from.clone(), to.into())) =>
