@@ -181,3 +181,24 @@ def test_many_large_arrays_need_no_large_stack(temporary):
     )
     smooth = runpy.run_path(str(file))["smooth"]
     assert_agrees(lockstep.local(threads=2), smooth, [(1, 2), (2, 3), (3, 4)], workers=1)
+
+
+def test_a_counter_of_an_arrays_items_is_asked_for_a_plain_int(cluster):
+    classes = numpy.array([1, 0])
+
+    @program()
+    def counts(vertex: Vertex[int, int], messages):
+        vertex.value = Counter(classes)[1]
+        vertex.vote_to_halt()
+
+    assert cluster.run(counts, [(1, 2)]).to_dict() == {1: 1, 2: 1}
+
+
+def test_an_item_of_an_array_of_ints_is_sought_in_a_parameters_set(cluster):
+    @program()
+    def beside(vertex: Vertex[int, int], messages, wanted: set[VertexId]):
+        near = numpy.array([vertex.id - 1, vertex.id + 1])
+        vertex.value = sum(it in wanted for it in near)
+        vertex.vote_to_halt()
+
+    assert cluster.run(beside, [(1, 2), (2, 3)], wanted=[1, 3]).to_dict() == {1: 0, 2: 2, 3: 0}

@@ -195,3 +195,12 @@ def test_what_only_sometimes_means_something_else_fails_then(function, reason: s
     call, call_plain = compiled(function, tmp_path)
     assert call(Case(0)) == call_plain(Case(0))
     assert reason in call(Case(0, n=1, x=math.nan))
+
+
+def test_a_failure_shows_all_digits_of_an_int_that_might_have_been_a_float(tmp_path):
+    def complains(c, _):
+        assert c.which, f"{numpy.array([c.id, c.n])[0]}, {max(c.id, c.x)} and {min(c.id, c.x)}"
+        return c
+
+    call, _ = compiled(complains, tmp_path)
+    assert f"{2**60 + 1}, {2**60 + 1} and 0.5" in call(Case(0, id=2**60 + 1, x=0.5))

@@ -43,7 +43,7 @@ impl Raised {
     }
 }
 
-/// Returns so many zeros, which last until the library's function returns to the engine.
+/// Returns so many zeros, aligned to 16 bytes, which last until the library's function returns to the engine.
 pub type Allocate = extern "C-unwind" fn(words: u64) -> *mut Word;
 
 pub type Compute = unsafe extern "C-unwind" fn(call: *mut Call) -> Raised;

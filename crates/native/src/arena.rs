@@ -22,9 +22,11 @@ thread_local! {
     static ARENAS: RefCell<Arenas> = RefCell::default();
 }
 
-/// Returns so many zeros, which last until the innermost [`scope`] ends.
+/// Returns so many zeros, which last until the innermost [`scope`] ends. They are aligned as a program's integers of 128
+/// bits are, since LLVM assumes that of a field even where the record around it was said to be aligned less.
 pub extern "C-unwind" fn allocate(words: u64) -> *mut Word {
-    ARENAS.with_borrow(|it| it.stack[it.depth - 1].alloc_slice_fill_copy(words as usize, 0).as_mut_ptr())
+    let pairs = words.div_ceil(2) as usize;
+    ARENAS.with_borrow(|it| it.stack[it.depth - 1].alloc_slice_fill_copy(pairs, 0u128).as_mut_ptr().cast())
 }
 
 /// Begins the scope of one call into the library, which ends when the result is dropped.

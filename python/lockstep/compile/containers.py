@@ -292,8 +292,10 @@ def contains(emitter: Emitter, wanted: Value, container: Value) -> Value:
             with builder.if_then(builder.not_(builder.load(is_found))):
                 builder.store(same_item(emitter, wanted, item), is_found)
         return Value(BOOL, builder.load(is_found))
+    if may_be_numpy(wanted.type):
+        wanted = cases(emitter, lambda it: Value(INT, as_int(emitter, plain(emitter, it))), wanted)
     # A binary search for the last id that is not above the one wanted, a bit of its position at a time.
-    number, count = as_int(emitter, plain(emitter, wanted)), length(emitter, container).ir
+    number, count = as_int(emitter, wanted), length(emitter, container).ir
     bits = builder.sub(I128(128), builder.ctlz(count, I1(False)))
     position = cgutils.alloca_once_value(builder, I128(0))
     with cgutils.for_range(builder, bits) as loop:

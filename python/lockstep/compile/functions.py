@@ -38,6 +38,7 @@ from .kinds import (
     I128,
     INT,
     INT64,
+    NUMBER,
     NUMPY,
     NUMPY_BOOL,
     RANGE,
@@ -47,7 +48,7 @@ from .kinds import (
     may_be_numpy,
     members_of,
 )
-from .unions import cases, plain
+from .unions import cases, narrow, plain
 
 
 def extreme(symbol: str, emitter: Emitter, best: Value, second: Value, /, *others: Value) -> Value:
@@ -261,15 +262,20 @@ def raise_exception(pieces: Sequence[str | None], emitter: Emitter, *values: Val
         more = ("%s", emitter.text(piece)) if piece is not None else printable(emitter, next(unwritten))
         pattern += more[0]
         arguments += more[1:]
+    emitter.fail(formatted(emitter, pattern, *arguments))
+    builder.position_at_end(builder.append_basic_block("unreachable"))
+    return emitter.constant(None)
+
+
+def formatted(emitter: Emitter, pattern: str, *arguments: Any) -> Any:
+    builder = emitter.builder
     signature = ir.FunctionType(I32, [TEXT.as_pointer(), TEXT], var_arg=True)
     text = cgutils.alloca_once(builder, TEXT)
     write = cgutils.get_or_insert_function(builder.module, signature, "asprintf")
     written = builder.icmp_signed(
         ">=", builder.call(write, [text, emitter.text(pattern), *arguments]), I32(0)
     )
-    emitter.fail(builder.select(written, builder.load(text), emitter.text(f"MemoryError ({emitter.place})")))
-    builder.position_at_end(builder.append_basic_block("unreachable"))
-    return emitter.constant(None)
+    return builder.select(written, builder.load(text), emitter.text(f"MemoryError ({emitter.place})"))
 
 
 def printable(emitter: Emitter, value: Value) -> tuple[Any, ...]:
@@ -277,6 +283,9 @@ def printable(emitter: Emitter, value: Value) -> tuple[Any, ...]:
     builder, value = emitter.builder, plain(emitter, value)
     if value.type == BOOL:
         return "%s", builder.select(value.ir, emitter.text("True"), emitter.text("False"))
+    if value.type == NUMBER:
+        texts = (formatted(emitter, *printable(emitter, narrow(emitter, value, it))) for it in (INT, FLOAT))
+        return "%s", builder.select(parts_of(emitter, value)[0], *texts)
     if value.type != INT:
         return "%.15g", as_float(emitter, value)
     sign = builder.select(builder.icmp_signed("<", value.ir, I128(0)), emitter.text("-"), emitter.text(""))
