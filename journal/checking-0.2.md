@@ -34,7 +34,7 @@ At `eb68ab41`, 60 of the 65 were caught. For lack of time the simulator ran only
 ## Changed tests
 
 - **A smaller graph** had replaced the long road in the test of losses while writing, after a timeout. The original passed in all 11 runs: 18 to 28 s with a release binary,
-  about 30 s in the dev profile, and 92 to 150 s on two crowded cores. A wait may take 180 s, so it is back as a test that runs on request.
+  about 30 s in the dev profile, and 92 to 150 s on two crowded cores. A wait may take 180 s, so it is back among the long tests, which CI runs.
 - **Retractions.** The end-to-end watcher was strict enough, but could take a part that was being removed for a changed one. That is mended.
   The audit forbade any retraction, and now allows those that the job reports, before the marker. Only forgeries have tried that rule.
 - **The tests of executors' copies** lost twelve cases with that mechanism. By their names and the code, ten have successors or guard against what can no longer happen.

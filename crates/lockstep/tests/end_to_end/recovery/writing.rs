@@ -41,7 +41,6 @@ fn survivors_and_spares_take_ids_names_and_strings_from_the_final_checkpoint() {
 }
 
 #[test]
-#[ignore = "its strict runs take 30,000 supersteps, which can outlast the timeout on a crowded machine"]
 fn survivors_and_spares_take_the_names_of_a_long_road_from_the_final_checkpoint() {
     lose_a_writer_of_each_kind_of_job(&long_road());
 }
