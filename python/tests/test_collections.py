@@ -6,6 +6,7 @@ from collections import Counter
 import numpy
 import pytest
 from test_language import ALLOCATED, Case, Pair, assert_agrees, compiled
+from traces import REFERENCES, traced
 
 from lockstep import CompileError
 
@@ -150,9 +151,11 @@ def accumulates(c, _):
 
 
 def test_arrays_in_a_loop_take_no_memory_that_lasts_for_the_call(tmp_path):
-    call, _ = compiled(accumulates, tmp_path)
+    call, _ = traced(accumulates, tmp_path)
     ALLOCATED.clear()
+    REFERENCES.value = 0
     assert call(Case(0, n=1000)) == Case(0, n=1000, x=sum(k * k for k in range(1000)), y=-1)
+    assert REFERENCES.value == 0
     assert not ALLOCATED
 
 

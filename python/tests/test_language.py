@@ -457,10 +457,13 @@ def test_numpys_float_ends_the_compensation_of_a_sum(tmp_path, monkeypatch):
     monkeypatch.setattr(functions, "SUM_IS_COMPENSATED", True)
 
     def sums(case, _weight):
+        if case.which:
+            return Case(1, x=sum((it * HALF for it in (case.x, case.y, -case.x)), start=1))
         return Case(0, x=sum((case.x, HALF, case.y, -case.x)), y=sum((case.x, case.y, -case.x, HALF)))
 
     call, _ = compiled(sums, tmp_path)
     assert call(Case(0, x=1e100, y=1.5)) == Case(0, x=0.0, y=2.0)
+    assert call(Case(1, x=1e100, y=1.5)) == Case(1, x=0.0)
 
 
 def test_sums_of_messages_and_of_ints_serve_beside_a_subclass_of_float(tmp_path, monkeypatch):

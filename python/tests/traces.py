@@ -86,6 +86,15 @@ def tallied_count(builder: ir.IRBuilder, block: Any, step: int, count: Any = ref
     count(builder, block, step)
 
 
+def traced(function: Any, folder: Path) -> Any:
+    """As `compiled`, with code that can `show` and that keeps `REFERENCES` up to date."""
+    with (
+        mock.patch.dict(functions.FUNCTIONS, {show: compiled_show}),
+        mock.patch.multiple(references, new=tallied_new, count=tallied_count),
+    ):
+        return compiled(function, folder)
+
+
 def are_alike(mine: tuple[int, str, Any], theirs: tuple[int, str, Any]) -> bool:
     """NumPy's floats may be rounded differently."""
     (*kind, one), (*other_kind, other) = mine, theirs
@@ -101,11 +110,7 @@ def outcomes(source: str, cases: Iterable[Case], folder: Path) -> Iterator[tuple
     Gives "agrees" or "raises" for each case, or else why only the compiled function failed.
     """
     (file := folder / "traced.py").write_text(HEAD + source)
-    with (
-        mock.patch.dict(functions.FUNCTIONS, {show: compiled_show}),
-        mock.patch.multiple(references, new=tallied_new, count=tallied_count),
-    ):
-        calls = compiled(runpy.run_path(str(file))["function"], folder)
+    calls = traced(runpy.run_path(str(file))["function"], folder)
     for case in cases:
         REFERENCES.value, ends, traces = 0, [], []
         for call in calls:
