@@ -443,3 +443,44 @@ def test_workers_do_not_get_the_memory_of_the_batch_job_that_called_sbatch(slurm
     slurm("scancel", batch.id)
     batch.end()
     assert min(limits) > 900 << 20 if own == "--mem=0" else limits == {900 << 20}
+
+
+known_issue = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/scancel-leaves-a-job-open.md"
+)
+
+
+def demand_completion(batch: Batch, known_obstacle: str) -> None:
+    """Only the known obstacle is an expected failure."""
+    end = batch.end()
+    if known_obstacle in batch.log.read_text():
+        pytest.fail(known_obstacle)
+    assert end == ("COMPLETED", 0)
+
+
+@known_issue
+def test_scancel_frees_the_output_of_a_suspended_job(own_slurm: slurm_cluster.Slurm, tmp_path: Path) -> None:
+    batch = Batch(own_slurm, tmp_path, *ENDLESS_JOB)
+    batch.await_checkpoint()
+    (waiter,) = batch.tasks("wait")
+    own_slurm("scontrol", "suspend", batch.id)
+    eventually("it is stopped", lambda: "(stopped)" in Path(f"/proc/{waiter}/status").read_text())
+    own_slurm("scancel", batch.id)
+    batch.end()
+    other = tmp_path / "other"
+    other.mkdir()
+    batch.output.mkdir(exist_ok=True)
+    (other / "output").symlink_to(batch.output)
+    demand_completion(Batch(own_slurm, other, "wcc", *GRAPH), "is in use")
+
+
+@known_issue
+def test_scancel_frees_the_id_of_a_job_that_waits(slurm: slurm_cluster.Slurm, tmp_path: Path) -> None:
+    named = ("--job-id", "nightly", "--retry")
+    batch = Batch(slurm, tmp_path, *ENDLESS_JOB, *named)
+    batch.job = "nightly"
+    batch.await_checkpoint()
+    slurm("scontrol", "requeuehold", batch.id)
+    eventually("it waits", lambda: slurm("squeue", "-h", "-j", batch.id, "-o", "%T").strip() == "PENDING")
+    slurm("scancel", batch.id)
+    demand_completion(Batch(slurm, tmp_path, "wcc", *GRAPH, *named), "with other options")
