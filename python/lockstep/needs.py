@@ -8,6 +8,9 @@ from typing import Any
 from .command import call
 from .inputs import NO_PROPERTIES, PropertyNames, Role
 
+WEIGHTED = {"--weighted", "--param=weighted=true"}
+"""These make a built-in program use weights. `run` spells every option as a parameter."""
+
 
 class Needs:
     """Only the command can look into a program's file, which may mean compiling it, so it is asked late."""
@@ -18,8 +21,9 @@ class Needs:
 
     def weights(self) -> bool:
         verb, program, *options = self._words
-        is_known = self._has_min_weight or verb == "prepare" or program == "sssp" or "--weighted" in options
-        return is_known or self._of_file.get("weights", False)
+        if self._has_min_weight or verb == "prepare" or program == "sssp":
+            return True
+        return bool(self._of_file.get("weights", not WEIGHTED.isdisjoint(options)))
 
     def properties(self, role: Role) -> Sequence[str]:
         if self._properties is NO_PROPERTIES:

@@ -97,7 +97,8 @@ def _of_delta(table: Any, columns: Columns, needs: Needs) -> Snapshot:
         raise _refuse_delta("column mapping")
     if "deletionVectors" in features and any(batch.num_rows for batch in table.deletion_vectors()):
         raise _refuse_delta("deletion vectors")
-    schema = _chosen(pa.schema(table.schema().to_arrow()), columns, needs)
+    schema = pa.schema(table.schema().to_arrow())
+    schema = _chosen(schema, columns or _ends_beside_partitions(schema, metadata.partition_columns), needs)
     for name in metadata.partition_columns:
         # A partition's values are in the log, and not in the files.
         if name in (*schema.names, *needs.properties(EDGES)):
@@ -106,6 +107,18 @@ def _of_delta(table: Any, columns: Columns, needs: Needs) -> Snapshot:
     actions = pa.table(table.get_add_actions())
     paths = actions["path"].to_pylist() if actions.num_rows else []
     return Snapshot([_delta_url(table.table_uri, path) for path in paths], schema)
+
+
+def _ends_beside_partitions(schema: pa.Schema, partitions: list[str]) -> Columns:
+    """Gives the source and the target, if every other column is a partition that can hold no weights."""
+    names = naming.of(schema.names)
+    if isinstance(names.edges, str) or names.weight is not None:
+        return None
+    for at, field in enumerate(schema):
+        is_a_label = pa.types.is_string(field.type) or pa.types.is_temporal(field.type)
+        if at not in names.edges and not (is_a_label and field.name in partitions):
+            return None
+    return [schema.names[at] for at in names.edges]
 
 
 def _check_commits(table: Any) -> None:

@@ -284,3 +284,18 @@ def test_a_shallow_clone_of_a_delta_table_is_read_from_the_originals_files(tmp_p
 def test_a_delta_table_without_pairs_keeps_the_earlier_labels(tmp_path: Path) -> None:
     deltalake.write_deltalake(tmp_path, pa.table({"src": [1], "dst": [2]}).slice(0, 0))
     assert lockstep.wcc(tmp_path, initial={1: 1, 2: 1}, workers=1).to_dict() == {1: 1, 2: 1}
+
+
+def test_a_built_in_program_that_is_run_by_name_gets_the_weights(tmp_path: Path) -> None:
+    deltalake.write_deltalake(tmp_path, pa.table({"src": [1, 1], "dst": [2, 3], "weight": [5.0, 1.0]}))
+    ranks = lockstep.run("pagerank", tmp_path, weighted=True, iterations=1, workers=1).to_dict()
+    assert ranks[2] - ranks[3] == pytest.approx(0.85 / 3 * (5 - 1) / 6)
+
+
+def test_only_a_partition_of_numbers_could_hold_the_weights(tmp_path: Path) -> None:
+    deltalake.write_deltalake(tmp_path / "days", ROWS, partition_by=["day"])
+    assert lockstep.sssp(tmp_path / "days", 1, workers=1).to_dict() == {1: 0, 2: 1, 3: 2, 4: 3}
+    roads = pa.table({"src": [1], "dst": [2], "km": [7]})
+    deltalake.write_deltalake(tmp_path / "roads", roads, partition_by=["km"])
+    with pytest.raises(lockstep.JobError, match="do not say which holds them"):
+        lockstep.sssp(tmp_path / "roads", 1, workers=1)
