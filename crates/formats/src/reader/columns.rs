@@ -221,7 +221,7 @@ impl Request {
         let data: Vec<usize> = (0..present.len()).filter(|&at| !names::is_row_label(present[at])).collect();
         let positions = if !self.names.is_empty() {
             self.as_given(present)?
-        } else if is_output && self.table != Table::Edges {
+        } else if is_output && self.table != Table::Edges && !self.names_a_weight_or_label(present) {
             // A program that has several values names them itself, and the first is the one to start from.
             self.leading(present.len())?
         } else if data.len() >= self.table.needed_columns()
@@ -244,6 +244,13 @@ impl Request {
             positions,
             written_with: None,
         })
+    }
+
+    /// Whether the table is one of seeds or labels, and a column is named as what the job needs of each id.
+    fn names_a_weight_or_label(&self, present: &[&str]) -> bool {
+        let has = |words| present.iter().any(|name| names::is_among(name, words));
+        self.values_are_weights && has(names::WEIGHTS[0])
+            || (self.values_are_weights || self.table == Table::Labels) && has(names::VALUES[0])
     }
 
     /// For a file with an index that has no name and does more than count the rows from 0. That may hold the ids,

@@ -279,12 +279,15 @@ fn starts_with_an_error_value(line: &[u8]) -> bool {
         line.split_at(line.iter().position(|byte| b"\t,; ".contains(byte)).unwrap_or(line.len()));
     let [b'#', name @ ..] = word else { return false };
     let is_before_a_number = matches!(rest, [b'\t' | b',' | b';', b'-' | b'0'..=b'9', ..]);
+    // A spreadsheet pads a comment with empty cells.
+    let is_before_a_cell =
+        matches!(rest, [b',' | b';', ..]) && rest.iter().any(|it| !b",;# \r\n".contains(it));
     let is_in_capitals = name.iter().any(|&it| it.is_ascii_uppercase() || !it.is_ascii())
         && !name.iter().any(u8::is_ascii_lowercase);
     is_in_capitals && (is_before_a_number || matches!(name, [.., b'!' | b'?']))
         || UNMARKED.iter().any(|it| it.as_bytes() == name)
             && (name.contains(&b'/') || !rest.starts_with(b" "))
-        || (is_before_a_number || matches!(rest, [b',' | b';', ..])) && name.starts_with(b"##")
+        || (is_before_a_number || is_before_a_cell) && name.starts_with(b"##")
 }
 
 pub(super) fn parse_id(field: &[u8]) -> Result<i128, LineProblem> {

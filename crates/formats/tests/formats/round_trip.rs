@@ -49,6 +49,19 @@ fn a_random_table_is_one_graph_however_it_is_stored_and_so_are_its_outputs() {
     }
 }
 
+#[test]
+fn an_output_gives_the_weights_and_labels_that_it_names() {
+    let (folder, ids) = (Folder::new(), Column::I64(&[5]));
+    let heads = ["degree", "weight", "value"].map(|name| Head::new(name, ids.kind()));
+    let mut writer = PartWriter::new(OutputFormat::Parquet, ids.kind(), &heads, Vec::new()).unwrap();
+    writer.write(ids, &[Column::I64(&[1]), Column::I64(&[2]), Column::I64(&[3])]).unwrap();
+    let url = folder.write("part-00000.parquet", writer.finish().unwrap()).edges;
+    let bare = folder.write("edges.csv", "src,dst\n");
+    assert_eq!(spelled(&InputSpec { labels: Some(url.clone()), ..bare.clone() }).unwrap().0, ["5|3|1"]);
+    let seeds = Some(IdTable { url, columns: vec![], may_have_weights: true });
+    assert_eq!(f64::from(table_rows(&InputSpec { seeds, ..bare }, VertexTable::Seeds).unwrap()[0].1), 2.0);
+}
+
 /// Each row has an id and its label.
 fn feed_back(ids: Ids, format: OutputFormat, parts: &[&[[String; 2]]]) {
     let (folder, rows) = (Folder::new(), parts.concat());

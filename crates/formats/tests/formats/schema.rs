@@ -193,6 +193,17 @@ fn a_column_in_the_path_is_refused_where_the_files_leave_its_role_open() {
 }
 
 #[test]
+fn a_partition_by_time_needs_no_option_however_it_is_spelled() {
+    for start in ["eventDay=", "yyyymmdd=2024010", "pt=20240", "y=2024/m=1/d=", "y=2024/m="] {
+        let folder = Folder::new();
+        for end in [1, 2] {
+            folder.write(&format!("{start}{end}/data.csv"), "17,3\n");
+        }
+        assert_eq!(edges(&folder.input("")), [(17, 3, 1.0); 2], "{start}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "no error")]
 fn a_source_that_is_only_in_the_path_is_refused_under_any_name() {
     let folder = Folder::new();

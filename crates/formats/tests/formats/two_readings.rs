@@ -72,6 +72,7 @@ fn a_spreadsheets_error_is_no_comment_in_any_language() {
         assert_bad_input(read(&input, Weights::Ignored, 1), &["line 3"]);
     }
     assert_eq!(edges(&folder.write("edges", "5 6\n#NV roads\n#END\n")), [(5, 6, 1.0)]);
+    assert_eq!(edges(&folder.write("edges", "#####,\r\nsrc,dst\r\n5,6\r\n")), [(5, 6, 1.0)]);
 }
 
 #[test]

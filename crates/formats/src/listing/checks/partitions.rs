@@ -5,9 +5,11 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 
 use lockstep_protocol::{InputSpec, VertexTable};
 use percent_encoding::percent_decode_str;
+use regex::Regex;
 
 use super::paths::split_path;
 use super::role::Role;
@@ -30,15 +32,33 @@ fn keys_in(path: &str) -> impl Iterator<Item = [Cow<'_, str>; 2]> {
     pairs.map(|(key, value)| [key, value].map(|it| percent_decode_str(it).decode_utf8_lossy()))
 }
 
+/// It finds a month, a day or an hour in digits, as `202401` or `2024013123`.
+static DATE: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new("^(19|20)[0-9]{2}(0[1-9]|1[0-2])((0[1-9]|[12][0-9]|3[01])([01][0-9]|2[0-3])?)?$")
+        .expect("it is valid")
+});
+
+/// It finds the words of `event_day`, `eventDay` or `EVENT_DAY`.
+static WORD: LazyLock<Regex> = LazyLock::new(|| Regex::new("[A-Z]?[a-z]+|[A-Z]+").expect("it is valid"));
+
+/// Returns the keys and values of a path, less those that only divide the rows.
+fn keys_of_data(path: &str) -> impl Iterator<Item = [Cow<'_, str>; 2]> {
+    let divides = |word: &str| DIVIDING_WORDS.split(' ').any(|it| it.eq_ignore_ascii_case(word));
+    // Without a year, `m` and `d` may be metres and a distance.
+    let has_a_year = keys_in(path).any(|[key, value]| key == "y" && matches!(value.parse(), Ok(1900..2100)));
+    keys_in(path).filter(move |[key, value]| {
+        let is_a_time = DATE.is_match(value) || has_a_year && ["y", "m", "d", "h"].contains(&&**key);
+        !is_a_time && !WORD.find_iter(key).any(|word| divides(word.as_str()))
+    })
+}
+
 /// Returns a key of no known meaning that may be a column of data: it has several numbers, and the `schema` lacks it.
 fn unknown_column(set: &FileSet, schema: &Schema) -> Option<String> {
-    let divides = |word: &str| DIVIDING_WORDS.split(' ').any(|it| it.eq_ignore_ascii_case(word));
     let mut first_values = BTreeMap::new();
-    let mut all = set.files.iter().flat_map(|file| keys_in(&file.path));
+    let mut all = set.files.iter().flat_map(|file| keys_of_data(&file.path));
     let [key, _] = all.find(|[key, value]| {
         value.parse::<f64>().is_ok()
             && first_values.entry(key.clone()).or_insert_with(|| value.clone()) != value
-            && !key.split(|it: char| !it.is_alphabetic()).any(divides)
             && schema.position_of(key).is_none()
     })?;
     Some(key.into_owned())
