@@ -15,6 +15,9 @@ pub(super) const LEAST_PINNED_BYTES: u64 = 4 << 20;
 /// Pages may take more than their estimate by one part in this many.
 const ERROR_SHARE: u64 = 3;
 
+/// A recovery may give a member other partitions, or find them less compressed. One part in this many more pages allow for that.
+const RECOVERY_SHARE: u64 = 8;
+
 /// The memory that a stage leaves over. Pages get whatever is not taken for something else.
 #[derive(Clone, Copy)]
 pub(super) struct Spare {
@@ -85,9 +88,17 @@ impl Budget {
         let enough = self.enough(assignment, survey, estimate.high);
         let stages = || later.iter().copied().chain([stage]);
         let all = stages().fold(stage, Footprint::max);
+        // Only a job that has work to lose may use all of its room.
+        let needs_margin = self.snapshots && !assignment.resumes_midway() && self.retired_bytes.is_none();
+        let with_margin = |it: Footprint| Footprint {
+            page_bytes: it.page_bytes
+                + (it.page_bytes / RECOVERY_SHARE + self.further_snapshot_bytes(estimate.low) / owned)
+                    * u64::from(needs_margin),
+            ..it
+        };
         // No stage needs all of that at once, so it is only advice.
-        let enough = enough.max(all);
-        self.room_for_stages(assignment, stages())
+        let enough = enough.max(with_margin(all));
+        self.room_for_stages(assignment, stages().map(with_margin))
             .map_err(|need| refuse(assignment, need.in_doubt_up_to(enough)))?;
         let largest = stages().max_by_key(|stage| stage.memory_bytes(owned));
         let with_most_pages = |it: Footprint| Footprint {
@@ -104,7 +115,7 @@ impl Budget {
         *self.need_at_scratch_limit.lock() = Some(beyond_limit.in_doubt_up_to(enough));
 
         let scratch_of = |stage: Footprint| stage.scratch_bytes(owned, self.limit_bytes);
-        let least_bytes = stages().map(scratch_of).fold(0, u64::max);
+        let least_bytes = stages().map(with_margin).map(scratch_of).fold(0, u64::max);
         let room_bytes = scratch::admit(self.pager.folder(), least_bytes, scratch_of(enough))?;
         let spare_bytes = self.limit_bytes - stage.memory_bytes(owned);
         let page_bytes = stage.page_bytes * owned;

@@ -229,6 +229,11 @@ impl Budget {
         KEPT_SNAPSHOTS * (self.snapshot_bytes(counts) + graph_bytes)
     }
 
+    /// Returns what checkpoints may take beyond the room that a stage leaves them. A recovery has to plan beside them.
+    pub(super) fn further_snapshot_bytes(&self, counts: Counts) -> u64 {
+        (KEPT_SNAPSHOTS - LEAST_KEPT_SNAPSHOTS) * self.snapshot_bytes(counts)
+    }
+
     fn snapshot_bytes(&self, counts: Counts) -> u64 {
         counts.vertices * self.value_bytes * u64::from(self.snapshots)
     }

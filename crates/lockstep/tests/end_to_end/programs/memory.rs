@@ -133,6 +133,25 @@ fn a_seed_for_every_vertex_is_counted_or_refused() {
     }
 }
 
+#[test]
+fn a_job_that_only_just_fits_its_scratch_space_resumes_after_a_loss() {
+    let job = "checksum --iterations 1000000 --input generated:web?scale=20&ids=random --checkpoint-every 2 --workers 3";
+    for scratch_mebibytes in [73, 83, 93, 100, 110] {
+        let (site, limits) =
+            (Site::new(), Limits { scratch_mebibytes: Some(scratch_mebibytes), ..memory(88) });
+        let mut cluster = limits.start(&site, "store", 3);
+        let job = cluster.submit(&format!("{job} --output out"));
+        let before = cluster.await_status(&job, |it| it.state.has_ended() || it.superstep >= 10);
+        if !before.state.has_ended() {
+            limits.add_worker(&mut cluster, 0);
+            cluster
+                .await_status(&job, |it| it.attempt > before.attempt && it.superstep > before.superstep + 10);
+            return;
+        }
+    }
+    panic!("the job never ran");
+}
+
 /// Each of these is expected to fail. See `journal/bugs/memory-that-is-not-foreseen.md`.
 mod known_issues {
     use super::*;
