@@ -10,6 +10,8 @@
 //! | Could run with the free workers and those that it may take back | Release what it needs, and do not start |
 //! | Needs workers that it may not take back | Start only if it may take theirs back later |
 //!
+//! A job that runs short-handed has the first claim on the workers that it lacks, against jobs with less priority.
+//!
 //! A job's *members* are the workers that it holds. A *checkup*, which is the job of `lockstep doctor`, is never
 //! preempted, and may borrow the members of a paused job.
 //!
@@ -35,9 +37,15 @@ pub(crate) enum Demand {
         /// Whether it has been paused for so long that its lost workers would have restarted by now.
         is_overdue: bool,
     },
+    /// It runs on fewer workers than it asked for.
+    MoreWorkers {
+        missing: usize,
+        /// This is false until the job knows that taking them in would pay.
+        may_preempt: bool,
+    },
 }
 
-/// Returns whether a job could begin an attempt if it had these workers.
+/// Returns whether a job could begin an attempt if it had these workers or, if it runs short-handed, would take any of them in.
 pub(crate) type Fit<'a> = Box<dyn Fn(Vec<&'a WorkerInfo>) -> bool + 'a>;
 
 pub(crate) struct OpenJob<'a, 'f> {
@@ -91,7 +99,7 @@ pub(crate) enum Preemption<'a> {
 
 /// Returns the grants in the order in which the jobs are served. The `jobs` come in the order of submission.
 pub(crate) fn schedule<'a: 'f, 'f>(jobs: &[OpenJob<'a, 'f>], workers: &[PoolWorker<'a>]) -> Vec<Grant<'a>> {
-    let pool = Pool::new(jobs, workers);
+    let mut pool = Pool::new(jobs, workers);
     let mut order = Vec::from_iter(0..jobs.len());
     order.sort_by_key(|&job| Reverse(jobs[job].record.spec.priority));
     let mut releases = Vec::from_iter((0..jobs.len()).map(|job| pool.default_release(job)));
@@ -108,18 +116,21 @@ pub(crate) fn schedule<'a: 'f, 'f>(jobs: &[OpenJob<'a, 'f>], workers: &[PoolWork
         let queue_position = QueuePosition { behind, is_blocked: blocker.is_some(), release: releases[job] };
         grants.push(Grant { job, offer: pool.offer(job, queue_position.is_blocked), queue_position });
 
+        let may_claim = !queue_position.is_blocked && !matches!(queue_position.release, Preemption::For(_));
         match jobs[job].demand {
             Demand::Imminent => waiting.push((&jobs[job], false)),
             // A job that could not run even with all other jobs' workers holds nobody up.
             Demand::Workers { .. } if pool.fits_with(job, &order) => {
-                let may_claim =
-                    !queue_position.is_blocked && !matches!(queue_position.release, Preemption::For(_));
                 let victims = may_claim.then(|| pool.victims(job, &order[position + 1..])).flatten();
                 victims.iter().flatten().for_each(|&victim| releases[victim] = Preemption::For(&record.id));
                 // A job that cannot get its workers yet lets later ones use the free ones.
                 waiting.push((&jobs[job], victims.is_none()));
             }
-            Demand::Workers { .. } | Demand::Nothing => {}
+            Demand::MoreWorkers { missing, .. } if may_claim => {
+                let victims = pool.reserve(job, missing, &order[position + 1..]);
+                victims.into_iter().for_each(|victim| releases[victim] = Preemption::For(&record.id));
+            }
+            Demand::Workers { .. } | Demand::MoreWorkers { .. } | Demand::Nothing => {}
         }
     }
     grants
@@ -130,8 +141,10 @@ impl OpenJob<'_, '_> {
     /// only so if the later one has passed this one while it waited.
     fn may_preempt(&self, later: &JobRecord, running_since: u64) -> bool {
         let has_passed = self.record.waiting_since.is_some_and(|since| running_since > since);
-        matches!(self.demand, Demand::Workers { may_preempt: true, .. })
-            && (self.record.spec.priority > later.spec.priority || has_passed)
+        matches!(
+            self.demand,
+            Demand::Workers { may_preempt: true, .. } | Demand::MoreWorkers { may_preempt: true, .. }
+        ) && (self.record.spec.priority > later.spec.priority || has_passed)
             && later.spec.saves_anything()
             && later.spec.checkup.is_none()
     }
@@ -141,6 +154,8 @@ struct Pool<'p, 'a, 'f> {
     jobs: &'p [OpenJob<'a, 'f>],
     /// Each worker comes with the job that it is a member of. For a borrowed one, that is the checkup.
     workers: Vec<(&'p PoolWorker<'a>, Option<usize>)>,
+    /// The workers that are kept for short-handed jobs, each with the priority that another job needs to take it.
+    reserved: FxHashMap<Incarnation, i32>,
 }
 
 impl<'p, 'a: 'f, 'f> Pool<'p, 'a, 'f> {
@@ -152,12 +167,35 @@ impl<'p, 'a: 'f, 'f> Pool<'p, 'a, 'f> {
         let holders: FxHashMap<Incarnation, usize> = checkups_last.into_iter().flat_map(members).collect();
         Pool {
             jobs,
+            reserved: FxHashMap::default(),
             workers: workers.iter().map(|it| (it, holders.get(&it.info.incarnation).copied())).collect(),
         }
     }
 
     fn workers_for(&self, job: usize) -> impl Iterator<Item = (&'p PoolWorker<'a>, Option<usize>)> {
-        self.workers.iter().copied().filter(move |(worker, _)| self.jobs[job].record.may_use(worker.only_job))
+        let record = self.jobs[job].record;
+        self.workers.iter().copied().filter(move |(worker, _)| {
+            let is_reserved = self.reserved.get(&worker.info.incarnation) > Some(&record.spec.priority);
+            record.may_use(worker.only_job) && (!is_reserved || record.spec.checkup.is_some())
+        })
+    }
+
+    /// Keeps up to `missing` workers for a short-handed job: the free ones first, and then those of the last of the `later`
+    /// jobs. Returns the jobs that must release theirs.
+    fn reserve(&mut self, job: usize, missing: usize, later: &[usize]) -> Vec<usize> {
+        let own = &self.jobs[job];
+        let is_lesser = |other: &usize| self.jobs[*other].record.spec.priority < own.record.spec.priority;
+        if !later.iter().any(is_lesser) {
+            return Vec::new();
+        }
+        let victims = later.iter().copied().rev().filter(is_lesser);
+        let victims = victims.filter(|&other| own.may_preempt(self.jobs[other].record, 0));
+        let held_by = |source| self.workers_for(job).filter(move |&(_, holder)| holder == source);
+        let in_order = std::iter::once(None).chain(victims.map(Some)).flat_map(held_by);
+        let useful = in_order.filter(|(worker, _)| worker.is_responsive && (own.fits)(vec![worker.info]));
+        let wanted = Vec::from_iter(useful.take(missing));
+        self.reserved.extend(wanted.iter().map(|(it, _)| (it.info.incarnation, own.record.spec.priority)));
+        wanted.into_iter().filter_map(|(_, holder)| holder).collect()
     }
 
     fn default_release(&self, job: usize) -> Preemption<'a> {

@@ -33,20 +33,37 @@ const FULL_SHARE: u64 = 1000;
 /// If the job's messages take less than one part in this many of a full disk, the fault is the disk's and not the job's.
 const BLAMELESS_SHARE: u64 = 10;
 
+/// Returns the failure of a job that lacks room, which depends on whether the files of others are in its way.
+fn lack_of_room(is_crowded_out: bool, why: String) -> Error {
+    Error::FailureReason(match is_crowded_out {
+        true => FailureReason::CrowdedOut(why),
+        false => FailureReason::Overflow(why),
+    })
+}
+
+/// Returns the number of members on this one's machine, which usually share a disk.
+fn siblings(assignment: &Assignment) -> u64 {
+    let machines = &assignment.plan.machines;
+    machines.iter().filter(|&&it| it == machines[assignment.mesh.rank().index()]).count() as u64
+}
+
 /// Returns how much room the disk has for pages and checkpoints, unless they need `least_bytes` and that is more. All else
 /// that this process has there now can give way. A refusal advises what is `enough`.
 pub fn admit(folder: &Path, least_bytes: u64, enough_bytes: u64) -> Result<u64> {
-    let room_bytes =
-        Scratch::disk_bytes(folder).map_or(u64::MAX, |(free, _)| free + SCRATCH_USAGE.bytes_with_kept());
+    let Ok((free, all)) = Scratch::disk_bytes(folder) else { return Ok(u64::MAX) };
+    let room_bytes = free + SCRATCH_USAGE.bytes_with_kept();
     if least_bytes <= room_bytes {
         return Ok(room_bytes);
     }
-    Err(Error::FailureReason(FailureReason::Overflow(format!(
-        "the graph needs {}MiB in {}, which has room for {}MiB; make room, or raise --memory by the difference",
-        enough_bytes.max(least_bytes).div_ceil(1 << 20),
-        folder.display(),
-        room_bytes >> 20
-    ))))
+    Err(lack_of_room(
+        least_bytes <= all,
+        format!(
+            "the graph needs {}MiB in {}, which has room for {}MiB; make room, or raise --memory by the difference",
+            enough_bytes.max(least_bytes).div_ceil(1 << 20),
+            folder.display(),
+            room_bytes >> 20
+        ),
+    ))
 }
 
 /// Makes room for pages by evicting spools. If the scratch limit is in the way even then, the graph does not fit.
@@ -87,6 +104,8 @@ pub struct Warden {
     folder: PathBuf,
     spools: SpoolMap,
     spills_as_a_rule: bool,
+    /// What other programs had on the disk when the attempt began.
+    foreign_bytes: u64,
     /// Set once the attempt no longer reads the checkpoint that it resumes from.
     segments: Arc<OnceLock<Segments>>,
 }
@@ -100,7 +119,9 @@ impl Warden {
         spools: SpoolMap,
         spills_as_a_rule: bool,
     ) -> Result<Warden> {
+        let used_bytes = Scratch::disk_bytes(&folder).map_or(0, |(free, all)| all.saturating_sub(free));
         let warden = Warden {
+            foreign_bytes: used_bytes.saturating_sub(SCRATCH_USAGE.bytes_with_kept() * siblings(assignment)),
             assignment: Arc::downgrade(assignment),
             folder,
             spools,
@@ -165,17 +186,19 @@ impl MakeRoom for Warden {
         if !self.spills_as_a_rule {
             return Ok(());
         }
-        // The members of one machine usually share a disk.
-        let machines = &assignment.plan.machines;
-        let siblings = machines.iter().filter(|&&it| it == machines[assignment.mesh.rank().index()]).count();
         match Scratch::disk_bytes(&self.folder) {
-            Ok((_, all)) if own_bytes * siblings as u64 > all / BLAMELESS_SHARE => {
-                Err(Error::FailureReason(FailureReason::Overflow(format!(
+            Ok((_, all)) if own_bytes * siblings(&assignment) > all / BLAMELESS_SHARE => {
+                let mut why = format!(
                     "{} MiB of its messages have filled {}, on a disk of {} MiB",
                     own_bytes.div_ceil(1 << 20),
                     self.folder.display(),
                     all >> 20
-                ))))
+                );
+                let is_crowded_out = self.foreign_bytes > LEAST_FREE_BYTES.max(all / BLAMELESS_SHARE);
+                if is_crowded_out {
+                    why += &format!(", of which other files take {} MiB", self.foreign_bytes >> 20);
+                }
+                Err(lack_of_room(is_crowded_out, why))
             }
             _ => Ok(()),
         }

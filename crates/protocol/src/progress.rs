@@ -358,4 +358,6 @@ pub enum FailureReason {
     Crashed(String),
     /// The member could not rebuild lost partitions, and the next attempt will get them another way. Roll back.
     RebuildFailed(String),
+    /// As `Overflow`, but other programs' files take much of the disk, and the job may fit once they go.
+    CrowdedOut(String),
 }

@@ -236,8 +236,11 @@ impl Job {
             });
             let context = &Context { free, ..context.clone() };
             let (exclusions, footprint) = (self.monitor.exclusions(), self.meter.footprint());
-            self.succession
-                .can_place(&Placer { record, attempt, exclusions, footprint, context }, &self.meter)
+            let placer = Placer { record, attempt, exclusions, footprint, context };
+            match self.demand {
+                Demand::MoreWorkers { .. } => self.mover.would_take_any(&placer),
+                _ => self.succession.can_place(&placer, &self.meter),
+            }
         };
         // Workers arrive one by one, and each alone may be enough for a later job.
         let gap = if record.start.is_some() { WAVE_GAP } else { ARRIVAL_GAP };
@@ -588,12 +591,14 @@ impl Job {
                 events.extend(moved);
                 if may_change {
                     let footprint = self.meter.footprint();
-                    self.monitor.shed_members(record, attempt, footprint, &self.pace, context);
+                    let durability = self.durability.as_ref().expect("an active job has that");
+                    self.monitor.shed_members(record, attempt, footprint, &self.pace, durability, context);
                     let congestion = || self.monitor.congestion(attempt);
                     self.meter.show_stall(self.stall.explain(self.io.now(), attempt, &self.pace, congestion));
-                    if self.monitor.wants_snapshot() {
-                        self.demand = Demand::Imminent;
-                    }
+                    self.demand = match self.monitor.wants_snapshot() {
+                        true => Demand::Imminent,
+                        false => self.mover.demand(record, attempt),
+                    };
                 }
             }
         }

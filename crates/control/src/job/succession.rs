@@ -15,7 +15,7 @@
 //! Each step starts again at `place`, so a job in any of these states begins its next attempt as soon as it can. `paused` and
 //! `yielded` are entries in the log. No state loses a checkpoint, which is on the workers' disks whoever they serve.
 
-use lockstep_protocol::{Attempt, CheckpointId, JobState};
+use lockstep_protocol::{CheckpointId, JobState};
 
 use super::attempt::LiveAttempt;
 use super::context::Context;
@@ -43,9 +43,6 @@ const STUCK_TIMEOUTS: u32 = 24;
 
 /// A job that has stalled leaves the workers that it has released to the other jobs for this long.
 const STALLED_BACKOFF_TIMEOUTS: u32 = 2;
-
-/// A job preempts no others once so many attempts after a pause have brought it no further.
-const MOST_FUTILE_ATTEMPTS: u32 = 3;
 
 /// A job whose attempt is over.
 pub(super) struct Interrupted<'a> {
@@ -86,7 +83,6 @@ enum Cause {
 struct FirstPause {
     since: Tick,
     superstep: u64,
-    attempt: Attempt,
 }
 
 #[derive(Default)]
@@ -208,18 +204,15 @@ impl Succession {
         let (now, superstep, has_workers) =
             (context.io.now(), meter.counters().superstep, !record.members().is_empty());
         self.first_pause.take_if(|first| superstep > first.superstep);
-        let first = *self.first_pause.get_or_insert(FirstPause {
-            since: now,
-            superstep,
-            attempt: record.last_attempt,
-        });
+        let first = *self.first_pause.get_or_insert(FirstPause { since: now, superstep });
         if has_workers {
             self.kept_workers_at = Some(now);
         }
 
         let is_overdue = self.is_overdue(context);
+        // A stalled job would probably waste the workers of a running one, but only another try can show that.
         let may_preempt =
-            !job.monitor.has_stalled() && record.last_attempt.0 < first.attempt.0 + MOST_FUTILE_ATTEMPTS;
+            !job.monitor.has_stalled() || self.replacement.have_lasted(context.io, STUCK_TIMEOUTS * timeout);
         let demand = Demand::Workers { may_preempt, is_overdue };
         let is_stuck = is_overdue && context.io.has_reached(first.since + STUCK_TIMEOUTS * timeout);
         let (need, yields, demand) = match (cause, context.queue_position.behind.filter(|_| !has_workers)) {

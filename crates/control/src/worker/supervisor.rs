@@ -116,9 +116,12 @@ impl Supervisor {
         match self.work.progress.failure {
             None | Some(FailureReason::Unreachable(_)) => false,
             // It still has its states, and the halt shows that the leader has dealt with the attempt.
-            Some(FailureReason::Refused(_) | FailureReason::Overflow(_) | FailureReason::OutOfMemory(_)) => {
-                !self.work.halted || self.executor.is_none()
-            }
+            Some(
+                FailureReason::Refused(_)
+                | FailureReason::Overflow(_)
+                | FailureReason::CrowdedOut(_)
+                | FailureReason::OutOfMemory(_),
+            ) => !self.work.halted || self.executor.is_none(),
             Some(_) => true,
         }
     }

@@ -575,6 +575,36 @@ fn one_small_scratch_disk_never_fails_a_job() {
 }
 
 #[test]
+fn spares_that_share_a_fault_do_not_fail_a_job_whose_own_members_are_free_of_it() {
+    for (spares, failure) in [
+        (3, FailureReason::Overflow("9 MiB of messages".into())),
+        (9, FailureReason::Overflow("9 MiB of messages".into())),
+        (3, FailureReason::Broken("it was killed".into())),
+        (3, refusal()),
+    ] {
+        let mut world = World::running(2 + spares, JobSpec { min_workers: Some(2), ..spec("out", 2) });
+        world.checkpoint(7);
+        world.kill_worker(1);
+        keep_complaining(&mut world, &Vec::from_iter(2..2 + spares), failure, 200);
+        world.restart_worker(1);
+        world.run(3 * SECOND);
+        assert_eq!(world.status().state, Running, "{:?}", world.status().reason);
+        assert_eq!(world.resumed_superstep(), Some(7));
+    }
+}
+
+#[test]
+fn a_job_outlasts_other_programs_files_on_its_scratch_disks_but_not_for_ever() {
+    for (seconds, state) in [(600, Running), (1200, Failed)] {
+        let mut world = World::on_machines(1, 2, spec("out", 2));
+        world.checkpoint(7);
+        keep_complaining(&mut world, &[0, 1], FailureReason::CrowdedOut("9 MiB of messages".into()), seconds);
+        world.run(9 * TIMEOUT);
+        assert_eq!(world.status().state, state);
+    }
+}
+
+#[test]
 fn a_short_handed_job_whose_messages_fill_the_scratch_disks_waits_for_workers() {
     let mut world = World::running(3, JobSpec { min_workers: Some(2), ..spec("out", 3) });
     world.checkpoint(7);

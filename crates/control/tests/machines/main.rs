@@ -28,5 +28,6 @@ mod retention;
 mod scheduling;
 mod silence;
 mod slowness;
+mod sound_workers;
 mod storage;
 mod world;

@@ -17,10 +17,7 @@ fn submit(world: &mut World, name: &str, workers: u32, priority: i32) {
 }
 
 fn finish(world: &mut World, name: &str) {
-    let members = world.executors.iter().filter(|(_, it)| it.setup.as_ref().unwrap().id == id(name));
-    Vec::from_iter(members.map(|(&worker, _)| worker))
-        .into_iter()
-        .for_each(|worker| world.write_part(worker));
+    members_of(world, name).into_iter().for_each(|worker| world.write_part(worker));
     world.run(2 * SECOND);
     assert_eq!(world.status_of(name).state, Done);
 }
@@ -162,4 +159,74 @@ fn a_running_job_that_knows_its_last_superstep_shows_the_time_left() {
     job.world.kill_worker(0);
     job.world.run(SECOND);
     assert_eq!(job.world.status().seconds_left, None);
+}
+
+fn members_of(world: &World, name: &str) -> Vec<usize> {
+    let members = world.executors.iter().filter(|(_, it)| it.setup.as_ref().unwrap().id == id(name));
+    members.map(|(&worker, _)| worker).collect()
+}
+
+#[test]
+fn an_urgent_job_pauses_a_lesser_one_after_any_number_of_losses() {
+    let mut world = World::running(8, job("out", 2, 1));
+    (0..6).for_each(|index| submit(&mut world, &format!("lesser-{index}"), 1, 0));
+    for attempt in 2..=7 {
+        world.kill_worker(members_of(&world, "job")[0]);
+        world.run(4 * TIMEOUT);
+        world.assert_job(Running, attempt, "");
+    }
+}
+
+#[test]
+fn an_urgent_job_that_has_stalled_regains_its_priority_in_time() {
+    let mut world = World::running(4, job("out", 3, 1));
+    submit(&mut world, "lesser", 1, 0);
+    for worker in 0..3 {
+        world.kill_executor(worker);
+        world.run(2 * SECOND);
+    }
+    world.kill_worker(0);
+    world.run(2 * TIMEOUT);
+    assert_eq!(states(&mut world, ["job", "lesser"]), [Paused, Running]);
+    world.run(30 * TIMEOUT);
+    assert_eq!(states(&mut world, ["job", "lesser"]), [Running, Paused]);
+}
+
+#[test]
+fn returning_workers_go_to_a_short_handed_job_before_one_with_less_priority_unless_it_is_nearly_done() {
+    for (priority, last_superstep, members) in [(-1, 100_000, 4), (0, 100_000, 3), (-1, 0, 2)] {
+        let mut urgent = ComputingJob::new(4, spec("out", 4));
+        urgent.last_superstep = Some(last_superstep);
+        urgent.world.submit("other", job("other", 1, priority));
+        urgent.run(2 * SECOND);
+        (0..2).for_each(|worker| urgent.world.kill_worker(worker));
+        urgent.start_time = 5 * SECOND;
+        for _ in 0..2 {
+            urgent.run(SECOND);
+            urgent.world.add_worker();
+        }
+        urgent.run(SECOND);
+        assert_eq!(members_of(&urgent.world, "other").len(), usize::from(priority == 0));
+        if priority < 0 {
+            urgent.run(30 * SECOND);
+            assert_eq!(members_of(&urgent.world, "job").len(), members);
+            assert_eq!(urgent.world.status_of("other").state == Queued, members == 4);
+        }
+    }
+}
+
+#[test]
+fn a_short_handed_job_pauses_as_few_lesser_ones_as_make_it_whole() {
+    let mut world = World::running(4, JobSpec { priority: 1, ..spec("out", 2) });
+    submit(&mut world, "middle", 1, 0);
+    submit(&mut world, "least", 1, -1);
+    world.kill_worker(1);
+    world.run(SECOND);
+    for superstep in 1..8 {
+        let progress = &mut world.executor(0).progress;
+        (progress.own.busy, progress.last_superstep) = (MOMENT * superstep, Some(1000));
+        world.advance_to(superstep.into());
+    }
+    assert_eq!(states(&mut world, ["job", "middle", "least"]), [Running, Running, Paused]);
+    assert_eq!(members_of(&world, "job"), [0, 3]);
 }

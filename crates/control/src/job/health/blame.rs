@@ -5,10 +5,11 @@
 //! followed it to other *sites*, or if the cluster has never had a second site. Otherwise it pauses until it gets one.
 //!
 //! A site is a machine, or a worker if no other machine could help the job. Busy and absent workers count.
+//! Spares may share a fault, so their failures alone do not blame a job that still has one of its first members to try.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lockstep_protocol::{Attempt, PartitionId, Rank, WorkerInfo};
+use lockstep_protocol::{Attempt, FailureReason, PartitionId, Rank, WorkerInfo};
 
 use super::verdict::{Eviction, Verdict};
 use crate::job::attempt::LiveAttempt;
@@ -27,6 +28,9 @@ const MOST_CRASHES: usize = 3;
 
 /// However little it has worked, a job with a checkpoint in the store waits this long for a general refusal to pass.
 pub(super) const LEAST_REFUSAL_SECONDS: f64 = 90.0;
+
+/// A job waits at least this long for other programs' files to leave its scratch disks.
+const LEAST_CROWDING_SECONDS: f64 = 900.0;
 
 /// An attempt's failures are judged in this order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -131,6 +135,7 @@ impl Blame {
         failed: &[Eviction],
         placer: &Placer,
         (has_loaded, tally): (bool, &Tally),
+        first_members: &BTreeSet<String>,
     ) -> Result<Verdict, usize> {
         let (kind, Placer { record, attempt, context, .. }) = (self.kind, placer);
         let evict = |evictions| {
@@ -149,10 +154,18 @@ impl Blame {
         };
         let can_spare = placer.can_do_without(is_excluded);
         let sites = Sites { are_machines: self.has_second_machine(placer) };
-        let extent = self.extent(sites, placer, can_spare);
+        let extent = match self.is_only_on_spares(sites, attempt, first_members) {
+            true => Extent::Local,
+            false => self.extent(sites, placer, can_spare),
+        };
 
         let may_pass = match kind {
             Kind::Refusal => has_loaded,
+            Kind::Overflow => {
+                has_loaded
+                    && context.config.ephemeral.is_none()
+                    && !attempt.failures().any(|(_, it)| matches!(it, FailureReason::Overflow(_)))
+            }
             Kind::Breakdown => {
                 extent == Extent::OnlySite
                     && context.config.ephemeral.is_none()
@@ -226,6 +239,20 @@ impl Blame {
             || (has_absentees(placer) && context.membership.has_had_several_machines())
     }
 
+    /// Whether none of the job's first members has had the failure, and one of them is still a member at a site without it.
+    fn is_only_on_spares(
+        &self,
+        sites: Sites,
+        attempt: &LiveAttempt,
+        first_members: &BTreeSet<String>,
+    ) -> bool {
+        let convicted = sites.of_all(self.convicts());
+        !self.suspects.keys().any(|name| first_members.contains(name))
+            && attempt
+                .workers()
+                .any(|it| first_members.contains(&it.name) && !convicted.contains(sites.of(it)))
+    }
+
     fn extent(&self, sites: Sites, placer: &Placer, can_spare: bool) -> Extent {
         let Placer { record, attempt, context, .. } = *placer;
         let convicted = sites.of_all(self.convicts());
@@ -249,6 +276,7 @@ impl Blame {
     fn has_waited(&mut self, record: &JobRecord, tally: &Tally) -> bool {
         let seconds = tally.status.seconds;
         let timeout = match (record.newest_checkpoint(), tally.has_local_checkpoints) {
+            _ if self.kind == Kind::Overflow => (seconds.load + seconds.compute).max(LEAST_CROWDING_SECONDS),
             (Some(_), _) => (seconds.load + seconds.compute).max(LEAST_REFUSAL_SECONDS),
             (None, true) => seconds.load + seconds.compute,
             (None, false) => 0.0,

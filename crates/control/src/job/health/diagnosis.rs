@@ -74,10 +74,15 @@ pub(super) struct Diagnosis {
     pub misreads: Misreads,
     store_silence: StoreSilence,
     newcomers: Newcomers,
+    /// The names of the members of the first attempt that this leader has seen.
+    first_members: BTreeSet<String>,
 }
 
 impl Diagnosis {
-    pub fn begin_attempt(&mut self) {
+    pub fn begin_attempt(&mut self, attempt: &LiveAttempt) {
+        if self.first_members.is_empty() {
+            self.first_members = attempt.workers().map(|worker| worker.name.clone()).collect();
+        }
         (self.failing_since, self.losses, self.verdict) = Default::default();
         (self.relisting, self.search, self.lacks_checkpoint_files) = Default::default();
         self.newcomers.begin_attempt();
@@ -212,7 +217,7 @@ impl Diagnosis {
         for (&kind, failed) in &evidence.failures {
             let placer = Placer { record, attempt, exclusions, footprint: meter.footprint(), context };
             let blame = self.blames.entry(kind).or_insert_with(|| Blame::new(kind));
-            match blame.judge(failed, &placer, (has_loaded, meter.tally())) {
+            match blame.judge(failed, &placer, (has_loaded, meter.tally()), &self.first_members) {
                 Ok(verdict) => verdict.impose(exclusions, attempt),
                 Err(attempts) => {
                     let reason = explain_failure(kind, &failed[0], attempts, attempt);

@@ -115,7 +115,7 @@ impl Evidence {
                 self.has_input_fault = true;
                 (None, format!("cannot read the input: {why}"))
             }
-            FailureReason::Overflow(why) => {
+            FailureReason::Overflow(why) | FailureReason::CrowdedOut(why) => {
                 (Some(Kind::Overflow), format!("has too little scratch space: {why}"))
             }
             // The diagnosis looks for these files, and so knows whether the member is at fault.

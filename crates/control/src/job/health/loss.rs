@@ -78,6 +78,12 @@ impl MachineLoss {
     }
 }
 
+/// Returns the machines that are lossy in either direction, and heavily so.
+pub(super) fn heavily_lossy(paths: &Paths) -> BTreeSet<Machine> {
+    let named = [true, false].into_iter().flat_map(|is_inbound| lossy(paths, is_inbound));
+    named.filter(|(_, share)| share.measured >= HEAVY_SHARE).map(|(machine, _)| machine).collect()
+}
+
 /// Returns the machines that have lossy paths with over two thirds of their peers, and with at least two.
 pub(super) fn lossy(paths: &Paths, is_inbound: bool) -> BTreeMap<Machine, Comparison> {
     let mut by_machine: BTreeMap<Machine, Vec<(Machine, Packets)>> = BTreeMap::new();

@@ -55,6 +55,7 @@ use self::silence::Silences;
 use self::slow_links::SlowLinks;
 use self::unreachable_files::UnreachableFiles;
 pub(super) use self::verdict::{Departure, Health, Verdict, describe_workers};
+use super::durability::Durability;
 use super::pace::Pace;
 use super::placement::{Exclusions, Placer};
 use super::status::{Congestion, Meter};
@@ -89,7 +90,7 @@ impl Monitor {
     }
 
     pub fn begin_attempt(&mut self, attempt: &LiveAttempt) {
-        self.diagnosis.begin_attempt();
+        self.diagnosis.begin_attempt(attempt);
         self.handover = Handover::default();
         self.silences.begin_attempt();
         self.evicted = None;
@@ -186,10 +187,11 @@ impl Monitor {
         attempt: &LiveAttempt,
         footprint: Option<Footprint>,
         pace: &Pace,
+        durability: &Durability,
         context: &Context,
     ) {
         let (now, timeout) = (context.io.now(), context.config.failure_timeout);
-        self.slow_links.observe(now, attempt, pace);
+        self.slow_links.observe(now, attempt, pace, durability);
         if self.evicted.is_some() {
             // Past the last superstep there is no barrier to move at, and slowness matters little.
             self.evicted.take_if(|_| !attempt.all_compute());

@@ -3,6 +3,8 @@
 //! It does so if the supersteps that are left would gain more than a move costs. A worker that has let the job down
 //! may do so again, so it must first have been missed for as much time as that would cost, and for twice as much
 //! after each further time. Workers that arrive together are taken in by one move.
+//!
+//! Workers that serve other jobs are weighed too, so that the scheduler can take them back from those with less priority.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,6 +13,7 @@ use lockstep_protocol::WorkerInfo;
 
 use super::balance::{self, MoveCandidate};
 use crate::job::attempt::LiveAttempt;
+use crate::job::context::Context;
 use crate::job::placement::{Exclusions, Placer};
 
 /// The job waits for more arrivals for as long as a move costs, within these bounds.
@@ -24,13 +27,27 @@ const LEAST_SUPERSTEPS: u64 = 2;
 pub(super) struct Joiners {
     /// How often each name has been taken in by a move. A worker that restarts keeps its name.
     admissions: BTreeMap<String, u32>,
-    /// The superstep since which this attempt has had free workers to take.
+    /// The superstep since which the cluster has had workers that this attempt could use.
     waiting_since: Option<u64>,
+    /// What their absence has cost since then, as a multiple of what it costs if a worker lets the job down.
+    lost_relapses: f64,
+    would_pay: Option<bool>,
 }
 
 impl Joiners {
     pub fn begin_attempt(&mut self) {
-        self.waiting_since = None;
+        (self.waiting_since, self.lost_relapses, self.would_pay) = Default::default();
+    }
+
+    /// Whether a move would pay if all of the cluster's other workers were free, if that is known.
+    pub fn would_pay(&self) -> Option<bool> {
+        self.would_pay
+    }
+
+    /// Whether the worker has served its time, and has been missed for long enough.
+    pub fn is_welcome(&self, worker: &WorkerInfo, Placer { exclusions, context, .. }: &Placer) -> bool {
+        exclusions.is_served(worker, context.io)
+            && self.lost_relapses >= f64::from(self.setbacks(worker, exclusions)).exp2() - 1.0
     }
 
     pub fn count_admissions(&mut self, workers: &[WorkerInfo]) {
@@ -52,39 +69,39 @@ impl Joiners {
     ) -> Option<(Vec<WorkerInfo>, Vec<u32>)> {
         let Placer { record, attempt, exclusions, context, .. } = *placer;
         let replacement = (record.started().workers as usize).saturating_sub(attempt.members().len());
-        let is_kept = |worker: &WorkerInfo| context.membership.only_job(worker) == Some(&record.id);
-        if replacement == 0
-            || (context.queue_position.is_blocked && !context.free.iter().any(|it| is_kept(it)))
-        {
+        if replacement == 0 {
             return None;
         }
-        let weigh = |is_eligible: &dyn Fn(&WorkerInfo) -> bool| {
-            let may_join =
-                |it: &WorkerInfo| is_eligible(it) && (!context.queue_position.is_blocked || is_kept(it));
-            let workers = Some(placer.newcomers(replacement, &may_join)).filter(|it| !it.is_empty())?;
+        let weigh = |placer: &Placer, is_eligible: &dyn Fn(&WorkerInfo) -> bool| {
+            let workers = Some(placer.newcomers(replacement, is_eligible)).filter(|it| !it.is_empty())?;
             let candidates = candidates(&workers);
             let quotas = balance::quotas(&candidates, 0.0)?;
             Some((gain(attempt, &candidates, &quotas)?, workers, quotas))
         };
-        let Some((best_gain, ..)) = weigh(&|worker| exclusions.is_served(worker, context.io)) else {
-            self.waiting_since = None;
+        let others =
+            context.membership.joined_for(record).filter(|it| attempt.rank_of(it.incarnation).is_none());
+        let with_all = Placer { context: &Context { free: others.collect(), ..context.clone() }, ..*placer };
+        let Some((best_gain, ..)) = weigh(&with_all, &|worker| exclusions.is_served(worker, context.io))
+        else {
+            self.begin_attempt();
             return None;
         };
         let superstep = attempt.furthest()?.superstep;
         let lost_seconds = best_gain * (superstep - *self.waiting_since.get_or_insert(superstep)) as f64;
-        let relapse_seconds = (context.config.failure_timeout + 2 * cost).as_secs_f64();
-        let is_missed_enough = |worker: &WorkerInfo| {
-            lost_seconds >= relapse_seconds * (f64::from(self.setbacks(worker, exclusions)).exp2() - 1.0)
-        };
-        let (gain, workers, quotas) =
-            weigh(&|worker| exclusions.is_served(worker, context.io) && is_missed_enough(worker))?;
-
+        self.lost_relapses = lost_seconds / (context.config.failure_timeout + 2 * cost).as_secs_f64();
         // A job whose length is unknown is expected to run for as long again.
-        let supersteps_left = attempt.supersteps_left().unwrap_or(superstep);
+        let pays =
+            |gain: f64| gain * attempt.supersteps_left().unwrap_or(superstep) as f64 > cost.as_secs_f64();
+        self.would_pay = weigh(&with_all, &|it| self.is_welcome(it, placer)).map(|(gain, ..)| pays(gain));
+
+        let may_take = |worker: &WorkerInfo| {
+            !context.queue_position.is_blocked || context.membership.only_job(worker) == Some(&record.id)
+        };
+        let (gain, workers, quotas) = weigh(placer, &|it| self.is_welcome(it, placer) && may_take(it))?;
         let gathering = cost.clamp(SHORTEST_GATHERING, LONGEST_GATHERING);
         let are_gathered =
             workers.len() == replacement || context.membership.arrivals_have_stopped(gathering);
-        (gain * supersteps_left as f64 > cost.as_secs_f64() && are_gathered).then_some((workers, quotas))
+        (pays(gain) && are_gathered).then_some((workers, quotas))
     }
 }
 

@@ -25,7 +25,7 @@ mod speeds;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lockstep_protocol::{Phases, Rank, STOP_TIMEOUT, WorkerInfo};
+use lockstep_protocol::{Phase, Phases, Rank, STOP_TIMEOUT, WorkerInfo};
 
 use self::balance::MoveCandidate;
 use self::joiners::Joiners;
@@ -39,7 +39,8 @@ use super::placement::Placer;
 use crate::Tick;
 use crate::io::Io;
 use crate::job::attempt::LiveAttempt;
-use crate::ledger::Assignment;
+use crate::ledger::{Assignment, JobRecord};
+use crate::scheduler::Demand;
 
 /// Until a move has been measured, it is taken to cost this many times what the attempt took to link, plan and restore.
 const UNMEASURED_COST_FACTOR: f64 = 1.5;
@@ -112,6 +113,21 @@ impl Mover {
             Purpose::Snapshot { .. } | Purpose::Balance { .. } => Vec::new(),
         };
         Some(StopOrder { id: *id, leavers, reason: reason.clone() })
+    }
+
+    /// Returns what a sound attempt asks of the scheduler.
+    pub fn demand(&self, record: &JobRecord, attempt: &LiveAttempt) -> Demand {
+        let missing = (record.started().workers as usize).saturating_sub(attempt.members().len());
+        let would_pay = self.joiners.would_pay();
+        match missing > 0 && attempt.furthest_phase() <= Phase::Running && would_pay != Some(false) {
+            true => Demand::MoreWorkers { missing, may_preempt: would_pay.is_some() },
+            false => Demand::Nothing,
+        }
+    }
+
+    /// Whether any of the placer's free workers may join the members.
+    pub fn would_take_any(&self, placer: &Placer) -> bool {
+        !placer.newcomers(1, &|worker| self.joiners.is_welcome(worker, placer)).is_empty()
     }
 
     /// This is called while the attempt is not sound, or no move could be logged.

@@ -22,5 +22,6 @@ fn may_quote(failure: &FailureReason) -> bool {
             | Broken(_)
             | Refused(_)
             | Overflow(_)
+            | CrowdedOut(_)
     )
 }

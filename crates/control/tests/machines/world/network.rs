@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{Attempt, JobSpec, LinkUse, Phase, Rank, Reply, Transit, Wait};
+use lockstep_protocol::{Attempt, JobSpec, LinkUse, Packets, Phase, Rank, Reply, Transit, Wait};
 
 use super::{SECOND, STEP, World, spec};
 
 const TICK: Duration = Duration::from_millis(5);
 /// A lost packet stalls its connection for this long, and for twice as long each time that it is lost again.
 const RETRANSMISSION: Duration = Duration::from_millis(200);
+/// A file fills the queue of its link, and messages then wait for this long behind it.
+const FULL_QUEUE: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy)]
 pub struct Host {
@@ -27,6 +29,7 @@ struct Transfer {
     bytes_left: f64,
     stall_left: Duration,
     transit: Transit,
+    packets: Packets,
 }
 
 pub struct NetworkJob {
@@ -36,6 +39,13 @@ pub struct NetworkJob {
     pub computing: Duration,
     /// While this is set, exchanges end no superstep.
     pub is_loading: bool,
+    /// By machine, the bytes of files that have yet to cross its link.
+    pub file_bytes: Vec<f64>,
+    /// An idle link saves up to so many bytes, which then arrive at once.
+    pub burst_bytes: f64,
+    /// Whether members report their retransmissions.
+    pub counts_packets: bool,
+    saved_up: Vec<f64>,
     attempt: Attempt,
     /// By the sending and the receiving machine.
     transfers: Vec<Vec<Transfer>>,
@@ -70,6 +80,10 @@ impl NetworkJob {
     pub fn of(world: World, hosts: Vec<Host>) -> NetworkJob {
         NetworkJob {
             world,
+            file_bytes: vec![0.0; hosts.len()],
+            burst_bytes: 0.0,
+            counts_packets: false,
+            saved_up: vec![f64::INFINITY; hosts.len()],
             hosts,
             computing: Duration::from_millis(20),
             is_loading: false,
@@ -105,18 +119,46 @@ impl NetworkJob {
         (0..self.hosts.len()).filter(has_member).collect()
     }
 
+    /// The worker, which is its machine's first, begins to save a file. It counts all of the bytes at once, as a buffer takes them.
+    pub fn upload(&mut self, worker: usize, bytes: f64) {
+        let progress = &mut self.world.executor(worker).progress;
+        (progress.wants_permit, progress.background_bytes) = (true, progress.background_bytes + bytes as u64);
+        self.file_bytes[worker] += bytes;
+    }
+
+    fn serve_queues(&mut self) {
+        for (machine, host) in self.hosts.iter().enumerate() {
+            let bytes = host.bytes_per_second * TICK.as_secs_f64();
+            if self.file_bytes[machine] > 0.0 {
+                self.file_bytes[machine] = (self.file_bytes[machine] - bytes).max(0.0);
+                if let Some(executor) = self.world.executors.get_mut(&machine) {
+                    executor.progress.wants_permit &= self.file_bytes[machine] > 0.0;
+                }
+            } else if self.transfers.iter().all(|from| from[machine].bytes_left == 0.0) {
+                self.saved_up[machine] = (self.saved_up[machine] + bytes).min(self.burst_bytes);
+            }
+        }
+    }
+
     fn tick(&mut self) {
+        self.serve_queues();
         let machines = self.machines();
         let pairs = machines.iter().flat_map(|&from| machines.iter().map(move |&to| (from, to)));
         let mut pairs = Vec::from_iter(pairs.filter(|(from, to)| from != to));
         if !self.computing_left.is_zero() {
             self.computing_left = self.computing_left.saturating_sub(TICK);
+            let bursts = Vec::from_iter(self.saved_up.iter().map(|it| it / (machines.len() - 1) as f64));
             for (from, to) in pairs.into_iter().filter(|_| self.computing_left.is_zero()).collect::<Vec<_>>()
             {
                 let stalls = (0..4).take_while(|_| self.draw(to)).count();
                 let transfer = &mut self.transfers[from][to];
-                transfer.bytes_left = self.hosts[to].bytes;
-                transfer.stall_left = RETRANSMISSION * ((1 << stalls) - 1);
+                let burst = bursts[to].clamp(0.0, self.hosts[to].bytes);
+                self.saved_up[to] -= burst;
+                transfer.transit.bytes += burst as u64;
+                transfer.bytes_left = self.hosts[to].bytes - burst;
+                let is_queued = self.file_bytes[from] + self.file_bytes[to] > 0.0;
+                transfer.stall_left = RETRANSMISSION * ((1 << stalls) - 1) + FULL_QUEUE * is_queued.into();
+                transfer.packets = transfer.packets + Packets { sent: 10, retransmitted: 3 * stalls as u64 };
             }
             return;
         }
@@ -158,7 +200,11 @@ impl NetworkJob {
             let (own, progress) = (worker % count, &mut executor.progress);
             let peers = members.iter().filter(|(machine, _)| *machine != own);
             let link = |&(machine, peer): &(usize, Rank)| LinkUse {
-                packets: Default::default(),
+                packets: if self.counts_packets {
+                    self.transfers[own][machine].packets
+                } else {
+                    Packets::default()
+                },
                 peer,
                 to_peer: self.transfers[own][machine].transit,
                 from_peer: self.transfers[machine][own].transit,

@@ -5,10 +5,11 @@
 //!
 //! Invariant: no time that a machine reports counts for or against that machine.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::observations::{Excess, Machine, Observations, TOLERANCE};
+use super::own_traffic::OwnTraffic;
 use crate::job::health::cost::Loss;
 use crate::job::pace::median;
 
@@ -42,9 +43,6 @@ const HARMLESS_SHARE: f64 = 0.04;
 
 /// The span must also have lasted for this many of the job's usual supersteps.
 const LEAST_SUPERSTEPS: u32 = 4;
-
-/// A machine has the most to move if it carries this many times the bytes of the median one.
-const NOTABLE_LOAD: f64 = 1.25;
 
 /// How the job stood in one window.
 #[derive(Clone, Copy)]
@@ -81,25 +79,28 @@ pub(super) struct Inquiry {
     background: Observations,
     /// The newest comes first.
     windows: VecDeque<Window>,
-    /// The most bytes a second that each machine has carried in each direction, in any window of the loading.
-    peaks: BTreeMap<(Machine, bool), f64>,
+    own_traffic: OwnTraffic,
 }
 
 impl Inquiry {
+    pub fn for_next_attempt(&self) -> Inquiry {
+        Inquiry { own_traffic: self.own_traffic.for_next_attempt(), ..Inquiry::default() }
+    }
+
     /// Takes in a window, and gives a finding for each span that has one.
     pub fn hear(&mut self, observations: &Observations, circumstances: Circumstances) -> Vec<Finding> {
         let before = self.windows.front().and_then(|window| window.circumstances.superstep);
         if before.is_none() && circumstances.superstep.is_some() {
             self.background = Observations::default();
+            self.own_traffic.begin_computing();
         }
         let supersteps =
             circumstances.superstep.zip(before).map_or(0, |(now, then)| now.saturating_sub(then));
         self.background.extend(observations);
         let mut excesses = observations.excesses(&self.background);
-        if circumstances.superstep.is_none() {
-            let busy = self.busy_machines(observations);
-            excesses.retain(|excess| !busy.contains(&excess.subject));
-        }
+        let excused =
+            self.own_traffic.excuse(observations, &excesses, circumstances.superstep.map(|_| supersteps));
+        excesses.retain(|excess| !excused.contains(&excess.subject));
         self.background.scale(0.5f64.powi(supersteps.min(MOST_HALVINGS) as i32));
         excesses.truncate(MOST_EXCESSES_IN_A_WINDOW);
         self.windows.truncate(MOST_WINDOWS - 1);
@@ -127,22 +128,6 @@ impl Inquiry {
             judge(windows, length, &totals, &peers)
         };
         std::iter::successors(Some(1), longer).filter_map(judge).collect()
-    }
-
-    /// The machines that carry more than the others now, and about as much as those have ever been seen to.
-    ///
-    /// Loading gives each machine very different traffic from one moment to the next. Light traffic passes in bursts, far
-    /// faster than a link can sustain, so beside it any full link would seem slow.
-    fn busy_machines(&mut self, observations: &Observations) -> BTreeSet<Machine> {
-        let mut rates = observations.bytes();
-        for (&end, rate) in &mut rates {
-            *rate /= observations.seconds;
-            let peak = self.peaks.entry(end).or_default();
-            *peak = peak.max(*rate);
-        }
-        let [rate, peak] = [&rates, &self.peaks].map(|it| median(it.values().copied().collect()));
-        let least = (rate * NOTABLE_LOAD).max(peak / TOLERANCE);
-        rates.into_iter().filter(|&(_, rate)| rate > least).map(|((machine, _), _)| machine).collect()
     }
 }
 

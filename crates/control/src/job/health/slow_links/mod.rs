@@ -3,23 +3,26 @@
 //! Members report the bytes and the time in transit on each of their links. The coordinator cuts these counters into
 //! windows of time rather than of supersteps, since a lossy link can make one superstep take minutes, and loading has
 //! none. The `observations` of a window show which traffic took longer than it should have, and the `inquiry` finds the
-//! machines that explain this.
+//! machines that explain this. The job's `own_traffic` is never evidence against a machine.
 
 mod inquiry;
 pub(super) mod observations;
+mod own_traffic;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lockstep_protocol::{LinkUse, Rank, Transit};
+use lockstep_protocol::{LinkUse, Rank, Transit, Work};
 
 use self::inquiry::{Circumstances, Finding, Inquiry};
 use self::observations::{Flow, Machine, Observations, Path};
 use super::cost::{Rollback, are_few};
+use super::loss;
 use super::verdict::Verdict;
 use crate::Tick;
 use crate::job::attempt::LiveAttempt;
 use crate::job::checkpoints::is_graph_saved;
+use crate::job::durability::Durability;
 use crate::job::pace::Pace;
 use crate::job::placement::Placer;
 use crate::job::status::Congestion;
@@ -37,8 +40,8 @@ pub(super) struct SlowLinks {
     blocked: (Tick, f64),
     /// The counters of each link when the window began, by the member that reports them and its peer.
     counters: BTreeMap<(Rank, Rank), LinkUse>,
-    /// Each member's count of background bytes when the window began.
-    background_bytes: BTreeMap<Rank, u64>,
+    /// The bytes of files that each member had sent and read when the window began.
+    file_bytes: BTreeMap<Rank, [u64; 2]>,
     busiest: Option<Path>,
     inquiry: Inquiry,
     /// These are as of the latest window, with the shortest span first.
@@ -47,16 +50,20 @@ pub(super) struct SlowLinks {
     suspected_at: BTreeMap<Machine, Tick>,
     /// The seconds that slow machines have added to this attempt's loading.
     lost_while_loading: f64,
-    /// This counts machines, and is the only field that outlasts an attempt.
+    /// This counts machines, over all attempts.
     evicted: usize,
 }
 
 impl SlowLinks {
     pub fn begin_attempt(&mut self) {
-        *self = SlowLinks { evicted: self.evicted, ..SlowLinks::default() };
+        *self = SlowLinks {
+            evicted: self.evicted,
+            inquiry: self.inquiry.for_next_attempt(),
+            ..SlowLinks::default()
+        };
     }
 
-    pub fn observe(&mut self, now: Tick, attempt: &LiveAttempt, pace: &Pace) {
+    pub fn observe(&mut self, now: Tick, attempt: &LiveAttempt, pace: &Pace, durability: &Durability) {
         let blocked = attempt.ranks().filter(|&rank| attempt.wait(rank).is_some()).count();
         let (looked_at, blocked_seconds) = self.blocked;
         let share = blocked as f64 / attempt.members().len() as f64;
@@ -73,7 +80,9 @@ impl SlowLinks {
                 self.counters.entry((rank, link.peer)).or_insert(*link);
             }
         }
-        let observations = self.take_observations(attempt, length.unwrap_or_default());
+        let mut observations = self.take_observations(attempt, length.unwrap_or_default());
+        self.add_files(&mut observations, attempt, durability);
+        observations.losing_packets = loss::heavily_lossy(&loss::packets(attempt));
         if length.is_none() {
             return;
         }
@@ -147,14 +156,36 @@ impl SlowLinks {
         Some(Verdict { evictions, excludes_machines: true, pace, ..Verdict::default() })
     }
 
+    /// Adds the files that the job has moved over the same links since the last call.
+    fn add_files(&mut self, window: &mut Observations, attempt: &LiveAttempt, durability: &Durability) {
+        let addresses = attempt.workers().map(|worker| &worker.address);
+        let machine_at = BTreeMap::from_iter(addresses.zip(attempt.machines().iter().copied()));
+        for (rank, Work { progress, .. }) in attempt.reports() {
+            let counts = [progress.background_bytes, progress.own.input_bytes_read];
+            let before = self.file_bytes.insert(rank, counts).unwrap_or(counts);
+            let [sent, read] = [0, 1].map(|way| counts[way].saturating_sub(before[way]) as f64);
+            let machine = attempt.machines()[rank.index()];
+            *window.saved_bytes.entry(machine).or_default() += sent;
+            *window.fetched_bytes.entry(machine).or_default() += read;
+
+            let orders = durability.orders(attempt.worker(rank).incarnation);
+            let targets = Vec::from_iter(orders.iter().flat_map(|it| &it.protect).flat_map(|it| &it.targets));
+            if progress.wants_permit || !targets.is_empty() || orders.is_some_and(|it| it.upload.is_some()) {
+                window.moving_files.insert(machine);
+            }
+            for &target in targets.iter().filter_map(|(_, address)| machine_at.get(address)) {
+                *window.fetched_bytes.entry(target).or_default() += sent / targets.len() as f64;
+                window.moving_files.insert(target);
+            }
+        }
+    }
+
     /// Returns the traffic that members have reported since the last call.
     fn take_observations(&mut self, attempt: &LiveAttempt, length: Duration) -> Observations {
         let mut observations = Observations { seconds: length.as_secs_f64(), ..Observations::default() };
         let (machines, mut links) = (attempt.machines(), Vec::new());
         for (rank, work) in attempt.reports() {
-            let (observer, saved) = (machines[rank.index()], work.progress.background_bytes);
-            let before = self.background_bytes.insert(rank, saved).unwrap_or(saved);
-            *observations.saved_bytes.entry(observer).or_default() += saved.saturating_sub(before) as f64;
+            let observer = machines[rank.index()];
             for link in &work.progress.links {
                 if machines.get(link.peer.index()).is_none_or(|&it| it == observer) {
                     continue;

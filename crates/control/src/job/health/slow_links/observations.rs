@@ -38,6 +38,12 @@ pub struct Observations {
     pub flows: BTreeMap<Path, Flow>,
     /// The checkpoints and the graph that each machine has sent over the same link.
     pub saved_bytes: BTreeMap<Machine, f64>,
+    /// The input that each has read, and the fragments that have been sent to it.
+    pub fetched_bytes: BTreeMap<Machine, f64>,
+    /// The machines that are still at one end of such a transfer.
+    pub moving_files: BTreeSet<Machine>,
+    /// The machines that lose more packets than a full queue explains.
+    pub losing_packets: BTreeSet<Machine>,
 }
 
 /// For how much longer than it should an observer had traffic with a subject in transit, in the worse direction.

@@ -1,0 +1,111 @@
+//! Links that the job itself has filled, and a store that is slow for everybody, cost no worker.
+
+use std::time::Duration;
+
+use lockstep_protocol::JobState::Running;
+
+use crate::world::*;
+
+/// Its messages leave the link nearly idle.
+const QUIET: Host = Host { bytes: 20e3, ..HOST };
+
+/// A superstep's messages are about what this link lets through at once.
+const NARROW: Host = Host { bytes_per_second: 40e3, bytes: 1e3, ..HOST };
+
+fn stays_whole(job: &mut NetworkJob, seconds: u64) -> bool {
+    job.run(seconds).is_none() && !job.world.status().reason.is_some_and(|it| it.contains("slow or lossy"))
+}
+
+#[test]
+fn machines_whose_links_are_full_of_their_uploads_stay() {
+    for (machines, uploaders, seconds) in [(16, 1, 20), (16, 4, 20), (100, 24, 6)] {
+        let mut job = NetworkJob::new(vec![QUIET; machines], machines);
+        assert_eq!(job.run(1), None);
+        (0..uploaders).for_each(|worker| job.upload(worker, HOST.bytes_per_second * seconds as f64));
+        assert!(stays_whole(&mut job, seconds), "with {uploaders} of {machines}");
+    }
+}
+
+#[test]
+fn a_machine_whose_link_is_full_of_the_input_stays() {
+    let mut job = NetworkJob::new(vec![QUIET; 8], 8);
+    job.is_loading = true;
+    assert_eq!(job.run(1), None);
+    (job.file_bytes[3], job.world.executor(3).progress.wants_permit) = (HOST.bytes_per_second * 20.0, true);
+    for _ in 0..15 {
+        job.world.executor(3).progress.own.input_bytes_read += HOST.bytes_per_second as u64;
+        assert!(stays_whole(&mut job, 1));
+    }
+}
+
+#[test]
+fn an_upload_excuses_a_machine_only_for_as_long_as_a_sound_link_would_need() {
+    let mut job = NetworkJob::new(vec![HOST; 8], 8);
+    assert_eq!(job.run(2), None);
+    job.hosts[3].bytes_per_second /= 10.0;
+    job.upload(3, HOST.bytes_per_second * 3.0);
+    assert!(job.run(25).is_some() && job.file_bytes[3] > 0.0);
+    job.run(1);
+    assert_eq!(job.machines(), [0, 1, 2, 4, 5, 6, 7]);
+}
+
+#[test]
+fn an_upload_that_is_over_excuses_nothing() {
+    let mut job = NetworkJob::new(vec![QUIET; 8], 8);
+    assert_eq!(job.run(1), None);
+    job.upload(3, HOST.bytes_per_second * 3.0);
+    assert!(stays_whole(&mut job, 4));
+    job.hosts[3].bytes_per_second /= 100.0;
+    assert!(job.run(6).is_some());
+}
+
+#[test]
+fn a_machine_that_loses_packets_goes_although_it_uploads() {
+    let mut job = NetworkJob::new(vec![QUIET; 8], 8);
+    job.counts_packets = true;
+    assert_eq!(job.run(1), None);
+    job.hosts[3].stall_chance = 0.7;
+    job.upload(3, HOST.bytes_per_second * 100.0);
+    assert!(job.run(30).is_some());
+    job.run(1);
+    assert_eq!(job.machines(), [0, 1, 2, 4, 5, 6, 7]);
+}
+
+#[test]
+fn machines_with_a_little_more_to_carry_stay_although_only_their_links_keep_a_queue() {
+    let mut job = NetworkJob::new(vec![NARROW; 16], 16);
+    job.burst_bytes = 32e3;
+    (job.hosts[3].bytes, job.hosts[9].bytes) = (NARROW.bytes * 1.2, NARROW.bytes * 1.2);
+    assert!(stays_whole(&mut job, 40));
+}
+
+#[test]
+fn a_link_that_has_never_kept_up_is_slow_however_little_the_job_sends() {
+    let mut job = NetworkJob::new(vec![Host { bytes: 1e3, ..HOST }; 8], 8);
+    job.hosts[3].bytes_per_second = 20e3;
+    assert!(job.run(20).is_some());
+    job.run(1);
+    assert_eq!(job.machines(), [0, 1, 2, 4, 5, 6, 7]);
+}
+
+/// Each member probes the store once in a failure timeout. `is_answered` takes the number of the probe and the worker.
+fn probe_store(world: &mut World, probes: usize, is_answered: impl Fn(usize, usize) -> bool) {
+    for half in 0..2 * probes {
+        for (&worker, executor) in &mut world.executors {
+            let silence = &mut executor.progress.store_silence;
+            let is_answer = half % 2 == 1 && is_answered(half / 2, worker);
+            *silence = if is_answer { Duration::ZERO } else { *silence + TIMEOUT / 2 };
+        }
+        world.run(TIMEOUT / 2);
+    }
+}
+
+#[test]
+fn a_run_of_bad_luck_with_an_erratic_store_costs_no_worker_but_one_that_stays_cut_off_goes() {
+    let mut world = World::running(8, spec("out", 8));
+    probe_store(&mut world, 4, |_, _| true);
+    probe_store(&mut world, 12, |probe, worker| worker != 5 && (probe + worker) % 3 != 0);
+    world.assert_job(Running, 1, "");
+    probe_store(&mut world, 14, |_, worker| worker != 5);
+    assert_eq!((world.plan().members, world.executors.contains_key(&5)), (7, false));
+}
