@@ -76,6 +76,7 @@ const LONGEST_RUN: Duration = seconds(900);
         Scale::FullDisks => " --full-disks".to_owned(),
         Scale::Abandonment => " --abandonment".to_owned(),
         Scale::Fallback => " --fallback".to_owned(),
+        Scale::FalseStart => " --false-start".to_owned(),
         Scale::Outage => " --outage".to_owned(),
         Scale::Restore => " --restore".to_owned(),
         Scale::Silence => " --silence".to_owned(),

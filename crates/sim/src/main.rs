@@ -66,6 +66,9 @@ struct Options {
     /// Damage the newest checkpoint in the store and all files on workers, so that the job needs the one before
     #[arg(long, group = "suite")]
     fallback: bool,
+    /// Damage the first checkpoint in the same way, so that the job must start again
+    #[arg(long, group = "suite")]
+    false_start: bool,
     /// Take a member from each of several jobs for long, so that the younger must save their checkpoints and yield
     #[arg(long, group = "suite")]
     rivals: bool,
@@ -110,6 +113,7 @@ fn main() -> ExitCode {
         Options { full_disks: true, .. } => Scale::FullDisks,
         Options { abandonment: true, .. } => Scale::Abandonment,
         Options { fallback: true, .. } => Scale::Fallback,
+        Options { false_start: true, .. } => Scale::FalseStart,
         Options { divide: true, .. } => Scale::Divide,
         Options { crowd: true, .. } => Scale::Crowd,
         Options { priorities: true, .. } => Scale::Priorities,

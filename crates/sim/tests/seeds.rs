@@ -68,7 +68,7 @@ fn every_promise_holds_in_ten_thousand_runs_that_take_every_path() {
     // These runs have no priorities, so only a job that has passed another is preempted.
     // No job may lose its output after its commit here. The races for outputs have those that do.
     // Restores have runs of their own too, and so have lost records, without which no upload is an orphan.
-    // So has the fallback to an older checkpoint, because here the workers nearly always have the newest.
+    // So has the fallback to an older checkpoint or to the start, because here the workers nearly always have the newest.
     let usual = Seen::ALL.iter().filter(|event| {
         ![
             Seen::DiskLost,
@@ -80,6 +80,7 @@ fn every_promise_holds_in_ten_thousand_runs_that_take_every_path() {
             Seen::StoreRestored,
             Seen::OrphanAborted,
             Seen::FellBackOneCheckpoint,
+            Seen::FellBackToStart,
         ]
         .contains(event)
     });
@@ -249,6 +250,13 @@ fn a_job_whose_newest_checkpoint_is_damaged_everywhere_falls_back_to_the_one_bef
     for event in [Seen::FellBackOneCheckpoint, Seen::RestoredFromStore, Seen::Done] {
         assert!(summary.coverage.count(event) > 50, "{}", summary.coverage);
     }
+}
+
+#[test]
+fn a_job_whose_only_checkpoint_is_damaged_everywhere_starts_again() {
+    let summary = run_all(0..20, Scale::FalseStart);
+    assert_eq!(Vec::from_iter(summary.failures.iter().map(ToString::to_string)), [""; 0]);
+    assert!(summary.coverage.count(Seen::FellBackToStart) > 5, "{}", summary.coverage);
 }
 
 #[test]

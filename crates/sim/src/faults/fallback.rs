@@ -1,4 +1,6 @@
-//! Damage that leaves a job only the older of its two checkpoints in the store.
+//! Damage that leaves a job only the older of its two checkpoints in the store, or none.
+
+use std::ops::RangeInclusive;
 
 use super::Saboteur;
 use crate::coverage::Seen;
@@ -6,9 +8,9 @@ use crate::world::seconds;
 
 impl Saboteur {
     /// The store's checkpoints are read only if the workers have none, so their files are damaged too, and all restart.
-    pub(super) async fn damage_the_newest_checkpoint(&self) {
+    pub(super) async fn damage_the_newest_checkpoint(&self, checkpoints: RangeInclusive<usize>) {
         let (world, dice) = (self.world(), self.dice());
-        for _ in 0..dice.among(2..=3) {
+        for _ in 0..dice.among(checkpoints) {
             world.await_seeing(&self.process, Seen::CheckpointLogged, seconds(60)).await;
         }
         let Some(path) = world.checks.saved_files().pop() else { return };

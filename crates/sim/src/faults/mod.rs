@@ -82,6 +82,7 @@ impl Saboteur {
             | Theme::FullDisks
             | Theme::Abandonment
             | Theme::Fallback
+            | Theme::FalseStart
             | Theme::Unled
             | Theme::Restore => (0, 0),
             Theme::Peers => (dice.among(1..=2), 3),
@@ -117,7 +118,8 @@ impl Saboteur {
             Theme::HungWrite => self.hang_a_write().await,
             Theme::FullDisks => self.fill_disks().await,
             Theme::Abandonment => self.bring_back_an_abandoned_checkpoint().await,
-            Theme::Fallback => self.damage_the_newest_checkpoint().await,
+            Theme::Fallback => self.damage_the_newest_checkpoint(2..=3).await,
+            Theme::FalseStart => self.damage_the_newest_checkpoint(1..=1).await,
             Theme::Unled => self.leave_dropped_members_unled().await,
             Theme::Restore => self.restore_store().await,
             Theme::Storm => self.storm().await,

@@ -52,8 +52,10 @@ impl Scenario {
             Scale::HungWrite => Scenario::eviction(dice, Theme::HungWrite),
             Scale::FullDisks => Scenario::eviction(dice, Theme::FullDisks),
             Scale::Abandonment => Scenario::eviction(dice, Theme::Abandonment),
-            Scale::Fallback => {
-                let mut scenario = Scenario { theme: Theme::Fallback, ..Scenario::peers(dice) };
+            Scale::Fallback | Scale::FalseStart => {
+                let theme =
+                    if matches!(scale, Scale::Fallback) { Theme::Fallback } else { Theme::FalseStart };
+                let mut scenario = Scenario { theme, ..Scenario::peers(dice) };
                 let job = &mut scenario.jobs[0];
                 (job.spec.checkpoint_every, job.last_superstep) = (Some(2), 40);
                 Scenario { transfer_time: millis(1), store_bytes_per_second: None, ..scenario }

@@ -56,6 +56,8 @@ pub enum Scale {
     Abandonment,
     /// One job, whose newest checkpoint is damaged both in the store and on its workers.
     Fallback,
+    /// The same, but that checkpoint is its first.
+    FalseStart,
     /// One job, whose leader freezes just as it has dropped loading members that have notice. They compute on without it.
     Unled,
     /// One job that needs every worker, while each coordinator is cut off from some of them.
@@ -136,6 +138,8 @@ pub enum Theme {
     Abandonment,
     /// See [`Scale::Fallback`].
     Fallback,
+    /// See [`Scale::FalseStart`].
+    FalseStart,
     /// See [`Scale::Unled`].
     Unled,
     /// See [`Scale::FullDisks`].
