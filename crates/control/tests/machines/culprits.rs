@@ -473,7 +473,8 @@ fn a_refusal_of_all_members_fails_the_job_at_once_and_one_that_follows_a_file_so
 #[test]
 fn members_that_alone_are_kept_from_storage_are_left_out_whatever_keeps_them() {
     type Fault = fn(&mut Progress);
-    let faults: [(&[usize], Fault); 4] = [
+    let faults: [(&[usize], Fault); 5] = [
+        (&[1], |it| it.unanswered = Some("/data/quotas does not answer".into())),
         (&[1], |it| it.unanswered = Some("/data does not answer".into())),
         (&[1], |it| it.cannot_save = Some("input/output error".into())),
         (&[1, 3], |it| it.waiting_for = Some("input/output error".into())),

@@ -254,3 +254,12 @@ fn an_idle_machine_vouches_for_the_input_of_a_job_that_runs_on_one_other() {
     world.finish();
     world.assert_job(Done, 1, "");
 }
+
+#[test]
+fn a_job_that_waits_for_a_missing_file_makes_room_for_an_urgent_one_at_once() {
+    let mut world = World::running(2, spec("out", 2));
+    keep_complaining(&mut world, &[0, 1], vanished(), 90);
+    world.submit("urgent", lockstep_protocol::JobSpec { priority: 1, ..spec("other", 2) });
+    world.run(TIMEOUT);
+    assert_eq!([world.status().state, world.status_of("urgent").state], [Paused, Running]);
+}

@@ -215,7 +215,7 @@ fn evictions_that_do_not_help_make_the_next_wait_longer_and_those_that_help_do_n
 }
 
 /// Each complaint is of one worker about another, after the job has stood still for the failure timeout.
-fn break_links(world: &mut World, complaints: impl IntoIterator<Item = (usize, usize)>) {
+pub fn break_links(world: &mut World, complaints: impl IntoIterator<Item = (usize, usize)>) {
     world.run(TIMEOUT);
     for (worker, peer) in complaints {
         let rank = world.executor(peer).rank;

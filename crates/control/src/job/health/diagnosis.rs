@@ -28,9 +28,9 @@ use crate::io::Task;
 use crate::job::attempt::LiveAttempt;
 use crate::job::checkpoints::{self, Findings};
 use crate::job::context::Context;
-use crate::job::input;
 use crate::job::placement::{Crowding, Exclusions, Placer};
 use crate::job::status::Meter;
+use crate::job::{input, preemption};
 use crate::ledger::JobRecord;
 
 /// Lets workers that were killed together be noticed together.
@@ -176,6 +176,10 @@ impl Diagnosis {
             let placer = Placer { record, attempt, exclusions, footprint: meter.footprint(), context };
             match self.input_faults.judge(io, &placer) {
                 Ok(verdict) => verdict.impose(exclusions, attempt),
+                Err(waiting @ Health::Waiting(_)) => {
+                    self.verdict = preemption::reason(context.queue_position.release).map(Health::Over);
+                    return self.verdict.clone().unwrap_or(waiting);
+                }
                 Err(health) => return health,
             }
         }

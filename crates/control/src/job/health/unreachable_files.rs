@@ -100,7 +100,7 @@ fn obstacle(attempt: &LiveAttempt, rank: Rank) -> Option<&str> {
     let is_last = || attempt.ranks().all(|other| other == rank || attempt.phase(other) == Phase::Finished);
     let may_be_own = |why: &&str| {
         let why = why.to_lowercase();
-        !why.contains("no space left") && (!why.contains("quota") || is_last())
+        !why.contains("no space left") && (!why.contains("quota exceeded") || is_last())
     };
     let obstacles = [&progress.waiting_for, &progress.unanswered, &progress.cannot_save];
     obstacles.into_iter().filter_map(Option::as_deref).find(may_be_own)
