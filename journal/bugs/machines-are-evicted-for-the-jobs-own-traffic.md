@@ -1,6 +1,6 @@
 # Sound machines were evicted because the job had filled their links
 
-**Harm:** broken promise. **Status:** fixed for these causes; [one case is open](three-open-bugs-of-the-leader.md). **Found by:** a tester of wide clusters.
+**Harm:** broken promise. **Status:** fixed for files; open for a link that messages fill from the first moment. **Found by:** a tester of wide clusters.
 
 **How it showed.** With equal links and no fault, the machines that held permits to upload were evicted as "slow or lossy". On very narrow links, so were
 those with a little more to send than the median one.
@@ -13,6 +13,7 @@ them, and no longer than the transfer lasts. Messages excuse it if it has once k
 only a burst. Nothing excuses a machine that alone loses 5% of its packets.
 
 **Test.** `sound_workers.rs` among the control crate's machines, whose model of the network now has queues, bursts and uploads. The simulator still reports no use of links.
+`a_busier_machine_stays_although_its_link_is_full_from_the_first_moment` is expected to fail, since such a link looks just like one that is slow.
 
 **Cost.** A slow machine that uploads is found later. In a job so small that no link has ever carried 128 KiB in half a second, a link that turns slow without
 losing packets may stay.

@@ -94,3 +94,9 @@ fn one_worker_that_misses_a_smaller_machine_goes_alone_although_the_complaints_c
     }
     assert_eq!(Vec::from_iter(world.executors.keys().copied()), [1, 2, 3, 4, 5, 6], "a sound worker is lost");
 }
+
+#[test]
+#[should_panic(expected = "a sound machine is left")]
+fn a_busier_machine_stays_although_its_link_is_full_from_the_first_moment() {
+    assert!(crate::sound_workers::keeps_busier_machines(0), "a sound machine is left");
+}

@@ -71,12 +71,18 @@ fn a_machine_that_loses_packets_goes_although_it_uploads() {
     assert_eq!(job.machines(), [0, 1, 2, 4, 5, 6, 7]);
 }
 
-#[test]
-fn machines_with_a_little_more_to_carry_stay_although_only_their_links_keep_a_queue() {
+/// Two of sixteen machines get a fifth more to carry after so many seconds.
+pub fn keeps_busier_machines(even_seconds: u64) -> bool {
     let mut job = NetworkJob::new(vec![NARROW; 16], 16);
     job.burst_bytes = 32e3;
+    job.run(even_seconds);
     (job.hosts[3].bytes, job.hosts[9].bytes) = (NARROW.bytes * 1.2, NARROW.bytes * 1.2);
-    assert!(stays_whole(&mut job, 40));
+    stays_whole(&mut job, 40)
+}
+
+#[test]
+fn machines_with_a_little_more_to_carry_stay_although_only_their_links_keep_a_queue() {
+    assert!(keeps_busier_machines(2));
 }
 
 #[test]

@@ -201,8 +201,12 @@ mod tests {
                 let seconds = if subject == 0 { 0.4 } else { 0.1 };
                 (Path { observer, is_outbound: false, subject }, Flow { bytes: 100.0, seconds })
             });
-            let observations =
-                Observations { seconds: 1.0, flows: flows.collect(), saved_bytes: [(0, saved_bytes)].into() };
+            let observations = Observations {
+                seconds: 1.0,
+                flows: flows.collect(),
+                saved_bytes: [(0, saved_bytes)].into(),
+                ..Observations::default()
+            };
             observations.excesses(&observations).len()
         };
         assert_eq!([0.0, 100.0, 900.0].map(accusations), [3, 3, 0]);
