@@ -6,6 +6,7 @@
 
 use std::fs::{self, File, Metadata};
 use std::io::{self, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{OFlags, XattrFlags};
@@ -25,7 +26,13 @@ pub(super) fn write(path: &Path, label: &str) -> io::Result<()> {
         Ok(()) => file.sync_all(),
         Err(_) if label.is_empty() => Ok(()),
         Err(_) => {
-            let mut note = File::create(staged_note(path))?;
+            // It may quote the job's files, and will lie outside the folder that guards the output.
+            let mut note = File::options()
+                .write(true)
+                .create(true)
+                .truncate(true)
+                .mode(0o600)
+                .open(staged_note(path))?;
             note.write_all(format!("{}{label}", heading(&file.metadata()?)).as_bytes())?;
             note.sync_all()
         }

@@ -399,3 +399,12 @@ fn a_repeated_submission_renews_the_token_of_a_deleted_folder_but_not_in_an_unli
         start worker --threads 1; $0 wait job --store store; test "$(ls -A disk/results)" = out"#;
     with_fstab(&Site::new(), "other auto noauto", script).finish().succeeded();
 }
+
+#[test]
+#[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
+fn a_receipt_beside_an_output_is_closed_to_other_users() {
+    let script = r#"set -e; umask 022; mkdir results; mount -t ramfs ramfs results
+        $0 run wcc --input generated:chain?length=9 --output results/out --workers 1
+        test $(stat -c %a results/.out.lockstep-receipt) = 600"#;
+    with_fstab(&Site::new(), "other auto noauto", script).finish().succeeded();
+}
