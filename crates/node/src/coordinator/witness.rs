@@ -8,15 +8,18 @@ use lockstep_control::log;
 use lockstep_protocol::{Beacon, JobId};
 use lockstep_store::{Error, Owned, Result, Store};
 
+use crate::identity::has_log;
 use crate::operations::Operations;
 
 /// Refuses a store without a leader's beacon, if a job has run there that the log lacks.
 pub(super) fn check_log_is_whole(store: &Store) -> Result<()> {
-    if has_leaders_beacon(store)? {
+    if has_leaders_beacon(store)? || !has_log(store)? {
         return Ok(());
     }
+    // Users may keep anything in these folders, such as a broken link.
+    let list = |folder| store.list_from(&format!("{folder}/"), &|path| author(path).is_some());
     // A job is logged before it saves anything, so a ledger that is read after this listing has every job in it.
-    let files = [store.list(JobId::FOLDER)?, store.list(JobId::HISTORY_FOLDER)?].concat();
+    let files = [list(JobId::FOLDER)?, list(JobId::HISTORY_FOLDER)?].concat();
     let traces = Vec::from_iter(files.iter().filter_map(|file| Some((author(&file.path)?, &file.path))));
     if traces.is_empty() {
         return Ok(());

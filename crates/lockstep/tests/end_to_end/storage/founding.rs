@@ -1,6 +1,7 @@
 //! A folder without a store may be a bare mount point, and a log without beacons may have lost its end.
 
 use std::fs;
+use std::os::unix::fs::{DirBuilderExt, symlink};
 
 use crate::support::network_rig::Target;
 use crate::support::{Cluster, Site, eventually};
@@ -45,4 +46,17 @@ fn a_log_that_has_lost_a_job_together_with_the_beacons_is_refused_until_it_is_ad
     cluster.lockstep("store adopt").succeeded();
     cluster.add_coordinator("");
     cluster.lockstep("status").succeeded();
+}
+
+#[test]
+fn a_users_broken_link_among_the_jobs_stops_no_coordinator_that_finds_no_beacon() {
+    let site = Site::new();
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(site.path("store/jobs/mine")).unwrap();
+    symlink("nowhere", site.path("store/jobs/mine/latest")).unwrap();
+    for output in ["first", "second"] {
+        let line =
+            format!("run wcc --input generated:chain?length=9 --output {output} --workers 1 --store store");
+        site.lockstep(&line).succeeded();
+        fs::remove_dir_all(site.path("store/coordinators")).unwrap();
+    }
 }
