@@ -166,7 +166,9 @@ impl<'a> Publication<'a> {
         let is_harmless = |path: &str| {
             let inner = &path[self.output.name.len()..];
             let is_about_a_part = || self.parts.iter().any(|copy| path.starts_with(&copy.to));
-            inner.contains("/.") || (is_whole && (!inner.starts_with("/part") || is_about_a_part()))
+            let is_like_a_part =
+                inner.strip_prefix("/part").is_some_and(|it| !it.starts_with(char::is_alphabetic));
+            inner.contains("/.") || (is_whole && (!is_like_a_part || is_about_a_part()))
         };
         let Some(file) = others.values().find(|file| !is_harmless(&file.path)) else { return Ok(own) };
         self.check_not_late(file).await?;

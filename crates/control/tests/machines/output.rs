@@ -1653,6 +1653,31 @@ fn a_job_is_done_although_a_reader_has_put_a_checksum_beside_a_part_or_has_copie
     }
 }
 
+#[test]
+fn a_job_keeps_its_answer_although_a_reader_has_added_a_file_whose_name_only_begins_like_a_parts() {
+    for output in ["s3://data/out", "/data/out"] {
+        let mut world = just_marked(output);
+        world.storage.objects.insert(format!("{output}/partitions.json"), "{}".into());
+        let files = world.storage.under(output);
+        world.add_coordinator();
+        world.run(8 * TIMEOUT);
+        assert_eq!(world.storage.under(output), files);
+        world.assert_job(Done, 1, "");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the rest of the answer is gone")]
+fn a_reader_that_moves_a_part_after_the_marker_can_still_get_the_others() {
+    let mut world = just_marked("/data/out");
+    let part = world.storage.objects.remove("/data/out/part-00000.tsv").unwrap();
+    world.storage.objects.insert("/data/out/loaded-00000.tsv".into(), part);
+    world.add_coordinator();
+    world.run(8 * TIMEOUT);
+    let is_kept = world.storage.objects.contains_key("/data/out/part-00001.tsv");
+    assert!(is_kept || !world.status().state.has_ended(), "the rest of the answer is gone");
+}
+
 pub fn keep_no_labels(_: &str, call: &StoreCall) -> Option<Outcome> {
     matches!(call, StoreCall::Label).then(|| Ok(Answer::Bytes("".into())))
 }
