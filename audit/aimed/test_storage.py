@@ -134,7 +134,8 @@ def test_p117_the_secret_is_private_replaceable_and_checked() -> None:
 def test_p131_a_copy_of_a_store_is_refused_and_once_adopted_leaves_outputs_alone(rig: Rig) -> None:
     job = rig.submit(f"{ENDLESS} --checkpoint-every 0")
     rig.until(job, lambda it: it["superstep"] > 10)
-    shutil.copytree("store", "copy")
+    shutil.copytree("store", "copy", ignore=shutil.ignore_patterns("log"))
+    shutil.copytree("store/log", "copy/log")
     claim = sorted(Path(f".{job}.lockstep").rglob("*"))
     for words in ["coordinator", "worker", "status"]:
         assert "adopt" in fail(f"{words} --store copy")

@@ -3,6 +3,7 @@
 //! Each writes the store's identity as its last step, and processes refuse the store until then. So each can be interrupted
 //! anywhere, and run again.
 
+use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
@@ -20,6 +21,9 @@ use crate::{known_stores, mounts};
 
 /// A coordinator writes its beacon twice in this time, at the default failure timeout.
 const BEACON_WATCH: Duration = Duration::from_millis(2500);
+
+/// The folders of a store in which its cluster writes and deletes.
+const FOLDERS: [&str; 5] = [Beacon::FOLDER, JobId::FOLDER, JobId::HISTORY_FOLDER, "log", "clients"];
 
 /// Refuses a store that needs one of these commands. One that does not answer passes, since a process may be started during an outage.
 /// It is checked again when its secret is read.
@@ -56,15 +60,22 @@ pub fn migrate(store_url: &str) -> Result<Option<Vec<String>>> {
 
 /// Makes a copy a store of its own, with a new id and secret. Returns the jobs that it now holds until they are resumed.
 pub fn adopt(store_url: &str) -> Result<Vec<JobId>> {
-    let (store, _) = open(store_url)?;
+    let (store, identity) = open(store_url)?;
+    if !identity.map_or(Ok(false), |identity| identity.lists(&store))? {
+        check_shares_no_folder(&store)?;
+    }
     check_stopped(&store)?;
-    // The original's beacons may tell of entries that were logged after the copy was made.
-    delete_beacons(&store)?;
     lockstep_migrate::migrate(&store, Provenance::Copy, &[])?;
     let perform = |batch| Operations::perform_all(&store, batch);
     if let Some(fault) = log::find_fault(store.url(), perform) {
-        return Err(Error::Corrupt(fault));
+        return Err(Error::Corrupt(format!(
+            "{fault}. To adopt a log whose last entries are lost for good, delete {}/{} first",
+            store.url(),
+            Beacon::FOLDER
+        )));
     }
+    // Until here, the original's beacons are the evidence of the log's length.
+    delete_beacons(&store)?;
     let (mut ledger, identity) = (log::find_ledger(store.url(), perform)?, StoreIdentity::new(&store)?);
     let entries = vec![Entry::Adopted { store: identity.id, url: identity.urls[0].clone() }];
     let checksum = sealed::checksum_of(&store.get(&log::path(ledger.length - 1))?);
@@ -116,6 +127,21 @@ fn check_stopped(store: &Store) -> Result<()> {
         return Ok(());
     }
     Err(Error::Refused(format!("a coordinator is using the store {}; stop its cluster first", store.url())))
+}
+
+/// A copy of a link leads where the original does. The original may be out of sight, so no folder may lie outside the copy.
+fn check_shares_no_folder(store: &Store) -> Result<()> {
+    let root = real_url(store.url())?;
+    for folder in FOLDERS {
+        let target = real_url(&format!("{}/{folder}", root.trim_end_matches('/')))?;
+        if !Path::new(&target).starts_with(&root) {
+            return Err(Error::Refused(format!(
+                "{root}/{folder} is a link to {target}, which the original store may be using; replace the link with a \
+                 copy of that folder, and adopt the store again"
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Refuses the store if this machine also sees it at a listed URL, and what is written here does not show there.

@@ -117,7 +117,6 @@ def keep_on_another_disk(folder: str) -> None:
     os.symlink(os.path.abspath("other-disk"), f"store/{folder}")
 
 
-@known("copy-shares-a-linked-folder-with-the-live-store")
 def test_a_drill_deletes_no_file_of_a_live_job_through_a_linked_folder(site: Site) -> None:
     keep_on_another_disk("jobs")
     site.lead()
@@ -131,7 +130,6 @@ def test_a_drill_deletes_no_file_of_a_live_job_through_a_linked_folder(site: Sit
     demand(all(file.exists() for file in files), files)
 
 
-@known("copy-shares-a-linked-folder-with-the-live-store")
 def test_adopting_a_copy_holds_no_live_job_through_a_linked_log(site: Site) -> None:
     keep_on_another_disk("log")
     leader = site.lead()
@@ -258,7 +256,6 @@ def test_a_job_that_is_done_by_its_receipt_keeps_what_its_report_has_found(site:
     demand(not changes, changes)
 
 
-@known("adopt-accepts-a-log-that-is-cut-short")
 def test_adopt_tells_of_entries_that_the_copy_lacks(site: Site) -> None:
     leader = site.lead()
     submit(SHORT)

@@ -19,8 +19,12 @@ fn every_process_refuses_a_copy_of_the_store() {
         let live_workers_and_jobs =
             || site.await_cluster(&live.store, |it| Some((it.workers.len(), it.jobs.len())));
         let (from, to) = (site.store(&live.store), site.store(&url("copy")));
-        for file in from.list("").unwrap() {
-            to.put(&file.path, from.get(&file.path).unwrap()).unwrap();
+        // As the manual says, the beacons are copied before the log is listed.
+        for are_beacons in [true, false] {
+            let files = from.list("").unwrap().into_iter();
+            for file in files.filter(|file| file.path.starts_with("coordinators/") == are_beacons) {
+                to.put(&file.path, from.get(&file.path).unwrap()).unwrap();
+            }
         }
 
         let (copy, before) = (Cluster::new(&site, &url("copy")), to.list("").unwrap());
