@@ -31,4 +31,6 @@ and 3% of those of `eventually` to up to 300 ms. A test that waits for a state w
 - A debug binary that `cp` has written counts for more resident memory than one written in blocks of 4 KiB. With it, `lcc` peaks at 77 MiB in a test that allows 72 MiB.
   To run the tests from a copy, link the binaries.
 - At a load average near 500, the test of machines that are replaced one after another once computed for 19 s, to its end, without a newer protected checkpoint. The cause was not found.
-- The test of a job that stays with its build failed once, and its output was lost. A late rollback could explain that, but this is a guess, so the test is unchanged.
+- The test of a job that stays with its build failed in 2 of 120 runs at a load average near 200. [A late rollback](bugs/job-shows-as-paused-before-its-next-attempt.md) was the cause.
+- At a load average over 300, the test of the loss of all executors once resumed from superstep 11 and not 19. The leader rolled back for the first executor's death.
+  By the code, it then chooses a checkpoint from the other workers' last reports of their files, without waiting for newer ones. This was not reproduced.

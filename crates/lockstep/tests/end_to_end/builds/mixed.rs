@@ -115,8 +115,18 @@ fn a_job_stays_with_its_build_when_the_coordinator_and_then_all_workers_are_upgr
 
     ["w0", "w1"].into_iter().for_each(|name| add_worker_from(&mut cluster, &new, name));
     let phrases = [&format!("began with build {OURS}"), &format!("workers w0, w1 have build {OTHER}")];
-    let paused = await_reason(&cluster, &job, JobState::Paused, &phrases.map(String::as_str));
-    assert_eq!(cluster.check("checksum --input edges.tsv", "").build, OTHER.parse().ok());
+    let await_pause = || await_reason(&cluster, &job, JobState::Paused, &phrases.map(String::as_str));
+    await_pause();
+    // A rollback for the first loss may be on its way to the log. It is there once a later entry is.
+    let other = cluster.submit("checksum --input edges.tsv --output other");
+    let paused = await_pause();
+    let report = cluster.await_done(&other);
+    assert_eq!(report.build, OTHER.parse().ok());
+    let verified: Value = site.lockstep("verify checksum --input edges.tsv --output other").json();
+    assert!(verified["vertices"] == report.vertices && verified["edges"] == report.edges, "{verified}");
+    for log in cluster.workers.values().map(|worker| worker.log()) {
+        assert!(!log.lines().any(|line| line.contains("has rank") && line.contains(&job)), "{log}");
+    }
     let still = cluster.status(&job);
     assert_eq!(
         (still.state, still.attempt, still.build),
