@@ -112,6 +112,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [finishing](finishing.md): On S3 a part is published by completing its upload, except the first, and the final checkpoint stays.
 - [output-token](output-token.md): The submitter's token identifies the output's disk in every call, and a job whose marker exists is done.
 - [output-names](output-names.md): A job claims its folder's real name, and the commit is safe even if two jobs hold one folder.
+- [output-settlement](output-settlement.md): Every ending of a job drives its output to the state that this end demands.
 - [own-files](own-files.md): The cluster deletes files by the names that it writes, and never a folder of its store whole.
 - [store](store.md): Folders use `std::fs` and buckets `object_store`, behind the same two atomic calls.
 - [state-machines](state-machines.md): The coordinator, the worker and the executor's side of recovery are pure state machines, and a leader's step recomputes everything.
