@@ -116,7 +116,7 @@ impl Job {
             settle,
             combine,
             compression,
-            index: Ok(()),
+            has_memory_for_index: true,
             spill,
             initial: InitialValues::default(),
             links,

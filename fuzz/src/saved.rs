@@ -161,7 +161,12 @@ pub fn prepared_seeds() -> Seeds {
         weights: InputWeights::NonNegative,
     };
     draft
-        .write_manifest(graph, lockstep_formats::IdsSeen::default().decide().unwrap(), false, files)
+        .write_manifest(
+            graph,
+            lockstep_formats::IdsSeen::default().decide().unwrap(),
+            Default::default(),
+            files,
+        )
         .unwrap();
     vec![join(PREPARED_FILES.map(|name| fs::read(folder.url(&format!("{}/{name}", draft.folder))).unwrap()))]
 }
