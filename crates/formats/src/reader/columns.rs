@@ -223,6 +223,14 @@ impl Request {
             self.as_given(present)?
         } else if is_output && self.table != Table::Edges && !self.names_a_weight_or_label(present) {
             // A program that has several values names them itself, and the first is the one to start from.
+            let is_value = |name: &&str| names::VALUES.iter().any(|words| names::is_among(name, words));
+            if let Some(named @ 2..) = present.iter().position(is_value) {
+                let (first, named) = (present[1], present[named]);
+                return Err(format!(
+                    "either {first:?}, its first value, or {named:?} may be meant; choose with {}",
+                    self.table.option()
+                ));
+            }
             self.leading(present.len())?
         } else if data.len() >= self.table.needed_columns()
             && names::only_count(&Vec::from_iter(data.iter().map(|&at| present[at])))

@@ -62,6 +62,20 @@ fn an_output_gives_the_weights_and_labels_that_it_names() {
     assert_eq!(f64::from(table_rows(&InputSpec { seeds, ..bare }, VertexTable::Seeds).unwrap()[0].1), 2.0);
 }
 
+#[test]
+fn an_output_whose_later_value_is_named_as_an_initial_one_needs_a_choice() {
+    let (folder, ids) = (Folder::new(), Column::I64(&[5]));
+    let heads = ["heat", "rank"].map(|name| Head::new(name, ids.kind()));
+    let mut writer = PartWriter::new(OutputFormat::Parquet, ids.kind(), &heads, Vec::new()).unwrap();
+    writer.write(ids, &[Column::I64(&[1]), Column::I64(&[2])]).unwrap();
+    let initial = Some(folder.write("part-00000.parquet", writer.finish().unwrap()).edges);
+    let input = InputSpec { initial, ..folder.write("edges.csv", "src,dst\n") };
+    let refusal = table_rows(&input, VertexTable::ALL[0]).unwrap_err();
+    assert!(format!("{refusal:?}").contains("--initial-columns"), "{refusal:?}");
+    let chosen = InputSpec { initial_columns: vec!["id".into(), "rank".into()], ..input };
+    assert_eq!(f64::from(table_rows(&chosen, VertexTable::ALL[0]).unwrap()[0].1), 2.0);
+}
+
 /// Each row has an id and its label.
 fn feed_back(ids: Ids, format: OutputFormat, parts: &[&[[String; 2]]]) {
     let (folder, rows) = (Folder::new(), parts.concat());
@@ -75,8 +89,8 @@ fn feed_back(ids: Ids, format: OutputFormat, parts: &[&[[String; 2]]]) {
             Ids::String => Column::Text(&texts[at]),
             Ids::Binary => Column::Bytes(&texts[at]),
         });
-        let (heats, ranks) = (vec![0.25; rows.len()], vec![7; rows.len()]);
-        let records = [("heat", Column::F64(&heats)), ("rank", Column::U64(&ranks))];
+        let (heats, ages) = (vec![0.25; rows.len()], vec![7; rows.len()]);
+        let records = [("heat", Column::F64(&heats)), ("age", Column::U64(&ages))];
         for (output, columns) in [("labels", &[("value", labels)][..]), ("records", &records)] {
             let (heads, columns): (Vec<_>, Vec<_>) =
                 columns.iter().map(|&(name, it)| (Head::new(name, it.kind()), it)).unzip();
