@@ -1,9 +1,13 @@
 # `cluster --scratch` never finds its checkpoints again
 
-**Harm:** a job starts over, and its files stay on scratch for good. **Status:** open. **Found by:** a tester of the operator's tools.
+**Harm:** a job starts over, and its files stay on scratch for good. **Status:** fixed. **Found by:** a tester of the operator's tools.
 
 **How it showed.** `lockstep cluster --scratch` was stopped at superstep 2,100 of a job, and started again with the same words. The store was slow and had no checkpoint, so the job began at 0. The old files were still on scratch after the job's end.
 
 **Cause.** `Family::start` in `crates/lockstep/src/local/supervisor.rs` puts the process id in each worker's name, and `Location::new` finds a worker's files by its name. By the code, `python/lockstep/ray.py` has the same fault, since it draws its names at random.
 
-**Test.** `test_a_cluster_with_scratch_finds_its_checkpoints_after_a_restart`, in `python/tests/known_issues/test_known_upkeep.py`, is expected to fail.
+**Fix.** Both give their workers a hidden option, with which they find their files as workers without names do.
+
+**Test.** `test_a_cluster_with_scratch_finds_its_checkpoints_after_a_restart`. No test restarts a cluster on Ray.
+
+**Cost.** The files that such clusters left under earlier releases are not found.

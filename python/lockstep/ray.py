@@ -102,7 +102,7 @@ class RayCluster(RunningCluster):
         for name in (f"{prefix}-{number}" for number in range(count)):
             self._worker_names.add(name)
             options = {"name": name, "threads": threads, "memory": memory_bytes, "scratch": scratch}
-            words = ["worker", *option_words(options)]
+            words = ["worker", "--one-off-name", *option_words(options)]
             self._add(words, num_cpus=threads, memory=memory_bytes, scheduling_strategy="SPREAD")
 
     def _add(self, words: list[str], **placement: Any) -> None:

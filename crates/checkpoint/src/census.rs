@@ -78,6 +78,18 @@ impl<'a> Census<'a> {
         !self.holders(rank).is_empty() || self.decodable_codes(rank).next().is_some()
     }
 
+    /// Returns whether the segment would still be readable after a restart of all workers, or a loss of power.
+    pub fn is_synced(&self, rank: Rank) -> bool {
+        let is_synced = |site: usize| {
+            self.placement.sites[site].files.of(self.checkpoint).is_some_and(|it| !it.is_volatile)
+        };
+        self.holders(rank).iter().any(|&site| is_synced(site))
+            || self.decodable_codes(rank).any(|(code, held)| {
+                let indices = held.iter().filter(|&&(_, site)| is_synced(site)).map(|&(index, _)| index);
+                BTreeSet::from_iter(indices).len() >= code.data.into()
+            })
+    }
+
     /// Returns where the live workers have the segment. The caller adds its path in the store.
     pub fn sources(&self, rank: Rank) -> Sources {
         let address = |site: usize| self.placement.sites[site].address.to_owned();

@@ -30,8 +30,14 @@ pub struct TransferId(pub u64);
 pub enum Event {
     /// A file of a segment of this size is now kept. The scan has found it, or somebody has put it, or a transfer has fetched it.
     Kept(FileName, u64),
-    /// A file has turned out to be damaged or unreadable, and is no longer kept.
+    /// The same, but the file is in memory or has yet to be synced. [`Event::Kept`] follows if it is synced after all.
+    KeptVolatile(FileName, u64),
+    /// A file has turned out to be damaged or gone, and is no longer kept.
     Lost(FileName),
+    /// The disk does not give a file for now, which says nothing of the file. It is told of again once that is known.
+    Unreadable(FileName),
+    /// The segment that the executor has written for this checkpoint could not be kept.
+    Missed(CheckpointName),
     /// A file could not be kept, for this reason.
     Refused(String),
     /// The executor needs the disk on which these checkpoints have files.
@@ -71,7 +77,12 @@ pub struct DiskRoom {
 pub struct Keeper {
     is_scanned: bool,
     /// Each file, with the size of its segment.
-    files: BTreeMap<FileName, u64>,
+    files: BTreeMap<FileName, (u64, Condition)>,
+    /// How many files have been told of, which numbers the requests to leave.
+    files_gained: u64,
+    has_notice: bool,
+    /// These are reported until they are released.
+    missed: BTreeSet<CheckpointName>,
     uploaded: BTreeMap<SegmentName, u64>,
     /// Why a file was last refused, and until when that is reported.
     refusal: Option<(String, Duration)>,
@@ -85,6 +96,13 @@ pub struct Keeper {
     upload_try: Option<(SegmentName, Try)>,
     last_id: TransferId,
     has_news: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Condition {
+    Synced,
+    Volatile,
+    Unreadable,
 }
 
 /// How the last try of an order ended.
@@ -105,11 +123,12 @@ impl Keeper {
     pub fn handle(&mut self, now: Duration, event: Event) {
         self.has_news = true;
         match event {
-            Event::Kept(name, segment_bytes) => {
-                self.files.insert(name, segment_bytes);
-                // The leader may count on the file as soon as it hears of it.
-                self.orders.is_needed = true;
+            Event::Kept(name, segment_bytes) => self.gain(name, segment_bytes, Condition::Synced),
+            Event::KeptVolatile(name, segment_bytes) => self.gain(name, segment_bytes, Condition::Volatile),
+            Event::Unreadable(name) => {
+                self.files.entry(name).and_modify(|(_, condition)| *condition = Condition::Unreadable);
             }
+            Event::Missed(checkpoint) => drop(self.missed.insert(checkpoint)),
             Event::Lost(name) => drop(self.files.remove(&name)),
             Event::Refused(why) => self.refusal = Some((why, now + REFUSAL_TIME)),
             Event::InTheWay(names) => {
@@ -133,6 +152,16 @@ impl Keeper {
                 }
             }
         }
+    }
+
+    fn gain(&mut self, name: FileName, segment_bytes: u64, condition: Condition) {
+        self.files.insert(name, (segment_bytes, condition));
+        self.files_gained += 1;
+    }
+
+    /// From now on every report asks the leader to let this worker go.
+    pub fn ask_to_leave(&mut self) {
+        self.has_notice = true;
     }
 
     pub fn obey(&mut self, orders: FileOrders) {
@@ -165,7 +194,7 @@ impl Keeper {
         let files = self.files.extract_if(.., |name, _| is_released(&name.segment));
         actions.extend(files.map(|(name, _)| Action::Delete(name)));
         let had_uploaded = self.uploaded.extract_if(.., |segment, _| is_released(segment)).count() > 0;
-        self.has_news |= had_uploaded || !actions.is_empty();
+        self.has_news |= self.missed.remove(&checkpoint) || had_uploaded || !actions.is_empty();
     }
 
     fn step_protection(&mut self, now: Duration, actions: &mut Vec<Action>) {
@@ -215,7 +244,7 @@ impl Keeper {
     }
 
     fn has(&self, segment: SegmentName) -> bool {
-        self.files.contains_key(&segment.into())
+        self.files.get(&segment.into()).is_some_and(|&(_, condition)| condition != Condition::Unreadable)
     }
 
     fn next_id(&mut self) -> TransferId {
@@ -228,9 +257,11 @@ impl Keeper {
         std::mem::take(&mut self.has_news)
     }
 
-    /// Returns whether the leader counts on this worker's files, so that it should stay even if it has notice.
+    /// Returns whether a leader may count on this worker's files, so that it should stay even if it has notice. Only an answer
+    /// to its latest request shows otherwise, since any other directive may predate the notice or a file.
     pub fn is_needed(&self) -> bool {
-        self.orders.is_needed
+        let may_have_files = !self.is_scanned || !self.files.is_empty();
+        may_have_files && self.orders.dismissal != Some(self.files_gained)
     }
 
     pub fn is_uploading(&self) -> bool {
@@ -239,7 +270,9 @@ impl Keeper {
 
     pub fn report(&self) -> KeptFiles {
         let segments = self.files.keys().map(|name| &name.segment).chain(self.uploaded.keys());
-        let names = BTreeSet::from_iter(segments.map(|segment| segment.checkpoint));
+        let names = BTreeSet::from_iter(
+            segments.map(|segment| segment.checkpoint).chain(self.missed.iter().copied()),
+        );
         let protections = self.protection_tries.iter().map(|((segment, _), (_, last))| (segment, last));
         let upload = self.upload_try.as_ref().map(|(segment, last)| (segment, last));
         let tries = protections.chain(upload);
@@ -248,6 +281,7 @@ impl Keeper {
             reached_before: self.reached_before,
             verified: None,
             is_scanning: !self.is_scanned,
+            leave_request: self.has_notice.then_some(self.files_gained),
             cannot_keep: self.refusal.as_ref().map(|(why, _)| why.clone()),
             upload: self.upload.as_ref().map(|(_, order)| (order.segment, order.permit)),
             failures: tries.filter_map(|(&segment, last)| Some((segment, last.failure.clone()?))).collect(),
@@ -258,8 +292,11 @@ impl Keeper {
     fn report_on(&self, name: CheckpointName) -> KeptCheckpoint {
         let (mut segments, mut segment_bytes) = (Vec::new(), 0);
         let mut fragments = BTreeMap::<Fragment, Vec<Rank>>::new();
-        for (file, bytes) in self.files.iter().filter(|(file, _)| file.segment.checkpoint == name) {
+        let files = || self.files.iter().filter(|(file, _)| file.segment.checkpoint == name);
+        let has_any = |wanted| files().any(|(_, &(_, condition))| condition == wanted);
+        for (file, (bytes, condition)) in files() {
             match file.fragment {
+                _ if *condition == Condition::Unreadable => {}
                 Some(fragment) => fragments.entry(fragment).or_default().push(file.segment.rank),
                 None => {
                     segments.push(file.segment.rank);
@@ -274,6 +311,9 @@ impl Keeper {
             segment_bytes,
             fragments: fragments.into_iter().map(|(it, ranks)| (it, ranks.into_iter().collect())).collect(),
             uploaded: uploaded.map(|(segment, &bytes)| (segment.rank, bytes)).collect(),
+            is_volatile: has_any(Condition::Volatile),
+            has_unreadable: has_any(Condition::Unreadable),
+            is_missed: self.missed.contains(&name),
         }
     }
 }

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use lockstep_protocol::{ErasureCode, KeptFiles, Rank};
+use lockstep_protocol::{ErasureCode, KeptFiles, Rank, Tolerance};
 
 const MOST_MACHINES_IN_A_GROUP: usize = 128;
 
@@ -33,6 +33,7 @@ pub struct Placement<'a> {
     /// The domains of a group are consecutive.
     pub(crate) domains: Vec<Domain<'a>>,
     groups: Vec<Group>,
+    is_one_machine: bool,
 }
 
 pub(crate) struct Domain<'a> {
@@ -82,12 +83,18 @@ impl<'a> Placement<'a> {
         for (index, domain) in domains.iter().enumerate() {
             domain.sites.iter().for_each(|&site| domain_of_site[site] = Some(index));
         }
-        Placement { sites, domain_of_site, domains, groups }
+        Placement { sites, domain_of_site, domains, groups, is_one_machine }
     }
 
     /// Returns how many machines may be lost at once, whichever they are. On one machine it counts workers.
     pub fn tolerated_machine_losses(&self) -> usize {
         self.groups.iter().map(|group| group.tolerated_machine_losses).min().unwrap_or(0)
+    }
+
+    pub fn tolerance(&self) -> Tolerance {
+        let workers = self.tolerated_machine_losses() as u32;
+        let zone = workers > 0 && self.groups.iter().all(|group| group.has_zones);
+        Tolerance { machines: if self.is_one_machine { 0 } else { workers }, zone, workers }
     }
 
     pub(crate) fn group_for(&self, rank: Rank, ranks: u32) -> Option<&Group> {

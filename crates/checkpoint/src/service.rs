@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lockstep_protocol::TransferFailure;
 use lockstep_security::{Identity, Stream};
@@ -114,6 +114,11 @@ impl Service {
     /// Returns what this worker has sent to protect and upload checkpoints.
     pub fn sent_bytes(&self) -> u64 {
         self.sent_bytes.load(Relaxed)
+    }
+
+    /// Tells of the files on which the disk hangs as unreadable. Call it about once a second.
+    pub fn look_for_hung_files(&self, now: Instant) {
+        self.files.doubt_hung_files(now);
     }
 
     /// Sets how much all files may take. Those that are kept already stay.

@@ -73,7 +73,9 @@ impl Transfer {
         });
         match Vec::from_iter(failures.into_iter().flatten()) {
             addresses if addresses.is_empty() => Ok(segment_bytes),
-            _ if self.files.get(order.segment.into()).is_none() => Err(unavailable("its file is damaged")),
+            _ if self.files.get(order.segment.into()).is_none() => {
+                Err(unavailable("its file cannot be read"))
+            }
             addresses => Err(TransferFailure::Undelivered(addresses)),
         }
     }
@@ -93,7 +95,7 @@ impl Transfer {
         let mut writers = BTreeMap::new();
         for &(index, _) in order.targets.iter().filter(|(index, _)| *index >= order.code.data) {
             // A scan after a crash takes such a file for a sound fragment, which it is.
-            writers.insert(index, self.files.create(fragment_name(order, index))?);
+            writers.insert(index, segment.watching(|| self.files.create(fragment_name(order, index)))?);
         }
         if !writers.is_empty() {
             let mut reader = self.files.open(segment.clone());
@@ -104,11 +106,13 @@ impl Transfer {
                     io::Write::write_all(shard, it)
                 })
             };
-            striping
-                .encode(read, |index, shard| writers.get_mut(&index).map_or(Ok(()), |it| it.write(shard)))?;
+            striping.encode(read, |index, shard| {
+                writers.get_mut(&index).map_or(Ok(()), |it| segment.watching(|| it.write(shard)))
+            })?;
         }
-        let finished =
-            writers.into_iter().map(|(index, it)| (index, it.finish(Some(striping.segment_bytes))));
+        let finished = writers
+            .into_iter()
+            .map(|(index, it)| (index, segment.watching(|| it.finish(Some(striping.segment_bytes)))));
         finished.map(|(index, file)| Ok((index, Arc::new(file?)))).collect()
     }
 
@@ -170,7 +174,7 @@ impl Transfer {
         if let Some(file) = self.files.insert(file.map_err(unavailable)?) {
             self.files.sync_and_announce(&file);
         }
-        self.files.get(name.into()).ok_or_else(|| unavailable("its file is damaged"))
+        self.files.get(name.into()).ok_or_else(|| unavailable("its file cannot be read"))
     }
 
     /// Copies a segment into a new file, and checks it as a bundle, so that damage is never sealed with fresh checksums.

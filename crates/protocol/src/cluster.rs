@@ -99,6 +99,9 @@ pub struct WorkerInfo {
     /// Its `--scratch-limit`, or the size of its scratch disk if that is less.
     pub scratch_bytes: u64,
     pub build: Build,
+    /// Whether its checkpoints vanish with its process, so that no job waits for it once it is dead.
+    #[serde(default)]
+    pub is_ephemeral: bool,
 }
 
 /// All that a worker has to say, and its sign of life.

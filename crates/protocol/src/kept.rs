@@ -68,6 +68,17 @@ pub struct Fragment {
     pub index: u8,
 }
 
+/// The losses that a protected checkpoint survives. A greater value survives more.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Tolerance {
+    /// Any so many machines may be lost at once, with their disks.
+    pub machines: u32,
+    /// Whether any one zone may be lost.
+    pub zone: bool,
+    /// This exceeds `machines` only in a cluster of one machine.
+    pub workers: u32,
+}
+
 /// Names one file that a worker keeps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FileName {
@@ -124,8 +135,10 @@ impl FromIterator<Rank> for RankSet {
 /// All that a worker keeps and does with files. It is part of every report to the leader.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct KeptFiles {
-    /// A worker that has just started may have more files than it reports, until it has scanned its state directory.
+    /// A worker that has just started may have more files than it reports, until it has read all of its state directory.
     pub is_scanning: bool,
+    /// A worker that has notice asks to be let go. The request gets a new number whenever the worker gains a file.
+    pub leave_request: Option<u64>,
     /// Why the worker has lately had to refuse a file, such as a full disk.
     pub cannot_keep: Option<String>,
     /// These are in ascending order of their names.
@@ -156,7 +169,7 @@ impl KeptFiles {
     }
 }
 
-/// A worker's files of one checkpoint. A file is reported once it is synced to disk, or is in memory because the disk failed.
+/// A worker's files of one checkpoint. A file is reported once it is synced to disk, or else as volatile.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct KeptCheckpoint {
     pub name: CheckpointName,
@@ -168,6 +181,12 @@ pub struct KeptCheckpoint {
     pub fragments: Vec<(Fragment, RankSet)>,
     /// The segments that this process has uploaded to the store, with their sizes.
     pub uploaded: Vec<(Rank, u64)>,
+    /// Whether any of those files is in memory, or has yet to be synced.
+    pub is_volatile: bool,
+    /// Whether the worker has further files, which its disk does not give for now.
+    pub has_unreadable: bool,
+    /// Whether the worker could not keep the segment of its own executor, so that the checkpoint will never be whole.
+    pub is_missed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -211,8 +230,8 @@ pub struct FileOrders {
     pub protect: Vec<Protect>,
     /// An upload that has begun runs on while this is `None`. It stops if another is ordered, or its checkpoint is released.
     pub upload: Option<Upload>,
-    /// While this is set, a worker that has notice stays to serve its files, until its time is up.
-    pub is_needed: bool,
+    /// This grants the [`KeptFiles::leave_request`] of this number. Without that, a worker serves its files until its time is up.
+    pub dismissal: Option<u64>,
 }
 
 /// An order to encode a segment and to put its fragments on other workers.

@@ -84,6 +84,9 @@ struct Options {
     /// Lose machines or a zone with their disks, or every process, which must not cost the checkpoint that is called safe
     #[arg(long, group = "suite")]
     disks: bool,
+    /// Have disks fill up or fail in passing, or workers stay away for long, which must neither cost a checkpoint nor end saving
+    #[arg(long, group = "suite")]
+    bad_disks: bool,
     /// Have five jobs of different priorities and sizes compete, so that they backfill and preempt each other
     #[arg(long, group = "suite")]
     priorities: bool,
@@ -120,6 +123,7 @@ fn main() -> ExitCode {
         Options { rivals: true, .. } => Scale::Rivals,
         Options { runs: true, .. } => Scale::Runs,
         Options { exodus: true, .. } => Scale::Exodus,
+        Options { bad_disks: true, .. } => Scale::BadDisks,
         Options { disks: true, .. } => Scale::Disks,
         Options { upgrade: true, .. } => Scale::Upgrade,
         _ => Scale::Small,

@@ -180,6 +180,13 @@ fn an_outage_of_the_whole_network_never_costs_the_checkpoint_on_the_peers() {
 }
 
 #[test]
+fn a_job_neither_goes_back_nor_stops_saving_for_bad_disks_or_workers_that_return_late() {
+    let summary = run_all(0..100, Scale::BadDisks);
+    assert!(summary.failures.is_empty(), "{}", summary.failures[0]);
+    assert!(summary.coverage.count(Seen::ResumedFromPeers) > 50, "{}", summary.coverage);
+}
+
+#[test]
 fn a_job_keeps_its_checkpoint_when_machines_or_a_zone_go_with_their_disks_or_every_process_restarts() {
     let summary = run_all(0..100, Scale::Disks);
     let failures = Vec::from_iter(summary.failures.iter().map(ToString::to_string));
@@ -332,6 +339,7 @@ fn the_seeds_that_have_shown_stale_permits_and_hasty_choices_hold() {
         (2730001172, Scale::Rivals),
         (2730014137, Scale::Small),
         (870, Scale::Crowd),
+        (1799452823016, Scale::Peers),
     ] {
         assert_eq!(run(seed, scale, None).failures.first().map(ToString::to_string), None);
     }

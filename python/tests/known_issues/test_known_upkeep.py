@@ -184,7 +184,6 @@ def test_a_restore_fails_no_program_that_was_submitted_during_the_backup(site: S
     demand((reply := attempt("lockstep wait ones --store store")).returncode == 0, reply.stderr)
 
 
-@known("cluster-with-scratch-forgets-its-checkpoints")
 def test_a_cluster_with_scratch_finds_its_checkpoints_after_a_restart(site: Site) -> None:
     words = "cluster --store store --workers 2 --threads 1 --scratch scratch"
     # So slow a store gets no checkpoint.

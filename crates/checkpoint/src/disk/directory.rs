@@ -1,7 +1,7 @@
 //! State directories: private folders in the scratch folder, each locked by the one worker that uses it.
 //!
 //! A directory's name begins with a hash of the store's URL and the worker's `--name`, so a restarted worker finds its
-//! own. Workers without names share one hash, and any of them can take over a directory that is not locked. A directory
+//! own, by any URL that the store has had. Workers without names share one hash, and any of them can take over a directory that is not locked. A directory
 //! exists only while it holds a file.
 
 use std::fs::{self, DirBuilder, File};
@@ -10,6 +10,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use lockstep_protocol::Reached;
+use lockstep_store::Store;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::pages::{seal, unseal};
@@ -28,7 +29,9 @@ pub struct Location {
     pub is_shared: bool,
     /// If this is set there are no directories, and files have no names, so that none outlives the process.
     pub is_ephemeral: bool,
-    prefix: String,
+    worker_name: Option<String>,
+    /// New directories get the first.
+    prefixes: Vec<String>,
 }
 
 /// A state directory that this process has locked. Dropping it removes the directory if that is empty.
@@ -43,52 +46,74 @@ impl Location {
     }
 
     pub fn new(scratch: PathBuf, store_url: &str, worker_name: Option<&str>) -> Location {
-        let hash = xxh3_64(format!("{store_url}\0{worker_name:?}").as_bytes());
-        Location {
-            scratch,
-            is_shared: worker_name.is_none(),
-            is_ephemeral: false,
-            prefix: format!("lockstep-state-{hash:016x}-"),
+        let (is_shared, worker_name) = (worker_name.is_none(), worker_name.map(str::to_owned));
+        Location { scratch, is_shared, is_ephemeral: false, worker_name, prefixes: Vec::new() }
+            .with_alias(store_url)
+    }
+
+    /// Also finds the directories that were made while the store went by this URL.
+    pub fn with_alias(mut self, store_url: &str) -> Location {
+        let hash = xxh3_64(format!("{store_url}\0{:?}", self.worker_name).as_bytes());
+        self.prefixes.push(format!("lockstep-state-{hash:016x}-"));
+        self
+    }
+
+    /// Gives an outage if a scratch folder belongs on a disk that `/etc/fstab` lists, and that is not mounted.
+    pub fn check_mounted(scratch: &Path) -> lockstep_store::Result<()> {
+        match Store::open(&scratch.to_string_lossy()).and_then(|it| it.heeding_fstab().check_in_place()) {
+            Err(error) if error.lacks_disk() => Err(error),
+            _ => Ok(()),
         }
     }
 
     /// Lists the directories that exist, whoever has locked them.
-    pub fn list(&self) -> Vec<PathBuf> {
-        let entries = fs::read_dir(&self.scratch).into_iter().flatten().flatten();
-        let ours = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(&self.prefix));
-        ours.map(|entry| entry.path()).collect()
+    pub fn list(&self) -> io::Result<Vec<PathBuf>> {
+        let is_ours = |name: &str| self.prefixes.iter().any(|prefix| name.starts_with(prefix));
+        list(&self.scratch, |path| path.file_name().is_some_and(|name| is_ours(&name.to_string_lossy())))
     }
 
+    /// Also makes the scratch folder, which a cleaner of temporary files may have removed.
     pub fn create(&self) -> io::Result<Directory> {
+        Location::check_mounted(&self.scratch).map_err(io::Error::other)?;
+        fs::create_dir_all(&self.scratch)?;
         loop {
-            let path = self.scratch.join(format!("{}{:016x}", self.prefix, fastrand::u64(..)));
+            let path = self.scratch.join(format!("{}{:016x}", self.prefixes[0], fastrand::u64(..)));
             DirBuilder::new().mode(0o700).create(&path)?;
             match Directory::lock(path) {
                 // Another worker has found it before it was locked, and will remove it.
                 Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::NotFound) => {}
-                locked => return locked,
+                locked => return locked?.ok_or_else(|| io::Error::other("another user could write to it")),
             }
         }
     }
 }
 
+fn list(folder: &Path, is_wanted: impl Fn(&PathBuf) -> bool) -> io::Result<Vec<PathBuf>> {
+    let paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path()));
+    paths.filter(|path: &io::Result<_>| path.as_ref().map_or(true, &is_wanted)).collect()
+}
+
 impl Directory {
-    /// Fails with `WouldBlock` if a live worker has the directory. It refuses one that another user could have written to.
-    pub fn lock(path: PathBuf) -> io::Result<Directory> {
+    /// Fails with `WouldBlock` if a live worker has the directory. Returns `None` for what another user could have written to.
+    pub fn lock(path: PathBuf) -> io::Result<Option<Directory>> {
+        let is_own = |it: fs::Metadata| {
+            it.is_dir() && it.uid() == rustix::process::geteuid().as_raw() && it.mode() & 0o002 == 0
+        };
+        if !is_own(fs::symlink_metadata(&path)?) {
+            return Ok(None);
+        }
         let flags = rustix::fs::OFlags::DIRECTORY | rustix::fs::OFlags::NOFOLLOW;
         let handle = File::options().read(true).custom_flags(flags.bits() as i32).open(&path)?;
-        let metadata = handle.metadata()?;
-        if metadata.uid() != rustix::process::geteuid().as_raw() || metadata.mode() & 0o002 != 0 {
-            return Err(io::Error::new(ErrorKind::PermissionDenied, "another user could write to it"));
+        if !is_own(handle.metadata()?) {
+            return Ok(None);
         }
         handle.try_lock()?;
         fs::symlink_metadata(&path)?;
-        Ok(Directory { path, handle })
+        Ok(Some(Directory { path, handle }))
     }
 
-    pub fn files(&self) -> Vec<PathBuf> {
-        let paths = fs::read_dir(&self.path).into_iter().flatten().flatten().map(|entry| entry.path());
-        paths.filter(|path| path.extension().is_some_and(|it| it == EXTENSION)).collect()
+    pub fn files(&self) -> io::Result<Vec<PathBuf>> {
+        list(&self.path, |path| path.extension().is_some_and(|it| it == EXTENSION))
     }
 
     /// Creates a file whose name begins with `stem`. No path is used twice, so a late deletion cannot hit a newer file.

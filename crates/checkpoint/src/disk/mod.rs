@@ -1,47 +1,51 @@
 //! The files that one worker keeps, by name.
 //!
 //! Every change to the set is told as a [keeper's event](Event), in the order in which it happened. Only [`Files::delete`],
-//! [`Files::note`] and the methods on room may be called from an event loop, since all others can wait for the disk.
+//! [`Files::note`], [`Files::doubt_hung_files`] and the methods on room may be called from an event loop, since all others can wait
+//! for the disk.
+//!
+//! Invariant: a look at a file finds it sound, lost or neither, and only an order or a proof of its loss deletes it.
 
 mod directory;
+mod doubts;
 mod pages;
+mod scan;
 mod space;
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
 use std::sync::{Arc, Weak};
-use std::thread;
 use std::time::{Duration, Instant};
 
-use lockstep_protocol::{FileName, JobKey, Reached};
+use lockstep_protocol::{FileName, JobKey, Reached, STOP_TIMEOUT};
 use lockstep_store::start_thread;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
-use self::directory::Directory;
 pub use self::directory::Location;
 pub(crate) use self::pages::{PAGE_BYTES, Trailer};
 use self::space::{Blob, BlobWriter, Space};
 use crate::keeper::{DiskRoom, Event};
 
-/// A restarted worker waits this long for its predecessor's lock, since a killed process takes a moment to end.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// A segment is told of after this time even if it is not synced, since members that have stopped for a move do not wait long.
+const SEGMENT_SYNC_TIME: Duration = STOP_TIMEOUT.checked_div(3).unwrap();
 
-/// Workers without names each take one directory at start-up. After this time they take those that nobody has come for.
-const ORPHAN_DELAY: Duration = Duration::from_secs(2);
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 
 const MOST_WAITING_NOTES: usize = 64;
 
 const MEASURING_INTERVAL: Duration = Duration::from_secs(1);
 
 type Task = Box<dyn FnOnce() + Send>;
+type Index = BTreeMap<FileName, Arc<KeptFile>>;
 
 pub(crate) struct Files {
     space: Arc<Space>,
-    index: Mutex<BTreeMap<FileName, Arc<KeptFile>>>,
+    index: Mutex<Index>,
     /// One thread syncs and deletes files, so that a hung disk holds up nobody who asks for that.
     tasks: Sender<Task>,
     /// Notes have a thread of their own, so that they wait for no sync.
@@ -53,6 +57,18 @@ pub(crate) struct Files {
 pub(crate) struct KeptFile {
     pub trailer: Trailer,
     blob: Blob,
+    is_synced: AtomicBool,
+    /// See [`doubts`].
+    is_doubted: AtomicBool,
+    /// When each call began that the disk has yet to answer.
+    calls: Mutex<Vec<Instant>>,
+}
+
+impl KeptFile {
+    fn new(trailer: Trailer, blob: Blob) -> KeptFile {
+        let (is_synced, is_doubted, calls) = Default::default();
+        KeptFile { trailer, blob, is_synced, is_doubted, calls }
+    }
 }
 
 impl Files {
@@ -64,53 +80,20 @@ impl Files {
         let files = Arc::new(Files { space: space.clone(), index: Mutex::default(), tasks, notes, tell });
         let watched = Arc::downgrade(&files);
         start_thread("note", move || note_and_measure(&space, &to_note, &watched))?;
-        let scanner = files.clone();
-        start_thread("scan", move || scanner.scan())?;
+        let scanner = Arc::downgrade(&files);
+        start_thread("scan", move || scan::scan(&scanner))?;
         Ok(files)
     }
 
-    fn scan(&self) {
-        let (location, began) = (&self.space.location, Instant::now());
-        if location.is_ephemeral {
-            return (self.tell)(Event::Scanned);
-        }
-        let mut unclaimed = self.space.call(0, || location.list());
-        if location.is_shared {
-            let own = unclaimed.iter().find_map(|path| Directory::lock(path.clone()).ok());
-            own.into_iter().for_each(|directory| self.adopt(directory));
-            (self.tell)(Event::Scanned);
-            thread::sleep(ORPHAN_DELAY);
-        }
-        loop {
-            unclaimed.retain(|path| {
-                let adopted = Directory::lock(path.clone()).map(|directory| self.adopt(directory));
-                adopted.is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
-            });
-            if unclaimed.is_empty() || began.elapsed() >= LOCK_TIMEOUT {
-                return (self.tell)(Event::Scanned);
-            }
-            thread::sleep(LOCK_TIMEOUT / 100);
-        }
-    }
-
-    /// Takes over the complete files of a directory, and deletes those that a crash has cut short.
-    fn adopt(&self, directory: Directory) {
-        let directory = Arc::new(directory);
-        directory.read_note().into_iter().for_each(|reached| (self.tell)(Event::ReachedBefore(reached)));
-        for path in directory.files() {
-            match self.space.call(0, || Trailer::read(&File::open(&path)?)) {
-                Ok(trailer) => {
-                    let blob = self.space.adopt(&directory, path, trailer.file_bytes());
-                    self.insert(KeptFile { trailer, blob }).inspect(|file| self.announce(file));
-                }
-                Err(error) if is_damage(&error) => drop(self.space.adopt(&directory, path, 0)),
-                Err(error) => tracing::warn!("cannot read {}: {error}", path.display()),
-            }
-        }
-    }
-
+    /// A file that is in doubt is not found, so that a sound copy can take its place.
     pub fn get(&self, name: FileName) -> Option<Arc<KeptFile>> {
-        self.index.lock().get(&name).cloned()
+        self.index.lock().get(&name).filter(|file| !file.is_doubted.load(Relaxed)).cloned()
+    }
+
+    /// Locks the index, if it still has this very file.
+    fn index_with(&self, file: &Arc<KeptFile>) -> Option<MutexGuard<'_, Index>> {
+        let index = self.index.lock();
+        index.get(&file.trailer.name).is_some_and(|kept| Arc::ptr_eq(kept, file)).then_some(index)
     }
 
     /// Starts a file, which nobody sees until it is given to [`Files::insert`].
@@ -127,44 +110,68 @@ impl Files {
 
     /// Makes a file readable, unless there is one of its name already. [`Files::sync_and_announce`] must follow.
     pub fn insert(&self, file: KeptFile) -> Option<Arc<KeptFile>> {
-        let file = Arc::new(file);
-        let kept = self.index.lock().entry(file.trailer.name).or_insert_with(|| file.clone()).clone();
-        Arc::ptr_eq(&kept, &file).then_some(kept)
+        let (file, mut index) = (Arc::new(file), self.index.lock());
+        if index.get(&file.trailer.name).is_some_and(|kept| !kept.is_doubted.load(Relaxed)) {
+            return None;
+        }
+        self.let_go(index.insert(file.trailer.name, file.clone()));
+        Some(file)
     }
 
-    /// Tells of a file once it would survive a loss of power. If the disk hangs, the page cache has to do.
-    pub fn sync_and_announce(&self, file: &Arc<KeptFile>) {
-        let ((done, outcome), own) = (mpsc::channel(), file.clone());
-        if file.blob.outlives_process() {
-            self.tasks.send(Box::new(move || drop(done.send(own.blob.sync())))).ok();
-        } else {
+    /// Tells of a file once it would survive a loss of power. One that is in memory, or whose sync is late, is told of as volatile.
+    pub fn sync_and_announce(self: &Arc<Self>, file: &Arc<KeptFile>) {
+        if !file.blob.outlives_process() {
+            return self.announce(file);
+        }
+        let ((done, outcome), files, own) = (mpsc::channel::<()>(), self.clone(), file.clone());
+        let sync = move || {
+            // A slow disk catches up, because it is spared the files that have been released meanwhile.
+            let is_kept = files.index_with(&own).is_some();
+            match is_kept.then(|| own.blob.sync()) {
+                Some(Ok(())) => files.announce_synced(&own),
+                Some(Err(error)) => files.discard(&own, &error),
+                None => {}
+            }
             drop(done);
+        };
+        self.tasks.send(Box::new(sync)).ok();
+        let Trailer { name, content_bytes, .. } = file.trailer;
+        let timeout = name.fragment.map_or(SEGMENT_SYNC_TIME, |_| space::call_timeout(content_bytes));
+        if outcome.recv_timeout(timeout) == Err(RecvTimeoutError::Timeout) {
+            self.announce(file);
         }
-        match outcome.recv_timeout(space::call_timeout(file.trailer.content_bytes)) {
-            Ok(Err(error)) => self.discard(file, &error),
-            _ => self.announce(file),
-        }
+    }
+
+    fn announce_synced(&self, file: &Arc<KeptFile>) {
+        file.is_synced.store(true, Relaxed);
+        self.announce(file);
     }
 
     fn announce(&self, file: &Arc<KeptFile>) {
-        let (index, Trailer { name, segment_bytes, .. }) = (self.index.lock(), file.trailer);
-        if index.get(&name).is_some_and(|kept| Arc::ptr_eq(kept, file)) {
-            (self.tell)(Event::Kept(name, segment_bytes));
-        }
+        let Some(_index) = self.index_with(file).filter(|_| !file.is_doubted.load(Relaxed)) else { return };
+        // No file of an ephemeral worker is safer than another.
+        let is_settled = file.is_synced.load(Relaxed) || self.space.location.is_ephemeral;
+        let event = if is_settled { Event::Kept } else { Event::KeptVolatile };
+        (self.tell)(event(file.trailer.name, file.trailer.segment_bytes));
     }
 
     fn discard(&self, file: &Arc<KeptFile>, why: &io::Error) {
-        let (mut index, name) = (self.index.lock(), file.trailer.name);
-        if index.get(&name).is_some_and(|kept| Arc::ptr_eq(kept, file)) {
-            tracing::warn!("a file of segment {} is damaged, and will not be used: {why}", name.segment);
-            index.remove(&name);
-            (self.tell)(Event::Lost(name));
-        }
+        let (Some(mut index), name) = (self.index_with(file), file.trailer.name) else { return };
+        tracing::warn!("a file of segment {} is damaged, and will not be used: {why}", name.segment);
+        index.remove(&name);
+        (self.tell)(Event::Lost(name));
     }
 
     pub fn delete(&self, name: FileName) {
         let file = self.index.lock().remove(&name);
-        self.tasks.send(Box::new(move || drop(file))).ok();
+        self.let_go(file);
+    }
+
+    /// A file in memory is freed at once, since the disk's thread may be stuck.
+    fn let_go(&self, file: Option<Arc<KeptFile>>) {
+        if let Some(file) = file.filter(|file| file.blob.is_on_disk()) {
+            self.tasks.send(Box::new(move || drop(file))).ok();
+        }
     }
 
     /// Has the leader asked to free the disk of the job's files. Returns whether there are any.
@@ -182,8 +189,8 @@ impl Files {
         self.notes.try_send(reached).ok();
     }
 
-    /// Opens a file for reading. A file that turns out to be damaged or gone is discarded.
-    pub fn open(&self, file: Arc<KeptFile>) -> FileReader<'_> {
+    /// Opens a file for reading. A file that turns out to be damaged or gone is discarded, and any other that fails is doubted.
+    pub fn open(self: &Arc<Self>, file: Arc<KeptFile>) -> FileReader<'_> {
         FileReader { files: self, file, handle: None, page: Vec::new() }
     }
 
@@ -216,10 +223,15 @@ fn note_and_measure(space: &Space, notes: &Receiver<Reached>, files: &Weak<Files
     }
 }
 
-/// Returns whether an error is the fault of the file or its disk, unlike a lack of descriptors or memory.
-fn is_damage(error: &io::Error) -> bool {
-    use rustix::io::Errno;
-    !matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
+/// Returns whether an error shows that a file is gone, or has a wrong checksum or length. Any other says nothing of the file.
+fn proves_loss(error: &io::Error) -> bool {
+    use ErrorKind::{InvalidData, NotADirectory, NotFound, UnexpectedEof};
+    matches!(error.kind(), NotFound | NotADirectory | InvalidData | UnexpectedEof)
+}
+
+/// Returns the endless pauses between the tries of a look at the disk.
+fn pauses() -> impl Iterator<Item = Duration> {
+    std::iter::successors(Some(FIRST_PAUSE), |&pause| Some(LONGEST_PAUSE.min(pause * 5 / 4)))
 }
 
 /// Writes a file, and deletes it if dropped.
@@ -263,12 +275,12 @@ impl FileWriter<'_> {
         let segment_bytes = segment_bytes.unwrap_or(content_bytes);
         let trailer = Trailer { name: self.name, content_bytes, segment_bytes };
         self.blob.append(&trailer.encode()).inspect_err(|error| self.files.refuse(error))?;
-        Ok(KeptFile { trailer, blob: self.blob.finish() })
+        Ok(KeptFile::new(trailer, self.blob.finish()))
     }
 }
 
 pub(crate) struct FileReader<'a> {
-    files: &'a Files,
+    files: &'a Arc<Files>,
     file: Arc<KeptFile>,
     handle: Option<Arc<File>>,
     page: Vec<u8>,
@@ -294,14 +306,13 @@ impl FileReader<'_> {
 
     fn read_page(&mut self, page: u64) -> io::Result<&[u8]> {
         let FileReader { files, file, handle, page: buffer } = self;
-        let opened = handle.take().map_or_else(|| file.blob.open(), Ok);
+        let opened = handle.take().map_or_else(|| file.watching(|| file.blob.open()), Ok);
         let (space, trailer) = (&files.space, file.trailer);
         let read =
             move |opened| space.call(0, move || trailer.read_page(handle.insert(opened), page, buffer));
-        opened.and_then(read).inspect_err(|error| {
-            if is_damage(error) {
-                files.discard(file, error);
-            }
+        file.watching(|| opened.and_then(read)).inspect_err(|error| match proves_loss(error) {
+            true => files.discard(file, error),
+            false => files.doubt(file, error),
         })
     }
 }

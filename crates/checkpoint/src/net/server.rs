@@ -2,6 +2,7 @@
 
 use std::io::{self, Read, Write};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_protocol::{FileName, channel};
@@ -9,6 +10,7 @@ use lockstep_security::Stream;
 
 use super::{FileReply, FileRequest, STREAM_BUFFER_BYTES, end_chunks, receive, receive_chunks, send_chunks};
 use crate::disk::Files;
+use crate::keeper::Event;
 
 /// Callers give up much sooner. This only frees the thread of one that is gone.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -19,7 +21,7 @@ pub fn prepare(stream: Stream) -> io::Result<Stream> {
     Ok(stream.with_buffers(STREAM_BUFFER_BYTES))
 }
 
-pub fn serve(files: &Files, mut stream: impl Read + Write) -> io::Result<()> {
+pub fn serve(files: &Arc<Files>, mut stream: impl Read + Write) -> io::Result<()> {
     loop {
         match receive(&mut stream)? {
             FileRequest::Get(name, range) => get(files, name, range, &mut stream)?,
@@ -33,7 +35,7 @@ pub fn serve(files: &Files, mut stream: impl Read + Write) -> io::Result<()> {
 }
 
 /// If a page turns out to be damaged, the connection ends without the last chunk.
-fn get(files: &Files, name: FileName, range: Range<u64>, mut stream: impl Write) -> io::Result<()> {
+fn get(files: &Arc<Files>, name: FileName, range: Range<u64>, mut stream: impl Write) -> io::Result<()> {
     let Some(file) = files.get(name) else { return channel::send(stream, &FileReply::Absent) };
     channel::send(&mut stream, &FileReply::Found { segment_bytes: file.trailer.segment_bytes })?;
     files.open(file).read(range, |bytes| send_chunks(&mut stream, bytes))?;
@@ -41,7 +43,7 @@ fn get(files: &Files, name: FileName, range: Range<u64>, mut stream: impl Write)
 }
 
 fn put(
-    files: &Files,
+    files: &Arc<Files>,
     name: FileName,
     segment_bytes: Option<u64>,
     mut stream: impl Read + Write,
@@ -49,9 +51,16 @@ fn put(
     if files.get(name).is_some() {
         return channel::send(stream, &FileReply::Kept);
     }
+    let refusal = |error: io::Error| {
+        // Only the worker's own executor puts whole segments.
+        if name.fragment.is_none() {
+            (files.tell)(Event::Missed(name.segment.checkpoint));
+        }
+        FileReply::Refused(error.to_string())
+    };
     let mut writer = match files.create(name) {
         Ok(writer) => Ok(writer),
-        Err(error) => return channel::send(stream, &FileReply::Refused(error.to_string())),
+        Err(error) => return channel::send(stream, &refusal(error)),
     };
     channel::send(&mut stream, &FileReply::Ready)?;
     // After a failed write the rest is read all the same, since closing the socket early would lose the reply.
@@ -63,7 +72,7 @@ fn put(
     })?;
     let file = match writer.and_then(|writer| writer.finish(name.fragment.and(segment_bytes))) {
         Ok(file) => files.insert(file),
-        Err(error) => return channel::send(stream, &FileReply::Refused(error.to_string())),
+        Err(error) => return channel::send(stream, &refusal(error)),
     };
     let replied = channel::send(stream, &FileReply::Kept);
     file.inspect(|file| files.sync_and_announce(file));

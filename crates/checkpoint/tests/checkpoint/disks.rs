@@ -1,8 +1,9 @@
 //! What a worker finds after a restart, and what it does about damaged files and failed disks.
 
 use std::fs::{self, Permissions};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::Path;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use lockstep_checkpoint::Location;
 use lockstep_checkpoint::keeper::{Action, DiskRoom, Event};
@@ -11,6 +12,8 @@ use lockstep_store::Error;
 
 use crate::checkpoint;
 use crate::workers::{Worker, client, entries, flip_bit, pieces, read, wait_until};
+
+const MOMENT: Duration = Duration::from_millis(100);
 
 fn segment(rank: u32) -> SegmentName {
     checkpoint(10).segment(Rank(rank))
@@ -25,7 +28,7 @@ fn copy_disk(worker: &Worker, scratch: &Path) {
     }
 }
 
-fn named(name: &'static str) -> impl FnOnce(std::path::PathBuf) -> Location {
+fn named(name: &'static str) -> impl FnOnce(PathBuf) -> Location {
     move |scratch| Location::new(scratch, "store", Some(name))
 }
 
@@ -48,8 +51,8 @@ fn a_restarted_worker_finds_its_files_and_one_of_another_name_or_store_does_not(
 fn a_live_workers_directory_is_never_taken_over() {
     let worker = Worker::start();
     worker.put(segment(0), &pieces(1000));
-    let namesake = Worker::start_with(|_| {}, |_| named("w")(worker.scratch()));
-    assert_eq!(namesake.found, []);
+    let namesake = Worker::start_scanning(|_| {}, |_| named("w")(worker.scratch()));
+    assert!(namesake.is_silent_for(MOMENT));
     namesake.put(segment(1), &pieces(1000));
     assert_eq!(entries(&worker.scratch()).len(), 2);
 }
@@ -140,16 +143,19 @@ fn the_first_content_of_a_name_stays() {
 fn without_a_disk_files_go_to_memory_as_far_as_that_is_allowed() {
     let (worker, content) = (Worker::start(), pieces(600_000));
     fs::remove_dir(worker.scratch()).unwrap();
+    fs::write(worker.scratch(), "").unwrap();
     worker.service.allow(DiskRoom { disk_bytes: u64::MAX, memory_bytes: 1 << 20 });
-    worker.put(segment(0), &content);
+    worker.put_in_memory(segment(0), &content);
     assert!(read(segment(0), &worker.as_source()).unwrap() == content);
 
     let refusal = worker.try_put(segment(1), &content).unwrap_err().to_string();
-    assert!(refusal.contains("scratch: No such file") && refusal.contains("no room in memory"), "{refusal}");
+    assert!(refusal.contains("scratch: File exists") && refusal.contains("no room in memory"), "{refusal}");
     assert!(matches!(worker.next_event(), Event::Refused(_)));
+    assert_eq!(worker.next_event(), Event::Missed(segment(1).checkpoint));
     assert!((600_000..610_000).contains(&worker.service.memory_bytes()));
 
-    fs::create_dir(worker.scratch()).unwrap();
+    // The worker makes its scratch folder again.
+    fs::remove_file(worker.scratch()).unwrap();
     worker.put(segment(1), &content);
     worker.perform(Action::Delete(segment(0).into()));
     wait_until(|| worker.service.memory_bytes() == 0);
@@ -159,7 +165,7 @@ fn without_a_disk_files_go_to_memory_as_far_as_that_is_allowed() {
 fn a_file_that_outgrows_the_disk_moves_to_memory_with_what_it_has() {
     let (worker, content) = (Worker::start(), pieces(600_000));
     worker.service.allow(DiskRoom { disk_bytes: 300_000, memory_bytes: 1 << 20 });
-    worker.put(segment(0), &content);
+    worker.put_in_memory(segment(0), &content);
     assert!(read(segment(0), &worker.as_source()).unwrap() == content);
     assert!(worker.paths().is_empty() && worker.service.memory_bytes() > 600_000);
 }
@@ -170,4 +176,79 @@ fn an_ephemeral_workers_files_have_no_names() {
     worker.put(segment(0), &pieces(100_000));
     assert!(read(segment(0), &worker.as_source()).unwrap() == pieces(100_000));
     assert_eq!((entries(&worker.scratch()).len(), worker.service.memory_bytes()), (0, 0));
+}
+
+#[test]
+fn a_worker_takes_its_files_over_however_late_its_predecessor_ends() {
+    let (worker, mut lock) = (Worker::start(), None);
+    let bytes = worker.put(segment(0), &pieces(1000));
+    let prepare = |scratch: &Path| {
+        copy_disk(&worker, scratch);
+        lock.insert(fs::File::open(&entries(scratch)[0]).unwrap()).lock().unwrap();
+    };
+    let successor = Worker::start_scanning(prepare, named("w"));
+    assert!(successor.is_silent_for(25 * MOMENT));
+    drop(lock);
+    assert_eq!(successor.await_scan(), [Event::Kept(segment(0).into(), bytes)]);
+}
+
+/// Puts a link to itself in the place of the one kept file, which nobody can open. Returns what undoes that.
+fn obstruct(scratch: &Path) -> impl FnOnce() + use<> {
+    let path = entries(&entries(scratch)[0]).remove(0);
+    let aside = path.with_extension("aside");
+    fs::rename(&path, &aside).unwrap();
+    symlink(&path, &path).unwrap();
+    move || {
+        assert!(path.is_symlink(), "it has been deleted");
+        fs::rename(aside, path).unwrap();
+    }
+}
+
+#[test]
+fn a_file_that_cannot_be_read_for_a_while_is_neither_counted_on_nor_deleted() {
+    let (worker, content, mut repair) = (Worker::start(), pieces(100_000), None);
+    let kept = Event::Kept(segment(0).into(), worker.put(segment(0), &content));
+    let prepare = |scratch: &Path| {
+        copy_disk(&worker, scratch);
+        repair = Some(obstruct(scratch));
+    };
+    let successor = Worker::start_scanning(prepare, named("w"));
+    assert!(successor.is_silent_for(MOMENT));
+    repair.unwrap()();
+    assert_eq!(successor.await_scan(), std::slice::from_ref(&kept));
+
+    let repair = obstruct(&successor.scratch());
+    assert!(read(segment(0), &successor.as_source()).is_err());
+    assert_eq!(successor.next_event(), Event::Unreadable(segment(0).into()));
+    repair();
+    assert_eq!(successor.next_event(), kept);
+    assert!(read(segment(0), &successor.as_source()).unwrap() == content);
+}
+
+#[test]
+fn a_file_on_which_the_disk_hangs_is_reported_as_unreadable() {
+    let worker = Worker::start();
+    worker.put(segment(0), &pieces(1000));
+    // Opening a pipe waits for a writer.
+    let (path, source) = (worker.paths().remove(0), worker.as_source());
+    fs::remove_file(&path).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+    std::thread::spawn(move || read(segment(0), &source));
+    let service = worker.service.clone();
+    let watch = move || {
+        for _ in 0..300 {
+            service.look_for_hung_files(Instant::now() + 600 * MOMENT);
+            std::thread::sleep(MOMENT);
+        }
+    };
+    std::thread::spawn(watch);
+    assert_eq!(worker.next_event(), Event::Unreadable(segment(0).into()));
+}
+
+#[test]
+fn a_worker_finds_its_files_by_a_former_url_of_its_store() {
+    let worker = Worker::start();
+    worker.put(segment(0), &pieces(1000));
+    let moved = |scratch| Location::new(scratch, "moved", Some("w")).with_alias("store");
+    assert_eq!(Worker::start_with(|scratch| copy_disk(&worker, scratch), moved).found.len(), 1);
 }

@@ -61,7 +61,7 @@ fn a_hundred_fragments_are_reported_in_a_few_bytes() {
             (checkpoint(5).segment(Rank(rank)), Some(Fragment { code: CODE, index: 1 }));
         keeper.handle(START, Event::Kept(FileName { segment, fragment }, 100));
     }
-    assert!(postcard::to_stdvec(&keeper.report()).unwrap().len() < 50);
+    assert!(postcard::to_stdvec(&keeper.report()).unwrap().len() < 54);
 }
 
 #[test]

@@ -109,6 +109,7 @@ fn a_failed_target_is_named_and_holds_up_no_other() {
     let (writer, keepers) = (Worker::start(), [Worker::start(), Worker::start()]);
     writer.put(segment(), &pieces(100_000));
     std::fs::remove_dir(keepers[0].scratch()).unwrap();
+    std::fs::write(keepers[0].scratch(), "").unwrap();
     let mut order = order(ErasureCode { data: 1, parity: 2 }, &keepers);
     order.targets.push((2, NOWHERE.into()));
     let Err(TransferFailure::Undelivered(mut addresses)) = protect(&writer, order) else { panic!() };

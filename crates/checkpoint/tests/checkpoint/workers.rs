@@ -41,6 +41,12 @@ impl Worker {
 
     /// `prepare` may put files in the scratch folder before the scan.
     pub fn start_with(prepare: impl FnOnce(&Path), locate: impl FnOnce(PathBuf) -> Location) -> Worker {
+        let mut worker = Worker::start_scanning(prepare, locate);
+        worker.found = worker.await_scan();
+        worker
+    }
+
+    pub fn start_scanning(prepare: impl FnOnce(&Path), locate: impl FnOnce(PathBuf) -> Location) -> Worker {
         let (folder, (sender, events)) = (tempfile::tempdir().unwrap(), mpsc::channel());
         let store = Store::open(folder.path().join("store").to_str().unwrap()).unwrap();
         let scratch = folder.path().join("scratch");
@@ -65,9 +71,16 @@ impl Worker {
                 });
             }
         });
-        let next = || Some(events.recv_timeout(TIMEOUT).unwrap()).filter(|event| *event != Event::Scanned);
-        let found = std::iter::from_fn(next).collect();
-        Worker { address, service, store, found, events, folder }
+        Worker { address, service, store, found: Vec::new(), events, folder }
+    }
+
+    pub fn await_scan(&self) -> Vec<Event> {
+        std::iter::from_fn(|| Some(self.next_event()).filter(|event| *event != Event::Scanned)).collect()
+    }
+
+    /// Returns whether the worker tells of nothing for so long.
+    pub fn is_silent_for(&self, time: Duration) -> bool {
+        self.events.recv_timeout(time).is_err()
     }
 
     pub fn scratch(&self) -> PathBuf {
@@ -97,6 +110,11 @@ impl Worker {
         let bytes = self.try_put(name, pieces).unwrap();
         assert_eq!(self.next_event(), Event::Kept(name.into(), bytes));
         bytes
+    }
+
+    pub fn put_in_memory(&self, name: SegmentName, pieces: &[Vec<u8>]) {
+        let bytes = self.try_put(name, pieces).unwrap();
+        assert_eq!(self.next_event(), Event::KeptVolatile(name.into(), bytes));
     }
 
     pub fn perform(&self, action: Action) {

@@ -30,7 +30,9 @@ pub(super) struct Leader {
     io: Io,
     /// The ledger's open jobs, in its order.
     jobs: Vec<Job>,
-    /// A spare may be uploading on an earlier leader's permit. If the operator has set a bound, it has until then to say so.
+    /// The jobs that are held, whose files the workers keep. No job becomes held under a leader.
+    held_jobs: Vec<(JobId, JobKey)>,
+    /// A spare may be uploading on an earlier leader's permit. It has until then to say so.
     awaits_spares_until: Tick,
     /// Of ended jobs, until their histories are in the store.
     history_recorders: Vec<HistoryRecorder>,
@@ -47,13 +49,17 @@ pub(super) struct Leader {
 
 impl Leader {
     pub fn new(io: &Io, config: &Config, id: CoordinatorId, ledger: &Ledger) -> Leader {
-        let is_bounded = config.max_store_transfers.is_some() || config.store_bytes_per_second.is_some();
         let has_begun = ledger.open_records().any(|record| record.start.is_some());
         Leader {
             io: io.clone(),
             jobs: ledger.open_records().map(|record| Job::new(io, config, ledger, record, true)).collect(),
-            awaits_spares_until: io.now()
-                + config.failure_timeout * 3 / 4 * u32::from(is_bounded && has_begun),
+            held_jobs: ledger
+                .jobs
+                .values()
+                .filter(|it| it.is_held)
+                .map(|it| (it.id.clone(), it.key))
+                .collect(),
+            awaits_spares_until: io.now() + config.failure_timeout * 3 / 4 * u32::from(has_begun),
             history_recorders: Vec::new(),
             permits: Permits::new(config.max_store_transfers, config.store_bytes_per_second),
             uploads: Uploads::default(),
@@ -177,6 +183,7 @@ impl Leader {
                 *job = Job::new(&self.io, config, ledger, record, true);
             }
         }
+        self.held_jobs.retain(|(id, _)| ledger.jobs[id].is_held);
         let submitted = ledger.open_records().skip(self.jobs.len());
         self.jobs
             .extend(submitted.map(|record| Job::new(&self.io, config, ledger, record, record.is_resumed)));
@@ -230,7 +237,7 @@ impl Leader {
         membership.joined().filter_map(describe).collect()
     }
 
-    /// Merges what the jobs want done with a worker's `files`. The files of all other jobs are released.
+    /// Merges what the jobs want done with a worker's `files`. The files of jobs that are neither open nor held are released.
     fn file_orders(&self, worker: Incarnation, files: &KeptFiles) -> FileOrders {
         let mut merged =
             FileOrders { upload: self.uploads.order_for(worker, &self.permits), ..FileOrders::default() };
@@ -239,16 +246,19 @@ impl Leader {
             merged.shed.extend(&orders.shed);
             merged.verify = merged.verify.or_else(|| orders.verify.clone());
             merged.protect.extend_from_slice(&orders.protect);
-            merged.is_needed |= orders.is_needed;
         }
-        let is_closed = |key| {
-            self.jobs.iter().find(|job| job.key() == key).map_or(!self.in_doubt, Job::is_past_checkpoints)
+        let job_of = |key| self.jobs.iter().find(|job| job.key() == key);
+        let is_held = |key| self.held_jobs.iter().any(|&(_, held)| held == key);
+        let is_closed = |key| job_of(key).map_or(!self.in_doubt && !is_held(key), Job::is_past_checkpoints);
+        // A job's orders may answer an earlier report, and it has none for a worker that has just connected.
+        let lets_go = |job: &Job| {
+            job.is_past_checkpoints()
+                || job.file_orders(worker).is_some_and(|it| it.dismissal == files.leave_request)
         };
-        // A job has no orders yet for a worker that has just connected.
-        let is_unreviewed =
-            |key| self.jobs.iter().any(|job| job.key() == key && job.file_orders(worker).is_none());
-        merged.is_needed |= files.is_scanning
-            || files.checkpoints.iter().any(|kept| !is_closed(kept.name.job) && is_unreviewed(kept.name.job));
+        let mut owners = files.checkpoints.iter().filter_map(|kept| job_of(kept.name.job));
+        merged.dismissal = files
+            .leave_request
+            .filter(|_| (!files.is_scanning || self.jobs.is_empty()) && owners.all(lets_go));
         merged
             .release
             .extend(files.checkpoints.iter().map(|kept| kept.name).filter(|name| is_closed(name.job)));

@@ -373,6 +373,10 @@ impl Job {
         if events.is_empty() && record.stage == Stage::Active && self.meter.has_unlogged_rollback(record) {
             events.push(JobEvent::Recounted);
         }
+        if events.is_empty() && record.stage == Stage::Active && self.meter.state().0 == JobState::Running {
+            let timeline = &self.meter.tally().timeline;
+            events.extend(self.durability.as_ref().and_then(|it| it.news(record, timeline, context)));
+        }
         // Until the files that it names have been seen, an entry waits as it does for a busy log.
         let files = events.iter().flat_map(checkpoints::files_of);
         let has_seen_files = self.saved_file_check.has_seen(&self.io, &context.config.store_url, files);
@@ -511,7 +515,9 @@ impl Job {
         if let Some(progress) = attempt.furthest() {
             self.pace.observe(self.io.now(), progress.superstep);
         }
-        let obstacle = durability.upload_obstacle(self.io.now()).or(log_obstacle.as_ref());
+        let blocker = durability.blockers.obstacle(attempt);
+        let obstacle =
+            durability.upload_obstacle(self.io.now()).or(log_obstacle.as_ref()).or(blocker.as_ref());
         self.checkpoint_obstacle.observe(&self.id, attempt, obstacle, context);
         self.garbage_collector.step(&self.io, &context.config.store_url, record);
         // A preempted attempt ends once that loses no superstep. Past its last superstep, it finishes instead.
@@ -593,6 +599,8 @@ impl Job {
                     let footprint = self.meter.footprint();
                     let durability = self.durability.as_ref().expect("an active job has that");
                     self.monitor.shed_members(record, attempt, footprint, &self.pace, durability, context);
+                    let blockers = durability.blockers.worth_replacing(self.meter.counters(), context);
+                    self.monitor.replace(blockers, record, attempt, footprint, context);
                     let congestion = || self.monitor.congestion(attempt);
                     self.meter.show_stall(self.stall.explain(self.io.now(), attempt, &self.pace, congestion));
                     self.demand = match self.monitor.wants_snapshot() {

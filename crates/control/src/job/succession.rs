@@ -35,7 +35,8 @@ const YIELD_AFTER_TIMEOUTS: u32 = 4;
 /// An outage may use up [`YIELD_AFTER_TIMEOUTS`], so a job also waits this long after the store and the last worker have returned.
 const YIELD_AFTER_ARRIVAL_TIMEOUTS: u32 = 2;
 
-/// A job waits this long for workers of its own build, in case their upgrade was a mistake, and then starts again on the new one.
+/// A job waits for workers of its own build, in case their upgrade was a mistake, for as long as its work has taken, and at
+/// least this long. It then starts again on the new one.
 const OUTDATED_TIMEOUTS: u32 = 12;
 
 /// A job is stuck once it has waited this long for workers, or has tried bad ones in vain.
@@ -140,8 +141,8 @@ impl Succession {
     fn decide(&mut self, job: &mut Interrupted, context: &Context) -> Next {
         let (record, attempt, exclusions) = (job.record, &*job.attempt, job.monitor.exclusions());
         let placer = Placer { record, attempt, exclusions, footprint: job.meter.footprint(), context };
-        let grace = OUTDATED_TIMEOUTS * context.config.failure_timeout;
-        if self.outdated.exceeds(context.io, placer.is_outdated(), grace) {
+        let grace = (OUTDATED_TIMEOUTS * context.config.failure_timeout).max(job.meter.time_since(0));
+        if self.outdated.exceeds(context.io, placer.is_outdated() && !job.is_log_obstructed, grace) {
             return Next::Requeue;
         }
         let placement = self.replacement.fill(&placer, job.meter, job.pace);

@@ -11,7 +11,9 @@ use lockstep_protocol::{
     JobState, JobStatus, Part, PreparedGraph, Rank, Reading, SavedFile, StoreId, SubmissionKey, Term,
     WorkerInfo,
 };
-use lockstep_protocol::{PinnedInput, SubmittedInput};
+use lockstep_protocol::{Incarnation, PinnedInput, SubmittedInput, Tolerance};
+
+use super::Timeline;
 use serde::{Deserialize, Serialize};
 
 use super::status::StoredStatus;
@@ -120,6 +122,8 @@ pub enum JobEvent {
     Recounted,
     /// While the job was queued, the cluster has come to have this many workers, which is more than the log had.
     ClusterGrew(u32),
+    /// The workers have checkpoints that the next leader is to keep and to wait for. It is logged as the work grows.
+    Safeguarded(Reliance),
     /// The job is about to end although files of it may be left in or beside its output, or may still arrive there. Every
     /// leader goes on removing them until the job expires.
     Unsettled,
@@ -172,6 +176,42 @@ pub struct MemberRecord {
     pub input_bytes_before: u64,
 }
 
+/// The checkpoints on the workers that a job has counted on.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Reliance {
+    /// The newest that has been whole.
+    pub local: Option<CheckpointId>,
+    /// Oldest first. Each survives more than the next.
+    pub safeguards: Vec<Safeguard>,
+}
+
+/// A checkpoint that has been protected, and the workers that then had its files. It may have lost some since.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Safeguard {
+    pub checkpoint: CheckpointId,
+    pub tolerance: Tolerance,
+    pub holders: Vec<Holder>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Holder {
+    pub incarnation: Incarnation,
+    pub name: String,
+    pub address: String,
+    pub is_ephemeral: bool,
+}
+
+impl From<&WorkerInfo> for Holder {
+    fn from(worker: &WorkerInfo) -> Holder {
+        Holder {
+            incarnation: worker.incarnation,
+            name: worker.name.clone(),
+            address: worker.address.clone(),
+            is_ephemeral: worker.is_ephemeral,
+        }
+    }
+}
+
 /// Paths in the job's staging folder.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Commit {
@@ -220,6 +260,8 @@ pub struct Tally {
     pub halted_superstep: Option<u64>,
     /// Whether the workers have ever had all of a checkpoint.
     pub has_local_checkpoints: bool,
+    #[serde(default)]
+    pub timeline: Timeline,
     /// The input that the job has read, if it is done by its receipt. The log may have lost that start, or have another.
     pub input_by_receipt: Option<Fingerprint>,
 }

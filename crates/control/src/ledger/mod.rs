@@ -7,6 +7,7 @@ mod ancestry;
 mod entry;
 mod remains;
 mod status;
+mod timeline;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,6 +22,7 @@ pub use self::ancestry::Ancestor;
 use self::ancestry::Ancestry;
 pub use self::entry::*;
 pub use self::remains::Remains;
+pub use self::timeline::Timeline;
 
 const CHECKPOINTS_KEPT: usize = 2;
 
@@ -82,6 +84,8 @@ pub struct JobRecord {
     pub checkpoints: Vec<Checkpoint>,
     /// The newest checkpoint that has been stored, even if it has turned out to be damaged since.
     pub last_stored: Option<CheckpointId>,
+    /// Its checkpoints may have been abandoned since.
+    pub reliance: Reliance,
     ancestry: Ancestry,
     pub commit: Option<Commit>,
     /// How many commits have been taken back.
@@ -303,6 +307,7 @@ impl JobRecord {
             graph: Vec::new(),
             checkpoints: Vec::new(),
             last_stored: None,
+            reliance: Reliance::default(),
             ancestry: Ancestry::default(),
             commit: None,
             retractions: 0,
@@ -480,10 +485,11 @@ impl JobRecord {
             JobEvent::Published(files) => (self.stage, self.published) = (Stage::Published, Some(files)),
             JobEvent::Stopping { state, reason } => self.stage = Stage::Stopping { state, reason },
             JobEvent::Recounted => {}
+            JobEvent::Safeguarded(reliance) => self.reliance = reliance,
             JobEvent::Unsettled => self.is_unsettled = true,
             JobEvent::Ended => {
                 self.stage = Stage::Ended;
-                (self.attempt, self.commit) = (None, None);
+                (self.attempt, self.commit, self.reliance) = Default::default();
                 (self.graph, self.checkpoints, self.ancestry, self.retracted_files) = Default::default();
             }
         }

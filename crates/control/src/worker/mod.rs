@@ -35,7 +35,8 @@ use self::verifier::Verifier;
 use crate::io::{Io, OperationId, Outcome};
 use crate::{ConnectionId, Machine, Tick};
 
-/// What is left of the notice for stopping the executor and the process, on a machine that may be busy.
+/// What is left of the notice for stopping the executor and the process, on a machine that may be busy. A short notice
+/// gives up only its last quarter, since the leader counts on the rest.
 const TIME_TO_EXIT: Duration = Duration::from_secs(2);
 
 /// So much memory may always hold files that the disk refuses. It counts among the fixed buffers of the process.
@@ -59,6 +60,8 @@ pub struct Config {
     pub scratch: PathBuf,
     /// See [`WorkerInfo::scratch_bytes`].
     pub scratch_bytes: u64,
+    /// See [`WorkerInfo::is_ephemeral`].
+    pub is_ephemeral: bool,
     pub build: Build,
     /// The worker is gone within this time after it is given notice.
     pub notice: Duration,
@@ -120,6 +123,7 @@ impl Worker {
             memory_bytes,
             scratch_bytes,
             build,
+            is_ephemeral: config.is_ephemeral,
         };
         let report = Report { only_job: config.only_job, zone: config.zone, notice, ..Report::default() };
         Worker {
@@ -313,7 +317,8 @@ impl Machine for Worker {
                 let _span = supervisor.as_ref().map(|supervisor| supervisor.span().entered());
                 tracing::info!("this worker has been given notice");
                 let now = self.io.clock().real;
-                self.leaves_at.get_or_insert(now + self.notice.saturating_sub(TIME_TO_EXIT));
+                self.leaves_at.get_or_insert(now + (self.notice - TIME_TO_EXIT.min(self.notice / 4)));
+                self.keeper.ask_to_leave();
                 self.coordinators.announce_leaving();
             }
             (Event::Files(keeper::Event::Measured(mut disk)), supervisor) => {

@@ -180,8 +180,10 @@ fn a_checkpoint_on_the_workers_that_no_member_can_read_gives_way_to_the_stores()
         world.checkpoint(4);
         world.checkpoint_on_peers(50);
         world.kill_executor(0);
+        // Only damage is evidence. Other failures must last for as long as the work took.
+        let is_damage = matches!(failure(String::new()), FailureReason::CheckpointDamaged(_));
         for expected in [50, 50, 50, 4] {
-            world.run(SECOND);
+            world.run(if is_damage { SECOND } else { 2 * TIMEOUT });
             assert_eq!(world.resumed_superstep(), Some(expected));
             assert_eq!(world.member_names(), ["w0", "w1"]);
             (0..2).for_each(|worker| world.complain(worker, failure("bad checksum".into())));

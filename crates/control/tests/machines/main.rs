@@ -25,6 +25,7 @@ mod recovery;
 mod restores;
 mod resubmission;
 mod retention;
+mod safeguards;
 mod scheduling;
 mod silence;
 mod slowness;

@@ -543,15 +543,19 @@ fn a_job_is_not_done_by_the_output_of_a_copy_that_has_read_another_input() {
     world.assert_job(Failed, 1, "holds a finished result");
 }
 
+fn log_adoption(world: &mut World, store: &str) {
+    let length = world.storage.under(&format!("{store}/log")).len() as u64;
+    let url = |position| format!("{store}/{}", log::path(position));
+    let end = LogEnd { length, checksum: sealed::checksum_of(&world.storage.objects[&url(length - 1)]) };
+    let adopted = Entry::Adopted { store: StoreId(1), url: store.into() };
+    world.storage.objects.insert(url(length), log::encode_after(end, vec![adopted]));
+}
+
 /// Starts a cluster of two workers on an adopted copy of the store's log, and returns its coordinator.
 fn start_a_drill(world: &mut World) -> usize {
     let log = world.storage.objects.clone().into_iter().filter(|(url, _)| url.starts_with("/store/log"));
     world.storage.objects.extend(log.map(|(url, it)| (url.replace("/store", "/backup"), it)));
-    let length = world.storage.under("/backup/log").len() as u64;
-    let url = |position| format!("/backup/{}", log::path(position));
-    let end = LogEnd { length, checksum: sealed::checksum_of(&world.storage.objects[&url(length - 1)]) };
-    let adopted = Entry::Adopted { store: StoreId(1), url: "/backup".into() };
-    world.storage.objects.insert(url(length), log::encode_after(end, vec![adopted]));
+    log_adoption(world, "/backup");
     let drill = world.add_coordinator_with(|config| config.store_url = "/backup".into());
     (0..2).for_each(|_| _ = world.add_worker_with(|config| config.store_url = "/backup".into()));
     world.run(8 * TIMEOUT);
@@ -634,4 +638,16 @@ fn backup_before_the_pin(world: &mut World) -> std::collections::BTreeMap<String
     world.storage.meddler = None;
     world.run(SECOND);
     backup
+}
+
+#[test]
+fn a_held_job_keeps_the_checkpoints_on_its_workers() {
+    let mut world = World::running(2, spec("out", 2));
+    world.checkpoint_on_peers(50);
+    world.kill_coordinator(0);
+    log_adoption(&mut world, "/store");
+    world.add_coordinator();
+    world.run(8 * TIMEOUT);
+    assert!(world.workers[0].machine.is_following());
+    assert_eq!(world.kept_supersteps(0), [50]);
 }

@@ -111,6 +111,10 @@ pub struct WorkerArgs {
     // checkpoints again after a restart. Only a local cluster turns it on. See journal/kept-files.md.
     #[arg(long, hide = true)]
     pub ephemeral: bool,
+    /// Take over the checkpoints of earlier workers that had this option, whatever their names
+    // This is for launchers that draw new names at every start. It is off because a lasting name finds its own files at once.
+    #[arg(long, hide = true)]
+    pub one_off_name: bool,
     /// Serve no job but this one
     // This keeps a run's workers from the other jobs in its store, a gain that is no matter of speed. It is off because a
     // lasting worker serves any job. Only `run --store` turns it on. See

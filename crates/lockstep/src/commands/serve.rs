@@ -45,6 +45,7 @@ pub fn worker(args: WorkerArgs, build: Build) -> Result<()> {
         advertise: args.address.advertise,
         http: args.http,
         name: args.name,
+        has_one_off_name: args.one_off_name,
         machine: args.machine,
         zone: args.zone,
         is_ephemeral: args.ephemeral,

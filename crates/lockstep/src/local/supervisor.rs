@@ -170,7 +170,11 @@ impl Family {
                 self.workers_started += 1;
                 // Names must be unique within a store, which another local cluster may share.
                 let name = format!("local{}-{}", std::process::id(), self.workers_started);
-                command.arg("worker").args(store).args(["--name", &name]).args(&self.lineup.worker_options);
+                command
+                    .arg("worker")
+                    .args(store)
+                    .args(["--name", &name, "--one-off-name"])
+                    .args(&self.lineup.worker_options);
                 name
             }
         };

@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lockstep_checkpoint::Service;
 use lockstep_control::ConnectionId;
@@ -146,6 +146,8 @@ impl Driver<Worker> for WorkerDriver {
                 self.files.allow(worker.room_for_files(self.files.memory_bytes()));
                 match event {
                     Event::Closed(id) => self.connection_table.close(id),
+                    // A leader speaks several times within a failure timeout, whatever the disk does.
+                    Event::Received(..) => self.files.look_for_hung_files(Instant::now()),
                     Event::Progress(id, _) => {
                         self.update_credentials(id);
                         if let Some(executor) = self.executors.get_mut(&id) {

@@ -19,6 +19,7 @@ use self::driver::{Input, WorkerDriver};
 use crate::connection::Keyring;
 use crate::connection::port::{Port, outward_ip};
 use crate::http::HttpPort;
+use crate::identity::StoreIdentity;
 use crate::notice::Notice;
 use crate::operations::{Operations, await_store, set_up_store};
 use crate::{Error, event_loop, host};
@@ -37,6 +38,8 @@ pub struct WorkerOptions {
     pub http: Option<String>,
     /// By default the advertised address.
     pub name: Option<String>,
+    /// Whether no later process will have that name. The worker then finds its checkpoints as one without a name does.
+    pub has_one_off_name: bool,
     /// By default the host's name and address.
     pub machine: Option<String>,
     /// Machines in one zone may fail together.
@@ -76,7 +79,11 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
     let scratch = make_scratch(options.scratch.unwrap_or_else(env::temp_dir), &store)?;
     let location = match options.is_ephemeral {
         true => Location::ephemeral(scratch.clone()),
-        false => Location::new(scratch.clone(), store.url(), options.name.as_deref()),
+        false => locate_state(
+            scratch.clone(),
+            &store,
+            options.name.as_deref().filter(|_| !options.has_one_off_name),
+        ),
     };
     let port = Port::open(&options.listen, options.advertise)?;
     let cores = || thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
@@ -92,6 +99,7 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
         memory_bytes: options.memory_bytes.unwrap_or_else(host::default_memory_bytes),
         scratch_bytes: host::disk_bytes(&scratch).min(options.scratch_limit_bytes.unwrap_or(u64::MAX)),
         scratch,
+        is_ephemeral: options.is_ephemeral,
         build: options.build,
         only_job: options.only_job,
     };
@@ -140,7 +148,16 @@ fn default_machine() -> String {
     format!("{}/{}", host::name(), outward_ip())
 }
 
+/// A worker finds its files by every URL of its store, so that they outlast a move or another spelling.
+fn locate_state(scratch: PathBuf, store: &Store, name: Option<&str>) -> Location {
+    let own_url = real_url(store.url()).unwrap_or_else(|_| store.url().to_owned());
+    let aliases = StoreIdentity::read(store).ok().flatten().map(|identity| identity.urls).unwrap_or_default();
+    let location = Location::new(scratch, &own_url, name).with_alias(store.url());
+    aliases.iter().fold(location, |location, url| location.with_alias(url))
+}
+
 fn make_scratch(scratch: PathBuf, store: &Store) -> Result<PathBuf, Error> {
+    await_store(|| Location::check_mounted(&scratch))?;
     // Making the scratch would otherwise make the store's folder, with the ordinary mode.
     if let (Ok(scratch), Ok(root)) = (real_url(&scratch.to_string_lossy()), real_url(store.url()))
         && Path::new(&scratch).starts_with(root)

@@ -140,7 +140,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             moves::check_move(world, job, &attempt)?;
             job.attempts.push(attempt);
         }
-        JobEvent::Recounted => {}
+        JobEvent::Recounted | JobEvent::Safeguarded(_) => {}
         JobEvent::Requeued => {
             ensure!(world.scenario.theme == Theme::Upgrade, "a job is queued again without an upgrade");
             let last = job

@@ -50,7 +50,9 @@ pub use self::members::{attempt_begun, progress_shown, state_reached};
 pub use self::moves::loading;
 pub use self::replies::ReplyChecker;
 pub use self::restore::check_losses;
-pub use self::segments::{Releases, directing, file_written, restoring, worker_joined};
+pub use self::segments::{
+    Releases, directing, file_written, restoring, saving_has_gone_on, segment_refused, worker_joined,
+};
 use self::verdict::Verdict;
 pub use self::verdict::judge;
 pub use self::writes::{before_change, upload_aborted};

@@ -1,13 +1,14 @@
 //! The invariants of the checkpoints that workers keep.
 //!
 //! 1. A worker deletes a file only on the order of the highest term that it has heard.
-//! 2. A leader releases a checkpoint only if it is abandoned, or a later one has reached its level, or the job is over. It never
+//! 2. A leader releases a checkpoint only if it is abandoned or can never be whole, or a later one has reached its level, or the job is over. It never
 //!    chooses one that it has released.
 //! 3. An attempt restores what its entry names, and that belongs to the job's history.
 //! 4. An attempt resumes at or after the newest checkpoint that has been called safe, unless too many of its files are out of reach.
 //! 5. A checkpoint that is called safe is stored, or can be read without any one machine.
 //! 6. A worker that has notice is let go only if the safe checkpoint is stored, or can be read without it.
 //! 7. The store lags by two uploads at most.
+//! 8. One bad disk neither keeps a job with a spare from protecting checkpoints, nor makes files pile up on the others.
 //!
 //! These checks go by the log, and by the files that are really on the workers' disks.
 
@@ -32,6 +33,9 @@ const REPORT_TIME: Duration = millis(500);
 
 /// A leaver that has heard no leader for this long may have given its search for one up.
 const LONELY_TIME: Duration = millis(1500);
+
+/// No job has a use for more checkpoints at once.
+const MOST_KEPT_CHECKPOINTS: usize = 7;
 
 /// Whether the hosts that are left have been given one segment whole, or enough fragments of one code.
 fn is_enough(files: &[(Option<Fragment>, Host)], is_left: impl Fn(Host) -> bool) -> bool {
@@ -106,6 +110,12 @@ pub fn file_written(worker: &Process, FileName { segment, fragment }: FileName) 
             job.attempts[id.attempt.0 as usize - 1].has_spread = true;
             world.see(Seen::PeerCheckpointComplete);
         }
+    }
+}
+
+pub fn segment_refused(worker: &Process, name: CheckpointName) {
+    for job in worker.world.checks.jobs.borrow_mut().values_mut().filter(|job| job.has_taken(name)) {
+        job.segments.refused.insert(name.id());
     }
 }
 
@@ -224,8 +234,10 @@ pub(super) fn check_recency(world: &World, job: &mut JobFacts, id: CheckpointId)
     };
     let (reach, since) = (&world.checks.reach, written.whole_at.expect("it is whole"));
     let attempt = job.attempts.last().expect("a checkpoint comes after an attempt");
+    let disks = || Vec::from_iter(world.live_disks().into_iter().map(|(_, disk)| disk));
     let is_undisturbed = newest.attempt.0 as usize == job.attempts.len()
         && !job.has_damaged_state
+        && (!job.segments.shed.contains(&newest) || is_readable(job, newest, &disks()))
         && world.checks.logs.borrow()[0].term_began < since
         && attempt
             .assignment
@@ -272,6 +284,9 @@ pub fn directing(world: &World, coordinator: &Process, message: &FromCoordinator
                 check_safety(world, job, safe).map_err(|it| format!("{safe:?} is called safe, but {it}")),
             );
         }
+        let shed =
+            Vec::from_iter(files.shed.iter().filter(|&&name| job.has_taken(name)).map(|name| name.id()));
+        job.segments.shed.extend(shed);
         for &name in &files.release {
             if job.has_taken(name) && job.segments.released.insert((*term, name.id())) {
                 judge(
@@ -284,10 +299,11 @@ pub fn directing(world: &World, coordinator: &Process, message: &FromCoordinator
 }
 
 fn check_release(job: &JobFacts, id: CheckpointId) -> Verdict {
-    if !job.descends_from(id) {
+    let facts = &job.segments;
+    let is_hopeless = facts.refused.contains(&id) && !facts.written.get(&id).is_some_and(Written::is_whole);
+    if !job.descends_from(id) || is_hopeless {
         return Ok(());
     }
-    let facts = &job.segments;
     let later = || facts.written.range(id..).filter(|(it, _)| **it > id).map(|(_, written)| written);
     ensure!(later().any(Written::is_whole), "no later one is whole");
     let is_protected = facts.safe.is_some_and(|(safe, _)| safe == id) && job.newest_ever_stored < Some(id);
@@ -359,6 +375,21 @@ pub fn restoring(executor: &Process, key: JobKey, attempt: Attempt, checkpoint: 
         &executor.world,
         verdict.map_err(|it| format!("attempt {attempt} resumes from {checkpoint:?}, but {it}")),
     );
+}
+
+/// A member's disk has been bad from before `since` until now.
+pub fn saving_has_gone_on(world: &World, since: Duration) {
+    let check = || {
+        for (_, disk) in world.live_disks() {
+            let count = BTreeSet::from_iter(disk.files.borrow().keys().map(|it| it.segment.checkpoint)).len();
+            ensure!(count <= MOST_KEPT_CHECKPOINTS, "{} keeps {count} checkpoints", disk.worker.name);
+        }
+        ensure!(world.checks.safe_since() > Some(since), "one bad disk has ended all protection");
+        Ok(())
+    };
+    if world.checks.jobs.borrow().values().all(JobFacts::is_active) {
+        judge(world, check());
+    }
 }
 
 /// A status names only checkpoints that exist.

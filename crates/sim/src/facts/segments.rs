@@ -16,6 +16,10 @@ pub struct SegmentFacts {
     pub safe: Option<(CheckpointId, Duration)>,
     /// The checkpoints that the leader of each term has released.
     pub released: BTreeSet<(Term, CheckpointId)>,
+    /// The checkpoints of which a disk has refused a whole segment.
+    pub refused: BTreeSet<CheckpointId>,
+    /// The checkpoints that some worker has been told to shed, and which may be whole no more.
+    pub shed: BTreeSet<CheckpointId>,
     /// A fault that the job must survive has struck, so no later attempt may resume before this superstep.
     pub floor: u64,
     /// When the log last got a checkpoint.

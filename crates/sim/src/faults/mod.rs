@@ -1,5 +1,6 @@
 //! What goes wrong, and when. Each fault is a thread that strikes, waits, and undoes what it did.
 
+mod bad_disks;
 mod control_connections;
 mod disks;
 mod divide;
@@ -76,6 +77,7 @@ impl Saboteur {
             | Theme::Moves
             | Theme::Outage
             | Theme::Disks
+            | Theme::BadDisks
             | Theme::Upgrade
             | Theme::Divide
             | Theme::HungWrite
@@ -113,6 +115,7 @@ impl Saboteur {
             Theme::Rift => self.open_rift().await,
             Theme::Divide => self.divide_coordinators().await,
             Theme::Disks => self.lose_disks().await,
+            Theme::BadDisks => self.try_the_checkpoints().await,
             Theme::Upgrade => self.upgrade_and_go_back().await,
             Theme::Outage => self.cause_outage().await,
             Theme::HungWrite => self.hang_a_write().await,

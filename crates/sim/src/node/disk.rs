@@ -17,7 +17,8 @@ use lockstep_protocol::{FileName, Fragment, Protect, SegmentName, Sources, Trans
 use crate::checks;
 use crate::coverage::Seen;
 use crate::graph::File;
-use crate::world::{Disk, Files, Kept, Process, millis, storage};
+use crate::scenario::Theme;
+use crate::world::{Ailment, Disk, Files, Kept, Process, millis, storage};
 
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -30,7 +31,7 @@ impl Disk {
         files.retain(|_, kept| !kept.is_volatile);
         let events = files.keys().map(|&name| Event::Kept(name, 1)).chain([Event::Scanned]).collect();
         let (files, events) = (RefCell::new(files), RefCell::new(events));
-        let disk = Rc::new(Disk { worker: worker.clone(), files, events, faults });
+        let disk = Rc::new(Disk { worker: worker.clone(), files, events, faults, ailment: Cell::default() });
         worker.world.disks.borrow_mut().insert(address.to_owned(), Rc::downgrade(&disk));
         disk
     }
@@ -47,23 +48,44 @@ impl Disk {
     /// Returns whether the file is kept. A full disk takes no fragment.
     pub fn put(&self, name: FileName, content: Rc<File>) -> bool {
         let is_full = self.faults.get() > 0;
-        if is_full && name.fragment.is_some() {
+        if (is_full && name.fragment.is_some()) || self.ailment.get() == Some(Ailment::Refusing) {
             self.worker.world.see(Seen::NoRoomForCopy);
             self.tell(Event::Refused("its disk is full".to_owned()));
+            if name.fragment.is_none() {
+                checks::segment_refused(&self.worker, name.segment.checkpoint);
+                self.tell(Event::Missed(name.segment.checkpoint));
+            }
             return false;
         }
-        self.files.borrow_mut().entry(name).or_insert(Kept {
-            content,
-            is_damaged: false,
-            is_volatile: is_full,
-        });
+        let new = Kept { content, is_damaged: false, is_volatile: is_full || self.ailment.get().is_some() };
+        let before = self.files.borrow().get(&name).cloned().filter(|kept| !self.withholds(kept));
+        self.files.borrow_mut().insert(name, before.unwrap_or(new));
         checks::file_written(&self.worker, name);
-        self.tell(Event::Kept(name, 1));
+        self.announce(name);
         true
+    }
+
+    fn announce(&self, name: FileName) {
+        let event = if self.files.borrow()[&name].is_volatile { Event::KeptVolatile } else { Event::Kept };
+        self.tell(event(name, 1));
+    }
+
+    fn withholds(&self, kept: &Kept) -> bool {
+        self.ailment.get() == Some(Ailment::Unreadable) && !kept.is_volatile
+    }
+
+    /// Ends the disk's ailment, so that the worker finds all of its files readable again.
+    pub fn heal(&self) {
+        self.ailment.set(None);
+        self.files.borrow().keys().for_each(|&name| self.announce(name));
     }
 
     fn get(&self, name: FileName) -> Option<Rc<File>> {
         let kept = self.files.borrow().get(&name)?.clone();
+        if self.withholds(&kept) {
+            self.tell(Event::Unreadable(name));
+            return None;
+        }
         if kept.is_damaged {
             self.worker.world.see(Seen::DamagedCopyFound);
             self.files.borrow_mut().remove(&name);
@@ -106,7 +128,10 @@ impl Disk {
     async fn obtain(&self, segment: SegmentName, sources: &Sources) -> Result<Rc<File>, TransferFailure> {
         let content = self.fetch(&self.worker, segment, sources).await;
         let content = content.ok_or_else(|| TransferFailure::Unavailable("no source has it".to_owned()))?;
-        if !self.files.borrow().contains_key(&segment.into()) {
+        if self.files.borrow().get(&segment.into()).is_none_or(|kept| self.withholds(kept)) {
+            if self.ailment.get() == Some(Ailment::Refusing) {
+                return Err(TransferFailure::Unavailable("its disk is full".to_owned()));
+            }
             self.put(segment.into(), content.clone());
         }
         Ok(content)
@@ -135,6 +160,9 @@ impl Disk {
     pub async fn upload(&self, order: Upload, store_url: &str) -> Result<u64, TransferFailure> {
         let (content, world) = (self.obtain(order.segment, &order.sources).await?, &self.worker.world);
         self.worker.sleep(world.dice.up_to(world.scenario.transfer_time)).await;
+        if world.scenario.theme == Theme::BadDisks {
+            return Err(TransferFailure::Store("it has no room for checkpoints".to_owned()));
+        }
         let call = StoreCall::Put(content.encode().into());
         let mut put = pin!(storage::call(&self.worker, store_url, &order.path, call));
         let mut timeout = pin!(self.worker.sleep(UPLOAD_TIMEOUT));

@@ -76,6 +76,10 @@ pub fn cluster(world: &Rc<World>, plan: &ClusterPlan, first_host: usize) -> Vec<
 }
 
 impl Node {
+    pub fn disk(&self) -> Rc<Disk> {
+        self.disk.borrow().clone().expect("the worker has been started")
+    }
+
     pub fn copy_disk(&self) -> Files {
         self.disk.borrow().as_ref().map(|disk| disk.files.borrow().clone()).unwrap_or_default()
     }

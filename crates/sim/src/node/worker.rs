@@ -58,6 +58,7 @@ pub fn start(node: &Rc<Node>, disk: Rc<Disk>, address: String, memory_bytes: u64
     let machine = format!("machine{machine}");
     let only_job = world.scenario.only_job_on(&machine).cloned();
     let config = Config {
+        is_ephemeral: false,
         store_url,
         name,
         address,

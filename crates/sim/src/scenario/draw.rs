@@ -46,6 +46,7 @@ impl Scenario {
                 scenario
             }
             Scale::Disks => Scenario::disks(dice),
+            Scale::BadDisks => Scenario::bad_disks(dice),
             Scale::Upgrade => Scenario { theme: Theme::Upgrade, ..Scenario::disks(dice) },
             Scale::Outage => Scenario { theme: Theme::Outage, ..Scenario::peers(dice) },
             Scale::Restore => Scenario { theme: Theme::Restore, ..Scenario::peers(dice) },
@@ -226,6 +227,17 @@ impl Scenario {
         job.spec.workers = Some(dice.pick(&[2, machines * size - 1, machines * size]) as u32);
         (job.spec.checkpoint_every, job.last_superstep) = (dice.pick(&[None, Some(3)]), 150);
         Scenario { has_zones: dice.one_in(2), max_store_transfers: None, ..scenario }
+    }
+
+    /// The job has a spare, and runs for long enough to have many failure timeouts at stake.
+    fn bad_disks(dice: &Dice) -> Scenario {
+        let mut scenario =
+            Scenario { theme: Theme::BadDisks, transfer_time: millis(300), ..Scenario::disks(dice) };
+        let (workers, job) = (scenario.clusters[0].worker_machines.len() as u32, &mut scenario.jobs[0]);
+        job.spec.workers = job.spec.workers.min(Some(workers - 1));
+        (job.spec.checkpoint_every, job.superstep_time) = (Some(2), scenario.failure_timeout / 3);
+        job.last_superstep = 100;
+        scenario
     }
 
     /// The job has two spares, and a store so slow that its checkpoints are on the peers alone.

@@ -42,6 +42,8 @@ pub enum Scale {
     Peers,
     /// One job with a store too slow to help, which loses machines or a zone with their disks, or every process.
     Disks,
+    /// As disks, but the store takes no checkpoint. Disks fill up or fail in passing, or workers stay away for long.
+    BadDisks,
     /// As disks, but the only fault is a rolling upgrade to another build, which is then taken back.
     Upgrade,
     /// As peers, but the only fault is an outage of the whole network.
@@ -126,6 +128,8 @@ pub enum Theme {
     Moves,
     /// The network goes away and comes back. No worker fails, so the checkpoint on the peers may not be lost.
     Outage,
+    /// See [`Scale::BadDisks`].
+    BadDisks,
     /// See [`Scale::Disks`].
     Disks,
     /// See [`Scale::Upgrade`].

@@ -27,4 +27,16 @@ pub struct Disk<W> {
     pub events: RefCell<VecDeque<Event>>,
     /// How many faults now fill it.
     pub faults: Rc<Cell<u32>>,
+    pub ailment: Cell<Option<Ailment>>,
+}
+
+/// What is wrong with a disk, as far as checkpoints are concerned.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Ailment {
+    /// New files go to memory.
+    Full,
+    /// New files fit in memory neither.
+    Refusing,
+    /// It fails or hangs on every file that it has, and new files go to memory.
+    Unreadable,
 }

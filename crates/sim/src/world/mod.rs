@@ -23,7 +23,7 @@ use lockstep_protocol::Incarnation;
 use self::agenda::Agenda;
 pub use self::agenda::Alarm;
 pub use self::dice::{Dice, millis, seconds};
-pub use self::disk::{Files, Kept};
+pub use self::disk::{Ailment, Files, Kept};
 use self::exchanges::Exchanges;
 use self::network::{Medium, Network};
 use self::objects::Storage;

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use lockstep_checkpoint::{Census, Placement, Site};
-use lockstep_protocol::{CheckpointId, CheckpointName, Incarnation, KeptFiles, Protect, Rank, WorkerInfo};
+use lockstep_protocol::{
+    CheckpointId, CheckpointName, Incarnation, KeptFiles, Protect, Rank, Tolerance, WorkerInfo,
+};
 
 use crate::ledger::JobRecord;
 use crate::membership::{Liveness, Membership};
@@ -68,6 +70,20 @@ impl<'a> Catalogue<'a> {
 
     pub fn is_readable(&self, name: CheckpointName) -> bool {
         self.census(name).is_some_and(|census| census.ranks().all(|rank| census.is_readable(rank)))
+    }
+
+    pub fn is_synced(&self, name: CheckpointName) -> bool {
+        self.census(name).is_some_and(|census| census.ranks().all(|rank| census.is_synced(rank)))
+    }
+
+    /// Returns the checkpoints of this job for which one worker reports that it could not keep its own segment.
+    pub fn missed(&self, files: &KeptFiles) -> impl Iterator<Item = CheckpointName> {
+        let missed = files.checkpoints.iter().filter(|kept| kept.is_missed).map(|kept| kept.name);
+        missed.filter(|&name| !self.record.has_abandoned(name))
+    }
+
+    pub fn tolerance(&self) -> Tolerance {
+        self.placement.tolerance()
     }
 
     /// Whether the workers that stay would have all of a checkpoint after losing [`Self::tolerated_machine_losses`] machines.

@@ -1,25 +1,30 @@
-//! The one wait of a recovery: for absent workers whose files would make a newer checkpoint whole.
+//! The one wait of a recovery: for workers whose files would make a newer checkpoint whole.
 //!
-//! The job waits for as long as going on without them would cost, and never beyond a cap.
+//! The job waits for as long as going on without them would cost. Only time in which it could have gone on counts, and only while
+//! the store answers, since workers find their leader through the store.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lockstep_protocol::{Incarnation, WorkerInfo};
+use lockstep_protocol::Incarnation;
 
 use crate::Tick;
-use crate::io::{Io, Task};
+use crate::io::Task;
 use crate::job::context::Context;
+use crate::ledger::Holder;
 use crate::membership::{WAVE_GAP, await_closed_port};
 
 /// A worker that is silent, and not known to be dead, is waited for this many failure timeouts, however little is at stake.
 const LEAST_TIMEOUTS: u32 = 2;
-const MOST_TIMEOUTS: u32 = 12;
 
-/// It serves one change of attempt.
+/// A standby may reach such a worker, and gets this many failure timeouts to find that out and take over.
+const STANDBY_TIMEOUTS: u32 = 12;
+
+/// It serves one change of attempt, and those that follow because the checkpoint could not be read.
 #[derive(Default)]
 pub(super) struct HolderWait {
-    waiting_since: Option<Tick>,
+    waited: Duration,
+    counted_to: Option<Tick>,
     /// Each of these ends when that worker proves to be dead.
     probes: BTreeMap<Incarnation, Task<()>>,
 }
@@ -29,38 +34,44 @@ impl HolderWait {
     /// With `are_returning`, others have come back with their files, so the rest of that wave is waited for too.
     pub fn await_any<'a>(
         &mut self,
-        holders: impl Iterator<Item = &'a WorkerInfo>,
+        holders: impl Iterator<Item = &'a Holder>,
         (stake, are_returning): (Duration, bool),
-        Context { io, membership, config, .. }: &Context,
+        context @ Context { io, membership, config, .. }: &Context,
     ) -> Option<String> {
-        let scanned = membership.keepers().filter(|(.., files)| !files.is_scanning);
+        let scanned = membership.keepers().filter(|(.., files)| {
+            !files.is_scanning && files.checkpoints.iter().all(|it| !it.has_unreadable)
+        });
         // A worker of the same name has brought back whatever is left on that disk.
         let present = BTreeSet::from_iter(scanned.map(|(worker, ..)| &worker.name));
         let joined = BTreeSet::from_iter(membership.joined().map(|worker| &worker.name));
         let absent = Vec::from_iter(holders.filter(|worker| !present.contains(&worker.name)));
-        let mut is_dead = |worker: &WorkerInfo| {
+        let mut is_dead = |worker: &Holder| {
             let probe = || Task::start(io, |io| await_closed_port(io, worker.address.clone()));
             membership.has_just_died(worker.incarnation)
                 || self.probes.entry(worker.incarnation).or_insert_with(probe).poll().is_some()
         };
         let silent = Vec::from_iter(absent.iter().filter(|it| joined.contains(&it.name) || !is_dead(it)));
-        let (least, most) = (LEAST_TIMEOUTS * config.failure_timeout, MOST_TIMEOUTS * config.failure_timeout);
-        let (awaited, timeout) = match silent.first() {
-            // A standby may reach them, and needs a few timeouts to find that out and take over.
-            Some(&silent) if membership.has_named_standbys() => (silent, most),
-            Some(&silent) => (silent, stake.clamp(least, most)),
-            None if are_returning && !membership.arrivals_have_stopped(WAVE_GAP) => (absent.first()?, most),
-            None => (absent.first()?, stake.min(most)),
+        let (awaited, least_timeouts) = match silent.first() {
+            Some(&silent) if membership.has_named_standbys() => (silent, STANDBY_TIMEOUTS),
+            Some(&silent) => (silent, LEAST_TIMEOUTS),
+            None => (absent.iter().find(|it| !it.is_ephemeral)?, 0),
         };
-        self.lasts(io, timeout).then(|| awaited.name.clone())
+        let is_in_wave = are_returning && silent.is_empty() && !membership.arrivals_have_stopped(WAVE_GAP);
+        (is_in_wave || self.is_worth(stake.max(least_timeouts * config.failure_timeout), context))
+            .then(|| awaited.name.clone())
     }
 
-    /// Returns whether the job is still to wait for workers that are cut off from their peers to pass their files on.
-    pub fn await_cut_off(&mut self, stake: Duration, context: &Context) -> bool {
-        self.lasts(context.io, stake.min(MOST_TIMEOUTS * context.config.failure_timeout))
+    /// Returns whether a job still holds on to work that would take so long to redo.
+    pub fn is_worth(&self, stake: Duration, Context { io, .. }: &Context) -> bool {
+        !io.has_reached(io.now() + stake.saturating_sub(self.waited))
     }
 
-    fn lasts(&mut self, io: &Io, timeout: Duration) -> bool {
-        !io.has_reached(*self.waiting_since.get_or_insert(io.now()) + timeout)
+    /// Begins a step. The time since the last one counts if the job `has_waited` in it.
+    pub fn advance(&mut self, has_waited: bool, context: &Context) {
+        let now = context.io.now();
+        let before = self.counted_to.replace(now).unwrap_or(now);
+        if has_waited && !context.is_in_doubt && context.log_obstacle.is_none() {
+            self.waited += now - before;
+        }
     }
 }

@@ -12,10 +12,12 @@
 //! To *release* a checkpoint is to let all workers delete it for good. To *shed* one is to delete one worker's files of it.
 //! In an `Option<CheckpointName>`, `None` is the job's start, and sorts before every checkpoint.
 //!
-//! Invariant: a checkpoint is released only when the log has abandoned it, or a later one has reached its level on the workers.
+//! Invariant: a checkpoint is released only when the log has abandoned it, or it can never be whole, or a later one survives
+//! as much.
 //! A released checkpoint is never chosen, and one that has been chosen is not released. A worker whose disk is needed for
 //! messages is told to shed its own files of one checkpoint at a time, the least useful first. That counts as a loss like any other.
 
+mod blockers;
 mod catalogue;
 mod holder_wait;
 mod interval_limit;
@@ -23,6 +25,7 @@ mod levels;
 mod protection;
 mod resumption;
 mod retention;
+mod safeguards;
 mod second_opinion;
 mod upload;
 
@@ -35,12 +38,14 @@ use lockstep_protocol::{
 };
 use rustc_hash::FxHashMap;
 
+use self::blockers::Blockers;
 use self::catalogue::{Catalogue, Role};
 use self::holder_wait::HolderWait;
 use self::interval_limit::IntervalLimit;
 use self::levels::{Levels, Urgency};
 use self::protection::Protection;
 use self::retention::CheckpointRetention;
+use self::safeguards::Safeguards;
 use self::upload::Uploader;
 use super::placement::Exclusions;
 use crate::Tick;
@@ -65,15 +70,15 @@ pub(super) enum Resumption {
 
 #[derive(Default)]
 pub(super) struct Durability {
-    /// When this leader took the job over, if another had started it.
-    inherited_at: Option<Tick>,
+    /// When this leader took the job over, if another had started it, and the age that the log then gave it.
+    inherited: Option<(Tick, Duration)>,
     /// When this leader first found a checkpoint on the workers.
     found_at: Option<Tick>,
     next_review: Tick,
     job_age: Duration,
     levels: Levels,
-    /// The newest checkpoint that has been protected, and the workers that then had its files. It may have lost some since.
-    last_protected: Option<(CheckpointName, Vec<WorkerInfo>)>,
+    safeguards: Safeguards,
+    pub blockers: Blockers,
     /// The newest checkpoint that has been readable.
     last_local: Option<CheckpointName>,
     /// The checkpoints that entries on their way to the log may name.
@@ -84,13 +89,20 @@ pub(super) struct Durability {
     interval_limit: IntervalLimit,
     holder_wait: HolderWait,
     is_waiting: bool,
+    /// Whether this attempt restores the checkpoint that the last one could not read.
+    is_rereading: bool,
     is_finished: bool,
     orders: FxHashMap<Incarnation, FileOrders>,
 }
 
 impl Durability {
     pub fn new(io: &Io, record: &JobRecord) -> Durability {
-        Durability { inherited_at: record.start.is_some().then(|| io.now()), ..Durability::default() }
+        let logged_age = Duration::from_secs_f64(record.tally.status.seconds.total);
+        Durability {
+            inherited: record.start.is_some().then(|| (io.now(), logged_age)),
+            safeguards: Safeguards { protected: record.reliance.safeguards.clone(), synced: None },
+            ..Durability::default()
+        }
     }
 
     /// An upload in these orders still lacks its permit.
@@ -126,9 +138,16 @@ impl Durability {
         if !logged.is_move {
             self.interval_limit.roll_back(logged.plan.first_superstep());
         }
-        self.last_protected.take_if(|(name, _)| record.has_abandoned(*name));
+        self.safeguards.forget_abandoned(record);
+        self.blockers.begin_attempt();
         self.last_local = logged.plan.resumed_name().filter(|_| over.is_some());
-        (self.proposed, self.holder_wait, self.is_finished, self.next_review) = Default::default();
+        self.is_rereading = over.is_some_and(|it| {
+            it.failed_readers().next().is_some() && it.plan().resumed_name() == logged.plan.resumed_name()
+        });
+        if !self.is_rereading {
+            self.holder_wait = HolderWait::default();
+        }
+        (self.proposed, self.is_finished, self.next_review) = Default::default();
     }
 
     /// Works out the workers' orders from their latest reports, and tells the `attempt` what its members need to know.
@@ -142,14 +161,23 @@ impl Durability {
     ) {
         self.job_age = job_age;
         let was_waiting = std::mem::take(&mut self.is_waiting);
+        let has_advanced =
+            |it: &LiveAttempt| it.furthest().is_some_and(|at| at.superstep > it.plan().first_superstep());
+        if self.is_rereading && attempt.as_deref().is_some_and(has_advanced) {
+            (self.is_rereading, self.holder_wait) = Default::default();
+        }
+        self.holder_wait.advance(was_waiting || self.is_rereading, context);
         if !context.io.has_reached(self.next_review) {
             return;
         }
         let catalogue = Catalogue::new(record, context.membership, |worker| {
-            let is_cut_off = exclusions.is_cut_off(worker) || self.protection.avoids(&worker.address);
+            // A link may have healed by the end of an exclusion, and the deliveries show whether it has.
+            let is_excluded = exclusions.is_cut_off(worker) && !exclusions.is_served(worker, context.io);
+            let is_cut_off = is_excluded || self.protection.avoids(&worker.address);
             if is_cut_off { Role::Source } else { Role::Keeper }
         });
         self.next_review = context.io.now() + review_gap(catalogue.workers.len() as u32);
+        self.retention.release_missed(catalogue.reports().flat_map(|(_, files)| catalogue.missed(files)));
         let checkpoints = self.unreleased(&catalogue);
         self.update_levels(&catalogue, &checkpoints);
         self.orders.clear();
@@ -166,11 +194,13 @@ impl Durability {
             let names = files.checkpoints.iter().map(|kept| kept.name);
             let release =
                 names.filter(|&name| self.has_released(name, record, context.is_in_doubt)).collect();
-            let is_needed = self.needs(worker, files, &catalogue, resumed_from, context);
-            let shed = Vec::from_iter(self.least_useful(&files.in_the_way, resumed_from));
-            self.orders.insert(worker.incarnation, FileOrders { release, shed, is_needed, ..orders });
+            let dismissal =
+                files.leave_request.filter(|_| !self.needs(worker, files, &catalogue, resumed_from, context));
+            let shed = self.to_shed(files, &catalogue, resumed_from);
+            self.orders.insert(worker.incarnation, FileOrders { release, shed, dismissal, ..orders });
         }
         if let Some(attempt) = attempt.as_mut() {
+            self.blockers.observe(context.io.now(), &catalogue, attempt, self.last_local);
             self.update_attempt(attempt, record, exclusions, context);
             if let Some((worker, order)) = second_opinion::seek(&catalogue, attempt) {
                 self.orders.entry(worker).or_default().verify = Some(order);
@@ -192,16 +222,7 @@ impl Durability {
             checkpoints.iter().copied().rfind(|&it| may_be_protected(it) && catalogue.is_protected(it));
         self.levels = Levels { local, protected, tolerated_machine_losses };
         self.last_local = self.last_local.max(local);
-        if let Some(name) =
-            protected.filter(|&name| tolerated_machine_losses > 0 && Some(name) > self.last_protected())
-        {
-            let holders = catalogue.reports().filter(|(_, files)| files.of(name).is_some());
-            self.last_protected = Some((name, holders.map(|(worker, _)| worker.clone()).collect()));
-        }
-    }
-
-    fn last_protected(&self) -> Option<CheckpointName> {
-        self.last_protected.as_ref().map(|(name, _)| *name)
+        self.safeguards.update(catalogue, checkpoints, self.levels);
     }
 
     fn order_transfers(
@@ -266,30 +287,41 @@ impl Durability {
         let Some(local) = self.levels.local else { return };
         let takeover_ends = *self.found_at.get_or_insert(context.io.now())
             + TAKEOVER_TIMEOUTS * context.config.failure_timeout;
-        let is_taking_over = self.inherited_at.is_some() && context.io.now() < takeover_ends;
+        let is_taking_over = self.inherited.is_some() && context.io.now() < takeover_ends;
         // A checkpoint that has fragments may be protected for all that the leader knows, if some workers are silent.
-        let last_protected = self.last_protected();
+        let last_protected = self.safeguards.last_protected(catalogue.record);
         let may_be_protected = |name| is_taking_over || catalogue.has_fragments(name);
         let coded = checkpoints.iter().filter(|&&it| Some(it) > last_protected && may_be_protected(it));
-        let in_use = [last_protected, self.protection.target(), self.uploader.target(), resumed_from];
+        let in_use = [self.protection.target(), self.uploader.target(), resumed_from];
         let wanted = in_use.iter().chain(&self.proposed).flatten().chain(coded);
-        self.retention.advance(local, wanted.copied());
+        self.retention.advance(local, wanted.copied().chain(self.safeguards.names(catalogue.record)));
     }
 
-    /// Chooses which of these checkpoints to shed. It is never one that an attempt resumes from, or may be about to.
-    fn least_useful(
+    /// Chooses which checkpoints a worker is to shed. None is one that an attempt resumes from, or may be about to.
+    fn to_shed(
         &self,
-        names: &[CheckpointName],
+        files: &KeptFiles,
+        catalogue: &Catalogue,
         resumed_from: Option<CheckpointName>,
-    ) -> Option<CheckpointName> {
+    ) -> Vec<CheckpointName> {
+        let is_spare = |it: &CheckpointName| Some(*it) != resumed_from && !self.proposed.contains(&Some(*it));
         // The uses are in falling order of importance, and `false` sorts first.
-        let by_use =
-            [self.uploader.target(), self.last_protected(), self.protection.target(), self.levels.local];
-        let spare = names
+        let last_protected = self.safeguards.last_protected(catalogue.record);
+        let by_use = [self.uploader.target(), last_protected, self.protection.target(), self.levels.local];
+        let for_messages = files
+            .in_the_way
             .iter()
             .copied()
-            .filter(|&it| Some(it) != resumed_from && !self.proposed.contains(&Some(it)));
-        spare.min_by_key(|&name| by_use.map(|it| it == Some(name)))
+            .filter(is_spare)
+            .min_by_key(|&name| by_use.map(|it| it == Some(name)));
+        // What the store has gives way to a new segment.
+        let stored = catalogue.missed(files).next().and(catalogue.stored());
+        let for_segments = files
+            .checkpoints
+            .iter()
+            .map(|kept| kept.name)
+            .filter(|&it| it.job == catalogue.record.key && Some(it) <= stored);
+        for_segments.filter(is_spare).chain(for_messages).collect()
     }
 
     /// A leader that may have been deposed leaves alone what later attempts have written.
@@ -316,7 +348,10 @@ impl Durability {
         let is_needed = |name: CheckpointName| {
             let is_safe = record.spec.checkpoint_every == Some(0)
                 || Some(name) <= self.levels.protected.max(catalogue.stored());
-            let is_readable_or_awaited = Some(name) <= self.levels.local || self.levels.local.is_none();
+            // The store may have the rest of a checkpoint, and so may a worker that is about to report.
+            let is_readable_or_awaited = Some(name) <= self.levels.local.max(self.uploader.target())
+                || self.levels.local.is_none()
+                || context.membership.expects_anyone();
             !is_leaving
                 || Some(name) == resumed_from
                 || self.proposed.contains(&Some(name))

@@ -6,6 +6,8 @@
 //! 2. A newer checkpoint was readable, and the absent workers that have its files may return.
 //! 3. A newer checkpoint is whole only with workers that are cut off from the members, and these may yet pass their files on.
 //!
+//! A checkpoint that members have failed to read is likewise tried again, since a timeout says nothing of its files.
+//!
 //! An attempt is *inherited* if an earlier leader began it. Checkpoints compare by age, and `None` is the job's start.
 
 use std::time::Duration;
@@ -17,7 +19,7 @@ use super::{Durability, Resumption};
 use crate::job::attempt::LiveAttempt;
 use crate::job::context::Context;
 use crate::job::placement::Exclusions;
-use crate::ledger::{Assignment, JobRecord};
+use crate::ledger::{Assignment, Holder, JobEvent, JobRecord, Reliance, Timeline};
 
 impl Durability {
     /// Chooses the newest checkpoint that the job has not abandoned and that the members of `assignment` can read.
@@ -36,9 +38,15 @@ impl Durability {
         let role_of =
             |it: &_| if exclusions.is_cut_off(it) && !is_member(it) { Role::Excluded } else { Role::Source };
         let catalogue = Catalogue::new(record, context.membership, role_of);
-        let on_workers = self.newest_readable(&catalogue, unreadable);
-        let choice = on_workers.max(stored);
-        let redo_time = self.redo_time(choice, &catalogue, attempt, time_since, context);
+        let best_without = |unreadable| {
+            let on_workers = self.newest_readable(&catalogue, unreadable);
+            let choice = on_workers.max(stored);
+            (choice, self.redo_time(choice, &catalogue, attempt, &time_since, context))
+        };
+        let is_damaged = attempt.complaints_of_damage().next().is_some();
+        let unreadable = unreadable
+            .filter(|_| is_damaged || !self.holder_wait.is_worth(best_without(unreadable).1, context));
+        let (choice, redo_time) = best_without(unreadable);
         if let Some(reason) = self.reason_to_wait(choice, unreadable, redo_time, &catalogue, attempt, context)
         {
             self.is_waiting = true;
@@ -47,6 +55,16 @@ impl Durability {
         // The choice must not be released while the entry that names it is on its way to the log.
         self.proposed.extend(context.is_log_ready.then_some(choice));
         Resumption::From(choice)
+    }
+
+    /// Returns what the next leader should know of the workers' checkpoints, if the log has fallen too far behind.
+    pub fn news(&self, record: &JobRecord, timeline: &Timeline, context: &Context) -> Option<JobEvent> {
+        let (local, safeguards) = (self.last_local?.id(), &self.safeguards.protected);
+        let logged = logged_work(record, timeline);
+        let has_grown = timeline.time_to(local.superstep) > logged + most_unlogged(logged, context);
+        let has_shrunk = safeguards.iter().rev().skip(1).any(|it| !record.reliance.safeguards.contains(it));
+        let is_due = (has_grown || has_shrunk) && !context.is_in_doubt;
+        is_due.then(|| JobEvent::Safeguarded(Reliance { local: Some(local), safeguards: safeguards.clone() }))
     }
 
     fn newest_readable(
@@ -58,7 +76,7 @@ impl Durability {
         candidates.rfind(|&name| catalogue.is_readable(name))
     }
 
-    /// Estimates how long it would take to redo the work since `choice`. A wait for a newer checkpoint may take as long.
+    /// Estimates how long it would take to get from `choice` to the newest checkpoint. A wait for that may take as long.
     fn redo_time(
         &self,
         choice: Option<CheckpointName>,
@@ -67,20 +85,18 @@ impl Durability {
         time_since: impl Fn(u64) -> Duration,
         context: &Context,
     ) -> Duration {
-        let is_inherited = is_inherited_with_checkpoints(catalogue.record, attempt);
-        let mut time = time_since(choice.map_or(0, |name| name.superstep));
-        // A new leader may not know how far the job had come, or how long a superstep takes. It then takes the share of the
-        // job's age that lies between the two checkpoints.
-        if let Some(newest) =
-            catalogue.checkpoints().pop_last().filter(|_| is_inherited && attempt.furthest().is_none())
-        {
-            let kept_share = choice.map_or(0, |name| name.superstep) as f64 / newest.superstep as f64;
-            let age = self
-                .job_age
-                .saturating_sub(self.inherited_at.map_or(Duration::ZERO, |at| context.io.now() - at));
-            time = time.max(age.mul_f64((1.0 - kept_share).max(0.0)));
-        }
-        time
+        let record = catalogue.record;
+        let since = |name: Option<CheckpointName>| time_since(name.map_or(0, |name| name.superstep));
+        let is_unheard = is_inherited_with_checkpoints(record, attempt) && attempt.is_being_taken_over();
+        let Some((inherited_at, logged_age)) = self.inherited.filter(|_| is_unheard) else {
+            let newest =
+                catalogue.checkpoints().pop_last().max(self.last_local).max(attempt.plan().resumed_name());
+            return since(choice).saturating_sub(newest.map_or(Duration::ZERO, |it| since(Some(it))));
+        };
+        // Without a member's word, the job may have computed from its last entry until the next would have been due.
+        let unlogged = self.job_age.saturating_sub(logged_age + (context.io.now() - inherited_at));
+        let most = most_unlogged(logged_work(record, &record.tally.timeline), context);
+        since(choice) + if attempt.furthest().is_none() { unlogged.min(most) } else { Duration::ZERO }
     }
 
     /// Returns why the job should wait for a newer checkpoint than `choice`, if it should.
@@ -96,10 +112,14 @@ impl Durability {
         let is_passed_over = |name| unreadable == Some(name);
         let has_newer_on_cut_off = choice < self.levels.local.filter(|&name| !is_passed_over(name));
         // The job has counted on its last protected checkpoint, or else its last local one, or the one that it resumed from.
-        let expected = self.last_protected().or(self.last_local).max(attempt.plan().resumed_name());
+        // The last local one of an earlier leader may have been protected since.
+        let record = catalogue.record;
+        let is_inherited = is_inherited_with_checkpoints(record, attempt);
+        let logged = record.reliance.local.filter(|_| attempt.is_being_taken_over());
+        let [protected, logged] = [self.safeguards.newest(), logged].map(|id| record.name_of(id?));
+        let expected = protected.or(self.last_local).max(logged).max(attempt.plan().resumed_name());
         let expected = expected.filter(|&it| !is_passed_over(it));
         // A new leader that has found no checkpoint cannot tell what the absent workers have.
-        let is_inherited = is_inherited_with_checkpoints(catalogue.record, attempt);
         let may_have_more = is_inherited && self.last_local.is_none();
         let newest = catalogue.checkpoints().pop_last();
         let members = || attempt.members().iter().map(|member| &member.worker);
@@ -113,10 +133,13 @@ impl Durability {
                     && members().any(|member| member.name == worker.name)
             });
         let is_older_than_expected = choice < expected || may_have_more;
-        let holders =
-            self.last_protected.iter().filter(|_| is_older_than_expected).flat_map(|(_, holders)| holders);
+        let safeguards = self.safeguards.protected.iter().filter(|_| is_older_than_expected);
         let awaited = match is_older_than_expected || are_returning {
-            true => self.holder_wait.await_any(members().chain(holders), (redo_time, are_returning), context),
+            true => {
+                let members = Vec::from_iter(members().map(Holder::from));
+                let holders = members.iter().chain(safeguards.flat_map(|it| &it.holders));
+                self.holder_wait.await_any(holders, (redo_time, are_returning), context)
+            }
             false => None,
         };
         // Without a member's word, the workers in sight may all have old disks.
@@ -127,7 +150,7 @@ impl Durability {
             format!(
                 "waiting a moment for worker {name}, which may have the only copy of part of the newest checkpoint"
             )
-        } else if has_newer_on_cut_off && self.holder_wait.await_cut_off(redo_time, context) {
+        } else if has_newer_on_cut_off && self.holder_wait.is_worth(redo_time, context) {
             "waiting a moment for the workers that are cut off to pass the newest checkpoint on".to_owned()
         } else {
             return None;
@@ -139,4 +162,15 @@ impl Durability {
 /// Whether another leader began the attempt, so that there may be checkpoints which this one has not seen.
 fn is_inherited_with_checkpoints(record: &JobRecord, attempt: &LiveAttempt) -> bool {
     attempt.is_inherited() && record.spec.checkpoint_every != Some(0)
+}
+
+/// Returns how long the job had computed until the newest of the workers' checkpoints that the log names.
+fn logged_work(record: &JobRecord, timeline: &Timeline) -> Duration {
+    let logged = record.reliance.local.and_then(|id| record.name_of(id));
+    timeline.time_to(logged.map_or(0, |name| name.superstep))
+}
+
+/// Returns how much work may follow the `logged` before the log hears of it. A long job thus takes a few dozen entries.
+fn most_unlogged(logged: Duration, context: &Context) -> Duration {
+    (logged / 4).max(context.config.failure_timeout)
 }

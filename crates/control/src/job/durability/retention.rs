@@ -12,11 +12,19 @@ pub(super) struct CheckpointRetention {
     horizon: Option<CheckpointName>,
     /// The checkpoints before the horizon that are not released.
     kept: BTreeSet<CheckpointName>,
+    /// The checkpoints after the horizon that will never be whole.
+    missed: BTreeSet<CheckpointName>,
 }
 
 impl CheckpointRetention {
     pub fn has_released(&self, name: CheckpointName) -> bool {
-        Some(name) < self.horizon && !self.kept.contains(&name)
+        (Some(name) < self.horizon && !self.kept.contains(&name)) || self.missed.contains(&name)
+    }
+
+    /// Releases checkpoints of which some segment has never been kept.
+    pub fn release_missed(&mut self, missed: impl Iterator<Item = CheckpointName>) {
+        self.missed.extend(missed);
+        self.missed.retain(|&name| Some(name) > self.horizon);
     }
 
     /// Releases all checkpoints before `readable`, except for the `wanted` ones.

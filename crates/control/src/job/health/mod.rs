@@ -14,6 +14,7 @@
 //! | Has just come, and cannot reach the others | `newcomers` | By the `diagnosis` | If the job can spare it |
 //! | Is far slower than the rest | The job's mover | By a move, if the job can spare it | Yes |
 //! | Is on a machine with a slow or lossy link | `slow_links` | By a move, if the job can spare it | Yes, with its machine |
+//! | Cannot keep its segments | The job's durability | Only if a spare can take its place | Yes |
 //! | Cannot reach the input or the output | `unreachable_files` | Only if the job can spare it | Yes |
 //!
 //! An eviction for slowness must be worth its `cost`, and those that do not help become rarer by `backoff`.
@@ -207,6 +208,33 @@ impl Monitor {
             let verdict = Verdict { evictions, ..Verdict::default() };
             verdict.impose(&mut self.exclusions, attempt);
             verdict.reason(attempt).into_iter().for_each(|reason| self.diagnosis.end_attempt(reason));
+            context.io.step_soon();
+        }
+    }
+
+    /// Evicts members that keep a sound attempt from saving, if they are at most half and spares can take their places. They
+    /// cannot leave by a move, which needs a checkpoint.
+    pub fn replace(
+        &mut self,
+        evictions: Vec<verdict::Eviction>,
+        record: &JobRecord,
+        attempt: &LiveAttempt,
+        footprint: Option<Footprint>,
+        context: &Context,
+    ) {
+        let ranks = Vec::from_iter(evictions.iter().map(|&(rank, _)| rank));
+        let verdict = Verdict { evictions, ..Verdict::default() };
+        let Some(reason) = verdict.reason(attempt) else { return };
+        let placer = Placer { record, attempt, exclusions: &self.exclusions, footprint, context };
+        let spares =
+            placer.newcomers(attempt.members().len().div_ceil(2), &|it| !self.exclusions.is_excluded(it));
+        if attempt.all_compute()
+            && self.diagnosis.is_sound()
+            && ranks.len() <= spares.len()
+            && placer.can_spare(&ranks)
+        {
+            verdict.impose(&mut self.exclusions, attempt);
+            self.diagnosis.end_attempt(reason);
             context.io.step_soon();
         }
     }

@@ -222,5 +222,9 @@ pub(in crate::job) fn stake(
     let logged_supersteps = logged.superstep + logged.supersteps_redone;
     let superstep_time = (pace.usual().or_else(|| attempt.mean_superstep()))
         .or_else(|| Duration::try_from_secs_f64(logged.seconds.compute / logged_supersteps as f64).ok());
-    loading + superstep_time.unwrap_or_default().mul_f64(supersteps as f64)
+    loading
+        + superstep_time
+            .unwrap_or_default()
+            .mul_f64(supersteps as f64)
+            .max(meter.time_since(stored.unwrap_or(0)))
 }

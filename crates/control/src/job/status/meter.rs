@@ -46,6 +46,8 @@ pub(crate) struct Meter {
     is_publishing: bool,
     /// The seconds that have been counted as computing, and as writing, since the last barrier.
     since_barrier: [f64; 2],
+    /// The superstep that the timeline was last told of, and the seconds of computing until then.
+    last_mark: (u64, f64),
 }
 
 impl Meter {
@@ -64,11 +66,18 @@ impl Meter {
             has_halted: false,
             is_publishing: false,
             since_barrier: [0.0; 2],
+            last_mark: (record.tally.status.superstep, record.tally.status.seconds.compute),
         }
     }
 
     pub fn age(&self) -> Duration {
         Duration::from_secs_f64(self.tally.status.seconds.total)
+    }
+
+    /// Returns how long the job has taken from this superstep to its present one.
+    pub fn time_since(&self, superstep: u64) -> Duration {
+        let Tally { timeline, status, .. } = &self.tally;
+        timeline.time_to(status.superstep).saturating_sub(timeline.time_to(superstep))
     }
 
     pub fn footprint(&self) -> Option<Footprint> {
@@ -190,6 +199,11 @@ impl Meter {
         // The members may have taken a checkpoint beyond the superstep that they last reported. A paused job stands still.
         if let Some(superstep) = attempt.local_superstep().filter(|_| !is_halted) {
             status.superstep = status.superstep.max(shown(superstep, status));
+        }
+        if status.superstep != self.last_mark.0 {
+            let computed = Duration::from_secs_f64((status.seconds.compute - self.last_mark.1).max(0.0));
+            self.tally.timeline.reach(status.superstep, computed);
+            self.last_mark = (status.superstep, status.seconds.compute);
         }
         (status.exchange, status.exchange_rows) =
             (Some(attempt.routes().exchange()), attempt.routes().rows() as u32);

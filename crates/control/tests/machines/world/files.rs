@@ -179,7 +179,7 @@ impl World {
         self.tell(worker, Event::Kept(name, SEGMENT_BYTES));
     }
 
-    fn tell(&mut self, worker: usize, event: Event) {
+    pub fn tell(&mut self, worker: usize, event: Event) {
         self.workers[worker].inbox.push_back(worker::Event::Files(event));
     }
 }

@@ -117,6 +117,7 @@ impl World {
             local_address: String::new(),
             notice: lockstep_control::GRACE,
             zone: None,
+            is_ephemeral: false,
             only_job: None,
         };
         adjust(&mut config);

@@ -38,6 +38,7 @@ fn leader(rig: &NetworkRig) -> Beacon {
 fn greetings(rig: &NetworkRig) -> [Vec<u8>; 2] {
     let (name, address) = ("stranger".into(), "127.0.0.1:1".into());
     let worker = WorkerInfo {
+        is_ephemeral: false,
         machine: "elsewhere".into(),
         incarnation: Incarnation(1),
         name,

@@ -1,0 +1,70 @@
+//! The members whose workers cannot keep their segments, so that the job completes no checkpoint.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lockstep_protocol::{CheckpointName, JobStatus, Rank};
+
+use super::catalogue::Catalogue;
+use crate::Tick;
+use crate::job::attempt::LiveAttempt;
+use crate::job::context::Context;
+
+/// A disk may be full for this many failure timeouts without costing a rollback.
+const LEAST_TIMEOUTS: u32 = 2;
+
+#[derive(Default)]
+pub(in crate::job) struct Blockers {
+    misses: BTreeMap<Rank, Misses>,
+    /// How many attempts in a row have ended with blockers. If their replacements fare no better, they are replaced ever later.
+    blocked_attempts: u32,
+}
+
+/// The checkpoints that one member has missed since the last whole one.
+struct Misses {
+    newest: CheckpointName,
+    first_at: Tick,
+    last_at: Tick,
+    why: String,
+}
+
+impl Blockers {
+    pub(super) fn begin_attempt(&mut self) {
+        self.blocked_attempts = if self.misses.is_empty() { 0 } else { self.blocked_attempts + 1 };
+        self.misses.clear();
+    }
+
+    pub(super) fn observe(
+        &mut self,
+        now: Tick,
+        catalogue: &Catalogue,
+        attempt: &LiveAttempt,
+        whole: Option<CheckpointName>,
+    ) {
+        for (worker, files) in catalogue.reports() {
+            let Some(missed) = catalogue.missed(files).last() else { continue };
+            let Some(rank) = attempt.rank_of(worker.incarnation) else { continue };
+            let before = self.misses.get(&rank);
+            if before.is_none_or(|it| it.newest < missed) {
+                let why =
+                    files.cannot_keep.clone().unwrap_or_else(|| "it has no room for checkpoints".to_owned());
+                let first_at = before.map_or(now, |it| it.first_at);
+                self.misses.insert(rank, Misses { newest: missed, first_at, last_at: now, why });
+            }
+        }
+        self.misses.retain(|_, it| Some(it.newest) > whole);
+    }
+
+    pub fn obstacle(&self, attempt: &LiveAttempt) -> Option<String> {
+        self.misses.iter().next().map(|(&rank, it)| format!("worker {}: {}", attempt.name(rank), it.why))
+    }
+
+    /// Returns those that have missed every checkpoint for as long as replacing them would take, each with the reason.
+    pub fn worth_replacing(&self, status: &JobStatus, context: &Context) -> Vec<(Rank, String)> {
+        let loading = Duration::from_secs_f64((status.seconds.load - status.seconds.queued).max(0.0));
+        let cost = loading.max(LEAST_TIMEOUTS * context.config.failure_timeout);
+        let least = cost.saturating_mul(2u32.saturating_pow(self.blocked_attempts));
+        let lasting = self.misses.iter().filter(|(_, it)| it.last_at - it.first_at >= least);
+        lasting.map(|(&rank, it)| (rank, format!("keeps the job from saving: {}", it.why))).collect()
+    }
+}
