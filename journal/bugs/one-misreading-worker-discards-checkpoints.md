@@ -1,6 +1,6 @@
 # One worker that misread the store had sound checkpoints discarded
 
-**Harm:** starting over. **Status:** fixed. **Found by:** a check of the promises.
+**Harm:** starting over. **Status:** open. **Found by:** a check of the promises.
 
 **How it showed.** One worker got a flipped bit in every checkpoint file that it read, while the job resumed from the store. It called both checkpoints damaged, and the job went from superstep 816 to 0. The answer was right.
 
@@ -15,6 +15,6 @@ and the job would otherwise wait for ever. So a job that gets no other worker to
 [This covers only checkpoints](one-misread-is-still-believed.md). One misread of a compressed input file still fails its job, and one of a log entry ends that coordinator. Both end with an error, and neither discards anything.
 
 **Test.** `a_worker_that_misreads_every_checkpoint_does_not_make_a_job_with_a_spare_start_over`, `damage_that_the_leader_finds_too_is_given_up_at_once_and_costs_no_worker`,
-`a_worker_is_believed_if_the_leader_cannot_read_the_file_for_a_minute` and `damage_that_the_leaders_cache_hides_is_believed_in_the_fourth_attempt`.
+and `damage_that_the_leaders_cache_hides_is_believed_in_the_fourth_attempt`. `a_worker_is_not_believed_because_the_leader_cannot_read_the_file_for_a_minute` is expected to fail.
 
 **Cost.** Real damage is given up later by the time that the leader takes to read one file as far as the damage, and by a minute at most. No format or protocol has changed.

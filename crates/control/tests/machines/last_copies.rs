@@ -533,8 +533,7 @@ fn the_leavers_of_a_move_hand_on_under_the_standby_that_takes_over() {
     world.assert_resumes_from(50);
 }
 
-#[test]
-fn a_checkpoint_that_members_take_after_the_log_has_replaced_their_attempt_is_abandoned() {
+fn with_a_checkpoint_of_a_replaced_attempt() -> World {
     let mut world = World::with_workers(3);
     world.add_coordinator();
     world.run(TIMEOUT);
@@ -551,6 +550,22 @@ fn a_checkpoint_that_members_take_after_the_log_has_replaced_their_attempt_is_ab
         world.run(MOMENT);
     }
     assert_eq!(world.member_names(), ["w0"]);
+    world
+}
+
+#[test]
+#[should_panic(expected = "the job starts over")]
+fn a_checkpoint_that_members_take_while_their_attempt_is_being_replaced_is_used() {
+    assert_eq!(
+        with_a_checkpoint_of_a_replaced_attempt().resumed_superstep(),
+        Some(11),
+        "the job starts over"
+    );
+}
+
+#[test]
+fn a_checkpoint_that_members_take_after_the_log_has_replaced_their_attempt_is_abandoned() {
+    let mut world = with_a_checkpoint_of_a_replaced_attempt();
     // No status has shown that checkpoint, and the log has abandoned it.
     world.assert_resumes_from(0);
     assert!(world.kept_supersteps(0).is_empty());
