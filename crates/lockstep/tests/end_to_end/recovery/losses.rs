@@ -252,7 +252,7 @@ fn a_member_that_can_exchange_no_files_costs_no_checkpoint_when_another_is_lost(
 }
 
 #[test]
-fn workers_whose_scratch_folders_have_vanished_keep_checkpoints_in_memory() {
+fn workers_whose_scratch_folders_have_vanished_make_them_again() {
     let mut fleet = Fleet::start(4, false);
     let (mut job, before) = fleet.run(CHECKSUM, [2, 4], "");
     for scratch in (0..4).map(|number| fleet.rig.scratch(&name(number))) {
@@ -260,7 +260,7 @@ fn workers_whose_scratch_folders_have_vanished_keep_checkpoints_in_memory() {
     }
     let later = job.advance_until(|status| status.peer_checkpoint_superstep > Some(before.superstep + 20));
     [1, 2].into_iter().for_each(|number| fleet.rig.kill(&name(number), Target::Both));
-    [0, 3].into_iter().for_each(|number| fs::create_dir(fleet.rig.scratch(&name(number))).unwrap());
+    [0, 3].into_iter().for_each(|number| assert!(fleet.rig.scratch(&name(number)).is_dir()));
     finish_from(&mut job, later.peer_checkpoint_superstep);
 }
 
