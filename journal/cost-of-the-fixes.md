@@ -78,3 +78,20 @@ The job now waits for a silent worker that may hold the only copy of a partition
 - A job waits for a disk that `/etc/fstab` lists within its input, and for one above it that the machine has had.
 - An executor near its limit of memory stops keeping freed pages, which costs more page faults.
 - A database's cursor whose names are not known needs `columns=`, and one that gives no edges is refused.
+
+## The fixes after `eff07101`
+
+The job is `run pagerank --iterations 50 --workers 16 --threads 2` on `generate web --scale 24`, which has 268 million edges. The two commits took turns on 32 cores of AMD EPYC
+that ran nothing else, and every answer was verified. The figures are the medians of three runs, with their ranges.
+
+| Seconds | `eff07101` | `6d75c00f` |
+|---|--:|--:|
+| With default checkpoints | 3.33 (3.29–3.97) | 3.42 (3.28–3.48) |
+| With `--checkpoint-every 2` | 4.61 (4.59–4.83) | 5.01 (4.83–5.13) |
+| Writing, in that job | 0.27 (0.25–0.30) | 0.32 (0.32–0.35) |
+
+With default settings the ranges overlap. Each checkpoint costs about 13 ms more, probably because it is now [always encrypted](bugs/checkpoints-within-a-machine-are-clear.md), and the leader now reads the parts back.
+`6d75c00f` lacks the changes to the policies for checkpoints and evictions, and no loss was timed.
+
+The log has format 4. It only adds variants and fields with defaults to format 3, which coordinators therefore read as it is. A migration would have given every open job a new key and
+removed its claim, which is where most bugs of `store migrate` lie. The price is that no logged type may be renamed or removed.

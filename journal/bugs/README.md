@@ -1,15 +1,48 @@
 # The bugs
 
 Each page says who found one bug, how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
-Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixes.md) has a page of its own, and
+Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../cost-of-the-fixes.md) has a page of its own, and
 [the list of promises](../../audit/promises.md) says what the checks from outside have found since.
 
 ## Open
 
-- [Damage to spilled messages fails the job, and is blamed on its program](damaged-spill-is-blamed-on-the-program.md)
-- [A vertex that sends to its neighbours twice fails a job that has the advised memory](second-broadcast-needs-memory-that-is-not-admitted.md)
-- [Rust's `Harness` panics if a message is dropped in a superstep that changes the graph](harness-panics-on-a-dropped-message-beside-a-change.md)
 - [A sound machine is left, a second stalled connection costs a rollback, and redone supersteps go uncounted](three-open-bugs-of-the-leader.md)
+- [A checkpoint that members take while their attempt is being replaced is abandoned](a-checkpoint-of-a-replaced-attempt-is-abandoned.md)
+- [A checkpoint that is being synced as the executors die is passed over](a-checkpoint-that-is-being-synced-is-passed-over.md)
+- [A hand-over has only one try](a-hand-over-has-one-try.md)
+- [`store adopt` misses a live coordinator with a long failure timeout](adopt-misses-a-live-coordinator.md)
+- [A backup of a running cluster has a log that does not fit its jobs' files](backup-of-a-running-cluster-lacks-its-jobs-files.md)
+- [The doctor and the readiness probe pass a cluster that is not well](checks-pass-a-cluster-that-is-not-well.md)
+- [Damage to a file without checksums gives another graph](damage-without-a-checksum-gives-another-graph.md)
+- [The doctor passes a worker that nobody can dial](doctor-passes-a-worker-whose-port-is-closed.md)
+- [`wcc --initial` refuses an empty Delta table and a prepared graph](earlier-labels-are-refused-beside-some-inputs.md)
+- [Small spares, or another program's files, failed a job that fitted](faults-of-others-fail-a-job.md)
+- [An incomplete input gives a finished job](incomplete-input-gives-a-done-job.md)
+- [A header of numbers, an index or a narrow matrix is read as edges](input-with-a-second-reading-is-another-graph.md)
+- [A job shows as paused while its next attempt is on its way to the log](job-shows-as-paused-before-its-next-attempt.md)
+- [A large file that is rewritten with its size and time before the job loads it is read](large-file-rewritten-in-disguise-is-read.md)
+- [Sound machines were evicted because the job had filled their links](machines-are-evicted-for-the-jobs-own-traffic.md)
+- [Some needs for memory and scratch space are not foreseen](memory-that-is-not-foreseen.md)
+- [Messages take the room of the only checkpoint](messages-take-the-room-of-the-only-checkpoint.md)
+- [A migrated backup published a job that the live cluster had cancelled](migrated-backup-runs-a-cancelled-job.md)
+- [A migration changes what a job asked for](migration-changes-what-a-job-asked-for.md)
+- [A migration misjudges an old job's output](migration-misjudges-an-old-jobs-output.md)
+- [One machine's old input fails a job that runs only there, if `/etc/fstab` does not list the disk](one-machines-unlisted-old-input-fails-a-job.md)
+- [One worker that misread the store had sound checkpoints discarded](one-misreading-worker-discards-checkpoints.md)
+- [One worker that could not reach a smaller machine got that whole machine evicted](one-worker-gets-a-smaller-machine-evicted.md)
+- [`numpy.outer` of the `sum` of no arrays fails the job](outer-product-of-the-sum-of-no-arrays-fails-the-job.md)
+- [Parts without a header hide a missing column, or a mix of weights](parts-without-a-header-hide-what-they-mean.md)
+- [Some faults that are not the job's own still fail it](passing-faults-still-fail-some-jobs.md)
+- [A reader that acts on `_SUCCESS` can make a job delete its answer](readers-file-deletes-a-marked-output.md)
+- [A job that is done by its receipt reports no skipped seeds, tolerance or aggregators](receipt-lacks-the-jobs-findings.md)
+- [A restore by `tar` fails Python's jobs and disowns their results](restore-by-tar-fails-pythons-jobs.md)
+- [A restore brings a leaked secret back](restore-revives-a-replaced-secret.md)
+- [A restored store cancels a job whose output has `_SUCCESS`](restored-store-cancels-a-finished-job.md)
+- [Root's commands break a store that belongs to another user](roots-commands-break-another-users-store.md)
+- [`scancel` of a batch job that does not run leaves its job open](scancel-leaves-a-job-open.md)
+- [A store and its files are known by absolute paths](store-is-known-by-its-paths.md)
+- [The string id "inf" in an aggregator becomes a float in Python](string-id-inf-in-an-aggregator-becomes-a-float.md)
+- [A symmetric matrix that stores both triangles is doubled](symmetric-matrix-with-both-triangles-is-doubled.md)
 
 ## Late recovery
 
@@ -74,6 +107,23 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A committed job failed if its output's mount vanished for a moment](vanished-mount-fails-a-committed-job.md)
 - [When the store's mount vanished on one machine, what that machine wrote was confirmed and then lost](vanished-mount-loses-confirmed-writes.md)
 - [A job that waited to claim its output was done in the bare mount point once that disk was unmounted](waiting-claim-lands-in-a-bare-mount-point.md)
+- [`store adopt` accepts a log that is cut short, in silence](adopt-accepts-a-log-that-is-cut-short.md)
+- [A job was done in the cluster's bare mount point, while its submitter's folder stayed empty](cluster-writes-where-its-submitter-cannot-see.md)
+- [An adopted copy changes the live store through a linked folder](copy-shares-a-linked-folder-with-the-live-store.md)
+- [A part that a disk damaged without changing its size or time was published](decayed-part-is-published.md)
+- [A drill on an adopted copy took a live job's output](drill-breaks-a-live-jobs-claim.md)
+- [A leader confirmed a job behind a hole in the log](job-is-confirmed-behind-a-hole.md)
+- [A job was done as soon as its marker existed, whatever had become of its parts](job-is-done-over-a-lost-or-replaced-part.md)
+- [A marker or a part that a bucket finished late stayed in a cancelled job's output](late-files-stay-in-a-cancelled-jobs-output.md)
+- [The loss of the log's end went unnoticed if the beacons were lost too](lost-end-of-the-log-without-beacons.md)
+- [A migration deleted files outside the store, through a link](migration-deletes-through-a-link.md)
+- [A migration deleted a user's files in a job's folder](migration-deletes-users-files.md)
+- [A running cluster worked in an old copy of its store or of an output's folder](old-copy-under-a-mount-point-is-used.md)
+- [A job's own output lost a row, or was refused, as `--initial`](own-output-was-guessed-at.md)
+- [Other files in `log/` make new jobs expire at once](retention-counts-other-files-in-the-log.md)
+- [One `scancel` deleted histories before their time](scancel-deletes-histories.md)
+- [A submission that had arrived was taken for a refused one](submission-that-arrived-was-taken-for-refused.md)
+- [A Python client that was suspended for days lost its result](suspended-client-lost-its-result.md)
 
 ## Wrong answers
 
@@ -164,6 +214,69 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [`weighted=false` turned weights on](weighted-false-turns-weights-on.md)
 - [Rounding errors in the out-weights added up to more than 1e-9 over many lightly damped updates](weighted-ranks-drift-in-a-long-job.md)
 - [Weighted ranks were infinite, zero or far off if weights or initial values were very large or small](weighted-ranks-overflow-or-vanish.md)
+- [A refusal advised options that give another graph](advice-made-a-vertex-of-an-arrow.md)
+- [An aggregator that held a string id was reported as a number](aggregator-of-string-ids-was-reported-as-a-number.md)
+- [Two aggregators of one name hid each other](aggregators-of-one-name-hid-each-other.md)
+- [An array that `+=` had made of a number was copied wherever it was shared](array-made-by-plus-equals-was-copied.md)
+- [Arrays of ints did not wrap as NumPy's do](arrays-of-ints-did-not-wrap.md)
+- [A bool as an array's index was taken for a position](bool-as-an-arrays-index-was-taken-for-a-number.md)
+- [Comparing an array's item gave Python's bool instead of NumPy's](bools-from-arrays-counted-as-pythons.md)
+- [Changes to the arrays of edges' properties were lost](changes-to-arrays-of-edge-properties-vanished.md)
+- [`Counter` of a dictionary counted every key once](counter-of-a-dictionary-lost-its-counts.md)
+- [A Delta or Iceberg table with cut metadata lost rows in silence](cut-table-metadata-loses-rows.md)
+- [A deposed leader confirmed the cancellation of a job that ran on](deposed-leader-confirmed-a-cancellation.md)
+- [A symmetric matrix that an earlier release prepared was doubled](earlier-prepared-matrix-was-doubled.md)
+- [A file with two names was read twice](file-with-two-names-was-read-twice.md)
+- [One table added lengths to costs, or nanoseconds to microseconds](files-of-one-table-meant-different-things.md)
+- [A user's function named `aggregate` or `send` changed a copy of its array](function-named-aggregate-changed-a-copy.md)
+- [Seeds on one line, or row numbers, passed for weights](further-seeds-passed-for-weights.md)
+- [`**.csv` read only the top folder](glob-left-out-files-that-it-may-mean.md)
+- [An Iceberg filter took the null partition](iceberg-filter-takes-the-null-partition.md)
+- [An initial `VertexId` named another vertex of a graph of strings](initial-number-named-another-string-vertex.md)
+- [An integer in text was rounded](integer-in-text-went-through-a-float.md)
+- [A job answered for files that its submitter never saw](job-read-files-that-its-submitter-never-saw.md)
+- [A large aggregator was cut short in the result](large-aggregator-was-cut-short.md)
+- [`--min-weight 0.95` dropped 32-bit scores of 0.95](least-weight-dropped-narrow-floats.md)
+- [igraph's LGL file was read as another graph](lgl-was-read-as-a-list-of-edges.md)
+- [A Rust program's list of strings loses the boundaries of its items](list-of-strings-loses-its-boundaries.md)
+- [A list of files was dropped in silence, or harmed the coordinators](list-was-dropped-or-harmed-the-coordinators.md)
+- [Hive's text and Spark's tuples were read as other graphs](marks-of-a-syntax-became-parts-of-ids.md)
+- [After a migration, a repeated submission passed a changed input](migrated-done-job-passes-a-changed-input.md)
+- [A migrated job answered for an input that had been replaced](migrated-job-reads-a-changed-input.md)
+- [A migrated job took other columns than it was submitted with](migrated-job-takes-other-columns.md)
+- [`louvain` reported a wrong modularity for tiny weights](modularity-of-tiny-weights.md)
+- [`sssp --nearest` did not name the smallest source that gives the distance](nearest-is-not-the-smallest-source.md)
+- [The backend for NetworkX gave other answers than NetworkX](networkx-backend-answers-for-another-graph.md)
+- [A partition by `column0` shifted the other columns](numbered-partition-shifted-the-columns.md)
+- [NumPy's functions rounded an int that was sometimes a float](numpy-rounded-an-int-that-was-sometimes-a-float.md)
+- [A job's output gave its first field as the weights of seeds, although another was called `weight`](output-as-seeds-ignored-its-weights.md)
+- [The path to a vertex that was reached was empty](path-is-empty-for-a-reached-vertex.md)
+- [Prepared binary ids came back as hexadecimal text](prepared-binary-ids-came-back-as-text.md)
+- [A built-in program that was run by name lost the weights of a Delta or Iceberg table](program-run-by-name-lost-a-tables-weights.md)
+- [Properties in text landed on other edges](properties-were-read-apart-from-their-rows.md)
+- [Properties changed on their way from Python](python-changes-properties.md)
+- [Python took addresses for ids, and judged ids by the wrong column](python-guesses-the-kind-of-ids.md)
+- [A report garbled ids and outputs that looked like signed URLs](report-masks-ids-and-outputs.md)
+- [A handle, a wait or a cancellation reached the retry of its job](request-followed-a-retried-id.md)
+- [A repeated submission passed although its input had changed](resubmission-passed-another-input.md)
+- [Row numbers became the weights or the ids of seeds](row-numbers-become-seeds.md)
+- [A warm start with seeds gave new vertices no rank](seeded-warm-start.md)
+- [A small file that was rewritten with its size and time was read](small-file-rewritten-in-disguise-was-read.md)
+- [Delta and Iceberg tables were read by their files' names](snapshot-is-read-by-its-files-names.md)
+- [`linalg.solve` with a matrix on the right was wrong whenever it swapped rows](solve-with-several-right-sides-was-wrong.md)
+- [Sorting put a NaN elsewhere than Python does](sorting-put-a-nan-elsewhere-than-python.md)
+- [A spreadsheet's `#NV` dropped its row](spreadsheet-error-in-another-language-was-a-comment.md)
+- [The `sum` of a list missed later changes to its arrays](sum-of-a-list-missed-later-changes-to-its-arrays.md)
+- [The `sum` of no arrays was an array in a job, and 0 in Python](sum-of-no-arrays-was-an-array.md)
+- [A Spark frame gave the rows of an earlier or a later job](to-spark-gives-another-jobs-rows.md)
+- [A tolerance within the noise of a sum stopped by the number of workers](tolerance-within-the-noise-of-a-sum.md)
+- [An uncompiled run dropped weights beside properties, and refused times](uncompiled-run-read-another-table-than-the-job.md)
+- [Among string ids, `source: int` named another vertex in an uncompiled run](uncompiled-source-of-type-int-was-no-string-id.md)
+- [An unfinished append of Spark's is read, because the write before it left `_SUCCESS`](unfinished-append-is-read.md)
+- [A result whose first listing had failed gave another job's rows](unlisted-result-gave-another-jobs-rows.md)
+- [Weights of seeds and initial values that are only in the path are lost, and so is a column with an escaped name](values-of-a-table-only-in-the-path.md)
+- [A warm start took another field from Parquet than from text](warm-start-took-another-column-from-parquet.md)
+- [Writes to an array of the module were lost](writes-to-a-modules-array-vanished.md)
 
 ## Starting over
 
@@ -182,7 +295,6 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A job that paused just after its first checkpoint let a leaver go with the only copies](pause-lets-a-leaver-go-with-the-first-checkpoint.md)
 - [A worker that a checkup had borrowed left with the only copies of a checkpoint](doctor-keeps-a-leaver-from-handing-over.md)
 - [One machine's misread could still fail a job, cost its checkpoint or end a coordinator](one-misread-is-still-believed.md)
-- [One worker that misread the store had sound checkpoints discarded](one-misreading-worker-discards-checkpoints.md)
 - [The only member of a job handed nothing to a spare when it got SIGTERM](lone-member-with-notice-hands-nothing-to-a-spare.md)
 - [A job waited for a silent spare that had never held anything, while its donors' time ran out](silent-spare-blocks-the-hand-over.md)
 - [A standby that took over during a notice waited for the store all over again](new-leader-begins-the-wait-of-a-notice-anew.md)
@@ -311,6 +423,13 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A worker that saw an old copy of the store was never left out, so no checkpoint reached the store](worker-on-an-old-copy-stops-all-checkpoints.md)
 - [A restored job failed on its own parts if its cluster had died while publishing them](restore-during-publication-fails-the-job.md)
 - [A worker that is stuck in a call to storage as its holder dies was evicted with the only copies of its states](worker-stuck-in-a-write-takes-the-only-copies.md)
+- [A worker with notice left although it was needed](a-leaver-goes-without-being-dismissed.md)
+- [A checkpoint was deleted for a newer one that survived less](a-safer-checkpoint-is-released-for-a-newer-one.md)
+- [A worker took checkpoint files that it could not read for absent](a-worker-takes-unreadable-files-for-absent.md)
+- [`cluster --scratch` never finds its checkpoints again](cluster-with-scratch-forgets-its-checkpoints.md)
+- [An old input under a missing disk failed a job that had its answer](old-input-under-a-listed-disk-failed-a-job.md)
+- [One full or hung scratch disk ended all checkpoints in silence](one-bad-disk-ends-all-checkpoints.md)
+- [A job gave up hours of work after waiting a minute, or not at all](the-wait-for-holders-is-shorter-than-the-work.md)
 
 ## Security
 
@@ -324,6 +443,13 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A new store was readable by every user if another command came before the first coordinator](store-is-left-readable-by-all.md)
 - [Another user who made a store's folder first could run code as the user who then started a cluster on it](store-of-another-user-is-trusted.md)
 - [Some reasons showed a file's content without the token](unquoted-content-in-reasons.md)
+- [Two workers on one host sent each other checkpoints unencrypted](checkpoints-within-a-machine-are-clear.md)
+- [The debug log showed the password in an endpoint's URL](debug-log-shows-a-login.md)
+- [A line of a list of files was shown to readers without the token](line-of-a-list-is-shown-without-the-token.md)
+- [A key to a bucket that was in the wrong variable went into logs, reports and the store](misplaced-key-is-logged.md)
+- [Ids and weights that are numbers were shown to readers without the token](numbers-from-the-input-are-shown-without-the-token.md)
+- [Other users can read the findings of a private output](receipt-beside-a-private-output-is-public.md)
+- [Skipped seeds were shown to readers without the token](skipped-seeds-are-shown-without-the-token.md)
 
 ## Hangs
 
@@ -409,6 +535,12 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [Without credentials for a bucket, `run` and `wait` never ended and did not say what was missing](waits-for-ever-without-credentials.md)
 - [Workers never followed a coordinator again once their store had been restored or emptied](workers-ignore-a-restored-or-new-store.md)
 - [Workers that returned for a paused job went to the jobs queued behind it](younger-jobs-starve-a-paused-job.md)
+- [A job whose token had been deleted waited until somebody made that file by hand](deleted-token-must-be-made-by-hand.md)
+- [Beside a process pool, an upload never ended and Ctrl-C stopped nothing](forked-process-holds-a-commands-pipe.md)
+- [A job that only just fitted its scratch space never resumed after a loss](job-that-just-fits-never-resumes.md)
+- [A migration without an output's disk stranded its jobs](migration-without-an-outputs-disk.md)
+- [A Rust program that read its standard input hung its job](program-reads-the-workers-orders.md)
+- [An urgent job lost its claim on workers](urgent-job-loses-its-claim-on-workers.md)
 
 ## Memory
 
@@ -426,6 +558,8 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A worker without scratch space passed its memory limit by the states that it held](states-that-scratch-refused-passed-the-limit.md)
 - [A survivor passed its memory limit after a dozen recoveries](freed-memory-adds-up-over-recoveries.md)
 - [A worker with a billion edges on scratch passed `--memory`](large-share-passes-its-memory-limit.md)
+- [A hub, prepared strings or a table of seeds passed the memory limit](hubs-strings-and-seeds-pass-the-memory-limit.md)
+- [Kubernetes' manifest left a worker's pod no margin](pods-had-no-margin.md)
 
 ## Other broken promises
 
@@ -440,7 +574,6 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A stream that failed was reported as a store that does not answer, and Ctrl-C in one as a wrong call](failed-stream-is-blamed-on-the-store.md)
 - [Three new checks of input refused good edges](checks-of-input-refuse-good-tables.md)
 - [Of two machines that could not reach each other, the larger was evicted](the-larger-of-two-machines-is-evicted.md)
-- [One worker that could not reach a smaller machine got that whole machine evicted](one-worker-gets-a-smaller-machine-evicted.md)
 - [An input that had crashed its listing was listed a second time](input-that-crashes-its-listing-is-listed-twice.md)
 - [A new leader did not count the supersteps that a late move had undone](late-move-under-a-new-leader-counts-no-rollback.md)
 - [A line of `/etc/fstab` without its disk stopped stores that were in no danger](missing-mount-stops-stores-that-are-not-on-it.md)
@@ -504,6 +637,44 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A connection that closed at the leader's end alone cost a sound worker and a rollback](unheard-close-costs-a-sound-worker.md)
 - [Members that were cut off from the leader could leave an upload behind after their job had ended](upload-left-by-a-cut-off-worker.md)
 - [On Azure, one worker whose clock was over 15 minutes off failed the job](wrong-clock-fails-a-job-on-azure.md)
+- [A new leader exceeded the measured bound on transfers](a-new-leader-exceeds-the-measured-bound.md)
+- [The advice of a refusal left out threads and in-edges](advice-leaves-out-threads-and-in-edges.md)
+- [An array's item could not be sought in a parameter's set](arrays-item-was-refused-before-a-parameters-set.md)
+- [A user's broken link in `jobs/` stops a coordinator that finds no beacon](broken-link-in-the-store-stops-a-first-coordinator.md)
+- [A broken link that is no input failed the job](broken-link-that-is-no-input-failed-the-job.md)
+- [Closing one connection sent later jobs to local processes](closing-a-connection-drops-another.md)
+- [A `Counter` of an array's items crashed the job](counter-of-an-arrays-items-crashed-the-job.md)
+- [Damage to spilled messages fails the job, and is blamed on its program](damaged-spill-is-blamed-on-the-program.md)
+- [What Spark, R and NumPy write by default was refused](default-text-of-spark-r-and-numpy-was-refused.md)
+- [Dividing by NumPy's zero failed the job](dividing-by-numpys-zero-failed-the-job.md)
+- [A job that was done failed after a restore, if its output had changed or its disk had no extended attributes](done-job-fails-after-a-restore-without-a-receipt.md)
+- [A store that was slow for everybody got sound workers evicted](erratic-store-evicts-sound-workers.md)
+- [A command that ended while it listed an input left a process behind for a moment](failed-run-leaves-its-inspector.md)
+- [Rust's `Harness` differs from the engine](harness-differs-from-the-engine.md)
+- [Rust's `Harness` panics if a message is dropped in a superstep that changes the graph](harness-panics-on-a-dropped-message-beside-a-change.md)
+- [A hidden key such as `_logs//a` failed the listing of an input folder in a bucket](hidden-odd-key-fails-a-folders-listing.md)
+- [A job that ended while the leader lacked the output's disk left its claim, staging and token](job-that-ends-without-its-disk-leaves-its-claim.md)
+- [A job that waited for its input held an urgent one up, and a path could hide a hung mount](job-without-its-input-holds-an-urgent-one-up.md)
+- [Sixteen lines on large matrices overflowed a thread's stack](large-arrays-overflowed-a-threads-stack.md)
+- [A lost worker's late files stayed beside an output in a bucket](lost-worker-leaves-files-beside-an-output.md)
+- [The methods of a constant array or record were refused](methods-of-constant-arrays-were-refused.md)
+- [Ordinary partitions by time, and a padded comment, were refused](ordinary-partitions-were-refused.md)
+- [A part without rows or without weights failed its folder](part-without-rows-or-weights-failed-its-folder.md)
+- [A program's own failure showed a rounded id](programs-failure-rounded-an-id.md)
+- [A seed that was repeated with its weight failed the job](repeated-seed-failed-the-job.md)
+- [The report of `run` called a job failed that was done or still open](report-of-run-called-a-live-job-failed.md)
+- [A retry hid a failure from the alert](retry-hid-a-failure-from-the-alert.md)
+- [A vertex that sends to its neighbours twice fails a job that has the advised memory](second-broadcast-needs-memory-that-is-not-admitted.md)
+- [A shallow clone of a Delta table failed for a file that does not exist](shallow-clone-is-not-found.md)
+- [The files of a Delta or Iceberg table were not found](snapshot-files-are-not-found.md)
+- [Sound files were called damaged](sound-files-were-called-damaged.md)
+- [A constant `numpy.matrix`, or a record's subclass with an annotation, raised a bare `ValueError`](subclasses-of-arrays-and-records-raised-a-bare-error.md)
+- [`sum(messages)` kept a copy of every array until the call ended](sum-of-arrays-kept-every-message.md)
+- [Seeds in Parquet without an ending were refused](tables-beside-the-edges-had-their-own-reader.md)
+- [Python called a job's text output empty](text-output-is-called-empty.md)
+- [`to_spark` failed on a Spark cluster for unsigned columns](to-spark-fails-for-unsigned-columns.md)
+- [Each job left its token in a sticky folder if its submitter was not the cluster's user](token-of-another-user-stays-in-a-sticky-folder.md)
+- [A wait with a timeout gave up in an outage](wait-with-a-timeout-gives-up.md)
 
 ## Tests
 
@@ -540,3 +711,5 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [Three tests took a slow host for a hang](three-tests-depend-on-the-hosts-speed.md)
 - [The simulator's seeds missed two of the planted bugs](two-planted-bugs-were-missed.md)
 - [The simulator excused workers with notice that a paused job let go unsaved](simulator-excused-unsaved-leavers.md)
+- [One reported retraction excused any run of changes to an output in the audit](audit-excuses-many-losses-by-one-retraction.md)
+- [The audit passed promises that it had not tested, and crashed on a job without a report](audit-passes-what-it-has-not-tested.md)
