@@ -99,9 +99,13 @@ pub fn dimacs_seeds() -> Seeds {
     let arcs = String::from_iter(arcs);
     // A banner overrides the file's name, so this target covers Matrix Market too.
     let banner = "%%MatrixMarket matrix coordinate real symmetric";
+    let lower_triangle = String::from_iter((0..30).map(|arc| {
+        let (row, column) = (graph.sources[arc] + 1, graph.targets[arc] + 1);
+        format!("{} {} {arc}\n", row.max(column), row.min(column))
+    }));
     for_all_weights(&[
         format!("c roads\np sp 40 30\nc arcs\n{arcs}").into(),
-        format!("{banner}\n% roads\n40 40 30\n{}", arcs.replace("a ", "")).into(),
+        format!("{banner}\n% roads\n40 40 30\n{lower_triangle}").into(),
     ])
 }
 
