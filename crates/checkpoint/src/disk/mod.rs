@@ -72,16 +72,13 @@ impl KeptFile {
 }
 
 impl Files {
-    /// Begins to scan the state directories, and returns at once.
-    pub fn start(location: Location, tell: Box<dyn Fn(Event) + Send + Sync>) -> io::Result<Arc<Files>> {
+    fn start_empty(location: Location, tell: Box<dyn Fn(Event) + Send + Sync>) -> io::Result<Arc<Files>> {
         let (tasks, queue) = mpsc::channel::<Task>();
         start_thread("disk", move || queue.iter().for_each(|task| task()))?;
         let (space, (notes, to_note)) = (Space::new(location), mpsc::sync_channel(MOST_WAITING_NOTES));
         let files = Arc::new(Files { space: space.clone(), index: Mutex::default(), tasks, notes, tell });
         let watched = Arc::downgrade(&files);
         start_thread("note", move || note_and_measure(&space, &to_note, &watched))?;
-        let scanner = Arc::downgrade(&files);
-        start_thread("scan", move || scan::scan(&scanner))?;
         Ok(files)
     }
 

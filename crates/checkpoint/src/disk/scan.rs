@@ -10,7 +10,9 @@ use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
-use super::directory::Directory;
+use lockstep_store::start_thread;
+
+use super::directory::{Directory, Location};
 use super::{Files, KeptFile, Trailer, pauses, proves_loss};
 use crate::keeper::Event;
 
@@ -25,7 +27,17 @@ enum Unread {
     File(Arc<Directory>, PathBuf),
 }
 
-pub(super) fn scan(files: &Weak<Files>) {
+impl Files {
+    /// Begins to scan the state directories, and returns at once.
+    pub fn start(location: Location, tell: Box<dyn Fn(Event) + Send + Sync>) -> io::Result<Arc<Files>> {
+        let files = Files::start_empty(location, tell)?;
+        let scanner = Arc::downgrade(&files);
+        start_thread("scan", move || scan(&scanner))?;
+        Ok(files)
+    }
+}
+
+fn scan(files: &Weak<Files>) {
     // These directories may belong to other workers without names.
     let mut others = Vec::new();
     read_all(files, vec![Unread::Scratch], &mut others);
