@@ -68,6 +68,18 @@ fn the_status_shows_no_credentials_and_keeps_a_parameter_apart_from_an_option() 
     assert_eq!(status.options["param.workers"], Some(Text("many".into())));
 }
 
+#[test]
+fn credentials_in_a_reason_are_in_no_reply() {
+    let mut world = World::with_workers(1);
+    let input = SubmittedInput::Bad("cannot read \"s3://key:hunter2@bucket/edges?signature=hunter2\"".into());
+    world.ask(Request::Submit(id("job"), spec("out", 1).into(), SUBMISSION, input));
+    world.run(TIMEOUT);
+    for request in [Request::Status(id("job").into()), Request::History(id("job").into()), Request::Cluster] {
+        let reply = format!("{:?}", world.ask(request));
+        assert!(reply.contains("bucket/edges") && !reply.contains("hunter2"), "{reply}");
+    }
+}
+
 fn retry(world: &mut World, key: u64) -> Reply {
     let submitter = Submitter { key: SubmissionKey(key), ignore_fstab: false, may_retry: true };
     let reply = world.ask(Request::Submit(id("job"), spec("out", 1).into(), submitter, Default::default()));

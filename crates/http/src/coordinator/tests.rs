@@ -42,12 +42,8 @@ fn serve() -> (SocketAddr, Calls) {
 }
 
 fn send(address: SocketAddr, path: &str) -> TcpStream {
-    send_with(address, path, "")
-}
-
-fn send_with(address: SocketAddr, path: &str, headers: &str) -> TcpStream {
     let mut stream = TcpStream::connect(address).unwrap();
-    stream.write_all(format!("GET {path} HTTP/1.0\r\n{headers}\r\n").as_bytes()).unwrap();
+    stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
     stream
 }
 
@@ -113,16 +109,6 @@ fn any_number_of_readers_put_ten_questions_a_second_about_the_cluster() {
         assert!(readers.into_iter().all(|reader| reply(reader).starts_with("HTTP/1.0 200")));
     }
     assert!(counted.try_iter().count() as f64 <= 1.0 + 10.0 * began.elapsed().as_secs_f64());
-}
-
-#[test]
-fn credentials_in_a_reason_are_not_served() {
-    let (address, calls) = serve();
-    let reader = send_with(address, "/api/jobs/one", &format!("Authorization: Bearer {:064}\r\n", 0));
-    let reason = Some("cannot read \"s3://key:hunter2@bucket/edges?signature=hunter2\"".to_owned());
-    calls.recv().unwrap().1.give(job(JobStatus { reason, ..JobStatus::default() }));
-    let reply = reply(reader);
-    assert!(reply.contains("bucket/edges") && !reply.contains("hunter2"), "{reply}");
 }
 
 #[test]
