@@ -48,7 +48,11 @@ class Deployed:
         }
         self.store = f"--store={self.settings['STORE']}"
         self.network = stack.enter_context(own_network())
-        sources = {settings["metadata"]["name"]: self.settings, "lockstep-store": {}}
+        # A folder stands in for the bucket, in which no coordinator has to be asked to found the store.
+        sources = {
+            settings["metadata"]["name"]: self.settings,
+            "lockstep-store": {"LOCKSTEP_CREATE_STORE": "1"},
+        }
         claims = only(manifests, "StatefulSet")["spec"]["volumeClaimTemplates"]
         self.pods = Pods(stack, self.network, Path.cwd(), sources, {it["metadata"]["name"] for it in claims})
         self.coordinators = self._start_replicas(only(manifests, "Deployment", "coordinator"))

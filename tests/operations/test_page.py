@@ -112,7 +112,8 @@ def test_a_failed_job_shows_its_first_error_and_hostile_text_stays_text(cluster,
     cluster.submit("broken", "pagerank", edges)
     cluster.submit("sound", "pagerank", SMALL_GRAPH)
 
-    page = visit(port, "/", viewport={"width": 380, "height": 700})
+    token = {"Authorization": f"Bearer {lockstep('token', '--store', cluster.store).strip()}"}
+    page = visit(port, "/", viewport={"width": 380, "height": 700}, extra_http_headers=token)
 
     def is_unharmed():
         expect(page.locator("main img, #injected")).to_have_count(0)
