@@ -7,7 +7,7 @@ Each ending had its own idea of what to clean, and forgot whatever it could not 
 
 ## The rule
 
-The log says how a job ends, and one procedure, the *settlement*, drives the output to that state until a listing confirms it. A job that is done keeps its whole answer. Any other keeps no file.
+The log says how a job ends, and one procedure, the *settlement*, drives the output to that state until a listing confirms it. A job that is done keeps its whole answer. Any other keeps no file, except for [parts that a reader may have seen under a marker](#changes-under-the-marker).
 
 | Choice | Other option | Why |
 |---|---|---|
@@ -18,6 +18,21 @@ The log says how a job ends, and one procedure, the *settlement*, drives the out
 | A job whose marker is there and whose claim is gone has ended before | Checking its parts again | Its owner may have changed them since. `wait` reports that, as it did before the restore |
 
 In a bucket, the last rule mistakes one case. If the claim is deleted by hand and a part is harmed, both between the last listing and the next leader's look at the marker, the job is done and only `wait` fails.
+
+## Changes under the marker
+
+Demanding exactly the verified parts [punished readers](bugs/readers-file-deletes-a-marked-output.md), who act as soon as the marker appears. Clocks cannot order a change and the marker: a deletion has no time, a bucket counts in seconds, and a link keeps the time of its source. So the kind of change decides.
+
+| What the leader sees | Outcome |
+|---|---|
+| Harm, and no marker | It fences the marker, and retracts or fails. A marker that lands after that is false, and goes with the parts |
+| Its marker, and a part is missing whose staged file and the marker's source are still there | Done. A reader has taken it |
+| Its marker, and a part is missing while one of those is gone too | The job fails. No reader touches the staging, so the storage has lost it, or an earlier leader has fenced the marker |
+| A marker, and other content under a part's name, or a further part beside all of its own | The job fails |
+
+In the last three rows, before and after cannot be told apart. We chose the outcomes that delete no sound part, since a reader may have seen the marker: such a failure removes the marker alone, and nothing is written again.
+
+The second row mistakes a part that somebody deletes after the last listing and before the marker lands. So it does if a leader has seen that loss but dies before it has fenced a marker that is on its way. `wait` reports both. Failing there would fail every job whose reader is quick.
 
 ## Reading the parts back
 

@@ -10,4 +10,4 @@
 
 **Test.** `a_marker_that_comes_at_any_point_after_a_part_was_found_lost_does_not_make_the_job_done` and `a_marker_over_a_replaced_part_is_removed_under_any_leader_whatever_has_become_of_its_staging_and_label`.
 
-**Cost.** A reader that moves parts away between `_SUCCESS` and the job's end makes the job write them again. The false marker can still be seen for some seconds, since no store makes a write depend on other files.
+**Cost.** This punished readers that move parts away, so [the rule was narrowed](readers-file-deletes-a-marked-output.md), and a part that is deleted unseen just before the marker counts as taken. The false marker can still be seen for some seconds, since no store makes a write depend on other files.

@@ -110,7 +110,7 @@ pub enum JobEvent {
     Retracting(Retraction),
     /// The output is empty, and nothing of the commit can reach it any more. The job's next attempt writes it anew.
     Retracted,
-    /// One listing has shown `_SUCCESS` and the verified parts, which are these files. The job is done, whatever becomes of them.
+    /// `_SUCCESS` has stood over the verified parts, and these are their files. The job is done, whatever becomes of them.
     Published(Fingerprint),
     /// The job will end in this state, once its staging and its claim are gone.
     Stopping {
@@ -127,6 +127,9 @@ pub enum JobEvent {
     /// The job is about to end although files of it may be left in or beside its output, or may still arrive there. Every
     /// leader goes on removing them until the job expires.
     Unsettled,
+    /// A listing has shown `_SUCCESS` over a harmed answer, and the job is about to fail for this reason. It removes its marker
+    /// but leaves its parts, which a reader may have begun to take.
+    Spoilt(String),
 }
 
 impl JobEvent {

@@ -95,6 +95,8 @@ pub struct JobRecord {
     /// The markers that the present commit has lost.
     pub replaced_markers: Vec<String>,
     pub is_unsettled: bool,
+    /// What has been found wrong with the output under its marker.
+    pub spoilt_by: Option<String>,
     /// Of the output, once it is whole.
     pub published: Option<Fingerprint>,
     pub tally: Tally,
@@ -314,6 +316,7 @@ impl JobRecord {
             retracted_files: BTreeSet::new(),
             replaced_markers: Vec::new(),
             is_unsettled: false,
+            spoilt_by: None,
             published: None,
             tally: Tally { status, ..Tally::default() },
         }
@@ -408,6 +411,7 @@ impl JobRecord {
             state: if let Stage::Stopping { state, .. } = self.stage { state } else { JobState::Done },
             // The members of a committed attempt have finished writing.
             may_have_zombies: self.shown_attempt(self.last_attempt).0 > u32::from(self.commit.is_some()),
+            leaves_parts: self.spoilt_by.is_some(),
             commit: self.commit.clone(),
             replaced_markers: self.replaced_markers.clone(),
             retracted_files: self.retracted_files.clone(),
@@ -486,6 +490,7 @@ impl JobRecord {
             JobEvent::Stopping { state, reason } => self.stage = Stage::Stopping { state, reason },
             JobEvent::Recounted => {}
             JobEvent::Safeguarded(reliance) => self.reliance = reliance,
+            JobEvent::Spoilt(reason) => self.spoilt_by = Some(reason),
             JobEvent::Unsettled => self.is_unsettled = true,
             JobEvent::Ended => {
                 self.stage = Stage::Ended;

@@ -1,8 +1,8 @@
 //! Creating `_SUCCESS`, once the log says that the parts are verified.
 //!
-//! Invariant: the marker is tried only directly after a listing has shown exactly the verified parts, and the job is done only
-//! once one listing has shown both. No store can make a write depend on other files, so a part may be harmed just before the
-//! marker appears. The job then logs a retraction or its failure, and either removes the marker first.
+//! Invariant: the marker is tried only directly after a listing has shown exactly the verified parts. No store can make a write
+//! depend on other files, so a part may be harmed just before the marker appears. The job is therefore done only after a further
+//! listing, in which [`aftermath`] finds no change but readers' work.
 //!
 //! Invariant: the job turns away from its marker only after a definite setback. It first deletes the marker's source, which
 //! fences every try that is in doubt, and then sees that the output is not whole.
@@ -10,6 +10,7 @@
 use lockstep_store::outputs::SUCCESS;
 use lockstep_store::{Error, Object};
 
+use super::aftermath;
 use super::proof::by_path;
 use super::publication::{Escape, Publication, Setback};
 use super::retry::{LISTING_LAG, TIMEOUT, outlast};
@@ -30,7 +31,7 @@ impl<'a> Marker<'a> {
         Marker { io, tenure, commit, verified }
     }
 
-    /// Returns `Published`, or `Verified` if the parts are intact but no longer have the versions in the log.
+    /// Returns `Published` or `Spoilt`, or `Verified` if the parts are intact but no longer have the versions in the log.
     /// After a setback the caller must [fence](Marker::fence) the marker.
     pub async fn create(&self) -> Result<JobEvent, Setback> {
         let (io, output) = (self.io, &self.tenure.output);
@@ -44,6 +45,11 @@ impl<'a> Marker<'a> {
                 && self.has_ended_before(marker).await?
             {
                 return Ok(published(self.verified, marker));
+            }
+            if let Some(verdict) =
+                aftermath::judge(io, self.tenure, self.commit, self.verified, &listing).await?
+            {
+                return Ok(verdict);
             }
             if publication.fingerprint(&publication.own_files(listing).await?) != self.verified {
                 match publication.complete().await? {

@@ -21,12 +21,14 @@
 //! | `tenure` | Keeping the claim and the staging folder while the job runs |
 //! | `commit` | Checking the staged files before they are named in the log |
 //! | `publication`, `marker` | Publishing and verifying the parts, and then creating `_SUCCESS` |
+//! | `aftermath` | Telling what readers do under the marker from harm to the answer |
 //! | `retraction`, `late_files` | Emptying the output again if a part is lost before that, and keeping it empty |
 //! | `settlement`, `eraser` | Removing what a job must not leave at its end, however late it comes |
 //! | `receipt`, `lost_commit` | Recognising a job's own files after the store has been restored |
 //! | `original` | Whether the cluster that an adopted store was copied from still runs a job, or has finished it |
 //! | `proof`, `provenance`, `retry` | Whether a file is a certain part or of a certain commit, and how long errors are borne |
 
+mod aftermath;
 pub(crate) mod claim;
 pub(crate) mod commit;
 mod eraser;

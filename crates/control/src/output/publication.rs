@@ -65,6 +65,15 @@ struct Copy<'a> {
     part: &'a Part,
 }
 
+impl Copy<'_> {
+    /// Whether a file is named after this part, or may be the part halfway through a rename that copies or links it first.
+    fn explains(&self, file: &Object) -> bool {
+        let stem = published_name(&self.to).split('.').next().unwrap_or_default();
+        file.path.starts_with(&self.to)
+            || (file.bytes == self.part.bytes && published_name(&file.path).starts_with(stem))
+    }
+}
+
 /// Its steps give up only on proof that these files can never be a whole output, or after their [`TIMEOUT`], since
 /// the log has promised that they will be.
 pub(crate) struct Publication<'a> {
@@ -163,14 +172,14 @@ impl<'a> Publication<'a> {
         }
         // Readers skip hidden names, such as the claim of a job inside our output that is about to give up.
         // Once there is a marker, a reader may have put any file beside it but a further part, such as a part's checksum.
-        let is_harmless = |path: &str| {
-            let inner = &path[self.output.name.len()..];
-            let is_about_a_part = || self.parts.iter().any(|copy| path.starts_with(&copy.to));
+        let is_harmless = |file: &Object| {
+            let inner = &file.path[self.output.name.len()..];
+            let is_about_a_part = || self.parts.iter().any(|copy| copy.explains(file));
             let is_like_a_part =
                 inner.strip_prefix("/part").is_some_and(|it| !it.starts_with(char::is_alphabetic));
             inner.contains("/.") || (is_whole && (!is_like_a_part || is_about_a_part()))
         };
-        let Some(file) = others.values().find(|file| !is_harmless(&file.path)) else { return Ok(own) };
+        let Some(file) = others.values().find(|file| !is_harmless(file)) else { return Ok(own) };
         self.check_not_late(file).await?;
         Err(self.output.intrusion(&file.path).into())
     }

@@ -1,4 +1,5 @@
 //! Bringing an output to the state that its job's end demands: the whole answer of a job that is done, and no file of any other.
+//! Only the parts that a reader may have seen under a marker outlast a failure.
 //!
 //! Every step may be repeated at any time, also by a zombie, and after a later job has taken the folder. A job that cannot
 //! finish them ends as *unsettled*, and leaders then [pursue] them until the job expires. So does one whose bucket may
@@ -124,6 +125,7 @@ impl Settlement {
         };
         match (state, commit) {
             (JobState::Done, _) if is_part || file.path == SUCCESS => return Ok(false),
+            _ if is_part && self.remains.leaves_parts => return Ok(false),
             _ if is_part => {
                 return Ok(is_claimed || (*state == JobState::Cancelled && !output.is_on_a_disk()));
             }

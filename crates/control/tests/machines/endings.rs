@@ -1,5 +1,8 @@
 //! Whatever arrives late or cannot be removed at once, an output comes to be what its job's end demands.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use lockstep_control::io::{Answer, StoreCall};
 use lockstep_protocol::JobState::{Cancelled, Done, Failed, Paused};
 use lockstep_protocol::{JobSpec, Request};
@@ -35,19 +38,32 @@ fn replace_leader(world: &mut World) {
 
 #[test]
 fn a_marker_that_comes_at_any_point_after_a_part_was_found_lost_does_not_make_the_job_done() {
+    static IS_LISTED: AtomicBool = AtomicBool::new(false);
     for operations in 0.. {
         let mut world = verified(OUTPUT);
         let land = begin_copy(&world, "success-", "_SUCCESS");
         lose_second_part(&mut world);
+        IS_LISTED.store(false, Relaxed);
+        world.storage.meddler = Some(|url, call| {
+            IS_LISTED.fetch_or(url == OUTPUT && *call == StoreCall::List, Relaxed);
+            None
+        });
         world.freeze_after = Some(operations);
         world.run(5 * SECOND);
         if world.storage.under(OUTPUT).is_empty() {
             return assert!(operations > 10, "the retraction took only {operations} operations");
         }
+        let has_seen_the_loss = IS_LISTED.load(Relaxed);
         land(&mut world);
         world.freeze_after = None;
         world.wake_coordinator(0);
         world.run(2 * TIMEOUT);
+        if !has_seen_the_loss {
+            // The leader first sees the loss under the marker, when a reader may be at the other part.
+            world.assert_job(Failed, 1, "part-00001.tsv is missing");
+            assert_eq!(world.storage.under("s3://data"), ["out/part-00000.tsv"]);
+            continue;
+        }
         assert_eq!(world.storage.under(OUTPUT), [""; 0], "after {operations}: {:?}", world.status().reason);
         world.finish();
         assert_eq!(world.status().state, Done, "after {operations}: {:?}", world.status().reason);

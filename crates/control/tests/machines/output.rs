@@ -51,6 +51,14 @@ fn assert_written_again(world: &mut World) {
     assert!(WHOLE_OUTPUT[1..].iter().all(|part| world.storage.objects[&format!("/data/{part}")] == "job"));
 }
 
+/// Checks that the job is done, and that its client is told that the output is not as the job wrote it.
+#[track_caller]
+fn assert_done_and_changed_since(world: &mut World) {
+    world.assert_job(Done, 1, "");
+    let finding = world.ask(Request::CheckOutput(id("job").into()));
+    assert!(matches!(finding, Reply::Checked(Finding::Changed(_))), "{finding:?}");
+}
+
 /// Adds a cluster of two workers that shares only the output's store.
 fn add_other_cluster(world: &mut World) -> usize {
     let coordinator = world.add_coordinator_with(|config| config.store_url = "/other".into());
@@ -837,10 +845,8 @@ fn a_job_whose_leader_has_died_just_after_the_marker_takes_it_back_if_a_part_is_
     world.run(2 * TIMEOUT);
     world.storage.meddler = None;
     world.run(3 * SECOND);
-    assert_eq!(world.storage.under("/data/out"), [""; 0]);
-    world.finish();
-    world.assert_job(Done, 2, "");
-    assert_eq!(world.storage.objects["/data/out/part-00001.tsv"], "job");
+    world.assert_job(Failed, 1, "written by another job or program");
+    assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT[1..]);
 }
 
 #[test]
@@ -1546,7 +1552,7 @@ fn a_part_that_is_altered_while_the_markers_copy_waits_gets_no_marker() {
 }
 
 #[test]
-fn a_part_that_is_replaced_at_any_point_before_the_marker_fails_the_job_and_is_all_that_stays() {
+fn a_part_that_is_replaced_at_any_point_before_the_marker_fails_the_job_and_stays_without_a_marker() {
     let (part, marker) = ("s3://data/out/part-00001.tsv", "s3://data/out/_SUCCESS");
     let mut points = Vec::new();
     for operations in 0.. {
@@ -1565,7 +1571,8 @@ fn a_part_that_is_replaced_at_any_point_before_the_marker_fails_the_job_and_is_a
         world.wake_coordinator(0);
         world.run(12 * SECOND);
         world.assert_job(Failed, 1, "written by another job or program");
-        assert_eq!(world.storage.under("s3://data"), ["out/part-00001.tsv"], "after {operations}");
+        let left = &WHOLE_OUTPUT[if is_after_the_listing { 1 } else { 2 }..];
+        assert_eq!(world.storage.under("s3://data"), left, "after {operations}");
         assert_eq!(world.storage.objects[part], "jab");
         points.push(is_after_the_listing);
     }
@@ -1602,12 +1609,13 @@ fn marked_over_a_replaced_part(output: &str) -> World {
 
 #[test]
 fn a_marker_over_a_replaced_part_is_removed_under_any_leader_whatever_has_become_of_its_staging_and_label() {
-    let storages: [(_, Option<Meddler>); 3] =
-        [("s3://data", None), ("/data", None), ("/data", Some(keep_no_labels))];
-    for (root, meddler) in storages {
-        // In a bucket, a job whose marker is there and whose claim is not has ended before.
-        let claims = (root == "/data").then_some("/.out.lockstep/");
-        for deleted in ["nothing", "/staging-"].into_iter().chain(claims) {
+    let meddlers: [Option<Meddler>; 2] = [None, Some(keep_no_labels)];
+    for (root, meddler) in ["s3://data", "/data"].into_iter().flat_map(|it| meddlers.map(|m| (it, m))) {
+        for deleted in ["nothing", "/staging-", "/.out.lockstep/"] {
+            // A bucket that keeps the parts' origins keeps labels too, so there a marker without one is another's.
+            let is_anothers = root != "/data" && meddler.is_some();
+            // In a bucket, a leader that inherits a marker without a claim takes the job to have ended before.
+            let may_have_ended = root != "/data" && !is_anothers && deleted == "/.out.lockstep/";
             for operations in 0.. {
                 let mut world = marked_over_a_replaced_part(&format!("{root}/out"));
                 world.storage.objects.retain(|url, _| !url.contains(deleted));
@@ -1618,11 +1626,15 @@ fn a_marker_over_a_replaced_part_is_removed_under_any_leader_whatever_has_become
                 world.freeze_after = None;
                 world.add_coordinator();
                 world.run(4 * TIMEOUT);
-                world.assert_job(Failed, 1, "written by another job or program");
+                let has_ended = may_have_ended && was_frozen && world.status().state == Done;
+                match has_ended {
+                    true => assert_done_and_changed_since(&mut world),
+                    false => world.assert_job(Failed, 1, "written by another job or program"),
+                }
                 world.wake_coordinator(0);
                 world.run(2 * TIMEOUT);
-                let left = world.storage.under(&format!("{root}/out"));
-                assert!(!left.contains(&"_SUCCESS".into()), "{root}, {deleted}, after {operations}");
+                let left = &WHOLE_OUTPUT[usize::from(!has_ended && !is_anothers)..];
+                assert_eq!(world.storage.under(root), left, "{root}, {deleted}, after {operations}");
                 assert_eq!(world.storage.objects[&format!("{root}/out/part-00001.tsv")], "jab");
                 if !was_frozen {
                     break;
@@ -1667,15 +1679,42 @@ fn a_job_keeps_its_answer_although_a_reader_has_added_a_file_whose_name_only_beg
 }
 
 #[test]
-#[should_panic(expected = "the rest of the answer is gone")]
 fn a_reader_that_moves_a_part_after_the_marker_can_still_get_the_others() {
-    let mut world = just_marked("/data/out");
-    let part = world.storage.objects.remove("/data/out/part-00000.tsv").unwrap();
-    world.storage.objects.insert("/data/out/loaded-00000.tsv".into(), part);
-    world.add_coordinator();
-    world.run(8 * TIMEOUT);
-    let is_kept = world.storage.objects.contains_key("/data/out/part-00001.tsv");
-    assert!(is_kept || !world.status().state.has_ended(), "the rest of the answer is gone");
+    for root in ["s3://data", "/data"] {
+        for target in ["out/loaded-#.tsv", "out/part-#.done", "out/part-#.tsv.done", "elsewhere/part-#.tsv"] {
+            for (moved, is_taken_over) in [(1, false), (1, true), (2, false), (2, true)] {
+                let mut world = just_marked(&format!("{root}/out"));
+                for number in &["00000", "00001"][..moved] {
+                    let part =
+                        world.storage.objects.remove(&format!("{root}/out/part-{number}.tsv")).unwrap();
+                    world.storage.objects.insert(format!("{root}/{}", target.replace('#', number)), part);
+                }
+                let mut files = world.storage.under(root);
+                files.retain(|path| !path.starts_with('.'));
+                match is_taken_over {
+                    true => _ = world.add_coordinator(),
+                    false => world.wake_coordinator(0),
+                }
+                world.run(8 * TIMEOUT);
+                assert_eq!(world.storage.under(root), files);
+                assert_eq!(world.storage.published.len(), 3, "a file was published twice");
+                assert_done_and_changed_since(&mut world);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_further_part_under_the_marker_fails_the_job_unless_it_is_a_readers_copy_and_no_part_is_removed() {
+    for (name, state) in [("part-00001.done", Done), ("part-00002.tsv", Failed)] {
+        let mut world = just_marked("s3://data/out");
+        world.storage.objects.insert(format!("s3://data/out/{name}"), "job".into());
+        let mut files = world.storage.under("s3://data/out");
+        files.retain(|name| state == Done || name != "_SUCCESS");
+        world.wake_coordinator(0);
+        world.run(8 * TIMEOUT);
+        assert_eq!((world.status().state, world.storage.under("s3://data/out")), (state, files));
+    }
 }
 
 pub fn keep_no_labels(_: &str, call: &StoreCall) -> Option<Outcome> {
@@ -1704,9 +1743,7 @@ fn another_programs_marker_makes_a_verified_job_done_only_over_its_own_parts_and
                 )
             }
         }
-        let stays = |path: &&str| !is_replaced || !path.ends_with("part-00000.tsv");
-        let expected = Vec::from_iter(WHOLE_OUTPUT.into_iter().filter(stays));
-        assert_eq!(world.storage.under(&output.replace("/out", "")), expected);
+        assert_eq!(world.storage.under(&output.replace("/out", "")), WHOLE_OUTPUT);
     }
 }
 
@@ -1797,13 +1834,15 @@ fn a_part_that_is_altered_at_any_point_before_the_markers_copy_is_written_again(
         world.freeze_after = None;
         world.wake_coordinator(0);
         world.run(8 * SECOND);
+        if is_last {
+            assert!(operations > 3);
+            assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT[1..]);
+            return world.assert_job(Failed, 1, "written by another job or program");
+        }
         assert_eq!(world.storage.under("/data/out"), [""; 0], "after {operations} operations");
         world.finish();
         assert_eq!(world.status().state, Done);
         assert_eq!(world.storage.objects["/data/out/part-00001.tsv"], "job");
-        if is_last {
-            return assert!(operations > 3);
-        }
     }
 }
 

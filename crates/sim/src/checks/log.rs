@@ -93,6 +93,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
     let is_of_commit = matches!(
         event,
         JobEvent::Committed(_)
+            | JobEvent::Spoilt(_)
             | JobEvent::Verified(_)
             | JobEvent::Retracting(_)
             | JobEvent::Retracted
@@ -242,6 +243,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
         JobEvent::Paused(_) => {
             job.attempts.last_mut().ok_or("a job pauses before its start")?.has_paused = true;
         }
+        JobEvent::Spoilt(_) => ensure!(job.is_verified && job.has_lost_part, "a sound output is given up"),
         JobEvent::Unsettled | JobEvent::Ended => {}
     }
     Ok(())

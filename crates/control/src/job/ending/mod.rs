@@ -92,6 +92,9 @@ impl Ending {
             if is_cancelled && self.is_stuck() && record.stage == Stage::Committed {
                 return Some(JobEvent::Stopping { state: JobState::Cancelled, reason: None });
             }
+            if let Some(reason) = &record.spoilt_by {
+                return Some(JobEvent::failure(reason.clone()));
+            }
             let marker = &record.commit.as_ref().expect("the job is committed").marker;
             if self.markers.last() != Some(marker) {
                 self.markers.push(marker.clone());

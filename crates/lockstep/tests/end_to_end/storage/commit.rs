@@ -223,7 +223,7 @@ fn no_command_succeeds_if_another_program_has_replaced_a_part_during_the_markers
         rig.coordinator_tap.heal();
         rig.cluster.lockstep(&format!("wait {job}")).exited_with(1, &["written by another job or program"]);
         assert_eq!(rig.cluster.status(&job).state, JobState::Failed);
-        assert_eq!(rig.paths_in("results/out"), parts[..1]);
+        assert_eq!(rig.paths_in("results/out"), parts);
     });
 }
 
