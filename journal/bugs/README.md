@@ -33,7 +33,6 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [`numpy.outer` of the `sum` of no arrays fails the job](outer-product-of-the-sum-of-no-arrays-fails-the-job.md)
 - [Parts without a header hide a missing column, or a mix of weights](parts-without-a-header-hide-what-they-mean.md)
 - [Some faults that are not the job's own still fail it](passing-faults-still-fail-some-jobs.md)
-- [A reader that acts on `_SUCCESS` can make a job delete its answer](readers-file-deletes-a-marked-output.md)
 - [A job that is done by its receipt reports no skipped seeds, tolerance or aggregators](receipt-lacks-the-jobs-findings.md)
 - [A restore by `tar` fails Python's jobs and disowns their results](restore-by-tar-fails-pythons-jobs.md)
 - [A restore brings a leaked secret back](restore-revives-a-replaced-secret.md)
@@ -43,6 +42,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A store and its files are known by absolute paths](store-is-known-by-its-paths.md)
 - [The string id "inf" in an aggregator becomes a float in Python](string-id-inf-in-an-aggregator-becomes-a-float.md)
 - [A symmetric matrix that stores both triangles is doubled](symmetric-matrix-with-both-triangles-is-doubled.md)
+- [One very heavy edge makes `sssp --nearest` search from every source through the whole graph](one-heavy-edge-floods-the-nearest-search.md)
 
 ## Late recovery
 
@@ -124,6 +124,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [One `scancel` deleted histories before their time](scancel-deletes-histories.md)
 - [A submission that had arrived was taken for a refused one](submission-that-arrived-was-taken-for-refused.md)
 - [A Python client that was suspended for days lost its result](suspended-client-lost-its-result.md)
+- [A reader that acts on `_SUCCESS` can make a job delete its answer](readers-file-deletes-a-marked-output.md)
 
 ## Wrong answers
 
