@@ -243,7 +243,9 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
         JobEvent::Paused(_) => {
             job.attempts.last_mut().ok_or("a job pauses before its start")?.has_paused = true;
         }
-        JobEvent::Spoilt(_) => ensure!(job.is_verified && job.has_lost_part, "a sound output is given up"),
+        JobEvent::Spoilt(_) => {
+            ensure!(job.is_verified && job.has_lost_part, "a sound output is given up");
+        }
         JobEvent::Unsettled | JobEvent::Ended => {}
     }
     Ok(())
