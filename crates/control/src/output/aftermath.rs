@@ -10,9 +10,8 @@ use lockstep_protocol::Part;
 use lockstep_store::outputs::SUCCESS;
 use lockstep_store::{Error, Object};
 
-use super::marker::published;
 use super::proof::{Listing, is_altered, is_copy_of, unless_vanished};
-use super::publication::{Escape, Publication, Setback};
+use super::publication::{Escape, Publication, Setback, published};
 use super::published_name;
 use super::retry::outlast;
 use super::tenure::Tenure;

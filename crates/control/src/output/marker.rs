@@ -12,10 +12,9 @@ use lockstep_store::{Error, Object};
 
 use super::aftermath;
 use super::proof::by_path;
-use super::publication::{Escape, Publication, Setback};
+use super::publication::{Escape, Publication, Setback, published};
 use super::retry::{LISTING_LAG, TIMEOUT, outlast};
 use super::tenure::Tenure;
-use crate::fingerprint;
 use crate::io::{Io, Streak};
 use crate::ledger::{Commit, Fingerprint, JobEvent};
 
@@ -136,9 +135,4 @@ impl<'a> Marker<'a> {
         let is_proven = self.commit.parts.iter().all(|part| part.origin.is_some() || part.seal.is_some());
         if is_proven { Setback::NoMarker(loss) } else { Setback::Loss(loss) }
     }
-}
-
-/// Returns the event of a job whose marker stands over these parts.
-pub(crate) fn published(parts: Fingerprint, marker: &Object) -> JobEvent {
-    JobEvent::Published(fingerprint::with(parts, &Object { path: SUCCESS.to_owned(), ..marker.clone() }))
 }

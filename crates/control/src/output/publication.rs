@@ -26,7 +26,7 @@ use super::tenure::Tenure;
 use super::{Output, published_name, receipt};
 use crate::fingerprint;
 use crate::io::{Io, Pending, Streak};
-use crate::ledger::{Commit, Fingerprint};
+use crate::ledger::{Commit, Fingerprint, JobEvent};
 
 /// How long a job waits for a copy that has failed, and for an upload that is gone.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(20);
@@ -349,4 +349,9 @@ impl<'a> Publication<'a> {
         let url = self.output.url_of(&file.path);
         Err(Setback::Loss(Error::Corrupt(format!("{url} has come late, from an earlier commit"))))
     }
+}
+
+/// Returns the event of a job whose marker stands over these parts.
+pub(crate) fn published(parts: Fingerprint, marker: &Object) -> JobEvent {
+    JobEvent::Published(fingerprint::with(parts, &Object { path: SUCCESS.to_owned(), ..marker.clone() }))
 }

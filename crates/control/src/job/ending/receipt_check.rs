@@ -11,7 +11,7 @@ use crate::job::status::Meter;
 use crate::ledger::{Commit, Fingerprint, JobEvent, JobRecord, Stage};
 use crate::output::receipt::{self, Receipt};
 use crate::output::retry::TIMEOUT;
-use crate::output::{Output, marker};
+use crate::output::{Output, publication};
 
 /// How long the search for a job's receipt bears refusals, which may be the very reason why the job fails.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -54,7 +54,7 @@ impl ReceiptCheck {
         }
         match (self.earlier_end.poll(), &record.stage) {
             (Some(marker), Stage::Verified(parts)) => {
-                return *events = vec![marker::published(*parts, marker)];
+                return *events = vec![publication::published(*parts, marker)];
             }
             (Some(_), _) => {
                 (*events, is_refused_its_output) =
