@@ -43,6 +43,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [The string id "inf" in an aggregator becomes a float in Python](string-id-inf-in-an-aggregator-becomes-a-float.md)
 - [A symmetric matrix that stores both triangles is doubled](symmetric-matrix-with-both-triangles-is-doubled.md)
 - [One very heavy edge makes `sssp --nearest` search from every source through the whole graph](one-heavy-edge-floods-the-nearest-search.md)
+- [A leader confirmed a job behind a hole in the log](job-is-confirmed-behind-a-hole.md)
 
 ## Late recovery
 
@@ -112,7 +113,6 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [An adopted copy changes the live store through a linked folder](copy-shares-a-linked-folder-with-the-live-store.md)
 - [A part that a disk damaged without changing its size or time was published](decayed-part-is-published.md)
 - [A drill on an adopted copy took a live job's output](drill-breaks-a-live-jobs-claim.md)
-- [A leader confirmed a job behind a hole in the log](job-is-confirmed-behind-a-hole.md)
 - [A job was done as soon as its marker existed, whatever had become of its parts](job-is-done-over-a-lost-or-replaced-part.md)
 - [A marker or a part that a bucket finished late stayed in a cancelled job's output](late-files-stay-in-a-cancelled-jobs-output.md)
 - [The loss of the log's end went unnoticed if the beacons were lost too](lost-end-of-the-log-without-beacons.md)

@@ -1,6 +1,6 @@
 # A leader confirmed a job behind a hole in the log
 
-**Harm:** lost data. **Status:** fixed. **Found by:** a tester of the core.
+**Harm:** lost data. **Status:** fixed for a log of up to 1,000 entries; open for a longer one. **Found by:** a tester of the core.
 
 **How it showed.** An old entry was deleted while the leader ran. It took a job in, and exited at its next scrub. No coordinator could then read that job.
 
@@ -10,4 +10,4 @@
 
 **Test.** `no_job_is_confirmed_behind_a_hole`.
 
-**Cost.** A submission waits for one listing of the log, beside the look at its output. In a bucket that is one request for each thousand entries.
+**Cost.** A submission waits for one listing of the log, beside the look at its output. Without the bound, the leader had 103 MiB after 1,759 small jobs, against 39 MiB after the 2,912 that `eff07101` took in the same 70 s. So a longer log has only its regular scrubs. A second copy of each entry would serve at any length.

@@ -5,7 +5,7 @@
 //! it: its successor's entry is in the way. Nothing is ever deleted, or a zombie could write it again.
 //!
 //! The store may still lose or damage an object. A coordinator scrubs the log before its first decision, before
-//! it takes a job in, and regularly, and makes sure that it is not appending into a hole if it may have fallen behind, or if the entry
+//! it takes a job into a short log, and regularly, and makes sure that it is not appending into a hole if it may have fallen behind, or if the entry
 //! cannot be taken back. A fault that it finds twice in a row ends the process.
 //!
 //! Nothing is appended that cannot be read back. An entry counts only if the store still has the one before it, and has none
@@ -41,6 +41,9 @@ use crate::time::Tick;
 /// A reader holds no more entries than this before it applies or drops them, since the log grows for the store's whole life.
 /// Batches that double up to [`MOST_READS_AT_ONCE`] add up to it exactly.
 const LONGEST_STRETCH: usize = 256;
+
+/// A bucket lists this many entries in one request. Listing more for every submission would cost time and memory without bound.
+const LONGEST_SCRUB_ON_DEMAND: u64 = 1000;
 
 /// An append that takes longer than this is worth telling users about.
 const SLOW_APPEND: Duration = Duration::from_secs(2);
@@ -227,8 +230,11 @@ impl Log {
         self.finished.is_some_and(|(number, _)| number >= ticket.0)
     }
 
-    /// Whether the whole log has been found sound since the first call with this `ticket`.
+    /// Whether the whole log has been found sound since the first call with this `ticket`. A long log passes by its regular scrubs.
     pub fn has_scrubbed(&mut self, ticket: &mut Option<Ticket>) -> bool {
+        if self.ledger.length > LONGEST_SCRUB_ON_DEMAND {
+            return true;
+        }
         let Ticket(number) = *ticket.get_or_insert_with(|| {
             self.scrubs_wanted = self.scrubs_begun + 1;
             self.io.step_soon();
