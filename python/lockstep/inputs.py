@@ -314,7 +314,9 @@ def _from_rows(rows: list[Any], role: Role, columns: Columns) -> pa.Table:
             f"its rows are of type {found}; make every row a plain tuple, or give every row names"
         )
     widths = set(map(len, rows))
-    if not columns and not all(issubclass(kind, tuple) for kind in kinds):
+    # A fraction is no id, so `[[1, 0.5]]` is a row.
+    is_one_seed = role == SEEDS and len(rows) == 1 and any(isinstance(it, float) and it % 1 for it in rows[0])
+    if not columns and not is_one_seed and not all(issubclass(kind, tuple) for kind in kinds):
         _check_shape(len(rows), max(widths), role)
     if role == EDGES and widths == {2, 3}:
         rows = [(*row, None)[:3] for row in rows]
@@ -444,10 +446,10 @@ def _may_be_ids_or_weights(series: Any) -> bool:
 
 
 def _check_series_of_seeds(series: Any) -> None:
-    """Seeds may be ids or weights, so integers count as ids only in a frame's whole column."""
+    """Seeds may be ids or weights, so integers count as ids only if the index just counts the rows."""
     (meaning,) = naming.of([series.name]).meanings
     # The index of `value_counts` is no range, even if its ids are 0, 1, 2 and so on.
-    is_a_column = series.name is not None and is_a(series.index, "pandas", "RangeIndex")
+    is_a_column = has_default_index(series) and is_a(series.index, "pandas", "RangeIndex")
     is_unclear = _may_be_ids_or_weights(series) and not (is_a_column and meaning not in ("weight", "value"))
     if not has_default_index(series) if meaning == "id" else is_unclear:
         raise ValueError(

@@ -28,6 +28,8 @@ def shares(cluster: Connection, seeds: Any) -> dict[int, float]:
     [
         (pandas.DataFrame({"id": [2, 1]}, [0, 3]), {2: 0.5, 1: 0.5}),
         (pandas.Series([2, 1], name="page"), {2: 0.5, 1: 0.5}),
+        (pandas.Series([1, 2]), {2: 0.5, 1: 0.5}),
+        ([[1, 0.5]], {1: 1}),
         (pandas.Series({2: 3.0, 1: 1.0}), {2: 0.75, 1: 0.25}),
         (pandas.Series([0, 0, 0, 1], name="page").value_counts(), {0: 0.75, 1: 0.25}),
         (pandas.DataFrame({"weight": [3, 1]}, [2, 1]), {2: 0.75, 1: 0.25}),
@@ -40,7 +42,8 @@ def test_an_index_of_seeds_holds_their_ids_or_nothing(seeds: Any, expected: Any,
 @pytest.mark.parametrize(
     "seeds",
     [
-        pandas.Series({0: 3, 1: 1}),
+        pandas.Series({2: 3, 1: 1}),
+        pandas.Series([3, 1], index=[0, 1]),
         pandas.Series([3, 3, 1]).drop_duplicates(),
         pandas.Series([0, 0, 1]).value_counts(),
         pandas.Series([3, 1], name="id").rename_axis("row"),
