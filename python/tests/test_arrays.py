@@ -204,12 +204,13 @@ def test_an_item_of_an_array_of_ints_is_sought_in_a_parameters_set(cluster):
     assert cluster.run(beside, [(1, 2), (2, 3)], wanted=[1, 3]).to_dict() == {1: 0, 2: 2, 3: 0}
 
 
-@pytest.mark.xfail(strict=True, raises=lockstep.JobError, reason="the compiled `outer` takes only vectors")
 def test_numpy_takes_the_sum_of_no_arrays_for_an_array(cluster):
     @program(combiner=sum)
     def moments(vertex: Vertex[Array[float, 2, 2], Array[float, 2]], messages):
         total = sum(messages)
-        vertex.value = numpy.eye(2) + numpy.outer(total, total)
+        vertex.value = numpy.eye(2) + numpy.outer(total, numpy.array(total)) + numpy.dot(total, total)
+        if vertex.superstep == 0:
+            vertex.send_to_neighbours(numpy.array([0.5, 3.0]))
         vertex.vote_to_halt()
 
     assert_agrees(cluster, moments, [(1, 2)])

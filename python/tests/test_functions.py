@@ -89,6 +89,14 @@ GROUPS: list[tuple[list[str], list[str]]] = [
     (["matrix"] * 2, ["a @ b", "settled(numpy.linalg.solve(a, b))", "settled(numpy.linalg.solve(a, b[0]))"]),
     (["vector", "number"], ["b in a", "with_first(a, b)"]),
     (["vector", "either"], ["increased(a, b)"]),
+    (["either"] * 2, [*calls("numpy.dot numpy.outer", "a, b"), "a.dot(b)", "numpy.array([a, b])"]),
+    (["either", "number"], ["increased(numpy.array(a), b)", "numpy.copy(real(a, small(b))) ** b"]),
+    (["either", "vector"], ["numpy.outer(a, b) + numpy.outer(b, a)", "numpy.eye(2) - numpy.outer(a, a)"]),
+    (["either", "vector"], ["max([numpy.dot(a, b), 1]) > 1", "float(numpy.dot(b, a))"]),
+    (
+        ["either"],
+        ["numpy.array(a).copy()", "numpy.array(a)[0]", *calls("len sum numpy.sum", "numpy.array(a)")],
+    ),
 ]
 HELPERS = '''
 def small(exponent):

@@ -2,6 +2,9 @@
 
 An array is a counted reference to its items, which take a word each. Names and rows share the items as they
 do in Python, and nothing is copied unless Python would copy it.
+
+The `sum` of no arrays is a number, which NumPy takes for an array of one item. That is why arrays without
+an axis exist, and why a matrix's axis of length 1 is broadcast.
 """
 
 import itertools
@@ -22,7 +25,6 @@ from .kinds import (
     F64,
     FLOAT,
     FLOAT64,
-    I8,
     I64,
     I128,
     INT,
@@ -35,6 +37,8 @@ from .kinds import (
     Scalar,
     Shape,
     describe,
+    is_meant_as_array,
+    may_be_array,
     may_be_numpy,
     members_of,
     shape_of,
@@ -48,14 +52,18 @@ CHANGES_A_CONSTANT = "this changes an array from outside the function, which no 
 
 def is_array(value: Value) -> bool:
     """Whether it may be one."""
-    return bool(shape_of(value.type))
+    return may_be_array(value.type)
 
 
 def expect_array(value: Value, axes: int | None = None) -> Value:
-    if not is_array(value) or axes not in (None, len(shape_of(value.type))):
+    if not shape_of(value.type) or axes not in (None, len(shape_of(value.type))):
         wanted = {None: "an array", 1: "a vector", 2: "a matrix"}[axes]
         raise Refusal(f"expected {wanted}, found {describe(value.type)}")
     return value
+
+
+def sometimes_array(value: Value) -> Value:
+    return value if is_array(value) else expect_array(value)
 
 
 def new(emitter: Emitter, item: Scalar, shape: Shape) -> Value:
@@ -98,7 +106,14 @@ def build(emitter: Emitter, shape: Shape, item_at: Callable[[Any], Value]) -> Va
 
 
 def copy(emitter: Emitter, array: Value) -> Value:
-    return build(emitter, shape_of(array.type), partial(item_of, emitter, array))
+    return as_new_array(emitter, array) if is_array(array) else array
+
+
+def as_new_array(emitter: Emitter, value: Value, /) -> Value:
+    def of_kind(it: Value) -> Value:
+        return assign(emitter, new(emitter, getattr(it.type, "item", it.type), shape_of(it.type)), it)
+
+    return cases(emitter, of_kind, as_numpy(emitter, sometimes_array(value)))
 
 
 # Indexing.
@@ -124,7 +139,8 @@ def set_part(emitter: Emitter, nth: Any, array: Value, value: Value) -> Value:
 
 def assign(emitter: Emitter, array: Value, value: Value) -> Value:
     """Gives all of the array's items those of `value`."""
-    common_shape(array, value)
+    if shape_of(value.type) not in ((), array.type.shape):
+        raise shapes_differ(array, value)
     with each(emitter, array.type.size) as nth:
         put(emitter, array, nth, item_of(emitter, value, nth))
     return array
@@ -158,11 +174,25 @@ def sum_of_list(loop: Operation, has_start: bool, emitter: Emitter, *operands: V
 # Arithmetic.
 
 
+def shapes_differ(*values: Value) -> Refusal:
+    return Refusal(f"the shapes of {' and '.join(describe(value.type) for value in values)} differ")
+
+
 def common_shape(*values: Value) -> Shape:
-    shapes = {shape_of(value.type) for value in values if is_array(value)}
-    if len(shapes) > 1:
-        raise Refusal(f"the shapes of {' and '.join(describe(value.type) for value in values)} differ")
-    return shapes.pop() if shapes else ()
+    shapes = {shape_of(value.type) for value in values} - {()}
+    if len(shapes) < 2:
+        return shapes.pop() if shapes else ()
+    if {*map(len, shapes)} != {2} or any(len({*axis} - {1}) > 1 for axis in zip(*shapes, strict=True)):
+        raise shapes_differ(*values)
+    return tuple(numpy.broadcast_shapes(*shapes))
+
+
+def broadcast_item(emitter: Emitter, value: Value, shape: Shape, nth: Any) -> Value:
+    if (own := shape_of(value.type)) not in ((), shape):
+        builder, width = emitter.builder, I64(shape[1])
+        row = builder.urem(builder.udiv(nth, width), I64(own[0]))
+        nth = builder.add(builder.mul(row, I64(own[1])), builder.urem(nth, I64(own[1])))
+    return item_of(emitter, value, nth)
 
 
 def universal(name: str, emitter: Emitter, *values: Value) -> Value:
@@ -170,12 +200,16 @@ def universal(name: str, emitter: Emitter, *values: Value) -> Value:
 
     def of_kinds(*operands: Value) -> Value:
         def item_at(nth: Any) -> Value:
-            items = [item_of(emitter, operand, nth) for operand in operands]
-            if name == "**" and is_array(operands[0]) and not is_array(operands[1]):
+            items = [broadcast_item(emitter, operand, shape, nth) for operand in operands]
+            if name == "**" and any(map(is_array, operands)) and not shape_of(operands[1].type):
                 return to_one_power(emitter, *items)
             return scalars.apply(name, emitter, *items)
 
-        return build(emitter, common_shape(*operands), item_at)
+        shape = common_shape(*operands)
+        # Whether NumPy takes a broadcast exponent for a single power depends on how it orders its loops.
+        if name == "**" and shape_of(operands[1].type) not in ((), shape):
+            raise shapes_differ(*operands)
+        return build(emitter, shape, item_at)
 
     return cases(emitter, of_kinds, *(values if len(values) > 1 else [as_numpy(emitter, *values)]))
 
@@ -213,9 +247,11 @@ def in_place(symbol: str, emitter: Emitter, left: Value, right: Value) -> Value:
 
     def of_kinds(target: Value, operand: Value) -> Value:
         result = binary(symbol, emitter, target, operand)
-        return (
-            assign(emitter, writable(emitter, target), expect_array(result)) if is_array(target) else result
-        )
+        if not is_array(target):
+            return result
+        if shape_of(result.type) != target.type.shape:
+            raise shapes_differ(target, result)
+        return assign(emitter, writable(emitter, target), result)
 
     return cases(emitter, of_kinds, left, right) if is_array(left) else of_kinds(left, right)
 
@@ -290,12 +326,25 @@ def product(emitter: Emitter, left: Value, right: Value) -> Value:
     return build(emitter, (*rows, *columns), item_at)
 
 
+def dot(emitter: Emitter, left: Value, right: Value) -> Value:
+    if shape_of(left.type) and shape_of(right.type):
+        return product(emitter, left, right)
+    result = universal("*", emitter, left, right)
+    if math.prod(shape_of(result.type)) == 1 or result.type.item != FLOAT64:
+        return result
+    # NumPy has BLAS add the multiple to zeros, which does nothing for a factor of 0, even beside infinity.
+    factor = convert(emitter, item_of(emitter, right if shape_of(left.type) else left, I64(0)), FLOAT64)
+    zeros = full(result.type.shape, emitter, emitter.constant(0.0))
+    is_zero = emitter.builder.fcmp_ordered("==", factor.ir, F64(0))
+    return emitter.select(is_zero, zeros, universal("+", emitter, zeros, result))
+
+
 def outer(emitter: Emitter, left: Value, right: Value) -> Value:
-    shape = expect_array(left, 1).type.shape + expect_array(right, 1).type.shape
-    result = new(emitter, promoted(left.type.item, right.type.item), shape)
-    with each(emitter, left.type.size) as row:
+    shape = tuple(math.prod(shape_of(it.type)) for it in (left, right))
+    result = new(emitter, promoted(*(getattr(it.type, "item", it.type) for it in (left, right))), shape)
+    with each(emitter, shape[0]) as row:
         factor, items = item_of(emitter, left, row), part_at(emitter, result, row)
-        with each(emitter, right.type.size) as column:
+        with each(emitter, shape[1]) as column:
             put(emitter, items, column, scalars.apply("*", emitter, factor, item_of(emitter, right, column)))
     return result
 
@@ -340,10 +389,21 @@ def of_parts(emitter: Emitter, *given: Value) -> Value:
         else as_numpy(emitter, it)
         for it in given
     ]
-    if any(map(is_array, parts)):
-        parts = [cases(emitter, partial(expect_array, axes=1), part) for part in parts]
+    model = next((part for part in parts if is_meant_as_array(part.type)), parts[0])
+    return cases(emitter, partial(stacked, emitter, parts), model)
+
+
+def stacked(emitter: Emitter, parts: list[Value], model: Value) -> Value:
+    """All `parts` must have the shape of the `model`."""
+
+    def alike(part: Value) -> Value:
+        if shape_of(part.type) != shape_of(model.type):
+            raise shapes_differ(model, part)
+        return expect_array(part, 1) if shape_of(part.type) else part
+
+    parts = [cases(emitter, alike, part) for part in parts]
     tags = reduce(emitter.builder.or_, (tag_of(emitter, part) for part in parts))
-    array = new_for(emitter, [part.type for part in parts], tags, (len(parts), *common_shape(*parts)))
+    array = new_for(emitter, [part.type for part in parts], tags, (len(parts), *shape_of(model.type)))
 
     def fill(array: Value) -> Value:
         for nth, part in enumerate(parts):
@@ -355,7 +415,7 @@ def of_parts(emitter: Emitter, *given: Value) -> Value:
 
 def of_numbers(emitter: Emitter, count: int, item_at: Callable[[Any], Value]) -> Value:
     """Makes a vector, and reads the numbers once before that to find its dtype."""
-    builder, tags = emitter.builder, cgutils.alloca_once_value(emitter.builder, I8(0))
+    builder, tags = emitter.builder, cgutils.alloca_once_value(emitter.builder, I64(0))
     with each(emitter, count) as nth:
         item = as_numpy(emitter, item_at(nth))
         builder.store(builder.or_(builder.load(tags), tag_of(emitter, item)), tags)
@@ -398,6 +458,13 @@ def function_of_two(name: str) -> Operation:
     return lambda emitter, one, other, /: universal(name, emitter, one, other)
 
 
+def of_two_arrays(operation: Operation) -> Operation:
+    """A number in place of either has the dtype that it has by itself."""
+    return lambda emitter, one, other, /: of_two(operation)(
+        emitter, *(as_numpy(emitter, sometimes_array(it)) for it in (one, other))
+    )
+
+
 WITH_SHAPES: dict[Any, Operation] = {
     numpy.zeros: filled_with(0.0),
     numpy.ones: filled_with(1.0),
@@ -412,15 +479,15 @@ REDUCTIONS: dict[str, Operation] = {
     "min": partial(fold_items, "minimum", lambda _, item: item),
     "sum": total,
 }
-METHODS: dict[str, Operation] = {**REDUCTIONS, "copy": of_one(copy), "dot": of_two(product)}
+METHODS: dict[str, Operation] = {**REDUCTIONS, "copy": of_one(copy), "dot": of_two_arrays(dot)}
 FUNCTIONS: dict[Any, Operation] = {
     **{getattr(numpy, name): operation for name, operation in REDUCTIONS.items()},
     **{getattr(numpy, name): function_of_one(name) for name in ("abs", "exp", "log", "sqrt", "tanh")},
     **{getattr(numpy, name): function_of_two(name) for name in ("maximum", "minimum")},
     abs: partial(unary, "abs"),
-    numpy.copy: of_one(lambda emitter, array: copy(emitter, expect_array(array))),
-    numpy.dot: of_two(product),
+    numpy.copy: as_new_array,
+    numpy.dot: of_two_arrays(dot),
     numpy.linalg.norm: norm,
     numpy.linalg.solve: of_two(solve),
-    numpy.outer: of_two(outer),
+    numpy.outer: of_two_arrays(outer),
 }

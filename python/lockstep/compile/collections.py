@@ -18,8 +18,8 @@ from . import memory
 from .arithmetic import as_float, as_int, binary
 from .comparisons import same_item
 from .emitter import Emitter, Refusal, Value
-from .kinds import BOOL, F64, I1, I64, I128, INT, WORDS, Numeric, describe, shape_of
-from .unions import plain
+from .kinds import BOOL, F64, I1, I64, I128, INT, WORDS, Numeric, describe, may_be_array
+from .unions import as_number, plain
 
 Header = IntEnum("Header", "KEYS VALUES LENGTH CAPACITY TABLE", start=0)
 """A list's items count as keys. The table has two words for each of the capacity: 0, or a position plus 1."""
@@ -104,12 +104,19 @@ def length(emitter: Emitter, of: Value) -> Value:
 def _can_be_held(of: Any) -> bool:
     if isinstance(of, types.BaseTuple):
         return all(map(_can_be_held, of))
-    return of == BOOL or isinstance(of, Numeric) and not shape_of(of)
+    return of == BOOL or isinstance(of, Numeric) and not may_be_array(of)
+
+
+def _as_numbers(emitter: Emitter, item: Value) -> Value:
+    if not isinstance(item.type, types.BaseTuple):
+        return as_number(emitter, item)
+    fields = [_as_numbers(emitter, field) for field in emitter.unpack(item)]
+    return emitter.pack(fields, getattr(item.type, "instance_class", None))
 
 
 def _as_held(emitter: Emitter, into: Value, *items: Value) -> list[Value] | None:
     """Gives a key and perhaps a value in the types that are held, or None in a pass that will not count."""
-    items = tuple(map(emitter.present, items))
+    items = tuple(_as_numbers(emitter, emitter.present(item)) for item in items)
     for part, item in enumerate(items):
         if not _can_be_held(item.type):
             raise Refusal(f"a {into.type.name} holds numbers and tuples, not {describe(item.type)}")

@@ -61,7 +61,9 @@ def get_attribute(name: str, emitter: Emitter, owner: Value) -> Value:
         attribute: Value = owner.type.meaning.attribute(emitter, owner.ir, name)
         return attribute
     if is_array(owner) and name in ("shape", "size"):
-        return cases(emitter, lambda it: emitter.constant(getattr(arrays.expect_array(it).type, name)), owner)
+        return cases(
+            emitter, lambda it: emitter.constant(getattr(arrays.sometimes_array(it).type, name)), owner
+        )
     if name not in getattr(owner.type, "fields", ()):
         raise Refusal(f"{describe(owner.type)} has no attribute {name} in a compiled program")
     return emitter.unpack(owner)[int(owner.type.fields.index(name))]
@@ -103,7 +105,7 @@ def call_method(name: str, emitter: Emitter, owner: Value, *arguments: Value, **
 
 
 def expect_numpy(method: str, owner: Value) -> Value:
-    if not may_be_numpy(owner.type):
+    if not (is_array(owner) if method == "dot" else may_be_numpy(owner.type)):
         raise Refusal(f"{describe(owner.type)} has no method {method}")
     return owner
 
@@ -158,7 +160,7 @@ def unary(symbol: str, emitter: Emitter, operand: Value) -> Value:
 
 def length(emitter: Emitter, sequence: Value) -> Value:
     if is_array(sequence := emitter.present(sequence)):
-        return emitter.unpack(get_attribute("shape", emitter, sequence))[0]
+        return cases(emitter, lambda it: emitter.constant(arrays.expect_array(it).type.shape[0]), sequence)
     if is_collection(sequence):
         return collections.length(emitter, sequence)
     if is_a(sequence, "edges"):

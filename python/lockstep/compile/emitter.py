@@ -20,7 +20,6 @@ from .kinds import (
     FLOAT,
     FLOAT64,
     I1,
-    I8,
     I32,
     I64,
     I128,
@@ -236,11 +235,11 @@ def tag(_context: Any, builder: ir.IRBuilder, of: Any, to: OneOf, datum: Any) ->
         fields = dict(enumerate(cgutils.unpack_tuple(builder, datum)))
     elif of == NUMBER:
         is_int, whole, real = cgutils.unpack_tuple(builder, datum)
-        kind = builder.select(is_int, I8(tag_for(INT)), I8(tag_for(FLOAT)))
+        kind = builder.select(is_int, I64(tag_for(INT)), I64(tag_for(FLOAT)))
         fields = {OneOf.TAG: kind, OneOf.WHOLE: whole, OneOf.REAL: builder.select(is_int, F64(0), real)}
     else:
         datum = builder.zext(datum, I128) if datum.type == I1 else datum
-        fields = {OneOf.TAG: I8(tag_for(of)), OneOf.field_for(of): datum}
+        fields = {OneOf.TAG: I64(tag_for(of)), OneOf.field_for(of): datum}
     union = to.kept_as(None)
     for nth, field in fields.items():
         union = builder.insert_value(union, field, nth)

@@ -64,7 +64,7 @@ class Origin(Flag):
 
 class ArrayType(Numeric):
     def __init__(self, item: Scalar, shape: Shape, origin: Origin = Origin.CALL) -> None:
-        super().__init__(f"Array[{item.name.removeprefix('numpy.')}, {', '.join(map(str, shape))}]")
+        super().__init__(f"Array[{', '.join([item.name.removeprefix('numpy.'), *map(str, shape)])}]")
         self.item, self.shape, self.origin = item, shape, origin
         self.size = math.prod(shape)
 
@@ -74,7 +74,7 @@ class ArrayType(Numeric):
 
 
 class OneOf(Numeric):
-    """Any of some kinds of number and of array. Its arrays have one shape."""
+    """Any of some kinds of number and of array."""
 
     WHOLE, REAL, TAG, ARRAY = range(4)
     """Its fields. Those that its present kind does not use are zero."""
@@ -82,7 +82,7 @@ class OneOf(Numeric):
     def __init__(self, members: list[Any]) -> None:
         super().__init__(" or ".join(map(str, members)))
         self.members = tuple(members)
-        self.kept_as = ir.LiteralStructType([I128, F64, I8, *([REFERENCE] if shape_of(self) else [])])
+        self.kept_as = ir.LiteralStructType([I128, F64, I64, *([REFERENCE] if may_be_array(self) else [])])
 
     @property
     def key(self) -> tuple[Any, ...]:
@@ -96,15 +96,19 @@ class OneOf(Numeric):
 
 
 ARRAY_TAG = 128
+AXIS_BITS = 16
 
 
 def tag_for(*kinds: Any) -> int:
-    """Each kind of number has a bit of the tag. An array has its items' bit and `ARRAY_TAG`."""
-    tags = (
-        ARRAY_TAG | tag_for(it.item) if isinstance(it, ArrayType) else 1 << list(AS_PLAIN).index(it)
-        for it in kinds
-    )
-    return reduce(or_, tags, 0)
+    """Each kind of number has a bit of the tag. An array has its items' bit, `ARRAY_TAG` and its shape."""
+
+    def tag(kind: Any) -> int:
+        if not isinstance(kind, ArrayType):
+            return 1 << list(AS_PLAIN).index(kind)
+        shape = sum(length << AXIS_BITS * nth for nth, length in enumerate(kind.shape, 1))
+        return shape | ARRAY_TAG | tag(kind.item)
+
+    return reduce(or_, map(tag, kinds), 0)
 
 
 def members_of(of: Any) -> tuple[Any, ...]:
@@ -118,7 +122,7 @@ def union_of(*all: Any) -> Any:
     """The type that holds the values of all these, or None if there is none."""
     members = {member for of in all for member in members_of(of)}
     arrays = {it for it in members if isinstance(it, ArrayType)}
-    if any(of != BOOL and not isinstance(of, Numeric) for of in all) or len({it.shape for it in arrays}) > 1:
+    if any(of != BOOL and not isinstance(of, Numeric) for of in all):
         return None
     origin = reduce(or_, (it.origin for it in arrays), Origin(0))
     members = members - arrays | {ArrayType(it.item, it.shape, origin) for it in arrays}
@@ -128,14 +132,26 @@ def union_of(*all: Any) -> Any:
 
 
 def shape_of(of: Any) -> Shape:
-    """The shape that a value of this type has when it is an array. It is empty if it never is one."""
-    return next((it.shape for it in members_of(of) if isinstance(it, ArrayType)), ())
+    """The shape of a single kind. It is empty for a number, and for the array that NumPy makes of one."""
+    return of.shape if isinstance(of, ArrayType) else ()
+
+
+def may_be_array(of: Any) -> bool:
+    return any(isinstance(it, ArrayType) for it in members_of(of))
+
+
+def is_meant_as_array(of: Any) -> bool:
+    """Whether it is an array, or else Python's number in place of one, as the `sum` of no arrays is.
+
+    A `dot` of such a sum is the reverse: NumPy's scalar, which is an array only if the sum was a number.
+    """
+    return may_be_array(of) and not {*members_of(of)} & {*NUMPY}
 
 
 def may_be_numpy(of: Any) -> bool:
     """Whether a value of this type may be one of NumPy's scalars or arrays, or a tuple with one."""
     return any(
-        any(map(may_be_numpy, it)) if isinstance(it, types.BaseTuple) else it in NUMPY or bool(shape_of(it))
+        any(map(may_be_numpy, it)) if isinstance(it, types.BaseTuple) else it in NUMPY or may_be_array(it)
         for it in members_of(of)
     )
 

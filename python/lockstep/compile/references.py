@@ -13,7 +13,7 @@ from typing import Any
 from llvmlite import ir
 from numba.core import cgutils, types
 
-from .kinds import I64, TEXT, WORDS, ArrayType, CountedHandle, OneOf, shape_of
+from .kinds import I64, TEXT, WORDS, ArrayType, CountedHandle, OneOf, may_be_array
 
 
 class Counter:
@@ -48,7 +48,7 @@ def blocks_in(context: Any, builder: ir.IRBuilder, of: Any, datum: Any) -> Itera
     """Gives the blocks that a value refers to. Any of them may be null."""
     if isinstance(of, ArrayType | CountedHandle):
         yield builder.extract_value(datum, 0)
-    elif isinstance(of, OneOf) and shape_of(of):
+    elif isinstance(of, OneOf) and may_be_array(of):
         yield builder.extract_value(datum, [OneOf.ARRAY, 0])
     elif isinstance(of, types.BaseTuple):
         for nth, field in enumerate(of):
@@ -65,7 +65,7 @@ def _has_blocks(of: Any) -> bool:
         return _has_blocks(of.type)
     if isinstance(of, types.BaseTuple):
         return any(map(_has_blocks, of))
-    return isinstance(of, CountedHandle) or bool(shape_of(of))
+    return isinstance(of, CountedHandle) or may_be_array(of)
 
 
 def count(caller: ir.IRBuilder, block: Any, step: int) -> None:

@@ -28,7 +28,7 @@ from .kinds import (
     UINT64,
     Scalar,
     describe,
-    shape_of,
+    may_be_array,
 )
 from .unions import cases, plain
 
@@ -62,7 +62,7 @@ def as_numpy(emitter: Emitter, value: Value) -> Value:
             is_large, lambda: convert(emitter, it, UINT64), lambda: convert(emitter, it, INT64)
         )
 
-    return cases(emitter, lambda it: of_kind(it if shape_of(it.type) else expect_number(it)), value)
+    return cases(emitter, lambda it: of_kind(it if may_be_array(it.type) else expect_number(it)), value)
 
 
 def convert(emitter: Emitter, number: Value, to: Scalar) -> Value:

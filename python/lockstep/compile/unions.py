@@ -14,14 +14,14 @@ from .kinds import (
     FLOAT,
     FLOAT64,
     I1,
-    I8,
+    I64,
     INT,
     NUMBER,
-    ArrayType,
     OneOf,
     describe,
+    is_meant_as_array,
+    may_be_array,
     members_of,
-    shape_of,
     tag_for,
     union_of,
 )
@@ -34,11 +34,11 @@ def tag_of(emitter: Emitter, value: Value) -> Any:
         value = emitter.cast(value, union_of(BOOL, NUMBER))
     if isinstance(value.type, OneOf):
         return emitter.builder.extract_value(value.ir, OneOf.TAG)
-    return I8(tag_for(value.type))
+    return I64(tag_for(value.type))
 
 
 def has_any(emitter: Emitter, tag: Any, *kinds: Any) -> Any:
-    return cgutils.is_not_null(emitter.builder, emitter.builder.and_(tag, I8(tag_for(*kinds))))
+    return cgutils.is_not_null(emitter.builder, emitter.builder.and_(tag, I64(tag_for(*kinds))))
 
 
 def narrow(emitter: Emitter, value: Value, kind: Any) -> Value:
@@ -52,10 +52,22 @@ def narrow(emitter: Emitter, value: Value, kind: Any) -> Value:
     return Value(kind, builder.trunc(field, I1) if AS_PLAIN.get(kind) == BOOL else field)
 
 
+def as_number(emitter: Emitter, value: Value) -> Value:
+    """Fails the job if what is meant as a number is an array this time. Anything else is left as it is."""
+
+    def of_kind(it: Value) -> Value:
+        if may_be_array(it.type):
+            raise Refusal(f"expected a number, found {describe(it.type)}")
+        return it
+
+    is_either = may_be_array(value.type) and not is_meant_as_array(value.type)
+    return cases(emitter, of_kind, value) if is_either else value
+
+
 def plain(emitter: Emitter, value: Value) -> Value:
     """Gives a number as one of Python's, for a use in which only its value counts."""
-    value = emitter.present(value)
-    if not isinstance(value.type, OneOf) or shape_of(value.type):
+    value = as_number(emitter, emitter.present(value))
+    if not isinstance(value.type, OneOf) or may_be_array(value.type):
         return Value(AS_PLAIN.get(value.type, value.type), value.ir)
     kinds = {AS_PLAIN[it] for it in value.type.members}
     if len(kinds) == 1 or FLOAT not in kinds:
@@ -68,20 +80,25 @@ def cases(emitter: Emitter, operate: Callable[..., Value], *values: Value) -> Va
     """Writes the operation once for each kinds that the values may have, and runs the one that suits.
 
     The kinds of two values need not be independent, so a case that is refused may never arise. It fails the
-    job if it does. The whole is refused if all cases are, or all in which each value that can be is an array.
+    job if it does. The whole is refused if all cases are, or all in which what is meant as an array is one.
     """
     builder, values = emitter.builder, tuple(map(emitter.present, values))
-    choices = sorted(itertools.product(*(members_of(it.type) for it in values)), key=_arrays_in, reverse=True)
+    are_meant = [is_meant_as_array(it.type) for it in values]
+
+    def arrays_in(kinds: tuple[Any, ...]) -> int:
+        return sum(map(may_be_array, itertools.compress(kinds, are_meant)))
+
+    choices = sorted(itertools.product(*(members_of(it.type) for it in values)), key=arrays_in, reverse=True)
     if len(choices) == 1:
         return operate(*values)
     unify, of, first_refusal = emitter.context.typing_context.unify_pairs, None, None
     results: list[tuple[Value, Any]] = []
     for kinds in choices:
-        if first_refusal and not results and _arrays_in(kinds) < _arrays_in(choices[0]):
+        if first_refusal and not results and arrays_in(kinds) < arrays_in(choices[0]):
             break
         case, others = builder.append_basic_block(), builder.append_basic_block()
         tests = (
-            builder.icmp_unsigned("==", tag_of(emitter, value), I8(tag_for(kind)))
+            builder.icmp_unsigned("==", tag_of(emitter, value), I64(tag_for(kind)))
             for value, kind in zip(values, kinds, strict=True)
             if value.type != kind
         )
@@ -99,17 +116,13 @@ def cases(emitter: Emitter, operate: Callable[..., Value], *values: Value) -> Va
             del builder.function.blocks[blocks_before:]
             case.instructions, case.terminator = [], None
             builder.position_at_end(case)
-            is_sum = any(kind == INT and shape_of(it.type) for it, kind in zip(values, kinds, strict=True))
+            is_sum = INT in itertools.compress(kinds, are_meant)
             emitter.fail(emitter.text(f"TypeError: {refusal}{EMPTY_SUM * is_sum} ({emitter.place})"))
         builder.position_at_end(others)
     if first_refusal and not results:
         raise first_refusal
     builder.unreachable()
     return _join(emitter, of, results)
-
-
-def _arrays_in(kinds: tuple[Any, ...]) -> int:
-    return sum(isinstance(kind, ArrayType) for kind in kinds)
 
 
 def _join(emitter: Emitter, of: Any, results: list[tuple[Value, Any]]) -> Value:
