@@ -7,6 +7,15 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 ## Open
 
 - [A sound machine is left, a second stalled connection costs a rollback, and redone supersteps go uncounted](three-open-bugs-of-the-leader.md)
+- [An uncompiled run refuses 2.0 as the initial value of an int](an-uncompiled-run-refuses-a-whole-float-as-initial-value.md)
+- [A timestamp of Spark's cannot be a property](sparks-timestamps-are-no-properties.md)
+- [A Delta table is refused for a partition that can hold no weight](delta-partitions-that-hold-no-weight-are-refused.md)
+- [A dictionary of NumPy's 32-bit floats is no longer taken as initial values](initial-values-of-32-bits-are-refused.md)
+- [The maximum of no string ids is reported as the first vertex](an-empty-maximum-names-the-first-string-id.md)
+- [PageRank that is run by name follows an undirected self-loop twice](pagerank-by-name-follows-a-self-loop-twice.md)
+- [One missing weight makes `min_weight` drop edges of exactly that weight](a-missing-weight-widens-the-others.md)
+- [A backslash that Spark has escaped stays doubled in an id](sparks-escaped-backslash-stays-doubled.md)
+- [Ids that were rounded to a few digits and an exponent are merged](rounded-ids-with-an-exponent-are-merged.md)
 - [A checkpoint that members take while their attempt is being replaced is abandoned](a-checkpoint-of-a-replaced-attempt-is-abandoned.md)
 - [A checkpoint that is being synced as the executors die is passed over](a-checkpoint-that-is-being-synced-is-passed-over.md)
 - [A hand-over has only one try](a-hand-over-has-one-try.md)

@@ -1,0 +1,142 @@
+"""Open bugs in how ids, weights and values reach a job. Each has a page in journal/bugs.
+
+Each test first shows the same call without its trigger.
+"""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import deltalake
+import networkx
+import numpy
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from test_known_upkeep import demand, known
+
+import lockstep
+from lockstep import Messages, Vertex, VertexId
+
+REFUSED = "refused"
+greatest_hub = lockstep.Max(VertexId)
+
+
+class Visit(NamedTuple):
+    target: VertexId
+    at: int
+
+
+@lockstep.program(edge_properties=Visit)
+def count_visits(vertex: Vertex[int, int], messages: Messages[int]) -> None:
+    vertex.value = sum(1 for visit in vertex.edge_properties if visit.at > 0)
+    vertex.vote_to_halt()
+
+
+@lockstep.program()
+def keep_initial(vertex: Vertex[int, int], messages: Messages[int]) -> None:
+    vertex.value = int(vertex.initial or 0)
+    vertex.vote_to_halt()
+
+
+@lockstep.program()
+def find_hub(vertex: Vertex[int, int], messages: Messages[int]) -> None:
+    if vertex.out_degree > 1:
+        vertex.aggregate(greatest_hub, vertex.id)
+    vertex.vote_to_halt()
+
+
+def outcome(call: Callable[..., lockstep.Result], *arguments: Any, **options: Any) -> Any:
+    try:
+        return call(*arguments, workers=1, **options).to_dict()
+    except (lockstep.JobError, lockstep.UsageError):
+        return REFUSED
+
+
+@known("rounded-ids-with-an-exponent-are-merged")
+@pytest.mark.parametrize("form", ["%1.4e", "%.2e"])
+def test_ids_that_their_writer_has_rounded_are_refused(tmp_path: Path, form: str) -> None:
+    calls, file = [(14155550101, 14155550202), (14155550303, 440001838750)], tmp_path / "calls.txt"
+    numpy.savetxt(file, calls)
+    assert len(outcome(lockstep.wcc, file)) == 4
+    numpy.savetxt(file, calls, fmt=form)
+    labels = outcome(lockstep.wcc, file)
+    demand(labels == REFUSED, labels)
+
+
+@known("sparks-escaped-backslash-stays-doubled")
+def test_a_backslash_that_spark_has_escaped_is_one_backslash_or_is_refused(tmp_path: Path) -> None:
+    # These are the lines that Spark writes by default. The second shows how the file escapes.
+    file, lines = tmp_path / "part-00000-c000.csv", ["src,dst", r'"say \"hi\"",z', r'"CORP\\Smith, Ann",z']
+    file.write_text("\n".join([*lines[:2], ""]))
+    assert set(outcome(lockstep.wcc, file, ids="string")) == {'say "hi"', "z"}
+    file.write_text("\n".join([*lines, ""]))
+    labels = outcome(lockstep.wcc, file, ids="string")
+    demand(labels == REFUSED or r"CORP\Smith, Ann" in labels, labels)
+
+
+@known("a-missing-weight-widens-the-others")
+@pytest.mark.parametrize("has_gap_in", ["tuples", "networkx"])
+def test_a_weight_of_32_bits_is_not_less_than_itself_beside_a_missing_weight(has_gap_in: str) -> None:
+    weight = numpy.float32(0.95)
+    alone, with_gap = [(1, 2, weight)], [(1, 2, weight), (3, 4)]
+    assert outcome(lockstep.wcc, alone, min_weight=0.95) == {1: 1, 2: 1}
+    graph = networkx.Graph([(1, 2, {"weight": weight}), (3, 4, {})])
+    labels = outcome(lockstep.wcc, with_gap if has_gap_in == "tuples" else graph, min_weight=0.95)
+    demand(labels == {1: 1, 2: 1, 3: 3, 4: 3}, labels)
+
+
+@known("pagerank-by-name-follows-a-self-loop-twice")
+def test_pagerank_that_is_run_by_name_follows_an_undirected_self_loop_once() -> None:
+    graph = networkx.Graph([(1, 2), (2, 2), (2, 3)])
+    expected = pytest.approx(networkx.pagerank(graph), abs=1e-4)
+    assert outcome(lockstep.pagerank, graph) == expected
+    ranks = outcome(lockstep.run, "pagerank", graph)
+    demand(ranks == expected, ranks)
+
+
+@known("an-empty-maximum-names-the-first-string-id")
+def test_the_greatest_of_no_string_ids_is_no_vertex() -> None:
+    found = lockstep.run(find_hub, [("x", "a"), ("x", "b")], workers=1).aggregators
+    assert found == {"greatest_hub": "x"}
+    found = lockstep.run(find_hub, [("x", "a")], workers=1).aggregators
+    demand(found["greatest_hub"] not in ("a", "x"), found)
+
+
+@known("initial-values-of-32-bits-are-refused")
+def test_a_dictionary_of_numpys_32_bit_floats_gives_initial_values() -> None:
+    edges, ranks = [(1, 2), (2, 1)], {1: 0.25, 2: 0.75}
+    expected = outcome(lockstep.pagerank, edges, initial=ranks)
+    assert expected != REFUSED
+    found = outcome(lockstep.pagerank, edges, initial={id: numpy.float32(it) for id, it in ranks.items()})
+    demand(found == expected, found)
+
+
+@known("delta-partitions-that-hold-no-weight-are-refused")
+@pytest.mark.parametrize("more", [{"id": [7, 8], "day": ["mon", "tue"]}, {"is_new": [True, False]}])
+def test_a_delta_partition_that_holds_no_numbers_is_no_weight(tmp_path: Path, more: dict[str, Any]) -> None:
+    table = pa.table({"src": [1, 2], "dst": [2, 3]} | more)
+    deltalake.write_deltalake(tmp_path, table, partition_by=table.column_names[-1:])
+    assert outcome(lockstep.sssp, tmp_path, 1, columns=["src", "dst"]) == {1: 0, 2: 1, 3: 2}
+    distances = outcome(lockstep.sssp, tmp_path, 1)
+    demand(distances == {1: 0, 2: 1, 3: 2}, distances)
+
+
+@known("sparks-timestamps-are-no-properties")
+def test_a_timestamp_as_spark_writes_it_is_a_property(tmp_path: Path) -> None:
+    table = pa.table({"src": [1], "dst": [2], "at": pa.array([5], pa.timestamp("us", "UTC"))})
+    pq.write_table(table, file := tmp_path / "visits.parquet")
+    assert outcome(lockstep.run, count_visits, file) == {1: 1, 2: 0}
+    pq.write_table(table, file, use_deprecated_int96_timestamps=True)
+    counts = outcome(lockstep.run, count_visits, file)
+    demand(counts == {1: 1, 2: 0}, counts)
+
+
+@known("an-uncompiled-run-refuses-a-whole-float-as-initial-value")
+def test_an_uncompiled_run_takes_a_whole_float_for_an_initial_int() -> None:
+    assert outcome(lockstep.run, keep_initial, [(1, 2)], initial={1: 2.0}) == {1: 2, 2: 0}
+    try:
+        values: object = keep_initial.run_uncompiled([(1, 2)], initial={1: 2.0})
+    except TypeError as error:
+        values = error
+    demand(values == {1: 2, 2: 0}, values)
