@@ -69,7 +69,7 @@ impl Source for RemoteSegment {
 }
 
 fn unkept(error: std::io::Error) -> Error {
-    Error::Unavailable(format!("the worker did not take the checkpoint: {error}"))
+    Error::unavailable(format!("the worker did not take the checkpoint: {error}"))
 }
 
 fn unreadable(name: SegmentName, why: String) -> Error {

@@ -4,7 +4,7 @@ use std::any::Any;
 use std::fmt::Display;
 
 use lockstep_program::host::Failure;
-use lockstep_protocol::FailureReason;
+use lockstep_protocol::{FailureReason, Why};
 
 /// Sorted by what the caller does next.
 #[derive(Clone, Debug, PartialEq)]
@@ -12,7 +12,7 @@ pub enum Error {
     /// A newer attempt has begun. Turn to it.
     Interrupted,
     /// The store did not answer. Try the same again.
-    Unavailable(String),
+    Unavailable(Why),
     /// Give the attempt up, and tell the coordinator.
     FailureReason(FailureReason),
 }

@@ -6,14 +6,13 @@
 //!
 //! The store or the output may be on that disk too. So spools leave part of it free, and go if that is not enough.
 
-use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock, Weak};
 use std::thread;
 use std::time::Duration;
 
 use lockstep_engine::{Error, MakeRoom, Result, SCRATCH_USAGE, Scratch};
-use lockstep_protocol::{FailureReason, Progress};
+use lockstep_protocol::{FailureReason, Progress, StorageFault, Why};
 
 use crate::load::{SpoolMap, evict_spool};
 use crate::member::Assignment;
@@ -88,11 +87,7 @@ impl MakeRoom for SpoolEvictor {
 
 /// A write that fails takes its file with it, so the disk need not look full afterwards.
 fn waits_for_room(progress: &Progress) -> bool {
-    let is_full = |why: &String| {
-        [libc::ENOSPC, libc::EDQUOT]
-            .into_iter()
-            .any(|code| why.contains(&io::Error::from_raw_os_error(code).to_string()))
-    };
+    let is_full = |why: &Why| matches!(why.fault, StorageFault::NoSpace | StorageFault::Quota);
     progress.waiting_for.iter().chain(&progress.cannot_save).any(is_full)
 }
 

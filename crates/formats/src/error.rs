@@ -37,7 +37,7 @@ impl Error {
         use lockstep_store::Error::{Changed, NotFound, Refused, Unavailable};
         const ADVICE: &str = "leave the input alone while a job runs, and submit the job again";
         let (fault, why) = match error {
-            Unavailable(why) => return Error::Unavailable(why),
+            Unavailable(why) => return Error::Unavailable(why.into()),
             Changed(how) => {
                 let version = how.rsplit_once("listed: ").map_or(String::new(), |(_, it)| format!(" ({it})"));
                 (InputFault::Changed, format!("{url} has changed since the job listed it{version}; {ADVICE}"))

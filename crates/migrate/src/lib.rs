@@ -89,7 +89,7 @@ pub fn is_due(store: &Store) -> Result<bool> {
 
 fn commit(store: &Store, end: LogEnd, entries: Vec<Entry>) -> Result<()> {
     match store.create(&log::path(end.length), log::encode_after(end, entries)) {
-        Err(Error::AlreadyExists(_)) => Err(Error::Refused(format!(
+        Err(Error::AlreadyExists(_)) => Err(Error::refused(format!(
             "the log of {} is still growing; stop its coordinators, and migrate it again",
             store.url()
         ))),
@@ -101,14 +101,14 @@ fn commit(store: &Store, end: LogEnd, entries: Vec<Entry>) -> Result<()> {
 /// its end is decided, so one that is missing shows that the log is out of date, or that the output's disk is away.
 fn check_claimed_for(store: &Store, job: &OldJob) -> Result<()> {
     match visit_output(job, |output| output.claimant())? {
-        Some(None) if job.must_have_its_claim() => Err(Error::Refused(format!(
+        Some(None) if job.must_have_its_claim() => Err(Error::refused(format!(
             "job {} has started, but has no claim on its output {}; mount that disk and migrate again. If {} is a copy, or \
              that folder is gone for good, run `lockstep store adopt` on the store",
             job.id,
             job.spec.output,
             store.url()
         ))),
-        Some(Some(url)) if url != real_url(store.url())? => Err(Error::Refused(format!(
+        Some(Some(url)) if url != real_url(store.url())? => Err(Error::refused(format!(
             "job {} belongs to the store {url}; migrate the store by that URL, or if {} is a copy, run \
              `lockstep store adopt` on it",
             job.id,

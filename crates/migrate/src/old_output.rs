@@ -36,7 +36,7 @@ pub(crate) enum Marked {
 
 impl<'a> OldOutput<'a> {
     pub fn open(job: &'a OldJob) -> Result<OldOutput<'a>> {
-        let refusal = || Error::Refused(format!("{} has no parent", job.spec.output));
+        let refusal = || Error::refused(format!("{} has no parent", job.spec.output));
         let (parent, name) = split_url(&job.spec.output).ok_or_else(refusal)?;
         Ok(OldOutput { job, parent: Store::open(&parent)?, name })
     }

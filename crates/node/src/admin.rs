@@ -28,7 +28,7 @@ const FOLDERS: [&str; 5] = [Beacon::FOLDER, JobId::FOLDER, JobId::HISTORY_FOLDER
 /// Refuses a store that needs one of these commands. One that does not answer passes, since a process may be started during an outage.
 /// It is checked again when its secret is read.
 pub fn check_usable(store: &Store) -> Result<()> {
-    identity::find_fault(store).ok().flatten().map_or(Ok(()), |why| Err(Error::Refused(why)))
+    identity::find_fault(store).ok().flatten().map_or(Ok(()), |why| Err(Error::refused(why)))
 }
 
 /// Converts the store of an earlier release, and returns a sentence for each job that was open. It returns `None` if the store
@@ -36,7 +36,7 @@ pub fn check_usable(store: &Store) -> Result<()> {
 pub fn migrate(store_url: &str) -> Result<Option<Vec<String>>> {
     let (store, identity) = open(store_url)?;
     if let Some(why) = identity.as_ref().map(|it| it.misplacement(&store)).transpose()?.flatten() {
-        return Err(Error::Refused(why));
+        return Err(Error::refused(why));
     }
     if identity.as_ref().is_some_and(|identity| identity.format >= OLDEST_READ_FORMAT) {
         return Ok(None);
@@ -44,7 +44,7 @@ pub fn migrate(store_url: &str) -> Result<Option<Vec<String>>> {
     check_stopped(&store)?;
     if !lockstep_migrate::is_due(&store)? {
         let url = store.url();
-        return Err(Error::Refused(format!(
+        return Err(Error::refused(format!(
             "the store {url} needs no migration, but has lost its identity, so it may be a copy; run \
              `lockstep store adopt --store {url}`"
         )));
@@ -93,7 +93,7 @@ pub fn alias(store_url: &str) -> Result<Vec<String>> {
     let (store, identity) = open(store_url)?;
     let mut identity = identity
         .filter(|identity| identity.format >= OLDEST_READ_FORMAT)
-        .ok_or_else(|| Error::Refused(log::needs_migration(store.url())))?;
+        .ok_or_else(|| Error::refused(log::needs_migration(store.url())))?;
     if !identity.lists(&store)? {
         check_not_a_copy(&store, &identity)?;
         identity.urls.push(real_url(store.url())?);
@@ -107,14 +107,14 @@ pub fn alias(store_url: &str) -> Result<Vec<String>> {
 fn open(store_url: &str) -> Result<(Store, Option<StoreIdentity>)> {
     let store = Store::open(store_url)?;
     if !identity::has_log(&store)? {
-        return Err(Error::Refused(format!(
+        return Err(Error::refused(format!(
             "no coordinator has used the store {}; check the URL",
             store.url()
         )));
     }
     let (store, identity) = (cluster::in_use(&store), StoreIdentity::read(&store)?);
     match identity.as_ref().and_then(|identity| identity.why_too_new(&store)) {
-        Some(why) => Err(Error::Refused(why)),
+        Some(why) => Err(Error::refused(why)),
         None => Ok((store, identity)),
     }
 }
@@ -126,7 +126,7 @@ fn check_stopped(store: &Store) -> Result<()> {
     if beacons(store)?.iter().all(|beacon| before.contains(beacon)) {
         return Ok(());
     }
-    Err(Error::Refused(format!("a coordinator is using the store {}; stop its cluster first", store.url())))
+    Err(Error::refused(format!("a coordinator is using the store {}; stop its cluster first", store.url())))
 }
 
 /// A copy of a link leads where the original does. The original may be out of sight, so no folder may lie outside the copy.
@@ -135,7 +135,7 @@ fn check_shares_no_folder(store: &Store) -> Result<()> {
     for folder in FOLDERS {
         let target = real_url(&format!("{}/{folder}", root.trim_end_matches('/')))?;
         if !Path::new(&target).starts_with(&root) {
-            return Err(Error::Refused(format!(
+            return Err(Error::refused(format!(
                 "{root}/{folder} is a link to {target}, which the original store may be using; replace the link with a \
                  copy of that folder, and adopt the store again"
             )));
@@ -159,7 +159,7 @@ fn check_not_a_copy(store: &Store, identity: &StoreIdentity) -> Result<()> {
     store.delete(&probe)?;
     match is_shared? {
         true => Ok(()),
-        false => Err(Error::Refused(format!(
+        false => Err(Error::refused(format!(
             "{} is a copy of {}, since what is written to one does not show in the other; run `lockstep store adopt` on it",
             store.url(),
             original.url()

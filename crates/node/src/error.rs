@@ -23,7 +23,7 @@ pub enum Error {
 impl From<lockstep_store::Error> for Error {
     fn from(error: lockstep_store::Error) -> Error {
         match error {
-            lockstep_store::Error::Unavailable(message) => Error::Unavailable(message),
+            lockstep_store::Error::Unavailable(message) => Error::Unavailable(message.into()),
             error => Error::Refused(error.to_string()),
         }
     }

@@ -103,7 +103,7 @@ pub(crate) fn find_fault(store: &Store) -> Result<Option<String>> {
 
 /// Refuses a store in which [`find_fault`] finds one.
 pub(crate) fn check(store: &Store) -> Result<()> {
-    find_fault(store)?.map_or(Ok(()), |why| Err(Error::Refused(why)))
+    find_fault(store)?.map_or(Ok(()), |why| Err(Error::refused(why)))
 }
 
 /// Gives a new store its identity, and returns the id of any store that passes [`check`].

@@ -35,7 +35,7 @@ impl Location {
             |point: &PathBuf| point.parent().is_some() && reach.tops().any(|path| path.starts_with(point));
         let mounts = mounts::mounted().into_iter().filter(is_on_the_way).collect();
         // A loop of links is an outage, as it is for every other use of the store.
-        let real_url = real_url(url).map_err(|error| Error::Unavailable(error.to_string()))?;
+        let real_url = real_url(url).map_err(|error| Error::unavailable(error.to_string()))?;
         Ok(Location { real_url, mounts, inode })
     }
 
@@ -60,13 +60,13 @@ pub fn check_store_mounted(url: &str, ignore_fstab: bool) -> Result<()> {
     if ignore_fstab {
         lockstep_store::fstab::ignore();
     } else {
-        Fstab::of_this_machine().check_store(url).map_err(Error::Unavailable)?;
+        Fstab::of_this_machine().check_store(url).map_err(Error::unavailable)?;
     }
     let Some(notes) = open_notes(url) else { return Ok(()) };
     let now = Location::of(url)?;
     for name in names(url, &now) {
         if let Some(why) = read(&notes, &name).and_then(|last| last.why_out_of_reach(&now)) {
-            return Err(Error::Unavailable(format!(
+            return Err(Error::unavailable(format!(
                 "the store {url} was last served {why}, or delete {}/{name} to use the folder as it is",
                 notes.url()
             )));

@@ -73,11 +73,11 @@ impl Operations {
         let perform = move || {
             // As after a request to a bucket that has timed out, a write may yet happen. Its answer is then ignored.
             let give_up = deliver.clone();
-            calls::if_abandoned(move |why| give_up(Err(Error::Unavailable(why))));
+            calls::if_abandoned(move |why| give_up(Err(Error::unavailable(why))));
             deliver(answering_panics(|| operations.perform(operation)));
         };
         if let Err(error) = start_thread("operation", perform) {
-            answer(Err(Error::Unavailable(error.to_string())));
+            answer(Err(Error::unavailable(error.to_string())));
         }
     }
 
@@ -162,7 +162,7 @@ fn call_store(store: &Store, path: &str, call: StoreCall) -> Outcome {
 /// happened.
 fn answering_panics(perform: impl FnOnce() -> Outcome) -> Outcome {
     catch_unwind(AssertUnwindSafe(perform)).unwrap_or_else(|_| {
-        Err(Error::Unavailable("a call to the storage has panicked; the process's log says where".to_owned()))
+        Err(Error::unavailable("a call to the storage has panicked; the process's log says where".to_owned()))
     })
 }
 

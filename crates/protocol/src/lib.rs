@@ -31,6 +31,7 @@ mod string_ids;
 mod summary;
 mod tables;
 mod timing;
+mod why;
 
 pub use build::*;
 pub use checkup::*;
@@ -56,6 +57,7 @@ pub use string_ids::*;
 pub use summary::*;
 pub use tables::*;
 pub use timing::*;
+pub use why::{StorageFault, Why};
 
 /// A hash of this crate's source. Binaries that differ in it may not understand each other, and refuse to talk.
 /// Those that agree in it may still differ in their [`Build`].

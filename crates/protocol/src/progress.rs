@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, Findings, InputFault, PartitionId, Rank, SavedFile, Series, Summary, Timing};
+use crate::{Attempt, Findings, InputFault, PartitionId, Rank, SavedFile, Series, Summary, Timing, Why};
 
 /// All that an executor knows of its current attempt. It is sent at once when anything changes that
 /// the coordinator acts on, and otherwise ten times a second, as the executor's sign of life.
@@ -38,9 +38,9 @@ pub struct Progress {
     /// This member's share of the output; set with [`Phase::Finished`].
     pub staged: Staged,
     /// Set while work that the job cannot do without is retried: the store is down, a disk is full.
-    pub waiting_for: Option<String>,
+    pub waiting_for: Option<Why>,
     /// Set while saving the graph or a snapshot is retried. The member computes on.
-    pub cannot_save: Option<String>,
+    pub cannot_save: Option<Why>,
     /// A member that could not find a file of the saved graph, which is this one if that is true of it. The members go on, and
     /// build those partitions from the input. All know this before they do, so no report of that build's failure lacks it.
     pub graph_missed_by: Option<Rank>,

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lockstep_protocol::{Attempt, AttemptPlan, JobSetup, Orders, Permit, Phase, Progress, Rank, Share};
+use lockstep_protocol::{Attempt, AttemptPlan, JobSetup, Orders, Permit, Phase, Progress, Rank, Share, Why};
 
 use crate::attempt::Course;
 use crate::kept::Kept;
@@ -212,10 +212,10 @@ impl<D: Data> Member<D> {
         now: Duration,
         attempt: Attempt,
         retry: &mut Retry,
-        why: &str,
+        why: &Why,
     ) -> Duration {
         let pause = retry.fail(now);
-        self.show_outage(attempt, retry, Some(why.to_owned()));
+        self.show_outage(attempt, retry, Some(why.clone()));
         pause
     }
 
@@ -224,7 +224,7 @@ impl<D: Data> Member<D> {
         self.show_outage(attempt, &retry, None);
     }
 
-    fn show_outage(&mut self, attempt: Attempt, retry: &Retry, why: Option<String>) {
+    fn show_outage(&mut self, attempt: Attempt, retry: &Retry, why: Option<Why>) {
         if retry.is_shown() && self.is_current(attempt) {
             match retry.need {
                 Need::Essential => self.kept.announce().waiting_for = why,

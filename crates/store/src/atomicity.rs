@@ -38,7 +38,7 @@ fn check(store: &Store, create: impl Fn(&str, Bytes) -> Result<()> + Sync) -> Re
     let verdicts = side_by_side.into_iter().enumerate().map(|(index, verdict)| {
         verdict
             .or_else(|_| verdict_of(index))
-            .unwrap_or_else(|error| Err(Error::Unavailable(no_thread(error).to_string())))
+            .unwrap_or_else(|error| Err(Error::unavailable(no_thread(error).to_string())))
     });
     // One refusal is proof, whatever else went wrong.
     let errors = verdicts.filter_map(Result::err);
@@ -84,7 +84,7 @@ fn judge(store: &Store, path: &str, outcomes: [Result<()>; RACERS]) -> Result<()
         [_] => "a create that was turned down replaced the one that succeeded",
         _ => "two racing creates of one object both succeeded",
     };
-    Err(Error::Refused(format!(
+    Err(Error::refused(format!(
         "the conditional put of {} is not atomic: {evidence}. Two coordinators could both commit on such \
          a store; use one that enforces If-None-Match, or a folder",
         store.url()

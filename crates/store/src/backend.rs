@@ -20,7 +20,7 @@ pub(crate) trait Backend: Any + Send + Sync {
         let (object, mut start) = (self.head(path)?, Vec::new());
         let range = 0..object.bytes.min(most_bytes);
         match if range.is_empty() { Ok(()) } else { self.read_range(&object, range, &mut start) } {
-            Err(Error::Changed(why)) => Err(Error::Unavailable(why)),
+            Err(Error::Changed(why)) => Err(Error::unavailable(why)),
             outcome => outcome.map(|()| start.into()),
         }
     }

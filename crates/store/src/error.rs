@@ -1,5 +1,7 @@
 //! The store's errors, sorted by what the caller does next.
 
+use lockstep_protocol::{StorageFault, Why};
+
 /// Why a call failed. Each message names the object's whole URL.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -17,24 +19,38 @@ pub enum Error {
     Changed(String),
     /// An outage, a timeout or a full disk, which may pass. A write may or may not have happened.
     #[error("{0}")]
-    Unavailable(String),
+    Unavailable(Why),
     /// A bad URL, a missing permission or a missing bucket, which trying again will not fix.
     #[error("{0}")]
-    Refused(String),
+    Refused(Why),
 }
 
 /// The result of a call to a store.
 pub type Result<T> = std::result::Result<T, Error>;
 
-const TOO_LARGE: &str = "raise `ulimit -f`, or choose a file system that takes larger files";
-const WRONG_SERVER: &str = "what has answered does not seem to be the bucket's server";
-const NO_TOKEN: &str = "is not the folder that the job was submitted with";
-const NO_DISK: &str = "mount it on this machine, or correct that line";
+impl From<Error> for Why {
+    fn from(error: Error) -> Why {
+        match error {
+            Error::Unavailable(why) | Error::Refused(why) => why,
+            error => error.to_string().into(),
+        }
+    }
+}
 
 impl Error {
+    /// Returns an outage.
+    pub fn unavailable(why: impl Into<Why>) -> Error {
+        Error::Unavailable(why.into())
+    }
+
+    /// Returns a refusal.
+    pub fn refused(why: impl Into<Why>) -> Error {
+        Error::Refused(why.into())
+    }
+
     /// Returns whether a call has found a [listed disk](crate::Store::heeding_fstab) missing.
     pub fn lacks_disk(&self) -> bool {
-        matches!(self, Error::Unavailable(why) if why.contains(NO_DISK))
+        matches!(self, Error::Unavailable(why) if why.fault == StorageFault::NoDisk)
     }
 
     /// Returns whether a call has found another folder than the one that is meant, by either sign.
@@ -44,20 +60,23 @@ impl Error {
 
     /// Returns the outage of a folder whose listed disk is missing.
     pub fn no_disk(complaint: &str) -> Error {
-        Error::Unavailable(format!("{complaint}; {NO_DISK}"))
+        Error::Unavailable(
+            StorageFault::NoDisk
+                .told_as(format!("{complaint}; mount it on this machine, or correct that line")),
+        )
     }
 
     /// Returns whether a call has found no [token](crate::Store::with_tokens).
     pub fn lacks_token(&self) -> bool {
-        matches!(self, Error::Unavailable(why) if why.contains(NO_TOKEN))
+        matches!(self, Error::Unavailable(why) if why.fault == StorageFault::NoToken)
     }
 
     /// Returns the outage of a `folder` that lacks the file `token`. The `cause` is empty if the file is simply absent.
     pub fn no_token(folder: &str, token: &str, cause: &str) -> Error {
-        Error::Unavailable(format!(
-            "on this machine, {folder} {NO_TOKEN}{cause}; mount its disk again, or if it has been deleted or emptied, \
-             repeat the submission under the same --job-id, or make the empty file {token}"
-        ))
+        Error::Unavailable(StorageFault::NoToken.told_as(format!(
+            "on this machine, {folder} is not the folder that the job was submitted with{cause}; mount its disk again, or if it has \
+             been deleted or emptied, repeat the submission under the same --job-id, or make the empty file {token}"
+        )))
     }
 
     pub(crate) fn map_message(mut self, change: impl FnOnce(&str) -> String) -> Error {
@@ -65,37 +84,41 @@ impl Error {
         | Error::AlreadyExists(message)
         | Error::Corrupt(message)
         | Error::Changed(message)
-        | Error::Unavailable(message)
-        | Error::Refused(message)) = &mut self;
+        | Error::Unavailable(Why { text: message, .. })
+        | Error::Refused(Why { text: message, .. })) = &mut self;
         *message = change(message);
         self
     }
 
     /// Whether only the size of the object was refused.
     pub fn is_too_large(&self) -> bool {
-        matches!(self, Error::Refused(why) if why.contains(TOO_LARGE))
+        matches!(self, Error::Refused(why) if why.fault == StorageFault::TooLarge)
     }
 
     /// Whether a write was refused for the way in which this machine has a disk mounted.
     pub fn is_read_only(&self) -> bool {
-        matches!(self, Error::Refused(why) if why.contains("Read-only file system"))
+        matches!(self, Error::Refused(why) if why.fault == StorageFault::ReadOnly)
     }
 
     /// For a bucket that the job has reached before, so that its endpoint is known to be right. If something else
     /// answers there now, that is an outage.
     pub fn after_contact(self) -> Error {
         match self {
-            Error::Refused(why) if why.contains(WRONG_SERVER) => Error::Unavailable(why),
+            Error::Refused(why) if why.fault == StorageFault::WrongServer => Error::Unavailable(why),
             error => error,
         }
     }
 
     pub(crate) fn wrong_server(message: &str, advice: &str) -> Error {
-        Error::Refused(format!("{message}; {WRONG_SERVER}, so {advice}"))
+        Error::Refused(StorageFault::WrongServer.told_as(format!(
+            "{message}; what has answered does not seem to be the bucket's server, so {advice}"
+        )))
     }
 
     pub(crate) fn too_large(message: &str) -> Error {
-        Error::Refused(format!("{message}; {TOO_LARGE}"))
+        Error::Refused(StorageFault::TooLarge.told_as(format!(
+            "{message}; raise `ulimit -f`, or choose a file system that takes larger files"
+        )))
     }
 
     pub(crate) fn not_found(url: &str) -> Error {

@@ -56,7 +56,7 @@ pub fn while_staging_lasts<T>(staging: &Store, folder: &str, write: impl FnOnce(
         staging.delete_folder(folder)?;
     }
     let url = staging.url_of(STAGING_SENTINEL);
-    Err(Error::Unavailable(format!("{url} is gone; unless its job has ended, put an empty object there")))
+    Err(Error::unavailable(format!("{url} is gone; unless its job has ended, put an empty object there")))
 }
 
 fn has_sentinel(staging: &Store) -> Result<bool> {
@@ -83,7 +83,7 @@ fn lineage(url: &str) -> impl Iterator<Item = (String, String)> + use<> {
 
 /// The refusal of something that lies in the finished output `outer`.
 pub fn inside_finished(what: &str, outer: &str) -> Error {
-    Error::Refused(format!(
+    Error::refused(format!(
         "{what} lies in {outer}, which has a {SUCCESS} and so is a finished output that must not change; \
          choose a place outside it"
     ))
@@ -102,7 +102,7 @@ pub fn check_outside(what: &str, url: &str) -> Result<()> {
             if if_readable(parent.head(&format!("{claims}/{claim}")))?.is_none() {
                 continue;
             }
-            return Err(Error::Refused(format!(
+            return Err(Error::refused(format!(
                 "{what} lies in {outer}, which a job has claimed as its output; choose a place outside it. \
                  If that job is gone for good, remove {}",
                 parent.url_of(&claims)

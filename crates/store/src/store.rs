@@ -134,7 +134,7 @@ impl Store {
             self.put(path, content.clone())?;
             let writing = began.elapsed();
             if self.get(path)? != content {
-                return Err(Error::Refused(format!(
+                return Err(Error::refused(format!(
                     "{} does not hold what was just written",
                     self.url_of(path)
                 )));
@@ -165,7 +165,7 @@ impl Store {
         let path = self.checked(&object.path)?;
         if range.end > object.bytes {
             let url = self.url_of(path);
-            return Err(Error::Refused(format!("{url} has {} bytes, so no range {range:?}", object.bytes)));
+            return Err(Error::refused(format!("{url} has {} bytes, so no range {range:?}", object.bytes)));
         }
         if range.is_empty() {
             let unchanged = self.head(path)?.version == object.version;
@@ -344,7 +344,7 @@ impl Store {
     /// Keeps paths, which may hold a name that a user chose, from leading out of the store.
     fn checked<'a>(&self, path: &'a str) -> Result<&'a str> {
         if path.starts_with('/') || path.split('/').any(|name| name == "..") {
-            return Err(Error::Refused(format!("{path:?} is not a path within {}", self.url)));
+            return Err(Error::refused(format!("{path:?} is not a path within {}", self.url)));
         }
         Ok(path.trim_end_matches('/'))
     }

@@ -27,7 +27,7 @@ pub(crate) enum Location {
 impl Location {
     pub fn parse(url: &str) -> Result<Location> {
         let refuse = |why: &str| {
-            Error::Refused(format!("{url:?} {why}; give a folder, or s3://, gs:// or az://BUCKET/PATH"))
+            Error::refused(format!("{url:?} {why}; give a folder, or s3://, gs:// or az://BUCKET/PATH"))
         };
         let (provider, scheme, rest) = match url.split_once("://") {
             None if url.is_empty() => return Err(refuse("is empty")),
@@ -89,7 +89,7 @@ pub(crate) fn join(parent: &str, path: &str) -> String {
 }
 
 fn absolute_folder(path: &str) -> Result<String> {
-    let refuse = |why: &str| Error::Refused(format!("cannot make {path} absolute: {why}"));
+    let refuse = |why: &str| Error::refused(format!("cannot make {path} absolute: {why}"));
     let absolute = std::path::absolute(path).map_err(|error| refuse(&error.to_string()))?;
     let absolute = absolute.to_str().ok_or_else(|| refuse("the working directory's name is not UTF-8"))?;
     // After a link, `..` leads to the parent of the link's target, as it does for every other program.
@@ -105,7 +105,7 @@ fn absolute_folder(path: &str) -> Result<String> {
 
 /// Unlike [`fs::canonicalize`], this accepts an absolute path whose last folders do not exist yet.
 fn follow_links(path: &str) -> Result<String> {
-    let refuse = |why: &str| Error::Refused(format!("cannot follow the links in {path}: {why}; fix them"));
+    let refuse = |why: &str| Error::refused(format!("cannot follow the links in {path}: {why}; fix them"));
     let _call = calls::begin_if_folder(&path.into());
     let mut ahead: Vec<String> = path.rsplit('/').map(Into::into).collect();
     let (mut real, mut links) = (String::new(), 0);

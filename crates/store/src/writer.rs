@@ -37,7 +37,7 @@ impl Writer {
     }
 
     fn take_upload(&mut self) -> Result<Box<dyn Upload>> {
-        std::mem::replace(&mut self.upload, Err(Error::Refused("the writer has ended".to_owned())))
+        std::mem::replace(&mut self.upload, Err(Error::refused("the writer has ended".to_owned())))
     }
 }
 

@@ -58,7 +58,7 @@ pub(super) fn pin(io: &Io, config: &Config, record: &JobRecord) -> Task<Result<P
     Task::start(io, |io| async move {
         let (listing, pinned) = match submitted {
             _ if is_checkup => Default::default(),
-            SubmittedInput::Bad(why) => return Err(Error::Refused(why)),
+            SubmittedInput::Bad(why) => return Err(Error::refused(why)),
             SubmittedInput::Unseen { ignore_fstab } => list(&io, &store_url, &input, ignore_fstab).await?,
             SubmittedInput::Pinned(it) if it.listing.is_some() && it.build.source == build.source => {
                 return check_partitions(*it, &input);
@@ -81,7 +81,7 @@ pub(super) fn pin(io: &Io, config: &Config, record: &JobRecord) -> Task<Result<P
 fn check_partitions(pinned: PinnedInput, input: &InputSpec) -> Result<PinnedInput, Error> {
     match pinned.prepared.filter(|graph| graph.partitions > MOST_PARTITIONS) {
         None => Ok(pinned),
-        Some(graph) => Err(Error::Refused(format!(
+        Some(graph) => Err(Error::refused(format!(
             "the prepared graph {} claims {} partitions, which is more than any graph has; prepare it again",
             input.edges, graph.partitions
         ))),
@@ -97,7 +97,7 @@ async fn list(
     let list_once = || async {
         match io.persist(|| io.start(Operation::ListInput { input: input.clone(), ignore_fstab })).await? {
             Answer::Input { listing, pinned } => Ok((listing, pinned)),
-            Answer::Denied(why) => Err(Error::Refused(why)),
+            Answer::Denied(why) => Err(Error::refused(why)),
             other => panic!("the driver answered a listing with {other:?}"),
         }
     };
@@ -123,12 +123,12 @@ async fn list_again(
 ) -> Result<(Bytes, PinnedInput), Error> {
     let listed = list(io, store_url, input, ignore_fstab).await;
     let listed =
-        listed.map_err(|error| Error::Refused(format!("{cause}, and cannot be made again: {error}")))?;
+        listed.map_err(|error| Error::refused(format!("{cause}, and cannot be made again: {error}")))?;
     check_same(listed.1.files, files, cause).map(|()| listed)
 }
 
 fn check_same(found: Fingerprint, pinned: Fingerprint, cause: &str) -> Result<(), Error> {
-    let changed = || Error::Refused(format!("{cause}, and the input has changed since the job listed it"));
+    let changed = || Error::refused(format!("{cause}, and the input has changed since the job listed it"));
     (found == pinned).then_some(()).ok_or_else(changed)
 }
 
@@ -183,7 +183,7 @@ impl Original {
 
     async fn list_again(&self, io: &Io, loss: &str) -> Result<Bytes, Error> {
         if !self.is_of_this_build {
-            return Err(Error::Refused(format!(
+            return Err(Error::refused(format!(
                 "{loss}, and the coordinator has another build than the job"
             )));
         }
@@ -204,7 +204,7 @@ impl Original {
                 .start(Operation::CheckInput { listing: listing.clone(), ignore_fstab: self.ignore_fstab })
                 .await
             {
-                Ok(Answer::Denied(why)) => Err(Error::Refused(format!(
+                Ok(Answer::Denied(why)) => Err(Error::refused(format!(
                     "{why}; the coordinator must see that the input has not changed"
                 ))),
                 Err(outage @ Error::Unavailable(_)) => Err(outage),

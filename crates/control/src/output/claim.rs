@@ -42,7 +42,7 @@ impl ReadOnlySpell {
     pub fn excuse(&self, io: &Io, error: Error) -> Error {
         let may_pass =
             error.is_read_only() && io.now() < *self.deadline.get_or_init(|| io.now() + READ_ONLY_TIMEOUT);
-        if may_pass { Error::Unavailable(error.to_string()) } else { error }
+        if may_pass { Error::unavailable(error) } else { error }
     }
 }
 
@@ -76,7 +76,7 @@ pub(crate) async fn acquire(
             Err(error) if error.is_read_only() => {
                 let why = format!("on the leading coordinator's machine, {error}");
                 let may_pass = !is_turn_over() && has_standby(&io, &claim.store).await;
-                return Err(if may_pass { Error::Unavailable(why) } else { Error::Refused(why) });
+                return Err(if may_pass { Error::unavailable(why) } else { Error::refused(why) });
             }
             written => written?,
         }
@@ -114,7 +114,7 @@ async fn win(io: &Io, output: &Output, key: JobKey, claim: &Claim) -> Result<(),
             format!("{error}; a disk must have hard links, and a bucket must allow copies and deletions")
         }
     };
-    Err(Error::Refused(format!("the output {} cannot be published: {trouble}", output.url)))
+    Err(Error::refused(format!("the output {} cannot be published: {trouble}", output.url)))
 }
 
 /// Outlasts the outages of a call that needs the job's claim or its staging folder, as `prefix` says. If that has been removed
@@ -191,7 +191,7 @@ async fn abort_orphans(io: &Io, output: &Output, key: JobKey, claim: &Claim) -> 
     // This job has no uploads until its start is in the log.
     let ledger = io.persist(|| read_ledger(io, &claim.store)).await?;
     if !ledger.jobs.get(&claim.job).is_some_and(|job| job.key == key && job.start.is_none()) {
-        return Err(Error::Refused(format!("another coordinator has started job {}", claim.job)));
+        return Err(Error::refused(format!("another coordinator has started job {}", claim.job)));
     }
     tracing::info!("aborting {} uploads that an earlier job left in {}", uploads.len(), output.url);
     io.persist(|| each(&uploads, |upload| store.abort_upload(upload))).await

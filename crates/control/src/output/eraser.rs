@@ -29,7 +29,7 @@ pub(super) async fn stage_unlogged(io: &Io, output: &Output, key: JobKey) -> Res
         return Ok(folder);
     }
     store.delete_folder(&format!("{staging}/{folder}")).await?;
-    Err(Error::Refused(format!("another job has claimed the output {}", output.url)))
+    Err(Error::refused(format!("another job has claimed the output {}", output.url)))
 }
 
 /// Fences whoever is removing files in this job's name.

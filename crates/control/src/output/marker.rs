@@ -67,7 +67,7 @@ impl<'a> Marker<'a> {
             let was_created = std::mem::replace(&mut is_created, outcome.is_ok());
             let error = match outcome {
                 Ok(()) if !was_created => continue,
-                Ok(()) => Error::Unavailable(format!("{}/{SUCCESS} is missing", output.url)),
+                Ok(()) => Error::unavailable(format!("{}/{SUCCESS} is missing", output.url)),
                 Err(Error::NotFound(_)) if self.has_lost_source(&publication).await? => {
                     return Err(self.loss());
                 }

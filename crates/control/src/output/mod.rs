@@ -192,7 +192,7 @@ impl Output {
         match files.first() {
             None => Ok(()),
             Some(_) if files.iter().any(|file| file.path == marker) => Err(self.holds_a_result()),
-            Some(object) => Err(Error::Refused(format!(
+            Some(object) => Err(Error::refused(format!(
                 "the output {} is not empty: it holds {}; empty it, or choose another folder",
                 self.url,
                 self.url_of(&object.path)
@@ -201,7 +201,7 @@ impl Output {
     }
 
     pub fn holds_a_result(&self) -> Error {
-        Error::Refused(format!(
+        Error::refused(format!(
             "the output {} is not empty: it holds a finished result, with {SUCCESS}; keep that and choose \
              another folder, unless you are sure that nobody needs it",
             self.url
@@ -209,7 +209,7 @@ impl Output {
     }
 
     fn intrusion(&self, path: &str) -> Error {
-        Error::Refused(format!(
+        Error::refused(format!(
             "{} was written by another job or program, so the output {} cannot hold this job's answer; run \
              again with a folder of its own",
             self.url_of(path),
@@ -223,7 +223,7 @@ impl Output {
     }
 
     pub fn incomplete(&self, cause: &Error) -> Error {
-        Error::Refused(format!(
+        Error::refused(format!(
             "{cause}, so the output is incomplete unless it has {SUCCESS}; if not, empty {} and run again",
             self.url
         ))

@@ -45,7 +45,7 @@ pub(crate) async fn check_stopped(
     loop {
         io.sleep(BEACON_RECHECK).await;
         if read_beats().await.iter().any(|beat| !first.contains(beat)) {
-            return Err(Error::Refused(format!(
+            return Err(Error::refused(format!(
                 "the cluster at {store} is still running job {job}, and has claimed its output; stop that cluster first"
             )));
         }

@@ -20,7 +20,7 @@ pub(super) fn unless_vanished<T>(look: Result<T, Error>) -> Result<Option<T>, Er
 }
 
 pub(super) fn vanished(output: &Output, path: &str) -> Error {
-    Error::Unavailable(format!("{} has gone since it was listed", output.url_of(path)))
+    Error::unavailable(format!("{} has gone since it was listed", output.url_of(path)))
 }
 
 /// Machines may see different versions of one file, so that alone proves nothing. Returns `None` if the file has vanished.
@@ -39,7 +39,7 @@ pub(super) async fn is_altered(
 async fn has_other_checksum(io: &Io, output: &Output, found: &Object, seal: &Seal) -> Result<bool, Error> {
     let read = || async {
         match output.parent(io).checksum(&found.path).await {
-            Err(Error::Changed(why)) => Err(Error::Unavailable(why)),
+            Err(Error::Changed(why)) => Err(Error::unavailable(why)),
             checksum => checksum,
         }
     };
@@ -51,7 +51,7 @@ async fn has_other_checksum(io: &Io, output: &Output, found: &Object, seal: &Sea
         match read().await? {
             second if second == first || second == seal.checksum => Ok(second == first),
             _ => {
-                Err(Error::Unavailable(format!("{} reads differently each time", output.url_of(&found.path))))
+                Err(Error::unavailable(format!("{} reads differently each time", output.url_of(&found.path))))
             }
         }
     };

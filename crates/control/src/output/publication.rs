@@ -127,7 +127,7 @@ impl<'a> Publication<'a> {
                 }
                 None => ("is missing".to_owned(), TIMEOUT),
             };
-            let error = Error::Unavailable(format!("{} {what}", self.output.url_of(&lacking.to)));
+            let error = Error::unavailable(format!("{} {what}", self.output.url_of(&lacking.to)));
             lacking_since.take_if(|(to, _)| *to != &lacking.to);
             if self.io.now() > lacking_since.get_or_insert((&lacking.to, self.io.now())).1 + timeout {
                 return Err(Setback::Loss(error));

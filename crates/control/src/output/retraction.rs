@@ -55,7 +55,7 @@ async fn prove_files(
     let files = outlast(io, output, || output.visible_files(io)).await?;
     // This comes before the checks, so it cannot name a file that has taken the place of a checked one.
     let look = || async { unless_vanished(identify(io, output, commit, &files).await) };
-    let gone = || Error::Unavailable(format!("a file in {} has gone since it was listed", output.url));
+    let gone = || Error::unavailable(format!("a file in {} has gone since it was listed", output.url));
     let identities = outlast(io, output, look).await?.ok_or_else(gone)?;
     match cause {
         RetractionCause::Loss(loss) => check_own(io, tenure, commit, &files, Some(loss)).await?,

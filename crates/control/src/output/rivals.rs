@@ -86,7 +86,7 @@ impl Rival {
             }
             _ => "wait for that job, cancel it, or choose another folder. If its cluster is gone for good",
         };
-        Error::Refused(format!("the output {} {trouble} by {}; {advice}, {remedy}", output.url, self.holder))
+        Error::refused(format!("the output {} {trouble} by {}; {advice}, {remedy}", output.url, self.holder))
     }
 }
 

@@ -93,7 +93,7 @@ impl Settlement {
             let (due, _) = self.sort_files(output.is_claimed_by(io, remains.key).await?).await?;
             match eraser::erase(io, output, remains.key, &folder, &due).await {
                 // Another coordinator is doing the same, and has deleted the eraser.
-                Err(Error::NotFound(why)) => return Err(Error::Unavailable(why)),
+                Err(Error::NotFound(why)) => return Err(Error::unavailable(why)),
                 outcome => outcome?,
             }
             tracing::info!("removed {} files that a job had published in {}", due.len(), output.url);

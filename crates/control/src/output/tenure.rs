@@ -103,7 +103,7 @@ impl Tenure {
         check_unrivalled(io, output, *key).await?;
         check_not_nested(io, output).await?;
         if !self.log_shows(io, JobRecord::may_compute).await? {
-            return Err(Error::Unavailable(format!("another coordinator has ended job {}", claim.job)));
+            return Err(Error::unavailable(format!("another coordinator has ended job {}", claim.job)));
         }
         tracing::warn!("the claim on {} has gone; claiming it again", output.url);
         claim.write(io, output, *key).await?;

@@ -23,7 +23,7 @@ impl OpenUploads {
     pub async fn list(io: &Io, output: &Output) -> Result<Option<OpenUploads>, Error> {
         let store = output.parent(io);
         let mut uploads = io.persist(|| store.list_uploads(&output.name)).await.map_err(|error| {
-            Error::Refused(format!("{error}; an output on S3 needs s3:ListBucketMultipartUploads"))
+            Error::refused(format!("{error}; an output on S3 needs s3:ListBucketMultipartUploads"))
         })?;
         let witnessed = uploads.iter().filter_map(|it| subject(output, it)).map(str::to_owned).collect();
         // Readers skip hidden names, such as the staging of an earlier job inside this folder, and the folder's own marker.
@@ -35,7 +35,7 @@ impl OpenUploads {
     /// another program's, and stays. One of another name means that the folder is in use.
     pub fn of_jobs(self, output: &Output) -> Result<Vec<IncompleteUpload>, Error> {
         if let Some(upload) = self.uploads.iter().find(|it| !is_part(&it.path[output.name.len() + 1..])) {
-            return Err(Error::Refused(format!(
+            return Err(Error::refused(format!(
                 "the output {} is in use: {} is being uploaded; choose another folder, or abort the multipart upload \
                  {} if nothing needs it",
                 output.url,

@@ -478,7 +478,10 @@ fn members_that_alone_are_kept_from_storage_are_left_out_whatever_keeps_them() {
         (&[1], |it| it.unanswered = Some("/data does not answer".into())),
         (&[1], |it| it.cannot_save = Some("input/output error".into())),
         (&[1, 3], |it| it.waiting_for = Some("input/output error".into())),
-        (&[1], |it| (it.phase, it.waiting_for) = (Phase::Writing, Some("Disk quota exceeded".into()))),
+        (&[1], |it| {
+            (it.phase, it.waiting_for) =
+                (Phase::Writing, Some(lockstep_protocol::StorageFault::Quota.told_as("Disk quota exceeded")))
+        }),
     ];
     for (victims, fault) in faults {
         let mut world = World::on_machines(2, 4, spec("out", 4));

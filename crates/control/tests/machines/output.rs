@@ -1980,7 +1980,9 @@ fn a_job_whose_members_are_denied_behind_a_bare_point_waits_for_its_disk() {
 #[test]
 fn a_new_job_outlasts_a_disk_that_turns_read_only_for_a_moment_but_not_for_good() {
     fn refuse_if(is_refused: bool) -> Option<Outcome> {
-        is_refused.then(|| Err(Error::Refused("Read-only file system".into())))
+        is_refused.then(|| {
+            Err(Error::Refused(lockstep_protocol::StorageFault::ReadOnly.told_as("Read-only file system")))
+        })
     }
     let meddlers: [fn(&str, &StoreCall) -> Option<Outcome>; 2] =
         [|url, _| refuse_if(url.contains("/input-")), |url, _| refuse_if(url.contains("/trial-"))];

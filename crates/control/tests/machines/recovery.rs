@@ -1,7 +1,9 @@
 //! Losing workers, executors and the links between them.
 
 use lockstep_protocol::JobState::{Done, Failed, Paused, Recovering, Running};
-use lockstep_protocol::{AttemptPlan, FailureReason, Footprint, JobSpec, Phase, Rank, Request};
+use lockstep_protocol::{
+    AttemptPlan, FailureReason, Footprint, JobSpec, Phase, Rank, Request, StorageFault, Why,
+};
 
 use crate::world::*;
 
@@ -168,7 +170,8 @@ fn no_part_is_written_again_for_single_copies_if_that_is_needless_or_would_do_ha
         ("the store will have it", 4, 1, |world| world.save_snapshot(1, 50)),
         ("the peers have only an older one", 4, 1, |world| world.advance_to(60)),
         ("the output is full", 4, 1, |world| {
-            world.executor(0).progress.waiting_for = Some("No space left on device".into())
+            world.executor(0).progress.waiting_for =
+                Some(StorageFault::NoSpace.told_as("No space left on device"))
         }),
     ];
     for (case, members, min_workers, set_up) in cases {
@@ -358,10 +361,11 @@ fn a_silent_members_old_wait_for_the_store_does_not_show_an_advancing_job_as_pau
     assert_ne!(world.status().state, Paused);
 }
 
-fn wait_to_write(world: &mut World, workers: &[usize], why: &str) {
+fn wait_to_write(world: &mut World, workers: &[usize], why: impl Into<Why>) {
+    let why = why.into();
     for &worker in workers {
         let progress = &mut world.executor(worker).progress;
-        (progress.phase, progress.waiting_for) = (Phase::Writing, Some(why.into()));
+        (progress.phase, progress.waiting_for) = (Phase::Writing, Some(why.clone()));
     }
     world.run(30 * TIMEOUT);
 }
@@ -381,12 +385,20 @@ fn the_last_writer_is_evicted_only_once_the_coordinator_has_reached_the_output()
 
 #[test]
 fn nobody_is_evicted_for_waiting_with_many_others_or_for_room_or_if_the_job_cannot_spare_it() {
-    let cases = [(&[0, 1][..], "no answer", 1), (&[1], "No space left on device", 1), (&[1], "no answer", 3)];
+    let full = StorageFault::NoSpace.told_as("No space left on device");
+    let cases = [(&[0, 1][..], "no answer".into(), 1), (&[1], full, 1), (&[1], "no answer".into(), 3)];
     for (waiting, why, min_workers) in cases {
         let mut world = World::running(3, JobSpec { min_workers: Some(min_workers), ..spec("out", 3) });
-        wait_to_write(&mut world, waiting, why);
-        world.assert_job(Paused, 1, why);
+        wait_to_write(&mut world, waiting, why.clone());
+        world.assert_job(Paused, 1, &why);
     }
+}
+
+#[test]
+fn the_words_of_a_path_do_not_make_a_lone_outage_pass_for_a_full_disk() {
+    let mut world = World::running(3, spec("out", 3));
+    wait_to_write(&mut world, &[1], "cannot write /data/no space left/part-00001.tsv: input/output error");
+    assert_eq!(world.member_names(), ["w0", "w2"]);
 }
 
 #[test]

@@ -88,7 +88,7 @@ impl Storage {
             if let Some(token) = tokens.first().filter(|_| !is_found) {
                 return Err(Error::no_token(url, &format!("{url}/{token}"), ""));
             } else if self.is_mount_dead || (is_bare && url.contains("/staging-")) {
-                return Err(Error::Unavailable(format!("{url} is gone")));
+                return Err(Error::unavailable(format!("{url} is gone")));
             } else if is_bare {
                 self.strays.extend(matches!(call, StoreCall::Put(_)).then(|| path.clone()));
                 return Storage { meddler: self.meddler, ..Storage::default() }.call(url, path, call.clone());

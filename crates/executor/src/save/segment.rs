@@ -81,7 +81,7 @@ impl Segments {
         computation: &mut dyn Computation,
         on_taken: &dyn Fn(&dyn Computation),
     ) -> Result<()> {
-        let unkept = |error: lockstep_store::Error| Error::Unavailable(error.to_string());
+        let unkept = |error: lockstep_store::Error| Error::Unavailable(error.into());
         let bundle =
             Mutex::new(self.client(assignment).create_segment(&self.worker_address, name).map_err(unkept));
         let append = |key: u64, pieces: &[&[u8]]| {

@@ -6,13 +6,13 @@ use lockstep_protocol::{FailureReason, Footprint, InputFault, abridged};
 pub fn of_store(error: lockstep_store::Error) -> Error {
     match error.after_contact() {
         error @ lockstep_store::Error::Refused(_) => Error::refused(error),
-        error => Error::Unavailable(error.to_string()),
+        error => Error::Unavailable(error.into()),
     }
 }
 
 /// A job can compute on without its saved files, so one that is too large holds only the saving up, as a full store does.
 pub fn of_upload(error: lockstep_store::Error) -> Error {
-    if error.is_too_large() { Error::Unavailable(error.to_string()) } else { of_store(error) }
+    if error.is_too_large() { Error::Unavailable(error.into()) } else { of_store(error) }
 }
 
 /// For reading what was saved: if it is gone or spoilt, asking again will not help.
@@ -64,7 +64,7 @@ pub fn of_input(error: lockstep_formats::Error) -> Error {
         lockstep_formats::Error::Inaccessible { url, fault, why } => {
             Error::FailureReason(FailureReason::Unreadable { url, fault, why: abridged(why) })
         }
-        lockstep_formats::Error::Unavailable(why) => Error::Unavailable(why),
+        lockstep_formats::Error::Unavailable(why) => Error::Unavailable(why.into()),
         lockstep_formats::Error::NoRoom { why, needed_bytes, .. } => {
             tracing::warn!("{why}");
             Error::FailureReason(FailureReason::OutOfMemory(Footprint::in_memory(needed_bytes, 1)))

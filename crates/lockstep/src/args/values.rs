@@ -24,7 +24,7 @@ pub fn store_url(text: &str) -> Result<String, lockstep_store::Error> {
     match before_dots
         .find(|it| absolute.starts_with('/') && matches!(Path::new(".").join(it).try_exists(), Ok(false)))
     {
-        Some(folder) => Err(lockstep_store::Error::Refused(format!(
+        Some(folder) => Err(lockstep_store::Error::refused(format!(
             "{} does not exist, so it is not known where the .. after it leads; mount it, or name the store without ..",
             folder.display()
         ))),

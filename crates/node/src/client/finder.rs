@@ -105,7 +105,7 @@ impl Finder {
             }),
             Err(error) => {
                 self.lookup = (error == RecvTimeoutError::Timeout).then_some(lookup);
-                Err(Error::Unavailable(format!("{} does not answer", self.store.url())))
+                Err(Error::unavailable(format!("{} does not answer", self.store.url())))
             }
         }
     }
@@ -129,7 +129,7 @@ impl Finder {
         let (sender, receiver) = mpsc::channel();
         start_thread("lookup", move || drop(sender.send(leader_and_secret(&store, &keyring))))
             .map(|()| receiver)
-            .map_err(|error| Error::Unavailable(error.to_string()))
+            .map_err(|error| Error::unavailable(error.to_string()))
     }
 }
 
@@ -142,7 +142,7 @@ fn leader_and_secret(store: &Store, keyring: &Keyring) -> Result<Sighting, Error
     };
     match keyring.load() {
         Ok(_) | Err(Error::NotFound(_)) => Ok(Sighting { leader: Some(leader), has_log: true, began }),
-        Err(Error::Corrupt(reason)) => Err(Error::Refused(reason)),
+        Err(Error::Corrupt(reason)) => Err(Error::refused(reason)),
         Err(error) => Err(error),
     }
 }

@@ -344,7 +344,7 @@ impl Client {
                         || self.finder.leader().is_none()
                         || refused_since.get_or_insert_with(Instant::now).elapsed() > STATUS_TIMEOUT =>
                 {
-                    return Err(Error::Refused(reason));
+                    return Err(Error::Refused(reason.into()));
                 }
                 Err(error) => trouble = error.to_string(),
                 Ok(()) => refused_since = None,

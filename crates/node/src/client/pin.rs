@@ -53,9 +53,9 @@ impl Pin {
                     tracing::warn!("this machine cannot list the input, so the coordinator will: {why}");
                     return Ok(Pin::left_to_the_coordinator(spec, ignore_fstab));
                 }
-                Finding::Unmounted(why) => return Err(Error::Refused(why)),
+                Finding::Unmounted(why) => return Err(Error::refused(why)),
                 Finding::Unavailable(why) if began.elapsed() > CHANGE_TIMEOUT => {
-                    return Err(Error::Unavailable(why));
+                    return Err(Error::unavailable(why));
                 }
                 Finding::Unavailable(why) => {
                     if !std::mem::replace(&mut has_warned, true) {

@@ -64,7 +64,7 @@ impl Token {
         };
         token.remove();
         let Error::Refused(why) = error else { return Err(error) };
-        Err(Error::Refused(format!(
+        Err(Error::refused(format!(
             "whoever submits a job must be able to write to {parent}, the folder above its output, to mark it for the \
              cluster: {why}"
         )))

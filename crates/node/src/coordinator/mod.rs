@@ -64,7 +64,7 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     if !options.creates_store && !options.ephemeral {
         await_store(|| {
             known_stores::check_store_mounted(store.url(), options.ignore_fstab)?;
-            identity::check_founded(&store, lockstep_store::Error::Refused)
+            identity::check_founded(&store, lockstep_store::Error::refused)
         })?;
     }
     // A store that is in use already is served wherever it lies.

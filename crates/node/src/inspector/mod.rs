@@ -60,8 +60,8 @@ pub(crate) fn ask(question: Question) -> Outcome {
         Finding::Lacking(why) | Finding::Denied(why) if !matches!(question, Question::Find { .. }) => {
             Ok(Answer::Denied(why))
         }
-        Finding::Bad(why) | Finding::Lacking(why) | Finding::Denied(why) => Err(Error::Refused(why)),
-        Finding::Unavailable(why) | Finding::Unmounted(why) => Err(Error::Unavailable(why)),
+        Finding::Bad(why) | Finding::Lacking(why) | Finding::Denied(why) => Err(Error::refused(why)),
+        Finding::Unavailable(why) | Finding::Unmounted(why) => Err(Error::unavailable(why)),
     }
 }
 

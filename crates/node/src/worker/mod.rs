@@ -115,7 +115,7 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
     if let Some(listen) = &options.http {
         let (http_port, probes) = (HttpPort::open(listen, &port.advertised)?, inputs.clone());
         if !options.creates_store {
-            await_store(|| crate::identity::check_founded(&store, lockstep_store::Error::Unavailable))?;
+            await_store(|| crate::identity::check_founded(&store, lockstep_store::Error::unavailable))?;
         }
         let (secret, _) = set_up_store(&store, options.ignore_fstab)?;
         let probe = move |answer| drop(probes.send(Input::Probe(answer)));

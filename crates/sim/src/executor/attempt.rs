@@ -190,7 +190,7 @@ impl Executor {
                 storage::get(process, &resources.store_url, &job.listing).await.map_err(of_store)?;
             storage::perform(process, Operation::CheckInput { listing, ignore_fstab: false }).await.map_err(
                 |error| match error {
-                    StoreError::Refused(change) => Error::FailureReason(FailureReason::Fatal(change)),
+                    StoreError::Refused(change) => Error::FailureReason(FailureReason::Fatal(change.into())),
                     error => of_store(error),
                 },
             )

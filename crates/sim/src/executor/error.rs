@@ -5,7 +5,7 @@ use lockstep_store::Error as StoreError;
 
 pub enum Error {
     Interrupted,
-    Unavailable(String),
+    Unavailable(lockstep_protocol::Why),
     FailureReason(FailureReason),
 }
 
@@ -13,7 +13,7 @@ pub type Result<T> = std::result::Result<T, Error>;
 
 pub fn of_store(error: StoreError) -> Error {
     match error {
-        StoreError::Refused(reason) => Error::FailureReason(FailureReason::Refused(reason)),
-        _ => Error::Unavailable(error.to_string()),
+        StoreError::Refused(reason) => Error::FailureReason(FailureReason::Refused(reason.into())),
+        _ => Error::Unavailable(error.into()),
     }
 }

@@ -85,7 +85,7 @@ async fn run_attempt(executor: &mut Executor, assignment: &Rc<Assignment>) {
     let failure = match executor.run(assignment).await {
         Ok(()) | Err(Error::Interrupted) => return,
         Err(Error::FailureReason(failure)) => failure,
-        Err(Error::Unavailable(why)) => FailureReason::Broken(why),
+        Err(Error::Unavailable(why)) => FailureReason::Broken(why.into()),
     };
     assignment.control_channel.process.trace(format_args!("gives up: {failure:?}"));
     assignment.tell(Event::GaveUp(failure));

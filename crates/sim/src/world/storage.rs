@@ -84,7 +84,7 @@ impl Request {
         runner.sleep(self.delay()).await;
         let Some(Ailment { symptom, prefix, .. }) = self.ailment() else { return self.apply().await };
         // A real error names its place too, so a wait for the output does not read like one for the store.
-        let failure = Err(Error::Unavailable(format!("the store is {symptom:?} under {prefix}")));
+        let failure = Err(Error::unavailable(format!("the store is {symptom:?} under {prefix}")));
         match symptom {
             Symptom::Down => runner.sleep(world.dice.at_any_scale(REQUEST_TIMEOUT)).await,
             Symptom::Slow(longest) => {
@@ -96,7 +96,7 @@ impl Request {
             Symptom::Full if self.needs_room() => {}
             Symptom::Flaky(odds) if world.dice.one_in(odds) => self.fail_in_doubt().await,
             Symptom::ReadOnly if self.needs_room() => {
-                return Err(Error::Refused(format!("{prefix} is read-only")));
+                return Err(Error::refused(format!("{prefix} is read-only")));
             }
             Symptom::Full | Symptom::ReadOnly | Symptom::Flaky(_) => return self.apply().await,
         }
@@ -184,7 +184,7 @@ impl Request {
             Operation::FindInput { .. } => Ok(Answer::Objects(Vec::new())),
             Operation::CheckInput { listing, .. } => {
                 let (path, _): (&str, Option<Duration>) = postcard::from_bytes(listing).expect("a listing");
-                let changed = || Error::Refused(format!("{path} has changed since it was listed"));
+                let changed = || Error::refused(format!("{path} has changed since it was listed"));
                 (self.listing(path) == listing).then_some(Answer::Done).ok_or_else(changed)
             }
             Operation::ProbeAddress(address) => {

@@ -34,7 +34,7 @@ pub(super) async fn erase(eraser: &Remote, target: &Remote) -> Result<()> {
         target.append_body(reply, &mut found).await?;
     }
     if found != content {
-        return Err(Error::Unavailable(format!("the server has not finished replacing {}", target.url)));
+        return Err(Error::unavailable(format!("the server has not finished replacing {}", target.url)));
     }
     let (tag, generation) = (meta.e_tag.as_deref(), meta.version.as_deref());
     let (tag, generation) = (tag.unwrap_or(NO_OBJECTS_TAG), generation.unwrap_or(NO_OBJECTS_GENERATION));

@@ -5,6 +5,7 @@
 
 use std::iter::successors;
 
+use lockstep_protocol::StorageFault;
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::{Error as Cause, RetryError};
 
@@ -77,7 +78,7 @@ pub(super) fn sort(action: &str, url: &str, cause: Cause, has_fixed_token: bool)
     let origin = causes(&cause).last().map(ToString::to_string).unwrap_or_default();
     let whole = if detail.contains(&origin) { detail.clone() } else { format!("{detail}: {origin}") };
     let message = format!("cannot {action} {url}: {}", mask_credentials(&whole));
-    let denied = || Error::Refused(format!("{message}; check the credentials in the environment"));
+    let denied = || Error::refused(format!("{message}; check the credentials in the environment"));
     let reply = find::<RetryError>(&cause);
     let (status, body) =
         (reply.and_then(RetryError::status).map(u16::from), reply.and_then(RetryError::body));
@@ -91,7 +92,7 @@ pub(super) fn sort(action: &str, url: &str, cause: Cause, has_fixed_token: bool)
         failure == Some(HttpErrorKind::Connect) && WRONG_SERVER.iter().any(|start| origin.starts_with(start));
     match cause {
         _ if find::<NoCredentials>(&cause).is_some() => denied(),
-        _ if is_unsendable => Error::Refused(format!("{message}; check the endpoint in the environment")),
+        _ if is_unsendable => Error::refused(format!("{message}; check the endpoint in the environment")),
         _ if is_wrong_server => Error::wrong_server(
             &message,
             "check the endpoint's host and whether it takes https://, and that this machine trusts its certificate",
@@ -99,40 +100,41 @@ pub(super) fn sort(action: &str, url: &str, cause: Cause, has_fixed_token: bool)
         _ if matches!(status, Some(402 | 407 | 451)) => {
             Error::wrong_server(&message, "check the proxy in the environment")
         }
-        // By these words, which a full disk has too, the coordinator knows that no worker is to blame.
-        _ if is_one_of(&FULL) => Error::Unavailable(format!("{message}; the bucket has no space left")),
-        _ if is_one_of(&PASSING) => Error::Unavailable(message),
+        _ if is_one_of(&FULL) => Error::Unavailable(
+            StorageFault::NoSpace.told_as(format!("{message}; the bucket has no space left")),
+        ),
+        _ if is_one_of(&PASSING) => Error::unavailable(message),
         _ if is_one_of(&EXPIRED) && has_fixed_token => denied(),
-        _ if is_one_of(&EXPIRED) => Error::Unavailable(message),
+        _ if is_one_of(&EXPIRED) => Error::unavailable(message),
         _ if is_one_of(&NO_BUCKET) => {
-            Error::Refused(format!("cannot {action} {url}: its bucket does not exist; create it first"))
+            Error::refused(format!("cannot {action} {url}: its bucket does not exist; create it first"))
         }
         // A missing folder has an empty listing and takes writes, so this reply is a proxy's or another service's.
         _ if status == Some(404) && code.is_none() && [LIST, WRITE].contains(&action) => {
             Error::wrong_server(&message, "check the endpoint in the environment, and that the bucket exists")
         }
         _ if is_one_of(&ARCHIVED) => {
-            Error::Refused(format!("{message}; it is archived, so restore it first"))
+            Error::refused(format!("{message}; it is archived, so restore it first"))
         }
         Cause::NotFound { .. } => Error::not_found(url),
         // Only a write can collide with an object.
-        Cause::AlreadyExists { .. } if [LIST, READ].contains(&action) => Error::Refused(message),
+        Cause::AlreadyExists { .. } if [LIST, READ].contains(&action) => Error::refused(message),
         Cause::AlreadyExists { .. } | Cause::Precondition { .. } => Error::already_exists(url),
         // Only ranges within the listed size are asked for, so the object has shrunk.
         _ if status == Some(416) => Error::changed(url),
         _ if status == Some(401) || (status == Some(403) && code.is_none()) || is_one_of(&UNAUTHORISED) => {
             denied()
         }
-        _ if status == Some(403) => Error::Refused(message),
+        _ if status == Some(403) => Error::refused(message),
         // A proxy may answer a request that was cut short with a 400 of its own, which has no code.
         _ if status == Some(400) && (code.is_some() || is_about_head_or_https(reply)) => {
-            Error::Refused(message)
+            Error::refused(message)
         }
-        _ if status.is_some_and(|status| REJECTED_STATUSES.contains(&status)) => Error::Refused(message),
+        _ if status.is_some_and(|status| REJECTED_STATUSES.contains(&status)) => Error::refused(message),
         Cause::Generic { .. } if !LASTING.iter().any(|end| detail.ends_with(end)) => {
-            Error::Unavailable(message)
+            Error::unavailable(message)
         }
-        _ => Error::Refused(message),
+        _ => Error::refused(message),
     }
 }
 

@@ -59,7 +59,7 @@ impl Bucket {
         settings: &[(String, String)],
     ) -> Result<Self> {
         let refuse = |error| {
-            Error::Refused(crate::mask_credentials(&format!("cannot open {}: {error}", join(&url, &prefix))))
+            Error::refused(crate::mask_credentials(&format!("cannot open {}: {error}", join(&url, &prefix))))
         };
         let client = client::shared(provider, &url, settings).map_err(refuse)?;
         let key = Path::parse(&prefix).map_err(|error| refuse(error.into()))?;
@@ -70,7 +70,7 @@ impl Bucket {
         let url = join(&self.root.url, path);
         // `parse` keeps a name as it is, where `from` would escape it.
         let key = Path::parse(join(self.root.key.as_ref(), path))
-            .map_err(|error| Error::Refused(format!("{url} cannot name an object: {error}")))?;
+            .map_err(|error| Error::refused(format!("{url} cannot name an object: {error}")))?;
         Ok(Remote { client: self.root.client.clone(), key, url })
     }
 
@@ -83,7 +83,7 @@ impl Bucket {
             }
             _ => None,
         };
-        let refusal = || Error::Refused(format!("{url} names no object in the bucket of {}", self.root.url));
+        let refusal = || Error::refused(format!("{url} names no object in the bucket of {}", self.root.url));
         Ok(Remote { client: self.root.client.clone(), key: key.ok_or_else(refusal)?, url })
     }
 
@@ -220,7 +220,7 @@ impl Backend for Bucket {
         if let Some(s3) = source.client.s3.as_ref().filter(|_| pending::is_record(from)) {
             return runtime()?.block_on(pending::publish(s3, &source, &target));
         }
-        let unfinished = || Error::Unavailable(format!("the server has not finished copying {}", target.url));
+        let unfinished = || Error::unavailable(format!("the server has not finished copying {}", target.url));
         // This gives whether the target is now a copy of the source, or `None` if the server cannot say.
         let copy = async {
             // Looking first guards the target on a server that ignores the condition on a copy.
@@ -253,7 +253,7 @@ impl Backend for Bucket {
                 }
                 _ if is_ours == Some(true) && found.meta.size != original.meta.size => Err(unfinished()),
                 _ if is_ours == Some(false) && write_id(&source.head().await?) != write_id(&original) => {
-                    Err(Error::Unavailable(format!("{} was replaced while it was copied", source.url)))
+                    Err(Error::unavailable(format!("{} was replaced while it was copied", source.url)))
                 }
                 _ => Ok(is_ours),
             }

@@ -250,7 +250,7 @@ async fn complete(witness: &Witness<'_>, source: &Remote) -> Result<()> {
             completing_only_if_absent(s3.complete_multipart(&target.key, &record.upload_id, parts));
         let verdict = match target.ask_for(Work::OnServer { bytes: record.bytes }, "publish", complete).await
         {
-            Err(Error::AlreadyExists(why)) => Error::Unavailable(format!("{why}, but cannot be found")),
+            Err(Error::AlreadyExists(why)) => Error::unavailable(format!("{why}, but cannot be found")),
             Err(Error::NotFound(_)) if pauses.len() == 0 && record.is_listed(s3, target).await? => {
                 Error::Changed(format!("the server may still be completing the upload of {}", target.url))
             }

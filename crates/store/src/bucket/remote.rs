@@ -190,6 +190,6 @@ impl Remote {
     }
 
     fn no_answer(&self, action: &str, waited: Duration) -> Error {
-        Error::Unavailable(format!("cannot {action} {}: no answer in {} s", self.url, waited.as_secs()))
+        Error::unavailable(format!("cannot {action} {}: no answer in {} s", self.url, waited.as_secs()))
     }
 }

@@ -14,6 +14,6 @@ pub(super) fn runtime() -> Result<&'static Runtime> {
         return Ok(runtime);
     }
     let built = Builder::new_multi_thread().worker_threads(2).thread_name("store").enable_all().build();
-    let runtime = built.map_err(|error| Error::Unavailable(crate::no_thread(error).to_string()))?;
+    let runtime = built.map_err(|error| Error::unavailable(crate::no_thread(error).to_string()))?;
     Ok(started.insert(Box::leak(Box::new(runtime))))
 }

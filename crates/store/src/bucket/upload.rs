@@ -78,7 +78,7 @@ impl BucketUpload {
     fn forgotten_upload_may_pass(&self, error: Error) -> Error {
         match error {
             Error::NotFound(_) => {
-                Error::Unavailable(format!("cannot write {}: the server lost the upload", self.remote.url))
+                Error::unavailable(format!("cannot write {}: the server lost the upload", self.remote.url))
             }
             error => error,
         }

@@ -52,7 +52,7 @@ pub(super) async fn list(s3: &AmazonS3, folder: &Remote, prefix: &str) -> Result
         folder.ask("list the uploads in", s3.list_paginated(None, options)).await?;
         let Reply::ListMultipartUploadsResult(page) = quick_xml::de::from_reader(&request.reply.lock()[..])
             .map_err(|error| {
-            Error::Refused(format!("cannot list the uploads in {}: {error}", folder.url))
+            Error::refused(format!("cannot list the uploads in {}: {error}", folder.url))
         })?;
         uploads.extend(page.upload);
         if !page.is_truncated {
@@ -63,7 +63,7 @@ pub(super) async fn list(s3: &AmazonS3, folder: &Remote, prefix: &str) -> Result
         next.extend(Some(("upload-id-marker", page.next_upload_id_marker)).filter(|(_, it)| !it.is_empty()));
         if next == markers {
             let url = &folder.url;
-            return Err(Error::Refused(format!(
+            return Err(Error::refused(format!(
                 "cannot list the uploads in {url}: the server gives one page for ever"
             )));
         }

@@ -76,11 +76,11 @@ impl Anchor {
         let cause = if error.kind() == ErrorKind::NotFound { String::new() } else { format!(" ({error})") };
         match self {
             Anchor::Tokens(tokens) => Error::no_token(url, &join(url, &tokens[0]), &cause),
-            _ if error.kind() == ErrorKind::PermissionDenied => Error::Unavailable(format!(
+            _ if error.kind() == ErrorKind::PermissionDenied => Error::unavailable(format!(
                 "{url} cannot be reached{cause}; check that it is mounted on this machine, and that the user who runs \
                  Lockstep here may enter the folders above it"
             )),
-            _ => Error::Unavailable(format!(
+            _ => Error::unavailable(format!(
                 "{url} is gone, or has been emptied or replaced{cause}; check that it is mounted on this machine"
             )),
         }

@@ -4,6 +4,8 @@ use std::io;
 use std::io::ErrorKind;
 use std::path::Path;
 
+use lockstep_protocol::StorageFault;
+
 use crate::Error;
 
 pub(super) fn is_absence(error: &io::Error) -> bool {
@@ -21,20 +23,26 @@ pub(super) fn read_error(file: &Path, error: io::Error) -> Error {
 /// that was deleted during a write.
 pub(super) fn io_error(action: &str, file: &Path, error: io::Error) -> Error {
     let message = format!("cannot {action} {}: {error}", file.display());
+    let fault = match error.kind() {
+        ErrorKind::StorageFull => StorageFault::NoSpace,
+        ErrorKind::QuotaExceeded => StorageFault::Quota,
+        ErrorKind::ReadOnlyFilesystem => StorageFault::ReadOnly,
+        _ => StorageFault::Other,
+    };
     match error.kind() {
-        ErrorKind::CrossesDevices => Error::Refused(format!(
+        ErrorKind::CrossesDevices => Error::refused(format!(
             "{message}; results are linked into place from beside their folder, so that folder cannot \
              be a mount point or a link to another disk: try a folder inside it"
         )),
-        ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => {
-            Error::Refused(format!("{message}; check the rights of the user that runs Lockstep there"))
-        }
+        ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => Error::Refused(
+            fault.told_as(format!("{message}; check the rights of the user that runs Lockstep there")),
+        ),
         ErrorKind::FileTooLarge => Error::too_large(&message),
         ErrorKind::NotADirectory
         | ErrorKind::IsADirectory
         | ErrorKind::InvalidFilename
         | ErrorKind::InvalidInput
-        | ErrorKind::Unsupported => Error::Refused(message),
-        _ => Error::Unavailable(message),
+        | ErrorKind::Unsupported => Error::refused(message),
+        _ => Error::Unavailable(fault.told_as(message)),
     }
 }

@@ -86,7 +86,7 @@ impl Walk<'_, '_> {
             let Some(found) = self.identify(folder)? else { return Ok(false) };
             known_as = found;
         }
-        Err(Error::Unavailable(format!(
+        Err(Error::unavailable(format!(
             "names in {} keep vanishing and coming back",
             join(self.root, folder)
         )))
@@ -107,7 +107,7 @@ impl Walk<'_, '_> {
             let path = join(folder, &name.to_string_lossy());
             let found = match name.to_str() {
                 Some(_) => self.look_at(&path),
-                None => Err(Error::Refused(format!(
+                None => Err(Error::refused(format!(
                     "the name of {:?} is not UTF-8; rename it",
                     Path::new(&join(self.root, folder)).join(name)
                 ))),
@@ -177,7 +177,7 @@ fn metadata_of(path: &Path) -> Result<Option<Metadata>> {
     match fs::metadata(path) {
         Ok(metadata) => Ok(Some(metadata)),
         Err(error) if is_absence(&error) && !path.is_symlink() => Ok(None),
-        Err(error) if is_absence(&error) || (is_a_loop(&error) && path.is_symlink()) => Err(Error::Refused(
+        Err(error) if is_absence(&error) || (is_a_loop(&error) && path.is_symlink()) => Err(Error::refused(
             format!("cannot follow the link {}: {error}; fix it or remove it", path.display()),
         )),
         Err(error) => Err(io_error("list", path, error)),

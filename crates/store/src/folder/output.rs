@@ -24,7 +24,7 @@ const OTHERS_WRITE: u32 = 0o002;
 
 /// Finds what a listing of objects cannot show. A folder that does not exist yet is fine.
 pub(crate) fn check(folder: &Path) -> Result<()> {
-    let refuse = |why: &str| Err(Error::Refused(format!("the output {} {why}", folder.display())));
+    let refuse = |why: &str| Err(Error::refused(format!("the output {} {why}", folder.display())));
     let (Some(parent), Some(name)) = (folder.parent(), folder.file_name()) else { return Ok(()) };
     check_own(&parent.join(claims_folder(&name.to_string_lossy())))?;
     let Some(metadata) = look(folder)? else { return Ok(()) };
@@ -71,7 +71,7 @@ pub(crate) fn check_not_mounted_on(folder: &Path) -> Result<()> {
     if !is_mount_point(folder) {
         return Ok(());
     }
-    Err(Error::Refused(format!(
+    Err(Error::refused(format!(
         "the output {} is a mount point, but parts are staged beside the output; name a folder in it",
         folder.display()
     )))
@@ -88,7 +88,7 @@ fn is_mount_point(directory: &Path) -> bool {
 
 fn check_own(directory: &Path) -> Result<()> {
     if look(directory)?.is_some_and(|it| it.is_symlink()) {
-        return Err(Error::Refused(format!("{} is a link; remove it", directory.display())));
+        return Err(Error::refused(format!("{} is a link; remove it", directory.display())));
     }
     let parent = directory.parent().unwrap_or(directory);
     if is_planted(directory, parent)? { Err(planted(directory)) } else { Ok(()) }
@@ -119,7 +119,7 @@ fn lies_in_public(path: &Path) -> Result<bool> {
 }
 
 fn planted(directory: &Path) -> Error {
-    Error::Refused(format!(
+    Error::refused(format!(
         "{} belongs to another user, who could change the answer there; choose an output inside a folder of \
          your own",
         directory.display()

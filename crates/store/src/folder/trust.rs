@@ -44,7 +44,7 @@ pub(super) fn check(path: &Path) -> Result<()> {
     let shown = path.display();
     let directory = if metadata.is_dir() { path } else { path.parent().unwrap_or(path) };
     if !is_trusted_owner(metadata.uid(), metadata.gid(), metadata.mode(), directory) {
-        return Err(Error::Refused(format!(
+        return Err(Error::refused(format!(
             "{shown} belongs to another user ({}), who has not shared it with a group of yours, so it cannot be \
              trusted; choose another place, or have its owner give it to your group",
             metadata.uid()
@@ -52,7 +52,7 @@ pub(super) fn check(path: &Path) -> Result<()> {
     }
     let (forbidden, action) = if metadata.is_dir() { (0o002, "write to") } else { (0o006, "read or change") };
     if metadata.mode() & forbidden != 0 && can_be_reached_by_all(path) {
-        return Err(Error::Refused(format!(
+        return Err(Error::refused(format!(
             "every user of the machine can {action} {shown}, so it cannot be trusted; choose another place, \
              such as a new folder, or run `chmod o-rwx {shown}` if you know that nobody has"
         )));

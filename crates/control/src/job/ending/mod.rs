@@ -219,7 +219,7 @@ async fn settle(io: Io, remains: Remains, since: Tick) -> JobEvent {
         // A deposed leader may have the rights that this one lacks, so the job is cancelled only if its output is empty for good.
         Err(error) if is_cancelled_late && !error.is_misplaced() => return failure(error),
         Ok(left) if is_cancelled_late && !left.is_empty() => {
-            return failure(Error::Refused(format!(
+            return failure(Error::refused(format!(
                 "{} was published before the cancellation",
                 left[0].path
             )));

@@ -3,7 +3,7 @@
 //! That others do not complain proves nothing, as they may have finished before an outage began. So the
 //! coordinator tries the same storage itself, and blames only those that still wait long after it got through.
 
-use lockstep_protocol::{Phase, Rank};
+use lockstep_protocol::{Phase, Rank, StorageFault, Why};
 use lockstep_store::Error;
 
 use super::blame::{Blame, Kind};
@@ -98,12 +98,14 @@ fn eviction(attempt: &LiveAttempt, rank: Rank) -> Eviction {
 fn obstacle(attempt: &LiveAttempt, rank: Rank) -> Option<&str> {
     let progress = attempt.progress(rank).filter(|it| it.phase < Phase::Finished)?;
     let is_last = || attempt.ranks().all(|other| other == rank || attempt.phase(other) == Phase::Finished);
-    let may_be_own = |why: &&str| {
-        let why = why.to_lowercase();
-        !why.contains("no space left") && (!why.contains("quota exceeded") || is_last())
+    let may_be_own = |why: &&Why| match why.fault {
+        StorageFault::NoSpace => false,
+        StorageFault::Quota => is_last(),
+        _ => true,
     };
-    let obstacles = [&progress.waiting_for, &progress.unanswered, &progress.cannot_save];
-    obstacles.into_iter().filter_map(Option::as_deref).find(may_be_own)
+    let [essential, saving] = [&progress.waiting_for, &progress.cannot_save]
+        .map(|why| why.as_ref().filter(may_be_own).map(|it| it.text.as_str()));
+    essential.or(progress.unanswered.as_deref()).or(saving)
 }
 
 /// Ends once the coordinator has reached what the members need in their present phase.

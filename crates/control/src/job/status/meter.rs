@@ -313,11 +313,11 @@ impl Meter {
         self.show_obstacle(current.find_map(|(rank, work)| {
             // In the other phases, a call that has no answer is an upload behind the computation.
             let needs_answer = matches!(work.progress.phase, Phase::Loading | Phase::Writing);
-            let unanswered = work.progress.unanswered.as_ref().filter(|_| needs_answer);
+            let unanswered = work.progress.unanswered.as_deref().filter(|_| needs_answer);
             Some(format!(
                 "worker {} is waiting: {}",
                 attempt.name(rank),
-                work.progress.waiting_for.as_ref().or(unanswered)?
+                work.progress.waiting_for.as_deref().or(unanswered)?
             ))
         }));
     }

@@ -318,7 +318,9 @@ impl World {
             Operation::Store { url, call: StoreCall::Put { .. }, .. }
                 if url.starts_with("/data") && self.read_only_mounts.contains(&index) =>
             {
-                Err(lockstep_store::Error::Refused("Read-only file system".into()))
+                Err(lockstep_store::Error::Refused(
+                    lockstep_protocol::StorageFault::ReadOnly.told_as("Read-only file system"),
+                ))
             }
             _ if self.cut_from_stores.contains(&index) => {
                 Err(lockstep_store::Error::Unavailable("cut off".into()))
