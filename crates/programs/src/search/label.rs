@@ -4,7 +4,11 @@ use std::marker::PhantomData;
 
 use lockstep_program::{Datum, Fold, Signedness, VertexId, record};
 
+use super::rounds::Round;
 use crate::predecessors::Path;
+
+/// This is the sort key of the greatest id too. If that is a source, round 1 finds its labels in place.
+pub const NO_SOURCE: u64 = u64::MAX;
 
 pub trait Label: Datum + Best {
     /// It is greater than the label of any path.
@@ -23,19 +27,25 @@ pub trait Label: Datum + Best {
     /// Whether the neighbours of a vertex that had `known` could gain by this better label.
     fn is_news(&self, known: &Self) -> bool;
     /// Returns the source's sort key and the predecessor.
-    fn route(&self) -> (u64, VertexId);
+    fn route(&self) -> (u64, VertexId) {
+        unreachable!("this label has no single route")
+    }
+
+    /// Forgets all but the distance, unless the label is of this `round` already.
+    #[inline]
+    fn enter(&mut self, _round: &Round) {}
+
+    /// Drops those of several paths that are longer than `limit`, no better than the `known` ones, or too many for the `round`.
+    #[inline]
+    fn pruned(self, _known: &Self, _limit: f64, _round: &Round) -> Self {
+        self
+    }
 }
 
 /// How labels are compared, and what is kept of two.
 pub trait Best: Sized {
     fn improves_on(&self, known: &Self) -> bool;
     fn keep_best(&mut self, other: Self);
-
-    /// Drops those of several paths that are longer than `limit`, or no better than the `known` ones.
-    #[inline]
-    fn pruned(self, _known: &Self, _limit: f64) -> Self {
-        self
-    }
 }
 
 /// Of two single paths, the lesser is better.
@@ -78,10 +88,6 @@ impl Label for f64 {
     #[inline]
     fn is_news(&self, _: &f64) -> bool {
         true
-    }
-
-    fn route(&self) -> (u64, VertexId) {
-        unreachable!("a distance has no route")
     }
 }
 

@@ -6,18 +6,21 @@ mod each_source;
 mod front;
 mod horizon;
 mod label;
+mod nearest;
 mod query;
 mod rare_list;
+mod rounds;
 mod single;
 
 pub use self::each_source::EachSource;
 use self::front::Front;
 use self::label::Route;
+use self::nearest::Candidates;
 use self::single::Search;
 
 /// One search from all sources, which finds distances.
 pub type DistanceSearch = Search<f64>;
 /// One search from all sources, which also finds each vertex's nearest source where weights may be 0 or be rounded.
-pub type NearestSearch = Search<Front>;
+pub type NearestSearch = Search<Front, Candidates>;
 /// One search from all sources, which also finds a forest of shortest paths: each vertex's root, its predecessor, or both.
 pub type RouteSearch = Search<Route>;

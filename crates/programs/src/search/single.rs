@@ -4,35 +4,35 @@
 //! given its source to a vertex beyond, if rounding makes the two distances equal there, and the answer would depend on
 //! the order of messages. So the first phase finds the distances, with [`NO_SOURCE`] in every label. The second passes
 //! the least source along the edges that give those distances exactly, and along those that nearly do if the label
-//! [has rivals](Label::HAS_RIVALS). A source is its own nearest.
+//! [has rivals](Label::HAS_RIVALS). That may take [several rounds](super::rounds). A source is its own nearest.
 
 use std::marker::PhantomData;
 
 use lockstep_program::{
-    Aggregate, Broadcast, Column, Declarations, Delivery, Fold, Master, Max, Messages, Min, NamedColumn,
-    Output, Parameters, Program, Rows, Vertex, VertexId, Weights, record,
+    Aggregate, Column, Declarations, Delivery, Fold, Master, Max, Messages, Min, NamedColumn, Output,
+    Parameters, Program, Rows, Vertex, VertexId, Weights, record,
 };
 
 use super::horizon::Targets;
-use super::label::{Label, Least};
+use super::label::{Label, Least, NO_SOURCE};
+use super::nearest::Nearest;
 use super::query::Query;
+use super::rounds::Round;
 
-/// This is the sort key of the greatest id too. If that is a source, the second phase finds its labels in place.
-const NO_SOURCE: u64 = u64::MAX;
-
-pub struct Search<L> {
+pub struct Search<L, N = ()> {
     query: Query,
     /// Only the vertices that are no farther than this one are written.
     stop_at: Option<VertexId>,
     finds_nearest: bool,
     finds_predecessors: bool,
-    label: PhantomData<L>,
+    label: PhantomData<(L, N)>,
 }
 
 record! {
     #[derive(Clone, Copy, Default)]
-    pub struct Place<L> {
+    pub struct Place<L, N> {
         label: L,
+        nearest: N,
         roles: u8,
     }
 }
@@ -62,7 +62,7 @@ impl<F: Fold<Item = f64>> Fold for SoFar<F> {
     }
 }
 
-impl<L: Label> Search<L> {
+impl<L: Label, N: Nearest<L>> Search<L, N> {
     #[inline]
     fn begin(&self, vertex: &mut Vertex<Self>) {
         let is_stop = self.stop_at.is_some_and(|id| id == vertex.id());
@@ -70,9 +70,13 @@ impl<L: Label> Search<L> {
         let roles = u8::from(is_source) * SOURCE + u8::from(is_target) * TARGET + u8::from(is_stop) * STOP;
         let label =
             if L::HAS_ROUTE { L::UNREACHED.leaving(vertex.id(), self.query.ids) } else { L::UNREACHED };
-        *vertex.value = Place { label, roles };
+        *vertex.value = Place { label, nearest: N::default(), roles };
+        if L::HAS_RIVALS {
+            let itself = self.query.ids.sort_key(vertex.id());
+            vertex.value.nearest.settle_on(itself);
+        }
         if is_target {
-            vertex.aggregate((Targets::LISTED, f64::INFINITY, false, 0.0));
+            vertex.aggregate((Targets::LISTED, f64::INFINITY, Round::identity(), 0.0));
         }
         if is_source {
             self.take(vertex, self.leaving(vertex, L::start(NO_SOURCE)));
@@ -89,27 +93,31 @@ impl<L: Label> Search<L> {
     fn take(&self, vertex: &mut Vertex<Self>, label: L) {
         let roles = vertex.value.roles;
         if roles & TARGET != 0 && vertex.value.label.distance() == f64::INFINITY {
-            vertex.aggregate((Targets::reached_at(label.distance()), f64::INFINITY, false, 0.0));
+            vertex.aggregate((Targets::reached_at(label.distance()), f64::INFINITY, Round::identity(), 0.0));
         }
         if roles & STOP != 0 {
-            vertex.aggregate((Targets::identity(), label.distance(), false, 0.0));
+            vertex.aggregate((Targets::identity(), label.distance(), Round::identity(), 0.0));
         }
-        if !vertex.aggregated().2 {
-            vertex.aggregate((Targets::identity(), f64::INFINITY, false, label.distance()));
+        let round = vertex.aggregated().2.number;
+        if round == 0 {
+            vertex.aggregate((Targets::identity(), f64::INFINITY, Round::identity(), label.distance()));
         }
         if label.is_news(&vertex.value.label) {
             let leaving = self.leaving(vertex, label.clone());
             vertex.send_to_neighbours(self.query.hop().into_iter().fold(leaving, L::along));
         }
         vertex.value.label.keep_best(label);
+        if round <= 1 && roles & SOURCE == 0 {
+            vertex.value.nearest.follow(&vertex.value.label);
+        }
     }
 
     /// Returns the greatest distance at which a path to this vertex can still matter.
     #[inline]
     fn limit(&self, vertex: &Vertex<Self>) -> f64 {
-        let (targets, stop_distance, labels_sources, farthest) = *vertex.aggregated();
+        let (targets, stop_distance, round, farthest) = *vertex.aggregated();
         let limit = targets.horizon().min(stop_distance).min(self.query.max_distance).min(f64::MAX);
-        if !(L::HAS_RIVALS && labels_sources) {
+        if !L::HAS_RIVALS || round.number == 0 {
             return limit;
         }
         // Each further edge brings two sums closer by at most one unit in the last place. The factor 2 is a margin.
@@ -118,12 +126,12 @@ impl<L: Label> Search<L> {
     }
 }
 
-impl<L: Label> Program for Search<L> {
-    type Value = Place<L>;
+impl<L: Label, N: Nearest<L>> Program for Search<L, N> {
+    type Value = Place<L, N>;
     type Message = L;
     type Combiner = Least<L>;
-    /// After the targets come the distance of `--stop-at`, whether the second phase has begun, and a bound on all distances.
-    type Aggregator = (Targets, SoFar<Min<f64>>, Broadcast<bool>, SoFar<Max<f64>>);
+    /// After the targets come the distance of `--stop-at`, the round, and a bound on all distances.
+    type Aggregator = (Targets, SoFar<Min<f64>>, Round, SoFar<Max<f64>>);
 
     const WEIGHTS: Weights = Weights::NonNegative;
     const DELIVERY: Delivery = Delivery::AnyOrder;
@@ -142,29 +150,38 @@ impl<L: Label> Program for Search<L> {
 
     #[inline]
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
-        let labels_sources = vertex.aggregated().2;
+        let round = vertex.aggregated().2;
         if vertex.superstep() == 0 {
             self.begin(vertex);
         } else {
+            vertex.value.label.enter(&round);
             let is_source = vertex.value.roles & SOURCE != 0;
             let mut label = if is_source && !L::HAS_RIVALS { L::UNREACHED } else { messages.combined() };
-            if is_source && labels_sources {
-                label.keep_best(self.leaving(vertex, L::start(self.query.ids.sort_key(vertex.id()))));
+            if is_source && round.number > 0 {
+                let key = self.query.ids.sort_key(vertex.id());
+                vertex.aggregate((Targets::identity(), f64::INFINITY, round.with_source(key), 0.0));
+                if round.includes(key) {
+                    label.keep_best(self.leaving(vertex, L::start(key)));
+                }
             }
             let limit = self.limit(vertex);
-            let label = label.pruned(&vertex.value.label, limit);
+            let label = label.pruned(&vertex.value.label, limit, &round);
             if label.distance() <= limit && label.improves_on(&vertex.value.label) {
                 self.take(vertex, label);
             }
         }
-        // A source stays awake until the second phase, which nothing else could begin.
-        if !self.finds_nearest || labels_sources || vertex.value.roles & SOURCE == 0 {
-            vertex.vote_to_halt();
+        // Sources stay awake to begin each round, and vertices in doubt to learn from it.
+        match vertex.value.nearest.doubt(&vertex.value.label, &round) {
+            Some(doubt) => vertex.aggregate((Targets::identity(), f64::INFINITY, doubt, 0.0)),
+            None if self.finds_nearest && vertex.value.roles & SOURCE != 0 => {}
+            None => vertex.vote_to_halt(),
         }
     }
 
     fn master(&self, master: &mut Master<Self>) {
-        master.aggregated.2 |= self.finds_nearest && !master.has_messages();
+        if self.finds_nearest && !master.has_messages() && !master.aggregated.2.advance() {
+            master.end_job();
+        }
     }
 
     #[inline]
@@ -178,11 +195,11 @@ impl<L: Label> Program for Search<L> {
     }
 
     #[inline]
-    fn is_superseded(&self, label: &L, place: &Place<L>) -> bool {
+    fn is_superseded(&self, label: &L, place: &Place<L, N>) -> bool {
         !label.improves_on(&place.label) || label.distance() > self.query.max_distance
     }
 
-    fn rows(&self, places: &[Place<L>], &(_, stop_distance, ..): &Aggregate<Self>) -> Rows {
+    fn rows(&self, places: &[Place<L, N>], &(_, stop_distance, ..): &Aggregate<Self>) -> Rows {
         // If the vertex to stop at is not reached, all that are reached are written.
         let limit = if self.stop_at.is_some() { stop_distance.min(f64::MAX) } else { f64::INFINITY };
         let is_written = |&nth: &usize| {
@@ -194,10 +211,10 @@ impl<L: Label> Program for Search<L> {
         let mut columns = vec![self.query.value_column(labels().map(|label| label.distance()))];
         if self.finds_nearest {
             // A vertex that is not reached is its own source. So is a source, even if a smaller one has passed through it.
-            let source = |Place { label, roles }: &Place<L>| match label.route() {
-                (_, itself) if label.distance() == f64::INFINITY => itself,
-                (_, itself) if L::HAS_RIVALS && roles & SOURCE != 0 => itself,
-                (key, _) => self.query.ids.sort_key(key),
+            let source = |Place { label, nearest, .. }: &Place<L, N>| match nearest.source() {
+                Some(key) => self.query.ids.sort_key(key),
+                None if label.distance() == f64::INFINITY => label.route().1,
+                None => self.query.ids.sort_key(label.route().0),
             };
             columns.push(("source", Column::U64(vertices.iter().map(|&nth| source(&places[nth])).collect())));
         }
@@ -224,12 +241,12 @@ impl<L: Label> Program for Search<L> {
     }
 
     fn aggregator_names(&self) -> Vec<&'static str> {
-        vec!["targets", "distance to stop at", "labelling sources", "farthest distance"]
+        vec!["targets", "distance to stop at", "round", "farthest distance"]
     }
 }
 
 /// The job's rows come from [`Search::rows`].
-impl<L: Label> Output for Place<L> {
+impl<L: Label, N: Nearest<L>> Output for Place<L, N> {
     fn columns(places: &[Self]) -> Vec<NamedColumn> {
         f64::columns(&Vec::from_iter(places.iter().map(|place| place.label.distance())))
     }
