@@ -1,0 +1,43 @@
+"""Readers that take `_SUCCESS` away as soon as it appears."""
+
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from rig import TIMEOUT_SECONDS, Rig, succeed
+
+# A reader that polls closely comes before the leader's next listing in most jobs.
+JOBS = 40
+
+
+def marked_outputs(rig: Rig) -> Iterator[Path]:
+    """Runs one job after another, and yields each output at the moment when it has its marker."""
+    Path("edges.tsv").write_text("src\tdst\n1\t2\n2\t3\n")
+    with ThreadPoolExecutor(1) as pool:
+        for _ in range(JOBS):
+            job, deadline = rig.next_job(), time.monotonic() + TIMEOUT_SECONDS
+            submission = pool.submit(succeed, rig.submission("wcc --input edges.tsv", job))
+            while not Path(job, "_SUCCESS").exists():
+                if time.monotonic() > deadline:
+                    raise TimeoutError(f"{job} has no marker")
+            yield Path(job)
+            submission.result()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader forgets that its marker has stood")
+def test_p29_a_reader_that_renames_the_marker_keeps_the_parts(rig: Rig) -> None:
+    for output in marked_outputs(rig):
+        (output / "_SUCCESS").rename(output / "_PROCESSING")
+        status = rig.until(output.name)
+        assert list(output.glob("part-*")), f"the answer has been deleted: {status['reason']}"
+        assert status["state"] == "done"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader forgets that its marker has stood")
+def test_p29_an_output_that_a_reader_has_moved_away_is_not_published_again(rig: Rig) -> None:
+    for output in marked_outputs(rig):
+        output.rename(f"{output}.taken")
+        assert rig.until(output.name)["state"] == "done"
+        assert not list(output.glob("*")), "the answer has been published twice"
