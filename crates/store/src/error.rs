@@ -48,6 +48,14 @@ impl Error {
         Error::Refused(why.into())
     }
 
+    /// Returns the fault, which whoever rewords this error must pass on.
+    pub fn fault(&self) -> StorageFault {
+        match self {
+            Error::Unavailable(why) | Error::Refused(why) => why.fault,
+            _ => StorageFault::Other,
+        }
+    }
+
     /// Returns whether a call has found a [listed disk](crate::Store::heeding_fstab) missing.
     pub fn lacks_disk(&self) -> bool {
         matches!(self, Error::Unavailable(why) if why.fault == StorageFault::NoDisk)

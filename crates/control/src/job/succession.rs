@@ -15,7 +15,7 @@
 //! Each step starts again at `place`, so a job in any of these states begins its next attempt as soon as it can. `paused` and
 //! `yielded` are entries in the log. No state loses a checkpoint, which is on the workers' disks whoever they serve.
 
-use lockstep_protocol::{CheckpointId, JobState};
+use lockstep_protocol::{Attempt, CheckpointId, JobState};
 
 use super::attempt::LiveAttempt;
 use super::context::Context;
@@ -94,6 +94,8 @@ pub(super) struct Succession {
     kept_workers_at: Option<Tick>,
     /// For how long the job has lacked workers of its own build.
     outdated: Streak,
+    /// The attempt whose successor is on its way to the log.
+    succeeded: Option<Attempt>,
 }
 
 impl Succession {
@@ -107,7 +109,11 @@ impl Succession {
 
     /// Returns the event to log, if any, and what the job asks of the scheduler.
     pub fn step(&mut self, mut job: Interrupted, context: &mut Context) -> (Option<JobEvent>, Demand) {
-        match self.decide(&mut job, context) {
+        let (next, attempt) = (self.decide(&mut job, context), job.record.last_attempt);
+        if context.is_log_ready {
+            self.succeeded = matches!(next, Next::Begin(..)).then_some(attempt);
+        }
+        match next {
             Next::Begin(assignment, resume_from) => {
                 context.take_workers(&assignment);
                 // The job then shows as paused, and a member that only this leader has lost must not keep it going.
@@ -119,6 +125,11 @@ impl Succession {
                     Some(JobEvent::Attempt { assignment, reason: Some(job.reason), resume_from }),
                     Demand::Imminent,
                 )
+            }
+            // The successor will begin, whatever has become of its workers, so the job has not come to rest.
+            Next::Wait(_) | Next::Pause(_) if self.succeeded == Some(attempt) && !job.is_log_obstructed => {
+                job.meter.show_recovery(job.record, job.attempt, job.reason);
+                (None, Demand::Imminent)
             }
             Next::Wait(need) => {
                 let reason = format!("{}; {need}", job.reason);

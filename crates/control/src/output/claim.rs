@@ -106,7 +106,9 @@ async fn win(io: &Io, output: &Output, key: JobKey, claim: &Claim) -> Result<(),
         lost_commit::find(io, output, key).await.ok_or(refusal)?;
     }
     persist_within(io, output, (CLAIM_PREFIX, key), || output.make_staging(io, key)).await?;
-    let trouble = match rehearse(io, output, key).await {
+    let rehearsal = rehearse(io, output, key).await;
+    let fault = rehearsal.as_ref().err().map(Error::fault).unwrap_or_default();
+    let trouble = match rehearsal {
         Ok(true) => return Ok(()),
         Ok(false) => "its storage does not list files under that name; choose another".to_owned(),
         Err(outage @ Error::Unavailable(_)) => return Err(outage),
@@ -114,7 +116,7 @@ async fn win(io: &Io, output: &Output, key: JobKey, claim: &Claim) -> Result<(),
             format!("{error}; a disk must have hard links, and a bucket must allow copies and deletions")
         }
     };
-    Err(Error::refused(format!("the output {} cannot be published: {trouble}", output.url)))
+    Err(Error::Refused(fault.told_as(format!("the output {} cannot be published: {trouble}", output.url))))
 }
 
 /// Outlasts the outages of a call that needs the job's claim or its staging folder, as `prefix` says. If that has been removed

@@ -584,9 +584,7 @@ fn counts_past_2_to_the_32_reach_the_status_and_the_log() {
     assert_eq!([logged.workers[1].edges, logged.input_bytes_read], [30 << 32, 6 << 30]);
 }
 
-/// See journal/bugs/job-shows-as-paused-before-its-next-attempt.md.
 #[test]
-#[should_panic(expected = "left: (Paused, 1)")]
 fn a_job_is_not_paused_while_its_next_attempt_is_on_its_way_to_the_log() {
     let mut world = World::running(2, spec("out", 2));
     world.hanging_prefix = Some("log/");
