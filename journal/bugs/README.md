@@ -7,6 +7,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 ## Open
 
 - [A sound machine is left, a second stalled connection costs a rollback, and redone supersteps go uncounted](three-open-bugs-of-the-leader.md)
+- [Every table of deltalake 1.2 on a disk, and of PyIceberg 0.9, fails](tables-of-older-libraries-fail.md)
 - [An uncompiled run refuses 2.0 as the initial value of an int](an-uncompiled-run-refuses-a-whole-float-as-initial-value.md)
 - [A timestamp of Spark's cannot be a property](sparks-timestamps-are-no-properties.md)
 - [A Delta table is refused for a partition that can hold no weight](delta-partitions-that-hold-no-weight-are-refused.md)

@@ -13,6 +13,8 @@ import numpy
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from pyiceberg.catalog.sql import SqlCatalog
+from pyiceberg.io.pyarrow import PyArrowFileIO
 from test_known_upkeep import demand, known
 
 import lockstep
@@ -140,3 +142,33 @@ def test_an_uncompiled_run_takes_a_whole_float_for_an_initial_int() -> None:
     except TypeError as error:
         values = error
     demand(values == {1: 2, 2: 0}, values)
+
+
+@known("tables-of-older-libraries-fail")
+def test_a_delta_table_may_give_its_place_as_a_path(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    deltalake.write_deltalake(tmp_path, pa.table({"src": [1], "dst": [2]}))
+    assert outcome(lockstep.wcc, tmp_path) == {1: 1, 2: 1}
+    # deltalake 1.0 to 1.2 leave the scheme out.
+    monkeypatch.setattr(deltalake.DeltaTable, "table_uri", f"{tmp_path}/")
+    labels = outcome(lockstep.wcc, tmp_path)
+    demand(labels == {1: 1, 2: 1}, labels)
+
+
+@known("tables-of-older-libraries-fail")
+def test_pyiceberg_may_parse_a_location_alone(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    class AsInVersion09:
+        @staticmethod
+        def parse_location(location: str) -> Any:
+            return PyArrowFileIO.parse_location(location)
+
+    catalog = SqlCatalog("test", uri="sqlite://", warehouse=f"file://{tmp_path}")
+    catalog.create_namespace("web")
+    rows = pa.table({"src": [1], "dst": [2]})
+    (table := catalog.create_table("web.links", rows.schema)).append(rows)
+    assert outcome(lockstep.wcc, table) == {1: 1, 2: 1}
+    monkeypatch.setattr("pyiceberg.io.pyarrow.PyArrowFileIO", AsInVersion09)
+    try:
+        labels = outcome(lockstep.wcc, table)
+    except TypeError as error:
+        labels = error
+    demand(labels == {1: 1, 2: 1}, labels)
