@@ -324,7 +324,8 @@ impl Footprint {
 /// Why a member gave an attempt up, sorted by what the coordinator does next.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FailureReason {
-    /// Another attempt would end the same way: bad input, a program that panics. Fail the job.
+    /// Another attempt would end the same way: bad input, a program that panics. Fail the job, but first try once more
+    /// if it has much work to lose.
     Fatal(String),
     /// The link to this peer broke, or could not be made, or was silent for the failure timeout.
     /// A member that gives up keeps its other links open and alive until the next attempt, so this
@@ -354,7 +355,7 @@ pub enum FailureReason {
     /// The job's list of input files is missing or corrupt in the store. List the input again, and roll back.
     ListingDamaged(String),
     /// A user's program has crashed in a way that bad hardware could cause too, and the executor has ended. Go on without
-    /// the member, and fail the job if the crash follows it to other machines, or if there are none.
+    /// the member, and fail the job if the crash follows it to other machines, or recurs where there are none.
     Crashed(String),
     /// The member could not rebuild lost partitions, and the next attempt will get them another way. Roll back.
     RebuildFailed(String),

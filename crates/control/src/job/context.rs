@@ -7,7 +7,7 @@ use lockstep_protocol::{Incarnation, WorkerInfo};
 
 use crate::config::Config;
 use crate::io::Io;
-use crate::ledger::Assignment;
+use crate::ledger::{Assignment, JobRecord};
 use crate::membership::Membership;
 use crate::scheduler::QueuePosition;
 
@@ -33,6 +33,13 @@ pub(crate) struct Context<'a> {
 }
 
 impl Context<'_> {
+    /// Whether the job may fail for a fault that is not its own. That is so if its workers exist only for it, as those of
+    /// `lockstep run` do, since nobody looks after such a cluster. Any other job waits until the fault is mended.
+    pub(super) fn gives_up(&self, record: &JobRecord) -> bool {
+        let is_its_own = |worker| self.membership.only_job(worker) == Some(&record.id);
+        self.config.ephemeral.is_some() || self.membership.joined().any(is_its_own)
+    }
+
     pub(super) fn take_workers(&mut self, assignment: &Assignment) {
         self.taken.extend(assignment.members.iter().map(|member| member.worker.incarnation));
         self.free.retain(|worker| !self.taken.contains(&worker.incarnation));

@@ -15,6 +15,8 @@
 //! Each step starts again at `place`, so a job in any of these states begins its next attempt as soon as it can. `paused` and
 //! `yielded` are entries in the log. No state loses a checkpoint, which is on the workers' disks whoever they serve.
 
+use std::time::Duration;
+
 use lockstep_protocol::{Attempt, CheckpointId, JobState};
 
 use super::attempt::LiveAttempt;
@@ -223,8 +225,10 @@ impl Succession {
 
         let is_overdue = self.is_overdue(context);
         // A stalled job would probably waste the workers of a running one, but only another try can show that.
-        let may_preempt =
-            !job.monitor.has_stalled() || self.replacement.have_lasted(context.io, STUCK_TIMEOUTS * timeout);
+        // The time between tries doubles, so that the running job gets on however long it takes to load.
+        let stalled_for = self.kept_workers_at.map_or(Duration::ZERO, |at| at.max(first.since) - first.since);
+        let may_preempt = !job.monitor.has_stalled()
+            || self.replacement.have_lasted(context.io, stalled_for.max(STUCK_TIMEOUTS * timeout));
         let demand = Demand::Workers { may_preempt, is_overdue };
         let is_stuck = is_overdue && context.io.has_reached(first.since + STUCK_TIMEOUTS * timeout);
         let (need, yields, demand) = match (cause, context.queue_position.behind.filter(|_| !has_workers)) {

@@ -14,6 +14,13 @@ fn keep_crashing(world: &mut World, workers: &[usize]) {
     }
 }
 
+/// Returns a cluster whose jobs do not get past loading.
+fn loading(workers: usize) -> World {
+    let mut world = World::with_workers(workers);
+    world.begins_by_loading = true;
+    world
+}
+
 fn refusal() -> FailureReason {
     FailureReason::Refused("read-only file system".into())
 }
@@ -158,8 +165,8 @@ fn a_program_that_crashes_on_one_machine_only_costs_that_machines_workers() {
 #[test]
 fn a_program_that_crashes_wherever_its_vertex_is_fails_its_job_in_three_attempts_at_most() {
     for (machines, workers, members, min_workers, attempts) in [
-        (1, 1, 1, 1, 1),
-        (1, 4, 3, 2, 1),
+        (1, 1, 1, 1, 2),
+        (1, 4, 3, 2, 2),
         (2, 2, 1, 1, 2),
         (2, 2, 2, 2, 2),
         (2, 6, 6, 3, 2),
@@ -290,27 +297,13 @@ fn breakdowns_on_one_machine_fail_no_job_while_the_other_machines_serve_another(
 }
 
 #[test]
-fn a_refusal_of_two_machines_or_of_the_only_one_fails_its_job_although_other_workers_serve_another() {
+fn a_refusal_of_two_machines_or_of_the_only_one_fails_a_loading_job_although_other_workers_serve_another() {
     for machines in [1, 6] {
-        let mut world = World::on_machines(machines, 6, spec("out", 2));
+        let mut world = loading(0).run_on_machines(machines, 6, spec("out", 2));
         let members = Vec::from_iter(world.executors.keys().copied());
         world.submit("other", spec("other", 4));
         keep_complaining(&mut world, &members, refusal(), 20);
         assert_eq!(world.status().state, Failed, "on {machines} machines");
-    }
-}
-
-#[test]
-fn a_refusal_of_the_only_worker_that_there_is_fails_the_job_once_it_has_waited_as_long_as_it_has_worked() {
-    for (worked_seconds, paused_seconds) in [(0, 150), (400, 390)] {
-        let mut world = World::running(1, spec("out", 1));
-        world.run(worked_seconds * SECOND);
-        world.checkpoint(7);
-        keep_complaining(&mut world, &[0], refusal(), paused_seconds);
-        assert!(!world.status().state.has_ended());
-        keep_complaining(&mut world, &[0], refusal(), 100);
-        let status = world.status();
-        assert!(status.state == Failed && status.reason.unwrap().contains("read-only file system"));
     }
 }
 
@@ -328,35 +321,20 @@ fn a_job_of_one_worker_that_is_refused_waits_for_another_machine_that_reboots() 
 }
 
 #[test]
-fn a_job_that_has_a_checkpoint_outlasts_a_refusal_of_all_workers_but_not_for_ever() {
+fn a_job_that_has_loaded_outlasts_a_refusal_of_all_workers() {
     for (machines, workers, min_workers) in [(1, 2, 1), (1, 4, 4), (2, 6, 3), (30, 30, 15)] {
-        for (worked_seconds, is_stored, refused_seconds) in
-            [(0, true, 80), (300, true, 280), (300, false, 280)]
-        {
-            for is_mended in [true, false] {
-                let spec = JobSpec { min_workers: Some(min_workers), ..spec("out", workers as u32) };
-                let mut world = World::on_machines(machines, workers, spec);
-                world.run(worked_seconds * SECOND);
-                if is_stored {
-                    world.checkpoint(7)
-                } else {
-                    world.checkpoint_on_peers(7)
-                }
-                let all = Vec::from_iter(0..workers);
-                keep_complaining(&mut world, &all, refusal(), refused_seconds);
-                assert!(!world.status().state.has_ended(), "{:?}", world.status().reason);
-                if is_mended {
-                    world.run(9 * TIMEOUT);
-                    assert_eq!(world.status().state, Running);
-                    assert_eq!(!stored_segments(&world.plan()).is_empty(), is_stored);
-                } else {
-                    keep_complaining(&mut world, &all, refusal(), 100);
-                    let status = world.status();
-                    assert!(
-                        status.state == Failed && status.reason.unwrap().contains("read-only file system")
-                    );
-                }
+        for is_stored in [true, false] {
+            let spec = JobSpec { min_workers: Some(min_workers), ..spec("out", workers as u32) };
+            let mut world = World::on_machines(machines, workers, spec);
+            if is_stored {
+                world.checkpoint(7)
+            } else {
+                world.checkpoint_on_peers(7)
             }
+            keep_complaining(&mut world, &Vec::from_iter(0..workers), refusal(), 400);
+            world.run(9 * TIMEOUT);
+            assert_eq!((world.status().state, world.resumed_superstep()), (Running, Some(7)));
+            assert_eq!(!stored_segments(&world.plan()).is_empty(), is_stored);
         }
     }
 }
@@ -364,8 +342,10 @@ fn a_job_that_has_a_checkpoint_outlasts_a_refusal_of_all_workers_but_not_for_eve
 #[test]
 fn a_later_refusal_of_all_workers_is_waited_out_afresh_although_no_checkpoint_has_been_saved_since() {
     let mut world = World::on_machines(2, 6, JobSpec { min_workers: Some(3), ..spec("out", 6) });
+    // Only a job with workers of its own gives up at all.
+    world.add_worker_with(|config| (config.only_job, config.machine) = (Some(id("job")), "m0".into()));
     world.checkpoint(7);
-    let all = Vec::from_iter(0..6);
+    let all = Vec::from_iter(0..7);
     for superstep in [500, 1000] {
         keep_complaining(&mut world, &all, refusal(), 80);
         world.run(9 * TIMEOUT);
@@ -450,19 +430,17 @@ fn a_job_that_has_stalled_lets_the_queue_pass_and_keeps_its_newest_checkpoint() 
 }
 
 #[test]
-fn a_refusal_of_all_members_fails_the_job_at_once_and_one_that_follows_a_file_soon() {
-    let mut world = World::running(4, spec("out", 4));
+fn a_refusal_of_all_members_fails_a_loading_job_at_once_and_one_that_follows_a_file_soon() {
+    let mut world = loading(4);
+    world.submit("job", spec("out", 4));
     (0..4).for_each(|worker| world.complain(worker, refusal()));
     world.run(MOMENT);
     world.assert_job(Failed, 1, "read-only file system");
 
     for (workers, min_workers, attempts) in [(4, 4, 3), (30, 15, 8)] {
-        let mut world = World::running(
-            workers,
-            JobSpec { min_workers: Some(min_workers), ..spec("out", workers as u32) },
-        );
-        for superstep in 1..=attempts {
-            world.advance_to(superstep.into());
+        let mut world = loading(workers);
+        world.submit("job", JobSpec { min_workers: Some(min_workers), ..spec("out", workers as u32) });
+        for _ in 0..attempts {
             world.complain(world.owner_of_last_partition(), refusal());
             world.run(MOMENT);
         }
@@ -594,17 +572,6 @@ fn spares_that_share_a_fault_do_not_fail_a_job_whose_own_members_are_free_of_it(
         world.run(3 * SECOND);
         assert_eq!(world.status().state, Running, "{:?}", world.status().reason);
         assert_eq!(world.resumed_superstep(), Some(7));
-    }
-}
-
-#[test]
-fn a_job_outlasts_other_programs_files_on_its_scratch_disks_but_not_for_ever() {
-    for (seconds, state) in [(600, Running), (1200, Failed)] {
-        let mut world = World::on_machines(1, 2, spec("out", 2));
-        world.checkpoint(7);
-        keep_complaining(&mut world, &[0, 1], FailureReason::CrowdedOut("9 MiB of messages".into()), seconds);
-        world.run(9 * TIMEOUT);
-        assert_eq!(world.status().state, state);
     }
 }
 

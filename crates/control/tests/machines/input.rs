@@ -1,6 +1,6 @@
 //! A job reads the files that its submitter saw, and one machine's view of them fails no job.
 
-use lockstep_protocol::InputFault::{Changed, Damaged, Denied, Missing};
+use lockstep_protocol::InputFault::{Changed, Damaged, Missing};
 use lockstep_protocol::JobState::{Done, Failed, Paused, Queued, Running};
 use lockstep_protocol::{FailureReason, InputFault, PinnedInput, Reply, Request, SubmittedInput};
 use lockstep_store::Object;
@@ -190,7 +190,7 @@ fn an_input_whose_own_mount_vanishes_again_and_again_is_waited_for_by_any_leader
 }
 
 #[test]
-fn a_missing_file_pauses_a_job_for_15_minutes_and_lets_younger_jobs_pass() {
+fn a_missing_file_pauses_a_job_and_lets_younger_jobs_pass() {
     for coordinator_has_it in [true, false] {
         let mut world = World::running(4, spec("out", 2));
         if coordinator_has_it {
@@ -202,20 +202,7 @@ fn a_missing_file_pauses_a_job_for_15_minutes_and_lets_younger_jobs_pass() {
         assert_eq!([world.status().state, world.status_of("younger").state], [Paused, Running]);
         keep_complaining(&mut world, &[0, 1, 2, 3], vanished(), 3 * 60);
         let status = world.status();
-        assert!(status.state == Failed && status.reason.unwrap().contains("waited 15 minutes"));
-    }
-}
-
-#[test]
-fn a_job_that_has_a_checkpoint_outlasts_a_denial_of_its_input_but_not_for_ever() {
-    for is_mended in [true, false] {
-        let mut world = World::running(2, spec("out", 2));
-        world.checkpoint(7);
-        let denial = unreadable(Denied, "denied");
-        keep_complaining(&mut world, &[0, 1], denial.clone(), 60);
-        assert!(!world.status().state.has_ended(), "{:?}", world.status().reason);
-        keep_complaining(&mut world, if is_mended { &[] } else { &[0, 1] }, denial, 200);
-        assert_eq!(world.status().state, if is_mended { Running } else { Failed });
+        assert!(status.state == Paused && status.reason.unwrap().contains("it has vanished"));
     }
 }
 

@@ -1,9 +1,7 @@
 //! The README's known issues. Each test asserts the right outcome, and is expected to fail at that assertion.
 
 use lockstep_protocol::JobState::Running;
-use lockstep_protocol::{FailureReason, InputFault};
 
-use crate::culprits::keep_complaining;
 use crate::safeguards::at_work;
 use crate::slowness::break_links;
 use crate::world::*;
@@ -48,39 +46,6 @@ fn a_machine_whose_link_also_carries_the_traffic_between_its_own_workers_stays()
         }
         assert_eq!(job.run(1), None, "a sound machine is left");
     }
-}
-
-/// The first worker of a machine, which is the cluster's only one, has this failure for so many seconds.
-fn assert_outlasts(workers: usize, failure: FailureReason, seconds: u32) {
-    let mut world = World::on_machines(1, workers, spec("out", workers as u32));
-    world.checkpoint(7);
-    keep_complaining(&mut world, &[0], failure, seconds);
-    assert!(!world.status().state.has_ended(), "a passing fault has failed the job");
-}
-
-#[test]
-#[should_panic(expected = "a passing fault has failed the job")]
-fn a_job_on_one_machine_outlasts_a_single_crash() {
-    assert_outlasts(2, FailureReason::Crashed("segmentation fault".into()), 1);
-}
-
-#[test]
-#[should_panic(expected = "a passing fault has failed the job")]
-fn a_job_outlasts_a_long_refusal_of_the_only_worker() {
-    assert_outlasts(1, FailureReason::Refused("read-only file system".into()), 300);
-}
-
-#[test]
-#[should_panic(expected = "a passing fault has failed the job")]
-fn a_job_outlasts_an_input_that_is_away_for_twenty_minutes() {
-    let (url, why) = ("/edges/0".into(), "it has vanished".into());
-    assert_outlasts(1, FailureReason::Unreadable { url, fault: InputFault::Missing, why }, 1200);
-}
-
-#[test]
-#[should_panic(expected = "a passing fault has failed the job")]
-fn a_job_outlasts_other_files_that_take_its_scratch_disk_for_twenty_minutes() {
-    assert_outlasts(1, FailureReason::CrowdedOut("9 MiB of messages".into()), 1200);
 }
 
 /// Worker 0 reaches neither worker 1 nor worker 4, which share a machine, but not all three complain each time.

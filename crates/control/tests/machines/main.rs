@@ -19,6 +19,7 @@ mod memory;
 mod moves;
 mod outages;
 mod output;
+mod patience;
 mod placement;
 mod queue;
 mod recovery;

@@ -1972,7 +1972,10 @@ fn a_job_whose_members_are_denied_behind_a_bare_point_waits_for_its_disk() {
             world.run(20 * SECOND);
             world.assert_job(Done, 1, "");
         } else {
-            world.assert_job(Failed, 1, "Permission denied");
+            world.storage.meddler = None;
+            world.finish();
+            world.run(20 * SECOND);
+            world.assert_job(Done, 2, "");
         }
     }
 }

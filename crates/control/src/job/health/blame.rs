@@ -3,6 +3,7 @@
 //! One rule covers every [`Kind`] of failure. The worker is blamed, and its partitions go elsewhere: it is excluded for a
 //! time, or it changes ranks with another member if the job cannot spare it. The job is blamed only if the failure has
 //! followed it to other *sites*, or if the cluster has never had a second site. Otherwise it pauses until it gets one.
+//! A failure that the job cannot have caused never fails it, however far it spreads, unless the job [gives up](Context::gives_up).
 //!
 //! A site is a machine, or a worker if no other machine could help the job. Busy and absent workers count.
 //! Spares may share a fault, so their failures alone do not blame a job that still has one of its first members to try.
@@ -26,11 +27,8 @@ const MOST_RETRIES: usize = 8;
 /// A program's own crash is to fail its job within so many attempts.
 const MOST_CRASHES: usize = 3;
 
-/// However little it has worked, a job with a checkpoint in the store waits this long for a general refusal to pass.
+/// A job that gives up, and has a checkpoint in the store, waits at least this long for a general refusal to pass.
 pub(super) const LEAST_REFUSAL_SECONDS: f64 = 90.0;
-
-/// A job waits at least this long for other programs' files to leave its scratch disks.
-const LEAST_CROWDING_SECONDS: f64 = 900.0;
 
 /// An attempt's failures are judged in this order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,8 +62,8 @@ impl Kind {
     /// The job is not blamed before so many attempts have ended this way.
     fn least_attempts(self) -> usize {
         match self {
-            Kind::Crash | Kind::Refusal | Kind::ChangedInput => 1,
-            Kind::DamagedInput => 2,
+            Kind::Refusal | Kind::ChangedInput => 1,
+            Kind::Crash | Kind::DamagedInput => 2,
             Kind::Overflow | Kind::Misread | Kind::FailedRead | Kind::Stall => 3,
             Kind::Breakdown => 5,
         }
@@ -159,30 +157,30 @@ impl Blame {
             false => self.extent(sites, placer, can_spare),
         };
 
-        let may_pass = match kind {
-            Kind::Refusal => has_loaded,
+        let gives_up = context.gives_up(record);
+        let may_be_own = match kind {
+            // A job that is refused before it has loaded names files that the cluster may not read.
+            Kind::Refusal => !has_loaded,
             Kind::Overflow => {
-                has_loaded
-                    && context.config.ephemeral.is_none()
-                    && !attempt.failures().any(|(_, it)| matches!(it, FailureReason::Overflow(_)))
+                gives_up || attempt.failures().all(|(_, it)| !matches!(it, FailureReason::CrowdedOut(_)))
             }
             Kind::Breakdown => {
-                extent == Extent::OnlySite
-                    && context.config.ephemeral.is_none()
-                    && record.spec.program.code.is_none()
-                    && !record.checkpoints.is_empty()
+                gives_up
+                    || extent != Extent::OnlySite
+                    || record.spec.program.code.is_some()
+                    || record.checkpoints.is_empty()
             }
-            _ => false,
+            _ => true,
         };
-        let has_retried = self.attempts.len() >= MOST_RETRIES;
-        let must_fail = match extent {
-            // A job that is refused before it has loaded may well name the wrong files, and has nothing to lose.
-            Extent::Local => kind == Kind::Refusal && has_retried && !can_spare && !has_loaded,
-            _ if !may_pass => self.attempts.len() >= kind.least_attempts(),
-            Extent::General => self.has_waited(record, tally),
-            Extent::OnlySite => {
-                self.has_waited(record, tally) && (has_retried || context.config.ephemeral.is_some())
+        if !may_be_own && kind == Kind::Overflow {
+            self.attempts.clear();
+        }
+        let must_fail = match (&extent, may_be_own) {
+            (Extent::Local, _) => {
+                may_be_own && kind == Kind::Refusal && self.attempts.len() >= MOST_RETRIES && !can_spare
             }
+            (_, true) => self.attempts.len() >= kind.least_attempts(),
+            (_, false) => gives_up && self.has_waited(record, tally),
         };
         if must_fail || (kind == Kind::Crash && self.is_own_crash(sites, placer, tally, is_excluded)) {
             return Err(self.attempts.len());
@@ -191,7 +189,7 @@ impl Blame {
         match extent {
             _ if !swaps.is_empty() => Ok(Verdict { swaps, ..Verdict::default() }),
             // An exclusion would only delay the remaining attempts.
-            Extent::General | Extent::OnlySite if !may_pass => Ok(Verdict::default()),
+            Extent::General | Extent::OnlySite if may_be_own => Ok(Verdict::default()),
             _ => evict(convicts),
         }
     }
@@ -276,7 +274,6 @@ impl Blame {
     fn has_waited(&mut self, record: &JobRecord, tally: &Tally) -> bool {
         let seconds = tally.status.seconds;
         let timeout = match (record.newest_checkpoint(), tally.has_local_checkpoints) {
-            _ if self.kind == Kind::Overflow => (seconds.load + seconds.compute).max(LEAST_CROWDING_SECONDS),
             (Some(_), _) => (seconds.load + seconds.compute).max(LEAST_REFUSAL_SECONDS),
             (None, true) => seconds.load + seconds.compute,
             (None, false) => 0.0,
@@ -284,7 +281,7 @@ impl Blame {
         seconds.recovery >= *self.gives_up_at.get_or_insert(seconds.recovery + timeout)
     }
 
-    /// This is the short cut for a bug in the user's code. It applies if no other machine can be asked, or if a few attempts
+    /// This is the short cut for a bug in the user's code. It applies if the crash recurs and no other machine can be asked, or if a few attempts
     /// have cleared no partition, or the job has nothing to keep.
     fn is_own_crash(
         &mut self,
@@ -303,7 +300,8 @@ impl Blame {
         let has_cleared_none = !suspects.is_empty() && self.suspect_partitions.as_ref() == Some(&suspects);
         self.suspect_partitions = Some(suspects);
         let has_nothing = record.checkpoints.is_empty() && !tally.has_local_checkpoints;
-        !sites.are_machines || (self.attempts.len() >= MOST_CRASHES && (has_cleared_none || has_nothing))
+        (!sites.are_machines && self.attempts.len() >= self.kind.least_attempts())
+            || (self.attempts.len() >= MOST_CRASHES && (has_cleared_none || has_nothing))
     }
 
     /// A worker that has changed ranks and had the same failure again is at fault itself, so each does that once.

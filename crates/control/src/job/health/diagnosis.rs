@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lockstep_protocol::{FailureReason, Phase, Work};
+use lockstep_protocol::{Attempt, FailureReason, Phase, Work};
 use lockstep_store::Error;
 
 use super::backoff::Backoff;
@@ -31,7 +31,8 @@ use crate::job::context::Context;
 use crate::job::placement::{Crowding, Exclusions, Placer};
 use crate::job::status::Meter;
 use crate::job::{input, preemption};
-use crate::ledger::JobRecord;
+use crate::ledger::{JobRecord, Tally};
+use crate::scheduler::Preemption;
 
 /// Lets workers that were killed together be noticed together.
 const SETTLE: Duration = Duration::from_millis(2);
@@ -49,6 +50,9 @@ const SUSPICION_TIMEOUTS: u32 = 3;
 /// A job has stalled once its members' own failures have ended so many attempts without progress.
 const STALLING_ATTEMPTS: u32 = 3;
 
+/// Bad memory can look like a bug of the program or a malformed line. A job that has worked this long tries once more.
+const SECONDS_WORTH_A_SECOND_TRY: f64 = 60.0;
+
 #[derive(Default)]
 pub(super) struct Diagnosis {
     failing_since: Option<Tick>,
@@ -57,9 +61,10 @@ pub(super) struct Diagnosis {
     verdict: Option<Health>,
     /// The furthest superstep, and that of the furthest checkpoint, in any attempt.
     frontier: (Option<u64>, Option<u64>),
-    /// This and the next four are since the job last advanced.
+    /// This and the next five are since the job last advanced.
     failed_attempts: u32,
     has_failed_to_rebuild: bool,
+    first_fatal: Option<Attempt>,
     input_faults: InputFaults,
     links: BrokenLinks,
     /// Members compute on until an upload is refused, so refusals count from the last checkpoint in the store instead.
@@ -109,6 +114,7 @@ impl Diagnosis {
         if search.as_ref().is_ok_and(Vec::is_empty)
             && let Some((rank, FailureReason::Fatal(reason))) =
                 attempt.failures().find(|(_, it)| matches!(it, FailureReason::Fatal(_)))
+            && !self.deserves_second_try(record, attempt, meter.tally())
         {
             return Health::Hopeless(format!("{reason} (on worker {})", attempt.name(rank)));
         }
@@ -152,7 +158,9 @@ impl Diagnosis {
             .or(evidence.own_failure);
         if !mistaken.is_empty() {
             // What the members have met in the input on that account tells against none of them, nor against the job.
-            evidence.failures.retain(|kind, _| !matches!(kind, Kind::Refusal | Kind::Breakdown));
+            evidence
+                .failures
+                .retain(|kind, _| !matches!(kind, Kind::Refusal | Kind::Breakdown | Kind::Crash));
             (evidence.failed_rebuilds, evidence.has_input_fault) = Default::default();
         }
         evidence.unfit.extend(mistaken);
@@ -174,7 +182,8 @@ impl Diagnosis {
         }
         if evidence.has_input_fault {
             let placer = Placer { record, attempt, exclusions, footprint: meter.footprint(), context };
-            match self.input_faults.judge(io, &placer) {
+            let must_yield = self.has_stalled() && context.queue_position.release == Preemption::IfStuck;
+            match self.input_faults.judge(io, &placer, must_yield) {
                 Ok(verdict) => verdict.impose(exclusions, attempt),
                 Err(waiting @ Health::Waiting(_)) => {
                     self.verdict = preemption::reason(context.queue_position.release).map(Health::Over);
@@ -249,6 +258,13 @@ impl Diagnosis {
         self.verdict = Some(Health::Over(reason));
     }
 
+    fn deserves_second_try(&mut self, record: &JobRecord, attempt: &LiveAttempt, tally: &Tally) -> bool {
+        let (seconds, now) = (tally.status.seconds, attempt.plan().attempt);
+        seconds.load + seconds.compute >= SECONDS_WORTH_A_SECOND_TRY
+            && (tally.has_local_checkpoints || !record.checkpoints.is_empty())
+            && *self.first_fatal.get_or_insert(now) == now
+    }
+
     /// A member's view of the store may be out of date, so the coordinator looks for the files that members miss. This gives
     /// those members if the files are there, or else the attempt's health if the search settles that.
     fn search_for_missing_files(
@@ -320,7 +336,7 @@ impl Diagnosis {
             self.blames.remove(&Kind::Refusal);
         }
         if std::mem::replace(&mut self.frontier, frontier) != frontier {
-            (self.failed_attempts, self.has_failed_to_rebuild, self.links, self.misreads) =
+            (self.failed_attempts, self.has_failed_to_rebuild, self.first_fatal, self.links, self.misreads) =
                 Default::default();
             self.blames.retain(|&kind, _| kind == Kind::Refusal);
         }

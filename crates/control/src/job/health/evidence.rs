@@ -99,14 +99,14 @@ impl Evidence {
             FailureReason::Unreachable(peer) => {
                 (Some(Kind::Breakdown), format!("complains of rank {peer}, which does not exist"))
             }
-            FailureReason::Fatal(why) | FailureReason::Broken(why) | FailureReason::ListingDamaged(why) => {
+            FailureReason::Broken(why) | FailureReason::ListingDamaged(why) => {
                 (Some(Kind::Breakdown), broke_down(why))
             }
             FailureReason::RebuildFailed(why) => {
                 self.failed_rebuilds.push((rank, broke_down(why)));
                 (None, broke_down(why))
             }
-            FailureReason::Crashed(why) => (Some(Kind::Crash), broke_down(why)),
+            FailureReason::Fatal(why) | FailureReason::Crashed(why) => (Some(Kind::Crash), broke_down(why)),
             FailureReason::Refused(why)
             | FailureReason::Unreadable { fault: InputFault::Denied, why, .. } => {
                 (Some(Kind::Refusal), format!("was refused: {why}"))

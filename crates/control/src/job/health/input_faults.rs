@@ -2,7 +2,7 @@
 //!
 //! A failed check is a fact about one *site*: a machine, or a worker if the cluster has only one machine. So the job goes on
 //! elsewhere if it can, and otherwise pauses and tries again. It fails when two sites, or the only machine, see the same
-//! other version or the same damaged file, or when the file stays out of reach for [`LONGEST_OUTAGE`].
+//! other version or the same damaged file, but a missing file fails only a job that gives up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,13 +11,12 @@ use lockstep_protocol::{FailureReason, InputFault, Rank, WorkerInfo};
 use lockstep_store::split_url;
 
 use super::blame::{Blame, Kind, Sites};
-use super::verdict::{Eviction, Health, Verdict};
+use super::verdict::{Health, Verdict};
 use crate::Tick;
 use crate::io::{Io, Task};
 use crate::job::attempt::LiveAttempt;
 use crate::job::placement::Placer;
-
-const LONGEST_OUTAGE: Duration = Duration::from_secs(15 * 60);
+use crate::output::retry::TIMEOUT;
 
 /// A pause lasts one failure timeout at first, and doubles up to this many.
 const LONGEST_PAUSE_TIMEOUTS: u32 = 12;
@@ -60,7 +59,8 @@ impl InputFaults {
     }
 
     /// Judges an attempt whose evidence is in. The error is the attempt's health if it is not to be replaced now.
-    pub fn judge(&mut self, io: &Io, placer: &Placer) -> Result<Verdict, Health> {
+    /// A job that `must_yield` does not pause on its workers, but evicts them, so that other jobs can have them.
+    pub fn judge(&mut self, io: &Io, placer: &Placer, must_yield: bool) -> Result<Verdict, Health> {
         let new = complaints(placer.attempt);
         let Some(first) = new.first() else { return Ok(Verdict::default()) };
         let (all, sites) = ([&self.earlier[..], &new].concat(), Sites::of_cluster(placer));
@@ -70,12 +70,16 @@ impl InputFaults {
             return Err(Health::Hopeless(proven.reason()));
         }
         let began = *self.outage_began.get_or_insert(io.now());
-        if self.pause.is_none() && io.now() >= began + LONGEST_OUTAGE {
-            let minutes = LONGEST_OUTAGE.as_secs() / 60;
+        if self.pause.is_none() && io.now() >= began + TIMEOUT && placer.context.gives_up(placer.record) {
+            let minutes = TIMEOUT.as_secs() / 60;
             return Err(Health::Hopeless(format!(
                 "{}; the job has waited {minutes} minutes",
                 first.reason()
             )));
+        }
+        if must_yield && elsewhere.is_none() {
+            self.earlier = Vec::from_iter(all.iter().filter(|it| it.fault != InputFault::Missing).cloned());
+            return Ok(sites.evict(&all, placer.attempt));
         }
         let pause = self.pause.get_or_insert_with(|| {
             let timeouts = 2u32.saturating_pow(self.pauses).min(LONGEST_PAUSE_TIMEOUTS);
@@ -144,17 +148,28 @@ impl Sites {
         Sites { are_machines: BTreeSet::from_iter(workers.map(|it| &it.machine)).len() > 1 }
     }
 
+    fn latest_at<'a>(&self, worker: &WorkerInfo, complaints: &'a [Complaint]) -> Option<&'a Complaint> {
+        complaints.iter().rfind(|it| self.of(&it.worker) == self.of(worker))
+    }
+
+    /// Evicts the members at every site that has complained.
+    fn evict(&self, complaints: &[Complaint], attempt: &LiveAttempt) -> Verdict {
+        let eviction = |rank| {
+            Some((
+                rank,
+                format!("cannot read the input: {}", self.latest_at(attempt.worker(rank), complaints)?.why),
+            ))
+        };
+        let evictions = attempt.ranks().filter_map(eviction).collect();
+        Verdict { evictions, excludes_machines: self.are_machines, ..Verdict::default() }
+    }
+
     /// Returns how the next attempt can have the files read at a site that has not complained, if it can.
     fn avoid(&self, complaints: &[Complaint], placer: &Placer) -> Option<Verdict> {
         let attempt = placer.attempt;
-        let at_site_of =
-            |worker: &WorkerInfo| complaints.iter().rfind(|it| self.of(&it.worker) == self.of(worker));
-        let struck = attempt.ranks().filter_map(|rank| Some((rank, at_site_of(attempt.worker(rank))?)));
+        let at_site_of = |worker: &WorkerInfo| self.latest_at(worker, complaints);
         if placer.can_do_without(|worker| at_site_of(worker).is_some()) {
-            let eviction =
-                |(rank, it): (Rank, &Complaint)| (rank, format!("cannot read the input: {}", it.why));
-            let evictions: Vec<Eviction> = struck.map(eviction).collect();
-            return Some(Verdict { evictions, excludes_machines: self.are_machines, ..Verdict::default() });
+            return Some(self.evict(complaints, attempt));
         }
         // Splits are assigned by rank, so a member that changes ranks with a reader gives the second opinion.
         let readers = attempt.failures().filter(|(_, it)| {

@@ -23,6 +23,9 @@ const TRICKLE_GAP: Duration = Duration::from_secs(2);
 /// How long a job that is too large for the workers in sight waits for others that the cluster has had.
 const ABSENTEE_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// A paused job tries the workers that have run out of memory again after so many failure timeouts.
+const MISFIT_TIMEOUTS: u32 = 60;
+
 #[derive(Default)]
 pub(crate) struct Replacement {
     paused_since: Option<Tick>,
@@ -114,7 +117,7 @@ impl Replacement {
     }
 
     /// What an attempt needs depends on its members' machines, and on where its partitions come from. So a worker set that fits
-    /// the footprint with which the members last computed is tried once, and those very workers are tried first.
+    /// the footprint with which the members last computed is tried, and again after a long pause. Those very workers are tried first.
     fn fall_back<'a>(&self, placer: &Placer<'a>, meter: &Meter) -> Option<WorkerSet<'a>> {
         if self.misfits.is_empty() {
             return None;
@@ -122,10 +125,13 @@ impl Replacement {
         let (footprint, exchange) =
             meter.tally().fitted.filter(|_| placer.attempt.outgrew_memory_in().is_none())?;
         let placer = Placer { footprint: Some(footprint), ..*placer };
+        let context = placer.context;
+        let have_expired = self.have_lasted(context.io, MISFIT_TIMEOUTS * context.config.failure_timeout);
         let is_untried = |worker_set: &WorkerSet| {
-            !self
-                .misfits
-                .contains(&(worker_set.iter().map(|(worker, _)| worker.incarnation).collect(), exchange))
+            have_expired
+                || !self
+                    .misfits
+                    .contains(&(worker_set.iter().map(|(worker, _)| worker.incarnation).collect(), exchange))
         };
         let as_before = best_worker_set(&placer, |worker| self.fitted.contains(&worker.name));
         as_before
