@@ -3,7 +3,8 @@
 **Harm:** an answer is deleted after `_SUCCESS` had appeared, or is published twice. **Status:** open. **Found by:** a tester of the core.
 
 **How it showed.** A reader polled each millisecond, and claimed the output by renaming `_SUCCESS` to `_PROCESSING`. With no fault, five jobs of six failed and removed all of their parts. At `eff07101` they failed too, but kept the parts.
-When the reader moved the whole folder away, five jobs of six published their parts and their marker again. A leader that is paused at the marker gives a slow reader the same outcomes.
+When the reader moved the whole folder away, five jobs of six published their parts and their marker again. When it moved the folder above, the job stayed paused and could not be cancelled.
+A leader that is paused at the marker gives a slow reader the same outcomes.
 
 **Cause.** `Marker::create` knows that its marker has stood only if the next listing still shows it. Otherwise it takes the reader's file for an intrusion before the marker, and a missing part for one that has yet to be published.
 
