@@ -21,18 +21,19 @@ In a bucket, the last rule mistakes one case. If the claim is deleted by hand an
 
 ## Changes under the marker
 
-Demanding exactly the verified parts [punished readers](bugs/readers-file-deletes-a-marked-output.md), who act as soon as the marker appears. Clocks cannot order a change and the marker: a deletion has no time, a bucket counts in seconds, and a link keeps the time of its source. So the kind of change decides.
+Demanding exactly the verified parts [punished readers](bugs/readers-file-deletes-a-marked-output.md), who act as soon as the marker appears. Mostly the kind of change decides. On a disk a published file is a link to a staged one, whose change time says when that link was made or went. A deletion in a bucket has no time.
 
 | What the leader sees | Outcome |
 |---|---|
 | Harm, and no marker | It fences the marker, and retracts or fails. A marker that lands after that is false, and goes with the parts |
-| Its marker, and a part is missing whose staged file and the marker's source are still there | Done. A reader has taken it |
-| Its marker, and a part is missing while one of those is gone too | The job fails. No reader touches the staging, so the storage has lost it, or an earlier leader has fenced the marker |
+| No marker, although one has appeared, and some other change | Done. A reader has taken it |
+| Its marker, and a part is missing that went after it, or that is in a bucket's folder under another name | Done. A reader has taken it |
+| Its marker, and any other part is missing | The job fails |
 | A marker, and other content under a part's name, or a further part beside all of its own | The job fails |
 
-In the last three rows, before and after cannot be told apart. We chose the outcomes that delete no sound part, since a reader may have seen the marker: such a failure removes the marker alone, and nothing is written again.
+In the last two rows, before and after cannot always be told apart. We chose the outcomes that delete no sound part, since a reader may have seen the marker: such a failure removes the marker alone, and nothing is written again.
 
-The second row mistakes a part that somebody deletes after the last listing and before the marker lands. So it does if a leader has seen that loss but dies before it has fenced a marker that is on its way. `wait` reports both. Failing there would fail every job whose reader is quick.
+At first every missing part counted as taken, which called a job done whose part was deleted just before the marker. Now a reader that takes a part out of a bucket's folder before the leader's next listing fails the job instead. That loses nothing, and confirms nothing false.
 
 ## Reading the parts back
 

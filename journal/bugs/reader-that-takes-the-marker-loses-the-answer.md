@@ -1,11 +1,13 @@
-# A reader that takes `_SUCCESS` away loses the answer, or gets it twice
+# A reader that took `_SUCCESS` away lost the answer, or got it twice
 
-**Harm:** an answer is deleted after `_SUCCESS` had appeared, or is published twice. **Status:** open. **Found by:** a tester of the core.
+**Harm:** lost data. **Status:** fixed. **Found by:** a tester of the core.
 
-**How it showed.** A reader polled each millisecond, and claimed the output by renaming `_SUCCESS` to `_PROCESSING`. With no fault, five jobs of six failed and removed all of their parts. At `eff07101` they failed too, but kept the parts.
-When the reader moved the whole folder away, five jobs of six published their parts and their marker again. When it moved the folder above, the job stayed paused and could not be cancelled.
-A leader that is paused at the marker gives a slow reader the same outcomes.
+**How it showed.** A reader polled each millisecond, and claimed the output by renaming `_SUCCESS` to `_PROCESSING`. With no fault, five jobs of six failed and removed all of their parts. At `eff07101` they failed too, but kept the parts, so the loss came with the settlement of outputs. When the reader moved the whole folder away, five jobs of six published it again.
 
-**Cause.** `Marker::create` knows that its marker has stood only if the next listing still shows it. Otherwise it takes the reader's file for an intrusion before the marker, and a missing part for one that has yet to be published.
+**Cause.** `Marker::create` knew that its marker had stood only if the next listing still showed it.
 
-**Test.** `test_p29_a_reader_that_renames_the_marker_keeps_the_parts` and `test_p29_an_output_that_a_reader_has_moved_away_is_not_published_again` are expected to fail.
+**Fix.** The storage's confirmation counts too. A new leader goes by the number of the staged marker's links on a disk, and by a renamed marker's label in a bucket. It cannot know of a marker that has left no trace, and then publishes again.
+
+**Test.** `a_reader_that_renames_the_marker_keeps_the_parts` and `an_output_that_a_reader_has_moved_away_is_not_published_again`, and the same on real processes in `audit/aimed/test_marker.py`.
+
+**Cost.** None.

@@ -146,6 +146,7 @@ fn call_store(store: &Store, path: &str, call: StoreCall) -> Outcome {
         StoreCall::PutLabelled(label) => store.put_labelled(path, &label)?,
         StoreCall::Label => return store.label(path).map(Answer::Bytes),
         StoreCall::Origin => return store.origin(path).map(Answer::Origin),
+        StoreCall::Links => return store.links(path).map(Answer::Links),
         StoreCall::ListUploads => return store.list_uploads(path).map(Answer::Uploads),
         StoreCall::AbortUpload { id } => store.abort_upload(path, &id)?,
         StoreCall::Delete => store.delete(path)?,

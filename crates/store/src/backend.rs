@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::url::{Location, join};
-use crate::{Error, IncompleteUpload, Object, Owned, Result};
+use crate::{Error, IncompleteUpload, Links, Object, Owned, Result};
 
 /// A bucket has no directories, so an empty object of this name stands for a staging folder.
 pub(crate) const STAGING_SENTINEL: &str = "open";
@@ -65,6 +65,9 @@ pub(crate) trait Backend: Any + Send + Sync {
     fn put_labelled(&self, path: &str, label: &str) -> Result<()>;
     fn label(&self, path: &str) -> Result<Bytes>;
     fn origin(&self, path: &str) -> Result<Option<String>>;
+    fn links(&self, _path: &str) -> Result<Option<Links>> {
+        Ok(None)
+    }
     fn list_uploads(&self, _folder: &str) -> Result<Vec<IncompleteUpload>> {
         Ok(Vec::new())
     }

@@ -13,7 +13,7 @@ use crate::backend::{Backend, Existing};
 use crate::bucket::Bucket;
 use crate::calls::{self, Call};
 use crate::folder::{Anchor, Anchored, Folder};
-use crate::object::{IncompleteUpload, Object};
+use crate::object::{IncompleteUpload, Links, Object};
 use crate::url::{Location, join};
 use crate::{Error, Owned, Result, Writer};
 
@@ -297,6 +297,11 @@ impl Store {
     /// time of the write.
     pub fn origin(&self, path: &str) -> Result<Option<String>> {
         self.call().origin(self.checked(path)?)
+    }
+
+    /// Tells what has become of the published names of a staged file. A bucket cannot, since it publishes copies.
+    pub fn links(&self, path: &str) -> Result<Option<Links>> {
+        self.call().links(self.checked(path)?)
     }
 
     /// Lists the uploads whose completion would put an object under a folder, whoever began them and whether or not

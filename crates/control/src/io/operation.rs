@@ -4,7 +4,7 @@
 //! exactly once, however late.
 
 use lockstep_protocol::{InputSpec, PinnedInput};
-use lockstep_store::{Bytes, Error, IncompleteUpload, Object, Owned};
+use lockstep_store::{Bytes, Error, IncompleteUpload, Links, Object, Owned};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,6 +67,7 @@ pub enum StoreCall {
     PutLabelled(String),
     Label,
     Origin,
+    Links,
     ListUploads,
     AbortUpload {
         id: String,
@@ -88,6 +89,7 @@ pub enum Answer {
     Bytes(Bytes),
     Checksum(u64),
     Origin(Option<String>),
+    Links(Option<Links>),
     Objects(Vec<Object>),
     Names(Vec<String>),
     Uploads(Vec<IncompleteUpload>),

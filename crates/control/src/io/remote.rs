@@ -1,6 +1,6 @@
 //! A store as a task sees it. Each call starts one operation at once.
 
-use lockstep_store::{Bytes, IncompleteUpload, Object, Owned, Result};
+use lockstep_store::{Bytes, IncompleteUpload, Links, Object, Owned, Result};
 
 use super::{Answer, Io, Operation, Pending, Proof, StoreCall};
 
@@ -90,6 +90,10 @@ impl Remote {
 
     pub fn origin(&self, path: &str) -> impl Future<Output = Result<Option<String>>> + use<> {
         expect!(self.start(path, StoreCall::Origin), Answer::Origin(origin) => origin)
+    }
+
+    pub fn links(&self, path: &str) -> impl Future<Output = Result<Option<Links>>> + use<> {
+        expect!(self.start(path, StoreCall::Links), Answer::Links(links) => links)
     }
 
     pub fn list_uploads(&self, folder: &str) -> impl Future<Output = Result<Vec<IncompleteUpload>>> + use<> {

@@ -1,34 +1,43 @@
-//! Judging an output that a listing shows with a marker, but not as it was verified.
+//! Judging an output that has had its marker, but that a listing does not show as it was verified.
 //!
-//! The marker is tried only directly after a listing has shown the whole answer, and readers act as soon as it appears. No
-//! store says whether a change came just before the marker or after it, so its kind decides. A reader adds files and takes
-//! parts away. It puts no other content under a part's name, and it leaves the staging folder alone.
+//! The marker is tried only directly after a listing has shown the whole answer, and readers act as soon as it appears. A reader
+//! adds files, and takes parts or the marker away. It puts no other content under a part's name, and it leaves the staging folder
+//! alone. A part that is missing under the marker counts as taken only on evidence, since it may have gone just before.
 //!
 //! Invariant: no verdict removes a part, since a reader may have seen the marker and be halfway through the answer.
 
 use lockstep_protocol::Part;
 use lockstep_store::outputs::SUCCESS;
-use lockstep_store::{Error, Object};
+use lockstep_store::{Error, Links, Object};
 
-use super::proof::{Listing, is_altered, is_copy_of, unless_vanished};
+use super::proof::{Listing, has_content_of, is_altered, is_copy_of, unless_vanished};
 use super::publication::{Escape, Publication, Setback, published};
-use super::published_name;
 use super::retry::outlast;
 use super::tenure::Tenure;
+use super::{published_name, receipt};
 use crate::io::Io;
 use crate::ledger::{Commit, Fingerprint, JobEvent};
 
 /// Returns `Published` if readers' work explains the listing, and otherwise `Spoilt`. Returns nothing if the output is as it
-/// was verified, or if its marker says nothing of this commit.
+/// was verified, or if it has had no marker of this commit. `is_created` says that the storage has confirmed one to this leader.
 pub(super) async fn judge(
     io: &Io,
     tenure: &Tenure,
     commit: &Commit,
     verified: Fingerprint,
     listing: &Listing,
+    is_created: bool,
 ) -> Result<Option<JobEvent>, Error> {
     let (output, publication) = (&tenure.output, Publication::new(io, tenure, commit, Escape::default()));
-    let Some(marker) = listing.get(&output.path_of(SUCCESS)) else { return Ok(None) };
+    let Some(marker) = listing.get(&output.path_of(SUCCESS)) else {
+        // With no sign of a reader, the storage may have lost the marker, and another is just as true.
+        let is_untouched =
+            publication.fingerprint(listing) == verified && listing.len() == commit.parts.len();
+        let is_taken = !is_untouched && was_marker_taken(io, tenure, commit, listing, is_created).await?;
+        let version = commit.marker_version.clone().unwrap_or_default();
+        let marker = Object { path: SUCCESS.to_owned(), bytes: 0, version, modified_unix_seconds: 0 };
+        return Ok(is_taken.then(|| published(verified, &marker)));
+    };
     let spoilt = |why: Error| Ok(Some(JobEvent::Spoilt(lockstep_protocol::abridged(why.to_string()))));
     if publication.fingerprint(listing) == verified {
         return match publication.own_files(listing.clone()).await {
@@ -45,23 +54,76 @@ pub(super) async fn judge(
         match is_sound(io, tenure, listing.get(&path), part).await? {
             Some(true) => {}
             Some(false) => return spoilt(output.intrusion(&path)),
-            None => missing.push(&part.path),
+            None => missing.push(part),
         }
     }
     if missing.is_empty() || !tenure.owns_marker(io, marker, commit).await? {
         return Ok(None);
     }
-    // A leader that has found a part lost before the marker has deleted the marker's source.
-    let staging = output.staging(tenure.key);
-    let staged = publication.list(&staging).await?;
-    let is_staged = |path: &String| staged.contains_key(&format!("{staging}/{path}"));
-    match missing.into_iter().find(|path| !is_staged(path) || !is_staged(&commit.marker)) {
-        Some(lost) => {
-            let url = output.url_of(&output.path_of(published_name(lost)));
-            spoilt(output.incomplete(&Error::NotFound(format!("{url} is missing"))))
+    for part in missing {
+        if !was_taken(io, tenure, commit, listing, part).await? {
+            let url = output.url_of(&output.path_of(published_name(&part.path)));
+            return spoilt(output.incomplete(&Error::NotFound(format!("{url} is missing"))));
         }
-        None => Ok(Some(published(verified, marker))),
     }
+    Ok(Some(published(verified, marker)))
+}
+
+/// Whether this commit's marker has appeared, and somebody has moved or removed it since.
+async fn was_marker_taken(
+    io: &Io,
+    tenure: &Tenure,
+    commit: &Commit,
+    listing: &Listing,
+    is_created: bool,
+) -> Result<bool, Error> {
+    let output = &tenure.output;
+    let look = || async {
+        let mut has_appeared =
+            is_created || links(io, tenure, &commit.marker).await?.is_some_and(|it| it.count > 1);
+        for file in listing.values().filter(|it| it.bytes == 0 && !output.is_on_a_disk()) {
+            let label = unless_vanished(receipt::read_at(io, output, &file.path).await)?.flatten();
+            has_appeared |= label.is_some_and(|(name, _)| name == commit.marker);
+        }
+        // The listing may be older than the marker.
+        Ok(has_appeared && unless_vanished(output.parent(io).head(&output.path_of(SUCCESS)).await)?.is_none())
+    };
+    outlast(io, output, look).await
+}
+
+/// Whether a missing part was still in the output when the marker appeared. A disk has the times of both changes, on the staged
+/// files. A bucket has none, so there the part must still be in the output, under another name.
+async fn was_taken(
+    io: &Io,
+    tenure: &Tenure,
+    commit: &Commit,
+    listing: &Listing,
+    part: &Part,
+) -> Result<bool, Error> {
+    let output = &tenure.output;
+    let look = || async {
+        if output.is_on_a_disk() {
+            // A leader that has found a part lost before the marker has deleted the marker's source.
+            let both = links(io, tenure, &part.path).await?.zip(links(io, tenure, &commit.marker).await?);
+            return Ok(both.is_some_and(|(part, marker)| part.changed >= marker.changed));
+        }
+        let is_a_part = |file: &Object| {
+            commit.parts.iter().any(|it| output.path_of(published_name(&it.path)) == file.path)
+        };
+        for file in listing.values().filter(|it| it.bytes == part.bytes && !is_a_part(it)) {
+            if unless_vanished(has_content_of(io, output, file, part).await)? == Some(true) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    };
+    outlast(io, output, look).await
+}
+
+/// Returns nothing in a bucket, or if the staged file of this name is gone.
+async fn links(io: &Io, Tenure { output, key, .. }: &Tenure, name: &str) -> Result<Option<Links>, Error> {
+    unless_vanished(output.parent(io).links(&format!("{}/{name}", output.staging(*key))).await)
+        .map(Option::flatten)
 }
 
 /// Returns `None` if the file is gone.

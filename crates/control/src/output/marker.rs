@@ -46,7 +46,7 @@ impl<'a> Marker<'a> {
                 return Ok(published(self.verified, marker));
             }
             if let Some(verdict) =
-                aftermath::judge(io, self.tenure, self.commit, self.verified, &listing).await?
+                aftermath::judge(io, self.tenure, self.commit, self.verified, &listing, is_created).await?
             {
                 return Ok(verdict);
             }

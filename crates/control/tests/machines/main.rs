@@ -22,6 +22,7 @@ mod output;
 mod patience;
 mod placement;
 mod queue;
+mod readers;
 mod recovery;
 mod restores;
 mod resubmission;

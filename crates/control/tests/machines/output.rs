@@ -53,7 +53,7 @@ fn assert_written_again(world: &mut World) {
 
 /// Checks that the job is done, and that its client is told that the output is not as the job wrote it.
 #[track_caller]
-fn assert_done_and_changed_since(world: &mut World) {
+pub fn assert_done_and_changed_since(world: &mut World) {
     world.assert_job(Done, 1, "");
     let finding = world.ask(Request::CheckOutput(id("job").into()));
     assert!(matches!(finding, Reply::Checked(Finding::Changed(_))), "{finding:?}");
@@ -1585,7 +1585,7 @@ fn is_frozen_in_the_markers_copy(world: &World) -> bool {
 }
 
 /// Returns a job whose leader is frozen just after the marker's copy.
-fn just_marked(output: &str) -> World {
+pub fn just_marked(output: &str) -> World {
     let freeze = |operations| {
         let mut world = World::running(2, JobSpec { output: output.into(), ..spec("out", 2) });
         world.storage.meddler = Some(|url, call| hold_if(is_copy_to(url, call, "/out/_SUCCESS")));
@@ -1675,32 +1675,6 @@ fn a_job_keeps_its_answer_although_a_reader_has_added_a_file_whose_name_only_beg
         world.run(8 * TIMEOUT);
         assert_eq!(world.storage.under(output), files);
         world.assert_job(Done, 1, "");
-    }
-}
-
-#[test]
-fn a_reader_that_moves_a_part_after_the_marker_can_still_get_the_others() {
-    for root in ["s3://data", "/data"] {
-        for target in ["out/loaded-#.tsv", "out/part-#.done", "out/part-#.tsv.done", "elsewhere/part-#.tsv"] {
-            for (moved, is_taken_over) in [(1, false), (1, true), (2, false), (2, true)] {
-                let mut world = just_marked(&format!("{root}/out"));
-                for number in &["00000", "00001"][..moved] {
-                    let part =
-                        world.storage.objects.remove(&format!("{root}/out/part-{number}.tsv")).unwrap();
-                    world.storage.objects.insert(format!("{root}/{}", target.replace('#', number)), part);
-                }
-                let mut files = world.storage.under(root);
-                files.retain(|path| !path.starts_with('.'));
-                match is_taken_over {
-                    true => _ = world.add_coordinator(),
-                    false => world.wake_coordinator(0),
-                }
-                world.run(8 * TIMEOUT);
-                assert_eq!(world.storage.under(root), files);
-                assert_eq!(world.storage.published.len(), 3, "a file was published twice");
-                assert_done_and_changed_since(&mut world);
-            }
-        }
     }
 }
 

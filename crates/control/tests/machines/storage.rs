@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lockstep_control::io::{Answer, Operation, Outcome, Proof, StoreCall};
 use lockstep_protocol::{InputWeights, Layout, MOST_PARTITIONS, PreparedGraph};
-use lockstep_store::{Bytes, Error, IncompleteUpload, Object};
+use lockstep_store::{Bytes, Error, IncompleteUpload, Links, Object};
 use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(Default)]
@@ -36,6 +36,8 @@ pub struct Storage {
     pub published: Vec<String>,
     /// Where each of those was last copied from.
     pub sources: BTreeMap<String, String>,
+    /// The staged files that had a name in an output when the last marker appeared.
+    linked_at_marker: BTreeSet<String>,
     /// By the URL that each was written to.
     labels: BTreeMap<String, String>,
     /// The outputs' disk has gone, if the test also takes its objects away.
@@ -173,6 +175,13 @@ impl Storage {
                 let origin = |content: Bytes| self.sources.get(&url).map(|source| origin(source, &content));
                 return content.map(origin).map(Answer::Origin);
             }
+            StoreCall::Links => {
+                let count = 1 + self.linked().filter(|source| **source == url).count() as u64;
+                let changed =
+                    ((self.labels.contains_key(&url) || self.linked_at_marker.contains(&url)).into(), 0);
+                return content
+                    .map(|_| Answer::Links(url.starts_with('/').then_some(Links { count, changed })));
+            }
             StoreCall::Unpublish { eraser } => {
                 self.objects.get(&format!("{root}/{eraser}")).ok_or(Error::NotFound(eraser))?;
                 self.objects.remove(&url);
@@ -191,6 +200,9 @@ impl Storage {
                 if content.is_ok() && !self.objects.contains_key(&to) {
                     self.published.extend(Some(to.clone()).filter(|to| !to.contains("/staging-")));
                     self.sources.insert(to.clone(), url);
+                    if to.ends_with("/_SUCCESS") {
+                        self.linked_at_marker = self.linked().cloned().collect();
+                    }
                 }
                 return self.create(to, content?);
             }
@@ -220,6 +232,17 @@ impl Storage {
             StoreCall::RemoveFolderIfEmpty | StoreCall::CheckOutput | StoreCall::MakeStaging { .. } => {}
         }
         Ok(Answer::Done)
+    }
+
+    pub fn rename(&mut self, from: &str, to: &str) {
+        let content = self.objects.remove(from).unwrap();
+        self.objects.insert(to.to_owned(), content);
+        self.sources.extend(self.sources.get(from).cloned().map(|source| (to.to_owned(), source)));
+    }
+
+    /// Returns the source of each published file that exists.
+    fn linked(&self) -> impl Iterator<Item = &String> {
+        self.sources.iter().filter(|(url, _)| self.objects.contains_key(*url)).map(|(_, source)| source)
     }
 
     fn describe(&self, url: &str, path: String) -> Object {

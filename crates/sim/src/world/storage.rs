@@ -113,6 +113,7 @@ impl Request {
                     | StoreCall::Head
                     | StoreCall::Label
                     | StoreCall::Origin
+                    | StoreCall::Links
                     | StoreCall::Checksum
                     | StoreCall::SampleNames { .. }
                     | StoreCall::List
@@ -227,6 +228,7 @@ impl Request {
                 return Ok(Answer::Bytes(label.unwrap_or_default().into()));
             }
             StoreCall::Origin => return through_link().map(|it| Answer::Origin(it.source)),
+            StoreCall::Links => return Ok(Answer::Links(None)),
             StoreCall::PutLabelled(label) => {
                 storage.labels.borrow_mut().insert(path.to_owned(), label.clone());
                 self.change(path, Some(Bytes::new()), None);

@@ -22,7 +22,7 @@ use super::Folder;
 use crate::backend::{Backend, Existing, Upload};
 use crate::open_path::OpenPath;
 use crate::url::{join, split_url};
-use crate::{Error, Object, Owned, Result, fstab};
+use crate::{Error, Links, Object, Owned, Result, fstab};
 
 /// What tells a root from any other directory at its path.
 pub(crate) enum Anchor {
@@ -225,6 +225,10 @@ impl Backend for Anchored {
 
     fn origin(&self, path: &str) -> Result<Option<String>> {
         self.read(|it| it.origin(path))
+    }
+
+    fn links(&self, path: &str) -> Result<Option<Links>> {
+        self.read(|it| it.links(path))
     }
 
     fn delete(&self, path: &str) -> Result<()> {

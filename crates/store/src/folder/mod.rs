@@ -27,7 +27,7 @@ use rustix::io::Errno;
 
 use crate::backend::{Backend, Existing, Upload, have_same_bytes};
 use crate::url::join;
-use crate::{Error, Object, Owned, Result};
+use crate::{Error, Links, Object, Owned, Result};
 pub(crate) use anchor::{Anchor, Anchored};
 use directories::Directories;
 use errors::{io_error, is_absence, read_error};
@@ -226,6 +226,15 @@ impl Backend for Folder {
 
     fn origin(&self, path: &str) -> Result<Option<String>> {
         Ok(Some(self.head(path)?.version))
+    }
+
+    fn links(&self, path: &str) -> Result<Option<Links>> {
+        let file = self.file(path);
+        // Only opening a file makes an NFS client ask the server.
+        let metadata = open_without_waiting(&file)
+            .and_then(|it| it.metadata())
+            .map_err(|error| read_error(&file, error))?;
+        Ok(Some(Links { count: metadata.nlink(), changed: (metadata.ctime(), metadata.ctime_nsec()) }))
     }
 
     fn delete(&self, path: &str) -> Result<()> {

@@ -5,7 +5,6 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import pytest
 from rig import TIMEOUT_SECONDS, Rig, succeed
 
 # A reader that polls closely comes before the leader's next listing in most jobs.
@@ -26,7 +25,6 @@ def marked_outputs(rig: Rig) -> Iterator[Path]:
             submission.result()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader forgets that its marker has stood")
 def test_p29_a_reader_that_renames_the_marker_keeps_the_parts(rig: Rig) -> None:
     for output in marked_outputs(rig):
         (output / "_SUCCESS").rename(output / "_PROCESSING")
@@ -35,9 +33,14 @@ def test_p29_a_reader_that_renames_the_marker_keeps_the_parts(rig: Rig) -> None:
         assert status["state"] == "done"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader forgets that its marker has stood")
 def test_p29_an_output_that_a_reader_has_moved_away_is_not_published_again(rig: Rig) -> None:
     for output in marked_outputs(rig):
         output.rename(f"{output}.taken")
         assert rig.until(output.name)["state"] == "done"
         assert not list(output.glob("*")), "the answer has been published twice"
+
+
+def test_p29_a_reader_may_take_a_part_as_soon_as_the_marker_appears(rig: Rig) -> None:
+    for output in marked_outputs(rig):
+        min(output.glob("part-*")).unlink()
+        assert rig.until(output.name)["state"] == "done"

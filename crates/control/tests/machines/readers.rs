@@ -1,0 +1,90 @@
+//! Files that leave an output just before its marker appears, or just after.
+
+use lockstep_control::io::{Operation, Proof, StoreCall};
+use lockstep_protocol::JobState::Failed;
+
+use crate::output::{assert_done_and_changed_since, just_marked, staged, verified};
+use crate::world::*;
+
+/// Lets the frozen leader or a new one end the job, and returns the files that readers saw before that.
+fn end(world: &mut World, root: &str, is_taken_over: bool) -> Vec<String> {
+    let mut files = world.storage.under(root);
+    files.retain(|path| !path.starts_with('.'));
+    match is_taken_over {
+        true => _ = world.add_coordinator(),
+        false => world.wake_coordinator(0),
+    }
+    world.run(8 * TIMEOUT);
+    assert_eq!(world.storage.published.len(), 3, "a file was published twice");
+    files
+}
+
+#[test]
+fn a_reader_that_moves_a_part_after_the_marker_can_still_get_the_others() {
+    for root in ["s3://data", "/data"] {
+        for target in ["out/loaded-#.tsv", "out/part-#.done", "out/part-#.tsv.done", "elsewhere/part-#.tsv"] {
+            for (moved, is_taken_over) in [(1, false), (1, true), (2, false), (2, true)] {
+                let mut world = just_marked(&format!("{root}/out"));
+                for number in &["00000", "00001"][..moved] {
+                    let target = format!("{root}/{}", target.replace('#', number));
+                    world.storage.rename(&format!("{root}/out/part-{number}.tsv"), &target);
+                }
+                let mut files = end(&mut world, root, is_taken_over);
+                // That looks just like a part that was deleted before the marker.
+                if root == "s3://data" && target.starts_with("elsewhere") {
+                    files.retain(|path| path != "out/_SUCCESS");
+                    world.assert_job(Failed, 1, "part-00000.tsv is missing");
+                } else {
+                    assert_done_and_changed_since(&mut world);
+                }
+                assert_eq!(world.storage.under(root), files);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_reader_that_renames_the_marker_keeps_the_parts() {
+    for root in ["s3://data", "/data"] {
+        for is_taken_over in [false, true] {
+            let mut world = just_marked(&format!("{root}/out"));
+            world.storage.rename(&format!("{root}/out/_SUCCESS"), &format!("{root}/out/_PROCESSING"));
+            assert_eq!(end(&mut world, root, is_taken_over), world.storage.under(root));
+            assert_done_and_changed_since(&mut world);
+        }
+    }
+}
+
+#[test]
+fn an_output_that_a_reader_has_moved_away_is_not_published_again() {
+    for (root, is_taken_over) in [("s3://data", false), ("/data", false), ("/data", true)] {
+        let mut world = just_marked(&format!("{root}/out"));
+        for name in world.storage.under(&format!("{root}/out")) {
+            world.storage.rename(&format!("{root}/out/{name}"), &format!("{root}/taken/{name}"));
+        }
+        assert_eq!(end(&mut world, root, is_taken_over), world.storage.under(root));
+        assert_done_and_changed_since(&mut world);
+    }
+}
+
+#[test]
+fn a_part_that_is_deleted_just_before_the_marker_does_not_pass_for_taken() {
+    for root in ["s3://data", "/data"] {
+        let mut world = verified(&format!("{root}/out"));
+        world.kill_coordinator(0);
+        world.storage.objects.remove(&format!("{root}/out/part-00001.tsv"));
+        world.storage.meddler = None;
+        let (path, call) = (
+            staged(&world, "success-")[root.len() + 1..].into(),
+            StoreCall::Publish { to: "out/_SUCCESS".into() },
+        );
+        world
+            .storage
+            .perform(Operation::Store { url: root.into(), proof: Proof::default(), path, call })
+            .unwrap();
+        world.add_coordinator();
+        world.run(8 * TIMEOUT);
+        world.assert_job(Failed, 1, "part-00001.tsv is missing");
+        assert_eq!(world.storage.under(root), ["out/part-00000.tsv"]);
+    }
+}
