@@ -160,7 +160,7 @@ def reading(url: str, version: Version) -> Iterator[pa.NativeFile]:
 @contextmanager
 def creating(url: str) -> Iterator[IO[bytes]]:
     """Opens a new file to write, and makes its folder. It raises `OSError` unless all is written."""
-    if (path := local_path(url)) is not None:
+    if (path := local_path(url)) is not None and not _is_written_for_another(path):
         os.makedirs(os.path.dirname(path), exist_ok=True)
         with open(path, "wb") as file:
             yield file
@@ -171,6 +171,11 @@ def creating(url: str) -> Iterator[IO[bytes]]:
         with suppress(BrokenPipeError):
             yield process.stdin
         _finish(process)
+
+
+def _is_written_for_another(path: str) -> bool:
+    """Whether root writes in another user's folder. In a store, the command gives the file to that user."""
+    return os.geteuid() == 0 and next(it for it in Path(path).parents if it.exists()).stat().st_uid != 0
 
 
 def _version(status: os.stat_result) -> Version:

@@ -12,14 +12,13 @@ use lockstep_control::log;
 use lockstep_control::sealed::{self, FORMAT, OLDEST_READ_FORMAT};
 use lockstep_migrate::Provenance;
 use lockstep_protocol::{Beacon, JobId, LogEnd};
-use lockstep_security::Secret;
 use lockstep_store::{Error, Object, Owned, Result, Store, cluster, real_url};
 
 use crate::identity::{self, StoreIdentity};
 use crate::operations::Operations;
-use crate::{known_stores, mounts};
+use crate::{known_stores, mounts, secrets};
 
-/// A coordinator writes its beacon twice in this time, at the default failure timeout.
+/// A coordinator writes its beacon twice in this time, whatever its failure timeout.
 const BEACON_WATCH: Duration = Duration::from_millis(2500);
 
 /// The folders of a store in which its cluster writes and deletes.
@@ -29,6 +28,11 @@ const FOLDERS: [&str; 5] = [Beacon::FOLDER, JobId::FOLDER, JobId::HISTORY_FOLDER
 /// It is checked again when its secret is read.
 pub fn check_usable(store: &Store) -> Result<()> {
     identity::find_fault(store).ok().flatten().map_or(Ok(()), |why| Err(Error::refused(why)))
+}
+
+/// Whether a coordinator has used the store.
+pub fn is_founded(store: &Store) -> Result<bool> {
+    identity::has_log(store)
 }
 
 /// Converts the store of an earlier release, and returns a sentence for each job that was open. It returns `None` if the store
@@ -82,21 +86,29 @@ pub fn adopt(store_url: &str) -> Result<Vec<JobId>> {
     let end = LogEnd { length: ledger.length, checksum };
     store.create(&log::path(end.length), log::encode_after(end, entries.clone()))?;
     ledger.extend(entries);
-    Secret::replace(&store)?;
+    secrets::replace(&store)?;
     identity.write(&store)?;
     known_stores::remember(&store)?;
     Ok(ledger.jobs.into_values().filter(|job| job.is_held).map(|job| job.id).collect())
 }
 
-/// Lets the store be used by this URL too. Returns all of its URLs.
+/// Lets the store be used by this URL too, and returns all of its URLs. A store that no coordinator is using may have been moved,
+/// so the URLs that do not lead to it from here are retired.
 pub fn alias(store_url: &str) -> Result<Vec<String>> {
     let (store, identity) = open(store_url)?;
     let mut identity = identity
         .filter(|identity| identity.format >= OLDEST_READ_FORMAT)
         .ok_or_else(|| Error::refused(log::needs_migration(store.url())))?;
+    let before = identity.clone();
     if !identity.lists(&store)? {
         check_not_a_copy(&store, &identity)?;
-        identity.urls.push(real_url(store.url())?);
+    }
+    identity.add(&store)?;
+    let vacated = identity.vacated_urls();
+    if !vacated.is_empty() && is_stopped(&store)? {
+        identity.retire(vacated, &store);
+    }
+    if identity != before {
         identity.write(&store)?;
     }
     known_stores::remember(&store)?;
@@ -121,12 +133,16 @@ fn open(store_url: &str) -> Result<(Store, Option<StoreIdentity>)> {
 
 /// This spares the operator a mistake. Safety rests on the log, in which a coordinator that is missed here gets fenced.
 fn check_stopped(store: &Store) -> Result<()> {
-    let before = beacons(store)?;
-    thread::sleep(if before.is_empty() { Duration::ZERO } else { BEACON_WATCH });
-    if beacons(store)?.iter().all(|beacon| before.contains(beacon)) {
+    if is_stopped(store)? {
         return Ok(());
     }
     Err(Error::refused(format!("a coordinator is using the store {}; stop its cluster first", store.url())))
+}
+
+pub(crate) fn is_stopped(store: &Store) -> Result<bool> {
+    let before = beacons(store)?;
+    thread::sleep(if before.is_empty() { Duration::ZERO } else { BEACON_WATCH });
+    Ok(beacons(store)?.iter().all(|beacon| before.contains(beacon)))
 }
 
 /// A copy of a link leads where the original does. The original may be out of sight, so no folder may lie outside the copy.
@@ -146,9 +162,11 @@ fn check_shares_no_folder(store: &Store) -> Result<()> {
 
 /// Refuses the store if this machine also sees it at a listed URL, and what is written here does not show there.
 fn check_not_a_copy(store: &Store, identity: &StoreIdentity) -> Result<()> {
-    let has_same_id =
-        |other: &Store| StoreIdentity::read(other).is_ok_and(|it| it.is_some_and(|it| it.id == identity.id));
-    let Some(original) = identity.urls.iter().filter_map(|url| Store::open(url).ok()).find(has_same_id)
+    let Some(original) = identity
+        .urls
+        .iter()
+        .filter_map(|url| Store::open(url).ok())
+        .find(|it| identity.is_at(it) == Ok(true))
     else {
         return Ok(());
     };

@@ -4,6 +4,9 @@
 //! cluster, or write its jobs' outputs. Every process therefore refuses a store whose identity does not list the URL that it was given.
 //! The identity is a file of its own because workers and clients never read the log.
 
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+
 use lockstep_control::log;
 use lockstep_control::sealed::{FORMAT, OLDEST_READ_FORMAT};
 use lockstep_protocol::StoreId;
@@ -15,19 +18,31 @@ use crate::host;
 pub(crate) const PATH: &str = "identity";
 
 /// It is stored as JSON, and no release may rename its fields.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StoreIdentity {
     /// The format in which the store was founded, or to which it was migrated. A migration writes it as its last step.
     pub format: u32,
     pub id: StoreId,
     /// The real URL at which the store was founded, and then its aliases.
     pub urls: Vec<String>,
+    /// The URLs that the store seems to have left, or from which it was copied.
+    #[serde(default)]
+    pub former_urls: Vec<String>,
+    /// The [`inode_of`] the store when it last left a URL. That URL may only be another machine's path to it, which this proves.
+    #[serde(default)]
+    pub inode: Option<u64>,
 }
 
 impl StoreIdentity {
     /// Draws a new id, for the URL by which the store has been opened.
     pub fn new(store: &Store) -> Result<StoreIdentity> {
-        Ok(StoreIdentity { format: FORMAT, id: StoreId(host::random()), urls: vec![real_url(store.url())?] })
+        Ok(StoreIdentity {
+            format: FORMAT,
+            id: StoreId(host::random()),
+            urls: vec![real_url(store.url())?],
+            former_urls: Vec::new(),
+            inode: None,
+        })
     }
 
     /// Returns `None` if the store has no identity. The file counts as damaged only on a second reading.
@@ -52,7 +67,36 @@ impl StoreIdentity {
     }
 
     pub fn lists(&self, store: &Store) -> Result<bool> {
-        Ok(self.urls.contains(&real_url(store.url())?))
+        let url = real_url(store.url())?;
+        let is_same_folder = || self.inode.is_some() && self.inode == inode_of(&url);
+        Ok(self.urls.contains(&url) || self.former_urls.contains(&url) && is_same_folder())
+    }
+
+    /// Lists the URL by which the store has been opened.
+    pub fn add(&mut self, store: &Store) -> Result<()> {
+        let url = real_url(store.url())?;
+        self.former_urls.retain(|former| *former != url);
+        if !self.urls.contains(&url) {
+            self.urls.push(url);
+        }
+        Ok(())
+    }
+
+    /// Whether this store, or a copy that has not been adopted, is found there.
+    pub fn is_at(&self, place: &Store) -> Result<bool> {
+        Ok(StoreIdentity::read(place)?.is_some_and(|found| found.id == self.id))
+    }
+
+    /// Returns the listed URLs at which this machine sees that the store is not.
+    pub fn vacated_urls(&self) -> Vec<String> {
+        let is_vacated = |url: &&String| Store::open(url).and_then(|place| self.is_at(&place)) == Ok(false);
+        self.urls.iter().filter(is_vacated).cloned().collect()
+    }
+
+    pub fn retire(&mut self, urls: Vec<String>, store: &Store) {
+        self.urls.retain(|url| !urls.contains(url));
+        self.former_urls.extend(urls);
+        self.inode = inode_of(store.url());
     }
 
     /// Says why this identity keeps the store from being used by its present URL, if so.
@@ -82,6 +126,11 @@ impl StoreIdentity {
     fn encode(&self) -> Vec<u8> {
         [serde_json::to_vec(self).expect("an identity is plain data"), b"\n".into()].concat()
     }
+}
+
+/// Returns a number that is the same for every mount of a store's folder, and differs for a copy.
+fn inode_of(store_url: &str) -> Option<u64> {
+    fs::symlink_metadata(format!("{store_url}/log")).ok().map(|log| log.ino())
 }
 
 /// Says why no process may use the store by this URL, if so. A store without a log has no cluster to harm yet.

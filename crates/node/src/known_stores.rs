@@ -97,9 +97,14 @@ pub(crate) fn remember(store: &Store) -> Result<()> {
 
 /// Returns the user's folder of notes, unless the store is in a bucket.
 fn open_notes(store_url: &str) -> Option<Store> {
+    open_state("stores").filter(|_| store_url.starts_with('/'))
+}
+
+/// Returns one of the folders in which Lockstep keeps this user's state.
+pub(crate) fn open_state(folder: &str) -> Option<Store> {
     let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
     let state = state.or(env::home_dir().map(|home| home.join(".local/state")))?;
-    Store::open(state.join("lockstep/stores").to_str()?).ok().filter(|_| store_url.starts_with('/'))
+    Store::open(state.join("lockstep").join(folder).to_str()?).ok()
 }
 
 /// A store is noted by its URL as given, since a link on the way may vanish, and by its real URL, which other links lead to.

@@ -32,6 +32,7 @@ mod mounts;
 mod notice;
 mod operations;
 pub mod own_program;
+mod secrets;
 mod slow_calls;
 mod worker;
 

@@ -1,5 +1,7 @@
 //! What a cluster asks of the folder that is its store.
 
+use std::path::Path;
+
 use crate::{Result, Store};
 
 /// The first entry of the log, and the secret. Either may be lost or replaced while the other stays.
@@ -16,4 +18,9 @@ pub fn in_use(store: &Store) -> Store {
 /// Refuses a store that a stranger could have prepared. See [`Store::check_trusted`].
 pub fn check_trusted(store: &Store) -> Result<()> {
     TRUSTED.iter().try_for_each(|path| store.check_trusted(path))
+}
+
+/// Whether a cluster has begun its log in this directory.
+pub(crate) fn is_a_store(directory: &Path) -> bool {
+    directory.join(MARKS[0]).is_file()
 }

@@ -127,7 +127,6 @@ def test_a_migrated_job_gets_all_of_its_workers_back_from_a_slow_rollout(isolate
     demand(has_both, status("endless", store)["workers"])
 
 
-@known("store-is-known-by-its-paths")
 def test_a_backup_at_a_stores_former_path_is_refused_until_it_is_adopted(site: Site) -> None:
     stop(site.lead("former"))
     os.rename("former", "store")
@@ -167,7 +166,6 @@ def test_the_doctor_passes_a_sound_cluster_by_an_alias_of_its_store(
 
 
 @needs_root
-@known("roots-commands-break-another-users-store")
 def test_a_copy_that_root_adopts_stays_usable_by_its_owner(unprivileged: Site) -> None:
     stop(unprivileged.lead())
     do("cp -a store backup")
@@ -177,7 +175,6 @@ def test_a_copy_that_root_adopts_stays_usable_by_its_owner(unprivileged: Site) -
 
 
 @needs_root
-@known("roots-commands-break-another-users-store")
 def test_a_job_that_root_submits_harms_no_later_one(unprivileged: Site) -> None:
     unprivileged.lead()
     unprivileged.work()
@@ -190,7 +187,6 @@ def test_a_job_that_root_submits_harms_no_later_one(unprivileged: Site) -> None:
 
 
 @needs_root
-@known("roots-commands-break-another-users-store")
 def test_the_doctor_passes_a_sound_cluster_for_root(unprivileged: Site) -> None:
     unprivileged.lead()
     unprivileged.work()
@@ -209,7 +205,6 @@ def test_the_doctor_misses_no_worker_that_an_upgrade_has_left_behind(isolated: S
     demand(re.search("PROBLEM: .*(release|build|upgrade)", reply.stdout), reply.stdout)
 
 
-@known("checks-pass-a-cluster-that-is-not-well")
 def test_a_standby_that_cannot_write_its_store_is_not_ready(isolated: Site) -> None:
     isolated.lead()
     process = isolated.start("coordinator --store store --http 127.0.0.1:0")
@@ -229,7 +224,6 @@ def test_a_standby_that_cannot_write_its_store_is_not_ready(isolated: Site) -> N
     demand(happens_within(10, lambda: not is_ready()), "it says that it could take over")
 
 
-@known("adopt-misses-a-live-coordinator")
 def test_a_live_store_is_not_adopted_whatever_its_failure_timeout(site: Site) -> None:
     site.lead(options="--failure-timeout 120s")
     # A try may happen to see a beacon change.

@@ -266,7 +266,6 @@ def test_adopt_tells_of_entries_that_the_copy_lacks(site: Site) -> None:
     demand("log/000000000001" in reply.stderr, reply)
 
 
-@known("restore-revives-a-replaced-secret")
 def test_a_restore_does_not_bring_a_replaced_secret_back(site: Site) -> None:
     stop(site.lead())
     do("cp -a store backup")

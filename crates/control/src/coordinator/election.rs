@@ -19,6 +19,7 @@ use std::time::Duration;
 use lockstep_protocol::{Beacon, CoordinatorId, JobKey, Term};
 use lockstep_store::{Error, Owned};
 
+use crate::Tick;
 use crate::config::Config;
 use crate::io::{Io, Operation, Pending, Task};
 use crate::ledger::Leadership;
@@ -30,8 +31,9 @@ const BEACON_LIFE_TIMEOUTS: u32 = 12;
 
 const BEACONS_SWEPT_AT_ONCE: usize = 64;
 
-/// However long the failure timeout, a standby learns this soon that the leader has left.
-const LONGEST_LOOK_INTERVAL: Duration = Duration::from_secs(1);
+/// However long the failure timeout, a coordinator writes its beacon this often. So a standby soon learns that the leader has
+/// left, and an operator's command that the store is in use.
+const LONGEST_BEAT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A standby that reaches only a few more workers waits this long, in which the last of them find a leader that is new.
 const COMPARISON_TIMEOUTS: u32 = 2;
@@ -71,6 +73,8 @@ struct ElectionState {
     leader_beacon: RefCell<Option<Beacon>>,
     beats: Cell<Beats>,
     rivals: RefCell<Standbys>,
+    /// When the store last took this standby's beacon, or else when the term began.
+    written_at: Cell<Tick>,
 }
 
 impl Election {
@@ -90,6 +94,7 @@ impl Election {
             leader_beacon,
             beats,
             rivals,
+            written_at: io.now().into(),
         });
         let Some(term) = term else {
             let beat = Task::start(io, |io| await_vacancy(io, shared.clone(), leader, is_starting));
@@ -109,6 +114,11 @@ impl Election {
     pub fn is_current(&self, beat: u64) -> bool {
         let (written, writing) = self.shared.beats.get();
         written.is_none_or(|it| it == beat) || writing == beat
+    }
+
+    /// Whether this standby has written to the store within the failure timeout, as it must in order to take over.
+    pub fn reaches_store(&self, now: Tick) -> bool {
+        now <= self.shared.written_at.get() + self.shared.config.failure_timeout
     }
 
     /// The standbys that may do better than this leader.
@@ -156,7 +166,8 @@ async fn lead(io: Io, own: Rc<ElectionState>) -> &'static str {
             tracing::warn!("cannot write this coordinator's beacon: {error}");
         }
         let has_grown = || own.figures.borrow().beacon.log_length > announced;
-        io.sleep_unless(beat_interval(own.config.failure_timeout), has_grown).await;
+        io.sleep_unless(beat_interval(own.config.failure_timeout).min(LONGEST_BEAT_INTERVAL), has_grown)
+            .await;
     }
 }
 
@@ -183,6 +194,7 @@ async fn await_vacancy(
         match look(&io, &own, leader.coordinator).await {
             Ok(Some(Beacon { has_left: true, .. })) => return "the leader has left",
             Ok(beacon) => {
+                own.written_at.set(io.now());
                 own.leader_beacon.replace(beacon.clone());
                 // A store that is slow for us is slow for the leader, so a long round counts for little.
                 let round = looked_at.replace(io.now()).map_or(Duration::ZERO, |before| io.now() - before);
@@ -219,7 +231,7 @@ async fn await_vacancy(
         if outnumbered_for >= timeout || outreached_for >= timeout * COMPARISON_TIMEOUTS {
             return "more workers reach this coordinator than the leader";
         }
-        io.sleep(beat_interval(timeout).min(LONGEST_LOOK_INTERVAL)).await;
+        io.sleep(beat_interval(timeout).min(LONGEST_BEAT_INTERVAL)).await;
     }
 }
 

@@ -90,9 +90,9 @@ impl Coordinator {
         self.log.ledger()
     }
 
-    /// Whether it has read and checked the log, so that it leads or could take over.
+    /// Whether it leads, or could take over: it has read and checked the log, and can write to the store.
     pub fn is_ready(&self) -> bool {
-        self.term.is_some()
+        self.is_leading() || self.election.as_ref().is_some_and(|it| it.reaches_store(self.io.now()))
     }
 
     pub fn is_leading(&self) -> bool {

@@ -15,8 +15,8 @@ pub trait Coordinator: Send + Sync + 'static {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Role {
-    /// It has yet to read the log to its end.
-    Starting,
+    /// It has yet to read the log to its end, or cannot write to the store.
+    Unready,
     Leader,
     /// With the leader's URL, if it has one that leads there from this machine.
     Standby {

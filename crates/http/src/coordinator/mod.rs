@@ -75,7 +75,7 @@ impl Routes for CoordinatorRoutes {
             ["api", "jobs", id, "history"] => self.read(Request::History(job(id)), has_token).await,
             ["metrics"] => self.metrics().await,
             ["healthz"] => self.health(|_| true).await,
-            ["healthz", "ready"] => self.health(|role| *role != Role::Starting).await,
+            ["healthz", "ready"] => self.health(|role| *role != Role::Unready).await,
             ["healthz", "leader"] => self.health(|role| *role == Role::Leader).await,
             _ => respond::error(StatusCode::NOT_FOUND, "no such route; try / or /api/cluster"),
         }

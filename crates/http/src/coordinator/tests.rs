@@ -128,7 +128,7 @@ fn a_coordinator_that_is_reading_the_log_is_alive_but_not_ready() {
         }
     }
     for (role, codes) in
-        [(Role::Starting, ["200", "503"]), (Role::Standby { leader_url: None }, ["200", "200"])]
+        [(Role::Unready, ["200", "503"]), (Role::Standby { leader_url: None }, ["200", "200"])]
     {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();

@@ -85,7 +85,7 @@ fn role_of(coordinator: &Coordinator) -> Role {
         return Role::Leader;
     }
     if !coordinator.is_ready() {
-        return Role::Starting;
+        return Role::Unready;
     }
     let in_reach = coordinator.leader_beacon().filter(|beacon| http::confined_to(beacon).is_none());
     Role::Standby { leader_url: in_reach.map(|beacon| beacon.url) }

@@ -22,7 +22,7 @@ use crate::connection::port::Port;
 use crate::http::HttpPort;
 use crate::notice::Notice;
 use crate::operations::{Operations, await_store, set_up_store};
-use crate::{Error, admin, event_loop, host, identity, known_stores};
+use crate::{Error, admin, event_loop, host, identity, known_stores, secrets};
 
 /// A connection that says nothing for this long, or for the failure timeout if longer, is a vanished
 /// client's.
@@ -74,13 +74,14 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
         }
         _ => Ok(()),
     })?;
-    let (secret, in_use) = set_up_store(&store, options.ignore_fstab)?;
+    let (mut secret, in_use) = set_up_store(&store, options.ignore_fstab)?;
     let operations = Operations::at_home_in(&in_use);
     await_store(|| in_use.check_atomic_create())?;
     let store_id = await_store(|| identity::establish(&in_use))?;
     await_store(|| witness::check_log_is_whole(&in_use))?;
     if !options.ephemeral {
         await_store(|| known_stores::remember(&in_use))?;
+        secret = await_store(|| secrets::read_unrevoked(&in_use, store_id))?;
     }
     let port = Port::open(&options.listen, options.advertise)?;
     port.raise_priority();

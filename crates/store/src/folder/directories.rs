@@ -18,7 +18,7 @@ use rustix::fs::{CWD, Mode, OFlags, fstat, mkdirat, openat};
 
 use super::errors::io_error;
 use super::root::Root;
-use super::trust;
+use super::{owner, trust};
 use crate::{Error, Result};
 
 /// How often to remake a directory that others remove, as empty, before a file gets into it.
@@ -81,7 +81,10 @@ impl Directories {
             let is_private = self.is_parent_private && directory == self.parent;
             let mode = if is_private { trust::private_mode() } else { self.root.restrict(0o777) };
             match make_in(&outer, name, mode) {
-                Ok(()) => self.made.push(directory.into()),
+                Ok(()) => {
+                    self.made.push(directory.into());
+                    owner::pass_on_directory(directory)?
+                }
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
                 Err(error) => return Err(error),
             }

@@ -9,6 +9,7 @@ mod errors;
 mod label;
 mod listing;
 pub(crate) mod output;
+mod owner;
 mod removal;
 mod root;
 mod trust;

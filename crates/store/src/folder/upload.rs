@@ -11,6 +11,7 @@ use tempfile::NamedTempFile;
 
 use super::directories::Directories;
 use super::errors::io_error;
+use super::owner;
 use crate::Result;
 use crate::backend::{Existing, Upload};
 
@@ -30,6 +31,7 @@ impl FileUpload {
         builder.prefix(UNFINISHED_PREFIX).rand_bytes(12).permissions(Permissions::from_mode(mode));
         let parent = directories.parent().to_owned();
         let unfinished = directories.make_for_new(|| builder.tempfile_in(&parent));
+        let unfinished = unfinished.and_then(|it| owner::pass_on_file(it.as_file(), &parent).map(|()| it));
         let unfinished = unfinished.map_err(|error| io_error("write", &file, error))?;
         Ok(FileUpload { unfinished: BufWriter::with_capacity(BUFFER_BYTES, unfinished), file, directories })
     }

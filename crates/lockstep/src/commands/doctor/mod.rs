@@ -92,7 +92,10 @@ fn try_store(url: &str, ignore_fstab: bool, id: &JobId) -> Result<StoreReport> {
     let (store, path) = (Store::open(url)?, format!(".{id}"));
     let trial = move || {
         lockstep_node::check_store_mounted(store.url(), ignore_fstab)?;
-        store.make_private("")?;
+        // Whether a store that is in use can be trusted is judged as for any other client.
+        if !lockstep_node::admin::is_founded(&store)? {
+            store.make_private("")?;
+        }
         store.check_atomic_create()?;
         let samples = store.time_small_requests(&path, LATENCY_REQUESTS);
         store.delete(&path).and(samples)

@@ -112,7 +112,7 @@ fn a_store_that_has_moved_goes_on_under_an_alias_and_a_link_needs_none() {
 
     let moved = Cluster::new(&site, "moved");
     moved.lockstep("coordinator").exited_with(1, &ADVICE);
-    moved.lockstep("store alias").exited_with(0, &["/store and as", "/moved"]);
+    assert!(!moved.lockstep("store alias").exited_with(0, &["/moved"]).stderr.contains(" and as "));
     moved.with_processes(1, "--threads 1").await_done("job");
     site.lockstep("verify wcc --input edges.tsv --output out").succeeded();
 }
