@@ -11,7 +11,7 @@ use lockstep_store::{Error, Object};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::io::{Answer, Io, Operation, Task};
-use crate::ledger::{Fingerprint, JobRecord};
+use crate::ledger::{Content, Fingerprint, JobRecord};
 use crate::output::Output;
 
 /// A client waits only so long for a reply.
@@ -20,6 +20,8 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) fn check_output(io: &Io, record: &JobRecord) -> Task<Finding> {
     let (published, url) = (record.published, record.spec.output.clone());
     let output = Output::of(record).by_name();
+    let knows_only_names = record.legacy.as_ref().is_some_and(|legacy| legacy.knows_only_names);
+    let ended_unix_seconds = record.tally.status.ended_unix_seconds.filter(|_| knows_only_names);
     Task::start(io, |io| async move {
         let Some(published) = published else { return Finding::Unknown("the job is not done".to_owned()) };
         let files = match io.within(TIMEOUT, output_files(&io, &output)).await {
@@ -34,6 +36,12 @@ pub(crate) fn check_output(io: &Io, record: &JobRecord) -> Task<Finding> {
         let (found, expected) = (files.len() as u64, published.files);
         let how = match found {
             _ if of(&files) == published => return Finding::Unchanged,
+            _ if ended_unix_seconds
+                .is_some_and(|end| files.iter().all(|file| file.modified_unix_seconds as f64 <= end))
+                && of_names(files.iter().map(|file| &*file.path)) == published =>
+            {
+                return Finding::Unchanged;
+            }
             0 => "is gone".to_owned(),
             _ if !files.iter().any(|file| file.path == SUCCESS) => {
                 format!("is incomplete: {SUCCESS} is gone")
@@ -88,4 +96,9 @@ pub(crate) fn with(others: Fingerprint, file: &Object) -> Fingerprint {
 /// The order of the files does not matter.
 pub fn of(files: &[Object]) -> Fingerprint {
     files.iter().fold(Fingerprint::default(), with)
+}
+
+/// Returns a fingerprint that goes by the files' names alone.
+pub fn of_names<'a>(names: impl Iterator<Item = &'a str>) -> Fingerprint {
+    Content::digest(names.map(|name| (name, 0)))
 }

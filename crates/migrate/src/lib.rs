@@ -12,12 +12,15 @@
 //! Invariant: nothing is changed before the commit point, and every step after it can be repeated. So a migration that is
 //! interrupted anywhere is finished by running it again.
 //!
+//! Invariant: nothing outside the store is changed at all. Each job keeps its key and so its claim, and the cluster's leader
+//! deals with its output as with that of any job that it inherits.
+//!
 //! | Module | Subject |
 //! |---|---|
 //! | `format_0`, `decode` | The old encodings |
 //! | `old_log` | What an old log adds up to |
 //! | `old_input` | Whether an old job's input is unchanged, and still means the same |
-//! | `old_output` | What an old job has left in and beside its output |
+//! | `old_output` | What an old job's output and claim show |
 //! | `convert` | Each job's fate, and its entries in the present format |
 //! | `old_files` | Histories, programs and checkpoints in the store |
 
@@ -29,47 +32,38 @@ mod old_input;
 mod old_log;
 mod old_output;
 
-use std::path::PathBuf;
-
 use lockstep_control::ledger::Entry;
 use lockstep_control::log;
 use lockstep_protocol::LogEnd;
-use lockstep_store::{Error, Result, Store, real_url};
+use lockstep_store::{Error, Result, Store};
 
 use self::convert::Fate;
+pub use self::convert::Provenance;
 use self::old_log::{OldJob, OldLog};
-use self::old_output::OldOutput;
-
-/// Whether the store is the one whose cluster has claimed its jobs' outputs.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Provenance {
-    Original,
-    /// The original may still be in use, so nothing outside the store is changed.
-    Copy,
-}
+use self::old_output::Claimant;
 
 /// Converts whatever the store holds in an earlier format, and returns a sentence for each job that was open.
-/// The store's cluster must have been stopped. `mounts` are this machine's mount points.
-pub fn migrate(store: &Store, provenance: Provenance, mounts: &[PathBuf]) -> Result<Vec<String>> {
+/// The store's cluster must have been stopped.
+pub fn migrate(store: &Store, provenance: Provenance) -> Result<Vec<String>> {
     let old = OldLog::read(store)?;
-    let owns_output = |job: &OldJob| job.is_open() && provenance == Provenance::Original;
-    old.jobs
-        .iter()
-        .filter(|job| !old.is_converted && owns_output(job))
-        .try_for_each(|job| check_claimed_for(store, job))?;
-    let fate_of = |job| Fate::of(job, |commit| Ok(visit_output(job, |it| it.find_marked(commit))?.flatten()));
+    let fate_of = |job: &OldJob| {
+        let is_judged = job.is_open() && provenance == Provenance::Original;
+        Fate::of(job, if is_judged { doubt_about_claim(store, job)? } else { None })
+    };
     let fates = old.jobs.iter().map(fate_of).collect::<Result<Vec<_>>>()?;
     let jobs = || old.jobs.iter().zip(&fates);
     if old.end.length > 0 && !old.is_converted {
-        let entries =
-            jobs().flat_map(|(job, fate)| convert::entries(job, fate, old.most_workers, old.end.length));
-        commit(store, old.end, old.leader.clone().map(Entry::Leader).into_iter().chain(entries).collect())?;
+        let of_cluster = old
+            .leader
+            .clone()
+            .map(Entry::Leader)
+            .into_iter()
+            .chain(old.silent_workers.map(Entry::SilentWorkers));
+        let of_jobs = jobs().flat_map(|(job, fate)| convert::entries(&old, job, fate, provenance));
+        commit(store, old.end, of_cluster.chain(of_jobs).collect())?;
     }
     for (job, fate) in jobs() {
-        if owns_output(job) {
-            visit_output(job, |output| output.release(store, fate.is_open(), mounts))?;
-        }
-        old_files::convert(store, job, matches!(fate, Fate::RunsAgain))?;
+        old_files::convert(store, job, fate.is_open() && job.has_started())?;
     }
     let open = jobs().filter(|(job, _)| job.is_open());
     Ok(open.map(|(job, fate)| format!("job {} {}", job.id, fate.describe())).collect())
@@ -99,32 +93,23 @@ fn commit(store: &Store, end: LogEnd, entries: Vec<Entry>) -> Result<()> {
 
 /// An old store has no record of its URL, so only its jobs' claims can show that it is a copy. A job has its claim from its start until
 /// its end is decided, so one that is missing shows that the log is out of date, or that the output's disk is away.
-fn check_claimed_for(store: &Store, job: &OldJob) -> Result<()> {
-    match visit_output(job, |output| output.claimant())? {
-        Some(None) if job.must_have_its_claim() => Err(Error::refused(format!(
-            "job {} has started, but has no claim on its output {}; mount that disk and migrate again. If {} is a copy, or \
-             that folder is gone for good, run `lockstep store adopt` on the store",
-            job.id,
-            job.spec.output,
-            store.url()
+fn doubt_about_claim(store: &Store, job: &OldJob) -> Result<Option<String>> {
+    let (id, output, url) = (&job.id, &job.spec.output, store.url());
+    match old_output::claimant(job, store)? {
+        Claimant::ThisStore => Ok(None),
+        Claimant::Nobody if job.must_have_its_claim() => Err(Error::refused(format!(
+            "job {id} has started, but has no claim on its output {output}; mount that disk and migrate again. If {url} is a \
+             copy, or that folder is gone for good, run `lockstep store adopt` on the store"
         ))),
-        Some(Some(url)) if url != real_url(store.url())? => Err(Error::refused(format!(
-            "job {} belongs to the store {url}; migrate the store by that URL, or if {} is a copy, run \
-             `lockstep store adopt` on it",
-            job.id,
-            store.url()
+        Claimant::OtherStore(other) => Err(Error::refused(format!(
+            "job {id} belongs to the store {other}; migrate the store by that URL, or if {url} is a copy, run \
+             `lockstep store adopt` on it"
         ))),
-        _ => Ok(()),
-    }
-}
-
-/// An output that is closed to this user for good must not keep the other jobs from being migrated.
-fn visit_output<T>(job: &OldJob, visit: impl FnOnce(&OldOutput) -> Result<T>) -> Result<Option<T>> {
-    match OldOutput::open(job).and_then(|output| visit(&output)) {
-        Err(Error::Refused(why)) => {
-            tracing::warn!("the output of job {} is left as it is: {why}", job.id);
-            Ok(None)
+        Claimant::Nobody => Ok(Some(format!(
+            "the migration found no claim on its output {output}, so that disk was away or this store may be a copy"
+        ))),
+        Claimant::Unknown(why) => {
+            Ok(Some(format!("the migration could not tell whether its output is this store's: {why}")))
         }
-        outcome => outcome.map(Some),
     }
 }

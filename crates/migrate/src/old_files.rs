@@ -4,7 +4,7 @@ use lockstep_control::sealed::seal;
 use lockstep_protocol::{Audience, EventKind, HistoryEvent, JobHistory, MemberHistory, Span};
 use lockstep_store::{Error, Owned, Result, Store, code};
 
-use crate::convert::{WHY_IT_RUNS_AGAIN, new_key};
+use crate::convert::WHY_IT_RUNS_AGAIN;
 use crate::decode::{self, Decoded, with_defaults};
 use crate::format_0;
 use crate::old_log::OldJob;
@@ -54,7 +54,7 @@ fn convert_histories(store: &Store, job: &OldJob, runs_again: bool) -> Result<()
                 ..HistoryEvent::default()
             });
         }
-        store.put(&file.path, seal(new_key(job).0, &history).1.into())?;
+        store.put(&file.path, seal(job.key.0, &history).1.into())?;
     }
     Ok(())
 }

@@ -15,21 +15,30 @@ use crate::old_log::OldJob;
 /// Format 0 took the ends of an edge by these names, and otherwise by position.
 const KNOWN_ENDS: [(&str, &str); 3] = [("src", "dst"), ("source", "target"), ("from", "to")];
 
+/// Why a job cannot simply run again.
+pub(crate) enum Objection {
+    /// It would answer another question.
+    Certain(String),
+    /// This machine does not see the input.
+    Doubt(String),
+}
+
 /// Returns this version's fingerprint of the files that the job has read, if it has read any. The error says why there is none.
-pub(crate) fn identify(job: &OldJob) -> Result<Option<Fingerprint>, String> {
+pub(crate) fn identify(job: &OldJob) -> Result<Option<Fingerprint>, Objection> {
     let Some(started) = job.started_unix_seconds.filter(|_| job.format < 2) else { return Ok(job.input) };
-    let files = find_files(&job.spec.input)
-        .map_err(|why| format!("the migration could not tell whether its input has changed: {why}"))?;
+    let doubt =
+        |why| Objection::Doubt(format!("the migration could not tell whether its input has changed: {why}"));
+    let files = find_files(&job.spec.input).map_err(|error| doubt(error.to_string()))?;
+    if files.is_empty() && !job.spec.input.edges.starts_with("generated:") {
+        return Err(doubt(format!("it found no files at {}", job.spec.input.edges)));
+    }
     let is_unchanged = match job.input {
         Some(read) => fingerprint::of(&files) == read,
-        None => {
-            (!files.is_empty() || job.spec.input.edges.starts_with("generated:"))
-                && files.iter().all(|file| modified_unix_seconds(file) <= started)
-        }
+        None => files.iter().all(|file| modified_unix_seconds(file) <= started),
     };
     match is_unchanged {
         true => Ok(Some(fingerprint::of(&with_strict_versions(files)))),
-        false => Err("its input has changed or gone since it started".to_owned()),
+        false => Err(Objection::Certain("its input has changed since it started".to_owned())),
     }
 }
 
@@ -41,15 +50,18 @@ fn modified_unix_seconds(file: &Object) -> f64 {
 }
 
 /// Refuses a job of format 0 if this version would take other columns than that one did.
-pub(crate) fn check_meaning(job: &OldJob) -> Result<(), String> {
+pub(crate) fn check_meaning(job: &OldJob) -> Result<(), Objection> {
     if job.format > 0 {
         return Ok(());
     }
-    let listing = Listing::list(&job.spec.input)
-        .map_err(|why| format!("the migration could not tell which columns it reads: {why}"))?;
+    let listing = Listing::list(&job.spec.input).map_err(|why| {
+        Objection::Doubt(format!("the migration could not tell which columns it reads: {why}"))
+    })?;
     match are_as_in_format_0(&job.spec, &listing.reading().columns) {
         true => Ok(()),
-        false => Err("this version would take other columns of its input, so they must be named".to_owned()),
+        false => Err(Objection::Certain(
+            "this version would take other columns of its input, so they must be named".to_owned(),
+        )),
     }
 }
 

@@ -1,7 +1,6 @@
 //! What the log of an earlier release adds up to, as far as it matters after an upgrade.
 
 use std::collections::HashMap;
-use std::path::PathBuf;
 use std::thread;
 
 use ciborium::Value;
@@ -28,6 +27,8 @@ pub(crate) struct OldLog {
     pub is_converted: bool,
     pub leader: Option<Leadership>,
     pub most_workers: u32,
+    /// See [`lockstep_control::ledger::Entry::SilentWorkers`].
+    pub silent_workers: Option<u32>,
     /// In the order of their submission.
     pub jobs: Vec<OldJob>,
     numbers: HashMap<JobId, usize>,
@@ -52,8 +53,6 @@ pub(crate) struct OldJob {
     pub published: Option<Fingerprint>,
     /// The parts that the job has committed, and not taken back.
     pub commit: Option<Vec<Part>>,
-    /// The mount point above the output at the submission. Only format 2 recorded that.
-    pub output_mount: Option<PathBuf>,
     start: Option<Start>,
 }
 
@@ -79,6 +78,13 @@ pub(crate) enum Part {
     Path(String),
 }
 
+impl Part {
+    pub fn name(&self) -> &str {
+        let (Part::Sized { path, .. } | Part::Path(path)) = self;
+        path.rsplit_once('/').map_or(path, |(_, name)| name)
+    }
+}
+
 /// An object of any earlier format. A field that some of them lack is an option.
 #[derive(Deserialize)]
 struct Body {
@@ -96,21 +102,12 @@ enum Entry {
         spec: Value,
         unix_seconds: f64,
         cluster_workers: Option<u32>,
-        landmark: Option<Landmark>,
     },
     Job {
         id: JobId,
         events: Vec<Value>,
         tally: OldTally,
     },
-}
-
-/// A folder above a job's output.
-#[derive(Deserialize)]
-struct Landmark {
-    url: PathBuf,
-    /// It has a part for each folder from this one up to its mount point, with slashes between them.
-    identity: String,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -124,6 +121,9 @@ struct Start {
     input: Option<Fingerprint>,
     reading: Option<Box<Reading>>,
     build: Option<Build>,
+    workers: Option<u32>,
+    /// Format 0 has the partitions, the workers and the fewest workers here.
+    sizes: Option<[u32; 3]>,
     cluster_workers: u32,
 }
 
@@ -147,7 +147,7 @@ struct Stopping {
 impl OldLog {
     /// Refuses a log that is damaged or has lost an entry, since the conversion would hide that for good.
     pub fn read(store: &Store) -> Result<OldLog> {
-        let mut old = OldLog::default();
+        let (mut old, mut last_format) = (OldLog::default(), 0);
         'log: loop {
             for object in read_batch(store, old.end.length) {
                 let Some(object) = object? else { break 'log };
@@ -166,19 +166,29 @@ impl OldLog {
                 }
                 let applied = body.entries.into_iter().try_for_each(|entry| old.apply(entry, format));
                 applied.map_err(|why| fault(&unknown(&why)))?;
+                last_format = format;
                 old.end = LogEnd { length: position + 1, checksum: sealed::checksum_of(&object) };
             }
         }
-        old.check_whole(store).map(|()| old)
+        let beacons = store.list(Beacon::FOLDER)?.into_iter().map(|object| store.get(&object.path));
+        let beacons = Result::<Vec<_>>::from_iter(beacons)?;
+        let followers = beacons.iter().find_map(|beacon| old.followers_in_format_0(beacon));
+        old.silent_workers = followers.or((last_format == 0).then_some(old.most_workers));
+        old.check_whole(store, &beacons).map(|()| old)
     }
 
-    fn check_whole(&self, store: &Store) -> Result<()> {
+    /// Returns how many workers followed the last leader, if this is its beacon and it had the first release.
+    fn followers_in_format_0(&self, beacon: &[u8]) -> Option<u32> {
+        let (beacon, leader) =
+            (postcard::from_bytes::<format_0::Beacon>(beacon).ok()?, self.leader.as_ref()?);
+        (beacon.coordinator == leader.coordinator.0).then_some(beacon.workers)
+    }
+
+    fn check_whole(&self, store: &Store, beacons: &[Bytes]) -> Result<()> {
         let next = log::path(self.end.length);
         let is_later = |path: &str| path.len() == next.len() && *path > *next;
-        let mut has_lost_one = store.list("log")?.iter().any(|object| is_later(&object.path));
-        for object in store.list(Beacon::FOLDER)? {
-            has_lost_one |= announced_length(&store.get(&object.path)?) > Some(self.end.length);
-        }
+        let has_lost_one = store.list("log")?.iter().any(|object| is_later(&object.path))
+            || beacons.iter().any(|beacon| announced_length(beacon) > Some(self.end.length));
         let what = "is missing, although the log went on; restore it from a backup, and migrate again";
         if has_lost_one { Err(log::fault(store.url(), self.end.length, what)) } else { Ok(()) }
     }
@@ -186,7 +196,7 @@ impl OldLog {
     fn apply(&mut self, entry: Entry, format: u32) -> Decoding<()> {
         match entry {
             Entry::Leader(leadership) => self.leader = Some(leadership),
-            Entry::Submitted { id, key, submission, spec, unix_seconds, cluster_workers, landmark } => {
+            Entry::Submitted { id, key, submission, spec, unix_seconds, cluster_workers } => {
                 self.most_workers = self.most_workers.max(cluster_workers.unwrap_or(0));
                 let defaults = JobSpec::new(ProgramSpec::named(""), InputSpec::default(), String::new());
                 self.numbers.insert(id.clone(), self.jobs.len());
@@ -205,7 +215,6 @@ impl OldLog {
                     input: None,
                     published: None,
                     commit: None,
-                    output_mount: landmark.filter(|it| !it.identity.contains('/')).map(|it| it.url),
                     start: None,
                 });
             }
@@ -245,6 +254,11 @@ impl OldJob {
 
     pub fn has_started(&self) -> bool {
         self.start.is_some()
+    }
+
+    /// Returns how many workers the job started for.
+    pub fn workers(&self) -> Option<u32> {
+        self.start.as_ref().and_then(|start| start.workers.or(start.sizes.map(|[_, workers, _]| workers)))
     }
 
     pub fn must_have_its_claim(&self) -> bool {

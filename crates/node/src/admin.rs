@@ -7,7 +7,7 @@ use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
-use lockstep_control::ledger::Entry;
+use lockstep_control::ledger::{Entry, Ledger};
 use lockstep_control::log;
 use lockstep_control::sealed::{self, FORMAT, OLDEST_READ_FORMAT};
 use lockstep_migrate::Provenance;
@@ -16,7 +16,7 @@ use lockstep_store::{Error, Object, Owned, Result, Store, cluster, real_url};
 
 use crate::identity::{self, StoreIdentity};
 use crate::operations::Operations;
-use crate::{known_stores, mounts, secrets};
+use crate::{known_stores, secrets};
 
 /// A coordinator writes its beacon twice in this time, whatever its failure timeout.
 const BEACON_WATCH: Duration = Duration::from_millis(2500);
@@ -47,13 +47,9 @@ pub fn migrate(store_url: &str) -> Result<Option<Vec<String>>> {
     }
     check_stopped(&store)?;
     if !lockstep_migrate::is_due(&store)? {
-        let url = store.url();
-        return Err(Error::refused(format!(
-            "the store {url} needs no migration, but has lost its identity, so it may be a copy; run \
-             `lockstep store adopt --store {url}`"
-        )));
+        return Err(Error::refused(identity::why_lost(&store)));
     }
-    let notes = lockstep_migrate::migrate(&store, Provenance::Original, &mounts::mounted())?;
+    let notes = lockstep_migrate::migrate(&store, Provenance::Original)?;
     // A client would take the old leader's beacon for that of a cluster of another version.
     delete_beacons(&store)?;
     let identity = identity.map_or_else(|| StoreIdentity::new(&store), Ok)?;
@@ -65,11 +61,13 @@ pub fn migrate(store_url: &str) -> Result<Option<Vec<String>>> {
 /// Makes a copy a store of its own, with a new id and secret. Returns the jobs that it now holds until they are resumed.
 pub fn adopt(store_url: &str) -> Result<Vec<JobId>> {
     let (store, identity) = open(store_url)?;
-    if !identity.map_or(Ok(false), |identity| identity.lists(&store))? {
+    if !identity.as_ref().map_or(Ok(false), |identity| identity.lists(&store))? {
         check_shares_no_folder(&store)?;
     }
     check_stopped(&store)?;
-    lockstep_migrate::migrate(&store, Provenance::Copy, &[])?;
+    if lockstep_migrate::is_due(&store)? {
+        lockstep_migrate::migrate(&store, Provenance::Copy)?;
+    }
     let perform = |batch| Operations::perform_all(&store, batch);
     if let Some(fault) = log::find_fault(store.url(), perform) {
         return Err(Error::Corrupt(format!(
@@ -80,12 +78,10 @@ pub fn adopt(store_url: &str) -> Result<Vec<JobId>> {
     }
     // Until here, the original's beacons are the evidence of the log's length.
     delete_beacons(&store)?;
-    let (mut ledger, identity) = (log::find_ledger(store.url(), perform)?, StoreIdentity::new(&store)?);
-    let entries = vec![Entry::Adopted { store: identity.id, url: identity.urls[0].clone() }];
-    let checksum = sealed::checksum_of(&store.get(&log::path(ledger.length - 1))?);
-    let end = LogEnd { length: ledger.length, checksum };
-    store.create(&log::path(end.length), log::encode_after(end, entries.clone()))?;
-    ledger.extend(entries);
+    let copied_from = identity.map(|original| original.logged_urls()).unwrap_or_default();
+    let identity = StoreIdentity { copied_from, ..StoreIdentity::new(&store)? };
+    let mut ledger = log::find_ledger(store.url(), perform)?;
+    append(&store, &mut ledger, vec![Entry::Adopted { store: identity.id, url: identity.urls[0].clone() }])?;
     secrets::replace(&store)?;
     identity.write(&store)?;
     known_stores::remember(&store)?;
@@ -113,6 +109,15 @@ pub fn alias(store_url: &str) -> Result<Vec<String>> {
     }
     known_stores::remember(&store)?;
     Ok(identity.urls)
+}
+
+/// Adds an object to the log of a store that no coordinator is using.
+pub(crate) fn append(store: &Store, ledger: &mut Ledger, entries: Vec<Entry>) -> Result<()> {
+    let checksum = sealed::checksum_of(&store.get(&log::path(ledger.length - 1))?);
+    let end = LogEnd { length: ledger.length, checksum };
+    store.create(&log::path(end.length), log::encode_after(end, entries.clone()))?;
+    ledger.extend(entries);
+    Ok(())
 }
 
 /// Opens a store that a cluster has used, and returns its identity if it has one.

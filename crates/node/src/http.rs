@@ -103,6 +103,7 @@ mod tests {
             stuck_on: None,
             runs_others: false,
             most_workers: 0,
+            store_url: None,
             log_length: 0,
             coordinator: CoordinatorId(1),
             address: address.into(),

@@ -4,12 +4,10 @@
 //! cluster, or write its jobs' outputs. Every process therefore refuses a store whose identity does not list the URL that it was given.
 //! The identity is a file of its own because workers and clients never read the log.
 
-use std::fs;
-use std::os::unix::fs::MetadataExt;
-
 use lockstep_control::log;
-use lockstep_control::sealed::{FORMAT, OLDEST_READ_FORMAT};
+use lockstep_control::sealed::{self, FORMAT, OLDEST_READ_FORMAT};
 use lockstep_protocol::StoreId;
+use lockstep_store::cluster::inode_of;
 use lockstep_store::{Error, Result, Store, real_url};
 use serde::{Deserialize, Serialize};
 
@@ -25,12 +23,15 @@ pub(crate) struct StoreIdentity {
     pub id: StoreId,
     /// The real URL at which the store was founded, and then its aliases.
     pub urls: Vec<String>,
-    /// The URLs that the store seems to have left, or from which it was copied.
+    /// The URLs that the store seems to have left.
     #[serde(default)]
     pub former_urls: Vec<String>,
     /// The [`inode_of`] the store when it last left a URL. That URL may only be another machine's path to it, which this proves.
     #[serde(default)]
     pub inode: Option<u64>,
+    /// The URLs of the stores from which this one was copied.
+    #[serde(default)]
+    pub copied_from: Vec<String>,
 }
 
 impl StoreIdentity {
@@ -42,6 +43,7 @@ impl StoreIdentity {
             urls: vec![real_url(store.url())?],
             former_urls: Vec::new(),
             inode: None,
+            copied_from: Vec::new(),
         })
     }
 
@@ -70,6 +72,16 @@ impl StoreIdentity {
         let url = real_url(store.url())?;
         let is_same_folder = || self.inode.is_some() && self.inode == inode_of(&url);
         Ok(self.urls.contains(&url) || self.former_urls.contains(&url) && is_same_folder())
+    }
+
+    /// Returns the URLs that this very store has or has had.
+    pub fn own_urls(&self) -> Vec<String> {
+        [&self.urls[..], &self.former_urls].concat()
+    }
+
+    /// Returns the URLs by which its log may name a file in it.
+    pub fn logged_urls(&self) -> Vec<String> {
+        [&self.own_urls()[..], &self.copied_from].concat()
     }
 
     /// Lists the URL by which the store has been opened.
@@ -128,11 +140,6 @@ impl StoreIdentity {
     }
 }
 
-/// Returns a number that is the same for every mount of a store's folder, and differs for a copy.
-fn inode_of(store_url: &str) -> Option<u64> {
-    fs::symlink_metadata(format!("{store_url}/log")).ok().map(|log| log.ino())
-}
-
 /// Says why no process may use the store by this URL, if so. A store without a log has no cluster to harm yet.
 pub(crate) fn find_fault(store: &Store) -> Result<Option<String>> {
     let identity = match StoreIdentity::read(store) {
@@ -143,11 +150,24 @@ pub(crate) fn find_fault(store: &Store) -> Result<Option<String>> {
     };
     match identity {
         Err(Error::Corrupt(why)) => Ok(Some(why)),
+        Ok(None) if was_founded_with_one(store)? => Ok(Some(why_lost(store))),
         identity => match identity?.filter(|identity| identity.format >= OLDEST_READ_FORMAT) {
             None => Ok(Some(log::needs_migration(store.url()))),
             Some(identity) => Ok(identity.why_too_new(store).or(identity.misplacement(store)?)),
         },
     }
+}
+
+fn was_founded_with_one(store: &Store) -> Result<bool> {
+    Ok(matches!(sealed::open(0, &store.get(&log::path(0))?), Ok((_, OLDEST_READ_FORMAT.., _))))
+}
+
+pub(crate) fn why_lost(store: &Store) -> String {
+    let url = store.url();
+    format!(
+        "the store {url} has lost its identity, so it may be a copy; restore {url}/{PATH} from a backup, or run \
+         `lockstep store adopt --store {url}`"
+    )
 }
 
 /// Refuses a store in which [`find_fault`] finds one.

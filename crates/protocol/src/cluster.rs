@@ -44,6 +44,9 @@ pub struct Beacon {
     pub runs_others: bool,
     /// The most workers that the cluster is known to have had at once. The log learns that only through a job.
     pub most_workers: u32,
+    /// The store's URL on the coordinator's machine.
+    #[serde(default)]
+    pub store_url: Option<String>,
 }
 
 impl Beacon {

@@ -1,6 +1,7 @@
 //! What a cluster asks of the folder that is its store.
 
-use std::path::Path;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use crate::{Result, Store};
 
@@ -20,7 +21,12 @@ pub fn check_trusted(store: &Store) -> Result<()> {
     TRUSTED.iter().try_for_each(|path| store.check_trusted(path))
 }
 
-/// Whether a cluster has begun its log in this directory.
-pub(crate) fn is_a_store(directory: &Path) -> bool {
-    directory.join(MARKS[0]).is_file()
+/// Returns a number that is the same for every mount of a store's folder, and differs for a copy. A bucket has none.
+pub fn inode_of(store_url: &str) -> Option<u64> {
+    fs::symlink_metadata(format!("{store_url}/log")).ok().map(|log| log.ino())
+}
+
+/// Whether both paths lead this machine to one store.
+pub fn is_same_folder(url: &str, other_url: &str) -> bool {
+    inode_of(url).is_some_and(|inode| Some(inode) == inode_of(other_url))
 }

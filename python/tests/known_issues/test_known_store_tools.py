@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 from support import wait_until
-from test_known_upkeep import SHORT, Site, attempt, demand, do, known, status, stop, submit
+from test_known_upkeep import SHORT, Site, attempt, demand, do, status, stop, submit
 from test_known_upkeep import site as site
 
 import lockstep
@@ -60,7 +60,6 @@ def demand_success(line: str) -> None:
     demand((reply := attempt(line)).returncode == 0, reply.stdout + reply.stderr)
 
 
-@known("migration-misjudges-an-old-jobs-output")
 def test_an_adopted_copy_of_an_earlier_release_resumes_its_job(isolated: Site) -> None:
     os.rename(unpack("8565f6d"), "store")
     do("lockstep store adopt --store store")
@@ -78,7 +77,6 @@ def test_an_adopted_copy_of_an_earlier_release_resumes_its_job(isolated: Site) -
     demand((report := status("running"))["state"] in ("running", "done"), report["reason"])
 
 
-@known("migration-misjudges-an-old-jobs-output")
 def test_a_migration_that_does_not_see_a_finished_output_does_not_disown_it(isolated: Site) -> None:
     store = unpack("cfb7f4f")
     output = Path(store).with_name("done")
@@ -90,7 +88,6 @@ def test_a_migration_that_does_not_see_a_finished_output_does_not_disown_it(isol
     demand_success(f"lockstep wait done --store {store}")
 
 
-@known("migration-misjudges-an-old-jobs-output")
 def test_a_store_that_has_claimed_outputs_by_two_paths_is_migrated(
     isolated: Site, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -104,7 +101,6 @@ def test_a_store_that_has_claimed_outputs_by_two_paths_is_migrated(
     demand(any(reply.returncode == 0 for reply in replies), replies)
 
 
-@known("migration-changes-what-a-job-asked-for")
 def test_a_prepare_of_the_first_release_can_be_repeated_after_the_migration(isolated: Site) -> None:
     store = unpack("cfb7f4f-defaults", HERE)
     root = Path(store).parent
@@ -115,7 +111,6 @@ def test_a_prepare_of_the_first_release_can_be_repeated_after_the_migration(isol
     )
 
 
-@known("migration-changes-what-a-job-asked-for")
 def test_a_migrated_job_gets_all_of_its_workers_back_from_a_slow_rollout(isolated: Site) -> None:
     store = unpack("cfb7f4f-defaults", HERE)
     do(f"lockstep store migrate --store {store}")
@@ -139,7 +134,6 @@ def test_a_backup_at_a_stores_former_path_is_refused_until_it_is_adopted(site: S
     demand("store adopt" in (reply := attempt("lockstep cancel ranks --store former")).stderr, reply)
 
 
-@known("store-is-known-by-its-paths")
 def test_a_result_from_python_moves_with_its_store(site: Site) -> None:
     leader, worker = site.lead(), site.work()
     with lockstep.connect("store") as cluster:
@@ -153,7 +147,6 @@ def test_a_result_from_python_moves_with_its_store(site: Site) -> None:
     demand_success("lockstep wait labels --store moved")
 
 
-@known("store-is-known-by-its-paths")
 def test_the_doctor_passes_a_sound_cluster_by_an_alias_of_its_store(
     isolated: Site, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -193,7 +186,6 @@ def test_the_doctor_passes_a_sound_cluster_for_root(unprivileged: Site) -> None:
     demand_success(f"{AS_ROOT} lockstep doctor --store store --exchange-bytes 1KiB")
 
 
-@known("checks-pass-a-cluster-that-is-not-well")
 def test_the_doctor_misses_no_worker_that_an_upgrade_has_left_behind(isolated: Site) -> None:
     """A worker of the first release never dials a later leader, so one that is absent stands for it."""
     store = unpack("cfb7f4f-defaults", HERE)

@@ -195,7 +195,6 @@ def test_a_cluster_with_scratch_finds_its_checkpoints_after_a_restart(site: Site
     demand((superstep := resumed_superstep()) >= 400, superstep)
 
 
-@known("restore-by-tar-fails-pythons-jobs")
 @pytest.mark.parametrize("is_done", [False, True])
 def test_a_job_from_python_outlives_a_backup_by_tar(site: Site, is_done: bool) -> None:
     leader = site.lead()

@@ -196,6 +196,7 @@ impl Coordinator {
             has_left: false,
             version: self.config.protocol,
             url: self.config.url.clone(),
+            store_url: Some(self.config.store_url.clone()),
         };
         Figures { beacon, reach: self.membership.reach(), turns: self.turns }
     }

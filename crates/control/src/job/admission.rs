@@ -58,7 +58,9 @@ impl Preparation {
         let (key, timeout) = (record.key, config.failure_timeout);
         Preparation {
             since: io.now(),
-            claim: Task::start(io, |io| claim::acquire(io, Output::of(record), key, claim, timeout)),
+            claim: Task::start(io, |io| {
+                claim::acquire(io, Output::of(record), key, claim, record.legacy_files(), timeout)
+            }),
             listing: input::pin(io, config, record),
             awaited_workers: 0,
         }
@@ -133,6 +135,8 @@ impl Preparation {
                 )
             }
             Size::Now { workers, min_workers } => {
+                // The workers that an upgrade has yet to reach are taken in as they come back.
+                let workers = record.spec.workers.unwrap_or(workers.max(record.former_workers));
                 let memory_bytes = context.membership.joined().map(|it| it.memory_bytes).min().unwrap_or(0);
                 let partitions = input::partitions(&listed, &record.spec.input, workers, memory_bytes);
                 let estimated_edges = input::estimated_edges(&listed, &record.spec.input);

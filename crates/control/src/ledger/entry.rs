@@ -48,6 +48,8 @@ pub enum Entry {
         id: JobId,
         submitted_at_position: u64,
         ended_at_position: Option<u64>,
+        #[serde(default)]
+        legacy: Box<Legacy>,
     },
     /// The store is a copy that has been taken into use. Its open jobs are held, since the original may be running them.
     Adopted {
@@ -58,6 +60,34 @@ pub enum Entry {
     Resumed {
         id: JobId,
     },
+    /// The cluster had this many workers before a migration, of a release whose workers never call a later leader.
+    SilentWorkers(u32),
+    /// The store has been moved or restored, and with it files of this job.
+    Relocated {
+        id: JobId,
+        to: Box<Relocation>,
+    },
+}
+
+/// What a job brings along from an earlier release.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Legacy {
+    /// Why the job is held until a user resumes it.
+    pub doubt: Option<String>,
+    /// How many workers it had, or would have got.
+    pub workers: u32,
+    /// The names of the files that an unfinished commit may have put in the output.
+    pub unfinished_files: Vec<String>,
+    /// Whether the job is done, and the fingerprint of its output covers only the files' names.
+    pub knows_only_names: bool,
+}
+
+/// Where a job's files lie now, and the fingerprints that the same content has there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Relocation {
+    pub spec: JobSpec,
+    pub input: Option<Fingerprint>,
+    pub published: Option<Fingerprint>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -4,6 +4,7 @@
 //! holds the same one. It is all that a leader may act on, and all that its successor starts from.
 
 mod ancestry;
+mod content;
 mod entry;
 mod remains;
 mod status;
@@ -20,6 +21,7 @@ use lockstep_protocol::{
 
 pub use self::ancestry::Ancestor;
 use self::ancestry::Ancestry;
+pub use self::content::Content;
 pub use self::entry::*;
 pub use self::remains::Remains;
 pub use self::timeline::Timeline;
@@ -41,6 +43,8 @@ pub struct Ledger {
     pub most_workers: u32,
     /// The jobs that have ended [unsettled](JobEvent::Unsettled), each with the position that says so, in that order.
     pub unsettled: Vec<(u64, Remains)>,
+    /// See [`Entry::SilentWorkers`]. It is 0 once a job has had as many, or a checkup has been told how many to expect.
+    pub silent_workers: u32,
     submissions: usize,
     /// How many positions of the log this covers.
     pub length: u64,
@@ -63,10 +67,14 @@ pub struct JobRecord {
     /// How many jobs were submitted before this one.
     pub number: usize,
     pub stage: Stage,
-    /// Whether the job was open when the store was adopted, and has not been resumed or cancelled since.
+    /// Whether the job was open when the store was adopted, or in doubt when it was migrated, and has not been resumed or cancelled since.
     pub is_held: bool,
     /// Whether it has been resumed after that, so that another cluster's leader has logged its past.
     pub is_resumed: bool,
+    /// This is set if the job has been migrated.
+    pub legacy: Option<Box<Legacy>>,
+    /// How many workers it had before an upgrade made it start again, or 0.
+    pub former_workers: u32,
     pub submitted_at_position: u64,
     pub ended_at_position: Option<u64>,
     /// The position of the log since which the job has been queued or paused, if it is.
@@ -99,6 +107,8 @@ pub struct JobRecord {
     pub spoilt_by: Option<String>,
     /// Of the output, once it is whole.
     pub published: Option<Fingerprint>,
+    /// What the parts of that output hold, if the log has their commit.
+    pub content: Option<Content>,
     pub tally: Tally,
 }
 
@@ -247,6 +257,10 @@ impl Ledger {
                     }
                     record.apply(event, author);
                 }
+                let is_census = record.spec.checkup.is_some() && record.spec.workers.is_some();
+                if is_census || record.members().len() >= self.silent_workers as usize {
+                    self.silent_workers = 0;
+                }
                 if record.start.is_none() || record.paused_for().is_some() {
                     record.waiting_since.get_or_insert(self.length);
                 } else if record.waiting_since.take().is_some() {
@@ -257,11 +271,19 @@ impl Ledger {
                     self.open_jobs.retain(|open| *open != id);
                 }
             }
-            Entry::Migrated { id, submitted_at_position, ended_at_position } => {
+            Entry::Migrated { id, submitted_at_position, ended_at_position, legacy } => {
+                if legacy.doubt.is_some() {
+                    self.open_jobs.retain(|open| *open != id);
+                }
                 let record = self.record_mut(&id);
                 record.submitted_at_position = submitted_at_position;
                 record.ended_at_position = ended_at_position;
+                record.last_attempt = record.tally.status.attempt;
+                (record.is_held, record.former_workers) = (legacy.doubt.is_some(), legacy.workers);
+                record.legacy = Some(legacy);
             }
+            Entry::SilentWorkers(count) => self.silent_workers = count,
+            Entry::Relocated { id, to } => self.record_mut(&id).relocate(*to),
             Entry::Adopted { .. } => {
                 for id in std::mem::take(&mut self.open_jobs) {
                     self.record_mut(&id).is_held = true;
@@ -298,6 +320,8 @@ impl JobRecord {
             stage: Stage::Active,
             is_held: false,
             is_resumed: false,
+            legacy: None,
+            former_workers: 0,
             submitted_at_position: 0,
             ended_at_position: None,
             waiting_since: None,
@@ -318,6 +342,7 @@ impl JobRecord {
             is_unsettled: false,
             spoilt_by: None,
             published: None,
+            content: None,
             tally: Tally { status, ..Tally::default() },
         }
     }
@@ -343,6 +368,15 @@ impl JobRecord {
     pub fn input_files(&self) -> Option<Fingerprint> {
         let pinned = if let SubmittedInput::Pinned(it) = &self.input { Some(it.files) } else { None };
         self.tally.input_by_receipt.or(self.start.as_ref().map(|start| start.input)).or(pinned)
+    }
+
+    fn relocate(&mut self, to: Relocation) {
+        (self.spec, self.published) = (to.spec, to.published);
+        let Some(files) = to.input else { return };
+        if let SubmittedInput::Pinned(pinned) = &mut self.input {
+            pinned.files = files;
+        }
+        self.start.iter_mut().for_each(|start| start.input = files);
     }
 
     /// Whether the job has failed or was cancelled, or is on its way to such an end. A retry may then take its id.
@@ -415,7 +449,13 @@ impl JobRecord {
             commit: self.commit.clone(),
             replaced_markers: self.replaced_markers.clone(),
             retracted_files: self.retracted_files.clone(),
+            legacy_files: self.legacy_files(),
         }
+    }
+
+    /// See [`Legacy::unfinished_files`]. There are none once the job has started again.
+    pub fn legacy_files(&self) -> Vec<String> {
+        self.legacy.as_ref().map(|legacy| legacy.unfinished_files.clone()).unwrap_or_default()
     }
 
     /// A worker that was started for `only_job` serves no other, although a checkup may borrow it.
@@ -433,7 +473,10 @@ impl JobRecord {
         match event {
             JobEvent::ClusterGrew(_) => {}
             JobEvent::InputPinned(pinned) => self.input = SubmittedInput::Pinned(pinned),
-            JobEvent::Started(start) => self.start = Some(start),
+            JobEvent::Started(start) => {
+                self.start = Some(start);
+                self.legacy.iter_mut().for_each(|legacy| legacy.unfinished_files.clear());
+            }
             JobEvent::Attempt { assignment, reason, resume_from } => {
                 self.begin_attempt(assignment, reason, resume_from, author)
             }
@@ -452,6 +495,7 @@ impl JobRecord {
             JobEvent::Paused(reason) => self.attempt_mut().paused_for = Some(reason),
             JobEvent::Yielded => self.attempt_mut().has_yielded = true,
             JobEvent::Requeued => {
+                self.former_workers = self.start.as_ref().map_or(0, |start| start.workers);
                 (self.start, self.attempt, self.last_stored) = (None, None, None);
                 (self.graph, self.checkpoints, self.ancestry) = Default::default();
                 let status = JobStatus {
@@ -486,7 +530,10 @@ impl JobRecord {
                 let attempt = self.attempt_mut();
                 (attempt.paused_for, attempt.is_retracted) = (Some(retraction.reason), true);
             }
-            JobEvent::Published(files) => (self.stage, self.published) = (Stage::Published, Some(files)),
+            JobEvent::Published(files) => {
+                (self.stage, self.published) = (Stage::Published, Some(files));
+                self.content = self.commit.as_ref().map(Content::of_commit);
+            }
             JobEvent::Stopping { state, reason } => self.stage = Stage::Stopping { state, reason },
             JobEvent::Recounted => {}
             JobEvent::Safeguarded(reliance) => self.reliance = reliance,

@@ -25,4 +25,6 @@ pub struct Remains {
     pub replaced_markers: Vec<String>,
     /// The markers' names and the parts' origins of the commits that have been taken back.
     pub retracted_files: BTreeSet<String>,
+    /// See [`super::Legacy::unfinished_files`].
+    pub legacy_files: Vec<String>,
 }

@@ -21,7 +21,7 @@ use super::retry::each;
 pub(crate) use super::rivals::{Claim, release};
 use super::rivals::{check_not_nested, check_unclaimed, check_unrivalled};
 use super::uploads::{self, OpenUploads};
-use super::{Output, keys, lost_commit};
+use super::{Output, keys, legacy, lost_commit};
 use crate::Tick;
 use crate::io::Io;
 use crate::log::{read_beacons, read_ledger};
@@ -61,6 +61,7 @@ pub(crate) async fn acquire(
     output: Output,
     key: JobKey,
     claim: Claim,
+    legacy_files: Vec<String>,
     failure_timeout: Duration,
 ) -> Result<(), Error> {
     let turn_ends = OnceCell::new();
@@ -81,6 +82,8 @@ pub(crate) async fn acquire(
             written => written?,
         }
         has_written.set(true);
+        legacy::withdraw(&io, &output, key, &legacy_files, async || check_unstarted(&io, key, &claim).await)
+            .await?;
         win(&io, &output, key, &claim).await
     };
     let spell = ReadOnlySpell::default();
@@ -191,10 +194,15 @@ async fn abort_orphans(io: &Io, output: &Output, key: JobKey, claim: &Claim) -> 
         return Ok(());
     }
     // This job has no uploads until its start is in the log.
-    let ledger = io.persist(|| read_ledger(io, &claim.store)).await?;
-    if !ledger.jobs.get(&claim.job).is_some_and(|job| job.key == key && job.start.is_none()) {
-        return Err(Error::refused(format!("another coordinator has started job {}", claim.job)));
-    }
+    check_unstarted(io, key, claim).await?;
     tracing::info!("aborting {} uploads that an earlier job left in {}", uploads.len(), output.url);
     io.persist(|| each(&uploads, |upload| store.abort_upload(upload))).await
+}
+
+async fn check_unstarted(io: &Io, key: JobKey, claim: &Claim) -> Result<(), Error> {
+    let ledger = io.persist(|| read_ledger(io, &claim.store)).await?;
+    match ledger.jobs.get(&claim.job).is_some_and(|job| job.key == key && job.start.is_none()) {
+        true => Ok(()),
+        false => Err(Error::refused(format!("another coordinator has started job {}", claim.job))),
+    }
 }

@@ -32,11 +32,16 @@ pub(super) async fn stage_unlogged(io: &Io, output: &Output, key: JobKey) -> Res
     Err(Error::refused(format!("another job has claimed the output {}", output.url)))
 }
 
+/// Whether this path within the staging is that of an eraser's folder, or lies in one.
+pub(super) fn is_in_ones_folder(path: &str) -> bool {
+    path.starts_with(NAME)
+}
+
 /// Fences whoever is removing files in this job's name.
 pub(super) async fn delete_all(io: &Io, output: &Output, key: JobKey) -> Result<(), Error> {
     let (store, staging) = (output.parent(io), output.staging(key));
     let names = store.sample_names(&staging, MOST_NAMES).await?;
-    let erasers = names.iter().filter(|name| name.starts_with(NAME));
+    let erasers = names.iter().filter(|name| is_in_ones_folder(name));
     each(erasers, |folder| store.delete_folder(&format!("{staging}/{folder}"))).await
 }
 

@@ -25,6 +25,7 @@
 //! | `retraction`, `late_files` | Emptying the output again if a part is lost before that, and keeping it empty |
 //! | `settlement`, `eraser` | Removing what a job must not leave at its end, however late it comes |
 //! | `receipt`, `lost_commit` | Recognising a job's own files after the store has been restored |
+//! | `legacy` | Removing what a job had begun to publish under an earlier release |
 //! | `original` | Whether the cluster that an adopted store was copied from still runs a job, or has finished it |
 //! | `proof`, `provenance`, `retry` | Whether a file is a certain part or of a certain commit, and how long errors are borne |
 
@@ -33,6 +34,7 @@ pub(crate) mod claim;
 pub(crate) mod commit;
 mod eraser;
 pub(crate) mod late_files;
+mod legacy;
 mod lost_commit;
 pub(crate) mod marker;
 pub(crate) mod original;
@@ -77,7 +79,10 @@ impl Output {
 
     /// Returns the folder that the job's submitter saw.
     pub fn of(record: &JobRecord) -> Output {
-        Output::of_job(&record.spec.output, record.key, record.submission, record.ignore_fstab)
+        let output = Output::of_job(&record.spec.output, record.key, record.submission, record.ignore_fstab);
+        // Earlier releases left no token. Such a job that also lacks its claim is held, and whoever resumes it vouches for the name.
+        let is_vouched_for = record.legacy.is_some() && record.is_resumed && record.start.is_none();
+        if is_vouched_for { output.by_name() } else { output }
     }
 
     fn left_by(remains: &Remains) -> Output {

@@ -17,7 +17,7 @@ use lockstep_store::{Error, Object};
 use super::proof::{is_copy_of, unless_vanished, vanished};
 use super::provenance::{is_late, is_marker_of};
 use super::rivals::release;
-use super::{Output, eraser, published_name};
+use super::{Output, eraser, legacy, published_name};
 use crate::io::Io;
 use crate::ledger::Remains;
 
@@ -75,6 +75,7 @@ impl Settlement {
     /// that are left while the folder is still the job's.
     pub async fn withdraw(&self) -> Result<Vec<Object>, Error> {
         let Settlement { io, output, remains } = self;
+        legacy::withdraw(io, output, remains.key, &remains.legacy_files, async || Ok(())).await?;
         if !self.expects_late_files() && (remains.state == JobState::Done || remains.commit.is_none()) {
             return Ok(Vec::new());
         }

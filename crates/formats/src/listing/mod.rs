@@ -162,6 +162,12 @@ impl Listing {
         Stamp::of(&url)
     }
 
+    /// Whether the samples of both listings have the same content, if they can be compared. Files in a bucket have none.
+    pub fn has_samples_of(&self, other: &Listing) -> bool {
+        let [own, others] = [self, other].map(|listing| &listing.samples);
+        own.len() != others.len() || stamp::Sample::contents(own) == stamp::Sample::contents(others)
+    }
+
     /// Every file of the input, with its whole URL as its path.
     pub fn files(&self) -> Vec<Object> {
         self.all_sets().flat_map(FileSet::with_whole_urls).collect()

@@ -1,5 +1,6 @@
 //! Signs that a local file has been rewritten although it has kept its size and modification time.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Read;
 use std::os::unix::fs::MetadataExt;
@@ -46,6 +47,11 @@ impl Sample {
             Some(Sample { path: file.path.clone(), bytes, hash: hash_of(&file.path, bytes)? })
         };
         files.iter().step_by(files.len().div_ceil(MOST_HASHED_FILES).max(1)).filter_map(sample).collect()
+    }
+
+    /// Returns what the samples hold, wherever their files lie.
+    pub(super) fn contents(samples: &[Sample]) -> BTreeSet<(u64, u64)> {
+        samples.iter().map(|sample| (sample.bytes, sample.hash)).collect()
     }
 
     /// A file that cannot be read matters only to whoever must read it.

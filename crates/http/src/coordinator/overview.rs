@@ -12,12 +12,14 @@ pub(super) fn overview(cluster: &ClusterStatus) -> Value {
         jobs,
         older_jobs,
         peak_store_transfers,
+        workers_before_migration,
         coordinator,
     } = cluster;
     json!({
         "build": build,
         "workers": workers,
         "refused_workers": refused_workers,
+        "workers_before_migration": workers_before_migration,
         "jobs": jobs.iter().map(brief).collect::<Value>(),
         "older_jobs": older_jobs,
         "peak_store_transfers": peak_store_transfers,

@@ -186,6 +186,7 @@ mod tests {
             stuck_on: None,
             runs_others: false,
             most_workers: 0,
+            store_url: None,
             has_left: false,
             version: 0,
             url: String::new(),

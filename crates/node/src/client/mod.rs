@@ -255,10 +255,17 @@ impl Client {
         timeout: Option<Duration>,
     ) -> Result<JobStatus, Error> {
         match self.call(request(job.clone()), timeout)? {
-            Reply::Job { status, .. } => Ok(*status),
+            Reply::Job { status, .. } => {
+                let own_url = self.alias().and_then(|alias| alias.own_url(&status.output));
+                Ok(JobStatus { output: own_url.unwrap_or_else(|| status.output.clone()), ..*status })
+            }
             Reply::NoSuchJob => Err(Error::NoSuchJob(job.clone())),
             other => Err(unexpected(&other)),
         }
+    }
+
+    fn alias(&self) -> Option<places::Alias> {
+        places::Alias::of(self.finder.store().url(), self.finder.leader()?)
     }
 
     fn call(&mut self, request: Request, timeout: Option<Duration>) -> Result<Reply, Error> {
@@ -300,6 +307,11 @@ impl Client {
                 if let Some(prepare) = prepare.take() {
                     let preparing = Instant::now();
                     prepare(self.finder.store(), &mut request)?;
+                    if let Request::Submit(_, spec, _, input) = &mut request
+                        && let Some(alias) = self.alias()
+                    {
+                        alias.translate(spec, input);
+                    }
                     began += preparing.elapsed();
                 }
                 let reply_timeout = (began.elapsed() / 2).clamp(FIRST_REPLY_TIMEOUT, LONGEST_REPLY_TIMEOUT);

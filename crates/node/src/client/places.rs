@@ -3,7 +3,7 @@
 //! A claim lies beside the output's name, so every job must use the folder's real name. Fixing that name
 //! now also keeps the output in one place if a link is pointed elsewhere while the job runs.
 
-use lockstep_protocol::{Beacon, JobId, JobSpec};
+use lockstep_protocol::{Beacon, JobId, JobSpec, SubmittedInput, path_within};
 use lockstep_store::outputs::{check_not_mounted_on, is_claims_folder};
 use lockstep_store::{Owned, real_url};
 
@@ -56,4 +56,41 @@ fn is_written_by_the_cluster(store_url: &str, output: &str) -> Result<bool, Erro
         });
     }
     Ok(false)
+}
+
+/// The URLs of a store that this machine mounts at another path than the leader's does.
+pub(super) struct Alias {
+    own_urls: [String; 2],
+    leaders_url: String,
+}
+
+impl Alias {
+    pub fn of(store_url: &str, leader: &Beacon) -> Option<Alias> {
+        let leaders_url = leader.store_url.clone().filter(|url| url != store_url)?;
+        let real = real_url(store_url).ok()?;
+        (real_url(&leaders_url).ok()? != real)
+            .then(|| Alias { own_urls: [real, store_url.to_owned()], leaders_url })
+    }
+
+    /// Names a job's files in the store as the cluster sees them. The leader then lists the input, which it may do only if no
+    /// part of that lies on another disk.
+    pub fn translate(&self, spec: &mut JobSpec, input: &mut SubmittedInput) {
+        let for_leader = |url: &str| {
+            let path = self.own_urls.iter().find_map(|root| path_within(root, url))?;
+            Some(format!("{}/{path}", self.leaders_url))
+        };
+        let translated = spec.relocated(for_leader);
+        let is_elsewhere = |url: &String| url.starts_with('/') && for_leader(url).is_none();
+        if translated.input == spec.input || lockstep_formats::urls_of(&spec.input).iter().any(is_elsewhere) {
+            spec.output = translated.output;
+        } else {
+            // The store proves its own disk.
+            (*spec, *input) = (translated, SubmittedInput::Unseen { ignore_fstab: true });
+        }
+    }
+
+    /// Returns this machine's URL for one in the store that the leader has given.
+    pub fn own_url(&self, url: &str) -> Option<String> {
+        Some(format!("{}/{}", self.own_urls[0], path_within(&self.leaders_url, url)?))
+    }
 }

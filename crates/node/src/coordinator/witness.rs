@@ -70,5 +70,6 @@ fn author(path: &str) -> Option<JobId> {
 fn is_accepted(store: &Store, ledger: &Ledger) -> Result<bool> {
     let last = ledger.length - 1;
     let entries = log::decode(last, &store.get(&log::path(last))?).unwrap_or_default();
-    Ok(matches!(entries[..], [Entry::Adopted { .. }]) || lockstep_migrate::is_due(store)?)
+    Ok(matches!(entries[..], [Entry::Adopted { .. } | Entry::Relocated { .. }, ..])
+        || lockstep_migrate::is_due(store)?)
 }

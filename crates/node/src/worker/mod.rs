@@ -151,7 +151,8 @@ fn default_machine() -> String {
 /// A worker finds its files by every URL of its store, so that they outlast a move or another spelling.
 fn locate_state(scratch: PathBuf, store: &Store, name: Option<&str>) -> Location {
     let own_url = real_url(store.url()).unwrap_or_else(|_| store.url().to_owned());
-    let aliases = StoreIdentity::read(store).ok().flatten().map(|identity| identity.urls).unwrap_or_default();
+    let aliases =
+        StoreIdentity::read(store).ok().flatten().map(|identity| identity.own_urls()).unwrap_or_default();
     let location = Location::new(scratch, &own_url, name).with_alias(store.url());
     aliases.iter().fold(location, |location, url| location.with_alias(url))
 }

@@ -61,7 +61,11 @@ fn apply(world: &World, cluster: usize, entry: Entry, memories_in_sight: &[u64])
             world.checks.submitted.borrow_mut().push(index);
             world.see(Seen::Submitted);
         }
-        Entry::Migrated { .. } | Entry::Adopted { .. } | Entry::Resumed { .. } => {
+        Entry::Migrated { .. }
+        | Entry::SilentWorkers(_)
+        | Entry::Relocated { .. }
+        | Entry::Adopted { .. }
+        | Entry::Resumed { .. } => {
             return Err("no operator has migrated or adopted this store".into());
         }
         Entry::Job { id, events, tally } => {

@@ -8,8 +8,6 @@ use std::path::Path;
 use rustix::fs::OFlags;
 use rustix::process::geteuid;
 
-use crate::cluster;
-
 /// Gives a new file the owner of the `directory` in which it has been made.
 pub(super) fn pass_on_file(file: &File, directory: &Path) -> io::Result<()> {
     owner_of(directory).map_or(Ok(()), |owner| give(file, owner))
@@ -30,6 +28,7 @@ fn give(file: &File, (user, group): (u32, u32)) -> io::Result<()> {
 /// Returns the user and the group of a directory, if this process is root's and the directory lies in another user's store.
 fn owner_of(directory: &Path) -> Option<(u32, u32)> {
     let metadata = geteuid().is_root().then(|| fs::metadata(directory))?.ok().filter(|it| it.uid() != 0)?;
-    let is_in_a_store = fs::canonicalize(directory).ok()?.ancestors().any(cluster::is_a_store);
+    let is_in_a_store =
+        fs::canonicalize(directory).ok()?.ancestors().any(|it| it.join("log/000000000000").is_file());
     is_in_a_store.then(|| (metadata.uid(), metadata.gid()))
 }

@@ -61,10 +61,15 @@ pub(super) fn shown(record: &JobRecord, status: JobStatus) -> JobStatus {
     if !record.is_held {
         return status;
     }
-    let reason = format!(
-        "it is held because this store is an adopted copy; once the original cluster has stopped, run `lockstep resume {}`, \
-         or cancel it",
-        record.id
-    );
+    let cause = match record
+        .legacy
+        .as_ref()
+        .and_then(|legacy| legacy.doubt.as_ref())
+        .filter(|_| !record.is_resumed)
+    {
+        Some(doubt) => format!("{doubt}; if it should run all the same"),
+        None => "this store is an adopted copy; once the original cluster has stopped".to_owned(),
+    };
+    let reason = format!("it is held because {cause}, run `lockstep resume {}`, or cancel it", record.id);
     JobStatus { state: JobState::Paused, reason: Some(reason), ..status }
 }

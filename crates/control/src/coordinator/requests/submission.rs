@@ -41,7 +41,7 @@ pub(super) fn rule_again(
         return Some(SubmissionDecision::Wait);
     } else if submitter.may_retry && !is_own && record.has_stopped() {
         return (record.stage != Stage::Ended).then_some(SubmissionDecision::Wait);
-    } else if record.spec != *spec {
+    } else if !asks_for_the_same(record, spec) {
         let what = if record.spec.program.code == spec.program.code { "options" } else { "code" };
         Reply::Refused(
             Refusal::IdTaken,
@@ -53,6 +53,15 @@ pub(super) fn rule_again(
         Reply::SubmittedBefore(Box::new(view.job(record)), record.input_files())
     };
     Some(SubmissionDecision::TellIfStillLeading(answer))
+}
+
+/// Each release derives the layout of a prepared graph from the user's options in its own way.
+fn asks_for_the_same(record: &JobRecord, spec: &JobSpec) -> bool {
+    let directions = |spec: &JobSpec| spec.prepare.map(|layout| layout.both_ways);
+    match record.legacy.is_some() && directions(&record.spec) == directions(spec) {
+        true => record.spec == JobSpec { prepare: record.spec.prepare, ..spec.clone() },
+        false => record.spec == *spec,
+    }
 }
 
 /// For an id that is not in the log, or whose job is retried.
@@ -115,8 +124,8 @@ fn check_room(config: &Config, ledger: &Ledger, spec: &JobSpec) -> Result<(), (R
             ),
         ));
     }
-    // One that is being cancelled is shown as queued until it has ended, so it counts.
-    let queued = ledger.open_records().filter(|job| job.start.is_none()).count();
+    // One that is being cancelled is shown as queued until it has ended, so it counts. One that an upgrade has set back does not.
+    let queued = ledger.open_records().filter(|job| job.start.is_none() && job.last_attempt.0 == 0).count();
     if queued >= config.max_queued_jobs as usize && !ledger.open_jobs.is_empty() {
         let reason = format!("the cluster is full, and so is its queue of {queued} jobs; try again later");
         return Err((Refusal::QueueFull, reason));

@@ -43,7 +43,10 @@ impl View<'_> {
             &record.spec,
             JobStatus {
                 key: record.submission,
-                output_digest: record.published.map(Fingerprint::to_text),
+                output_digest: record
+                    .published
+                    .filter(|_| !record.legacy.as_ref().is_some_and(|it| it.knows_only_names))
+                    .map(Fingerprint::to_text),
                 attempt: status.attempt.max(Attempt(1)),
                 build,
                 reading,
@@ -84,6 +87,7 @@ impl View<'_> {
             workers: self.membership.joined().map(worker_status).collect(),
             jobs: records.into_iter().map(|record| self.job(record)).collect(),
             older_jobs,
+            workers_before_migration: ledger.silent_workers,
             peak_store_transfers: self.peak_store_transfers,
             // Only the driver can know.
             coordinator: Usage::default(),

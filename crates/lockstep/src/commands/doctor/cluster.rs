@@ -38,6 +38,7 @@ pub(super) fn check(
         .report
         .problems
         .extend(cluster.build_warning().map(|text| Problem { workers: others, text }));
+    shared.lock().report.problems.extend(left_behind(&cluster).filter(|_| args.workers.is_none()));
     let usable = cluster.workers.into_iter().filter(|worker| worker.build == cluster.build);
     let present: Vec<String> = usable.map(|worker| worker.name).collect();
     if present.is_empty() {
@@ -69,6 +70,16 @@ pub(super) fn check(
     // The coordinator deletes this too, but the cluster may be stopped as soon as we have ended.
     within(TIDYING_TIMEOUT, move || store.delete_own(&status.job.folder(), Owned::Checkup)).ok();
     Ok(())
+}
+
+/// A worker of the first release never calls a later leader, so only its absence shows it.
+fn left_behind(cluster: &ClusterStatus) -> Option<Problem> {
+    let (before, now) = (cluster.workers_before_migration, cluster.workers.len() as u32);
+    let text = format!(
+        "the cluster had {before} workers before its upgrade, and has {now}; restart those that still run the earlier \
+         release, or if the cluster has shrunk, run `lockstep doctor --workers {now}` once"
+    );
+    (now < before).then_some(Problem { workers: Vec::new(), text })
 }
 
 /// Returns what is wrong with a checkup that has ended, beyond what the checkup itself says.

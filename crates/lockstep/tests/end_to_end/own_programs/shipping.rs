@@ -201,6 +201,7 @@ fn a_users_binary_does_not_submit_to_a_cluster_of_another_version() {
         stuck_on: None,
         runs_others: false,
         most_workers: 0,
+        store_url: None,
         log_length: 0,
     };
     site.store("store").put(&Beacon::path(coordinator), beacon.encode().into()).unwrap();

@@ -126,6 +126,7 @@ fn a_store_of_any_release_keeps_its_ended_jobs_and_finishes_its_open_ones() {
 
         recording.assert_whole(&site, &cluster);
         assert!(cluster.status("committed").supersteps_redone > 0);
+        assert!(cluster.status("committed").attempt.0 > 1);
         assert!(cluster.history("committed").events.iter().any(|event| event.kind == EventKind::Rollback));
         let is_left = |path: &&String| path.starts_with("store/jobs/") || path.contains(".lockstep/");
         let after = recording.files(&site);
@@ -211,21 +212,25 @@ fn a_job_whose_marker_was_published_but_not_logged_is_done() {
 
         cluster.lockstep("store migrate").exited_with(0, &["job committed is done"]);
         cluster.with_processes(0, "").await_done("committed");
+        assert!(!Path::new(&recording.root).join(".committed.lockstep").exists());
         recording.verify(&site, "committed", "sssp --source 1");
         assert_eq!(fs::metadata(&part).unwrap().modified().unwrap(), written);
     });
 }
 
 #[test]
-fn a_queued_job_that_had_not_yet_claimed_its_output_runs_after_the_migration() {
+fn a_queued_job_that_had_not_yet_claimed_its_output_is_held_and_runs_once_it_is_resumed() {
     side_by_side(MIGRATED_RELEASES, |release| {
         let recording = Recording::of(release);
         let site = Site::new();
         let cluster = Cluster::new(&site, &recording.store);
         fs::remove_dir_all(format!("{}/.queued.lockstep", recording.root)).unwrap();
-        cluster.lockstep("store migrate").succeeded();
+        cluster.lockstep("store migrate").exited_with(0, &["job queued is held", "no claim"]);
         let cluster = cluster.with_processes(3, "--threads 1");
         cluster.lockstep("cancel running");
+        cluster.await_done("committed");
+        assert!(cluster.status("queued").reason.unwrap().contains("no claim"));
+        cluster.lockstep("resume queued").succeeded();
         cluster.await_done("queued");
         recording.verify(&site, "queued", "wcc");
     });
@@ -244,6 +249,8 @@ fn no_job_answers_for_an_input_that_has_changed_before_or_after_the_migration() 
             (!changes_first).then(change);
             let cluster = cluster.with_processes(3, "--threads 1");
             cluster.lockstep("wait running").exited_with(1, &["changed"]);
+            cluster.lockstep("wait committed").exited_with(1, &["changed"]);
+            assert!(!recording.files(&site).keys().any(|path| path.starts_with("committed/")));
             cluster.lockstep(&recording.repeated_submission()).exited_with(1, &["input"]);
         }
     });
@@ -333,4 +340,29 @@ fn an_old_log_that_is_damaged_or_has_lost_an_entry_is_not_migrated() {
         site.lockstep(&migrate).exited_with(1, &[&format!("{entry} is {what}")]);
         assert_eq!(recording.files(&site), before);
     }
+}
+
+#[test]
+fn the_jobs_that_a_migration_sets_back_take_no_room_in_the_queue() {
+    let (recording, site) = (Recording::of("8565f6d"), Site::new());
+    let mut cluster = Cluster::new(&site, &recording.store);
+    cluster.lockstep("store migrate").succeeded();
+    cluster.add_coordinator("--max-queued-jobs 3");
+    cluster.submit("wcc --input generated:chain?length=9 --output third");
+    cluster.lockstep("submit wcc --input generated:chain?length=9 --output fourth").exited_with(1, &["full"]);
+}
+
+#[test]
+fn a_job_whose_input_the_migration_does_not_see_is_held_with_that_reason() {
+    let (recording, site) = (Recording::of("2fdcd74"), Site::new());
+    let cluster = Cluster::new(&site, &recording.store);
+    let [input, away] = ["small.tsv", "away"].map(|name| format!("{}/{name}", recording.root));
+    fs::rename(&input, &away).unwrap();
+    cluster.lockstep("store migrate").exited_with(0, &["job committed is held", "small.tsv"]);
+    fs::rename(&away, &input).unwrap();
+    let cluster = cluster.with_processes(3, "--threads 1");
+    assert_eq!(cluster.status("committed").state, JobState::Paused);
+    cluster.lockstep("resume committed").succeeded();
+    cluster.await_done("committed");
+    recording.verify(&site, "committed", "sssp --source 1");
 }

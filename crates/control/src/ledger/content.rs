@@ -1,0 +1,31 @@
+//! What the parts of a finished output hold. Unlike their versions, that is the same for a copy.
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::entry::{Commit, Fingerprint};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Content {
+    pub sizes: Fingerprint,
+    /// A part that was uploaded in pieces has no checksum.
+    pub checksums: Option<Fingerprint>,
+}
+
+impl Content {
+    pub(super) fn of_commit(commit: &Commit) -> Content {
+        let checksums = commit.parts.iter().map(|part| Some((&*part.path, part.seal.as_ref()?.checksum)));
+        Content {
+            sizes: Content::digest(commit.parts.iter().map(|part| (&*part.path, part.bytes))),
+            checksums: Option::<Vec<_>>::from_iter(checksums).map(Content::digest),
+        }
+    }
+
+    /// Returns the fingerprint of one number for each file, such as its size. Only the last name of a path counts.
+    pub fn digest<'a>(files: impl IntoIterator<Item = (&'a str, u64)>) -> Fingerprint {
+        files.into_iter().fold(Fingerprint::default(), |others, (path, fact)| {
+            let name = path.rsplit_once('/').map_or(path, |(_, name)| name);
+            let digest = others.digest.wrapping_add(xxh3_64_with_seed(name.as_bytes(), fact));
+            Fingerprint { files: others.files + 1, digest }
+        })
+    }
+}

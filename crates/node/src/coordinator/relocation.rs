@@ -1,0 +1,217 @@
+//! Follows the files that jobs keep in the store, such as Python's tables and results, after a move or a restore.
+//!
+//! The log knows a file by its URL and its version, and a copy of the store has others. So before a coordinator serves, it looks
+//! for each such file at its path within the store. If the content is the same, the log is told the new URL and version.
+//! A job's listing is replaced first and the entry comes last, so the step can be interrupted and repeated.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lockstep_control::fingerprint;
+use lockstep_control::ledger::{Content, Entry, JobRecord, Relocation};
+use lockstep_control::log;
+use lockstep_formats::Listing;
+use lockstep_protocol::{
+    Beacon, Build, Fingerprint, InputSpec, JobId, PinnedInput, SubmittedInput, path_within,
+};
+use lockstep_store::outputs::{SUCCESS, claims_folder};
+use lockstep_store::{Error, Object, Result, Store, cluster, real_url};
+
+use crate::admin;
+use crate::identity::{self, StoreIdentity};
+use crate::inspector::{self, Finding, Question};
+use crate::operations::Operations;
+
+/// A client draws a name that begins so for each folder, and writes each table in it only once.
+const CLIENTS_PREFIX: &str = "clients/lockstep-";
+
+/// A store that has no other names at its top holds no input or output.
+const OWN_NAMES: [&str; 6] =
+    [identity::PATH, "secret", "log", Beacon::FOLDER, JobId::FOLDER, JobId::HISTORY_FOLDER];
+
+pub(super) fn follow_files(store: &Store, build: Build) -> Result<()> {
+    let home = Home::of(store)?;
+    if !home.may_hold_jobs_files()? {
+        return Ok(());
+    }
+    let mut ledger = match log::find_ledger(store.url(), |batch| Operations::perform_all(store, batch)) {
+        // The coordinator's own check of the log reads it again, and says what is wrong.
+        Err(Error::Corrupt(_)) => return Ok(()),
+        ledger => ledger?,
+    };
+    let mut moves = Vec::new();
+    for job in ledger.jobs.values() {
+        moves.extend(home.find_move(job, build)?);
+    }
+    if moves.is_empty() || !admin::is_stopped(store)? {
+        return Ok(());
+    }
+    for (path, listing) in moves.iter().filter_map(|it| it.listing.as_ref()) {
+        PinnedInput::copies_of(path).iter().try_for_each(|path| store.put(path, listing.clone().into()))?;
+    }
+    tracing::info!("the store has been moved or restored with files of {} jobs", moves.len());
+    match admin::append(store, &mut ledger, moves.into_iter().map(|it| it.entry).collect()) {
+        // Another coordinator has started at the same time.
+        Err(Error::AlreadyExists(_)) => follow_files(store, build),
+        outcome => outcome,
+    }
+}
+
+struct Move {
+    entry: Entry,
+    /// The path and the new content of the job's listing.
+    listing: Option<(String, Vec<u8>)>,
+}
+
+/// The store as it lies now.
+struct Home<'a> {
+    store: &'a Store,
+    url: String,
+    /// The URLs that it has had, and that do not lead to it from here.
+    former_urls: Vec<String>,
+    /// The paths of the clients' folders.
+    client_folders: BTreeSet<String>,
+}
+
+impl Home<'_> {
+    fn of(store: &Store) -> Result<Home<'_>> {
+        let url = real_url(store.url())?;
+        let known = StoreIdentity::read(store)?.into_iter().flat_map(|it| it.logged_urls());
+        let former_urls = known.filter(|it| *it != url && !cluster::is_same_folder(it, &url)).collect();
+        let clients = store.sample_names("clients", usize::MAX)?;
+        Ok(Home {
+            store,
+            url,
+            former_urls,
+            client_folders: clients.iter().map(|it| format!("clients/{it}")).collect(),
+        })
+    }
+
+    /// This spares most starts a second reading of the log. A bucket's top is not listed, since it may hold much else.
+    fn may_hold_jobs_files(&self) -> Result<bool> {
+        if !self.store.is_local() {
+            return Ok(!self.former_urls.is_empty() || !self.client_folders.is_empty());
+        }
+        let names = self.store.sample_names("", OWN_NAMES.len() + 1)?;
+        Ok(names.iter().any(|name| !OWN_NAMES.contains(&name.as_str())))
+    }
+
+    /// Returns the path within the store that a URL in the log stands for. A client may have spelled the store's URL in any way.
+    fn path_of<'u>(&self, url: &'u str) -> Option<&'u str> {
+        let of_client = || {
+            let path = &url[url.rfind(CLIENTS_PREFIX)?..];
+            let end = CLIENTS_PREFIX.len() + path[CLIENTS_PREFIX.len()..].find('/')?;
+            self.client_folders.contains(&path[..end]).then_some(path)
+        };
+        let roots = self.former_urls.iter().chain([&self.url]);
+        of_client().or_else(|| roots.filter_map(|root| path_within(root, url)).min_by_key(|path| path.len()))
+    }
+
+    /// Returns the URL to which a file in the store has moved. Only what has come along is followed.
+    fn new_url(&self, url: &str) -> Option<String> {
+        let path = self.path_of(url)?;
+        let root = &url[..url.len() - path.len()];
+        let is_in_place =
+            real_url(root).is_ok_and(|it| it == self.url) || cluster::is_same_folder(root, &self.url);
+        let top = path.split('/').next()?;
+        let holds = |folder: &str| self.store.sample_names(folder, 1).is_ok_and(|names| !names.is_empty());
+        let has_come_along = || holds(top) || holds(&claims_folder(top)) || self.store.head(top).is_ok();
+        (!is_in_place && has_come_along()).then(|| format!("{}/{path}", self.url))
+    }
+
+    fn find_move(&self, job: &JobRecord, build: Build) -> Result<Option<Move>> {
+        let spec = job.spec.relocated(|url| self.new_url(url));
+        let published = self.find_output(job, &spec.output).or(job.published);
+        let reads_the_store = job.may_compute() && spec.input.urls().any(|url| self.path_of(url).is_some());
+        let found = if reads_the_store { self.find_input(job, &spec.input, build)? } else { None };
+        if spec == job.spec && published == job.published && found.is_none() {
+            return Ok(None);
+        }
+        let (input, listing) = found.map_or((None, None), |found| (Some(found.files), found.listing));
+        let to = Box::new(Relocation { spec, input, published });
+        Ok(Some(Move { entry: Entry::Relocated { id: job.id.clone(), to }, listing }))
+    }
+
+    /// Returns the new fingerprint of a finished output in the store, if it still holds what the job has committed.
+    fn find_output(&self, job: &JobRecord, url: &str) -> Option<Fingerprint> {
+        let (folder, content) = (self.path_of(url)?, job.content?);
+        let is_gone = folder.starts_with(CLIENTS_PREFIX)
+            && !self.client_folders.iter().any(|it| folder.starts_with(it));
+        if is_gone || job.spec.checkup.is_some() {
+            return None;
+        }
+        let look = || {
+            let output = Store::open(url)?;
+            let mut files = output.list("")?;
+            files.retain(|file| fingerprint::is_of_output(&file.path));
+            let (found, parts) =
+                (fingerprint::of(&files), || files.iter().filter(|file| file.path != SUCCESS));
+            if job.published.is_none_or(|published| published == found || published.files != found.files)
+                || Content::digest(parts().map(|part| (&*part.path, part.bytes))) != content.sizes
+            {
+                return Ok(None);
+            }
+            let Some(expected) = content.checksums else {
+                return Ok((url != job.spec.output).then_some(found));
+            };
+            let checksums =
+                Result::<Vec<_>>::from_iter(parts().map(|part| Ok((&*part.path, output.checksum(part)?))))?;
+            Ok((Content::digest(checksums) == expected).then_some(found))
+        };
+        // One output that cannot be read must not keep the cluster from starting.
+        look().unwrap_or_else(|error: Error| {
+            tracing::warn!("cannot check the output of job {}: {error}", job.id);
+            None
+        })
+    }
+
+    /// Lists an open job's input again, and returns that if the files are the same but for what a move or a restore changes.
+    fn find_input(&self, job: &JobRecord, input: &InputSpec, build: Build) -> Result<Option<FoundInput>> {
+        let (path, is_of_this_build) = match (&job.start, &job.input) {
+            (Some(start), _) => (Some(&start.listing), start.build.source == build.source),
+            (None, SubmittedInput::Pinned(pinned)) => {
+                (pinned.listing.as_ref(), pinned.build.source == build.source)
+            }
+            _ => return Ok(None),
+        };
+        let question = Question::List { input: input.clone(), ignore_fstab: job.ignore_fstab };
+        let Finding::Listed { listing, pinned } = inspector::examine(&question) else { return Ok(None) };
+        if job
+            .input_files()
+            .is_none_or(|earlier| earlier == pinned.files || earlier.files != pinned.files.files)
+        {
+            return Ok(None);
+        }
+        let (path, mut earlier) = (path.filter(|_| is_of_this_build), None);
+        for copy in path.into_iter().flat_map(|path| PinnedInput::copies_of(path)) {
+            match self.store.get(&copy) {
+                Err(Error::NotFound(_)) => {}
+                bytes => earlier = earlier.or(Listing::from_bytes(&bytes?).ok()),
+            }
+        }
+        let is_same = Listing::from_bytes(&listing).is_ok_and(|now| match earlier {
+            Some(earlier) => {
+                now.has_samples_of(&earlier) && self.lasting_facts(&now) == self.lasting_facts(&earlier)
+            }
+            None => self.lasting_facts(&now).keys().all(|path| path.starts_with(CLIENTS_PREFIX)),
+        });
+        Ok(is_same.then(|| FoundInput { files: pinned.files, listing: path.cloned().zip(Some(listing)) }))
+    }
+
+    /// Returns each file's size, and as much of its version as a copy of the store keeps. An archive may have only whole seconds.
+    fn lasting_facts(&self, listing: &Listing) -> BTreeMap<String, (u64, String)> {
+        let facts = |file: Object| match self.path_of(&file.path) {
+            Some(path) if path.starts_with(CLIENTS_PREFIX) => (path.to_owned(), (file.bytes, String::new())),
+            Some(path) if self.store.is_local() => {
+                (path.to_owned(), (file.bytes, file.modified_unix_seconds.to_string()))
+            }
+            path => (path.unwrap_or(&file.path).to_owned(), (file.bytes, file.version)),
+        };
+        listing.files().into_iter().map(facts).collect()
+    }
+}
+
+struct FoundInput {
+    files: Fingerprint,
+    /// The path and the content of the listing, unless the job's is another build's.
+    listing: Option<(String, Vec<u8>)>,
+}
