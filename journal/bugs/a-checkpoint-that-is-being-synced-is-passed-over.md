@@ -1,11 +1,14 @@
-# A checkpoint that is being synced as the executors die is passed over
+# A checkpoint that was being synced as the executors died was passed over
 
-**Harm:** one interval of work is redone. **Status:** open. **Found by:** `bench/loss-costs`.
+**Harm:** one interval of work is redone. **Status:** fixed. **Found by:** `bench/loss-costs`.
 
-**How it showed.** All executors of an `sssp` were killed at superstep 23, and it resumed from 2 although every disk had a newer file.
+**How it showed.** All executors of an `sssp` were killed at superstep 23, and it resumed from 2 although every disk had a newer file. The test of that loss failed when its kills came apart.
 
-**Cause.** A segment is reported after its sync, or after a second. The leader chooses from the reports that it has, and the next attempt abandons the rest. A test of the state machines shows this, but it is not proved to be what happened in that run.
+**Cause.** A segment was reported only after its sync, or after a second. The leader chose from the reports that it had, and the next attempt abandoned the rest.
 
-**Fix.** None yet. Workers would report segments that are on their way, and the leader would wait for a report from each live member after the failure.
+**Fix.** A worker tells of a segment before its executor gets the acknowledgement, and again once it is synced. So the report of a member that has failed or halted lists all that it wrote.
+If a checkpoint lacks only segments of members that have done neither, the leader halts the attempt, and chooses when they have answered.
 
-**Test.** `a_checkpoint_that_is_being_synced_as_the_executors_die_is_resumed_from` is expected to fail.
+**Test.** `a_checkpoint_whose_last_segment_is_unreported_as_an_executor_dies_is_resumed_from` and `a_segment_that_was_never_written_is_not_waited_for`. The test of the loss of all executors kills them one after another again.
+
+**Cost.** Such a recovery takes one more round trip, or up to a fifth of the failure timeout if a member does not answer. The loss of a worker waits for nothing new. A worker sends one more report for each checkpoint.

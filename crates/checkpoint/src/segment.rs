@@ -14,8 +14,8 @@ use crate::fetch::Fetcher;
 use crate::net::client::{FileClient, Link};
 
 impl FileClient {
-    /// Starts a segment that the worker at `address` is to keep. The worker has it once `finish` has returned, and reports
-    /// it when it is synced. Every error is [`Error::Unavailable`].
+    /// Starts a segment that the worker at `address` is to keep. The worker has it once `finish` has returned, and so does
+    /// its next report. Every error is [`Error::Unavailable`].
     pub fn create_segment(&self, address: &str, name: SegmentName) -> Result<BundleWriter> {
         let mut link = self.connect(address).map_err(unkept)?;
         let link = link.begin_put(name.into(), None).map_err(unkept)?.then_some(link);

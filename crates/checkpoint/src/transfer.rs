@@ -171,9 +171,7 @@ impl Transfer {
             self.copy(name, object.bytes, pace, read)
         };
         let file = from_workers().or_else(|error| sources.stored.as_deref().map_or(Err(error), from_store));
-        if let Some(file) = self.files.insert(file.map_err(unavailable)?) {
-            self.files.sync_and_announce(&file);
-        }
+        self.files.keep(file.map_err(unavailable)?, || ());
         self.files.get(name.into()).ok_or_else(|| unavailable("its file cannot be read"))
     }
 

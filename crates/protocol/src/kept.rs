@@ -169,7 +169,7 @@ impl KeptFiles {
     }
 }
 
-/// A worker's files of one checkpoint. A file is reported once it is synced to disk, or else as volatile.
+/// A worker's files of one checkpoint. A file is reported as volatile until it is synced to disk.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct KeptCheckpoint {
     pub name: CheckpointName,

@@ -21,7 +21,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use lockstep_protocol::{FileName, JobKey, Reached, STOP_TIMEOUT};
+use lockstep_protocol::{FileName, JobKey, Reached};
 use lockstep_store::start_thread;
 use parking_lot::{Mutex, MutexGuard};
 
@@ -29,9 +29,6 @@ pub use self::directory::Location;
 pub(crate) use self::pages::{PAGE_BYTES, Trailer};
 use self::space::{Blob, BlobWriter, Space};
 use crate::keeper::{DiskRoom, Event};
-
-/// A segment is told of after this time even if it is not synced, since members that have stopped for a move do not wait long.
-const SEGMENT_SYNC_TIME: Duration = STOP_TIMEOUT.checked_div(3).unwrap();
 
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
@@ -93,7 +90,7 @@ impl Files {
         index.get(&file.trailer.name).is_some_and(|kept| Arc::ptr_eq(kept, file)).then_some(index)
     }
 
-    /// Starts a file, which nobody sees until it is given to [`Files::insert`].
+    /// Starts a file, which nobody sees until it is given to [`Files::keep`].
     pub fn create(&self, name: FileName) -> io::Result<FileWriter<'_>> {
         let fragment = name.fragment.map_or(String::new(), |it| format!("-fragment{}", it.index));
         let blob = BlobWriter::create(&self.space, &format!("{}{fragment}", name.segment));
@@ -105,8 +102,8 @@ impl Files {
         (self.tell)(Event::Refused(error.to_string()));
     }
 
-    /// Makes a file readable, unless there is one of its name already. [`Files::sync_and_announce`] must follow.
-    pub fn insert(&self, file: KeptFile) -> Option<Arc<KeptFile>> {
+    /// Makes a file readable, unless there is one of its name already. It has yet to be told of.
+    fn insert(&self, file: KeptFile) -> Option<Arc<KeptFile>> {
         let (file, mut index) = (Arc::new(file), self.index.lock());
         if index.get(&file.trailer.name).is_some_and(|kept| !kept.is_doubted.load(Relaxed)) {
             return None;
@@ -115,11 +112,25 @@ impl Files {
         Some(file)
     }
 
-    /// Tells of a file once it would survive a loss of power. One that is in memory, or whose sync is late, is told of as volatile.
-    pub fn sync_and_announce(self: &Arc<Self>, file: &Arc<KeptFile>) {
-        if !file.blob.outlives_process() {
-            return self.announce(file);
+    /// Takes a new file, unless there is one of its name already. A segment is told of before its sender gets the acknowledgement, since the leader may
+    /// be choosing a checkpoint, and again once it is synced. A fragment is told of only then, unless its sync is late.
+    pub fn keep<T>(self: &Arc<Self>, file: KeptFile, acknowledge: impl FnOnce() -> T) -> T {
+        let Some(file) = self.insert(file) else { return acknowledge() };
+        let awaits_sync = file.trailer.name.fragment.is_some() && file.blob.outlives_process();
+        if !awaits_sync {
+            self.announce(&file);
         }
+        let (synced, acknowledged) = (file.blob.outlives_process().then(|| self.sync(&file)), acknowledge());
+        let timeout = space::call_timeout(file.trailer.content_bytes);
+        if awaits_sync && synced.is_some_and(|it| it.recv_timeout(timeout) == Err(RecvTimeoutError::Timeout))
+        {
+            self.announce(&file);
+        }
+        acknowledged
+    }
+
+    /// Has the file synced in the background. The channel closes when that has ended.
+    fn sync(self: &Arc<Self>, file: &Arc<KeptFile>) -> Receiver<()> {
         let ((done, outcome), files, own) = (mpsc::channel::<()>(), self.clone(), file.clone());
         let sync = move || {
             // A slow disk catches up, because it is spared the files that have been released meanwhile.
@@ -132,11 +143,7 @@ impl Files {
             drop(done);
         };
         self.tasks.send(Box::new(sync)).ok();
-        let Trailer { name, content_bytes, .. } = file.trailer;
-        let timeout = name.fragment.map_or(SEGMENT_SYNC_TIME, |_| space::call_timeout(content_bytes));
-        if outcome.recv_timeout(timeout) == Err(RecvTimeoutError::Timeout) {
-            self.announce(file);
-        }
+        outcome
     }
 
     fn announce_synced(&self, file: &Arc<KeptFile>) {

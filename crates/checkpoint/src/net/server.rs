@@ -70,11 +70,8 @@ fn put(
         }
         Ok(())
     })?;
-    let file = match writer.and_then(|writer| writer.finish(name.fragment.and(segment_bytes))) {
-        Ok(file) => files.insert(file),
-        Err(error) => return channel::send(stream, &refusal(error)),
-    };
-    let replied = channel::send(stream, &FileReply::Kept);
-    file.inspect(|file| files.sync_and_announce(file));
-    replied
+    match writer.and_then(|writer| writer.finish(name.fragment.and(segment_bytes))) {
+        Ok(file) => files.keep(file, || channel::send(stream, &FileReply::Kept)),
+        Err(error) => channel::send(stream, &refusal(error)),
+    }
 }

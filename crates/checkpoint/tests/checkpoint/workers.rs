@@ -105,10 +105,12 @@ impl Worker {
         bundle.finish()
     }
 
-    /// Returns the segment's size, once the worker has told of it.
+    /// Returns the segment's size, once it is synced. The worker must have told of it before it answered.
     pub fn put(&self, name: SegmentName, pieces: &[Vec<u8>]) -> u64 {
         let bytes = self.try_put(name, pieces).unwrap();
-        assert_eq!(self.next_event(), Event::Kept(name.into(), bytes));
+        let first = self.events.try_recv().expect("the segment has been told of");
+        let last = if first == Event::KeptVolatile(name.into(), bytes) { self.next_event() } else { first };
+        assert_eq!(last, Event::Kept(name.into(), bytes));
         bytes
     }
 

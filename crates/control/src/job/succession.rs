@@ -21,7 +21,7 @@ use lockstep_protocol::{Attempt, CheckpointId, JobState};
 
 use super::attempt::LiveAttempt;
 use super::context::Context;
-use super::durability::{Durability, Resumption};
+use super::durability::{self, Durability, Resumption};
 use super::health::Monitor;
 use super::pace::Pace;
 use super::placement::{self, PlacementOutcome, Placer, Replacement};
@@ -177,6 +177,13 @@ impl Succession {
             let need = "the job will resume once a checkup has tried its workers";
             return Next::Pause(Cause::Shortage(need.to_owned()));
         }
+        if durability::may_gain_checkpoint(record, attempt, context)
+            && !job.attempt.await_halt(context.membership)
+        {
+            return Next::Wait("waiting a moment for the workers to report their last checkpoint".to_owned());
+        }
+        let attempt = &*job.attempt;
+        let placer = Placer { record, attempt, exclusions, footprint: job.meter.footprint(), context };
         let stored = stored_after(record, job.news).and_then(|id| record.name_of(id));
         let unreadable = job.monitor.unreadable_checkpoint(record, attempt);
         let time_since = |superstep| placement::stake(&placer, job.meter, job.pace, Some(superstep));

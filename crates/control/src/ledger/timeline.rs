@@ -26,6 +26,15 @@ impl Timeline {
         }
     }
 
+    /// Returns how long so many supersteps take at the pace between the last two marks, if there is a mark.
+    pub fn time_for(&self, supersteps: u64) -> Option<Duration> {
+        let (&(to, end), before) = self.0.split_last()?;
+        let (from, start) = before.last().copied().unwrap_or_default();
+        let millis =
+            end.saturating_sub(start).saturating_mul(supersteps).checked_div(to.saturating_sub(from));
+        millis.map(Duration::from_millis)
+    }
+
     /// Returns how long the job had computed when it reached this superstep, or its furthest.
     pub fn time_to(&self, superstep: u64) -> Duration {
         let (before, after) = self.0.split_at(self.0.partition_point(|&(it, _)| it <= superstep));

@@ -2,7 +2,6 @@
 
 use lockstep_protocol::JobState::Running;
 
-use crate::safeguards::at_work;
 use crate::slowness::break_links;
 use crate::world::*;
 
@@ -65,19 +64,6 @@ fn one_worker_that_misses_a_smaller_machine_goes_alone_although_the_complaints_c
 #[should_panic(expected = "a sound machine is left")]
 fn a_busier_machine_stays_although_its_link_is_full_from_the_first_moment() {
     assert!(crate::sound_workers::keeps_busier_machines(0), "a sound machine is left");
-}
-
-#[test]
-#[should_panic(expected = "a whole checkpoint is passed over")]
-fn a_checkpoint_that_is_being_synced_as_the_executors_die_is_resumed_from() {
-    let mut world = at_work(World::with_workers(2), 2);
-    world.run(10 * SECOND);
-    let name = world.write_segment(0, 11);
-    (0..2).for_each(|worker| world.kill_executor(worker));
-    world.run(MOMENT);
-    world.keep(1, name.segment(lockstep_protocol::Rank(1)).into());
-    world.run(TIMEOUT);
-    assert_eq!(world.resumed_superstep(), Some(11), "a whole checkpoint is passed over");
 }
 
 #[test]

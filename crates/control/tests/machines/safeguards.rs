@@ -191,3 +191,47 @@ fn a_notice_of_two_seconds_is_enough_for_a_move() {
     world.run(2 * SECOND);
     assert_eq!((world.status().attempt.0, world.status().moves), (1, 1));
 }
+
+#[test]
+fn a_checkpoint_whose_last_segment_is_unreported_as_an_executor_dies_is_resumed_from() {
+    let mut world = at_work(World::with_workers(2), 2);
+    world.workers[1].is_frozen = true;
+    (0..2).for_each(|worker| _ = world.write_segment(worker, 11));
+    world.kill_executor(0);
+    world.run(MOMENT);
+    world.workers[1].is_frozen = false;
+    world.run(MOMENT);
+    assert_eq!(world.resumed_superstep(), Some(11));
+}
+
+#[test]
+fn a_segment_that_was_never_written_is_not_waited_for() {
+    let mut world = at_work(World::with_workers(2), 2);
+    world.write_segment(0, 11);
+    world.kill_executor(0);
+    world.run(MOMENT);
+    assert_eq!(world.resumed_superstep(), Some(10));
+}
+
+#[test]
+fn a_machine_that_stays_away_after_a_restart_of_everything_costs_a_long_job_no_long_wait() {
+    for has_notice in [false, true] {
+        let mut world = World::running(4, JobSpec { min_workers: Some(2), ..spec("out", 4) });
+        for superstep in 1..=30 {
+            world.run(10 * SECOND);
+            world.checkpoint_on_peers(100 * superstep);
+        }
+        world.files.isolated.extend(0..4);
+        world.checkpoint_on_peers(3010);
+        (0..4).filter(|_| has_notice).for_each(|worker| world.give_notice(worker));
+        world.run(SECOND);
+        world.kill_coordinator(0);
+        (0..4).for_each(|worker| world.kill_worker(worker));
+        world.run(100 * SECOND);
+        world.add_coordinator();
+        (1..4).for_each(|worker| _ = world.restart_worker(worker));
+        world.run(3 * TIMEOUT);
+        world.assert_job(Running, 2, "");
+        assert_eq!(world.resumed_superstep(), Some(3000));
+    }
+}

@@ -44,6 +44,7 @@ use self::holder_wait::HolderWait;
 use self::interval_limit::IntervalLimit;
 use self::levels::{Levels, Urgency};
 use self::protection::Protection;
+pub(super) use self::resumption::may_gain_checkpoint;
 use self::retention::CheckpointRetention;
 use self::safeguards::Safeguards;
 use self::upload::Uploader;

@@ -1,6 +1,7 @@
 //! Chooses the checkpoint from which the next attempt resumes, or waits for a newer one.
 //!
-//! The [`Catalogue`] lists the files that the workers now in touch have reported. The job waits in three cases:
+//! The [`Catalogue`] lists the files that the workers now in touch have reported. A choice abandons all later checkpoints, so it is made
+//! only once the reports show that the members can complete no other. The job then still waits in three cases:
 //!
 //! 1. The leader is new, and has yet to hear from workers that may have a newer checkpoint.
 //! 2. A newer checkpoint was readable, and the absent workers that have its files may return.
@@ -87,16 +88,23 @@ impl Durability {
     ) -> Duration {
         let record = catalogue.record;
         let since = |name: Option<CheckpointName>| time_since(name.map_or(0, |name| name.superstep));
+        let newest =
+            catalogue.checkpoints().pop_last().max(self.last_local).max(attempt.plan().resumed_name());
+        let known = since(choice).saturating_sub(newest.map_or(Duration::ZERO, |it| since(Some(it))));
         let is_unheard = is_inherited_with_checkpoints(record, attempt) && attempt.is_being_taken_over();
-        let Some((inherited_at, logged_age)) = self.inherited.filter(|_| is_unheard) else {
-            let newest =
-                catalogue.checkpoints().pop_last().max(self.last_local).max(attempt.plan().resumed_name());
-            return since(choice).saturating_sub(newest.map_or(Duration::ZERO, |it| since(Some(it))));
-        };
+        let Some((inherited_at, logged_age)) = self.inherited.filter(|_| is_unheard) else { return known };
+        if attempt.furthest().is_some() || record.paused_for().is_some() {
+            return since(choice);
+        }
         // Without a member's word, the job may have computed from its last entry until the next would have been due.
+        let timeline = &record.tally.timeline;
         let unlogged = self.job_age.saturating_sub(logged_age + (context.io.now() - inherited_at));
-        let most = most_unlogged(logged_work(record, &record.tally.timeline), context);
-        since(choice) + if attempt.furthest().is_none() { unlogged.min(most) } else { Duration::ZERO }
+        let most = most_unlogged(logged_work(record, timeline), context).min(unlogged);
+        // The disks that make a recent checkpoint whole show how far beyond it the job came.
+        let shown = choice.zip(newest).filter(|_| choice == self.last_local);
+        let shown =
+            shown.and_then(|(from, to)| timeline.time_for(to.superstep.saturating_sub(from.superstep)));
+        since(choice) + shown.map_or(most, |it| it.min(most))
     }
 
     /// Returns why the job should wait for a newer checkpoint than `choice`, if it should.
@@ -157,6 +165,29 @@ impl Durability {
         };
         Some(wait)
     }
+}
+
+/// Returns whether the members may have a whole checkpoint that the leader has not heard of, or may yet take one. Only the report
+/// of a member that has failed or halted lists all of its segments.
+pub(in crate::job) fn may_gain_checkpoint(
+    record: &JobRecord,
+    attempt: &LiveAttempt,
+    context: &Context,
+) -> bool {
+    let may_write = |rank| {
+        !attempt.is_lost(rank, context.membership)
+            && attempt.work(rank).is_some_and(|work| !work.halted && work.progress.failure.is_none())
+    };
+    let catalogue = Catalogue::new(record, context.membership, |_| Role::Source);
+    let may_be_completed = |name: CheckpointName| {
+        let census = catalogue.census(name).filter(|_| name.attempt == attempt.plan().attempt);
+        let missing =
+            Vec::from_iter(census.iter().flat_map(|it| it.ranks().filter(|&rank| !it.is_readable(rank))));
+        !missing.is_empty() && missing.into_iter().all(may_write)
+    };
+    let may_take_another = !attempt.has_stopped() && attempt.ranks().all(may_write);
+    record.spec.checkpoint_every != Some(0)
+        && (may_take_another || catalogue.checkpoints().into_iter().any(may_be_completed))
 }
 
 /// Whether another leader began the attempt, so that there may be checkpoints which this one has not seen.

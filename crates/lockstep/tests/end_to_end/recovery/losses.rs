@@ -4,12 +4,13 @@ use std::fs;
 use std::io::Write;
 
 use lockstep_protocol::{JobState, JobStatus, Reached};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::support::Storage::Bucket;
 use crate::support::graphs;
 use crate::support::network_rig::{CHECKSUM, Job, NetworkRig, PAGERANK, PLAIN_WCC, SSSP, Target, WCC};
 use crate::support::own_programs::compile_example;
-use crate::support::{Signal, eventually, side_by_side, signal};
+use crate::support::{Signal, eventually, side_by_side};
 
 const IN_PYTHON: (&str, &str) = ("pagerank.so --iterations 300 --damping 0.99", "");
 const PROGRAMS: [(&str, &str); 4] = [PAGERANK, SSSP, PLAIN_WCC, IN_PYTHON];
@@ -80,13 +81,11 @@ fn the_loss_of_all_executors_or_of_every_process_costs_the_work_since_the_last_l
         let (mut job, before) = fleet.run(program, [3, 3], "--checkpoint-every 1");
         if target == Target::Both {
             fleet.rig.kill("c0", Target::Parent);
-            (0..3).for_each(|number| fleet.rig.kill(&name(number), target));
+        }
+        (0..3).for_each(|number| fleet.rig.kill(&name(number), target));
+        if target == Target::Both {
             (0..3).for_each(|number| fleet.launch(number));
             fleet.rig.launch("c0");
-        } else {
-            // Finding an executor can take longer than a recovery, so all are found before any is killed.
-            let executors = [0, 1, 2].map(|number| fleet.rig.executor(&name(number)).unwrap());
-            executors.into_iter().for_each(|executor| signal(executor, Signal::KILL));
         }
         // No member begins a superstep before all have ended the one before, and so have written the checkpoint before that.
         finish_from(&mut job, Some(before.superstep.saturating_sub(1)).max(before.peer_checkpoint_superstep));
@@ -261,6 +260,20 @@ fn workers_whose_scratch_folders_have_vanished_make_them_again() {
     let later = job.advance_until(|status| status.peer_checkpoint_superstep > Some(before.superstep + 20));
     [1, 2].into_iter().for_each(|number| fleet.rig.kill(&name(number), Target::Both));
     [0, 3].into_iter().for_each(|number| assert!(fleet.rig.scratch(&name(number)).is_dir()));
+    finish_from(&mut job, later.peer_checkpoint_superstep);
+}
+
+#[test]
+fn workers_that_cannot_make_their_scratch_folders_again_recover_from_checkpoints_in_memory() {
+    let mut fleet = Fleet::start(4, false);
+    let (mut job, before) = fleet.run(CHECKSUM, [2, 4], "");
+    for scratch in (0..4).map(|number| fleet.rig.scratch(&name(number))) {
+        let file = scratch.with_extension("gone");
+        fs::write(&file, "").unwrap();
+        renameat_with(CWD, &file, CWD, &scratch, RenameFlags::EXCHANGE).unwrap();
+    }
+    let later = job.advance_until(|status| status.peer_checkpoint_superstep > Some(before.superstep + 20));
+    [1, 2].into_iter().for_each(|number| fleet.rig.kill(&name(number), Target::Both));
     finish_from(&mut job, later.peer_checkpoint_superstep);
 }
 
