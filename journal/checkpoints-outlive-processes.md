@@ -73,7 +73,7 @@ returns or a survivor has every segment. The old test had given one survivor all
 [Scheduling](scheduler.md), [blame](blame.md) and [the cost of protection](cheap-protection.md) have pages of their own.
 
 The simulator misses the planted `peers-checkpoint-beats-a-newer-in-the-store` in 940 seeds of five kinds; the longer runs have not been tried. `lost-copies-are-not-made-again` has no successor.
-Nothing checks that a leader never takes an uploaded segment for lost.
+Nothing checked that a leader never takes an uploaded segment for lost. These three, and the wait of the last upload, have since got tests in `machines/safeguards.rs` and planted bugs whose names begin with `policy-`.
 
 ## The main job on one machine
 

@@ -1,11 +1,15 @@
-# A hand-over has only one try
+# A hand-over had only one try
 
-**Harm:** a needless rollback. **Status:** open. **Found by:** a tester of checkpoints.
+**Harm:** a needless rollback. **Status:** fixed. **Found by:** a tester of checkpoints.
 
-**How it showed.** If the leader does not hear of every stop within 3 s, the members compute on until the notice runs out.
+**How it showed.** If the leader did not hear of every stop within 3 s, the members computed on until the notice ran out.
 
-**Cause.** `Mover::order_departure` never renews its order, and members stop once for each order.
+**Cause.** The leader never renewed its order in time, and members stop once for each order.
 
-**Fix.** None yet. Members should wait while a live leader renews the order.
+**Fix.** A member reports the order after which it has computed on. While a member has notice, the leader then gives a new one.
+Members could instead wait for as long as the order stands, but a frozen coordinator would then stop the job, which the documents rule out.
+A superstep that outlasts the notice still costs a rollback, since a state exists only at a barrier.
 
-**Test.** `a_hand_over_is_tried_again_if_the_members_have_tired_of_waiting` is expected to fail.
+**Test.** `a_hand_over_is_tried_again_if_the_members_have_tired_of_waiting`.
+
+**Cost.** One more field in a report. A job that can save nothing stands still for most of a notice.

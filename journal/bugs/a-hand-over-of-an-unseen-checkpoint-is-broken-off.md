@@ -9,9 +9,8 @@ Some of its owners had notice too. The leader ended the attempt with the donors 
 
 **Fix.** An attempt that has donors may have a checkpoint too, until its members have said where they resume.
 
-**Test.** `a_checkpoint_that_members_take_after_the_log_has_replaced_their_attempt_is_abandoned` (simulator).
+**Test.** `workers_whose_leader_freezes_as_it_drops_them_take_no_checkpoint_that_is_abandoned` (simulator).
 
 **Cost.** Such owners stay for the hand-over, and are donors in one more attempt.
 
-**Since then.** [The new checkpoints](../checkpoints-outlive-processes.md#what-got-worse) undo this fix. What members compute after their successor has been chosen is abandoned,
-and the test now checks that no status shows it as protected.
+**Since then.** [The new checkpoints](../checkpoints-outlive-processes.md#what-got-worse) undid this fix. The leader now [halts the members before it replaces their attempt](a-checkpoint-of-a-replaced-attempt-is-abandoned.md).

@@ -13,5 +13,4 @@ checkpoint of superstep 4 on their peers by then. The evicted worker ended its e
 
 **Cost.** A worker that a job loses in its first superstep keeps its executor, and is kept from other jobs, until the members compute again.
 
-**Since then.** [The new checkpoints](../checkpoints-outlive-processes.md#what-got-worse) undo this fix. What members compute after their successor has been chosen is abandoned,
-and the test now checks that no status shows it as protected.
+**Since then.** [The new checkpoints](../checkpoints-outlive-processes.md#what-got-worse) undid this fix. The leader now [halts the members before it replaces their attempt](a-checkpoint-of-a-replaced-attempt-is-abandoned.md).

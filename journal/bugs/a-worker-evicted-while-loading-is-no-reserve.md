@@ -15,5 +15,4 @@ One that has notice goes at once, unless some member has reported that it comput
 
 **Cost.** A worker that a job loses while it loads keeps its executor, and is kept from other jobs, until the members have agreed on where to begin. A further loss in that time may cost an attempt with donors, or the wait for a silent holder.
 
-**Since then.** [The new checkpoints](../checkpoints-outlive-processes.md#what-got-worse) undo this fix. What members compute after their successor has been chosen is abandoned,
-and the test now checks that no status shows it as protected.
+**Since then.** [The new checkpoints](../checkpoints-outlive-processes.md#what-got-worse) undid this fix. The leader now [halts the members before it replaces their attempt](a-checkpoint-of-a-replaced-attempt-is-abandoned.md).

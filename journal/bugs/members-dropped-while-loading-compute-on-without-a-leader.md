@@ -10,10 +10,9 @@ without those two, and left before it had told anybody. The members finished loa
 **Fix.** The members of such an attempt ask for donors if they lack states, as those of a late move do. This holds when it drops several members of an attempt that the leader has not seen get beyond its start or the store's checkpoint.
 In other cases the leader seats donors by itself. If the members of every attempt with reserves asked, a worker that froze in the middle of a checkpoint would be waited for in vain.
 
-**Test.** `a_checkpoint_that_members_take_after_the_log_has_replaced_their_attempt_is_abandoned` and `workers_that_fall_silent_while_the_job_first_loads_cost_one_attempt_and_no_wait` (machines).
-The simulator has a test of the first name too. The seed above no longer deals the fault, so that test deals it on purpose (`--unled`).
+**Test.** `members_are_halted_before_the_log_replaces_their_attempt` and `workers_that_fall_silent_while_the_job_first_loads_cost_one_attempt_and_no_wait` (machines).
+The simulator has a test too. The seed above no longer deals the fault, so that test deals it on purpose (`--unled`).
 
 **Cost.** If several members fall silent during an attempt's first checkpoint, the job may take one more attempt, and wait for them as it does for any silent holders.
 
-**Since then.** [The new checkpoints](../checkpoints-outlive-processes.md#what-got-worse) undo this fix. What members compute after their successor has been chosen is abandoned,
-and the test now checks that no status shows it as protected.
+**Since then.** [The new checkpoints](../checkpoints-outlive-processes.md#what-got-worse) undid this fix. The leader now [halts the members before it replaces their attempt](a-checkpoint-of-a-replaced-attempt-is-abandoned.md).

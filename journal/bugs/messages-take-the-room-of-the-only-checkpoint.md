@@ -1,11 +1,14 @@
-# Messages take the room of the only checkpoint
+# Messages took the room of the only checkpoint, and never that of another job
 
-**Harm:** starting over. **Status:** open. **Found by:** a check of the promises.
+**Harm:** starting over, or a failed job. **Status:** fixed. **Found by:** a check of the promises, and a tester of checkpoints.
 
-**How it showed.** When messages fill the scratch disks, the protected checkpoint is deleted although the store has none.
+**How it showed.** When messages filled the scratch disks, the protected checkpoint was deleted although the store had none. And an urgent job failed for lack of room beside the checkpoints of the job that it had paused, although the store had those.
 
-**Cause.** The leader has a worker shed whatever is in the way, since the executor does not wait for an upload.
+**Cause.** A worker offered only the files of the job that asked, and the leader had it shed whatever was in the way.
 
-**Fix.** None yet. The last safe checkpoint should go only after its upload.
+**Fix.** A worker lists the checkpoints of all jobs, and `durability/room.rs` gives them one order: incomplete ones, those that the store has, spare ones, and then a job's last safe one.
+That one is uploaded at once, and goes when the store has it. If the store does not take it, it goes once executors have waited for as long as its work took, and at least a failure timeout. A wait without end would hang a job whose store is on the full disk.
 
-**Test.** `messages_take_the_room_of_the_last_safe_checkpoint_only_after_its_upload` is expected to fail.
+**Test.** The three tests of `machines/room.rs`.
+
+**Cost.** A job whose messages and checkpoint do not fit together waits for uploads, in all for about as long as it computes, and for up to a failure timeout for each.

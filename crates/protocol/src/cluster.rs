@@ -167,7 +167,7 @@ impl Work {
     pub fn calls_for_a_decision(&self, before: &Work) -> bool {
         let (old, new) = (&before.progress, &self.progress);
         (before.halted, old.phase, old.graph.last()) != (self.halted, new.phase, new.graph.last())
-            || old.stopped != new.stopped
+            || (old.stopped, old.spent_stop) != (new.stopped, new.spent_stop)
             || old.resumed_superstep != new.resumed_superstep
             || old.graph_missed_by != new.graph_missed_by
             || old.failure != new.failure

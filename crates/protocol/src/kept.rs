@@ -147,12 +147,12 @@ pub struct KeptFiles {
     pub upload: Option<(SegmentName, Permit)>,
     /// Why the last try of each ordered transfer failed. The worker tries again for as long as the order stands.
     pub failures: Vec<(SegmentName, TransferFailure)>,
-    /// These checkpoints have files on a disk that the executor needs for its messages.
+    /// These checkpoints, of any job, have files on a disk that the executor needs for its messages.
     pub in_the_way: Vec<CheckpointName>,
     /// How far the worker's previous process had come, by what it left in the state directory.
     pub reached_before: Option<Reached>,
-    /// The path that [`FileOrders::verify`] names, and whether the worker has found that file sound.
-    pub verified: Option<(String, bool)>,
+    /// The path that [`FileOrders::verify`] names, and whether the worker has found that file sound, if it could tell.
+    pub verified: Option<(String, Option<bool>)>,
 }
 
 /// The superstep that a member is computing.

@@ -35,6 +35,8 @@ pub struct Progress {
     pub resumed_superstep: Option<u64>,
     /// Set while this member waits at a barrier for a move.
     pub stopped: Option<Stopped>,
+    /// The id of the last order to stop after which this member has computed on.
+    pub spent_stop: Option<u64>,
     /// This member's share of the output; set with [`Phase::Finished`].
     pub staged: Staged,
     /// Set while work that the job cannot do without is retried: the store is down, a disk is full.

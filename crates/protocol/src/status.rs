@@ -226,6 +226,9 @@ pub struct Seconds {
 pub struct Saving {
     /// Why no checkpoint can be saved just now, though the job may be computing on.
     pub obstacle: Option<String>,
+    /// The losses that the checkpoint at [`JobStatus::peer_checkpoint_superstep`] survives. They are zero if there is none.
+    #[serde(default)]
+    pub survives: crate::Tolerance,
     pub graph_bytes: u64,
     /// The complete ones. The next two are their sums.
     pub checkpoints: u32,

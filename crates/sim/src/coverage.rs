@@ -39,7 +39,7 @@ sightings! {
     // Copies on peers.
     CopyBegun, GraphCopyBegun, TransferBegun, CopyInterrupted, NoRoomForCopy, CheckpointShed, DamagedCopyFound, PartitionAdopted,
     PeerCheckpointComplete, PeerCheckpointShown, ResumedFromPeers,
-    PeerCheckpointLost, ResumedFromStoreWithNoSurvivor, WorkerReturned, SafeAcrossMachines, LeaverLetGo, StoreLagged,
+    PeerCheckpointLost, WholeCheckpointAbandoned, ResumedFromStoreWithNoSurvivor, WorkerReturned, SafeAcrossMachines, LeaverLetGo, StoreLagged,
     // Moves.
     MemberStopped, Moved, MovedToJoiner, MovedFromLeaver, MovedForSpeed, ResumedAfterMove, MoveFailed,
     // Other answers and ends.

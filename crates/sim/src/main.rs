@@ -72,7 +72,7 @@ struct Options {
     /// Take a member from each of several jobs for long, so that the younger must save their checkpoints and yield
     #[arg(long, group = "suite")]
     rivals: bool,
-    /// Freeze the leader as it drops members that load, which must still hand on what they compute without it
+    /// Freeze the leader as it drops members that load, which must take no checkpoint that is then abandoned
     #[arg(long, group = "suite")]
     unled: bool,
     /// As --rivals, but all jobs except the first have workers of their own, which no other job may get

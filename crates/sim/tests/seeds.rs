@@ -225,13 +225,13 @@ fn an_unfit_worker_whose_holder_has_no_room_for_its_states_still_hands_them_on()
 }
 
 #[test]
-fn workers_that_compute_after_their_leader_has_dropped_them_cost_no_safe_checkpoint() {
+fn workers_whose_leader_freezes_as_it_drops_them_take_no_checkpoint_that_is_abandoned() {
     let summary = run_all(0..100, Scale::Unled);
     let failures = Vec::from_iter(summary.failures.iter().map(ToString::to_string));
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    let [takeovers, resumed, lost] = [Seen::Takeover, Seen::ResumedFromPeers, Seen::PeerCheckpointLost]
-        .map(|it| summary.coverage.count(it));
-    assert!(takeovers > 50 && resumed > 10 && lost == 0, "{}", summary.coverage);
+    let [takeovers, rollbacks, abandoned] =
+        [Seen::Takeover, Seen::Rollback, Seen::WholeCheckpointAbandoned].map(|it| summary.coverage.count(it));
+    assert!(takeovers > 50 && rollbacks > 50 && abandoned == 0, "{}", summary.coverage);
 }
 
 fn check_that_no_holder_is_left_out(scale: Scale) {

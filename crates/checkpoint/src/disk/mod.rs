@@ -21,7 +21,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use lockstep_protocol::{FileName, JobKey, Reached};
+use lockstep_protocol::{FileName, Reached};
 use lockstep_store::start_thread;
 use parking_lot::{Mutex, MutexGuard};
 
@@ -178,12 +178,12 @@ impl Files {
         }
     }
 
-    /// Has the leader asked to free the disk of the job's files. Returns whether there are any.
-    pub fn ask_for_room(&self, job: JobKey) -> bool {
+    /// Has the leader asked to free the disk of checkpoints, whichever job they belong to. Returns whether there are any.
+    pub fn ask_for_room(&self) -> bool {
         let index = self.index.lock();
         let on_disk =
             index.iter().filter(|(_, file)| file.blob.is_on_disk()).map(|(name, _)| name.segment.checkpoint);
-        let mut names = Vec::from_iter(on_disk.filter(|name| name.job == job));
+        let mut names = Vec::from_iter(on_disk);
         names.dedup();
         (!names.is_empty()).then(|| (self.tell)(Event::InTheWay(names))).is_some()
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use lockstep_protocol::{FileName, JobKey, channel};
+use lockstep_protocol::{FileName, channel};
 use lockstep_security::{Handshake, Identity, Stream};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -76,10 +76,10 @@ impl FileClient {
         }
     }
 
-    /// Has the worker at `address` ask its leader to free its disk of the job's files. Returns whether it still has any there.
-    pub fn ask_for_room(&self, address: &str, job: JobKey) -> io::Result<bool> {
+    /// Has the worker at `address` ask its leader to free its disk of checkpoints. Returns whether it still has any there.
+    pub fn ask_for_room(&self, address: &str) -> io::Result<bool> {
         let mut link = self.connect(address)?;
-        channel::send(&mut link, &FileRequest::WantRoom(job))?;
+        channel::send(&mut link, &FileRequest::WantRoom)?;
         Ok(matches!(receive(link)?, FileReply::Kept))
     }
 

@@ -4,7 +4,7 @@
 //! Get   ->  Found, and the range in chunks      | Absent
 //! Put   ->  Ready, then the content in chunks -> Kept | Refused
 //!       ->  Kept, if the worker has the file    | Refused
-//! WantRoom -> Kept, if the job has files on the disk | Absent
+//! WantRoom -> Kept, if there are files on the disk | Absent
 //! ```
 //!
 //! A chunk is a 4-byte length of at most a page, and then that many bytes. An empty chunk ends the content, so a file
@@ -16,7 +16,7 @@ pub(crate) mod server;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::ops::Range;
 
-use lockstep_protocol::{FileName, JobKey, channel};
+use lockstep_protocol::{FileName, channel};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -32,7 +32,7 @@ pub enum FileRequest {
     /// A fragment comes with the size of its segment. A put is the last request on its connection.
     Put(FileName, Option<u64>),
     /// The worker's own executor needs the disk for the job's messages.
-    WantRoom(JobKey),
+    WantRoom,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -26,9 +26,9 @@ pub fn serve(files: &Arc<Files>, mut stream: impl Read + Write) -> io::Result<()
         match receive(&mut stream)? {
             FileRequest::Get(name, range) => get(files, name, range, &mut stream)?,
             FileRequest::Put(name, segment_bytes) => return put(files, name, segment_bytes, stream),
-            FileRequest::WantRoom(job) => channel::send(
+            FileRequest::WantRoom => channel::send(
                 &mut stream,
-                if files.ask_for_room(job) { &FileReply::Kept } else { &FileReply::Absent },
+                if files.ask_for_room() { &FileReply::Kept } else { &FileReply::Absent },
             )?,
         }
     }

@@ -18,7 +18,7 @@ use crate::config::Config;
 use crate::io::Io;
 use crate::job::history::HistoryRecorder;
 use crate::job::status::event_logger;
-use crate::job::{Context, Job};
+use crate::job::{Context, Job, Worth};
 use crate::ledger::{Entry, JobRecord, Ledger, Stage};
 use crate::log::Log;
 use crate::membership::{Liveness, Membership};
@@ -250,6 +250,11 @@ impl Leader {
         let job_of = |key| self.jobs.iter().find(|job| job.key() == key);
         let is_held = |key| self.held_jobs.iter().any(|&(_, held)| held == key);
         let is_closed = |key| job_of(key).map_or(!self.in_doubt && !is_held(key), Job::is_past_checkpoints);
+        // A held job can upload nothing.
+        let held =
+            files.in_the_way.iter().filter_map(|&name| is_held(name.job).then_some((Worth::Last, name)));
+        let cheapest = self.jobs.iter().filter_map(|job| job.offer_of_room(worker)).chain(held).min();
+        merged.shed.extend(cheapest.filter(|&(worth, _)| worth != Worth::InUse).map(|(_, name)| name));
         // A job's orders may answer an earlier report, and it has none for a worker that has just connected.
         let lets_go = |job: &Job| {
             job.is_past_checkpoints()

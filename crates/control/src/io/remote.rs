@@ -139,11 +139,15 @@ impl Io {
         Remote::new(self.clone(), url)
     }
 
-    /// Reads a whole bundle. One that cannot be read within a minute does not count as sound.
-    pub async fn finds_bundle_sound(self, store_url: String, path: String, label: String) -> bool {
+    /// Reads a whole bundle. Returns `None` if a minute has not shown whether it is sound.
+    pub async fn finds_bundle_sound(self, store_url: String, path: String, label: String) -> Option<bool> {
         const TIMEOUT: std::time::Duration = std::time::Duration::from_secs(60);
         let store = self.store(&store_url);
         let verify = || store.start(&path, StoreCall::VerifyBundle(label.clone()));
-        self.within(TIMEOUT, self.persist(verify)).await.is_some_and(|outcome| outcome.is_ok())
+        match self.within(TIMEOUT, self.persist(verify)).await? {
+            Ok(_) => Some(true),
+            Err(lockstep_store::Error::Corrupt(_) | lockstep_store::Error::NotFound(_)) => Some(false),
+            Err(_) => None,
+        }
     }
 }

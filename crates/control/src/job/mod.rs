@@ -42,8 +42,8 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    FileOrders, Incarnation, JobHistory, JobId, JobKey, JobState, JobStatus, Phase, STOP_TIMEOUT, Work,
-    WorkerInfo,
+    CheckpointName, FileOrders, Incarnation, JobHistory, JobId, JobKey, JobState, JobStatus, Phase,
+    STOP_TIMEOUT, Work, WorkerInfo,
 };
 
 use self::admission::{ARRIVAL_GAP, Admission, Preparation};
@@ -51,6 +51,7 @@ use self::attempt::LiveAttempt;
 use self::checkpoints::{GarbageCollector, SavedFileCheck};
 pub(crate) use self::context::Context;
 use self::durability::Durability;
+pub(crate) use self::durability::Worth;
 use self::ending::{Ending, Precommit, ReceiptCheck};
 use self::health::{Health, Monitor};
 use self::history::HistoryRecorder;
@@ -195,6 +196,8 @@ impl Job {
         let attempt = self.attempt.as_ref().filter(|_| self.keeps_workers);
         let mut status = self.meter.status(attempt, membership);
         status.saving.obstacle = attempt.and(self.checkpoint_obstacle.obstacle());
+        let durability = self.durability.as_ref().filter(|_| status.peer_checkpoint_superstep.is_some());
+        status.saving.survives = durability.map(Durability::tolerance).unwrap_or_default();
         let supersteps_left =
             attempt.filter(|_| status.state == JobState::Running).and_then(LiveAttempt::supersteps_left);
         status.seconds_left = supersteps_left.and_then(|left| self.pace.seconds_left(self.io.now(), left));
@@ -276,6 +279,11 @@ impl Job {
         self.durability.as_ref()?.orders(worker)
     }
 
+    /// Returns the checkpoint that the job would shed first on a worker whose disk is needed.
+    pub fn offer_of_room(&self, worker: Incarnation) -> Option<(Worth, CheckpointName)> {
+        self.durability.as_ref()?.offer(worker)
+    }
+
     /// Whether the job has no use for any checkpoint.
     pub fn is_past_checkpoints(&self) -> bool {
         self.durability.is_none()
@@ -302,9 +310,9 @@ impl Job {
         self.meter.span().in_scope(|| self.follow(record, context));
         let _span = self.meter.span().entered();
         self.durability.take_if(|_| !record.may_compute());
-        if let Some(durability) = self.durability.as_mut().filter(|_| record.start.is_some()) {
+        if let Some(durability) = self.durability.as_mut().filter(|_| record.last_attempt.0 > 0) {
             let attempt = self.attempt.as_mut().or(self.committed_attempt.as_mut());
-            durability.step(record, attempt, self.monitor.exclusions(), self.meter.age(), context);
+            durability.step(record, attempt, self.monitor.exclusions(), &self.meter, context);
         }
         let events = self.decide(record, context);
         if self.demand != last_demand {

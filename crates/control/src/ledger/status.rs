@@ -107,6 +107,8 @@ struct StoredPhases {
 #[serde(remote = "Saving")]
 struct StoredSaving {
     obstacle: Option<String>,
+    #[serde(skip)]
+    survives: lockstep_protocol::Tolerance,
     graph_bytes: u64,
     checkpoints: u32,
     checkpoint_bytes: u64,

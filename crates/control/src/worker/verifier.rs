@@ -6,7 +6,7 @@ use crate::io::{Io, Task};
 
 #[derive(Default)]
 pub(super) struct Verifier {
-    reading: Option<(String, Task<bool>)>,
+    reading: Option<(String, Task<Option<bool>>)>,
 }
 
 impl Verifier {
@@ -19,8 +19,8 @@ impl Verifier {
         }
     }
 
-    /// Returns the path and whether the file is sound, once it has been read.
-    pub fn verdict(&mut self) -> Option<(String, bool)> {
+    /// Returns the path and whether the file is sound, once the reading has ended.
+    pub fn verdict(&mut self) -> Option<(String, Option<bool>)> {
         let (path, task) = self.reading.as_mut()?;
         task.poll().map(|&is_sound| (path.clone(), is_sound))
     }

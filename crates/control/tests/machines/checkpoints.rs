@@ -212,18 +212,28 @@ fn damage_that_the_leader_finds_too_is_given_up_at_once_and_costs_no_worker() {
 }
 
 #[test]
-#[should_panic(expected = "silence is taken for damage")]
-fn a_worker_is_not_believed_because_the_leader_cannot_read_the_file_for_a_minute() {
-    let mut world = lone_worker_that_restores();
+fn a_worker_that_nobody_can_contradict_is_believed_only_after_as_long_as_the_work_took() {
+    let mut world = World::running(1, spec("out", 1));
+    world.checkpoint(2);
+    world.run(300 * SECOND);
+    world.checkpoint(4);
+    world.wipe_disks();
+    world.kill_executor(0);
+    world.run(MOMENT);
     world.storage.meddler = Some(|url, call| {
         matches!(call, StoreCall::VerifyBundle(_))
             .then(|| Err(lockstep_store::Error::Unavailable(url.into())))
     });
-    call_corrupt(&mut world, 0);
-    world.run(50 * SECOND);
-    assert_eq!(world.status().checkpoint_superstep, Some(4));
-    world.run(11 * SECOND);
-    assert_eq!(world.status().checkpoint_superstep, Some(4), "silence is taken for damage");
+    for (minutes, expected) in [(4, 4), (5, 2)] {
+        for _ in 0..minutes {
+            if world.resumed_superstep() == Some(4) {
+                call_corrupt(&mut world, 0);
+            }
+            world.run(61 * SECOND);
+        }
+        assert_eq!([world.status().checkpoint_superstep, world.resumed_superstep()], [Some(expected); 2]);
+        assert!(world.plan().attempt.0 > 2, "the file has not been tried again");
+    }
 }
 
 #[test]

@@ -139,6 +139,8 @@ fn what_is_computed_while_an_eviction_is_being_logged_never_shows_as_protected()
         world.hanging_prefix = Some("log/");
         world.complain(3, FailureReason::Refused("the store is read-only".into()));
         world.run(MOMENT);
+        assert!(world.executors.values().all(|it| it.orders.halt));
+        // They were writing their segments as the halt came.
         world.checkpoint_on_peers(4);
         assert_eq!(world.status().peer_checkpoint_superstep, None);
         if !dies_during_the_append {

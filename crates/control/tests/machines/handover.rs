@@ -467,3 +467,21 @@ fn a_new_leader_counts_the_supersteps_that_a_late_move_has_undone() {
     let status = world.status();
     assert_eq!((status.attempt.0, status.superstep, status.supersteps_redone), (2, 50, 20));
 }
+
+#[test]
+fn a_hand_over_is_tried_again_if_the_members_have_tired_of_waiting() {
+    for workers in [3, 2] {
+        let mut world = World::running(workers, JobSpec { min_workers: Some(2), ..spec("out", 2) });
+        world.ignores_stops = true;
+        world.give_notice(1);
+        world.run(SECOND);
+        let spent = world.executor(0).orders.stop.expect("they are to stop");
+        // The leader hears of no member's stop in time.
+        world.run(STOP_TIMEOUT);
+        world.executors.values_mut().for_each(|it| it.progress.spent_stop = Some(spent.id));
+        world.advance_to(5);
+        assert!(world.executor(0).orders.stop.is_some_and(|it| it.id != spent.id));
+        world.ignores_stops = false;
+        world.assert_resumes_from(5);
+    }
+}

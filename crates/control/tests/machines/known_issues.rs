@@ -65,29 +65,3 @@ fn one_worker_that_misses_a_smaller_machine_goes_alone_although_the_complaints_c
 fn a_busier_machine_stays_although_its_link_is_full_from_the_first_moment() {
     assert!(crate::sound_workers::keeps_busier_machines(0), "a sound machine is left");
 }
-
-#[test]
-#[should_panic(expected = "the only checkpoint is shed")]
-fn messages_take_the_room_of_the_last_safe_checkpoint_only_after_its_upload() {
-    let mut world = World::running(2, spec("out", 2));
-    world.checkpoint_on_peers(10);
-    (0..2).for_each(|worker| world.ask_for_room(worker));
-    assert_eq!(world.status().peer_checkpoint_superstep, Some(10), "the only checkpoint is shed");
-}
-
-#[test]
-#[should_panic(expected = "the members are not stopped again")]
-fn a_hand_over_is_tried_again_if_the_members_have_tired_of_waiting() {
-    let mut world = World::running(3, spec("out", 2));
-    world.ignores_stops = true;
-    world.give_notice(1);
-    world.run(SECOND);
-    let spent = world.executor(0).orders.stop.expect("they are to stop");
-    // The leader does not hear of the other member's stop in time.
-    world.obey_stop(0);
-    world.run(lockstep_protocol::STOP_TIMEOUT);
-    world.executors.values_mut().for_each(|it| it.progress.stopped = None);
-    world.advance_to(5);
-    world.run(TIMEOUT);
-    assert_ne!(world.executor(0).orders.stop, Some(spent), "the members are not stopped again");
-}

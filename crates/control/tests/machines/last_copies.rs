@@ -533,7 +533,8 @@ fn the_leavers_of_a_move_hand_on_under_the_standby_that_takes_over() {
     world.assert_resumes_from(50);
 }
 
-fn with_a_checkpoint_of_a_replaced_attempt() -> World {
+#[test]
+fn members_are_halted_before_the_log_replaces_their_attempt() {
     let mut world = World::with_workers(3);
     world.add_coordinator();
     world.run(TIMEOUT);
@@ -542,33 +543,14 @@ fn with_a_checkpoint_of_a_replaced_attempt() -> World {
     world.hanging_prefix = Some("log/");
     (1..3).for_each(|worker| world.give_notice(worker));
     world.run(MOMENT);
-    // The leader's entry lands, but it tells nobody. The members finish loading, and compute.
+    // The leader's entry lands, but it tells nobody. Any checkpoint that the members took now would be abandoned.
     world.kill_coordinator(0);
     world.answer_late();
-    world.checkpoint_on_peers(11);
+    assert!(world.executors.len() == 3 && world.executors.values().all(|it| it.orders.halt));
     while world.plan().attempt.0 == 1 {
         world.run(MOMENT);
     }
     assert_eq!(world.member_names(), ["w0"]);
-    world
-}
-
-#[test]
-#[should_panic(expected = "the job starts over")]
-fn a_checkpoint_that_members_take_while_their_attempt_is_being_replaced_is_used() {
-    assert_eq!(
-        with_a_checkpoint_of_a_replaced_attempt().resumed_superstep(),
-        Some(11),
-        "the job starts over"
-    );
-}
-
-#[test]
-fn a_checkpoint_that_members_take_after_the_log_has_replaced_their_attempt_is_abandoned() {
-    let mut world = with_a_checkpoint_of_a_replaced_attempt();
-    // No status has shown that checkpoint, and the log has abandoned it.
-    world.assert_resumes_from(0);
-    assert!(world.kept_supersteps(0).is_empty());
 }
 
 #[test]

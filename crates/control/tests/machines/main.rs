@@ -27,6 +27,7 @@ mod recovery;
 mod restores;
 mod resubmission;
 mod retention;
+mod room;
 mod safeguards;
 mod scheduling;
 mod silence;

@@ -2,7 +2,7 @@
 
 use lockstep_checkpoint::keeper::Event;
 use lockstep_protocol::JobState::{Recovering, Running};
-use lockstep_protocol::{FailureReason, JobSpec};
+use lockstep_protocol::{FailureReason, JobSpec, Phase};
 
 use crate::world::*;
 
@@ -234,4 +234,74 @@ fn a_machine_that_stays_away_after_a_restart_of_everything_costs_a_long_job_no_l
         world.assert_job(Running, 2, "");
         assert_eq!(world.resumed_superstep(), Some(3000));
     }
+}
+
+#[test]
+fn the_reported_checkpoint_survives_the_losses_that_the_status_names() {
+    for (machines, workers, survives) in [(1, 1, [0, 0]), (1, 3, [0, 2]), (2, 4, [1, 1]), (5, 5, [2, 2])] {
+        let mut world = World::on_machines(
+            machines,
+            workers,
+            JobSpec { min_workers: Some(1), ..spec("out", workers as u32) },
+        );
+        assert_eq!(world.status().saving.survives, Default::default());
+        world.checkpoint_on_peers(7);
+        let shown = world.status().saving.survives;
+        assert_eq!([shown.machines, shown.workers], survives);
+        let is_lost =
+            |worker: &usize| worker % machines < shown.machines as usize || *worker < shown.workers as usize;
+        (0..workers).filter(is_lost).for_each(|worker| world.kill_worker(worker));
+        world.kill_executor(workers - 1);
+        world.assert_resumes_from(7);
+    }
+}
+
+#[test]
+fn an_older_checkpoint_on_returning_disks_does_not_beat_a_newer_one_in_the_store() {
+    let mut world = World::running(2, spec("out", 2));
+    world.checkpoint_on_peers(3);
+    let old_disks = world.files.disks.clone();
+    world.checkpoint(8);
+    world.kill_coordinator(0);
+    (0..2).for_each(|worker| world.kill_worker(worker));
+    world.files.disks = old_disks;
+    (0..2).for_each(|worker| _ = world.restart_worker(worker));
+    world.add_coordinator();
+    world.assert_resumes_from(8);
+}
+
+#[test]
+fn the_files_of_lost_machines_are_made_again_without_a_newer_checkpoint() {
+    let mut world = World::running(3, spec("out", 3));
+    world.checkpoint_on_peers(5);
+    for worker in 0..4 {
+        world.kill_worker(worker);
+        world.add_worker();
+        world.run(SECOND);
+    }
+    world.assert_resumes_from(5);
+}
+
+#[test]
+fn a_segment_that_the_store_has_is_not_taken_for_lost_with_its_worker() {
+    let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
+    world.files.isolated.extend(0..2);
+    world.files.refused.insert(1);
+    world.open_store();
+    world.checkpoint_on_peers(5);
+    world.kill_worker(0);
+    world.run(TIMEOUT);
+    world.files.refused.clear();
+    world.assert_resumes_from(5);
+}
+
+#[test]
+fn the_upload_of_the_last_checkpoint_lets_the_output_go_first() {
+    let mut world = World::running(2, spec("out", 2));
+    world.executors.values_mut().for_each(|it| it.progress.phase = Phase::Writing);
+    (0..2).for_each(|worker| _ = world.write_segment(worker, 1));
+    world.run(MOMENT);
+    assert!(world.files.uploads.is_empty());
+    world.run(MOMENT);
+    assert!(!world.files.uploads.is_empty());
 }

@@ -13,7 +13,7 @@ use lockstep_engine::{
 };
 use lockstep_graph::Partitioning;
 use lockstep_protocol::{
-    FailureReason, JobKey, JobSetup, PartitionId, Resources, ResumeFrom, SegmentName, SegmentToRead,
+    FailureReason, JobSetup, PartitionId, Resources, ResumeFrom, SegmentName, SegmentToRead,
 };
 use lockstep_store::bundle::BundleReader;
 use lockstep_store::{Pace, Store};
@@ -33,7 +33,6 @@ const LEAST_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone)]
 pub struct Segments {
     store: Store,
-    job: JobKey,
     worker_name: String,
     worker_address: String,
     timeout: Duration,
@@ -48,7 +47,6 @@ impl Segments {
         let (worker_name, worker_address) = (resources.worker.clone(), resources.local_address.clone());
         Segments {
             store,
-            job: job.key,
             worker_name,
             worker_address,
             timeout: job.failure_timeout.max(LEAST_TIMEOUT),
@@ -66,9 +64,9 @@ impl Segments {
         }
     }
 
-    /// Asks for the disk of this member's worker to be freed of the job's checkpoints. Returns whether it still has any.
+    /// Asks for the disk of this member's worker to be freed of checkpoints. Returns whether it still has any.
     pub fn ask_for_room(&self, assignment: &Assignment) -> bool {
-        self.client(assignment).ask_for_room(&self.worker_address, self.job).unwrap_or(false)
+        self.client(assignment).ask_for_room(&self.worker_address).unwrap_or(false)
     }
 
     /// Takes a snapshot, which is collective. If the worker cannot keep it, the job goes on without this checkpoint.

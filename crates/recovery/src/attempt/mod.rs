@@ -127,7 +127,9 @@ impl<D: Data> Course<D> {
             }
             // Each member decides this alone, since the next barrier waits for those that are still stopped.
             Stage::AwaitMove { .. } => {
-                (self.stage, kept.announce().stopped) = (Stage::Superstep, None);
+                let progress = kept.announce();
+                (self.stage, progress.stopped, progress.spent_stop) =
+                    (Stage::Superstep, None, self.last_stop);
                 Task::Superstep
             }
             Stage::Copy(copying) => Task::Copy(copying.outgoing(kept)),

@@ -106,9 +106,13 @@ pub fn file_written(worker: &Process, FileName { segment, fragment }: FileName) 
         if written.is_whole() {
             written.whole_at.get_or_insert(world.now());
         }
+        let is_whole = written.is_whole();
         if written.is_spread() {
             job.attempts[id.attempt.0 as usize - 1].has_spread = true;
             world.see(Seen::PeerCheckpointComplete);
+        }
+        if is_whole && !job.descends_from(id) {
+            world.see(Seen::WholeCheckpointAbandoned);
         }
     }
 }
@@ -327,6 +331,11 @@ pub(super) fn check_choice(
         world.see(Seen::ResumedFromPeers);
     } else if choice.is_some_and(|id| !is_on_any_disk(world, job, id)) {
         world.see(Seen::ResumedFromStoreWithNoSurvivor);
+    }
+    let is_passed_over =
+        |(&id, it): (&CheckpointId, &Written)| Some(id) > choice && it.is_whole() && job.descends_from(id);
+    if job.segments.written.iter().any(is_passed_over) {
+        world.see(Seen::WholeCheckpointAbandoned);
     }
     ensure!(superstep >= job.segments.floor, "superstep {} had to survive", job.segments.floor);
     let Some((safe, since)) = job.segments.safe.take_if(|(safe, _)| Some(*safe) > choice) else {

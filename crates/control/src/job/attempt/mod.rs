@@ -52,8 +52,8 @@ pub(crate) struct LiveAttempt {
     rejected: Option<(Rank, String)>,
     /// The members that are asked whether the input has changed.
     pub(super) input_checkers: Vec<Rank>,
-    /// By path, whether another worker has found sound a stored segment that a member calls corrupt.
-    pub(super) second_opinions: BTreeMap<String, bool>,
+    /// By path, whether another worker has found sound a stored segment that a member calls corrupt, if any could tell.
+    pub(super) second_opinions: BTreeMap<String, Option<bool>>,
     /// The paths of files that members have saved and the store no longer has.
     lost_files: FxHashSet<String>,
     /// For each member, how many roll calls have missed a file of its own.

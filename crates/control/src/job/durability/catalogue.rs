@@ -86,7 +86,7 @@ impl<'a> Catalogue<'a> {
         self.placement.tolerance()
     }
 
-    /// Whether the workers that stay would have all of a checkpoint after losing [`Self::tolerated_machine_losses`] machines.
+    /// Whether the workers that stay would have all of a checkpoint after the losses of [`Self::tolerance`].
     pub fn is_protected(&self, name: CheckpointName) -> bool {
         self.census(name).is_some_and(|census| census.ranks().all(|rank| census.is_protected(rank)))
     }
@@ -111,10 +111,6 @@ impl<'a> Catalogue<'a> {
 
     pub fn has_fragments(&self, name: CheckpointName) -> bool {
         self.reports().any(|(_, files)| files.of(name).is_some_and(|kept| !kept.fragments.is_empty()))
-    }
-
-    pub fn tolerated_machine_losses(&self) -> usize {
-        self.placement.tolerated_machine_losses()
     }
 
     /// Returns the newest checkpoint in the store.

@@ -20,7 +20,7 @@ const LEAST_TIMEOUTS: u32 = 2;
 /// A standby may reach such a worker, and gets this many failure timeouts to find that out and take over.
 const STANDBY_TIMEOUTS: u32 = 12;
 
-/// It serves one change of attempt, and those that follow because the checkpoint could not be read.
+/// It serves one change of attempt, and those that follow because the checkpoint could not be read. Another times the wait for room.
 #[derive(Default)]
 pub(super) struct HolderWait {
     waited: Duration,

@@ -1,14 +1,14 @@
 //! How safe the checkpoints are, and how soon the next must be made safe.
 
-use lockstep_protocol::CheckpointName;
+use lockstep_protocol::{CheckpointName, Tolerance};
 
 /// The newest checkpoint at each level on the live workers.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Levels {
     pub local: Option<CheckpointName>,
     pub protected: Option<CheckpointName>,
-    /// How many machines may be lost without that one. It is 0 if at most one worker stays.
-    pub tolerated_machine_losses: usize,
+    /// The losses that this one survives. There are none if at most one worker stays.
+    pub tolerance: Tolerance,
 }
 
 #[derive(Clone, Copy, PartialEq)]

@@ -14,8 +14,8 @@
 //!
 //! Invariant: a checkpoint is released only when the log has abandoned it, or it can never be whole, or a later one survives
 //! as much.
-//! A released checkpoint is never chosen, and one that has been chosen is not released. A worker whose disk is needed for
-//! messages is told to shed its own files of one checkpoint at a time, the least useful first. That counts as a loss like any other.
+//! A released checkpoint is never chosen, and one that has been chosen is not released. A worker whose disk is needed is told
+//! to shed its own files of one checkpoint at a time, in the order that `room` gives. That counts as a loss like any other.
 
 mod blockers;
 mod catalogue;
@@ -25,6 +25,7 @@ mod levels;
 mod protection;
 mod resumption;
 mod retention;
+mod room;
 mod safeguards;
 mod second_opinion;
 mod upload;
@@ -34,7 +35,8 @@ use std::time::Duration;
 
 use lockstep_checkpoint::Census;
 use lockstep_protocol::{
-    Checkpoint, CheckpointName, FileOrders, Incarnation, KeptFiles, Phase, Sources, WorkerInfo,
+    Checkpoint, CheckpointId, CheckpointName, FileOrders, Incarnation, KeptFiles, Phase, Sources, Tolerance,
+    WorkerInfo,
 };
 use rustc_hash::FxHashMap;
 
@@ -46,9 +48,11 @@ use self::levels::{Levels, Urgency};
 use self::protection::Protection;
 pub(super) use self::resumption::may_gain_checkpoint;
 use self::retention::CheckpointRetention;
+pub(crate) use self::room::Worth;
 use self::safeguards::Safeguards;
 use self::upload::Uploader;
 use super::placement::Exclusions;
+use super::status::Meter;
 use crate::Tick;
 use crate::io::Io;
 use crate::job::attempt::LiveAttempt;
@@ -90,6 +94,12 @@ pub(super) struct Durability {
     interval_limit: IntervalLimit,
     holder_wait: HolderWait,
     is_waiting: bool,
+    /// For how long executors have lacked the room of this job's checkpoints, since the store got the one that is named.
+    room_wait: HolderWait,
+    room_wait_since: Option<CheckpointId>,
+    is_in_the_way: bool,
+    /// By worker, the checkpoint that the job would shed first.
+    offers: FxHashMap<Incarnation, (Worth, CheckpointName)>,
     /// Whether this attempt restores the checkpoint that the last one could not read.
     is_rereading: bool,
     is_finished: bool,
@@ -109,6 +119,15 @@ impl Durability {
     /// An upload in these orders still lacks its permit.
     pub fn orders(&self, worker: Incarnation) -> Option<&FileOrders> {
         self.orders.get(&worker)
+    }
+
+    /// Returns the losses that the newest protected checkpoint survives.
+    pub fn tolerance(&self) -> Tolerance {
+        self.levels.protected.map(|_| self.levels.tolerance).unwrap_or_default()
+    }
+
+    pub fn offer(&self, worker: Incarnation) -> Option<(Worth, CheckpointName)> {
+        self.offers.get(&worker).copied()
     }
 
     /// Returns the checkpoint that is to be logged as stored, and the time that its upload has taken.
@@ -143,7 +162,9 @@ impl Durability {
         self.blockers.begin_attempt();
         self.last_local = logged.plan.resumed_name().filter(|_| over.is_some());
         self.is_rereading = over.is_some_and(|it| {
-            it.failed_readers().next().is_some() && it.plan().resumed_name() == logged.plan.resumed_name()
+            let has_failed =
+                it.failed_readers().next().is_some() || it.complaints_of_damage().next().is_some();
+            has_failed && it.plan().resumed_name() == logged.plan.resumed_name()
         });
         if !self.is_rereading {
             self.holder_wait = HolderWait::default();
@@ -157,10 +178,14 @@ impl Durability {
         record: &JobRecord,
         mut attempt: Option<&mut LiveAttempt>,
         exclusions: &Exclusions,
-        job_age: Duration,
+        meter: &Meter,
         context: &Context,
     ) {
-        self.job_age = job_age;
+        self.job_age = meter.age();
+        if std::mem::replace(&mut self.room_wait_since, record.last_stored) != record.last_stored {
+            self.room_wait = HolderWait::default();
+        }
+        self.room_wait.advance(self.is_in_the_way, context);
         let was_waiting = std::mem::take(&mut self.is_waiting);
         let has_advanced =
             |it: &LiveAttempt| it.furthest().is_some_and(|at| at.superstep > it.plan().first_superstep());
@@ -182,6 +207,9 @@ impl Durability {
         let checkpoints = self.unreleased(&catalogue);
         self.update_levels(&catalogue, &checkpoints);
         self.orders.clear();
+        self.offers.clear();
+        self.is_in_the_way =
+            catalogue.reports().flat_map(|(_, files)| &files.in_the_way).any(|it| it.job == record.key);
         // Nothing is spent on a checkpoint that the entry on its way to the log abandons.
         let is_doomed =
             !context.is_log_ready && self.proposed.last().is_some_and(|&it| it < self.levels.local);
@@ -190,20 +218,25 @@ impl Durability {
         }
         let resumed_from = attempt.as_deref().and_then(LiveAttempt::checkpoint_being_restored);
         self.release(&catalogue, &checkpoints, resumed_from, context);
+        let unstored_work = meter.time_since(catalogue.stored().map_or(0, |name| name.superstep));
         for (worker, files) in catalogue.reports() {
+            let offer = self.cheapest(files, &catalogue, resumed_from, unstored_work, context);
+            self.offers.extend(offer.map(|it| (worker.incarnation, it)));
             let orders = self.orders.remove(&worker.incarnation).unwrap_or_default();
             let names = files.checkpoints.iter().map(|kept| kept.name);
             let release =
                 names.filter(|&name| self.has_released(name, record, context.is_in_doubt)).collect();
             let dismissal =
                 files.leave_request.filter(|_| !self.needs(worker, files, &catalogue, resumed_from, context));
-            let shed = self.to_shed(files, &catalogue, resumed_from);
+            let shed = self.in_the_way_of_segments(files, &catalogue, resumed_from);
             self.orders.insert(worker.incarnation, FileOrders { release, shed, dismissal, ..orders });
         }
         if let Some(attempt) = attempt.as_mut() {
             self.blockers.observe(context.io.now(), &catalogue, attempt, self.last_local);
             self.update_attempt(attempt, record, exclusions, context);
-            if let Some((worker, order)) = second_opinion::seek(&catalogue, attempt) {
+            if let Some((worker, order)) =
+                second_opinion::seek(&catalogue, attempt, &self.holder_wait, context)
+            {
                 self.orders.entry(worker).or_default().verify = Some(order);
             }
         }
@@ -215,13 +248,13 @@ impl Durability {
     }
 
     fn update_levels(&mut self, catalogue: &Catalogue, checkpoints: &[CheckpointName]) {
-        let tolerated_machine_losses = catalogue.tolerated_machine_losses();
+        let tolerance = catalogue.tolerance();
         let local = checkpoints.iter().copied().rfind(|&name| catalogue.is_readable(name));
         let may_be_protected =
-            |name| Some(name) <= local && (tolerated_machine_losses == 0 || catalogue.has_fragments(name));
+            |name| Some(name) <= local && (tolerance.workers == 0 || catalogue.has_fragments(name));
         let protected =
             checkpoints.iter().copied().rfind(|&it| may_be_protected(it) && catalogue.is_protected(it));
-        self.levels = Levels { local, protected, tolerated_machine_losses };
+        self.levels = Levels { local, protected, tolerance };
         self.last_local = self.last_local.max(local);
         self.safeguards.update(catalogue, checkpoints, self.levels);
     }
@@ -264,8 +297,11 @@ impl Durability {
                 }
             }
             // An upload is dropped for a newer one only if the workers cannot be relied on to keep that.
-            let is_exposed = levels.tolerated_machine_losses == 0 || is_waiting || (is_paused && has_leavers);
+            let is_exposed = levels.tolerance.workers == 0 || is_waiting || (is_paused && has_leavers);
             let urgency = if is_exposed { urgency } else { Urgency::Routine };
+            if self.is_in_the_way {
+                self.uploader.hurry();
+            }
             let uploads = self.uploader.step(
                 context.io,
                 catalogue,
@@ -296,33 +332,6 @@ impl Durability {
         let in_use = [self.protection.target(), self.uploader.target(), resumed_from];
         let wanted = in_use.iter().chain(&self.proposed).flatten().chain(coded);
         self.retention.advance(local, wanted.copied().chain(self.safeguards.names(catalogue.record)));
-    }
-
-    /// Chooses which checkpoints a worker is to shed. None is one that an attempt resumes from, or may be about to.
-    fn to_shed(
-        &self,
-        files: &KeptFiles,
-        catalogue: &Catalogue,
-        resumed_from: Option<CheckpointName>,
-    ) -> Vec<CheckpointName> {
-        let is_spare = |it: &CheckpointName| Some(*it) != resumed_from && !self.proposed.contains(&Some(*it));
-        // The uses are in falling order of importance, and `false` sorts first.
-        let last_protected = self.safeguards.last_protected(catalogue.record);
-        let by_use = [self.uploader.target(), last_protected, self.protection.target(), self.levels.local];
-        let for_messages = files
-            .in_the_way
-            .iter()
-            .copied()
-            .filter(is_spare)
-            .min_by_key(|&name| by_use.map(|it| it == Some(name)));
-        // What the store has gives way to a new segment.
-        let stored = catalogue.missed(files).next().and(catalogue.stored());
-        let for_segments = files
-            .checkpoints
-            .iter()
-            .map(|kept| kept.name)
-            .filter(|&it| it.job == catalogue.record.key && Some(it) <= stored);
-        for_segments.filter(is_spare).chain(for_messages).collect()
     }
 
     /// A leader that may have been deposed leaves alone what later attempts have written.
@@ -372,7 +381,7 @@ impl Durability {
         // The next attempt goes back to what its entry names, whatever has been protected since.
         let is_chosen = |name: &CheckpointName| self.proposed.iter().all(|&it| it >= Some(*name));
         let protected =
-            self.levels.protected.filter(|name| self.levels.tolerated_machine_losses > 0 && is_chosen(name));
+            self.levels.protected.filter(|name| self.levels.tolerance.workers > 0 && is_chosen(name));
         let safe = protected.map(CheckpointName::id).max(record.newest_checkpoint());
         self.interval_limit.observe(context.io.now(), attempt, protected.or(self.levels.local));
         attempt.note_levels(self.levels.local.map(CheckpointName::id), protected.map(|name| name.superstep));

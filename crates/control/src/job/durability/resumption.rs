@@ -13,7 +13,7 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{CheckpointName, WorkerInfo};
+use lockstep_protocol::{CheckpointName, FailureReason, Work, WorkerInfo};
 
 use super::catalogue::{Catalogue, Role};
 use super::{Durability, Resumption};
@@ -174,10 +174,11 @@ pub(in crate::job) fn may_gain_checkpoint(
     attempt: &LiveAttempt,
     context: &Context,
 ) -> bool {
-    let may_write = |rank| {
-        !attempt.is_lost(rank, context.membership)
-            && attempt.work(rank).is_some_and(|work| !work.halted && work.progress.failure.is_none())
-    };
+    // A member computes on after the store has refused the upload of its graph.
+    let may_compute =
+        |work: &Work| !work.halted && matches!(work.progress.failure, None | Some(FailureReason::Refused(_)));
+    let may_write =
+        |rank| !attempt.is_lost(rank, context.membership) && attempt.work(rank).is_some_and(may_compute);
     let catalogue = Catalogue::new(record, context.membership, |_| Role::Source);
     let may_be_completed = |name: CheckpointName| {
         let census = catalogue.census(name).filter(|_| name.attempt == attempt.plan().attempt);

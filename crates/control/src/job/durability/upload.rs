@@ -102,6 +102,11 @@ impl Uploader {
         (self.due_at, self.quiet_until) = (self.due_at.max(now + quiet.max(SHORTEST_INTERVAL)), now + quiet);
     }
 
+    /// Has the next upload begin at once, because an executor waits for the room.
+    pub fn hurry(&mut self) {
+        (self.due_at, self.quiet_until) = Default::default();
+    }
+
     /// Returns the orders that keep the rest of the upload protected. A checkpoint that has never been protected is left so
     /// until a loss has interrupted an upload.
     pub fn repairs(&self, catalogue: &Catalogue) -> Vec<(Incarnation, Protect)> {

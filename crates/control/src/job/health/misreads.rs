@@ -1,7 +1,7 @@
 //! Whether a file of the checkpoint that fails its checksum is damaged, or its reader's memory, card or cache is at fault.
 //!
-//! The leader reads the file itself, and evicts the member if it is sound. In any doubt the member is believed, so that
-//! real damage cannot hold a job up for long.
+//! The leader reads the file itself, and evicts the member if it is sound. If the leader cannot tell, or the complaint keeps
+//! coming back, a second opinion decides.
 //!
 //! The leader cannot read what the workers keep. So a member goes if it fails on that in two attempts, unless all do.
 
@@ -15,9 +15,9 @@ use crate::io::{Io, Task};
 use crate::job::attempt::LiveAttempt;
 
 pub(super) struct Misreads {
-    /// Whether each file that has been read again in this attempt is sound.
-    findings: BTreeMap<String, bool>,
-    reading: Option<Task<(String, bool)>>,
+    /// Whether each file that has been read again in this attempt is sound, if the leader could tell.
+    findings: BTreeMap<String, Option<bool>>,
+    reading: Option<Task<(String, Option<bool>)>>,
     /// The checkpoint that this attempt restores.
     checkpoint: Option<CheckpointId>,
     /// These two count from the job's last advance.
@@ -61,10 +61,13 @@ impl Misreads {
             self.reading.get_or_insert_with(|| Task::start(io, read));
             return None;
         }
-        if self.has_doubted_enough(attempt) && attempt.unverified_segment().is_some() {
+        if attempt.unverified_segment().is_some_and(|(_, path)| self.is_in_doubt(path, attempt)) {
             return None;
         }
-        let what = |path| format!("is unfit: it has misread {path}, which is sound in the store");
+        let what = |path| match self.findings[path] {
+            Some(_) => format!("is unfit: it has misread {path}, which is sound in the store"),
+            None => format!("may be unfit: it calls {path} corrupt, which nobody else could read in time"),
+        };
         Some(self.misreads.convict(complaints().map(|(rank, (_, path))| (rank, what(path))), attempt))
     }
 
@@ -77,13 +80,14 @@ impl Misreads {
     pub fn believes_a_complaint(&self, attempt: &LiveAttempt) -> bool {
         attempt.complaints_of_damage().any(|(_, file)| {
             file.is_none_or(|(_, path)| {
-                self.findings.get(path) == Some(&false)
-                    || (self.has_doubted_enough(attempt) && attempt.second_opinions.get(path) == Some(&false))
+                self.findings.get(path) == Some(&Some(false))
+                    || (self.is_in_doubt(path, attempt)
+                        && attempt.second_opinions.get(path) == Some(&Some(false)))
             })
         })
     }
 
-    fn has_doubted_enough(&self, attempt: &LiveAttempt) -> bool {
-        self.misreads.has_recurred_before(attempt.plan().attempt)
+    fn is_in_doubt(&self, path: &str, attempt: &LiveAttempt) -> bool {
+        self.findings.get(path) == Some(&None) || self.misreads.has_recurred_before(attempt.plan().attempt)
     }
 }

@@ -154,6 +154,10 @@ impl Mover {
         if self.order.is_none() {
             self.measured_cost = self.last_barrier_at.take().map(|it| io.now() - it).or(self.measured_cost);
         }
+        // The members stop only once for each order, and a worker that has notice cannot wait for a later one.
+        if attempt.leavers(context.membership).next().is_some() {
+            self.order.take_if(|order| attempt.progresses().any(|it| it.spent_stop == Some(order.id)));
+        }
         match departure {
             Some(departure) => self.order_departure(io, departure),
             None => drop(self.order.take_if(|order| matches!(order.purpose, Purpose::Departure(_)))),

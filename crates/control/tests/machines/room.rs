@@ -1,0 +1,38 @@
+//! When an executor needs its worker's disk, the checkpoints of all jobs give way in one order.
+
+use crate::safeguards::at_work;
+use crate::world::*;
+
+fn keep_asking(world: &mut World, worker: usize, seconds: u32) {
+    (0..(seconds * SECOND).div_duration_f32(MOMENT) as u32).for_each(|_| world.ask_for_room(worker));
+}
+
+#[test]
+fn messages_take_the_room_of_the_last_safe_checkpoint_only_after_its_upload() {
+    let mut world = at_work(World::with_workers(2), 2);
+    keep_asking(&mut world, 0, 60);
+    assert!(world.kept_supersteps(0).contains(&10));
+    world.open_store();
+    keep_asking(&mut world, 0, 3);
+    assert_eq!((world.status().checkpoint_superstep, world.kept_supersteps(0)), (Some(10), vec![]));
+}
+
+#[test]
+fn messages_wait_for_an_upload_no_longer_than_its_work_took() {
+    let mut world = at_work(World::with_workers(2), 2);
+    keep_asking(&mut world, 0, 110);
+    assert_eq!(world.kept_supersteps(0), [0; 0]);
+}
+
+#[test]
+fn another_jobs_checkpoint_that_the_store_has_gives_way_first() {
+    let mut world = World::with_workers(2);
+    world.submit("other", spec("other", 1));
+    world.checkpoint(70);
+    world.submit("job", spec("out", 1));
+    world.write_segment(1, 5);
+    world.run(SECOND);
+    assert_eq!(world.kept_supersteps(1), [5, 70]);
+    keep_asking(&mut world, 1, 2);
+    assert_eq!((world.kept_supersteps(0), world.kept_supersteps(1)), (vec![5, 70], vec![5]));
+}
