@@ -253,7 +253,7 @@ impl Leader {
         // A held job can upload nothing.
         let held =
             files.in_the_way.iter().filter_map(|&name| is_held(name.job).then_some((Worth::Last, name)));
-        let cheapest = self.jobs.iter().filter_map(|job| job.offer_of_room(worker)).chain(held).min();
+        let cheapest = self.jobs.iter().filter_map(|job| job.offer_of_room(worker, files)).chain(held).min();
         merged.shed.extend(cheapest.filter(|&(worth, _)| worth != Worth::InUse).map(|(_, name)| name));
         // A job's orders may answer an earlier report, and it has none for a worker that has just connected.
         let lets_go = |job: &Job| {

@@ -42,8 +42,8 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    CheckpointName, FileOrders, Incarnation, JobHistory, JobId, JobKey, JobState, JobStatus, Phase,
-    STOP_TIMEOUT, Work, WorkerInfo,
+    CheckpointName, FileOrders, Incarnation, JobHistory, JobId, JobKey, JobState, JobStatus, KeptFiles,
+    Phase, STOP_TIMEOUT, Work, WorkerInfo,
 };
 
 use self::admission::{ARRIVAL_GAP, Admission, Preparation};
@@ -280,8 +280,11 @@ impl Job {
     }
 
     /// Returns the checkpoint that the job would shed first on a worker whose disk is needed.
-    pub fn offer_of_room(&self, worker: Incarnation) -> Option<(Worth, CheckpointName)> {
-        self.durability.as_ref()?.offer(worker)
+    pub fn offer_of_room(&self, worker: Incarnation, files: &KeptFiles) -> Option<(Worth, CheckpointName)> {
+        // A job that is queued again can resume from none.
+        let is_queued = self.attempt.is_none() && self.committed_attempt.is_none();
+        let useless = files.in_the_way.iter().find(|name| is_queued && name.job == self.key);
+        useless.map(|&name| (Worth::Incomplete, name)).or_else(|| self.durability.as_ref()?.offer(worker))
     }
 
     /// Whether the job has no use for any checkpoint.
@@ -310,7 +313,7 @@ impl Job {
         self.meter.span().in_scope(|| self.follow(record, context));
         let _span = self.meter.span().entered();
         self.durability.take_if(|_| !record.may_compute());
-        if let Some(durability) = self.durability.as_mut().filter(|_| record.last_attempt.0 > 0) {
+        if let Some(durability) = self.durability.as_mut().filter(|_| record.start.is_some()) {
             let attempt = self.attempt.as_mut().or(self.committed_attempt.as_mut());
             durability.step(record, attempt, self.monitor.exclusions(), &self.meter, context);
         }

@@ -66,7 +66,7 @@ pub(super) struct Interrupted<'a> {
 enum Next {
     Begin(Assignment, Option<CheckpointId>),
     /// The job could go on, but does better to wait for a newer checkpoint. The text says whom it waits for.
-    Wait(String),
+    Wait(Assignment, String),
     Pause(Cause),
     Requeue,
     Fail(String),
@@ -129,17 +129,23 @@ impl Succession {
                 )
             }
             // The successor will begin, whatever has become of its workers, so the job has not come to rest.
-            Next::Wait(_) | Next::Pause(_) if self.succeeded == Some(attempt) && !job.is_log_obstructed => {
+            Next::Wait(..) | Next::Pause(_) if self.succeeded == Some(attempt) && !job.is_log_obstructed => {
                 job.meter.show_recovery(job.record, job.attempt, job.reason);
                 (None, Demand::Imminent)
             }
-            Next::Wait(need) => {
+            Next::Wait(assignment, need) => {
+                // The wait may be long, so the job keeps from the others only the workers on which it would run.
+                context.take_workers(&assignment);
+                let is_full = assignment.members.len() >= job.record.started().workers as usize;
                 let reason = format!("{}; {need}", job.reason);
                 match job.attempt.is_halted() && job.attempt.await_halt(context.membership) {
                     true => job.meter.show(JobState::Paused, Some(reason)),
                     false => job.meter.show_recovery(job.record, job.attempt, reason),
                 }
-                (None, Demand::Imminent)
+                (
+                    None,
+                    if is_full && job.durability.is_waiting() { Demand::Nothing } else { Demand::Imminent },
+                )
             }
             Next::Pause(_) if !job.attempt.await_halt(context.membership) => {
                 job.meter.show_recovery(job.record, job.attempt, job.reason);
@@ -180,7 +186,10 @@ impl Succession {
         if durability::may_gain_checkpoint(record, attempt, context)
             && !job.attempt.await_halt(context.membership)
         {
-            return Next::Wait("waiting a moment for the workers to report their last checkpoint".to_owned());
+            return Next::Wait(
+                assignment,
+                "waiting a moment for the workers to report their last checkpoint".to_owned(),
+            );
         }
         let attempt = &*job.attempt;
         let placer = Placer { record, attempt, exclusions, footprint: job.meter.footprint(), context };
@@ -198,7 +207,7 @@ impl Succession {
                     context,
                 ) {
                     Resumption::From(checkpoint) => checkpoint,
-                    Resumption::Wait(need) => return Next::Wait(need),
+                    Resumption::Wait(need) => return Next::Wait(assignment, need),
                 }
             }
         };

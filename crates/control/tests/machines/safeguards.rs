@@ -1,7 +1,7 @@
 //! A job gives no checkpoint up while it may exist, and does not stop saving in silence. The store gets none, unless a test says so.
 
 use lockstep_checkpoint::keeper::Event;
-use lockstep_protocol::JobState::{Recovering, Running};
+use lockstep_protocol::JobState::{Queued, Recovering, Running};
 use lockstep_protocol::{FailureReason, JobSpec, Phase};
 
 use crate::world::*;
@@ -304,4 +304,19 @@ fn the_upload_of_the_last_checkpoint_lets_the_output_go_first() {
     assert!(world.files.uploads.is_empty());
     world.run(MOMENT);
     assert!(!world.files.uploads.is_empty());
+}
+
+#[test]
+fn a_job_that_waits_for_its_holders_keeps_only_the_workers_that_it_needs_from_later_jobs() {
+    let mut world = at_work(World::with_workers(4), 4);
+    (0..3).for_each(|worker| world.kill_worker(worker));
+    (0..4).for_each(|_| world.add_worker());
+    for name in ["second", "third"] {
+        world.submit(name, spec(name, 1));
+    }
+    world.run(3 * TIMEOUT);
+    let states = ["job", "second", "third"].map(|name| world.status_of(name).state);
+    assert_eq!(states, [Recovering, Running, Queued]);
+    world.restart_worker(0);
+    world.assert_resumes_from(10);
 }

@@ -1,4 +1,4 @@
-//! How safe the checkpoints are, and how soon the next must be made safe.
+//! How safe the checkpoints are, what each is worth, and how soon the next must be made safe.
 
 use lockstep_protocol::{CheckpointName, Tolerance};
 
@@ -18,4 +18,18 @@ pub(super) enum Urgency {
     Soon,
     /// No newer checkpoint will come for now, so work on an older one is dropped.
     Final,
+}
+
+/// What it costs to shed a checkpoint, in ascending order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Worth {
+    Incomplete,
+    /// The store has it, or a later one.
+    Stored,
+    /// The job has another to fall back on.
+    Spare,
+    /// It is being uploaded or restored. It is not shed, and neither is a dearer one, since it will soon be cheaper.
+    InUse,
+    /// The job has nothing else that is as new and as safe.
+    Last,
 }

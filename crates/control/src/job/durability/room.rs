@@ -9,24 +9,11 @@ use lockstep_protocol::{CheckpointName, KeptFiles};
 
 use super::Durability;
 use super::catalogue::Catalogue;
+use super::levels::Worth;
 use crate::job::context::Context;
 
 /// An upload gets this many failure timeouts, however little is at stake.
 const LEAST_TIMEOUTS: u32 = 1;
-
-/// What it costs to shed a checkpoint, in ascending order.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Worth {
-    Incomplete,
-    /// The store has it, or a later one.
-    Stored,
-    /// The job has another to fall back on.
-    Spare,
-    /// It is being uploaded or restored. It is not shed, and neither is a dearer one, since it will soon be cheaper.
-    InUse,
-    /// The job has nothing else that is as new and as safe.
-    Last,
-}
 
 impl Durability {
     /// Returns the cheapest of the job's checkpoints that are in the way on one worker.
