@@ -309,3 +309,15 @@ def test_the_doctor_finds_a_worker_that_nobody_can_dial(site: Site) -> None:
         demand(reply.returncode != 0, reply.stdout)
         stop(worker)
         wait_until(lambda: len(status()["workers"]) == 1)
+
+
+@known("a-broken-link-in-the-store-stops-the-retention")
+def test_a_job_expires_although_a_user_keeps_a_broken_link_in_the_store(site: Site) -> None:
+    site.lead(options="--retention 1s")
+    os.makedirs("store/clients", exist_ok=True)
+    os.symlink("deleted", "store/clients/latest")
+    submit(SHORT)
+    do("lockstep cancel ranks --store store")
+    log = Path("processes.log")
+    wait_until(lambda: not status()["jobs"] or log.read_text().count("cannot look for old jobs' files") > 4)
+    demand(not status()["jobs"], log.read_text())
