@@ -1,6 +1,7 @@
 """A member whose full disk keeps its job from saving."""
 
 import contextlib
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -15,8 +16,9 @@ def fill(disk: Path) -> None:
             ballast.write(bytes(1 << 20))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the replacement ignores the work at stake")
-def test_p72_a_worker_that_joins_costs_no_work_while_a_member_cannot_save() -> None:
+@pytest.fixture
+def blocked_job() -> Iterator[tuple[Rig, Status]]:
+    """A job on all three workers, which has long computed without a checkpoint."""
     (disk := Path("w2")).mkdir()
     system(f"mount -t tmpfs -o size=300m none {disk}")
     blocked: list[Status] = []
@@ -34,8 +36,25 @@ def test_p72_a_worker_that_joins_costs_no_work_while_a_member_cannot_save() -> N
         job = rig.form(3, "--memory 200MiB").submit(
             "checksum --input generated:road?scale=22 --iterations 100000000 --workers 3 --checkpoint-every 5"
         )
-        before = rig.until(job, has_long_been_blocked)
-        rig.add_worker("w3", "--memory 200MiB")
-        rig.await_workers(["w3"])
-        after = rig.until(job, lambda it: it["attempt"] > 1 or it["superstep"] > before["superstep"] + 50)
-        assert after["supersteps_redone"] < before["superstep"] / 4, after["reason"]
+        yield rig, rig.until(job, has_long_been_blocked)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the replacement ignores the work at stake")
+def test_p72_a_worker_that_joins_costs_no_work_while_a_member_cannot_save(
+    blocked_job: tuple[Rig, Status],
+) -> None:
+    rig, before = blocked_job
+    rig.add_worker("w3", "--memory 200MiB")
+    rig.await_workers(["w3"])
+    after = rig.until(
+        before["job"], lambda it: it["attempt"] > 1 or it["superstep"] > before["superstep"] + 50
+    )
+    assert after["supersteps_redone"] < before["superstep"] / 4, after["reason"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the order to stop is renewed without end")
+def test_p415_an_urgent_job_gets_the_workers_of_one_that_cannot_save(blocked_job: tuple[Rig, Status]) -> None:
+    rig, _ = blocked_job
+    urgent = rig.submit("wcc --input generated:chain?length=9 --priority 10")
+    status = rig.until(urgent, lambda it: it["seconds"]["queued"] > 10 * FAILURE_TIMEOUT_SECONDS)
+    assert status["state"] == "done", status["reason"]
