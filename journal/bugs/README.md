@@ -6,6 +6,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Open
 
+- [An upgrade fails an open job whose input is away for a moment, or has gained a file](an-upgrade-fails-a-job-whose-input-is-away.md)
 - [A broken link in the store stops the retention](a-broken-link-in-the-store-stops-the-retention.md)
 - [A sound machine is left, a second stalled connection costs a rollback, and redone supersteps go uncounted](three-open-bugs-of-the-leader.md)
 - [The weights in a Series of seeds become ids if its ids are 0, 1, 2 and so on](weights-of-the-first-ids-in-a-series-become-ids.md)

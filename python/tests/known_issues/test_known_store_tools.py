@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 from support import wait_until
-from test_known_upkeep import SHORT, Site, attempt, demand, do, status, stop, submit
+from test_known_upkeep import SHORT, Site, attempt, demand, do, known, status, stop, submit
 from test_known_upkeep import site as site
 
 import lockstep
@@ -221,3 +221,22 @@ def test_a_live_store_is_not_adopted_whatever_its_failure_timeout(site: Site) ->
     # A try may happen to see a beacon change.
     for _ in range(5):
         demand((reply := attempt("lockstep store adopt --store store")).returncode != 0, reply.stderr)
+
+
+@pytest.mark.parametrize(
+    "is_late", [False, pytest.param(True, marks=known("an-upgrade-fails-a-job-whose-input-is-away"))]
+)
+def test_a_queued_job_waits_for_its_input_after_an_upgrade(isolated: Site, is_late: bool) -> None:
+    store = unpack("eff07101")
+    files = [Path(store).parent / "small"] if is_late else []
+    for file in files:
+        file.rename(file.with_suffix(".away"))
+    isolated.lead(store)
+    for job in "running", "queued-python":
+        attempt(f"lockstep cancel {job} --store {store}")
+    isolated.work("a", store)
+    isolated.work("b", store)
+    happens_within(10, lambda: status("queued", store)["state"] in ("paused", "failed", "done"))
+    for file in files:
+        file.with_suffix(".away").rename(file)
+    demand_success(f"lockstep wait queued --store {store}")
