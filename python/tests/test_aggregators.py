@@ -3,9 +3,8 @@
 from typing import NamedTuple
 
 import numpy
-import pytest
 
-from lockstep import Array, Max, Min, Sum, Vertex, VertexId, program
+from lockstep import Array, Broadcast, Max, Min, Sum, Vertex, VertexId, program
 
 
 def edge_counter():
@@ -60,6 +59,24 @@ def test_ids_in_aggregators_are_the_users_strings(cluster):
     assert found == {"largest.degree": 490, "largest.vertex": "7", "ends": ["7", "10"], "unused": None}
 
 
-@pytest.mark.xfail(strict=True, reason="a report writes floats that are not finite as such strings")
 def test_an_id_that_is_spelt_as_infinity_stays_a_string(cluster):
     assert cluster.run(find_hub, [("inf", "sup")]).aggregators["largest.vertex"] == "inf"
+
+
+def test_an_aggregator_that_was_given_nothing_names_no_vertex(cluster):
+    nobody, first, chosen, unset = Max(Hub), Max(VertexId), Broadcast(VertexId), Broadcast(VertexId)
+
+    def choose(master):
+        if master.superstep < 2:
+            master.broadcast(chosen, master.aggregated(unset))
+
+    @program(master=choose)
+    def only_the_first(vertex: Vertex[int, int], messages):
+        vertex.aggregated(nobody)
+        if vertex.id == 0:
+            vertex.aggregate(first, vertex.id)
+        if vertex.superstep == 4:
+            vertex.vote_to_halt()
+
+    found = cluster.run(only_the_first, [("a", "b")]).aggregators
+    assert [found[it] for it in ("nobody.vertex", "first", "chosen", "unset")] == [None, "a", "a", None]

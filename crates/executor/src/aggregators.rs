@@ -21,6 +21,7 @@ pub fn spell(summary: &mut Summary, names: &[&str], mesh: &Mesh, plan: &Plan) ->
         *id = id.as_u64().and_then(|number| strings.get(&number).cloned()).into();
     }
     reported.into_iter().zip(values).for_each(|(reported, value)| *reported = value.into());
+    summary.string_aggregators = names.iter().map(|&name| name.to_owned()).collect();
     Ok(())
 }
 

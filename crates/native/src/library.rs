@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::ffi::{CStr, c_char};
 use std::path::Path;
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use libloading::os::unix::{self as loader, RTLD_LOCAL, RTLD_NOW};
 use lockstep_program::{Parameters, Properties, Signedness, Usage, Weights};
@@ -23,6 +23,7 @@ pub struct Library {
     manifests: [Manifest; 2],
     /// The library's own word, which is 1 if ids are signed. It lasts as long as the handle.
     signed_ids: &'static AtomicU64,
+    has_string_ids: AtomicBool,
     /// Whether its functions take memory from the [arena](crate::arena).
     allocates: bool,
     pub(crate) compute: abi::Compute,
@@ -78,6 +79,10 @@ impl Library {
         &self.manifests[usize::from(self.signed_ids.load(Relaxed) != 0)]
     }
 
+    pub(crate) fn has_string_ids(&self) -> bool {
+        self.has_string_ids.load(Relaxed)
+    }
+
     /// Makes a `call` of one of the library's functions.
     #[inline(always)]
     pub(crate) fn call(&self, call: impl FnOnce() -> abi::Raised) -> abi::Raised {
@@ -89,6 +94,7 @@ impl Library {
     pub(crate) fn arguments(&self, options: &mut Parameters) -> Result<Arguments, String> {
         let mut arguments = Arguments::take(&self.manifest().parameters, options)?;
         self.signed_ids.store((options.signedness() == Signedness::Signed).into(), Relaxed);
+        self.has_string_ids.store(options.has_string_ids(), Relaxed);
         if let Some(refusal) = self.manifest().refusal.clone().filter(|_| options.is_graph_loaded()) {
             return Err(refusal);
         }
@@ -156,6 +162,7 @@ impl Library {
                 check: symbol(&handle, "check").ok(),
                 manifests: [manifest, parse("signed_manifest")?],
                 signed_ids: &*symbol::<*const AtomicU64>(&handle, "signed_ids")?,
+                has_string_ids: false.into(),
                 _handle: handle,
             })
         }

@@ -80,6 +80,10 @@ pub struct Field {
     pub is_bool: bool,
     /// If there is one, the field is an array of so many numbers.
     pub length: Option<NonZero<usize>>,
+    /// Without it, the field follows the one before it.
+    first_word: Option<usize>,
+    /// For an aggregator's ids, this word of the aggregate is 0 until the aggregator is given anything.
+    pub word_of_use: Option<usize>,
 }
 
 impl Field {
@@ -90,14 +94,17 @@ impl Field {
     /// Returns each of a record's `fields` with the place of its words.
     pub fn places(fields: &[Field]) -> impl Iterator<Item = (&Field, Range<usize>)> {
         fields.iter().scan(0usize, |end, field| {
-            let start = *end;
+            let start = field.first_word.unwrap_or(*end);
             *end = start.saturating_add(field.length.map_or(1, NonZero::get));
             Some((field, start..*end))
         })
     }
 
     fn words(fields: &[Field]) -> usize {
-        Field::places(fields).last().map_or(0, |(_, place)| place.end)
+        let ends = Field::places(fields).map(|(_, place)| place.end);
+        ends.chain(fields.iter().filter_map(|field| Some(field.word_of_use?.saturating_add(1))))
+            .max()
+            .unwrap_or(0)
     }
 }
 

@@ -173,6 +173,9 @@ pub struct JobStatus {
     pub output_digest: Option<String>,
     /// The program's aggregators after the last superstep, by name, once the output is written.
     pub aggregators: BTreeMap<String, AggregatorValue>,
+    /// The names of those that hold string ids. In them, `"inf"` is a vertex and no float.
+    #[serde(default)]
+    pub string_aggregators: Vec<String>,
     /// Whether the program has reached its tolerance, if it has one, once the output is written.
     pub converged: Option<bool>,
     /// The seeds that were passed over because they are no vertices, once the output is written.

@@ -10,6 +10,8 @@ use serde_json::Value;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
     pub aggregators: BTreeMap<String, AggregatorValue>,
+    #[serde(default)]
+    pub string_aggregators: Vec<String>,
     pub converged: Option<bool>,
     pub missing_seeds: MissingIds,
 }

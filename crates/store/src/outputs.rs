@@ -2,7 +2,10 @@
 //!
 //! A finished output holds [`SUCCESS`]. One that a job has claimed has a claim in its [`claims_folder`].
 
+use std::fmt::Display;
 use std::iter::successors;
+
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::backend::STAGING_SENTINEL;
 pub use crate::claims::{claims_folder, is_claims_folder};
@@ -26,6 +29,11 @@ pub const MOST_CLAIM_BYTES: u64 = 16 << 10;
 
 /// How many names to read from a [`claims_folder`]. In a bucket the claims come first.
 pub const MOST_NAMES: usize = 100_000;
+
+/// Returns a hash of some files' names and of a fact about each, in any order. Receipts hold these.
+pub fn digest_of_files<'a>(files: impl Iterator<Item = (&'a str, impl Display)>) -> u64 {
+    files.map(|(name, fact)| xxh3_64(format!("{name}\0{fact}").as_bytes())).fold(0, u64::wrapping_add)
+}
 
 /// Returns the name of the empty file that the submitter of a job leaves in the folder above its output, on a disk.
 /// It tells that folder from any other at the same path: see [`Store::with_tokens`].

@@ -149,9 +149,10 @@ class EntryPoints:
 
     def fold_aggregates(self, emitter: Emitter, into: Any, item: Any) -> None:
         for fold, first in self.host.aggregators.items():
-            self.host.merge(
-                emitter, fold, host.word_at(emitter, into, first), host.word_at(emitter, item, first)
-            )
+            earlier, later = (host.word_at(emitter, words, first) for words in (into, item))
+            self.host.merge(emitter, fold, earlier, later)
+            if host.notes_its_use(fold):
+                host.note_use(emitter, fold, earlier, host.read(emitter, later, fold.layout.size))
 
     def along_edge(self, emitter: Emitter, _parameters: Any, words: Any, weight: Any) -> None:
         message = host.load(emitter, self.program.message, words)

@@ -12,7 +12,7 @@ from numba.core import cgutils, types
 
 from .. import layout
 from ..definition import Definition
-from ..folds import ITEM_BY_ITEM, UNORDERED, Fold, greatest, least
+from ..folds import ITEM_BY_ITEM, UNORDERED, Fold, Min, greatest, least
 from ..layout import ArrayOf, Layout, Word
 from ..randomness import EMPTY_RANGE
 from ..vertex import SECOND_PASS, UNDECLARED_PROPERTIES, Edge, InEdge
@@ -184,6 +184,21 @@ def merge_items(emitter: Emitter, of: Layout, merge: Operation, into: Any, other
             builder.store(encode(emitter, kind.item, merged), places[0])
 
 
+def notes_its_use(fold: Fold[Any]) -> bool:
+    """Whether a word after its own says if it was given anything, since its identity may be a vertex's id."""
+    return any(kind.item is layout.ID for kind in fold.layout.kinds) and type(fold) is not Min
+
+
+def words_of_aggregator(fold: Fold[Any]) -> int:
+    return fold.layout.size + notes_its_use(fold)
+
+
+def note_use(emitter: Emitter, fold: Fold[Any], words: Any, is_used: Any) -> None:
+    if notes_its_use(fold):
+        note = word_at(emitter, words, fold.layout.size)
+        emitter.builder.store(emitter.builder.or_(emitter.builder.load(note), is_used), note)
+
+
 def room_for(emitter: Emitter, of: Layout) -> Any:
     """Gives zeros that last until the operation ends. Arrays could overflow the stack."""
     if of.has_arrays:
@@ -272,7 +287,7 @@ class Host:
 
     def aggregator(self, fold: Fold[Any], name: str) -> Value:
         self.aggregator_names.setdefault(fold, name)
-        self.aggregators.setdefault(fold, sum(known.layout.size for known in self.aggregators))
+        self.aggregators.setdefault(fold, sum(map(words_of_aggregator, self.aggregators)))
         return Value(Handle("aggregator", fold), WORDS(None))
 
     def merge(self, emitter: Emitter, fold: Fold[Any], into: Any, item: Any) -> None:
@@ -416,6 +431,7 @@ class Host:
         words = room_for(emitter, fold.layout)
         store(emitter, fold.layout, item, words)
         self.merge(emitter, fold, into, words)
+        note_use(emitter, fold, into, I64(1))
 
     def aggregated(self, emitter: Emitter, call: Any, aggregator: Value) -> Value:
         fold, words = self.find(emitter, pointer(emitter, call, Call.AGGREGATED), aggregator)
@@ -427,6 +443,7 @@ class Host:
     def broadcast(self, emitter: Emitter, call: Any, aggregator: Value, item: Value) -> None:
         fold, words = self.find(emitter, pointer(emitter, call, Call.AGGREGATED), aggregator)
         store(emitter, fold.layout, item, words)
+        note_use(emitter, fold, words, I64(1))
 
     end_job = vote_to_halt
 

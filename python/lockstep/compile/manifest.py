@@ -12,7 +12,7 @@ from ..folds import Broadcast, Fold, Max, Min, Sum
 from ..layout import MAX_WORDS, Layout
 from ..source import CompileError, Place
 from . import syntax
-from .host import CHANGES, ON_IN_EDGES, VERSION, Callback, Host
+from .host import CHANGES, ON_IN_EDGES, VERSION, Callback, Host, notes_its_use, words_of_aggregator
 
 
 def manifest(host: Host, *, signed: bool) -> dict[str, Any]:
@@ -30,7 +30,11 @@ def manifest(host: Host, *, signed: bool) -> dict[str, Any]:
 
 def describe_program(host: Host) -> dict[str, Any]:
     program, used, combiner = host.program, host.used, host.program.combiner
-    identities = [bits for fold in host.aggregators for bits in fold.layout.bits(fold.identity)]
+    identities = [
+        bits
+        for fold in host.aggregators
+        for bits in fold.layout.bits(fold.identity) + [0] * notes_its_use(fold)
+    ]
     if len(identities) > MAX_WORDS:
         reason = f"the aggregators have {len(identities)} numbers between them, and may have {MAX_WORDS}"
         raise CompileError(Place.of(program.function), reason)
@@ -65,7 +69,7 @@ def describe_program(host: Host) -> dict[str, Any]:
             first + nth
             for fold, first in host.aggregators.items()
             if isinstance(fold, Broadcast)
-            for nth in range(fold.layout.size)
+            for nth in range(words_of_aggregator(fold))
         ],
     }
 
@@ -97,6 +101,11 @@ def describe_aggregators(host: Host) -> list[dict[str, Any]]:
             ]
             if taken.isdisjoint(field["name"] for field in described[fold]):
                 break
+        first = host.aggregators[fold]
+        for field, offset in zip(described[fold], fold.layout.offsets, strict=True):
+            field["first_word"] = first + offset
+            if field["is_vertex"] and notes_its_use(fold):
+                field["word_of_use"] = first + fold.layout.size
     return [field for fold in names for field in described[fold]]
 
 

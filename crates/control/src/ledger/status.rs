@@ -52,6 +52,8 @@ pub(super) struct StoredStatus {
     #[serde(skip)]
     output_digest: Option<String>,
     aggregators: BTreeMap<String, AggregatorValue>,
+    #[serde(default)]
+    string_aggregators: Vec<String>,
     converged: Option<bool>,
     missing_seeds: MissingIds,
     messages_sent: u64,

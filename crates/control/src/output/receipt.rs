@@ -8,10 +8,9 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use lockstep_protocol::{JobKey, JobStatus, Part, Summary};
-use lockstep_store::outputs::SUCCESS;
+use lockstep_store::outputs::{SUCCESS, digest_of_files};
 use lockstep_store::{Error, MOST_LABEL_BYTES, Object};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::retry::MOST_COPIES_AT_ONCE;
 use super::{Output, published_name};
@@ -47,7 +46,7 @@ impl Receipt {
         let origins = digest_if_complete(names().zip(parts.iter().map(|part| part.origin.as_ref())));
         let checksums =
             digest_if_complete(names().zip(parts.iter().map(|part| Some(part.seal.as_ref()?.checksum))));
-        let parts = digest(names().zip(parts.iter().map(|part| part.bytes)));
+        let parts = digest_of_files(names().zip(parts.iter().map(|part| part.bytes)));
         let JobStatus { vertices, edges, rows, superstep, messages_sent: messages, .. } = *status;
         let input = Some(record.started().input);
         Receipt {
@@ -63,6 +62,7 @@ impl Receipt {
             messages,
             summary: Summary {
                 aggregators: status.aggregators.clone(),
+                string_aggregators: status.string_aggregators.clone(),
                 converged: status.converged,
                 missing_seeds: status.missing_seeds.clone(),
             },
@@ -75,7 +75,7 @@ impl Receipt {
         let mut receipt = self.clone();
         loop {
             let label = to_ascii_json(&(marker, &receipt));
-            let Summary { aggregators, missing_seeds, .. } = &mut receipt.summary;
+            let Summary { aggregators, string_aggregators, missing_seeds, .. } = &mut receipt.summary;
             let largest = aggregators.iter().max_by_key(|it| to_ascii_json(it).len()).map(|it| it.0.clone());
             if label.len() <= MOST_LABEL_BYTES
                 || (missing_seeds.examples.pop().is_none()
@@ -83,6 +83,7 @@ impl Receipt {
             {
                 return label;
             }
+            string_aggregators.retain(|name| aggregators.contains_key(name));
         }
     }
 
@@ -91,7 +92,7 @@ impl Receipt {
     async fn vouches_for(&self, io: &Io, output: &Output, parts: &[&Object]) -> Result<bool, Error> {
         let (store, names) = (output.parent(io), || parts.iter().map(|part| part.path.as_str()));
         let paths = Vec::from_iter(names().map(|name| output.path_of(name)));
-        if digest(names().zip(parts.iter().map(|part| part.bytes))) != self.parts {
+        if digest_of_files(names().zip(parts.iter().map(|part| part.bytes))) != self.parts {
             return Ok(false);
         }
         if self.origins.is_some() {
@@ -104,7 +105,9 @@ impl Receipt {
         let Some(expected) = self.checksums else { return Ok(self.origins.is_none()) };
         let read = || async {
             let checksums = io.ask_each(&paths, MOST_COPIES_AT_ONCE, |path| store.checksum(path)).await;
-            Ok::<_, Error>(digest(names().zip(Result::<Vec<_>, _>::from_iter(checksums)?)) == expected)
+            Ok::<_, Error>(
+                digest_of_files(names().zip(Result::<Vec<_>, _>::from_iter(checksums)?)) == expected,
+            )
         };
         // One bad reading may be the reader's fault.
         Ok(read().await? || read().await?)
@@ -197,13 +200,9 @@ fn to_ascii_json(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("a receipt is plain data").encode_utf16().map(escape).collect()
 }
 
-fn digest<'a>(files: impl Iterator<Item = (&'a str, impl Display)>) -> u64 {
-    files.map(|(name, fact)| xxh3_64(format!("{name}\0{fact}").as_bytes())).fold(0, u64::wrapping_add)
-}
-
 fn digest_if_complete<'a>(files: impl Iterator<Item = (&'a str, Option<impl Display>)>) -> Option<u64> {
     let files: Option<Vec<_>> = files.map(|(name, fact)| Some((name, fact?))).collect();
-    files.map(|files| digest(files.into_iter()))
+    files.map(|files| digest_of_files(files.into_iter()))
 }
 
 #[cfg(test)]

@@ -63,6 +63,7 @@ fn public_status(status: JobStatus) -> JobStatus {
         rows: status.rows,
         output_digest: status.output_digest,
         aggregators: Default::default(),
+        string_aggregators: Vec::new(),
         converged: status.converged,
         missing_seeds: MissingIds { count: status.missing_seeds.count, examples: Vec::new() },
         messages_sent: status.messages_sent,

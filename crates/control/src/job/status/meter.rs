@@ -517,6 +517,7 @@ fn summarise(attempt: &LiveAttempt, status: &mut JobStatus) {
 fn show_summary(summary: &Summary, status: &mut JobStatus) {
     Summary {
         aggregators: status.aggregators,
+        string_aggregators: status.string_aggregators,
         converged: status.converged,
         missing_seeds: status.missing_seeds,
     } = summary.clone();
