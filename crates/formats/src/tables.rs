@@ -11,8 +11,10 @@ use lockstep_store::Object;
 
 use crate::file::encoding::Encoding;
 use crate::file::{BUCKET_READ_BYTES, InputFile};
+use crate::listing::evidence::Evidence;
 use crate::listing::find::{self, FileSet, Stores};
 use crate::listing::preview::TableLook;
+use crate::listing::variants;
 use crate::reader::batch::NumberOf;
 use crate::reader::columns::{Request, Table};
 use crate::reader::opened::Opened;
@@ -30,6 +32,7 @@ pub struct TableReader {
     set: FileSet,
     request: Request,
     room: Room,
+    evidence: Evidence,
 }
 
 pub struct TableSplit {
@@ -104,7 +107,8 @@ impl TableReader {
     /// `None` if the job has no such table.
     pub fn new(listing: &Listing, input: &InputSpec, table: VertexTable) -> Result<Option<TableReader>> {
         let found = listing.tables.get(&table).zip(listing.look.tables.get(&table));
-        found.map(|(set, look)| TableReader::open(set, input, table, look)).transpose()
+        let reader = found.map(|(set, look)| TableReader::open(set, input, table, look)).transpose()?;
+        Ok(reader.map(|reader| TableReader { evidence: listing.evidence.clone(), ..reader }))
     }
 
     fn open(set: &FileSet, input: &InputSpec, table: VertexTable, look: &TableLook) -> Result<TableReader> {
@@ -115,7 +119,14 @@ impl TableReader {
         }
         let request = Request::new(look.rules(), input, Weights::Ignored, look.schema.as_ref());
         let request = Request { names, values_are_weights: table == VertexTable::Seeds, ..request };
-        Ok(TableReader { table, stores: set.open()?, set: set.clone(), request, room: Room::default() })
+        Ok(TableReader {
+            table,
+            stores: set.open()?,
+            set: set.clone(),
+            request,
+            room: Room::default(),
+            evidence: Evidence::default(),
+        })
     }
 
     /// If not, every row's number is 1.
@@ -136,6 +147,13 @@ impl TableReader {
     /// As [`Listing::stamp`].
     pub fn stamp(&self, split: &TableSplit) -> Option<Stamp> {
         Stamp::of(&self.set.url_of(&self.set.files[split.file]))
+    }
+
+    /// As [`Listing::check_read`].
+    pub fn check_read(&self, split: &TableSplit) -> Result<()> {
+        // One split answers for its whole file.
+        let url = self.set.url_of(&self.set.files[split.file]);
+        if split.bytes.start == 0 { self.evidence.check_read(&url) } else { Ok(()) }
     }
 
     /// Hands the rows to `take` in the order of the file, until that breaks. An id that no graph with these `ids` could
@@ -211,21 +229,15 @@ impl TableReader {
         if let Some(schema) = schema_of_output(&self.set, request)? {
             return Ok(Some(schema));
         }
-        let strings = request.ids.are_strings().then_some::<NumberOf>(&|_| 0);
         for index in 0..self.set.files.len() {
-            match self.open_file(index)? {
-                (file, Opened::Text { encoding, first_bytes, .. }) => {
-                    Text { file: &file, encoding, request, strings }.read_top(first_bytes)?
-                }
-                (file, Opened::Parquet(footer)) => {
-                    footer.table_columns(&file.url, request, strings)?;
-                }
-            }
+            let (file, opened) = self.open_file(index)?;
+            variants::read_top(&file, opened, request)?;
             if request.schema.get().is_some() {
                 break;
             }
         }
-        Ok(request.schema.get().cloned())
+        let Some(mut schema) = request.schema.get().cloned() else { return Ok(None) };
+        variants::add(&mut schema, &self.set, request).map(|()| Some(schema))
     }
 
     fn open_file(&self, index: usize) -> Result<(InputFile, Opened)> {

@@ -36,6 +36,10 @@ pub fn input_bytes_read() -> u64 {
     BYTES_READ.load(Relaxed)
 }
 
+pub(crate) fn count_read(bytes: u64) {
+    BYTES_READ.fetch_add(bytes, Relaxed);
+}
+
 #[derive(Clone)]
 pub(crate) struct InputFile {
     pub(crate) store: Store,
@@ -68,7 +72,7 @@ impl InputFile {
             looks_left -= 1;
             pause();
         }
-        BYTES_READ.fetch_add(range.end - range.start, Relaxed);
+        count_read(range.end - range.start);
         Ok(())
     }
 

@@ -108,11 +108,7 @@ impl FileSet {
                 Ok(found) => Some(Ok(Object { path: listed.path.clone(), ..found })),
             }
         };
-        // Each look at a bucket waits for a round trip, so more run at once than there are cores.
-        let pool =
-            rayon::ThreadPoolBuilder::new().num_threads(self.files.len().clamp(1, LOOKS_AT_ONCE)).build();
-        let pool = pool.map_err(|error| Error::Unavailable(error.to_string()))?;
-        pool.install(|| self.files.par_iter().filter_map(look).collect())
+        at_once(self.files.len(), || self.files.par_iter().filter_map(look).collect())?
     }
 
     /// Returns a test of whether a visible file would be in the set if it were at some path under the root.
@@ -153,6 +149,12 @@ impl FileSet {
             tops.into_iter().map(|top| open(&top).map(|store| (top, store))).collect::<Result<_>>()?;
         Ok(Stores { roots, url_prefix: String::new() })
     }
+}
+
+/// Runs parallel `looks` at so many `files`. Each waits for a round trip to a bucket, so more run at once than there are cores.
+pub(super) fn at_once<T: Send>(files: usize, looks: impl FnOnce() -> T + Send) -> Result<T> {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(files.clamp(1, LOOKS_AT_ONCE)).build();
+    Ok(pool.map_err(|error| Error::Unavailable(error.to_string()))?.install(looks))
 }
 
 /// The stores that hold the files of one set.

@@ -6,9 +6,9 @@ use lockstep_generate::{Base, Recipe};
 use lockstep_protocol::{InputSpec, VertexTable};
 
 use super::checks::Role;
+use super::evidence::Evidence;
 use super::find::FileSet;
 use super::preview::Look;
-use super::stamp::Sample;
 use super::{Edges, Listing, checks, several};
 use crate::bvgraph::BvGraph;
 use crate::file::damaged;
@@ -66,9 +66,7 @@ impl Listing {
         let vertices = beside_edges(input.vertices.as_ref(), Role::Vertices)?;
         let labels = beside_edges(input.labels.as_ref(), Role::Table(VertexTable::Initial))?;
         if let Some(set) = &labels {
-            // The strings of a prepared graph are numbered already, so none can be added.
-            let has_numbers = matches!(&edges, Edges::Prepared(folder) if !folder.has_strings());
-            if recipe.is_some() || !(has_numbers || matches!(edges, Edges::Files(_))) {
+            if recipe.is_some() || !matches!(edges, Edges::Files(_) | Edges::Prepared(_)) {
                 return Err(Error::BadInput(format!(
                     "{} is a whole graph, so the labels in --initial cannot be added to it; give the new edges as files",
                     input.edges
@@ -84,10 +82,17 @@ impl Listing {
             }
         }
         let lift = recipe.and_then(|recipe| recipe.lift());
-        let listing =
-            Listing { edges, vertices, labels, tables, lift, look: Look::default(), samples: Vec::new() };
-        let samples = Sample::of_some(listing.files());
-        Ok(Listing { look: Look::at(&listing, input)?, samples, ..listing })
+        let listing = Listing {
+            edges,
+            vertices,
+            labels,
+            tables,
+            lift,
+            look: Look::default(),
+            evidence: Evidence::default(),
+        };
+        let evidence = Evidence::of(listing.files_without_checksums());
+        Ok(Listing { look: Look::at(&listing, input)?, evidence, ..listing })
     }
 }
 

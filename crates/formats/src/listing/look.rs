@@ -11,7 +11,7 @@ use lockstep_protocol::{FirstEdge, InputSpec, VertexTable};
 use super::checks::partitions;
 use super::find::FileSet;
 use super::preview::{Look, MOST_SHOWN_CHARACTERS, TableLook};
-use super::{Edges, Listing, warnings};
+use super::{Edges, Listing, variants, warnings};
 use crate::reader::batch::{Batch, Content, Weights};
 use crate::reader::columns::{Request, Table};
 use crate::reader::schema::Schema;
@@ -21,6 +21,10 @@ use crate::{Error, Reader, Result, Room};
 
 /// The look does without the first edge if a page or a window takes more than this, since no worker's memory is at hand.
 const MOST_DECODER_BYTES: u64 = 32 << 20;
+
+pub(super) fn room_for_a_look() -> Room {
+    Room::new(|bytes| if bytes <= MOST_DECODER_BYTES { Ok(()) } else { Err(bytes) })
+}
 
 impl Look {
     pub(super) fn at(listing: &Listing, input: &InputSpec) -> Result<Look> {
@@ -48,6 +52,16 @@ impl Look {
         };
         look.vertices = schema_of(&listing.vertices, Table::Vertices, Content::Vertices)?;
         look.labels = schema_of(&listing.labels, Table::Labels, Content::Labels)?;
+        for (content, set) in listing.sets() {
+            let (schema, table) = match content {
+                Content::Edges => (&mut look.edges, Table::Edges),
+                Content::Vertices => (&mut look.vertices, Table::Vertices),
+                Content::Labels => continue,
+            };
+            if let Some(schema) = schema {
+                variants::add(schema, set, &Request::new(table, input, Weights::Ignored, None))?;
+            }
+        }
         for table in VertexTable::ALL {
             look.tables.extend(TableLook::at(listing, input, table)?.map(|found| (table, found)));
         }
@@ -61,7 +75,7 @@ impl Look {
     /// Looks in the files' paths for a column that a schema lacks, unless the user has chosen the columns.
     fn check_paths(&mut self, listing: &Listing, input: &InputSpec) -> Result<()> {
         if let (Edges::Files(set), Some(schema), []) = (&listing.edges, &self.edges, &input.columns[..]) {
-            self.doubt_about_weights = partitions::check_edges(set, schema)?;
+            self.doubt_about_weights = partitions::check_edges(set, schema, input.ids)?;
         }
         let found = |table| listing.tables.get(&table).zip(self.tables.get(&table)?.schema.as_ref());
         let has_weights = input.seeds.as_ref().is_some_and(|seeds| seeds.may_have_weights);
@@ -88,8 +102,7 @@ struct FirstRows {
 
 /// Reads files until one gives a batch.
 fn first_rows(listing: &Listing, input: &InputSpec, content: Content, weights: Weights) -> Result<FirstRows> {
-    let room = Room::new(|bytes| if bytes <= MOST_DECODER_BYTES { Ok(()) } else { Err(bytes) });
-    let mut reader = Reader::new(listing, input, weights)?.within(room);
+    let mut reader = Reader::new(listing, input, weights)?.within(room_for_a_look());
     reader.is_glance = true;
     let strings = RefCell::new(Vec::new());
     let number_of = |id: &str| {

@@ -2,6 +2,7 @@
 
 mod bare;
 mod checks;
+pub(crate) mod evidence;
 pub(crate) mod find;
 pub(crate) mod glob;
 mod list;
@@ -12,9 +13,10 @@ pub(crate) mod several;
 mod split;
 mod stamp;
 mod table_kinds;
+pub(crate) mod variants;
 mod warnings;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use self::preview::Look;
 use lockstep_generate::{Graph, GraphSpec, Lift};
@@ -47,7 +49,7 @@ pub struct Listing {
     /// If there is one, the edges and vertices are those of its base.
     pub(crate) lift: Option<Lift>,
     pub(crate) look: Look,
-    pub(crate) samples: Vec<stamp::Sample>,
+    pub(crate) evidence: evidence::Evidence,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -81,7 +83,13 @@ impl Listing {
         self.prepared_folder().map(prepared::Folder::graph)
     }
 
+    /// Labels may add strings, which changes the numbers of the others. With them, a prepared graph of strings is read as any
+    /// list of strings is, and this gives `None`.
     pub fn prepared_folder(&self) -> Option<&prepared::Folder> {
+        self.prepared_files().filter(|folder| self.labels.is_none() || !folder.has_strings())
+    }
+
+    fn prepared_files(&self) -> Option<&prepared::Folder> {
         match &self.edges {
             Edges::Prepared(folder) => Some(folder),
             _ => None,
@@ -150,22 +158,36 @@ impl Listing {
                 }
             }
         }
-        self.samples.iter().try_for_each(stamp::Sample::check)
+        self.evidence.check_hashes(&self.files_without_checksums())
     }
 
     /// Returns `None` if the split's file is gone, or needs no stamp because it has an ETag or is a prepared graph's.
     pub fn stamp(&self, split: &Split) -> Option<Stamp> {
-        let url = match self.sets().find(|(content, _)| *content == split.content) {
+        Stamp::of(&self.url_of(split)?)
+    }
+
+    /// Fails if the files of `splits` that have just been read may not be those that were listed.
+    pub fn check_read<'a>(&self, splits: impl Iterator<Item = &'a Split>) -> Result<()> {
+        let urls = BTreeSet::from_iter(splits.filter_map(|split| self.url_of(split)));
+        urls.iter().try_for_each(|url| self.evidence.check_read(url))
+    }
+
+    fn url_of(&self, split: &Split) -> Option<String> {
+        Some(match self.sets().find(|(content, _)| *content == split.content) {
             Some((_, set)) => set.url_of(&set.files[split.file]),
             None => self.bv_graph()?.sets[0].url.clone(),
-        };
-        Stamp::of(&url)
+        })
+    }
+
+    /// As [`Self::files`], but of a prepared graph only the manifest, which vouches for the rest.
+    fn files_without_checksums(&self) -> Vec<Object> {
+        self.files().into_iter().filter(|file| !prepared::is_labelled_by_its_graph(&file.path)).collect()
     }
 
     /// Whether the samples of both listings have the same content, if they can be compared. Files in a bucket have none.
     pub fn has_samples_of(&self, other: &Listing) -> bool {
-        let [own, others] = [self, other].map(|listing| &listing.samples);
-        own.len() != others.len() || stamp::Sample::contents(own) == stamp::Sample::contents(others)
+        let [own, others] = [self, other].map(|listing| listing.evidence.contents());
+        own.len() != others.len() || own == others
     }
 
     /// Every file of the input, with its whole URL as its path.
@@ -189,7 +211,7 @@ impl Listing {
     }
 
     fn all_sets(&self) -> impl Iterator<Item = &FileSet> {
-        let sets = self.sets().map(|(_, set)| set).chain(self.prepared_folder().map(|folder| &folder.set));
+        let sets = self.sets().map(|(_, set)| set).chain(self.prepared_files().map(|folder| &folder.set));
         sets.chain(self.tables.values()).chain(self.bv_graph().into_iter().flat_map(|graph| &graph.sets))
     }
 
@@ -220,7 +242,7 @@ impl Listing {
             let edges = Graph::new(spec).expect("its recipe was checked").estimated_edges();
             wholes.push((whole(Content::Edges, 0, 0, edges.saturating_mul(TYPICAL_LINE_BYTES)), true));
         }
-        for (file, bytes, rows) in self.prepared_folder().into_iter().flat_map(prepared::Folder::edge_files) {
+        for (file, bytes, rows) in self.prepared_files().into_iter().flat_map(prepared::Folder::edge_files) {
             wholes.push((whole(Content::Edges, file, bytes, rows * TYPICAL_LINE_BYTES), true));
         }
         if let Some(graph) = self.bv_graph() {

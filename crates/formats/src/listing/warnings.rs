@@ -2,13 +2,13 @@
 //!
 //! Nothing in the bytes tells the two apart, so a refusal would turn away ordinary files. The job says what it has seen.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use lockstep_store::Object;
 use rayon::prelude::*;
 use regex::Regex;
 
+use super::checks::parts;
 use super::find::{FileSet, split_glob};
 use super::glob::Glob;
 use crate::Result;
@@ -20,12 +20,6 @@ const MOST_ENDS_ON_DISK: usize = 1000;
 const MOST_ENDS_IN_A_BUCKET: usize = 1;
 /// With fewer edges, any pattern could be chance.
 const LEAST_EDGES: usize = 4;
-
-/// Spark, Hadoop and Dask number their parts from 0. A job's own parts, which have just an extension, skip numbers.
-static PART: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"^(?:(part-(?:[mr]-)?)([0-9]{5})(?:-[^/]*|\.gz)?|(part\.)([0-9]+)\.parquet)$")
-        .expect("it is valid")
-});
 
 /// It finds the braces of a glob, unless they hold endings as `.{csv,tsv}` does, or an empty alternative.
 static ALTERNATIVES: LazyLock<Regex> = LazyLock::new(|| {
@@ -66,14 +60,7 @@ fn ends_within_a_line(file: &InputFile) -> Result<bool> {
 
 /// Spark writes no file for an empty partition, so a gap need not be a loss.
 fn gap_among_parts(set: &FileSet) -> Option<String> {
-    let mut families = BTreeMap::<_, BTreeSet<usize>>::new();
-    for found in set.files.iter().filter(|_| set.url == set.root).filter_map(|file| PART.captures(&file.path))
-    {
-        let (_, [start, number]) = found.extract();
-        families.entry(start).or_default().extend(number.parse::<usize>());
-    }
-    let missing =
-        families.values().find_map(|numbers| (0..numbers.len()).find(|it| !numbers.contains(it)))?;
+    let missing = parts::gap(set)?.number;
     Some(format!(
         "{} has no part number {missing}, although it has later ones, so check that none is missing",
         set.url

@@ -32,7 +32,7 @@ pub(super) fn find(
     let suits = |column: &ColumnDescriptor| {
         let is_number = matches!(
             column.physical_type(),
-            Type::BOOLEAN | Type::INT32 | Type::INT64 | Type::FLOAT | Type::DOUBLE
+            Type::BOOLEAN | Type::INT32 | Type::INT64 | Type::INT96 | Type::FLOAT | Type::DOUBLE
         ) || has_halves(column);
         let has_shape =
             if length.is_some() { column.max_rep_level() == 1 && leaves == 1 } else { is_flat(column) };
@@ -126,6 +126,7 @@ impl<'a> PropertyColumn<'a> {
                 words(it, wanted, |it| Number::U64(it.cast_unsigned()))
             }
             (ColumnReader::Int64ColumnReader(it), false) => words(it, wanted, Number::I64),
+            (ColumnReader::Int96ColumnReader(it), _) => words(it, wanted, |it| Number::I64(it.to_micros())),
             (ColumnReader::FloatColumnReader(it), _) => {
                 words(it, wanted, |it| Number::of_stored_float(it.into()))
             }

@@ -5,7 +5,7 @@
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use parquet::basic::{ConvertedType, LogicalType, TimeUnit};
+use parquet::basic::{ConvertedType, LogicalType, TimeUnit, Type};
 use parquet::file::metadata::FileMetaData;
 use parquet::schema::types::ColumnDescriptor;
 
@@ -39,6 +39,8 @@ fn declared_unit(column: &ColumnDescriptor) -> Unit {
     };
     match (column.logical_type_ref(), column.converted_type()) {
         (Some(LogicalType::Timestamp(time) | LogicalType::Time(time)), _) => of_time(&time.unit),
+        // This is how Spark writes its timestamps, which count microseconds.
+        _ if column.physical_type() == Type::INT96 => Unit::Microseconds,
         (Some(LogicalType::Unknown), _) => Unit::Any,
         (_, ConvertedType::DATE) => Unit::Days,
         (_, ConvertedType::TIMESTAMP_MILLIS | ConvertedType::TIME_MILLIS) => Unit::Milliseconds,

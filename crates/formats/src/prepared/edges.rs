@@ -1,5 +1,6 @@
 //! Reads a prepared graph as any other input, from its plain copy of the edges.
 
+use std::collections::HashMap;
 use std::ops::{ControlFlow, Range};
 
 use lockstep_graph::Chunk;
@@ -9,7 +10,7 @@ use lockstep_store::Store;
 use super::manifest::{File, Holds};
 use super::{Folder, earlier};
 use crate::id_type::IdNotes;
-use crate::reader::batch::{Batch, Sink, Weights, check_weight};
+use crate::reader::batch::{Batch, NumberOf, Sink, Weights, check_weight};
 use crate::{Error, Result, Split};
 
 impl Folder {
@@ -30,16 +31,64 @@ impl Folder {
         notes: &IdNotes,
         sink: &mut Sink<'_>,
     ) -> Result<()> {
-        let file = &self.manifest.files[split.file];
-        let Holds::Edges { sections, .. } = file.holds else { panic!("{} holds no edges", file.name) };
+        let (file, sections) = self.sections_of(split);
         notes.declare(self.manifest.ids.integer);
         let is_signed = self.manifest.ids.signedness() == Signedness::Signed;
-        self.for_each_chunk(store, file, split.share_of(sections), |chunk| {
+        self.for_each_chunk(store, file, sections, |chunk| {
             for ids in [&chunk.sources, &chunk.targets, &chunk.vertices] {
                 notes.note_column(&self.set.url, ids, is_signed);
             }
             Ok(sink(self.batch(chunk, weights)?))
         })
+    }
+
+    /// As [`Self::read`], with what `number_of` makes of each id's string. A split's ids lie in all runs, so this reads them all.
+    pub(crate) fn read_strings(
+        &self,
+        store: &Store,
+        split: &Split,
+        weights: Weights,
+        number_of: NumberOf<'_>,
+        sink: &mut Sink<'_>,
+    ) -> Result<()> {
+        let ((file, sections), mut numbers) = (self.sections_of(split), HashMap::new());
+        self.for_each_chunk(store, file, sections.clone(), |chunk| {
+            numbers.extend(
+                [&chunk.sources, &chunk.targets, &chunk.vertices].into_iter().flatten().map(|&id| (id, 0)),
+            );
+            Ok(ControlFlow::Continue(()))
+        })?;
+        let mut unspelt = Vec::from_iter(numbers.keys().copied());
+        unspelt.sort_unstable_by(|one, other| other.cmp(one));
+        if !unspelt.is_empty() {
+            self.each_run(|first, run| {
+                let mut cursor = run.cursor();
+                while let Some(id) = unspelt.pop_if(|id| *id < first + run.len() as u64) {
+                    numbers
+                        .insert(id, number_of(&String::from_utf8_lossy(cursor.get((id - first) as usize))));
+                }
+            })?;
+        }
+        if !unspelt.is_empty() {
+            return Err(self.malformed(&file.name));
+        }
+        let renumbered = |ids: &[u64]| Vec::from_iter(ids.iter().map(|id| numbers[id]));
+        self.for_each_chunk(store, file, sections, |chunk| {
+            Ok(match self.batch(chunk, weights)? {
+                Batch::Vertices(ids) => sink(Batch::Vertices(&renumbered(ids))),
+                Batch::Edges { sources, targets, weights } => sink(Batch::Edges {
+                    sources: &renumbered(sources),
+                    targets: &renumbered(targets),
+                    weights,
+                }),
+            })
+        })
+    }
+
+    fn sections_of(&self, split: &Split) -> (&File, Range<u64>) {
+        let file = &self.manifest.files[split.file];
+        let Holds::Edges { sections, .. } = file.holds else { panic!("{} holds no edges", file.name) };
+        (file, split.share_of(sections))
     }
 
     /// Whether a graph that does not say so could have been prepared from a symmetric matrix. It then lists its vertices, and

@@ -129,6 +129,10 @@ impl Folder {
     }
 }
 
+pub(crate) fn is_labelled_by_its_graph(path: &str) -> bool {
+    path.ends_with(EXTENSION) && !path.ends_with(MANIFEST)
+}
+
 /// Also returns the number of the format.
 fn read_manifest(store: &Store, set: &FileSet) -> Result<(u32, Manifest, Provenance)> {
     let (url, mut bytes) = (&set.url, Vec::new());

@@ -56,14 +56,22 @@ impl Folder {
 
     /// Hands each string id to `visit`, after its number.
     pub fn each_string(&self, mut visit: impl FnMut(u64, &str)) -> Result<()> {
-        let all: Vec<PartitionId> = (0..self.graph().partitions).map(PartitionId).collect();
-        let (reader, mut buffer, mut numbers) = (StringReader::open(self, &all)?, Vec::new(), 0..);
-        for id in all {
-            let run = reader.read(id, &mut buffer)?;
+        self.each_run(|first, run| {
             let mut cursor = run.cursor();
-            for (place, number) in (0..run.len()).zip(&mut numbers) {
+            for (place, number) in (0..run.len()).zip(first..) {
                 visit(number, &String::from_utf8_lossy(cursor.get(place)));
             }
+        })
+    }
+
+    /// Hands each run to `visit`, after the number of its first string.
+    pub(super) fn each_run(&self, mut visit: impl FnMut(u64, &Strings)) -> Result<()> {
+        let all: Vec<PartitionId> = (0..self.graph().partitions).map(PartitionId).collect();
+        let (reader, mut buffer, mut first) = (StringReader::open(self, &all)?, Vec::new(), 0);
+        for id in all {
+            let run = reader.read(id, &mut buffer)?;
+            visit(first, &run);
+            first += run.len() as u64;
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 //! The user's choice comes first, and then the [well-known names](super::names). Positions decide only where a
 //! file has no names. Whatever these leave open is refused, with the option that would settle it.
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use lockstep_protocol::{ColumnRole, Delimiter, Ids, InputSpec};
@@ -250,7 +251,7 @@ impl Request {
             units,
             width: present.len(),
             positions,
-            written_with: None,
+            ..Schema::default()
         })
     }
 
@@ -389,30 +390,37 @@ impl Request {
     fn settle(&self, schema: Schema) -> Result<Columns, String> {
         let used = if self.weights == Weights::Ignored { 2 } else { 3 };
         let first = self.schema.get_or_init(|| schema.clone());
-        // The user's choice holds for all files.
-        let agrees = |role| {
-            !self.names.is_empty() && schema.positions == first.positions
-                || schema.agrees_with(first, role, role < self.table.id_columns())
-        };
-        if !(0..used).all(agrees) {
-            let describe = |schema: &Schema| {
-                Vec::from_iter(schema.describe(self.table.roles()).iter().map(ToString::to_string)).join(", ")
-            };
-            return Err(format!(
-                "here {}, but in {} {}; give all files the same header, or pass {}",
-                describe(&schema),
-                first.file,
-                describe(first),
-                self.table.option()
-            ));
+        self.check_agreement(&schema, first, 0..used)?;
+        for variant in &first.variants {
+            self.check_agreement(&schema, variant, self.table.id_columns()..used)?;
         }
-        schema.check_units(first, used, &self.properties)?;
         let positions = &schema.positions;
         if (1..positions.len()).any(|role| positions[..role].contains(&positions[role])) {
             return Err(format!("one column is chosen twice; correct {}", self.table.option()));
         }
         let position = |role| positions.get(role).copied().filter(|_| role < used);
         Ok(Columns { source: positions[0], target: position(1), weight: position(2) })
+    }
+
+    fn check_agreement(&self, schema: &Schema, other: &Schema, roles: Range<usize>) -> Result<(), String> {
+        // The user's choice holds for all files.
+        let agrees = |role| {
+            !self.names.is_empty() && schema.positions == other.positions
+                || schema.agrees_with(other, role, role < self.table.id_columns())
+        };
+        if !roles.clone().all(agrees) {
+            let describe = |schema: &Schema| {
+                Vec::from_iter(schema.describe(self.table.roles()).iter().map(ToString::to_string)).join(", ")
+            };
+            return Err(format!(
+                "here {}, but in {} {}; give all files the same header, or pass {}",
+                describe(schema),
+                other.file,
+                describe(other),
+                self.table.option()
+            ));
+        }
+        schema.check_units(other, roles.end, &self.properties)
     }
 }
 

@@ -285,7 +285,10 @@ impl Reader {
                 }
                 (Content::Edges, EdgeSource::Prepared(folder, store, weights)) => {
                     narrow.set(folder.provenance.narrow_floats);
-                    return folder.read(store, split, *weights, &self.id_notes, sink);
+                    return match strings {
+                        Some(number_of) => folder.read_strings(store, split, *weights, number_of, sink),
+                        None => folder.read(store, split, *weights, &self.id_notes, sink),
+                    };
                 }
                 (Content::Edges, EdgeSource::BvGraph(graph, file)) => return graph.read(file, split, sink),
                 (Content::Edges, EdgeSource::Files(source)) => source,

@@ -135,6 +135,15 @@ pub(crate) fn only_count(names: &[&str]) -> bool {
 
 /// Whether the file is named as a job and `lockstep generate` name their parts, which have no header as text.
 pub(crate) fn is_named_as_a_part(url: &str) -> bool {
-    let number = url.rsplit_once("/part-").and_then(|(_, rest)| rest.split_once('.'));
+    has_a_part_number_before('.', url)
+}
+
+/// Whether the file is named as a DataFrame's part is, with an id after its number.
+pub(crate) fn is_named_by_spark(url: &str) -> bool {
+    has_a_part_number_before('-', url)
+}
+
+fn has_a_part_number_before(end: char, url: &str) -> bool {
+    let number = url.rsplit_once("/part-").and_then(|(_, rest)| rest.split_once(end));
     number.is_some_and(|(number, _)| number.len() >= 5 && number.parse::<u32>().is_ok())
 }

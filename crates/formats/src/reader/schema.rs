@@ -13,7 +13,7 @@ use super::names;
 /// The columns of one file, and those that were chosen, whatever the program.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Schema {
-    pub(super) file: String,
+    pub(crate) file: String,
     /// This is empty if the file does not name its columns.
     pub(super) names: Vec<String>,
     /// This is empty if the file does not give its columns types.
@@ -24,6 +24,8 @@ pub(crate) struct Schema {
     pub(super) positions: Vec<usize>,
     /// If the table is text that a job has written, this is its delimiter.
     pub(super) written_with: Option<u8>,
+    /// If this is [vague](Self::is_vague), the numbers of a file must also agree with these, which are other files'.
+    pub(crate) variants: Vec<Schema>,
 }
 
 /// What the numbers of a column count.
@@ -55,6 +57,20 @@ impl fmt::Display for Unit {
 impl Schema {
     pub(crate) fn file_without_names(&self) -> Option<&str> {
         self.names.is_empty().then_some(&self.file)
+    }
+
+    /// Whether files could agree with this one, and yet differ from each other in the unit of a column, or in the name of
+    /// the number that follows the `ids`.
+    pub(crate) fn is_vague(&self, ids: usize, do_names_decide: bool) -> bool {
+        let is_unnamed = |&at: &usize| self.names.get(at).is_none_or(|name| names::is_numbered(name));
+        self.units.contains(&Unit::Any)
+            || do_names_decide
+                && self.written_with.is_none()
+                && self.positions.get(ids).is_some_and(is_unnamed)
+    }
+
+    pub(crate) fn has_the_columns_of(&self, other: &Schema) -> bool {
+        (&self.names, &self.units) == (&other.names, &other.units)
     }
 
     /// Row labels do not count.

@@ -97,6 +97,7 @@ pub(super) fn identify(top: &[u8], is_whole: bool, extension: &str) -> Option<Ve
 fn is_lgl(text: &str) -> bool {
     let Some(text) = text.strip_prefix("# ") else { return false };
     let (mut vertices, mut neighbours) = (HashSet::new(), HashSet::new());
+    let mut sections_with_rows = 0;
     for section in text[..text.rfind('\n').unwrap_or(0)].split("\n# ") {
         let mut lines = section.lines().map(|line| Vec::from_iter(line.split(' ')));
         let Some(&[vertex]) = lines.next().as_deref() else { return false };
@@ -104,9 +105,10 @@ fn is_lgl(text: &str) -> bool {
         if !vertices.insert(vertex) || !lines.all(|words| words.len() <= 2 && own.insert(words[0])) {
             return false;
         }
+        sections_with_rows += usize::from(own.len() > 1);
         neighbours.extend(own.into_iter().filter(|it| *it != vertex));
     }
-    !vertices.is_disjoint(&neighbours)
+    sections_with_rows > 1 && !vertices.is_disjoint(&neighbours)
 }
 
 /// Returns `sym`, `asym` or `bip` if the first line is the one with which KONECT opens its files.

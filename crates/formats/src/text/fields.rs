@@ -66,7 +66,7 @@ impl Dialect {
     }
 
     /// RFC 4180 decides wherever it allows the line. Backslashes count only in a line that nothing else explains.
-    fn quoting_of(self, line: &[u8]) -> Quoting {
+    pub(super) fn quoting_of(self, line: &[u8]) -> Quoting {
         let explains_all_quotes = |quoting| {
             let mut has_bare_quote = false;
             let note =

@@ -38,6 +38,8 @@ pub(super) struct Grammar {
     refuses_further_text: bool,
     /// Whether a job has written the file, so that each line is a row and each id stands for itself.
     pub(super) is_output: bool,
+    /// Whether two backslashes in a quoted id may stand for one, by the file's name or its first rows.
+    pub(super) may_escape_backslashes: bool,
 }
 
 impl Grammar {
@@ -89,6 +91,7 @@ impl Grammar {
             is_undirected: request.is_undirected,
             refuses_further_text,
             is_output,
+            may_escape_backslashes: false,
         }
     }
 

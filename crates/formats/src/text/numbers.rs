@@ -4,6 +4,8 @@ use lockstep_program::{Number, NumberKind};
 
 use super::problem::excerpt;
 
+const MOST_SHORT_DIGITS: usize = 5;
+
 /// Returns the number in a cell. A float that is too large to show whether it was rounded is given as the integer that
 /// its digits say, if they say one.
 pub(super) fn parse_value(cell: &[u8]) -> Option<Number> {
@@ -35,14 +37,25 @@ pub(super) fn parse_word(cell: &[u8], kind: NumberKind) -> Result<u64, String> {
 /// NumPy writes every digit, as in `5.000000000000000000e+00`. R writes `1e+05` where that is exact and shorter than the
 /// digits. A spreadsheet's `1.2E+11` and the six digits of C's `1.23457e+11` are rounded.
 pub(super) fn id_with_exponent(cell: &[u8]) -> Option<i128> {
-    const MOST_SHORT_DIGITS: usize = 5;
+    with_exponent(cell, MOST_SHORT_DIGITS)
+}
+
+/// Returns one of some `ids` that is in R's form, if none is in plain digits. R writes only round ids with an exponent, so a
+/// writer that gives one to all has rounded them.
+pub(super) fn rounded_among<'a>(mut ids: impl Iterator<Item = &'a String> + Clone) -> Option<&'a String> {
+    let is_short = |id: &&String| id_with_exponent(id.as_bytes()) != with_exponent(id.as_bytes(), 0);
+    ids.clone().all(|id| id.parse::<i128>().is_err()).then(|| ids.find(is_short))?
+}
+
+fn with_exponent(cell: &[u8], most_short_digits: usize) -> Option<i128> {
     let text = str::from_utf8(cell).ok()?;
     let magnitude = text.strip_prefix('-').unwrap_or(text);
     let (mantissa, exponent) = magnitude.split_once("e+")?;
     let (written, needed) =
         (mantissa.bytes().filter(u8::is_ascii_digit).count(), usize::from(exponent.parse::<u8>().ok()?) + 1);
     let is_exact = matches!(mantissa.as_bytes(), [b'0'..=b'9'] | [b'0'..=b'9', b'.', ..])
-        && (written >= needed || written <= MOST_SHORT_DIGITS && magnitude.len() < needed);
+        && (written >= needed
+            || written <= most_short_digits && magnitude.len() < needed && !mantissa.ends_with('0'));
     as_whole(text).filter(|id| is_exact && id.abs() < 1 << f64::MANTISSA_DIGITS)
 }
 

@@ -68,8 +68,8 @@ pub(super) enum LineProblem {
     )]
     UnclearQuote(String),
     #[error(
-        "{0:?} escapes with backslashes and has one in an id, which other lines would spell differently; write the file \
-         with doubled quotes, in Spark with escape='\"', or as Parquet"
+        "{0:?} has two backslashes in an id, which its writer may have made of one; write the file as Parquet, or with \
+         doubled quotes, in Spark with escape='\"', and then pass --quotes"
     )]
     EscapedBackslash(String),
     #[error("in the column {0:?}, {1}; correct or remove the line")]

@@ -89,7 +89,11 @@ impl Grammar {
                 Err(LineProblem::UnclearDelimiter(excerpt(line)))
             }
             // In a line that has no escaped quote to show its dialect, this id would be read as another.
-            id if field.quoting == Some(Quoting::Backslash) && id.contains(r"\\") => {
+            id if is_quoted
+                && id.contains(r"\\")
+                && (field.quoting == Some(Quoting::Backslash)
+                    || self.may_escape_backslashes && !id.replace(r"\\", "").contains('\\')) =>
+            {
                 Err(LineProblem::EscapedBackslash(excerpt(line)))
             }
             id if is_quoted && id.contains('"') => Ok(number_of(&field.unescape(id))),

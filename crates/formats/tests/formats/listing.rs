@@ -226,7 +226,6 @@ fn a_small_file_that_is_rewritten_with_its_size_and_time_has_changed() {
 }
 
 #[test]
-#[should_panic(expected = "the change has gone unnoticed")]
 fn a_large_file_that_is_rewritten_with_its_size_time_and_start_has_changed() {
     assert_a_disguised_change_is_found(5_000_000);
 }

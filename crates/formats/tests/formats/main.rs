@@ -16,6 +16,7 @@ mod other_writers;
 mod output;
 mod parquet;
 mod parquet_encodings;
+mod parts;
 mod random_tables;
 mod room;
 mod round_trip;

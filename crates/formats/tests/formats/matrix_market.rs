@@ -165,7 +165,6 @@ fn a_symmetric_matrix_may_use_either_triangle_for_an_entry_but_not_both() {
 }
 
 #[test]
-#[should_panic(expected = "no error")]
 fn mirror_images_that_lie_far_apart_are_refused() {
     let text = format!(
         "%%MatrixMarket matrix coordinate pattern symmetric\n2 2 9002\n2 1\n{}1 2\n",

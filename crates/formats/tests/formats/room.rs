@@ -100,3 +100,23 @@ fn a_large_zstd_window_is_admitted_in_any_frame_unless_the_file_is_short() {
     let later = folder.write("later.zst", [frame(21, 6000), frame(25, 34_000)].concat());
     assert_eq!([read_within(&later, 31), read_within(&later, 33)], [Err(32), Ok(2)]);
 }
+
+#[test]
+fn a_symmetric_matrix_of_mixed_triangles_is_searched_whole_in_little_memory() {
+    const VERTICES: usize = 600_000;
+    let entry =
+        |row: usize| if row.is_multiple_of(2) { format!("{row} 1\n") } else { format!(" 1\t{row}\n") };
+    let (folder, entries) = (Folder::new(), String::from_iter((2..=VERTICES).map(entry)));
+    let top =
+        format!("%%MatrixMarket matrix coordinate pattern symmetric\n{VERTICES} {VERTICES} {VERTICES}\n");
+    assert_eq!(
+        read_within(&folder.write("sound.mtx", format!("{top}{entries}1 1\n")), 0),
+        Ok(2 * VERTICES - 1)
+    );
+    for row in [2, 4, 6, 8] {
+        let input = folder.write("twice.mtx", format!("{top}{entries}1 {row}\n"));
+        let listing = Listing::list(&input).unwrap();
+        let reader = Reader::new(&listing, &input, Weights::Ignored).unwrap().within(Room::new(Err));
+        assert_bad_input(read_splits(&reader, &listing.splits(3)), &[&format!("both {row} 1 and 1 {row}")]);
+    }
+}

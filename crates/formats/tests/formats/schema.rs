@@ -2,7 +2,7 @@
 
 use lockstep_formats::{Listing, Weights};
 use lockstep_program::NumberKind;
-use lockstep_protocol::{IdTable, InputSpec, VertexTable};
+use lockstep_protocol::{IdTable, Ids, InputSpec, VertexTable};
 
 use crate::support::{Folder, amounts, assert_bad_input, edges, read, table_rows, with_columns};
 
@@ -204,19 +204,52 @@ fn a_partition_by_time_needs_no_option_however_it_is_spelled() {
 }
 
 #[test]
-#[should_panic(expected = "no error")]
-fn a_source_that_is_only_in_the_path_is_refused_under_any_name() {
+fn a_source_that_is_only_in_the_name_of_one_folder_is_refused() {
+    for (key, text, ids) in [
+        ("follower=15", "16,3\n", Ids::Number),
+        ("senderId=15", "16,3,9\n", Ids::Number),
+        ("parent=a.org", "b.org,3\n", Ids::String),
+    ] {
+        let folder = Folder::new();
+        folder.write(&format!("{key}/data.csv"), text);
+        for url in ["", key] {
+            assert_bad_input(
+                Listing::list(&InputSpec { ids, ..folder.input(url) }),
+                &["only in its folders' names"],
+            );
+        }
+        assert!(Listing::list(&with_columns(InputSpec { ids, ..folder.input("") }, &["1", "2"])).is_ok());
+    }
     let folder = Folder::new();
-    folder.write("follower=15/data.csv", "16,3\n");
-    assert_bad_input(Listing::list(&folder.input("")), &["follower"]);
+    folder.write("experiment=15/data.csv", "16,3\n");
+    assert_eq!(edges(&folder.input("")), [(16, 3, 1.0)]);
 }
 
 #[test]
-#[should_panic(expected = "no error")]
 fn two_names_for_the_weight_are_refused_after_a_file_without_names() {
+    for first in ["5,6,7\n", "5,6\n", "c0,c1,c2\n5,6,7\n"] {
+        let folder = Folder::new();
+        folder.write("a", first);
+        folder.write("b", "src,dst,length\n1,2,5\n");
+        assert_eq!(edges(&folder.input("")).len(), 2);
+        folder.write("c", "src,dst,cost\n3,4,6\n");
+        assert_bad_input(read(&folder.input(""), Weights::Any, 1), &["\"length\"", "\"cost\""]);
+        assert!(read(&folder.input(""), Weights::Ignored, 1).is_ok());
+    }
     let folder = Folder::new();
-    for (name, text) in [("a", "5,6,7\n"), ("b", "src,dst,length\n1,2,5\n"), ("c", "src,dst,cost\n3,4,6\n")] {
+    for (name, text) in [("t/a", "5,0.5\n"), ("t/b", "id,age\n1,5\n"), ("t/c", "id,height\n2,6\n")] {
         folder.write(name, text);
     }
-    assert_bad_input(read(&folder.input(""), Weights::Any, 1), &["\"length\"", "\"cost\""]);
+    let input = InputSpec { initial: Some(folder.input("t").edges), ..folder.write("edges", "1 2\n") };
+    assert_bad_input(table_rows(&input, VertexTable::Initial), &["\"age\"", "\"height\""]);
+}
+
+#[test]
+fn two_units_are_refused_after_a_file_whose_weights_are_all_null() {
+    let folder = Folder::new();
+    folder.python(
+        "for name, weight in ('a', [None]), ('b', pa.array([1], pa.duration('s'))), ('c', pa.array([1], pa.duration('ms'))):
+    pq.write_table(pa.table({'src': [1], 'dst': [2], 'weight': weight}), f'{name}.parquet')",
+    );
+    assert_bad_input(read(&folder.input(""), Weights::Any, 1), &["in seconds here, but in milliseconds"]);
 }

@@ -140,7 +140,7 @@ impl Input {
         self.first_reads.lock()[&split].0
     }
 
-    /// Fails unless the `splits` still hold what this member has read. It reads only those whose files were touched.
+    /// Fails unless the `splits` still hold what this member has read, and are as they were listed. It reads only those whose files were touched.
     pub fn check_unchanged(&self, assignment: &Assignment, budget: &Budget, splits: &[usize]) -> Result<()> {
         for &split in splits {
             let (_, stamp) = self.first_reads.lock()[&split];
@@ -148,7 +148,7 @@ impl Input {
                 self.read(assignment, budget, split, 0, &mut |_| assignment.check())?;
             }
         }
-        Ok(())
+        self.listing.check_read(splits.iter().map(|&split| &self.splits[split])).map_err(failure::of_input)
     }
 
     /// Hands each chunk of a split from number `first` on to `take`, once, even through outages.

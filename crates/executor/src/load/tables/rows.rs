@@ -75,6 +75,7 @@ impl<'a> Rows<'a> {
 
     /// Checks that a split has not changed, once all members have read theirs. If none has changed since, they are of one version of the files.
     pub fn check_unchanged(&self, split: usize) -> Result<()> {
+        self.reader.check_read(&self.splits[split]).map_err(failure::of_input)?;
         let (stamp, _) = self.first_reads.lock()[&split];
         let is_touched = self.reader.stamp(&self.splits[split]).is_some_and(|now| Some(now) != stamp);
         if is_touched { self.read(split, &mut |_| Ok(())).map(drop) } else { Ok(()) }

@@ -4,8 +4,10 @@ use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::hash::Hash;
 use std::os::unix::fs::MetadataExt;
+use std::sync::LazyLock;
 
 use lockstep_store::{Object, absolute_url};
+use regex::Regex;
 
 use super::paths::split_path;
 use super::role::Role;
@@ -22,6 +24,10 @@ const DOCUMENTATION_STEMS: [&str; 3] = ["readme", "license", "licence"];
 const DOCUMENTATION_ENDINGS: [&str; 5] = [".md", ".rst", ".pdf", ".yaml", ".yml"];
 const HASHES: [&str; 6] = ["md5", "sha1", "sha224", "sha256", "sha384", "sha512"];
 
+/// Browsers and file managers add this to the name of a second copy. It counts beside an original of the same size.
+static COPY_MARK: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"(?i)( ?\((copy|[0-9])\)|( -)? copy|-copy[0-9])$").expect("it is valid"));
+
 pub(in crate::listing) fn check(set: &FileSet, role: Role) -> Result<()> {
     let files: Vec<&Object> = set.files.iter().filter(|file| file.bytes > 0).collect();
     let refuse = |file: &Object, why: String| Err(Error::BadInput(format!("{} {why}", set.url_of(file))));
@@ -36,7 +42,11 @@ pub(in crate::listing) fn check(set: &FileSet, role: Role) -> Result<()> {
     if role == Role::Vertices {
         return Ok(());
     }
-    if let Some((first, second)) = first_pair(&files, |file| Some(stem(&file.path))) {
+    let duplicated =
+        || first_pair(&files, |file| Some((COPY_MARK.replace(stem(&file.path), ""), file.bytes)));
+    let duplicated =
+        || duplicated().filter(|pair| [pair.0, pair.1].iter().any(|it| !COPY_MARK.is_match(stem(&it.path))));
+    if let Some((first, second)) = first_pair(&files, |file| Some(stem(&file.path))).or_else(duplicated) {
         let first = set.url_of(first);
         let why = format!("seems to be a copy of {first}, so its rows would count twice; {ADVICE}");
         return refuse(second, format!("{why}. If the two hold different rows, rename one"));
@@ -49,8 +59,11 @@ pub(in crate::listing) fn check(set: &FileSet, role: Role) -> Result<()> {
         return refuse(second, format!("{why}; remove the link, or select one of them with a glob"));
     }
     // The folders in a whole URL were named by the user, and say nothing of one file among the others.
-    let is_of_vertices =
-        |path: &str| names_vertices(if set.root.is_empty() { split_path(path).1 } else { path });
+    // So were the files, of which only a name as short as `road_nodes.csv` is taken for a mistake.
+    let is_of_vertices = |path: &str| match split_path(path).1 {
+        name if set.root.is_empty() => names_vertices(name) && stem(name).split(['_', '-', ' ']).count() <= 2,
+        _ => names_vertices(path),
+    };
     let (vertices, others): (Vec<&Object>, Vec<_>) =
         files.iter().partition(|file| is_of_vertices(&file.path));
     match (role, vertices.first(), others.first()) {

@@ -8,6 +8,7 @@ mod commits;
 mod exports;
 pub(super) mod mixtures;
 pub(super) mod partitions;
+pub(super) mod parts;
 mod paths;
 mod role;
 mod shards;
@@ -32,5 +33,6 @@ pub(super) fn check(set: &FileSet, all: &[Object], role: Role, input: &InputSpec
     exports::check(set, all)?;
     shards::check(set, all)?;
     mixtures::check(set, role)?;
+    parts::check(set, all)?;
     partitions::check(set, role, input)
 }

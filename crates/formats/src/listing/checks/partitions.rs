@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
-use lockstep_protocol::{InputSpec, VertexTable};
+use lockstep_protocol::{Ids, InputSpec, VertexTable};
 use percent_encoding::percent_decode_str;
 use regex::Regex;
 
@@ -26,6 +26,14 @@ const DIVIDING_WORDS: &str = "year month week day hour minute quarter date time 
                               partition p bucket shard chunk batch split hash mod run version snapshot region country \
                               tenant type kind group";
 
+/// With one of these beside it, such a word is part of a measure, as in `travel_time` or `price_per_hour`.
+const MEASURING_WORDS: &str = "per length cost price weight distance duration travel trip transit drive driving walk walking \
+                               flight wait waiting response elapsed total mean avg";
+
+/// A key that is one of these words, alone or with `id`, names one end of a relation.
+const END_WORDS: &str = "follower followee following followed sender receiver recipient caller callee citing cited parent \
+                         child payer payee buyer seller referrer referer";
+
 /// Returns the keys and values of the folders in a path. Writers escape them as in a URL.
 fn keys_in(path: &str) -> impl Iterator<Item = [Cow<'_, str>; 2]> {
     let pairs = split_path(path).0.split('/').filter_map(|folder| folder.split_once('='));
@@ -43,12 +51,16 @@ static WORD: LazyLock<Regex> = LazyLock::new(|| Regex::new("[A-Z]?[a-z]+|[A-Z]+"
 
 /// Returns the keys and values of a path, less those that only divide the rows.
 fn keys_of_data(path: &str) -> impl Iterator<Item = [Cow<'_, str>; 2]> {
-    let divides = |word: &str| DIVIDING_WORDS.split(' ').any(|it| it.eq_ignore_ascii_case(word));
     // Without a year, `m` and `d` may be metres and a distance.
     let has_a_year = keys_in(path).any(|[key, value]| key == "y" && matches!(value.parse(), Ok(1900..2100)));
     keys_in(path).filter(move |[key, value]| {
         let is_a_time = DATE.is_match(value) || has_a_year && ["y", "m", "d", "h"].contains(&&**key);
-        !is_a_time && !WORD.find_iter(key).any(|word| divides(word.as_str()))
+        let has = |words: &str| {
+            WORD.find_iter(key).any(|word| words.split(' ').any(|it| it.eq_ignore_ascii_case(word.as_str())))
+        };
+        let is_a_fraction =
+            value.parse().is_ok_and(|it: f64| it.fract() != 0.0 && !(1900.0..2100.0).contains(&it));
+        !is_a_time && (!has(DIVIDING_WORDS) || has(MEASURING_WORDS) || is_a_fraction && !has("version"))
     })
 }
 
@@ -74,13 +86,24 @@ fn only_in_the_path(set: &FileSet, key: &str, role: &str, option: &str) -> Strin
 
 /// Fails if a column in the path could be an end of the edges. If it could be their weight, this returns the refusal for a
 /// job that uses weights.
-pub(in crate::listing) fn check_edges(set: &FileSet, schema: &Schema) -> Result<Option<String>> {
+pub(in crate::listing) fn check_edges(set: &FileSet, schema: &Schema, ids: Ids) -> Result<Option<String>> {
+    let could_be_an_end = |key: &str| {
+        let option =
+            if schema.describe(Table::Edges.roles()).len() < 3 { "--columns 1,2" } else { "--columns 1,2,3" };
+        Err(Error::BadInput(only_in_the_path(set, key, "the source or the target", option)))
+    };
+    let names_an_end = |[key, value]: &[Cow<'_, str>; 2]| {
+        let key = key.to_ascii_lowercase().replace(['_', '-', ' '], "");
+        END_WORDS.split(' ').any(|word| word == key.strip_suffix("id").unwrap_or(&key))
+            && (ids.are_strings() || value.parse::<i128>().is_ok())
+    };
+    if let Some([key, _]) = schema.file_without_names().and_then(|url| keys_in(url).find(names_an_end)) {
+        return could_be_an_end(&key);
+    }
     let has_no_weight = schema.describe(Table::Edges.roles()).len() < 3;
     let Some(key) = unknown_column(set, schema).filter(|_| has_no_weight) else { return Ok(None) };
     match schema.file_without_names() {
-        Some(_) => {
-            Err(Error::BadInput(only_in_the_path(set, &key, "the source or the target", "--columns 1,2")))
-        }
+        Some(_) => could_be_an_end(&key),
         None => Ok(Some(only_in_the_path(set, &key, "the weight", "--columns SOURCE,TARGET"))),
     }
 }

@@ -9,8 +9,8 @@ pub(crate) mod dimacs;
 pub(crate) mod matrix_market;
 pub(super) mod problem;
 mod syntax;
+mod triangles;
 
-use std::collections::HashSet;
 use std::ops::{ControlFlow, Range};
 use std::sync::atomic::Ordering;
 
@@ -19,6 +19,7 @@ pub(crate) use self::syntax::{Wanted, whole_number, words};
 use memchr::memchr;
 
 use self::problem::DeclaredProblem;
+use self::triangles::Triangles;
 use super::lines::{BYTE_ORDER_MARK, Lines, Stop};
 use super::problem::{BadLine, LineProblem};
 use super::stream::Stream;
@@ -26,7 +27,7 @@ use super::{explain, read_rows, skip_to};
 use crate::file::encoding::Encoding;
 use crate::file::{InputFile, extension};
 use crate::reader::batch::{BATCH_ROWS, Batch, Content, Rows, Sink};
-use crate::{Error, Result};
+use crate::{Error, ReadAhead, Result};
 
 /// Beyond this many vertices that no entry can name, N is taken for a mistake: listing them might never end.
 const MOST_ISOLATED: u64 = 1 << 32;
@@ -102,9 +103,20 @@ fn read<S: Syntax>(
         return Err(Error::BadInput(why).into());
     }
     skip_to(&mut lines, file, &range)?;
-    let Some(entries) = read_entries(&syntax, &sizes, &mut lines, range.end, sink)? else { return Ok(()) };
+    let mut triangles = (range.start == 0 && syntax.is_symmetric()).then(Triangles::default);
+    let Some(entries) = read_entries(&syntax, &sizes, &mut lines, range.end, &mut triangles, sink)? else {
+        return Ok(());
+    };
     if range.start == 0 {
-        check_count::<S>(entries + count_entries(&syntax, &mut lines)?, &sizes, file)?;
+        check_count::<S>(entries + count_entries(&syntax, &mut lines, &mut triangles)?, &sizes, file)?;
+    }
+    drop(lines);
+    if let Some(triangles) = triangles {
+        let file = &InputFile { read_ahead: ReadAhead::default(), ..file.clone() };
+        triangles.check(file, || {
+            let mut lines = Lines::new(Stream::whole(file, encoding, Vec::new())?, 0, Vec::new());
+            read_top::<S>(&mut lines, wanted).map(|_| lines)
+        })?;
     }
     let share = |offset: u64| (u128::from(sizes.vertices) * u128::from(offset) / u128::from(end)) as u64;
     list_vertices(share(range.start)..share(range.end), sink);
@@ -134,17 +146,17 @@ fn read_entries<S: Syntax>(
     sizes: &Sizes,
     lines: &mut Lines<'_>,
     end: u64,
+    triangles: &mut Option<Triangles>,
     sink: &mut Sink<'_>,
 ) -> Result<Option<u64>, Stop> {
-    let (mut entries, mut twice) = (0, None);
+    let mut entries = 0;
     let parse = |text: &[u8], rows: &mut Rows| parse_lines(syntax, sizes, text, rows);
     let mut mirrored = syntax.mirror_factor().map(|factor| (factor, Rows::new()));
     let flow = read_rows(lines, end, Content::Edges, parse, &mut |batch| {
         let Batch::Edges { sources, targets, weights } = batch else { unreachable!("entries are edges") };
         entries += sources.len() as u64;
-        twice = syntax.is_symmetric().then(|| in_both_triangles(sources, targets)).flatten();
-        if twice.is_some() {
-            return ControlFlow::Break(());
+        if let Some(triangles) = triangles {
+            sources.iter().zip(targets).for_each(|(&row, &column)| triangles.add(row, column));
         }
         let Some((factor, rows)) = &mut mirrored else { return sink(batch) };
         // Each reverse edge follows its entry, so the order of the edges does not depend on the splits.
@@ -160,18 +172,7 @@ fn read_entries<S: Syntax>(
         }
         rows.flush(Content::Edges, sink)
     })?;
-    match twice {
-        Some((row, column)) => Err(DeclaredProblem::BothTriangles { row, column }.at(0)),
-        None => Ok(flow.is_continue().then_some(entries)),
-    }
-}
-
-/// Returns an entry whose mirror image is in the same batch. Published files use either triangle, or mix them.
-fn in_both_triangles(rows: &[u64], columns: &[u64]) -> Option<(u64, u64)> {
-    let entries = || rows.iter().copied().zip(columns.iter().copied());
-    entries().find(|(row, column)| row > column)?;
-    let upper = HashSet::<_>::from_iter(entries().filter(|(row, column)| row < column));
-    entries().find(|&(row, column)| upper.contains(&(column, row)))
+    Ok(flow.is_continue().then_some(entries))
 }
 
 /// Parses the whole lines of `text` until `rows` is full, and returns the bytes that they took.
@@ -201,7 +202,11 @@ fn take_line<S: Syntax>(syntax: &S, rest: &mut &[u8]) -> Result<Option<Entry>, L
 }
 
 /// Counts the entries in all the lines that are left.
-fn count_entries<S: Syntax>(syntax: &S, lines: &mut Lines<'_>) -> Result<u64, Stop> {
+fn count_entries<S: Syntax>(
+    syntax: &S,
+    lines: &mut Lines<'_>,
+    triangles: &mut Option<Triangles>,
+) -> Result<u64, Stop> {
     let mut entries = 0;
     loop {
         let mut offset = lines.offset();
@@ -219,6 +224,9 @@ fn count_entries<S: Syntax>(syntax: &S, lines: &mut Lines<'_>) -> Result<u64, St
                 entries += u64::from(!S::is_comment(line));
                 offset += line.len() as u64;
             }
+        }
+        if let Some(triangles) = triangles {
+            triangles.add_lines(text);
         }
         let bytes = text.len();
         lines.consume(bytes);

@@ -1,0 +1,173 @@
+//! Parts that are surely missing or cut short, by what their writer has left beside them.
+//!
+//! Only a folder is judged, so a glob reads whatever is there.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::LazyLock;
+
+use lockstep_store::Object;
+use lockstep_store::outputs::{SUCCESS, digest_of_files};
+use regex::Regex;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+
+use super::paths::{find, split_path};
+use crate::listing::find::{FileSet, open};
+use crate::reader::names::is_named_as_a_part;
+use crate::{Error, Result};
+
+/// Hadoop's `.NAME.crc` has a header, and then four bytes for each block of the file.
+const CRC_HEADER: &[u8] = b"crc\0\0\0\x02\0";
+const CRC_BLOCK_BYTES: u64 = 512;
+/// A committer names at most 100 files in `_SUCCESS`.
+const MOST_MARKER_BYTES: u64 = 1 << 20;
+
+/// Spark, Hadoop and Dask number their parts from 0. A job's own parts, which have just an extension, skip numbers.
+static PART: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"^(?:(part-(?:[mr]-)?)([0-9]{5})(-[^/]*|\.gz|)|(part\.)([0-9]+)(\.parquet))$")
+        .expect("it is valid")
+});
+
+static PART_NUMBER: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new("^part-(?:[mr]-)?[0-9]{5,}|(?:^|[-_.])0[0-9]{4,}").expect("it is valid"));
+
+/// Returns a path without the number of its part, which the parts of one write to one folder have in common.
+pub(in crate::listing) fn write_of(path: &str) -> String {
+    let (folder, name) = split_path(path);
+    format!("{folder}{}", PART_NUMBER.replace(name, "/"))
+}
+
+pub(in crate::listing) struct Gap {
+    pub(in crate::listing) number: usize,
+    /// Dask and Spark's RDDs write a file even for an empty partition. DataFrames do not, and MapReduce need not.
+    is_a_loss: bool,
+}
+
+pub(in crate::listing) fn gap(set: &FileSet) -> Option<Gap> {
+    let mut families = BTreeMap::<_, (BTreeSet<usize>, bool)>::new();
+    for file in set.files.iter().filter(|_| set.url == set.root) {
+        let Some((_, [start, number, end])) = PART.captures(&file.path).map(|it| it.extract()) else {
+            continue;
+        };
+        let (numbers, writes_all) = families.entry(start).or_default();
+        numbers.extend(number.parse::<usize>());
+        *writes_all |= !end.starts_with('-') && (["part-", "part."].contains(&start) || file.bytes == 0);
+    }
+    // One partition of a dataset has only the parts with rows for it.
+    let is_a_partition = split_path(set.root.trim_end_matches('/')).1.contains('=');
+    families.into_values().find_map(|(numbers, writes_all)| {
+        // Somebody who names files alike by hand may count from 1.
+        let first = usize::from(!numbers.contains(&0));
+        let inner = (first..first + numbers.len()).find(|it| !numbers.contains(it));
+        let number = if first == 1 { 0 } else { inner? };
+        Some(Gap { number, is_a_loss: writes_all && inner.is_some() && !is_a_partition })
+    })
+}
+
+pub(super) fn check(set: &FileSet, all: &[Object]) -> Result<()> {
+    if set.url != set.root {
+        return Ok(());
+    }
+    let folder = set.url.trim_end_matches('/');
+    let refuse = |why: String| {
+        Err(Error::BadInput(format!(
+            "{why}; copy or write the folder again, or give '{folder}/*' to read what is there"
+        )))
+    };
+    if let Some(Gap { number, .. }) = gap(set).filter(|gap| gap.is_a_loss) {
+        return refuse(format!("{folder} has no part number {number}, although its writer leaves none out"));
+    }
+    let mut named = names_in_marker(set, all)?;
+    for crc in all {
+        let (folder, name) = split_path(&crc.path);
+        let Some(name) = name.strip_prefix('.').and_then(|it| it.strip_suffix(".crc")) else { continue };
+        match find(&set.files, &format!("{folder}{name}")) {
+            Some(file) if is_cut_short(set, file, crc)? => {
+                return refuse(format!("{} is cut short, as {} shows", set.url_of(file), set.url_of(crc)));
+            }
+            Some(_) => {}
+            None => named.push(format!("{folder}{name}")),
+        }
+    }
+    named.retain(|path| find(all, path).is_none());
+    // A write of which nothing is left was removed on purpose. Without an id in its name, a part may be an earlier write's.
+    let writes = LazyLock::new(|| HashSet::<_>::from_iter(set.files.iter().map(|file| write_of(&file.path))));
+    let has_an_id = |path: &str| {
+        PART.captures(split_path(path).1).is_some_and(|it| it.extract::<3>().1[2].starts_with('-'))
+    };
+    if let Some(path) = named.iter().find(|path| has_an_id(path) && writes.contains(&write_of(path))) {
+        return refuse(format!(
+            "{} is missing, although it was written with the other parts",
+            set.url_at(path)
+        ));
+    }
+    if differs_from_receipt(set, all)? {
+        return refuse(format!(
+            "the parts in {folder} are not those that its job wrote, so one is missing, cut or edited"
+        ));
+    }
+    Ok(())
+}
+
+/// A sign that the user may not read is no sign.
+fn unless_unreadable<T>(set: &FileSet, read: lockstep_store::Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(outage @ lockstep_store::Error::Unavailable(_)) => Err(Error::from_store(&set.url, outage)),
+        read => Ok(read.ok()),
+    }
+}
+
+/// Hadoop's committers for buckets write JSON into `_SUCCESS`. This gives the files that it has directly in the folder.
+fn names_in_marker(set: &FileSet, all: &[Object]) -> Result<Vec<String>> {
+    #[derive(Deserialize)]
+    struct Marker {
+        filenames: Vec<String>,
+    }
+    if !find(all, SUCCESS).is_some_and(|marker| (1..=MOST_MARKER_BYTES).contains(&marker.bytes)) {
+        return Ok(Vec::new());
+    }
+    let bytes = unless_unreadable(set, open(&set.root)?.get(SUCCESS))?.unwrap_or_default();
+    let paths = serde_json::from_slice(&bytes).map_or(Vec::new(), |marker: Marker| marker.filenames);
+    let direct = paths.iter().map(|path| split_path(path)).filter(|(folder, _)| !folder.contains('='));
+    Ok(direct.map(|(_, name)| name.to_owned()).collect())
+}
+
+/// Whether the file has fewer blocks than checksums, and its last whole block is as it was. An edit would shift that.
+fn is_cut_short(set: &FileSet, file: &Object, crc: &Object) -> Result<bool> {
+    let place_of = |block: u64| CRC_HEADER.len() as u64 + 4 * block;
+    let Some(last) = (file.bytes / CRC_BLOCK_BYTES).checked_sub(1) else {
+        return Ok(file.bytes == 0 && crc.bytes > place_of(0));
+    };
+    if crc.bytes <= place_of(file.bytes.div_ceil(CRC_BLOCK_BYTES)) {
+        return Ok(false);
+    }
+    let (stores, mut block, mut recorded) = (set.open()?, Vec::new(), Vec::new());
+    stores.file(file).read(last * CRC_BLOCK_BYTES..(last + 1) * CRC_BLOCK_BYTES, &mut block)?;
+    for range in [0..place_of(0), place_of(last)..place_of(last + 1)] {
+        unless_unreadable(set, open(&set.root)?.read_range(crc, range, &mut recorded))?;
+    }
+    let mut sum = flate2::Crc::new();
+    sum.update(&block);
+    Ok(recorded == [CRC_HEADER, &sum.sum().to_be_bytes()].concat())
+}
+
+/// A job labels its `_SUCCESS` with a receipt, which has a digest of the names and sizes of its parts.
+fn differs_from_receipt(set: &FileSet, all: &[Object]) -> Result<bool> {
+    #[derive(Deserialize)]
+    struct Receipt {
+        parts: u64,
+    }
+    let is_own = |file: &Object| {
+        is_named_as_a_part(&format!("/{}", file.path))
+            && file
+                .path
+                .split_once('.')
+                .is_some_and(|(_, ending)| ["parquet", "tsv", "csv"].contains(&ending))
+    };
+    if find(all, SUCCESS).is_none() || !set.files.iter().all(is_own) {
+        return Ok(false);
+    }
+    let label = unless_unreadable(set, open(&set.root)?.label(SUCCESS))?.unwrap_or_default();
+    let found = digest_of_files(set.files.iter().map(|file| (file.path.as_str(), file.bytes)));
+    Ok(serde_json::from_slice(&label).is_ok_and(|(IgnoredAny, Receipt { parts })| parts != found))
+}
