@@ -6,8 +6,18 @@
 
 **Cause.** Text has no length, and Spark's `_SUCCESS` names no parts.
 
-**Fix.** A download such as `b.csv.40917352` is refused, unless its digits could be a date or a count. The job reports a last line without its end, a gap among numbered parts, and any other ending like a download's. It cannot refuse for these: editors leave out the last newline, and Spark skips the numbers of empty partitions. No whole fix is possible, since a list that is cut between two lines is byte for byte the file of a smaller graph.
+**Fix.** A folder is refused wherever a sign is sure:
 
-**Test.** `a_sign_that_a_sound_input_can_have_too_is_reported`. `text_that_is_cut_between_two_lines_is_noticed` is expected to fail.
+- a gap among the parts of Dask or of an RDD, which write a file even for an empty partition;
+- a part of Spark's that its `.crc` or a committer's `_SUCCESS` names, and that is missing beside others of the same write;
+- a file that is a true prefix of what its `.crc` covers;
+- a job's own output whose parts are not those of its receipt;
+- a download such as `b.csv.40917352`, unless its digits could be a date or a count.
 
-**Cost.** Listing reads the last byte of up to 1,000 plain files on disk, or of one in a bucket.
+A last line without its end, and a gap among a DataFrame's parts, are only warned of, in Python too. Editors leave out the last newline, and Spark skips the numbers of empty partitions.
+No fix is possible for the rest, since a list that is cut between two lines is byte for byte the file of a smaller graph.
+
+**Test.** The tests in `crates/formats/tests/formats/parts.rs`, `test_an_output_that_has_lost_a_part_is_no_input` and `a_sign_that_a_sound_input_can_have_too_is_reported`.
+`text_that_is_cut_between_two_lines_is_noticed` is expected to fail.
+
+**Cost.** Listing reads the last byte of up to 1,000 plain files on disk, or of one in a bucket. A folder from which parts were removed on purpose needs a glob.

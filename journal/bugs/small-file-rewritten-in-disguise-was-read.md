@@ -6,7 +6,7 @@
 
 **Cause.** The hash of a small input was compared only when a job was submitted again.
 
-**Fix.** The listing keeps a hash of each file of a small input, and the check before the commit compares it. [Other cases remain](large-file-rewritten-in-disguise-is-read.md).
+**Fix.** The listing keeps a hash of each file of a small input, and the check before the commit compares it. [Larger inputs came later](large-file-rewritten-in-disguise-is-read.md).
 
 **Test.** `a_small_file_that_is_rewritten_with_its_size_and_time_has_changed`.
 

@@ -80,10 +80,6 @@ class Client:
         them: it is files or a table of ids, or of ids and weights, or a dictionary of each id's weight.
         """
         personalise = distinct_ids("personalise", personalise)
-        if graphs.has_undirected_loops(edges) and flag("undirected", options.get("undirected")) is not False:
-            # NetworkX's PageRank follows a self-loop once, where `undirected` would count it twice.
-            edges = networkx_graphs.as_directed(edges)
-            options.pop("undirected", None)
         parameters = option_words(
             {"iterations": iterations, "damping": damping, "tolerance": tolerance, "personalise": personalise}
         )
@@ -234,6 +230,11 @@ class Client:
         tables: Sequence[OwnTable] = (),
         properties: inputs.PropertyNames = inputs.NO_PROPERTIES,
     ) -> Result:
+        is_undirected = flag("undirected", options.get("undirected")) is not False
+        if program_words[0] == "pagerank" and is_undirected and graphs.has_undirected_loops(edges):
+            # NetworkX's PageRank follows a self-loop once, where `undirected` would count it twice.
+            edges = networkx_graphs.as_directed(edges)
+            options.pop("undirected", None)
         with (
             self._output(options) as (url, scratch),
             job.staged(

@@ -62,12 +62,12 @@ class RunningCluster:
     """The cluster of a store."""
 
     def __init__(self, store_url: str) -> None:
-        self._store_url = store_url
+        self.store_url = store_url
         self._store = f"--store={store_url}"
 
     def scratch(self) -> Scratch:
         # By this form of name, the cluster's retention knows what a killed client has left.
-        return Scratch(f"{self._store_url}/clients/lockstep-{secrets.token_hex(8)}", expires=True)
+        return Scratch(f"{self.store_url}/clients/lockstep-{secrets.token_hex(8)}", expires=True)
 
     def status(self, job: str | None = None) -> dict[str, Any]:
         try:

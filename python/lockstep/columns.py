@@ -1,15 +1,18 @@
 """One column of any library as an Arrow array of the same values."""
 
+import re
 import sys
 from collections.abc import Iterator, Mapping, Sequence, Set
 from datetime import timedelta
-from numbers import Number
+from numbers import Number, Real
 from typing import Any
 
 import numpy
 import pyarrow as pa
 
 from .libraries import is_a
+
+DIGEST_BYTES = 16, 20, 32, 64
 
 
 def column(values: Any, *, is_weight: bool = False) -> pa.Array | pa.ChunkedArray:
@@ -27,14 +30,20 @@ def column(values: Any, *, is_weight: bool = False) -> pa.Array | pa.ChunkedArra
         raise ValueError("it has masked entries; drop those rows, or give them values with `filled`")
     if isinstance(values, Mapping | Set | str):
         raise ValueError(f"a column is a list or an array, and not a {type(values).__name__}")
-    if isinstance(values, numpy.ndarray) and values.dtype.kind in "US" and values.size:
+    if (
+        isinstance(values, numpy.ndarray)
+        and values.dtype.kind in "USV"
+        and not values.dtype.names
+        and values.size
+    ):
+        _check_padding(values)
         # Arrow would cut each of NumPy's strings at its first NUL.
         values = values.tolist()
     if isinstance(values, Iterator):
         values = list(values)
     if type(values) is numpy.ndarray and values.ndim == 2 and values.shape[1]:
         return pa.FixedSizeListArray.from_arrays(values.ravel(), values.shape[1])
-    values = _with_plain_floats(values)
+    values = _with_plain_floats(values, is_weight)
     try:
         array = pa.array(values)
     except OverflowError:
@@ -49,13 +58,39 @@ def column(values: Any, *, is_weight: bool = False) -> pa.Array | pa.ChunkedArra
     return _with_nan_for_null(array) if is_weight else array
 
 
-def _with_plain_floats(values: Any) -> Any:
-    """Among numbers of several types, Arrow would cut some of NumPy's floats to integers."""
+def _check_padding(values: Any) -> None:
+    """NumPy's type `S` takes final zeros for padding. They are that in text, but not in a digest."""
+    if values.dtype.kind != "S" or (lengths := numpy.char.str_len(values)).min() == values.itemsize:
+        return
+    joined = b"".join(values.ravel().tolist())
+    is_mostly_full = 2 * (lengths == values.itemsize).sum() >= values.size and values.itemsize in DIGEST_BYTES
+    if (
+        re.search(rb"[\0-\x08\x0e-\x1f]", joined)
+        or is_mostly_full
+        and "\ufffd" in joined.decode(errors="replace")
+    ):
+        raise ValueError(
+            f"it has raw bytes of NumPy's type S{values.itemsize}, which drops the zeros at their ends; "
+            f'pass `it.view("V{values.itemsize}")` to keep those, or `it.astype(object)` if they are padding'
+        )
+
+
+def _with_plain_floats(values: Any, is_weight: bool) -> Any:
+    """Among numbers of several types, Arrow would cut some of NumPy's floats to integers.
+
+    `min_weight` is compared in the weights' own type, so those keep 32 bits if no other weight needs more.
+    """
     is_untyped = isinstance(values, Sequence) or getattr(values, "dtype", None) == numpy.dtype(object)
     kinds = set(map(type, values)) if is_untyped else set()
-    if kinds != {numpy.float32} and any(issubclass(kind, numpy.floating) for kind in kinds):
-        return [float(it) if isinstance(it, numpy.floating) else it for it in values]
-    return values
+    if not any(issubclass(kind, numpy.floating) for kind in kinds):
+        return values
+    plain = [float(it) if isinstance(it, numpy.floating) else it for it in values]
+    if is_weight and numpy.float32 in kinds:
+        numbers = numpy.array([it for it in plain if isinstance(it, Real)], float)
+        with numpy.errstate(over="ignore"):
+            if numpy.array_equal(numbers.astype(numpy.float32), numbers, equal_nan=True):
+                return [numpy.float32(float(it)) if isinstance(it, Real) else it for it in plain]
+    return plain
 
 
 def _durations(values: Any, inferred: pa.DataType) -> pa.Array:
@@ -89,7 +124,7 @@ def _pandas_column(values: Any, is_weight: bool) -> pa.Array | pa.ChunkedArray:
     if is_object and not values.isna().any():
         array = column(list(values), is_weight=is_weight)
     else:
-        array = pa.array(_with_plain_floats(values), from_pandas=True)
+        array = pa.array(_with_plain_floats(values, is_weight), from_pandas=True)
     if is_object and pa.types.is_duration(array.type):
         array = _durations(values, array.type)
     if is_object:

@@ -102,7 +102,8 @@ def _from_networkx(
     networkx_graphs.check_symmetry(graph, [*(weights if weights and reads_weights() else ()), *of_edges])
     for name in weights:
         # NetworkX gives an edge without the attribute a weight of 1, and does not take None for that.
-        table[str(name)] = column([_as_weight(attributes.get(name, 1)) for _, _, attributes in edges])
+        numbers = [_as_weight(attributes.get(name, 1)) for _, _, attributes in edges]
+        table[str(name)] = column(numbers, is_weight=True)
     table |= _attributes(edges, of_edges)
     vertices = {"id": ids} | _attributes(graph.nodes(data=True), of_nodes)
     return Graph(pa.table(table), pa.table(vertices), undirected or not graph.is_directed())

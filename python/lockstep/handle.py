@@ -14,8 +14,8 @@ class Job:
     """A job that a cluster has accepted. It runs on if this object is forgotten, or if Python ends.
 
     It stays the same job even if a retry takes its `id`.
-    Its temporary files are removed once this object has seen its end, and otherwise its tables go with
-    the cluster's retention.
+    Its tables are removed once this object has seen its end, and a temporary output goes with the `Result`
+    of `wait`. All else is left to the cluster's retention, and so is the output of a job that was pickled.
     """
 
     def __init__(
@@ -58,6 +58,8 @@ class Job:
                 self._reword(error)
             raise
         self._note(report)
+        if self._output:
+            self._output.release()
         self._result = finished(report["output"], report, self._output)
         return self._result
 
@@ -65,6 +67,11 @@ class Job:
         """Returns once the job has ended, and tells whether it is cancelled. A committed one is not."""
         self._cluster.cancel(self._id_and_key)
         return bool(self.status()["state"] == "cancelled")
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """The copy may want the result at any time, so this object no longer removes it."""
+        self._output = None
+        return Job, (RunningCluster(self._cluster.store_url), self._id_and_key), {"_result": self._result}
 
     def __repr__(self) -> str:
         return f"<lockstep.Job {self.id}>"
@@ -74,6 +81,6 @@ class Job:
             return
         self._has_ended = True
         for folder in filter(None, [*self._tables, self._output]):
-            folder.release()
             if folder is not self._output or status["state"] != "done":
+                folder.release()
                 folder.remove()

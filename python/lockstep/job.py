@@ -149,6 +149,7 @@ def staged(
         given = graph.edges, graph.vertices, options.get("initial"), *(it.data for it in own_tables)
         for role, data in zip(chosen, given, strict=True):
             name = role.argument
+            data = data if role is inputs.EDGES else snapshots.as_rows(data)
             snapshot = snapshots.of(data, columns[role], needs) if role is inputs.EDGES else None
             if snapshot and not snapshot.urls:
                 data, snapshot = snapshot.without_rows(needs), None

@@ -56,7 +56,8 @@ class Result:
     @property
     def aggregators(self) -> dict[str, Any]:
         """The program's aggregators after the last superstep, by name."""
-        return {name: _with_floats(value) for name, value in self.report["aggregators"].items()}
+        found, of_ids = self.report["aggregators"], self.report.get("string_aggregators", ())
+        return {name: value if name in of_ids else _with_floats(value) for name, value in found.items()}
 
     @property
     def converged(self) -> bool | None:
@@ -125,7 +126,7 @@ class Result:
         Spark reads temporary files lazily, so they then last until `close`, or until Python exits.
         It reads those of `output=` at once, since another job's files may later take their names.
         """
-        if (folder := spark.place(session, self.url)) is None:
+        if (folder := spark.place(session, self.url)) is None or not spark.can_read(folder):
             return spark.from_arrow(session, self.to_arrow())
         with self._reading() as parts:
             if self._scratch is None:
@@ -279,6 +280,8 @@ def finished(url: str, report: dict[str, Any], scratch: Scratch | None, depth: i
     if report["converged"] is False:
         warning = f"{report['program']} has not reached its tolerance"
         warnings.warn(warning, RuntimeWarning, stacklevel=2 + depth)
+    for warning in report["reading"].get("warnings", ()):
+        warnings.warn(warning, stacklevel=2 + depth)
     return Result(url, report, scratch)
 
 

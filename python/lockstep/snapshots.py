@@ -4,8 +4,10 @@ The workers read those files as plain Parquet. A table whose rows are not those 
 with the name of the feature and a way to read it through the library.
 """
 
+import json
 import os
 import posixpath
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import compress
@@ -58,13 +60,30 @@ class Snapshot(NamedTuple):
 
 def of(edges: Any, columns: Columns, needs: Needs) -> Snapshot | None:
     """Returns None unless `edges` is a Delta table, the folder of one, or an Iceberg table or scan."""
-    if isinstance(edges, str | os.PathLike) and os.path.isdir(f"{os.path.expanduser(edges)}/_delta_log"):
-        edges = _open_delta(os.path.expanduser(edges))
-    if is_a(edges, "pyiceberg.table", "Table"):
-        edges = edges.scan()
+    edges = _opened(edges)
     if is_a(edges, "deltalake", "DeltaTable"):
         return _of_delta(edges, columns, needs)
     return _of_iceberg(edges, columns, needs) if is_a(edges, "pyiceberg.table", "DataScan") else None
+
+
+def as_rows(data: Any) -> Any:
+    """Reads such a table through this process, since only edges can be a list of files. Other data stays."""
+    data = _opened(data)
+    if is_a(data, "deltalake", "DeltaTable"):
+        _check_commits(data)
+        return sys.modules["deltalake"].QueryBuilder().register("given", data).execute("select * from given")
+    if is_a(data, "pyiceberg.table", "DataScan"):
+        with ThreadPoolExecutor(FILES_AT_ONCE) as pool:
+            _check_manifests(data, pool)
+        return data.to_arrow_batch_reader()
+    return data
+
+
+def _opened(data: Any) -> Any:
+    path = local_path(os.path.expanduser(data)) if isinstance(data, str | os.PathLike) else None
+    if path and os.path.isdir(f"{path}/_delta_log"):
+        return _open_delta(path)
+    return data.scan() if is_a(data, "pyiceberg.table", "Table") else data
 
 
 def _chosen(schema: pa.Schema, columns: Columns, needs: Needs) -> pa.Schema:
@@ -103,6 +122,11 @@ def _of_delta(table: Any, columns: Columns, needs: Needs) -> Snapshot:
         # A partition's values are in the log, and not in the files.
         if name in (*schema.names, *needs.properties(EDGES)):
             raise _refuse_delta(f"partitions by {name}, which is a column of the graph")
+    for field in json.loads(table.schema().to_json())["fields"]:
+        # Earlier files keep their days, which a job would take for the table's microseconds.
+        was_a_date = any(it["fromType"] == "date" for it in field["metadata"].get("delta.typeChanges", ()))
+        if was_a_date and field["name"] in (*schema.names, *needs.properties(EDGES)):
+            raise _refuse_delta(f"a column {field['name']} that was widened from dates to times")
     _check_commits(table)
     actions = pa.table(table.get_add_actions())
     paths = actions["path"].to_pylist() if actions.num_rows else []
@@ -110,15 +134,13 @@ def _of_delta(table: Any, columns: Columns, needs: Needs) -> Snapshot:
 
 
 def _ends_beside_partitions(schema: pa.Schema, partitions: list[str]) -> Columns:
-    """Gives the source and the target, if every other column is a partition that can hold no weights."""
-    names = naming.of(schema.names)
-    if isinstance(names.edges, str) or names.weight is not None:
+    """Gives the source and the target, if only partitions that hold no numbers could pass for weights."""
+    labels = pa.types.is_string, pa.types.is_temporal, pa.types.is_boolean, pa.types.is_binary
+    kept = [it.name for it in schema if not (it.name in partitions and any(test(it.type) for test in labels))]
+    names, chosen = naming.of(schema.names), naming.of(kept).weighted_edges
+    if isinstance(names.edges, str) or names.weight is not None or isinstance(chosen, str):
         return None
-    for at, field in enumerate(schema):
-        is_a_label = pa.types.is_string(field.type) or pa.types.is_temporal(field.type)
-        if at not in names.edges and not (is_a_label and field.name in partitions):
-            return None
-    return [schema.names[at] for at in names.edges]
+    return [kept[at] for at in chosen]
 
 
 def _check_commits(table: Any) -> None:
@@ -131,6 +153,8 @@ def _check_commits(table: Any) -> None:
 
 def _delta_url(root: str, path: str) -> str:
     """The log has escaped URIs, which are relative unless the table is a clone. The engine has no escapes."""
+    # Up to version 1.2, deltalake gives a table on a disk by its path.
+    root = Path(root).as_uri() if root.startswith("/") else root
     base, own = urlsplit(root), urlsplit(path, allow_fragments=False)
     if own.scheme:
         base = own
@@ -227,7 +251,9 @@ def _names_in_file(scan: Any, fields: list[Any], task: Any) -> tuple[str, ...]:
 def _iceberg_url(scan: Any, location: str) -> str:
     from pyiceberg.io.pyarrow import PyArrowFileIO
 
-    scheme, _, path = PyArrowFileIO.parse_location(location, scan.io.properties)
+    # Before version 0.10, PyIceberg has no default scheme to be told of.
+    defaults = [scan.io.properties] if "DEFAULT_SCHEME" in scan.io.properties else []
+    scheme, _, path = PyArrowFileIO.parse_location(location, *defaults)
     return os.path.abspath(path) if scheme == "file" else location
 
 

@@ -17,6 +17,7 @@ from .storage import local_path
 
 # Hadoop's name for a place in Azure has the account, which an az:// URL lacks.
 HADOOP_SCHEMES = {"s3": "s3a", "s3a": "s3a", "gs": "gs"}
+GLOB_CHARACTER = re.compile(r"[\\*?\[\]{}]")
 # Spark has no unsigned types, and reads those of Parquet as these.
 SIGNED_TYPES = {
     pa.uint8(): pa.int16(),
@@ -68,10 +69,15 @@ def _arrow_type(kind: Any) -> pa.DataType:
         return pa.null()
 
 
+def can_read(folder: str) -> bool:
+    """Hadoop takes a name with a colon for a scheme as it expands a glob, even one that is escaped."""
+    return not (GLOB_CHARACTER.search(folder) and ":" in folder.partition("://")[2])
+
+
 def read(session: Any, folder: str, names: list[str]) -> Any:
     """Returns a DataFrame of these files. It fails if one is gone or damaged, whatever the session allows."""
     # Spark takes every path for a glob.
-    folder = re.sub(r"[\\*?\[\]{}]", r"\\\g<0>", folder)
+    folder = GLOB_CHARACTER.sub(r"\\\g<0>", folder)
     reader = session.read.options(ignoreMissingFiles=False, ignoreCorruptFiles=False)
     return reader.parquet(*(f"{folder}/{name}" for name in names))
 

@@ -265,16 +265,16 @@ class Job:
             raise UsageError(f"the parameters do not pass the program's check ({Place.of(program.check)})")
 
 
+def as_read(kind: type, cell: Any) -> Any:
+    """Converts a cell as the engine does, for which 2.0 is an int and 1 is a bool."""
+    if isinstance(cell, list):
+        return [as_read(kind, item) for item in cell]
+    return kind(cell) if isinstance(cell, int | float) and kind(cell) == cell else cell
+
+
 def as_record(layout: Layout, cells: Iterable[Any]) -> Any:
-    """Converts a row of properties as the engine does, for which 2.0 is an int and 1 is a bool."""
-
-    def convert(kind: type, cell: Any) -> Any:
-        if isinstance(cell, list):
-            return [convert(kind, item) for item in cell]
-        return kind(cell) if isinstance(cell, int | float) and kind(cell) == cell else cell
-
     return layout.build(
-        convert(kind.item.python, cell) for kind, cell in zip(layout.kinds, cells, strict=True)
+        as_read(kind.item.python, cell) for kind, cell in zip(layout.kinds, cells, strict=True)
     )
 
 
@@ -350,7 +350,7 @@ class PlainVertex:
         kind = self._job.program.value.kinds[0].item
         if kind is ID and self._job.strings and self._job.initial:
             raise UsageError("`initial` gives only numbers, which name no vertex among string ids")
-        return None if number is None else kind.convert(number)
+        return None if number is None else kind.convert(as_read(kind.python, number))
 
     @property
     def response(self) -> Any:

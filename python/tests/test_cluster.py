@@ -1,9 +1,12 @@
 """A running cluster. The Rust tests run this file again, with its store in a bucket."""
 
+import gc
 import json
 import os
+import pickle
 import subprocess
 import sys
+from pathlib import Path
 
 import polars
 import pytest
@@ -12,7 +15,7 @@ from support import await_progress, endless_job, interrupt, wait_until
 import lockstep
 from lockstep import Messages, Vertex, VertexId
 from lockstep.command import Command, call
-from lockstep.storage import creating, reading, versions
+from lockstep.storage import Scratch, creating, reading, versions
 
 EDGES = polars.DataFrame({"src": [1, 2, 5], "dst": [2, 3, 4]})
 COMPONENTS = {1: 1, 2: 1, 3: 1, 4: 4, 5: 4}
@@ -158,6 +161,19 @@ def test_a_submitted_job_is_looked_at_and_waited_for_by_its_handle_or_its_id(sto
         with pytest.raises(lockstep.JobError, match="no job"):
             cluster.job("unknown")
     assert files_of_clients(store) == []
+
+
+def test_a_result_outlasts_a_handle_that_was_only_polled_or_was_pickled(store: str) -> None:
+    with lockstep.connect(store) as cluster:
+        polled, pickled = cluster.submit("bfs", EDGES, 1), cluster.submit("bfs", EDGES, 1)
+        others = [cluster.job(polled.id), pickle.loads(pickle.dumps(pickled))]
+        wait_until(polled.has_ended)
+        pickled.wait()
+        del polled, pickled
+        gc.collect()
+        for other in others:
+            assert other.wait().to_dict()[3] == 2
+            Scratch(str(Path(other.wait().url).parent)).remove()
 
 
 def test_a_submitted_job_outlasts_a_timeout_and_keeps_its_table_until_it_is_cancelled(store: str) -> None:

@@ -63,6 +63,7 @@ GROUPS: list[tuple[list[str], list[str]]] = [
     (["either"] * 2, ["unsigned(numpy.maximum(a, b))", "unsigned(numpy.minimum(a, b))"]),
     (["number"] * 2, [f"a {symbol} b" for symbol in ["<", "<=", "==", "!=", ">", ">="]]),
     (["number"] * 2, ["a < b < 3", "(a, 1) < (b, 2)", "(a,) == (b,)", "a or b", "a and b", "a in (b, 3)"]),
+    (["number"], ["sum((a, 3), 0.5)"]),
     (["number"] * 2, calls("divmod min max", "a, b") + of_math("atan2 copysign fmod pow hypot log", "a, b")),
     (["number"] * 2, [f"operator.{call}" for call in calls("add mul and_ or_ xor", "a, b")]),
     (["number"] * 2, [*calls("sum min max any all numpy.array", "(a, b)"), "sum((a, 3), start=b * 1.0)"]),

@@ -172,3 +172,18 @@ def test_a_number_is_no_initial_vertex_among_strings() -> None:
 
     with pytest.raises(lockstep.UsageError, match="only numbers"):
         parent.run_uncompiled([("a", "b")], initial={"a": 1})
+
+
+def test_a_digest_does_not_lose_its_last_zeros(cluster: Connection) -> None:
+    digests = [bytes(range(16)), bytes(range(15, -1, -1))]
+    edges = numpy.array([digests])
+    with pytest.raises(lockstep.UsageError, match='view."V16"'):
+        cluster.wcc(edges)
+    assert cluster.wcc(edges.view("V16")).to_dict().keys() == {*digests}
+    assert cluster.wcc(numpy.array([[b"a", b"caf\xe9"]])).to_dict().keys() == {b"a", b"caf\xe9"}
+
+
+def test_a_sign_of_an_incomplete_input_is_a_warning(cluster: Connection, tmp_path: Path) -> None:
+    (file := tmp_path / "edges.csv").write_text("src,dst\n110,111\n111,11")
+    with pytest.warns(UserWarning, match="cut short"):
+        cluster.wcc(file)

@@ -299,3 +299,32 @@ def test_only_a_partition_of_numbers_could_hold_the_weights(tmp_path: Path) -> N
     deltalake.write_deltalake(tmp_path / "roads", roads, partition_by=["km"])
     with pytest.raises(lockstep.JobError, match="do not say which holds them"):
         lockstep.sssp(tmp_path / "roads", 1, workers=1)
+
+
+def test_a_table_serves_in_any_role(tmp_path: Path, iceberg: Any, cluster: lockstep.Connection) -> None:
+    deltalake.write_deltalake(path := tmp_path / "labels", pa.table({"id": [7, 8, 9], "value": [1, 8, 1]}))
+    deltalake.DeltaTable(path).delete("id = 9")
+    assert cluster.wcc([(1, 2)], initial=f"file://{path}").to_dict() == {1: 1, 2: 1, 7: 1, 8: 8}
+    assert cluster.wcc([(1, 2)], vertices=iceberg, vertex_column="dst").to_dict() == {1: 1, 2: 1, 3: 3, 4: 4}
+
+
+def test_days_do_not_pass_for_the_times_to_which_their_column_was_widened(tmp_path: Path) -> None:
+    class Dated(NamedTuple):
+        target: VertexId
+        at: int
+
+    @program(edge_properties=Dated)
+    def latest(vertex: Vertex[int, int], messages):
+        vertex.value = max((edge.at for edge in vertex.edge_properties), default=0)
+        vertex.vote_to_halt()
+
+    deltalake.write_deltalake(tmp_path, pa.table({"src": [1], "dst": [2], "at": pa.array([3], pa.date32())}))
+    actions = map(json.loads, (tmp_path / "_delta_log" / f"{0:020}.json").read_text().splitlines())
+    metadata = next(it["metaData"] for it in actions if "metaData" in it)
+    schema, changes = json.loads(metadata["schemaString"]), [{"fromType": "date", "toType": "timestamp_ntz"}]
+    schema["fields"][2] |= {"type": "timestamp_ntz", "metadata": {"delta.typeChanges": changes}}
+    features = dict.fromkeys(["readerFeatures", "writerFeatures"], ("timestampNtz", "typeWidening"))
+    protocol = {"minReaderVersion": 3, "minWriterVersion": 7, **features}
+    commit(tmp_path, {"protocol": protocol}, {"metaData": metadata | {"schemaString": json.dumps(schema)}})
+    with pytest.raises(lockstep.UsageError, match="widened from dates"):
+        lockstep.run(latest, tmp_path, workers=1)

@@ -438,6 +438,9 @@ class Translation:
             keyword.arg or self.refuse(node, "**keywords cannot be compiled") for keyword in node.keywords
         ]
         if callable(function):
+            if len(arguments) == 2 and not names and function is sum:
+                named = ast.Call(node.func, arguments[:1], [ast.keyword("start", arguments[1])])
+                return self.reduce(ast.copy_location(named, node), (sum, "start"))
             if len(arguments) == 1 and (function, *names) in syntax.REDUCTIONS:
                 return self.reduce(node, (function, *names))
             if not arguments and not names and function in syntax.KINDS:

@@ -1,4 +1,4 @@
-"""Open bugs in how ids, weights and values reach a job. Each has a page in journal/bugs.
+"""Ids, weights and values reach a job as their writer meant them, or are refused.
 
 Each test first shows the same call without its trigger.
 """
@@ -6,6 +6,7 @@ Each test first shows the same call without its trigger.
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NamedTuple
+from unittest import mock
 
 import deltalake
 import networkx
@@ -15,7 +16,6 @@ import pyarrow.parquet as pq
 import pytest
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.io.pyarrow import PyArrowFileIO
-from test_known_upkeep import demand, known
 
 import lockstep
 from lockstep import Messages, Vertex, VertexId
@@ -31,7 +31,7 @@ class Visit(NamedTuple):
 
 @lockstep.program(edge_properties=Visit)
 def count_visits(vertex: Vertex[int, int], messages: Messages[int]) -> None:
-    vertex.value = sum(1 for visit in vertex.edge_properties if visit.at > 0)
+    vertex.value = sum(1 for visit in vertex.edge_properties if visit.at == 5)
     vertex.vote_to_halt()
 
 
@@ -55,18 +55,16 @@ def outcome(call: Callable[..., lockstep.Result], *arguments: Any, **options: An
         return REFUSED
 
 
-@known("rounded-ids-with-an-exponent-are-merged")
-@pytest.mark.parametrize("form", ["%1.4e", "%.2e"])
+@pytest.mark.parametrize("form", ["%1.4e", "%.2e", "%.3g"])
 def test_ids_that_their_writer_has_rounded_are_refused(tmp_path: Path, form: str) -> None:
     calls, file = [(14155550101, 14155550202), (14155550303, 440001838750)], tmp_path / "calls.txt"
     numpy.savetxt(file, calls)
     assert len(outcome(lockstep.wcc, file)) == 4
     numpy.savetxt(file, calls, fmt=form)
     labels = outcome(lockstep.wcc, file)
-    demand(labels == REFUSED, labels)
+    assert labels == REFUSED
 
 
-@known("sparks-escaped-backslash-stays-doubled")
 def test_a_backslash_that_spark_has_escaped_is_one_backslash_or_is_refused(tmp_path: Path) -> None:
     # These are the lines that Spark writes by default. The second shows how the file escapes.
     file, lines = tmp_path / "part-00000-c000.csv", ["src,dst", r'"say \"hi\"",z', r'"CORP\\Smith, Ann",z']
@@ -74,10 +72,9 @@ def test_a_backslash_that_spark_has_escaped_is_one_backslash_or_is_refused(tmp_p
     assert set(outcome(lockstep.wcc, file, ids="string")) == {'say "hi"', "z"}
     file.write_text("\n".join([*lines, ""]))
     labels = outcome(lockstep.wcc, file, ids="string")
-    demand(labels == REFUSED or r"CORP\Smith, Ann" in labels, labels)
+    assert labels == REFUSED or r"CORP\Smith, Ann" in labels
 
 
-@known("a-missing-weight-widens-the-others")
 @pytest.mark.parametrize("has_gap_in", ["tuples", "networkx"])
 def test_a_weight_of_32_bits_is_not_less_than_itself_beside_a_missing_weight(has_gap_in: str) -> None:
     weight = numpy.float32(0.95)
@@ -85,76 +82,64 @@ def test_a_weight_of_32_bits_is_not_less_than_itself_beside_a_missing_weight(has
     assert outcome(lockstep.wcc, alone, min_weight=0.95) == {1: 1, 2: 1}
     graph = networkx.Graph([(1, 2, {"weight": weight}), (3, 4, {})])
     labels = outcome(lockstep.wcc, with_gap if has_gap_in == "tuples" else graph, min_weight=0.95)
-    demand(labels == {1: 1, 2: 1, 3: 3, 4: 3}, labels)
+    assert labels == {1: 1, 2: 1, 3: 3, 4: 3}
 
 
-@known("pagerank-by-name-follows-a-self-loop-twice")
 def test_pagerank_that_is_run_by_name_follows_an_undirected_self_loop_once() -> None:
     graph = networkx.Graph([(1, 2), (2, 2), (2, 3)])
     expected = pytest.approx(networkx.pagerank(graph), abs=1e-4)
     assert outcome(lockstep.pagerank, graph) == expected
     ranks = outcome(lockstep.run, "pagerank", graph)
-    demand(ranks == expected, ranks)
+    assert ranks == expected
 
 
-@known("an-empty-maximum-names-the-first-string-id")
 def test_the_greatest_of_no_string_ids_is_no_vertex() -> None:
     found = lockstep.run(find_hub, [("x", "a"), ("x", "b")], workers=1).aggregators
     assert found == {"greatest_hub": "x"}
     found = lockstep.run(find_hub, [("x", "a")], workers=1).aggregators
-    demand(found["greatest_hub"] not in ("a", "x"), found)
+    assert found["greatest_hub"] not in ("a", "x")
 
 
-@known("initial-values-of-32-bits-are-refused")
 def test_a_dictionary_of_numpys_32_bit_floats_gives_initial_values() -> None:
     edges, ranks = [(1, 2), (2, 1)], {1: 0.25, 2: 0.75}
     expected = outcome(lockstep.pagerank, edges, initial=ranks)
     assert expected != REFUSED
     found = outcome(lockstep.pagerank, edges, initial={id: numpy.float32(it) for id, it in ranks.items()})
-    demand(found == expected, found)
+    assert found == expected
 
 
-@known("delta-partitions-that-hold-no-weight-are-refused")
 @pytest.mark.parametrize("more", [{"id": [7, 8], "day": ["mon", "tue"]}, {"is_new": [True, False]}])
 def test_a_delta_partition_that_holds_no_numbers_is_no_weight(tmp_path: Path, more: dict[str, Any]) -> None:
     table = pa.table({"src": [1, 2], "dst": [2, 3]} | more)
     deltalake.write_deltalake(tmp_path, table, partition_by=table.column_names[-1:])
     assert outcome(lockstep.sssp, tmp_path, 1, columns=["src", "dst"]) == {1: 0, 2: 1, 3: 2}
     distances = outcome(lockstep.sssp, tmp_path, 1)
-    demand(distances == {1: 0, 2: 1, 3: 2}, distances)
+    assert distances == {1: 0, 2: 1, 3: 2}
 
 
-@known("sparks-timestamps-are-no-properties")
 def test_a_timestamp_as_spark_writes_it_is_a_property(tmp_path: Path) -> None:
     table = pa.table({"src": [1], "dst": [2], "at": pa.array([5], pa.timestamp("us", "UTC"))})
     pq.write_table(table, file := tmp_path / "visits.parquet")
     assert outcome(lockstep.run, count_visits, file) == {1: 1, 2: 0}
     pq.write_table(table, file, use_deprecated_int96_timestamps=True)
     counts = outcome(lockstep.run, count_visits, file)
-    demand(counts == {1: 1, 2: 0}, counts)
+    assert counts == {1: 1, 2: 0}
 
 
-@known("an-uncompiled-run-refuses-a-whole-float-as-initial-value")
 def test_an_uncompiled_run_takes_a_whole_float_for_an_initial_int() -> None:
     assert outcome(lockstep.run, keep_initial, [(1, 2)], initial={1: 2.0}) == {1: 2, 2: 0}
-    try:
-        values: object = keep_initial.run_uncompiled([(1, 2)], initial={1: 2.0})
-    except TypeError as error:
-        values = error
-    demand(values == {1: 2, 2: 0}, values)
+    assert keep_initial.run_uncompiled([(1, 2)], initial={1: 2.0}) == {1: 2, 2: 0}
 
 
-@known("tables-of-older-libraries-fail")
 def test_a_delta_table_may_give_its_place_as_a_path(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     deltalake.write_deltalake(tmp_path, pa.table({"src": [1], "dst": [2]}))
     assert outcome(lockstep.wcc, tmp_path) == {1: 1, 2: 1}
     # deltalake 1.0 to 1.2 leave the scheme out.
     monkeypatch.setattr(deltalake.DeltaTable, "table_uri", f"{tmp_path}/")
     labels = outcome(lockstep.wcc, tmp_path)
-    demand(labels == {1: 1, 2: 1}, labels)
+    assert labels == {1: 1, 2: 1}
 
 
-@known("tables-of-older-libraries-fail")
 def test_pyiceberg_may_parse_a_location_alone(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     class AsInVersion09:
         @staticmethod
@@ -167,8 +152,11 @@ def test_pyiceberg_may_parse_a_location_alone(tmp_path: Path, monkeypatch: pytes
     (table := catalog.create_table("web.links", rows.schema)).append(rows)
     assert outcome(lockstep.wcc, table) == {1: 1, 2: 1}
     monkeypatch.setattr("pyiceberg.io.pyarrow.PyArrowFileIO", AsInVersion09)
-    try:
-        labels = outcome(lockstep.wcc, table)
-    except TypeError as error:
-        labels = error
-    demand(labels == {1: 1, 2: 1}, labels)
+    labels = outcome(lockstep.wcc, table)
+    assert labels == {1: 1, 2: 1}
+
+
+def test_spark_is_not_given_a_glob_with_a_colon(tmp_path: Path) -> None:
+    session = mock.Mock(conf={"spark.master": "local"})
+    lockstep.wcc([(1, 2)], workers=1, output=tmp_path / "[x]:y").to_spark(session)
+    assert session.createDataFrame.call_args.args[0].num_rows == 2
