@@ -8,7 +8,7 @@ them, and so did jobs until [that sum became the number 0](sum-of-no-arrays-was-
 **Cause.** NumPy makes an array of the number, with another shape than a message's or with no axis. A compiled variable has one shape.
 
 **Fix.** A union's tag holds its array's shape too, so a variable may have several. The three functions and `copy` take a number as NumPy does,
-and a matrix's axis of length 1 is broadcast.
+and an axis of length 1 is broadcast.
 
 **Test.** `test_numpy_takes_the_sum_of_no_arrays_for_an_array`, and these functions with each kind of argument in `test_functions.py`.
 

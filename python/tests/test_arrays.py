@@ -214,3 +214,12 @@ def test_numpy_takes_the_sum_of_no_arrays_for_an_array(cluster):
         vertex.vote_to_halt()
 
     assert_agrees(cluster, moments, [(1, 2)])
+
+
+def test_an_array_of_the_sum_of_no_arrays_stands_for_all_items(cluster):
+    @program()
+    def add_to_ones(vertex: Vertex[Array[float, 8], Array[float, 8]], messages):
+        vertex.value = numpy.array(sum(messages) + 1.0)
+        vertex.vote_to_halt()
+
+    assert cluster.run(add_to_ones, [(1, 2)]).to_dict()[1] == [1.0] * 8

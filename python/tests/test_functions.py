@@ -93,6 +93,11 @@ GROUPS: list[tuple[list[str], list[str]]] = [
     (["either"] * 2, [*calls("numpy.dot numpy.outer", "a, b"), "a.dot(b)", "numpy.array([a, b])"]),
     (["either", "number"], ["increased(numpy.array(a), b)", "numpy.copy(real(a, small(b))) ** b"]),
     (["either", "vector"], ["numpy.outer(a, b) + numpy.outer(b, a)", "numpy.eye(2) - numpy.outer(a, a)"]),
+    (
+        ["either", "vector"],
+        ["numpy.array(a) * b", "numpy.outer(numpy.copy(a), b)", "b + numpy.outer(b, a)[1]"],
+    ),
+    (["either", "matrix"], ["with_first(b, numpy.array(a))"]),
     (["either", "vector"], ["max([numpy.dot(a, b), 1]) > 1", "float(numpy.dot(b, a))"]),
     (
         ["either"],

@@ -1,6 +1,7 @@
 """The roles, types and units that a table has in Python are those that its job reads."""
 
 import math
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -43,6 +44,8 @@ def test_an_index_of_seeds_holds_their_ids_or_nothing(seeds: Any, expected: Any,
     "seeds",
     [
         pandas.Series({2: 3, 1: 1}),
+        pandas.Series({0: 1, 1: 2, 2: 2, 3: 1}),
+        pandas.Series({0: 1, 1: 2, 2: 2, 3: 1}, name="degree"),
         pandas.Series([3, 1], index=[0, 1]),
         pandas.Series([3, 3, 1]).drop_duplicates(),
         pandas.Series([0, 0, 1]).value_counts(),
@@ -187,3 +190,22 @@ def test_a_sign_of_an_incomplete_input_is_a_warning(cluster: Connection, tmp_pat
     (file := tmp_path / "edges.csv").write_text("src,dst\n110,111\n111,11")
     with pytest.warns(UserWarning, match="cut short"):
         cluster.wcc(file)
+
+
+@pytest.mark.xfail(strict=True, reason="pandas builds the same object from the list of ids `[3, 1]`")
+def test_distinct_whole_weights_of_the_first_ids_are_no_ids(cluster: Connection) -> None:
+    with suppress(lockstep.UsageError):
+        assert shares(cluster, pandas.Series({0: 3, 1: 1})) == {0: 0.75, 1: 0.25}
+
+
+def test_a_property_does_not_pass_for_the_ids_of_its_vertices(cluster: Connection) -> None:
+    class Person(NamedTuple):
+        age: int
+
+    @program(vertex_properties=Person)
+    def ages(vertex: Vertex[int, int], messages):
+        vertex.value = 0 if vertex.properties is None else vertex.properties.age
+        vertex.vote_to_halt()
+
+    with pytest.raises(lockstep.JobError, match="is a property"):
+        cluster.run(ages, RING, vertices=pandas.DataFrame({"age": [3, 2, 1, 0]}))

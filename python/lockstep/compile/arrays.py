@@ -4,7 +4,7 @@ An array is a counted reference to its items, which take a word each. Names and 
 do in Python, and nothing is copied unless Python would copy it.
 
 The `sum` of no arrays is a number, which NumPy takes for an array of one item. That is why arrays without
-an axis exist, and why a matrix's axis of length 1 is broadcast.
+an axis exist, and why an axis of length 1 is broadcast.
 """
 
 import itertools
@@ -84,9 +84,10 @@ def address_of(emitter: Emitter, array: Value, nth: Any) -> Any:
 
 
 def item_of(emitter: Emitter, value: Value, nth: Any) -> Value:
-    """Counts row by row. A number stands for all items."""
+    """Counts row by row. A number, or an array without an axis, stands for all items."""
     if not is_array(value):
         return value
+    nth = nth if value.type.shape else I64(0)
     return scalars.from_word(emitter, value.type.item, emitter.builder.load(address_of(emitter, value, nth)))
 
 
@@ -182,14 +183,14 @@ def common_shape(*values: Value) -> Shape:
     shapes = {shape_of(value.type) for value in values} - {()}
     if len(shapes) < 2:
         return shapes.pop() if shapes else ()
-    if {*map(len, shapes)} != {2} or any(len({*axis} - {1}) > 1 for axis in zip(*shapes, strict=True)):
+    if len({*map(len, shapes)}) > 1 or any(len({*axis} - {1}) > 1 for axis in zip(*shapes, strict=True)):
         raise shapes_differ(*values)
     return tuple(numpy.broadcast_shapes(*shapes))
 
 
 def broadcast_item(emitter: Emitter, value: Value, shape: Shape, nth: Any) -> Value:
     if (own := shape_of(value.type)) not in ((), shape):
-        builder, width = emitter.builder, I64(shape[1])
+        builder, width, own = emitter.builder, I64(shape[-1]), (1, *own)[-2:]
         row = builder.urem(builder.udiv(nth, width), I64(own[0]))
         nth = builder.add(builder.mul(row, I64(own[1])), builder.urem(nth, I64(own[1])))
     return item_of(emitter, value, nth)

@@ -367,6 +367,11 @@ impl Request {
                 ))
             }
             Table::Vertices => match (data, &best(names::IDS)[..]) {
+                (&[only], []) if self.properties.iter().any(|name| name == present[only]) => Err(format!(
+                    "its only column {:?} is a property; add the ids, or pass {} if it holds them too",
+                    present[only],
+                    self.table.option()
+                )),
                 (&[id], _) | (_, &[id]) => Ok(vec![id]),
                 _ => Err(unsettled()),
             },
