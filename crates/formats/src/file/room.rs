@@ -7,6 +7,9 @@ use crate::{Error, Result};
 /// A decoder may take this much at once without asking, which is enough for what most tools write.
 pub(crate) const UNASKED_BYTES: u64 = 4 << 20;
 
+/// A listing does without the first rows if a page or a window takes more than this, since no worker's memory is at hand.
+const MOST_LOOK_BYTES: u64 = 32 << 20;
+
 /// Says whether a decoder may take so many more bytes, and if not, how many the process would need in all.
 type Ask = dyn Fn(u64) -> Result<(), u64> + Send + Sync;
 
@@ -17,6 +20,10 @@ pub struct Room(Option<Arc<Ask>>);
 impl Room {
     pub fn new(ask: impl Fn(u64) -> Result<(), u64> + Send + Sync + 'static) -> Room {
         Room(Some(Arc::new(ask)))
+    }
+
+    pub(crate) fn for_a_look() -> Room {
+        Room::new(|bytes| if bytes <= MOST_LOOK_BYTES { Ok(()) } else { Err(bytes) })
     }
 
     /// For a `part` of the file at `url`, such as "a page".

@@ -19,13 +19,6 @@ use crate::tables::columns_of;
 use crate::text::schema_of_output;
 use crate::{Error, Reader, Result, Room};
 
-/// The look does without the first edge if a page or a window takes more than this, since no worker's memory is at hand.
-const MOST_DECODER_BYTES: u64 = 32 << 20;
-
-pub(super) fn room_for_a_look() -> Room {
-    Room::new(|bytes| if bytes <= MOST_DECODER_BYTES { Ok(()) } else { Err(bytes) })
-}
-
 impl Look {
     pub(super) fn at(listing: &Listing, input: &InputSpec) -> Result<Look> {
         let mut look = Look::default();
@@ -102,7 +95,7 @@ struct FirstRows {
 
 /// Reads files until one gives a batch.
 fn first_rows(listing: &Listing, input: &InputSpec, content: Content, weights: Weights) -> Result<FirstRows> {
-    let mut reader = Reader::new(listing, input, weights)?.within(room_for_a_look());
+    let mut reader = Reader::new(listing, input, weights)?.within(Room::for_a_look());
     reader.is_glance = true;
     let strings = RefCell::new(Vec::new());
     let number_of = |id: &str| {

@@ -9,7 +9,6 @@ use rayon::prelude::*;
 
 use super::checks::parts::write_of;
 use super::find::{FileSet, at_once};
-use super::look::room_for_a_look;
 use crate::file::InputFile;
 use crate::reader::batch::NumberOf;
 use crate::reader::columns::Request;
@@ -17,7 +16,7 @@ use crate::reader::opened::Opened;
 use crate::reader::schema::Schema;
 use crate::recognise::Format;
 use crate::text::Text;
-use crate::{Error, Result};
+use crate::{Error, Result, Room};
 
 /// A few are enough, since a file that agrees with one that is not vague settles all.
 const MOST_VARIANTS: usize = 16;
@@ -32,7 +31,7 @@ pub(crate) fn add(schema: &mut Schema, set: &FileSet, request: &Request) -> Resu
     let files = set.files.iter().filter(|file| file.bytes > 0 && writes.insert(write_of(&set.url_of(file))));
     let files = Vec::from_iter(files.map(|file| InputFile {
         is_glance: true,
-        room: room_for_a_look(),
+        room: Room::for_a_look(),
         ..stores.file(file)
     }));
     let look = |file: &InputFile| {
