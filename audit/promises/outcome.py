@@ -169,7 +169,7 @@ def is_rightly_unsuccessful(job, submit):
     if submit["code"] != 1 or not is_repeated or not says_so:
         return False
     is_changed = any(change["asked"] < submit["at"] for change in job.of("change"))
-    return state in ["failed", "cancelled"] or is_changed and "so its output is out of date" in said
+    return state in ["failed", "cancelled"] or is_changed and "so its output counts as out of date" in said
 
 
 def is_one_job(job):

@@ -1,11 +1,13 @@
-# Reading a part back can hold a job for ever, or pass for a hung disk
+# Reading a part back could hold a job for ever, or pass for a hung disk
 
-**Harm:** a job that never ends and cannot be cancelled, or a false pause and a change of leader. **Status:** open. **Found by:** a tester of the core.
+**Harm:** a hang, or a needless change of leader. **Status:** fixed. **Found by:** a tester of the core.
 
-**How it showed.** Every read of one published part failed with an input/output error, as on a bad sector. The job stayed paused, never wrote the part again, and refused to be cancelled.
+**How it showed.** Every read of one published part failed with an input/output error, as on a bad sector. The job stayed paused, and refused to be cancelled. In another run one part took 78 s to read. The job was paused because its folder "does not answer", and the standby deposed the leader. Both came with the reading back of parts.
 
-In another run the disk answered every read, but one part took 78 s in all. After 10 s the job was paused because its folder "does not answer". After 50 s the standby deposed the leader, and began to read again.
+**Cause.** Such an error counted as an outage without a limit, and the reading of a whole part as one call, which has 10 s.
 
-**Cause.** `has_other_checksum` takes such an error for an outage, and outlasts it without a limit. `Silence` counts the reading of a whole part as one call, which has 10 s.
+**Fix.** A part whose reads fail for as long as a job waits for any lost part is written again. A long reading tells the leader that it is advancing.
 
-**Test.** `test_p409_a_part_on_a_bad_sector_does_not_hold_its_job_for_ever` and `test_p302_a_disk_that_answers_every_read_is_not_said_to_hang` are expected to fail.
+**Test.** `a_part_on_a_bad_sector_is_written_again_but_not_for_a_passing_error` and `a_folder_is_silent_only_once_a_long_call_has_stopped_advancing`, and on real processes `audit/aimed/test_read_back.py`.
+
+**Cost.** None.

@@ -1,11 +1,12 @@
 //! Carries out a machine's operations, each on its own thread, so that a slow one delays no other.
 //! The machines bound how many they have in flight.
 
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
 use lockstep_security::Secret;
@@ -56,6 +57,9 @@ fn try_to_set_up(
     Ok((secret, in_use))
 }
 
+/// A long call says this often that it is advancing.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Default)]
 pub(crate) struct Operations {
     /// The cluster's own, which is never opened anew.
@@ -74,7 +78,14 @@ impl Operations {
             // As after a request to a bucket that has timed out, a write may yet happen. Its answer is then ignored.
             let give_up = deliver.clone();
             calls::if_abandoned(move |why| give_up(Err(Error::unavailable(why))));
-            deliver(answering_panics(|| operations.perform(operation)));
+            let told_at = Cell::new(Instant::now());
+            let on_progress = || {
+                if told_at.get().elapsed() >= PROGRESS_INTERVAL {
+                    told_at.set(Instant::now());
+                    deliver(Ok(Answer::Advancing));
+                }
+            };
+            deliver(answering_panics(|| operations.perform(operation, &on_progress)));
         };
         if let Err(error) = start_thread("operation", perform) {
             answer(Err(Error::unavailable(error.to_string())));
@@ -104,14 +115,24 @@ impl Operations {
             on_store.start(operation, move |answer| drop(sender.send(answer)));
             outcome
         }));
-        outcomes.into_iter().map(|outcome| outcome.recv().expect("each operation is answered")).collect()
+        outcomes
+            .into_iter()
+            .map(|outcome| {
+                outcome.iter().find(|it| *it != Ok(Answer::Advancing)).expect("each operation is answered")
+            })
+            .collect()
     }
 
-    fn perform(&self, operation: Operation) -> Outcome {
+    fn perform(&self, operation: Operation, on_progress: &dyn Fn()) -> Outcome {
         match operation {
             Operation::Store { url, proof, path, call } => {
                 let store = self.store(&url)?.with_tokens(proof.tokens);
-                call_store(&if proof.heeds_fstab { store.heeding_fstab() } else { store }, &path, call)
+                call_store(
+                    &if proof.heeds_fstab { store.heeding_fstab() } else { store },
+                    &path,
+                    call,
+                    on_progress,
+                )
             }
             Operation::ListInput { input, ignore_fstab } => {
                 inspector::ask(Question::List { input, ignore_fstab })
@@ -128,12 +149,14 @@ impl Operations {
     }
 }
 
-fn call_store(store: &Store, path: &str, call: StoreCall) -> Outcome {
+fn call_store(store: &Store, path: &str, call: StoreCall, on_progress: &dyn Fn()) -> Outcome {
     match call {
         StoreCall::Get => return store.get(path).map(Answer::Bytes),
         StoreCall::Head => return store.head(path).map(|object| Answer::Objects(vec![object])),
         StoreCall::Peek { most_bytes } => return store.peek(path, most_bytes).map(Answer::Bytes),
-        StoreCall::Checksum => return store.checksum(&store.head(path)?).map(Answer::Checksum),
+        StoreCall::Checksum => {
+            return store.checksum_in_pieces(&store.head(path)?, on_progress).map(Answer::Checksum);
+        }
         StoreCall::SampleNames { most } => return store.sample_names(path, most).map(Answer::Names),
         StoreCall::List => return store.list(path).map(Answer::Objects),
         StoreCall::VerifyBundle(label) => {

@@ -14,6 +14,8 @@ pub enum StorageFault {
     NoSpace,
     /// A disk's quota is used up. It may be that of one machine's user.
     Quota,
+    /// A disk has opened a file, but cannot read its content.
+    BadSector,
     /// A disk that `/etc/fstab` lists is not mounted.
     NoDisk,
     /// A folder lacks the token that the job's submitter has left in it.

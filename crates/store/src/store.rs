@@ -178,12 +178,18 @@ impl Store {
 
     /// Reads that very version of the object, in little memory, and gives the XXH3 of its content.
     pub fn checksum(&self, object: &Object) -> Result<u64> {
+        self.checksum_in_pieces(object, &|| ())
+    }
+
+    /// Does the same, and calls `on_piece` whenever some of the object has come.
+    pub fn checksum_in_pieces(&self, object: &Object, on_piece: &dyn Fn()) -> Result<u64> {
         let piece_bytes = if self.is_local() { 256 << 10 } else { 8 << 20 };
         let (mut hasher, mut piece) = (Xxh3Default::new(), Vec::new());
         for start in (0..object.bytes).step_by(piece_bytes) {
             piece.clear();
             self.read_range(object, start..object.bytes.min(start + piece_bytes as u64), &mut piece)?;
             hasher.update(&piece);
+            on_piece();
         }
         Ok(hasher.digest())
     }

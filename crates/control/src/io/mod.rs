@@ -48,6 +48,8 @@ struct Shared {
     operations_started: u64,
     unsent: VecDeque<(OperationId, Operation)>,
     awaited: BTreeMap<OperationId, Option<Outcome>>,
+    /// When each awaited operation last said that it was advancing, if it has.
+    advanced_at: BTreeMap<OperationId, Tick>,
     /// The store and the path of each unanswered put or copy, even of one that nobody awaits any more.
     puts_in_flight: BTreeMap<OperationId, (String, String)>,
 }
@@ -69,6 +71,7 @@ impl Io {
             operations_started: 0,
             unsent: VecDeque::new(),
             awaited: BTreeMap::new(),
+            advanced_at: BTreeMap::new(),
             puts_in_flight: BTreeMap::new(),
         };
         Io { shared: Rc::new(RefCell::new(shared)), obstacle: Rc::default(), silence: Rc::default() }
@@ -80,6 +83,10 @@ impl Io {
 
     pub fn answer(&self, id: OperationId, outcome: Outcome) {
         let mut shared = self.shared.borrow_mut();
+        if outcome == Ok(Answer::Advancing) {
+            let sign = shared.is_pending(id).then_some((id, shared.clock.awake));
+            return shared.advanced_at.extend(sign);
+        }
         shared.puts_in_flight.remove(&id);
         if let Some(slot) = shared.awaited.get_mut(&id) {
             *slot = Some(outcome);
@@ -333,13 +340,34 @@ impl Future for Pending {
 
 impl Drop for Pending {
     fn drop(&mut self) {
-        self.shared.borrow_mut().awaited.remove(&self.id);
+        let mut shared = self.shared.borrow_mut();
+        shared.awaited.remove(&self.id);
+        shared.advanced_at.remove(&self.id);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_folder_is_silent_only_once_a_long_call_has_stopped_advancing() {
+        let (io, mut now) = (Io::new(Tick::default(), 0), Tick::default());
+        let (url, path) = ("/data".into(), "part".into());
+        let read = Operation::Store { url, proof: Proof::default(), path, call: StoreCall::Checksum };
+        let mut task = Task::start(&io, |io| async move { io.start(read).await });
+        task.poll();
+        let (id, _) = io.next_operation().unwrap();
+        for step in 0..600 {
+            now = now + Duration::from_millis(100);
+            io.advance(now);
+            if step <= 300 {
+                io.answer(id, Ok(Answer::Advancing));
+            }
+            assert!(task.poll().is_none());
+            assert_eq!(task.obstacle().is_some(), step > 400, "{step}");
+        }
+    }
 
     #[test]
     fn an_obstacle_outlasts_the_steps_that_succeed_between_its_tries() {

@@ -1,7 +1,7 @@
 //! What a machine asks of stores and of its host, one step at a time.
 //!
 //! Several operations may be in flight, and they may take effect in any order. A driver answers each
-//! exactly once, however late.
+//! exactly once, however late. [`Answer::Advancing`] does not count as that.
 
 use lockstep_protocol::{InputSpec, PinnedInput};
 use lockstep_store::{Bytes, Error, IncompleteUpload, Links, Object, Owned};
@@ -86,6 +86,8 @@ pub enum StoreCall {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Answer {
     Done,
+    /// A long call has got further, and its answer is still to come.
+    Advancing,
     Bytes(Bytes),
     Checksum(u64),
     Origin(Option<String>),

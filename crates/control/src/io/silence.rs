@@ -2,6 +2,7 @@
 //!
 //! A request to a bucket ends in an error, which the task then shows. A call to a dead mount never ends.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::operation::{Operation, OperationId};
@@ -32,10 +33,17 @@ impl Silence {
         }
     }
 
-    pub fn complaint(&mut self, now: Tick, is_pending: impl Fn(OperationId) -> bool) -> Option<String> {
+    pub fn complaint(
+        &mut self,
+        now: Tick,
+        is_pending: impl Fn(OperationId) -> bool,
+        advanced_at: &BTreeMap<OperationId, Tick>,
+    ) -> Option<String> {
         self.review(now, is_pending);
         let (_, url) = self.calls.first()?;
-        (now - self.since > NOTABLE_SILENCE).then(|| format!("{url} does not answer"))
+        let since =
+            self.calls.iter().filter_map(|(id, _)| advanced_at.get(id).copied()).fold(self.since, Tick::max);
+        (now - since > NOTABLE_SILENCE).then(|| format!("{url} does not answer"))
     }
 
     fn review(&mut self, now: Tick, is_pending: impl Fn(OperationId) -> bool) {

@@ -49,7 +49,11 @@ impl<T> Task<T> {
     /// The error that the procedure is now retrying past, or the folder that has long left it without an answer.
     pub fn obstacle(&self) -> Option<String> {
         let shared = self.io.shared.borrow();
-        let silence = self.io.silence.borrow_mut().complaint(shared.clock.awake, |it| shared.is_pending(it));
+        let silence = self.io.silence.borrow_mut().complaint(
+            shared.clock.awake,
+            |it| shared.is_pending(it),
+            &shared.advanced_at,
+        );
         silence.or_else(|| self.io.obstacle.borrow().clone())
     }
 }

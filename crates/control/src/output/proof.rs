@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use lockstep_protocol::{Part, Seal};
+use lockstep_protocol::{Part, Seal, StorageFault};
 use lockstep_store::{Error, Object};
 
 use super::Output;
-use crate::io::Io;
+use super::retry::LOSS_TIMEOUT;
+use crate::io::{Io, Streak};
 
 /// Files by their paths.
 pub(super) type Listing = BTreeMap<String, Object>;
@@ -35,7 +36,8 @@ pub(super) async fn is_altered(
 }
 
 /// A bad checksum may be the reader's fault, so it counts only if a second reading gives the same. While the readings
-/// differ from each other, this machine cannot judge the file, and that is an outage.
+/// differ from each other, this machine cannot judge the file, and that is an outage. A file that its disk keeps failing to
+/// read is as good as damaged.
 async fn has_other_checksum(io: &Io, output: &Output, found: &Object, seal: &Seal) -> Result<bool, Error> {
     let read = || async {
         match output.parent(io).checksum(&found.path).await {
@@ -55,7 +57,12 @@ async fn has_other_checksum(io: &Io, output: &Output, found: &Object, seal: &Sea
             }
         }
     };
-    io.persist(judge).await
+    let (mut failures, is_bad) =
+        (Streak::default(), |error: &Error| error.fault() == StorageFault::BadSector);
+    let is_final = |error: &Error| {
+        failures.exceeds(io, is_bad(error), LOSS_TIMEOUT) || !matches!(error, Error::Unavailable(_))
+    };
+    io.retry_unless(is_final, judge).await.or_else(|error| if is_bad(&error) { Ok(true) } else { Err(error) })
 }
 
 /// Whether a file in the output is the published copy of a part whose staged file is lost. Its content does not prove that,

@@ -12,8 +12,8 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
-use std::time::Duration;
 
+use lockstep_protocol::OutputFormat::{self, Csv, Parquet, Tsv};
 use lockstep_protocol::Part;
 use lockstep_store::outputs::SUCCESS;
 use lockstep_store::{Error, Object};
@@ -21,15 +21,12 @@ use lockstep_store::{Error, Object};
 use super::proof::{
     Listing, altered, by_path, has_content_of, is_altered, is_copy_of, unless_vanished, vanished,
 };
-use super::retry::{LISTING_LAG, MOST_COPIES_AT_ONCE, TIMEOUT, is_refusal, outlast};
+use super::retry::{LISTING_LAG, LOSS_TIMEOUT, MOST_COPIES_AT_ONCE, TIMEOUT, is_refusal, outlast};
 use super::tenure::Tenure;
 use super::{Output, published_name, receipt};
 use crate::fingerprint;
 use crate::io::{Io, Pending, Streak};
 use crate::ledger::{Commit, Fingerprint, JobEvent};
-
-/// How long a job waits for a copy that has failed, and for an upload that is gone.
-const LOSS_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// More would share a slow disk so thinly that it would seem not to answer.
 const MOST_READINGS_AT_ONCE: usize = 4;
@@ -176,7 +173,11 @@ impl<'a> Publication<'a> {
             let inner = &file.path[self.output.name.len()..];
             let is_about_a_part = || self.parts.iter().any(|copy| copy.explains(file));
             let is_like_a_part =
-                inner.strip_prefix("/part").is_some_and(|it| !it.starts_with(char::is_alphabetic));
+                inner.strip_prefix("/part").is_some_and(|it| !it.starts_with(char::is_alphabetic))
+                    && inner
+                        .split('.')
+                        .skip(1)
+                        .any(|it| [Parquet, Tsv, Csv].map(OutputFormat::extension).contains(&it));
             inner.contains("/.") || (is_whole && (!is_like_a_part || is_about_a_part()))
         };
         let Some(file) = others.values().find(|file| !is_harmless(file)) else { return Ok(own) };
@@ -191,8 +192,12 @@ impl<'a> Publication<'a> {
         let is_plain = |copy: &&Copy| !copy.to.ends_with(".prepared");
         let sealed = self.parts.iter().filter(is_plain).filter_map(|it| Some((it, it.part.seal.as_ref()?)));
         let (sealed, store) = (Vec::from_iter(sealed), output.parent(io));
-        let checksums =
-            io.ask_each(&sealed, MOST_READINGS_AT_ONCE, |(copy, _)| store.checksum(&copy.to)).await;
+        let mut checksums = Vec::new();
+        for batch in sealed.chunks(MOST_READINGS_AT_ONCE) {
+            for reading in Vec::from_iter(batch.iter().map(|(copy, _)| store.checksum(&copy.to))) {
+                checksums.push(reading.await);
+            }
+        }
         for ((copy, _), _) in sealed.iter().zip(checksums).filter(|((_, seal), it)| *it != Ok(seal.checksum))
         {
             let found = &published[&copy.to];

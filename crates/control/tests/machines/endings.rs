@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use lockstep_control::io::{Answer, StoreCall};
 use lockstep_protocol::JobState::{Cancelled, Done, Failed, Paused};
-use lockstep_protocol::{JobSpec, Request};
+use lockstep_protocol::{JobSpec, Request, StorageFault};
 use lockstep_store::Error;
 
 use crate::output::{
@@ -239,4 +239,20 @@ fn what_a_lost_worker_stages_in_a_bucket_long_after_its_jobs_end_is_removed() {
     world.storage.objects.insert(format!("{staging}/1-1-1/part-00000.tsv"), "late".into());
     world.run(2 * TIMEOUT);
     assert_eq!(world.storage.under("s3://data"), WHOLE_OUTPUT);
+}
+
+#[test]
+fn a_part_on_a_bad_sector_is_written_again_but_not_for_a_passing_error() {
+    for (seconds, attempt) in [(10, 1), (30, 2)] {
+        let mut world = committed();
+        world.storage.meddler = Some(|url, call| {
+            let error = Error::Unavailable(StorageFault::BadSector.told_as("input/output error"));
+            (*call == StoreCall::Checksum && url.ends_with("part-00001.tsv")).then_some(Err(error))
+        });
+        world.run(seconds * SECOND);
+        world.storage.meddler = None;
+        world.finish();
+        world.run(2 * SECOND);
+        world.assert_job(Done, attempt, "");
+    }
 }

@@ -1680,7 +1680,7 @@ fn a_job_keeps_its_answer_although_a_reader_has_added_a_file_whose_name_only_beg
 
 #[test]
 fn a_further_part_under_the_marker_fails_the_job_unless_it_is_a_readers_copy_and_no_part_is_removed() {
-    for (name, state) in [("part-00001.done", Done), ("part-00002.tsv", Failed)] {
+    for (name, state) in [("part-00001.done", Done), ("part-00002.md5", Done), ("part-00002.tsv", Failed)] {
         let mut world = just_marked("s3://data/out");
         world.storage.objects.insert(format!("s3://data/out/{name}"), "job".into());
         let mut files = world.storage.under("s3://data/out");

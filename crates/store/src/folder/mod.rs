@@ -23,6 +23,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use lockstep_protocol::StorageFault;
 use rustix::fs::OFlags;
 use rustix::io::Errno;
 
@@ -130,11 +131,18 @@ impl Backend for Folder {
                 Error::changed(&path.to_string_lossy())
             )));
         }
-        outcome.map_err(failed)
+        outcome.map_err(|error| match Errno::from_io_error(&error) {
+            Some(Errno::IO) => Error::Unavailable(StorageFault::BadSector.told_as(failed(error).to_string())),
+            _ => failed(error),
+        })
     }
 
     fn list(&self, folder: &str) -> Result<Vec<Object>> {
-        listing::list(&self.url, folder, &|_| true)
+        // A hidden link that leads nowhere, such as an editor's lock, stands for no object.
+        let is_hidden_link = |path: &str| {
+            path.rsplit('/').next().is_some_and(|it| it.starts_with('.')) && self.file(path).is_symlink()
+        };
+        listing::list(&self.url, folder, &|path| !is_hidden_link(path))
     }
 
     fn list_from(&self, prefix: &str, is_wanted: &dyn Fn(&str) -> bool) -> Result<Vec<Object>> {

@@ -238,3 +238,13 @@ fn a_disk_tells_whether_a_part_went_before_the_marker_came() {
     );
     assert_eq!(["early", "late", "marker"].map(|name| links(name).count), [1, 2, 2]);
 }
+
+#[test]
+fn an_editors_lock_does_not_fail_the_listing_of_an_output() {
+    let (root, store) = folder();
+    store.put("out/part", "".into()).unwrap();
+    symlink("user@host.123", root.path().join("out/.#notes")).unwrap();
+    assert_eq!(paths(&store, "out"), ["out/part"]);
+    symlink("nowhere", root.path().join("out/other")).unwrap();
+    assert_fails!(store.list("out"), Refused);
+}

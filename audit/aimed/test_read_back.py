@@ -25,7 +25,6 @@ def submit_with_faulty_reads(rig: Rig, fault: str) -> str:
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the error counts as an outage without end")
 def test_p409_a_part_on_a_bad_sector_does_not_hold_its_job_for_ever() -> None:
     with Rig() as rig:
         job = submit_with_faulty_reads(rig, "error=EIO")
@@ -36,7 +35,6 @@ def test_p409_a_part_on_a_bad_sector_does_not_hold_its_job_for_ever() -> None:
         assert not is_stuck or command(f"cancel {job} --store {rig.store}").returncode == 0, status["reason"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="reading a whole part counts as one call")
 def test_p302_a_disk_that_answers_every_read_is_not_said_to_hang() -> None:
     with Rig() as rig:
         job = submit_with_faulty_reads(rig, "delay_enter=500ms")
