@@ -4,8 +4,9 @@
 #   sbatch -N 8 --exclusive --mem 0 lockstep.sbatch STORE pagerank --input URL --output URL
 #
 # What follows STORE goes to `lockstep submit`. Each node gets a worker, and the first and the last a
-# coordinator too; options for those go in LOCKSTEP_COORDINATOR_OPTIONS. `lockstep` must be on every node's
-# PATH, and no other cluster may be using STORE. A requeued batch job resumes from its last checkpoint.
+# coordinator too; their options go in LOCKSTEP_WORKER_OPTIONS and LOCKSTEP_COORDINATOR_OPTIONS.
+# `lockstep` must be on every node's PATH, and no other cluster may be using STORE.
+# A requeued batch job resumes from its last checkpoint.
 #
 #SBATCH --job-name=lockstep
 #SBATCH --no-kill
@@ -21,9 +22,11 @@ if (($# < 2)); then
 fi
 store=$1
 shift
-job= previous=
+job= output= retries= previous=
 for word; do
     [[ $previous != --job-id && $word != --job-id=* ]] || job=${word#--job-id=}
+    [[ $previous != --output && $word != --output=* ]] || output=${word#--output=}
+    [[ $word != --retry ]] || retries=yes
     previous=$word
 done
 [[ $job ]] || set -- "$@" --job-id "${job:=slurm-$SLURM_JOB_ID}"
@@ -41,9 +44,12 @@ case $(scontrol --oneliner show job "$batch_job") in
 *" MinMemoryNode="*) unset SLURM_MEM_PER_CPU ;;
 *" MinMemoryCPU="*) unset SLURM_MEM_PER_NODE ;;
 esac
-# An open job that the user has named has a note here, with the id of its batch job. A shell cannot write in a bucket.
-notes=$store/slurm
-[[ $store != *://* ]] || notes=${XDG_STATE_HOME:-${HOME:-}/.local/state}/lockstep/slurm/$store
+# An open job has a note in this folder, with its batch job and that one's cluster. A shell cannot write in a bucket.
+notes_of() {
+    [[ $1 == *://* ]] && echo "${XDG_STATE_HOME:-${HOME:-}/.local/state}/lockstep/slurm/${1%/}" || echo "$1/slurm"
+}
+notes=$(notes_of "$store")
+read -ra worker_options <<<"${LOCKSTEP_WORKER_OPTIONS:-}"
 read -ra coordinator_options <<<"${LOCKSTEP_COORDINATOR_OPTIONS:-}"
 
 # A step for each process, because Slurm cannot start one task of a step again.
@@ -70,9 +76,12 @@ let_step_outlive() {
 
 # Runs on the worker's node, since nodes may differ. A tenth of the memory is left for the other processes.
 # Of an allocation that names no amount, the worker takes the limit of its cgroup or machine.
+# The nodes behind one switch may be lost together, so that is their zone.
 worker() {
     local mebibytes=${SLURM_MEM_PER_NODE:-$((${SLURM_MEM_PER_CPU:-0} * SLURM_CPUS_ON_NODE))}
     ((mebibytes == 0)) || set -- "$@" --memory $((mebibytes * 9 / 10))MiB
+    [[ " $* " == *\ --scratch[\ =]* ]] || set -- "$@" --scratch "${SLURM_TMPDIR:-${TMPDIR:-/tmp}}"
+    [[ " $* " == *\ --zone[\ =]* || ${SLURM_TOPOLOGY_ADDR:-} != *.* ]] || set -- "$@" --zone "${SLURM_TOPOLOGY_ADDR%.*}"
     exec lockstep worker --name "$SLURMD_NODENAME" --machine "$SLURMD_NODENAME" --threads "$SLURM_CPUS_ON_NODE" "$@"
 }
 
@@ -100,18 +109,45 @@ requeue_without_node() {
         nodes=$(scontrol show hostnames "$nodes") && ! grep -qxF "$1" <<<"$nodes" && scontrol requeue "$batch_job"
 }
 
-# Slurm runs no script for a batch job that is cancelled while it waits after a requeue, so its job is cancelled here.
+# Slurm runs no script for a batch job that is cancelled while it waits or is suspended, so its job is cancelled here.
 cancel_abandoned_jobs() {
     local status batch_jobs id owner
-    status=$(lockstep status --store "$store") &&
-        batch_jobs=$(squeue --all --array --noheader --format=slurm-%A) || return
+    status=$(lockstep status --store "$store") && batch_jobs=$(list_batch_jobs) || return
     for id in $(awk 'jobs && !/ s +(done|failed|cancelled)/ { print $1 } !NF { jobs = 1 }' <<<"$status"); do
-        owner=$(cat "$notes/$id" 2>/dev/null) || owner=$id
-        if [[ $owner =~ ^slurm-[0-9]+$ && $id != "$job" ]] && ! grep -qxF "$owner" <<<"$batch_jobs"; then
+        # Without --retry, a batch job carries on the job that has its name.
+        [[ $id != "$job" || $retries ]] || continue
+        read -r owner _ 2>/dev/null <"$notes/$id" || owner=$id
+        if [[ $owner =~ ^slurm-[0-9]+$ && $owner != "slurm-$SLURM_JOB_ID" ]] && ! grep -qxF "$owner" <<<"$batch_jobs"; then
             lockstep cancel "$id" --store "$store" || return
             rm -f "$notes/$id"
         fi
     done
+}
+
+# Such a job of another store may hold this one's output. Its note must show that it was this user's, on this cluster.
+cancel_abandoned_claimants() {
+    local real claim id other note owner cluster batch_jobs
+    real=$(realpath -m -- "${output#file://}" 2>/dev/null) || return
+    for claim in "${real%/*}/.${real##*/}.lockstep"/claim-*; do
+        [[ -f $claim && $(<"$claim") =~ \"job\":\"([^\"]+)\",\"store\":\"([^\"]+)\" ]] || continue
+        id=${BASH_REMATCH[1]} other=${BASH_REMATCH[2]}
+        note=$(notes_of "$other")/$id
+        if [[ -O $note ]] && read -r owner cluster <"$note" && [[ $cluster == "$SLURM_CLUSTER_NAME" ]] &&
+            batch_jobs=$(list_batch_jobs) && ! grep -qxF "$owner" <<<"$batch_jobs"; then
+            cancel_without_cluster "$id" "$other"
+        fi
+    done
+}
+
+list_batch_jobs() {
+    squeue --all --array --noheader --format=slurm-%A
+}
+
+# Cancels the job $1 of the store $2, which takes a coordinator.
+cancel_without_cluster() {
+    lockstep coordinator "${coordinator_options[@]}" --store "$2" &
+    lockstep cancel "$1" --store "$2" && rm -f "$(notes_of "$2")/$1"
+    kill $!
 }
 
 # A job takes the workers that are there when it starts, so late ones are given a minute.
@@ -127,14 +163,15 @@ await_workers() {
 # batch job is still running, the signal is somebody else's, as when this node shuts down.
 # Slurm is ending the coordinators too, so cancelling, which frees the output folder, takes one more.
 cancel_or_requeue() {
-    local state restarts
-    read -r state restarts < <(squeue --jobs="$batch_job" --states=all --noheader --Format=State,RestartCnt) &&
-        ((restarts == ${SLURM_RESTART_COUNT:-0})) || return
+    local state restarts tries=0
+    until read -r state restarts < <(squeue --jobs="$batch_job" --states=all --noheader --Format=State,RestartCnt); do
+        ((++tries < 10)) && sleep 1 || return
+    done
+    ((restarts == ${SLURM_RESTART_COUNT:-0})) || return
     if [[ $state == RUNNING || $state == SUSPENDED ]]; then
         scontrol requeue "$batch_job"
     else
-        lockstep coordinator "${coordinator_options[@]}" --store "$store" &
-        lockstep cancel "$job" --store "$store" && rm -f "$notes/$job"
+        cancel_without_cluster "$job" "$store"
     fi
 }
 
@@ -164,15 +201,16 @@ done
 until cancel_abandoned_jobs || ((SECONDS > 90)); do
     sleep 1
 done
+cancel_abandoned_claimants
 for entry in "${nodes[@]}"; do
     read -r node address <<<"$entry"
     keep_running worker --nodelist="$node" bash -c "$(declare -f worker); worker \"\$@\"" worker \
-        --store "$store" --listen 0.0.0.0:0 --advertise "$address" &
+        "${worker_options[@]}" --store "$store" --listen 0.0.0.0:0 --advertise "$address" &
 done
 
 await_workers
 lockstep submit --store "$store" "$@" >/dev/null || exit
-[[ $job == "slurm-$SLURM_JOB_ID" ]] || { mkdir -p "$notes" && echo "slurm-$SLURM_JOB_ID" >"$notes/$job"; }
+mkdir -p "$notes" && echo "slurm-$SLURM_JOB_ID $SLURM_CLUSTER_NAME" >"$notes/$job"
 # A signal that ends only `lockstep wait` says nothing about the job.
 while true; do
     lockstep wait "$job" --store "$store" &

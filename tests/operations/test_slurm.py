@@ -445,20 +445,6 @@ def test_workers_do_not_get_the_memory_of_the_batch_job_that_called_sbatch(slurm
     assert min(limits) > 900 << 20 if own == "--mem=0" else limits == {900 << 20}
 
 
-known_issue = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/scancel-leaves-a-job-open.md"
-)
-
-
-def demand_completion(batch: Batch, known_obstacle: str) -> None:
-    """Only the known obstacle is an expected failure."""
-    end = batch.end()
-    if known_obstacle in batch.log.read_text():
-        pytest.fail(known_obstacle)
-    assert end == ("COMPLETED", 0)
-
-
-@known_issue
 def test_scancel_frees_the_output_of_a_suspended_job(own_slurm: slurm_cluster.Slurm, tmp_path: Path) -> None:
     batch = Batch(own_slurm, tmp_path, *ENDLESS_JOB)
     batch.await_checkpoint()
@@ -471,10 +457,9 @@ def test_scancel_frees_the_output_of_a_suspended_job(own_slurm: slurm_cluster.Sl
     other.mkdir()
     batch.output.mkdir(exist_ok=True)
     (other / "output").symlink_to(batch.output)
-    demand_completion(Batch(own_slurm, other, "wcc", *GRAPH), "is in use")
+    assert Batch(own_slurm, other, "wcc", *GRAPH).end() == ("COMPLETED", 0)
 
 
-@known_issue
 def test_scancel_frees_the_id_of_a_job_that_waits(slurm: slurm_cluster.Slurm, tmp_path: Path) -> None:
     named = ("--job-id", "nightly", "--retry")
     batch = Batch(slurm, tmp_path, *ENDLESS_JOB, *named)
@@ -483,4 +468,17 @@ def test_scancel_frees_the_id_of_a_job_that_waits(slurm: slurm_cluster.Slurm, tm
     slurm("scontrol", "requeuehold", batch.id)
     eventually("it waits", lambda: slurm("squeue", "-h", "-j", batch.id, "-o", "%T").strip() == "PENDING")
     slurm("scancel", batch.id)
-    demand_completion(Batch(slurm, tmp_path, "wcc", *GRAPH, *named), "with other options")
+    assert Batch(slurm, tmp_path, "wcc", *GRAPH, *named).end() == ("COMPLETED", 0)
+
+
+def test_workers_keep_checkpoints_on_their_nodes_disks_and_get_the_users_options(
+    slurm: slurm_cluster.Slurm, tmp_path: Path
+) -> None:
+    settings = f"--export=ALL,SLURM_TMPDIR={tmp_path}/disk,LOCKSTEP_WORKER_OPTIONS=--zone=east"
+    batch = Batch(slurm, tmp_path, *ENDLESS_JOB, allocation=("--mem=1000", settings))
+    batch.await_checkpoint()
+    processes = batch.processes()
+    assert ["--zone=east" in processes[pid][0] for pid in batch.tasks("worker")] == [True] * 4
+    eventually("a worker keeps a file", lambda: list(tmp_path.glob("disk/lockstep-state-*")))
+    slurm("scancel", batch.id)
+    assert batch.end() == ("CANCELLED", 1)
