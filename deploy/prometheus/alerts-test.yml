@@ -32,6 +32,17 @@ tests:
           - {labels: '{alertname="LockstepStoreUnreachable", cluster="ill"}', value: 1}
           - {labels: '{alertname="LockstepJobFailed", cluster="ill"}', value: 1}
 
+  - name: a standby that is starting is no alarm, but one without its store is
+    interval: 1m
+    input_series:
+      - {series: 'lockstep_standby_ready{cluster="well"}', values: 1x8 0 0}
+      - {series: 'lockstep_standby_ready{cluster="ill"}', values: 0x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="LockstepStandbyNotReady", cluster="ill"}', value: 1}
+
   - name: a job that recovers and goes on is no alarm
     interval: 1m
     input_series:

@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: The leader of {{ $labels.cluster }} cannot reach the store.
 
+      - alert: LockstepStandbyNotReady
+        expr: min by (cluster) (lockstep_standby_ready) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A standby of {{ $labels.cluster }} cannot use the store, so it could not take over.
+
       - alert: LockstepJobFailed
         expr: max by (cluster) (lockstep_last_job_failure_timestamp_seconds) > time() - 3600
         labels: {severity: warning}

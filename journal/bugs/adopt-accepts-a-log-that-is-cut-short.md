@@ -8,6 +8,6 @@
 
 **Fix.** The command checks the log against the beacons, as a coordinator does, and deletes them only afterwards.
 
-**Test.** `test_adopt_tells_of_entries_that_the_copy_lacks`, in `python/tests/known_issues/test_known_upkeep.py`.
+**Test.** `test_adopt_tells_of_entries_that_the_copy_lacks`, in `python/tests/test_backups.py`.
 
 **Cost.** A copy whose `coordinators/` was copied after its `log/` may be refused. Deleting that folder accepts the log as it is. A copy without that folder still has no evidence of its length.

@@ -1,6 +1,6 @@
 # A cluster on a copy of the store can still make the live job fail
 
-**Harm:** broken promise. **Status:** fixed. **Found by:** the author of [the fix for a copy that finishes first](cluster-on-a-copy-fails-the-live-job.md).
+**Harm:** broken promise. **Status:** open. **Found by:** the author of [the fix for a copy that finishes first](cluster-on-a-copy-fails-the-live-job.md).
 
 **How it showed.** These were seen only in the tests. A cluster on a copy of the store runs a job that the live cluster has open. The live job fails if the copy finishes before the live job has been able to claim its output, or if both commit while the output is empty, and the copy has then published parts but no marker when the live job publishes.
 
@@ -11,7 +11,9 @@
 **Test.** `a_cluster_on_a_copy_leaves_alone_an_output_that_the_live_job_has_yet_to_claim`, `a_cluster_on_a_copy_publishes_nothing_while_the_live_job_is_held_up_in_its_commit` and
 `a_cluster_on_an_adopted_copy_leaves_the_live_clusters_jobs_alone`.
 
-**Cost.** An operator who resumes a job in the copy while the original runs it can still make the original fail. No test does that.
-
 **Since then.** `resume` is refused while the job's claim names another store whose beacons still change, which `a_job_is_not_resumed_in_a_copy_while_the_original_cluster_runs_it` shows.
 An original that is stopped or out of sight at that moment cannot be told from one that is gone.
+If both then commit, the one that loses the first part publishes the other's commit, and both are done: `a_job_and_its_resumed_copy_that_publish_at_once_are_both_done_with_the_parts_of_one`.
+
+**What is left.** A resumed job that is cancelled or fails in the copy releases the claim and the token that it shares with the original, whose job then waits until it is submitted again. Keeping them would leave every real restore with a claim that nobody can release.
+`test_a_job_that_is_resumed_and_cancelled_in_a_copy_goes_on_in_the_stopped_original` is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** Before it changes anything, the command refuses a copy in which any of the store's folders leads outside it. It does not look for the original, which may be out of sight.
 
-**Test.** `test_a_drill_deletes_no_file_of_a_live_job_through_a_linked_folder` and `test_adopting_a_copy_holds_no_live_job_through_a_linked_log`, in `python/tests/known_issues/test_known_upkeep.py`.
+**Test.** `test_a_drill_deletes_no_file_of_a_live_job_through_a_linked_folder` and `test_adopting_a_copy_holds_no_live_job_through_a_linked_log`, in `python/tests/test_backups.py`.
 
 **Cost.** A copy with a linked folder of its own must hold that folder itself while it is adopted.

@@ -61,8 +61,10 @@ const JOB_METRICS: &[JobMetric] = &[
     ),
 ];
 
-pub(crate) fn of_standby(usage: Usage) -> Response {
-    Scrape::of_coordinator(false, usage).finish()
+pub(crate) fn of_standby(usage: Usage, is_ready: bool) -> Response {
+    let scrape = Scrape::of_coordinator(false, usage);
+    scrape.one("lockstep_standby_ready", "1 if this standby could take over.", is_ready);
+    scrape.finish()
 }
 
 pub(crate) fn of_leader(cluster: &ClusterStatus, in_doubt: bool) -> Response {

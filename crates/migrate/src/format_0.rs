@@ -21,16 +21,6 @@ enum Entry {
     Job { id: String, events: Vec<Event>, tally: Box<Tally> },
 }
 
-/// The first fields of a beacon.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Beacon {
-    pub coordinator: u64,
-    address: String,
-    term: Option<u64>,
-    beat: u64,
-    pub workers: u32,
-}
-
 type CheckpointId = (u32, u64);
 type SavedFile = (String, Vec<u32>, u64);
 type PreparedGraph = (u32, [bool; 6], u32);

@@ -23,10 +23,12 @@
 //! | `old_output` | What an old job's output and claim show |
 //! | `convert` | Each job's fate, and its entries in the present format |
 //! | `old_files` | Histories, programs and checkpoints in the store |
+//! | `old_beacon` | Reaching the processes that still run the first release |
 
 mod convert;
 mod decode;
 mod format_0;
+mod old_beacon;
 mod old_files;
 mod old_input;
 mod old_log;
@@ -39,6 +41,7 @@ use lockstep_store::{Error, Result, Store};
 
 use self::convert::Fate;
 pub use self::convert::Provenance;
+pub use self::old_beacon::{FIRST_PROTOCOL, first_releases_beacon};
 use self::old_log::{OldJob, OldLog};
 use self::old_output::Claimant;
 

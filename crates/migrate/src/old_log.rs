@@ -170,25 +170,17 @@ impl OldLog {
                 old.end = LogEnd { length: position + 1, checksum: sealed::checksum_of(&object) };
             }
         }
-        let beacons = store.list(Beacon::FOLDER)?.into_iter().map(|object| store.get(&object.path));
-        let beacons = Result::<Vec<_>>::from_iter(beacons)?;
-        let followers = beacons.iter().find_map(|beacon| old.followers_in_format_0(beacon));
-        old.silent_workers = followers.or((last_format == 0).then_some(old.most_workers));
-        old.check_whole(store, &beacons).map(|()| old)
+        old.silent_workers = (last_format == 0).then_some(old.most_workers);
+        old.check_whole(store).map(|()| old)
     }
 
-    /// Returns how many workers followed the last leader, if this is its beacon and it had the first release.
-    fn followers_in_format_0(&self, beacon: &[u8]) -> Option<u32> {
-        let (beacon, leader) =
-            (postcard::from_bytes::<format_0::Beacon>(beacon).ok()?, self.leader.as_ref()?);
-        (beacon.coordinator == leader.coordinator.0).then_some(beacon.workers)
-    }
-
-    fn check_whole(&self, store: &Store, beacons: &[Bytes]) -> Result<()> {
+    fn check_whole(&self, store: &Store) -> Result<()> {
         let next = log::path(self.end.length);
         let is_later = |path: &str| path.len() == next.len() && *path > *next;
-        let has_lost_one = store.list("log")?.iter().any(|object| is_later(&object.path))
-            || beacons.iter().any(|beacon| announced_length(beacon) > Some(self.end.length));
+        let mut has_lost_one = store.list("log")?.iter().any(|object| is_later(&object.path));
+        for object in store.list(Beacon::FOLDER)? {
+            has_lost_one |= announced_length(&store.get(&object.path)?) > Some(self.end.length);
+        }
         let what = "is missing, although the log went on; restore it from a backup, and migrate again";
         if has_lost_one { Err(log::fault(store.url(), self.end.length, what)) } else { Ok(()) }
     }

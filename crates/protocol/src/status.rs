@@ -16,7 +16,7 @@ pub struct ClusterStatus {
     pub workers: Vec<WorkerStatus>,
     /// The workers that have lately called but cannot join, because their build has another protocol.
     pub refused_workers: Vec<WorkerBuild>,
-    /// How many workers the cluster had under a release whose workers cannot call at all, until they are accounted for.
+    /// How many workers the cluster had under a release whose workers cannot name themselves, until they are accounted for.
     #[serde(default)]
     pub workers_before_migration: u32,
     /// The open jobs, and those that have ended most lately.

@@ -60,7 +60,7 @@ pub enum Entry {
     Resumed {
         id: JobId,
     },
-    /// The cluster had this many workers before a migration, of a release whose workers never call a later leader.
+    /// The cluster had this many workers before a migration, of a release whose workers cannot name themselves to a later leader.
     SilentWorkers(u32),
     /// The store has been moved or restored, and with it files of this job.
     Relocated {

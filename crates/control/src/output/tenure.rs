@@ -42,6 +42,10 @@ impl Tenure {
         }
     }
 
+    pub(super) fn has_retracted(&self, commit: &Commit) -> bool {
+        self.retracted_files.contains(&commit.marker)
+    }
+
     pub fn expects_late_files(&self) -> bool {
         !self.retracted_files.is_empty() && !self.output.is_on_a_disk()
     }

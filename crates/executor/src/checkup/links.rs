@@ -3,6 +3,7 @@
 //! Rounds follow each other without a gap, as supersteps do. A round's time is the mean of what it took on
 //! each member: the greatest would count one member's lateness in this round, and its peers' in the next.
 
+use std::net::{TcpStream, ToSocketAddrs};
 use std::time::{Duration, Instant};
 
 use lockstep_engine::{Error, Result, parallel_map};
@@ -15,6 +16,9 @@ use crate::member::Assignment;
 /// More than a packet on any network, to find a path that loses only large ones.
 const TEST_FRAME_BYTES: usize = 64 << 10;
 const FRAME_BYTES: u64 = 256 << 10;
+
+/// One connection may fail on a link that only loses packets.
+const KNOCKS: u32 = 2;
 
 /// How many rounds to run: at least so many, and then more until the time is spent.
 #[derive(Clone, Copy)]
@@ -50,6 +54,21 @@ pub fn try_each(assignment: &Assignment, watchdog: &Watchdog) -> Result<()> {
         round.send(to, 1, frame.clone())?;
     }
     Ok(round.finish()?)
+}
+
+/// Notes the neighbours whose ports this member cannot reach. A link needs only one of its ends to be dialled, but the fragments of
+/// checkpoints need both.
+pub fn knock_on_each(assignment: &Assignment, timeout: Duration) -> Result<()> {
+    let knock = |address: &String| {
+        let is_open = |at| TcpStream::connect_timeout(&at, timeout).is_ok();
+        address.to_socket_addrs().is_ok_and(|mut all| all.any(is_open))
+    };
+    let others = assignment.plan.addresses.iter().filter(|(rank, _)| **rank != assignment.mesh.rank());
+    let closed = parallel_map(others, |(), (&rank, address)| {
+        Ok::<_, Error>((!(0..KNOCKS).any(|_| knock(address))).then_some(rank))
+    })?;
+    note(assignment, |findings| findings.unlinked.extend(closed.into_iter().flatten()));
+    Ok(())
 }
 
 /// Times rounds. After every batch of them it calls `record` with the times so far, and with the bytes that a

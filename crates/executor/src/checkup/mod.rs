@@ -56,7 +56,7 @@ pub fn run(assignment: &Assignment, job: &JobSetup, spec: &CheckupSpec, store_ur
             // A round that is merely slow is a measurement, so only the time limit ends it.
             watchdog.expect_nothing();
             match step {
-                CheckupStep::Links => {}
+                CheckupStep::Links => links::knock_on_each(assignment, job.failure_timeout)?,
                 CheckupStep::Barrier => {
                     stopwatch.time_barrier(|times, _| record(&|found| found.barrier = Some(times)))?
                 }

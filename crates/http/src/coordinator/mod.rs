@@ -96,7 +96,10 @@ impl CoordinatorRoutes {
     async fn metrics(&self) -> Response {
         match self.questions.ask(Request::Cluster, false).await.as_ref().map(|told| &told.reply) {
             Some(Reply::Cluster { status, in_doubt }) => metrics::of_leader(status, *in_doubt),
-            Some(_) => metrics::of_standby(self.coordinator.usage()),
+            Some(_) => metrics::of_standby(
+                self.coordinator.usage(),
+                self.role.read().await.is_some_and(|role| role != Role::Unready),
+            ),
             None => respond::no_answer(),
         }
     }

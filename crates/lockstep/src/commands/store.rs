@@ -1,7 +1,8 @@
 //! `store migrate`, `store adopt` and `store alias`, and `resume` for the jobs that an adopted store holds.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use lockstep_node::{Client, admin};
+use lockstep_protocol::JobState;
 
 use crate::args::{CancelArgs, StoreCommand};
 use crate::display;
@@ -36,6 +37,8 @@ pub fn store(command: StoreCommand) -> Result<()> {
 
 pub fn resume(args: CancelArgs) -> Result<()> {
     let status = Client::connect(&args.store.url)?.resume(&args.job)?;
-    display::note(format_args!("job {} is {}", status.job, display::state_and_reason(&status)));
+    let outcome = format!("job {} is {}", status.job, display::state_and_reason(&status));
+    ensure!(!matches!(status.state, JobState::Failed | JobState::Cancelled), outcome);
+    display::note(outcome);
     Ok(())
 }

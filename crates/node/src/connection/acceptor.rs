@@ -121,8 +121,13 @@ impl Acceptor {
             if failure.is_refusal() {
                 self.warnings.warn(format_args!("refused a connection from {from}"), &failure);
             }
-            if let Error::OtherVersion(Introduction { worker: Some(worker), .. }) = failure {
-                on_refusal(worker);
+            match failure {
+                Error::OtherVersion(Introduction { worker: Some(worker), .. }) => on_refusal(worker),
+                Error::OtherVersion(Introduction { version: lockstep_migrate::FIRST_PROTOCOL, .. }) => {
+                    let name = format!("of the first release at {}", from.ip());
+                    on_refusal(WorkerBuild { name, build: Default::default() })
+                }
+                _ => {}
             }
             None
         })

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use lockstep_control::Tick;
 use lockstep_control::coordinator::{Config, Coordinator, Event};
-use lockstep_protocol::{Build, Tls};
+use lockstep_protocol::{Beacon, Build, CoordinatorId, Tls};
 use lockstep_security::Secret;
 use lockstep_store::Store;
 use lockstep_store::outputs::check_outside;
@@ -88,6 +88,7 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     let port = Port::open(&options.listen, options.advertise)?;
     port.raise_priority();
     let http_port = HttpPort::open(&options.http, &port.advertised)?;
+    call_first_release(in_use.clone(), port.advertised.clone(), options.failure_timeout)?;
     let config = Config {
         store_url: store.url().to_owned(),
         store_id,
@@ -122,6 +123,23 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     let on_refusal = move |worker| messenger.tell(Event::Refused(worker));
     port.accept_all(keyring, move |connection| event_sender.serve(connection.stream, idle), on_refusal)?;
     event_loop::run(coordinator, driver, inbox)
+}
+
+/// Keeps a beacon for the first release's processes in the store, if it may have any. The leader sweeps up one that is not renewed.
+fn call_first_release(store: Store, address: String, interval: Duration) -> Result<(), Error> {
+    event_loop::spawn("old beacon", move || {
+        let Ok(Some(beacon)) = await_store(|| lockstep_migrate::first_releases_beacon(&store, &address))
+        else {
+            return;
+        };
+        let path = Beacon::path(CoordinatorId(host::random()));
+        loop {
+            store.put(&path, beacon.clone().into()).ok();
+            std::thread::sleep(interval);
+        }
+    })
+    .map(drop)
+    .map_err(|error| Error::Unavailable(error.to_string()))
 }
 
 /// A leader whose bucket is emptied while it runs writes its beacon there again before it exits. A store that has

@@ -197,7 +197,10 @@ fn start_publishing(
                 late_files::fence(&io, &tenure).await?;
                 match Publication::new(&io, &tenure, &commit, escape).complete().await {
                     Ok(parts) => Ok(JobEvent::Verified(parts)),
-                    Err(setback) => overcome(setback).await,
+                    Err(setback) => match commit::find_twins(&io, &tenure, &commit).await {
+                        Some(twins) => Ok(JobEvent::Committed(twins)),
+                        None => overcome(setback).await,
+                    },
                 }
             }
         }

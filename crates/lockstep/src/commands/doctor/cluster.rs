@@ -72,7 +72,7 @@ pub(super) fn check(
     Ok(())
 }
 
-/// A worker of the first release never calls a later leader, so only its absence shows it.
+/// A worker of the first release gives a later leader no name, so only a count shows how many are missing.
 fn left_behind(cluster: &ClusterStatus) -> Option<Problem> {
     let (before, now) = (cluster.workers_before_migration, cluster.workers.len() as u32);
     let text = format!(

@@ -262,7 +262,7 @@ fn resume_unnoticed(rig: &StorageRig, copy: &Cluster, job: &str) {
 }
 
 #[test]
-fn a_job_and_its_resumed_copy_that_publish_at_once_never_mark_a_mixture_of_their_parts() {
+fn a_job_and_its_resumed_copy_that_publish_at_once_are_both_done_with_the_parts_of_one() {
     in_each_case(on_each_storage(["part-00000", "part-00016", "_SUCCESS"]), |rig, copy_is_held_at| {
         let [live_file, copys_file] = ["part-00000", copy_is_held_at].map(|name| format!("{OUTPUT}{name}"));
         rig.start("", 2);
@@ -281,18 +281,9 @@ fn a_job_and_its_resumed_copy_that_publish_at_once_never_mark_a_mixture_of_their
         copys_tap.await_struck(&copys_file);
         [&rig.coordinator_tap, &copys_tap].into_iter().for_each(Tap::heal);
 
-        // The two jobs share their token, so the one that fails may take it from the other.
-        eventually(|| {
-            let statuses = [&rig.cluster, &copy].map(|cluster| cluster.status(&job.id));
-            statuses.iter().filter_map(missing_token).for_each(|token| fs::write(token, "").unwrap());
-            statuses.iter().any(|it| it.state == JobState::Done).then_some(()).ok_or(format!("{statuses:?}"))
-        });
+        [&rig.cluster, &copy].into_iter().for_each(|cluster| _ = cluster.await_done(&job.id));
         rig.cluster.site.lockstep(&format!("verify {}", rig.question("out"))).succeeded();
-        // They share their staging folder too, which the one that fails removes.
-        let logs = [&rig.cluster, &copy].map(|cluster| cluster.coordinators[0].log());
-        let is_retraction =
-            |line: &&str| line.contains("is written again") && line.contains("event=recovering");
-        job.output.assert_sound_but_for(logs.iter().flat_map(|it| it.lines()).filter(is_retraction).count());
+        job.output.assert_sound_but_for(0);
     });
 }
 

@@ -65,6 +65,7 @@ fn a_cluster_on_an_adopted_copy_leaves_the_live_clusters_jobs_alone() {
     copy.lockstep("store adopt").exited_with(0, &["job endless is held", "job first is held"]);
     let copy = copy.with_processes(1, "--threads 1");
     copy.lockstep("cancel second").succeeded();
+    copy.lockstep("resume second").exited_with(1, &["is cancelled"]);
     copy.check("wcc --input edges.tsv", "");
     let held = copy.status("first");
     assert!(held.state == JobState::Paused && held.reason.unwrap().contains("lockstep resume first"));

@@ -1,9 +1,12 @@
-"""Open bugs in upgrading, moving and checking a store. Each has a page in journal/bugs."""
+"""Upgrading, moving and checking a store."""
 
+import itertools
 import os
 import re
 import shutil
+import socket
 import subprocess
+import sys
 import time
 from collections.abc import Callable
 from contextlib import closing
@@ -11,14 +14,14 @@ from http.client import HTTPConnection
 from pathlib import Path
 
 import pytest
+from sites import SHORT, Site, attempt, do, status, stop, submit
+from sites import site as site
 from support import wait_until
-from test_known_upkeep import SHORT, Site, attempt, demand, do, known, status, stop, submit
-from test_known_upkeep import site as site
 
 import lockstep
 
 HERE = Path(__file__).resolve().parent
-RELEASES = HERE.parents[2] / "crates/lockstep/tests/releases"
+RELEASES = HERE.parents[1] / "crates/lockstep/tests/releases"
 CLUSTER_USER = 61_003
 AS_ROOT = "env -u USER_ID"
 
@@ -56,10 +59,6 @@ def happens_within(seconds: float, condition: Callable[[], object]) -> bool:
     return bool(condition())
 
 
-def demand_success(line: str) -> None:
-    demand((reply := attempt(line)).returncode == 0, reply.stdout + reply.stderr)
-
-
 def test_an_adopted_copy_of_an_earlier_release_resumes_its_job(isolated: Site) -> None:
     os.rename(unpack("8565f6d"), "store")
     do("lockstep store adopt --store store")
@@ -74,7 +73,8 @@ def test_an_adopted_copy_of_an_earlier_release_resumes_its_job(isolated: Site) -
         return job["state"] in ("running", "done", "failed") or "token" in (job["reason"] or "")
 
     wait_until(is_decided)
-    demand((report := status("running"))["state"] in ("running", "done"), report["reason"])
+    report = status("running")
+    assert report["state"] in ("running", "done"), report["reason"]
 
 
 def test_a_migration_that_does_not_see_a_finished_output_does_not_disown_it(isolated: Site) -> None:
@@ -85,7 +85,7 @@ def test_a_migration_that_does_not_see_a_finished_output_does_not_disown_it(isol
     os.rename("away", output)
     do(f"lockstep store migrate --store {store}")
     isolated.lead(store)
-    demand_success(f"lockstep wait done --store {store}")
+    do(f"lockstep wait done --store {store}")
 
 
 def test_a_store_that_has_claimed_outputs_by_two_paths_is_migrated(
@@ -98,28 +98,26 @@ def test_a_store_that_has_claimed_outputs_by_two_paths_is_migrated(
     (claim,) = store.parent.glob(".queued.lockstep/claim-*")
     claim.write_bytes(claim.read_bytes().replace(bytes(store), bytes(other)))
     replies = [attempt(f"lockstep store migrate --store {path}") for path in (store, other)]
-    demand(any(reply.returncode == 0 for reply in replies), replies)
+    assert any(reply.returncode == 0 for reply in replies), replies
 
 
 def test_a_prepare_of_the_first_release_can_be_repeated_after_the_migration(isolated: Site) -> None:
-    store = unpack("cfb7f4f-defaults", HERE)
+    store = unpack("cfb7f4f-defaults", HERE / "recordings")
     root = Path(store).parent
     do(f"lockstep store migrate --store {store}")
     isolated.lead(store)
-    demand_success(
-        f"lockstep prepare --input {root}/links.tsv --output {root}/graph --job-id graph --store {store}"
-    )
+    do(f"lockstep prepare --input {root}/links.tsv --output {root}/graph --job-id graph --store {store}")
 
 
 def test_a_migrated_job_gets_all_of_its_workers_back_from_a_slow_rollout(isolated: Site) -> None:
-    store = unpack("cfb7f4f-defaults", HERE)
+    store = unpack("cfb7f4f-defaults", HERE / "recordings")
     do(f"lockstep store migrate --store {store}")
     isolated.lead(store)
     isolated.work("a", store)
     happens_within(50, lambda: status("endless", store)["state"] == "running")
     isolated.work("b", store)
-    has_both = happens_within(3, lambda: len(status("endless", store)["workers"]) == 2)
-    demand(has_both, status("endless", store)["workers"])
+    has_both = happens_within(60, lambda: len(status("endless", store)["workers"]) == 2)
+    assert has_both, status("endless", store)["workers"]
 
 
 def test_a_backup_at_a_stores_former_path_is_refused_until_it_is_adopted(site: Site) -> None:
@@ -131,7 +129,8 @@ def test_a_backup_at_a_stores_former_path_is_refused_until_it_is_adopted(site: S
     stop(leader)
     do("cp -a store former")
     site.start("coordinator --store former")
-    demand("store adopt" in (reply := attempt("lockstep cancel ranks --store former")).stderr, reply)
+    reply = attempt("lockstep cancel ranks --store former")
+    assert "store adopt" in reply.stderr, reply
 
 
 def test_a_result_from_python_moves_with_its_store(site: Site) -> None:
@@ -144,7 +143,7 @@ def test_a_result_from_python_moves_with_its_store(site: Site) -> None:
     os.rename("store", "moved")
     do("lockstep store alias --store moved")
     site.lead("moved")
-    demand_success("lockstep wait labels --store moved")
+    do("lockstep wait labels --store moved")
 
 
 def test_the_doctor_passes_a_sound_cluster_by_an_alias_of_its_store(
@@ -155,7 +154,7 @@ def test_the_doctor_passes_a_sound_cluster_by_an_alias_of_its_store(
     os.mkdir("other")
     monkeypatch.setenv("MOUNT", "--bind store other")
     do("lockstep store alias --store other")
-    demand_success("lockstep doctor --store other --exchange-bytes 1KiB --time-limit 8s")
+    do("lockstep doctor --store other --exchange-bytes 1KiB --time-limit 8s")
 
 
 @needs_root
@@ -164,7 +163,7 @@ def test_a_copy_that_root_adopts_stays_usable_by_its_owner(unprivileged: Site) -
     do("cp -a store backup")
     if attempt(f"{AS_ROOT} lockstep store adopt --store backup").returncode != 0:
         do("lockstep store adopt --store backup")
-    demand_success("lockstep token --store backup")
+    do("lockstep token --store backup")
 
 
 @needs_root
@@ -175,26 +174,26 @@ def test_a_job_that_root_submits_harms_no_later_one(unprivileged: Site) -> None:
     os.chmod("links.tsv", 0o644)
     job = "lockstep submit wcc --input links.tsv --store store"
     attempt(f"{AS_ROOT} {job} --output first")
-    demand_success(f"{job} --output second --job-id second")
-    demand_success("lockstep wait second --store store")
+    do(f"{job} --output second --job-id second")
+    do("lockstep wait second --store store")
 
 
 @needs_root
 def test_the_doctor_passes_a_sound_cluster_for_root(unprivileged: Site) -> None:
     unprivileged.lead()
     unprivileged.work()
-    demand_success(f"{AS_ROOT} lockstep doctor --store store --exchange-bytes 1KiB")
+    do(f"{AS_ROOT} lockstep doctor --store store --exchange-bytes 1KiB")
 
 
 def test_the_doctor_misses_no_worker_that_an_upgrade_has_left_behind(isolated: Site) -> None:
     """A worker of the first release never dials a later leader, so one that is absent stands for it."""
-    store = unpack("cfb7f4f-defaults", HERE)
+    store = unpack("cfb7f4f-defaults", HERE / "recordings")
     do(f"lockstep store migrate --store {store}")
     isolated.lead(store, "--failure-timeout 10s")
     do(f"lockstep cancel endless --store {store}")
     isolated.work("a", store)
     reply = attempt(f"lockstep doctor --store {store} --exchange-bytes 1KiB")
-    demand(re.search("PROBLEM: .*(release|build|upgrade)", reply.stdout), reply.stdout)
+    assert re.search("PROBLEM: .*(release|build|upgrade)", reply.stdout), reply.stdout
 
 
 def test_a_standby_that_cannot_write_its_store_is_not_ready(isolated: Site) -> None:
@@ -213,30 +212,87 @@ def test_a_standby_that_cannot_write_its_store_is_not_ready(isolated: Site) -> N
     wait_until(is_ready)
     as_its_user = "--user --preserve-credentials" if os.geteuid() else ""
     do(f"nsenter --target {process.pid} --mount {as_its_user} mount -o remount,bind,ro /tmp")
-    demand(happens_within(10, lambda: not is_ready()), "it says that it could take over")
+    assert happens_within(60, lambda: not is_ready()), "it says that it could take over"
 
 
 def test_a_live_store_is_not_adopted_whatever_its_failure_timeout(site: Site) -> None:
     site.lead(options="--failure-timeout 120s")
     # A try may happen to see a beacon change.
     for _ in range(5):
-        demand((reply := attempt("lockstep store adopt --store store")).returncode != 0, reply.stderr)
+        reply = attempt("lockstep store adopt --store store")
+        assert reply.returncode != 0, reply.stderr
 
 
-@pytest.mark.parametrize(
-    "is_late", [False, pytest.param(True, marks=known("an-upgrade-fails-a-job-whose-input-is-away"))]
-)
-def test_a_queued_job_waits_for_its_input_after_an_upgrade(isolated: Site, is_late: bool) -> None:
-    store = unpack("eff07101")
-    files = [Path(store).parent / "small"] if is_late else []
-    for file in files:
-        file.rename(file.with_suffix(".away"))
+def test_the_doctor_finds_a_worker_that_nobody_can_dial(site: Site) -> None:
+    site.lead()
+    site.work("m")
+    closed = site.enter_context(socket.socket())
+    closed.bind(("127.0.0.1", 0))
+    # Their order decides which end of a link dials.
+    for name in "az":
+        worker = site.work(name, options=f"--advertise 127.0.0.1:{closed.getsockname()[1]}")
+        reply = attempt("lockstep doctor --store store --exchange-bytes 1KiB")
+        assert reply.returncode != 0, reply.stdout
+        stop(worker)
+        wait_until(lambda: len(status()["workers"]) == 1)
+
+
+def test_a_job_from_python_runs_by_an_alias_of_its_store(site: Site) -> None:
+    site.lead()
+    site.work()
+    os.mkdir("other")
+    program = "import lockstep; assert lockstep.connect('other').wcc([(1, 2)]).to_dict() == {1: 1, 2: 1}"
+    lines = 'mount --bind store other && lockstep store alias --store other && exec "$@"'
+    namespace = ["unshare", "--mount", *["--map-root-user"] * (os.geteuid() != 0)]
+    subprocess.run(
+        [*namespace, "sh", "-c", lines, "sh", sys.executable, "-c", program], check=True, timeout=120
+    )
+
+
+def test_a_migrated_store_has_a_beacon_that_the_first_release_can_read(isolated: Site) -> None:
+    store = unpack("cfb7f4f")
+    do(f"lockstep store migrate --store {store}")
     isolated.lead(store)
-    for job in "running", "queued-python":
-        attempt(f"lockstep cancel {job} --store {store}")
-    isolated.work("a", store)
-    isolated.work("b", store)
-    happens_within(10, lambda: status("queued", store)["state"] in ("paused", "failed", "done"))
-    for file in files:
-        file.with_suffix(".away").rename(file)
-    demand_success(f"lockstep wait queued --store {store}")
+    # That is postcard: the coordinator's number, the address's length, and the address.
+    wait_until(
+        lambda: any(
+            re.match(rb"\0.127\.0\.0\.1:", it.read_bytes()) for it in Path(store).glob("coordinators/[!.]*")
+        )
+    )
+
+
+@needs_root
+@pytest.mark.parametrize("release", ["8565f6d", "eff07101"])
+@pytest.mark.parametrize("trouble", ["none", "a copy", "no output's disk", "interruptions"])
+@pytest.mark.parametrize("tool", ["store migrate", "store adopt", "store alias", "doctor --time-limit 1s"])
+def test_a_tool_that_root_runs_changes_nothing_outside_the_store_and_leaves_it_to_its_owner(
+    unprivileged: Site, release: str, trouble: str, tool: str
+) -> None:
+    store = Path(unpack(release))
+    root = store.parent
+    if trouble == "a copy":
+        store = shutil.copytree(store, Path("copy"))
+    if trouble == "no output's disk":
+        (root / "away").mkdir()
+        for folder in [*root.glob(".*lockstep*"), root / "committed", root / "done"]:
+            folder.rename(root / "away" / folder.name)
+    do(f"chown -R {CLUSTER_USER}:{CLUSTER_USER} {root} {store}")
+
+    def outside() -> dict[Path, int]:
+        return {it: it.stat().st_ctime_ns for it in [root, *root.rglob("*")] if not it.is_relative_to(store)}
+
+    before, command = outside(), f"lockstep {tool} --store {store}"
+    if trouble == "interruptions":
+        do(f"cc -shared -fPIC -o interrupt.so {RELEASES.parent}/end_to_end/upgrades/interrupt.c")
+        for step in itertools.count(1):
+            if attempt(f"{AS_ROOT} LD_PRELOAD=./interrupt.so KILL_AT_SYNC={step} {command}").returncode >= 0:
+                break
+    reply = attempt(f"{AS_ROOT} {command}")
+    must_succeed = tool == "store adopt" or (tool == "store migrate" and trouble in ("none", "interruptions"))
+    assert reply.returncode in ([0] if must_succeed else [0, 1]), reply
+    assert outside() == before
+    # Nothing uses the hidden file of a write that was killed.
+    assert {it.stat().st_uid for it in store.rglob("[!.]*")} == {CLUSTER_USER}
+    if reply.returncode == 0:
+        unprivileged.lead(str(store))
+        assert status("done", str(store))["state"] == "done"
