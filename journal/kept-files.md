@@ -43,7 +43,7 @@ Plain copies would send 2 bytes to survive any two machines, and 25 to survive a
 
 [Protection that costs little](cheap-protection.md) has the measurements, and further steps.
 
-1. **Charge the fallback.** Files in memory count in the worker's peak, but an executor that grows later does not know of them.
+1. **Charge the fallback.** This [has been done](bugs/files-in-memory-pass-the-memory-limit.md).
 2. **Test a hung state directory** with real processes. Only missing and full ones are tested so.
 3. **Keep partitions as files too.** Copies of the graph are still held by executors, in `executor/src/replicas`.
 4. **Shrink the worker.** A development build grows from 19 MiB to 35-39 MiB once it has repaired a segment (35-46 MiB before its allocator freed eagerly). `CODING_BYTES` sets that aside.

@@ -10,7 +10,7 @@ thread was charged for a whole block of 65,536 senders.
 
 **Fix.** The executor finds the advice with the functions that admit a job, and repeats that until the threads stop growing. It also allows for
 joining a table with every vertex, and for the strings of the output. The survey tells how unevenly in-edges fall. A block is charged only for the
-senders that there are. [Some advice is still too low](memory-that-is-not-foreseen.md).
+senders that there are. [Other advice was still too low](advice-is-too-low-for-strings-and-prepared-graphs.md).
 
 **Test.** `the_advice_allows_for_the_threads_that_more_memory_brings`, `the_advice_allows_for_in_edges_that_all_lead_to_one_worker`,
 `a_few_vertices_with_wide_messages_and_in_edges_need_little_memory` and `the_advice_is_enough_to_survive_a_loss_with_every_kind_of_id_and_table`.

@@ -14,3 +14,7 @@
 
 **Again.** When changing the graph added 3 MB to the development binary, that test peaked at 72.3 MiB. The worker itself now unmaps what it used to start.
 The linked binary's peak fell from 70 to 73 MiB to 67 or 68, and that of a fresh copy from 82 to 84 to 76 to 78, which is still too much.
+
+**What remains.** A fresh copy of the development binary still shows 69 to 74 MiB under a limit of 72. Only 26 MiB of that is the processes' own. The rest is pages of files: 19 MiB in the worker and
+32 in the executor. Both map the same binary, so their sum counts many pages twice, whereas a cgroup counts them once and can take them back. A release binary shows 55 MiB.
+Unmapping the code every 50 ms near the limit, and declining huge pages in the worker, gained no more than runs differ by, and were not kept. No test fails every time, since it depends on the page cache.

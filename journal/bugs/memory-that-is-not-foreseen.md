@@ -1,13 +1,16 @@
-# Some needs for memory and scratch space are not foreseen
+# The rows of `--each-source` took a worker beyond `--memory`
 
-**Harm:** memory, or refusals in a row. **Status:** open. **Found by:** the review that listed the known bugs, and a tester of the engine.
+**Harm:** memory, and so a killed pod. **Status:** fixed. **Found by:** the review that listed the known bugs.
 
-**How it showed, and the causes.**
+**How it showed.** With 80 sources on a star of 100,000 vertices, a worker passed its limit of 96 MiB.
 
-- The rows of `--each-source` stay on the heap until the end, and take a worker beyond `--memory`. They would have to spill.
-- String ids are sorted before the graph is surveyed. A refusal there knows only what has been taken so far, and advises a quarter more.
-- A prepared graph does not record how unevenly its in-edges fall. The scratch space advised for a program that lists them can be too low.
-- Nothing counts a user's binary, the arrays in a loop of a Python program, or checkpoint files that went to memory before the executor grew.
-  The pages of [a copied development binary](code-pages-pass-the-memory-limit.md) can pass a very small limit too.
+**Cause.** Values grew on the heap, and only their fixed size was admitted. The output was also made for 1,024 vertices at a time, however many rows each had.
 
-**Test.** The first three have tests that are expected to fail, in `known_issues` of `crates/lockstep/tests/end_to_end/programs/memory.rs`. The last has none.
+**Fix.** `Program::growth` bounds what the next superstep adds. The executor reserves that, and what saving it takes, evicting pages if need be. If there is no room, it gives up
+the attempt and advises enough for all sources. With `--max-distance` that figure is extrapolated from the searches so far. The crowded labels of `--nearest` are reserved in the same way. Batches of output are cut by rows.
+So that a refusal while loading allows for the rows too, such a job first counts its seeds and targets.
+Spilling the rows would let such a job finish, but would be a new feature.
+
+**Test.** `the_advice_before_any_search_allows_for_the_rows_of_each_source`, `the_rows_of_each_source_stay_within_the_limit_and_the_job_resumes_on_the_advised_worker` and `the_rows_of_many_sources_that_reach_nothing_are_written_within_the_limit`.
+
+**Cost.** Such a job needs 64 bytes free for each vertex that may get a row, and reads the process's size in every superstep.

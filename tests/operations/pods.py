@@ -75,9 +75,14 @@ class Pods:
             nsenter --target={holder} --net ip link set {name} master switch up
             ip address add {ip}/24 dev eth0
             ip link set lo up
+            # Plain files stand in for the container's cgroup. They tell its limit, and enforce nothing.
+            mount -t tmpfs cgroup /sys/fs/cgroup
+            mkdir /sys/fs/cgroup/memory
+            echo {amount(spec["resources"]["limits"]["memory"])} > /sys/fs/cgroup/memory.max
+            cp /sys/fs/cgroup/memory.max /sys/fs/cgroup/memory/memory.limit_in_bytes
             exec unshare --pid --mount-proc --kill-child setpriv --bounding-set=-all --no-new-privs "$@"
         """
-        words = ["unshare", "--net", "sh", "-ec", script, name, "lockstep", *args]
+        words = ["unshare", "--net", "--mount", "sh", "-ec", script, name, "lockstep", *args]
         env = {"PATH": os.environ["PATH"], "TMPDIR": "/dev/null/read-only", **env}
         return Container(name, ip, pod_spec, spec, self._stack.enter_context(self._network.start(words, env)))
 

@@ -145,8 +145,8 @@ def test_workers_have_their_pods_names_addresses_and_limits_and_the_service_lead
         worker, limits = joined[pod.pod_name], pod.spec["resources"]["limits"]
         assert f"http://{worker['address']}" == pod.url("cluster", "")
         assert worker["threads"] == amount(limits["cpu"])
-        # These pods have no cgroup of their own, from which the default would take the limit less a margin.
-        assert "memory" in limits and not any(it.startswith("--memory") for it in pod.spec["args"])
+        # The kernel's share of a pod counts towards its limit too.
+        assert worker["memory_bytes"] == amount(limits["memory"]) // 8 * 7
 
     (port,) = only(manifests, "Service")["spec"]["ports"]
     token = lockstep("token", deployed.store).strip()

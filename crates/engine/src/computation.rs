@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use lockstep_net::Mesh;
 use lockstep_program::{
-    Declarations, Delivery, Edges, InEdges, NamedColumn, Output, ParallelEdges, Program, Properties,
+    Declarations, Delivery, Edges, Growth, InEdges, NamedColumn, Output, ParallelEdges, Program, Properties,
     PropertyOwner, Rows, VertexId, Weights,
 };
 use lockstep_protocol::{JobSpec, Layout, Position, Span, Summary};
@@ -47,6 +47,7 @@ pub struct ProgramInfo {
     /// The sizes of a value and of a message.
     pub value_bytes: u64,
     pub message_bytes: u64,
+    pub growth_by_seeds: Option<(u64, u64)>,
 }
 
 impl ProgramInfo {
@@ -77,6 +78,7 @@ impl ProgramInfo {
             required_vertices: Vec::new(),
             supersteps: None,
             lumps_sinks_until: 0,
+            growth_by_seeds: None,
             value_bytes: size_of::<P::Value>() as u64,
             message_bytes: size_of::<P::Message>() as u64,
         }
@@ -177,6 +179,17 @@ pub trait Computation: Send + Sync {
 
     /// The results of some vertices of one of the plan's shards.
     fn results(&self, shard: usize, vertices: Range<usize>) -> Rows;
+
+    /// Returns for how many vertices to ask [`Self::results`] at a time, so as to get no more than `most_rows`.
+    fn batch_vertices(&self, most_rows: usize) -> usize {
+        (most_rows / self.growth(0).map_or(1, |growth| growth.rows.max(1))).max(1)
+    }
+
+    /// Returns what the values own on the heap, by looking at each.
+    fn heap_bytes(&self) -> u64;
+
+    /// See [`Program::growth`].
+    fn growth(&self, held_bytes: u64) -> Option<Growth>;
 
     /// What the job's report says of the aggregate after the last superstep.
     fn summary(&self) -> Summary;

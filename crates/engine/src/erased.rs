@@ -26,6 +26,7 @@ impl<P: Program> AnyProgram for P {
             properties: self.properties(),
             value_bytes: (size_of::<P::Value>() + self.heap_bytes().0) as u64,
             message_bytes: (size_of::<P::Message>() + self.heap_bytes().1) as u64,
+            growth_by_seeds: self.growth_by_seeds(),
             supersteps: self.supersteps(),
             parallel_edges: self.parallel_edges(),
             lumps_sinks_until: lockstep_program::host::lumps_sinks_until(self),

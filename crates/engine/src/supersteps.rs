@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use lockstep_net::Mesh;
 use lockstep_program::host::report_aggregators;
-use lockstep_program::{Program, Rows};
+use lockstep_program::{Datum, Growth, Program, Rows};
 use lockstep_protocol::{Span, Summary};
 
 use crate::barrier::GlobalState;
@@ -159,6 +159,16 @@ impl<P: Program, E: Engine<P> + ?Sized> Computation for Supersteps<P, E> {
     fn results(&self, shard: usize, vertices: Range<usize>) -> Rows {
         CallScope::Writing
             .run(|| self.program.rows(&self.engine.values(shard)[vertices], self.global.aggregated()))
+    }
+
+    fn heap_bytes(&self) -> u64 {
+        let values = (0..self.plan.shards.len()).flat_map(|shard| self.engine.values(shard));
+        CallScope::Data.run(|| values.map(|value| value.heap_bytes() as u64).sum())
+    }
+
+    fn growth(&self, held_bytes: u64) -> Option<Growth> {
+        let (aggregated, vertices) = (self.global.aggregated(), self.plan.own_vertices());
+        CallScope::Aggregating.run(|| self.program.growth(aggregated, vertices, held_bytes))
     }
 
     fn summary(&self) -> Summary {

@@ -11,7 +11,7 @@ use lockstep_protocol::Ids;
 
 use crate::strings::Spellings;
 
-const BATCH_VERTICES: usize = 1 << 10;
+const BATCH_ROWS: usize = 1 << 10;
 
 pub enum IdWriter<'a> {
     /// The columns that are named here are written as raw bytes.
@@ -39,11 +39,12 @@ impl<'a> IdWriter<'a> {
                 words(&column.1).filter(|_| id_columns.contains(&column.0)).into_iter().flatten();
             values.all(|&id| ids.integer.holds(ids.signedness().number(id)))
         };
+        let batch_vertices = computation.batch_vertices(BATCH_ROWS);
         let shard_fits = |shard: usize| {
             let vertices = plan.shards[shard].ids.len();
             let batch =
-                |first: usize| computation.results(shard, first..vertices.min(first + BATCH_VERTICES));
-            (0..vertices).step_by(BATCH_VERTICES).all(|first| batch(first).columns.iter().all(fits))
+                |first: usize| computation.results(shard, first..vertices.min(first + batch_vertices));
+            (0..vertices).step_by(batch_vertices).all(|first| batch(first).columns.iter().all(fits))
         };
         let all_fit = id_columns.is_empty() || ids.integer == ids.widest() || {
             let own = parallel_map(0..plan.shards.len(), |(), shard| Ok(shard_fits(shard)))?;

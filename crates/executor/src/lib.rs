@@ -76,6 +76,9 @@ pub fn serve(
     let is_users_binary = reexec.is_some();
     let (control_channel, job, resources) = ControlChannel::open(worker, reexec)?;
     SCRATCH_USAGE.set_limit(resources.scratch_bytes);
+    if is_users_binary {
+        memory::count_own_binary()?;
+    }
     // A store that cannot be opened is reported with the first attempt.
     if let Ok(store) = storage::open_store(&resources) {
         probe::start(control_channel.clone(), store, &job)?;

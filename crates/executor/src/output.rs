@@ -19,7 +19,7 @@ use crate::storage::failure;
 const PART_VERTICES: u64 = 1 << 23;
 /// A bucket copies so many ranks in about the time of any other request.
 const QUICKLY_COPIED_VERTICES: u64 = 1 << 18;
-const BATCH_VERTICES: usize = 1 << 10;
+const BATCH_ROWS: usize = 1 << 10;
 /// A batch holds its string ids at their full length, so it has fewer rows if a column of them could pass this.
 const BATCH_ID_BYTES: usize = 1 << 20;
 
@@ -175,7 +175,7 @@ fn encode(
     for shard in shards {
         let vertices = plan.shards[shard].ids.len();
         let batch_ids = BATCH_ID_BYTES / id_writer.longest_id_bytes(shard).max(1);
-        let batch_vertices = (batch_ids / longest_list).clamp(1, BATCH_VERTICES);
+        let batch_vertices = computation.batch_vertices(BATCH_ROWS.min(batch_ids / longest_list));
         for first in (0..vertices).step_by(batch_vertices) {
             let batch = first..vertices.min(first + batch_vertices);
             let pieces = match id_writer.count_listed_strings(computation, shard, batch.clone()) {

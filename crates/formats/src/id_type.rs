@@ -55,8 +55,7 @@ pub struct IdType {
 
 impl IdType {
     /// The type of ids of which it is known only that none is negative.
-    pub(crate) const UNSIGNED: IdType =
-        IdType { integer: Integer::U64, has_negative: false, has_large: false };
+    pub const UNSIGNED: IdType = IdType { integer: Integer::U64, has_negative: false, has_large: false };
 
     pub fn signedness(self) -> Signedness {
         if self.has_negative { Signedness::Signed } else { Signedness::Unsigned }

@@ -7,8 +7,8 @@ use crate::change::Change;
 use crate::neighbourhoods::Neighbourhoods;
 use crate::properties::PropertySource;
 use crate::{
-    Combiner, Datum, Declarations, Delivery, Edges, Fold, InEdges, Number, Output, ParallelEdges, Parameters,
-    Precision, Properties, Rows, VertexId, Weights,
+    Combiner, Datum, Declarations, Delivery, Edges, Fold, Growth, InEdges, Number, Output, ParallelEdges,
+    Parameters, Precision, Properties, Rows, VertexId, Weights,
 };
 
 /// What the vertices of program `P` add up in one superstep, and all read in the next.
@@ -144,6 +144,18 @@ pub trait Program: Sized + Send + Sync + 'static {
     /// it starts.
     fn heap_bytes(&self) -> (usize, usize) {
         (0, 0)
+    }
+
+    /// Bounds how the values of a worker's `vertices` grow, which now own `held_bytes` on the heap. The worker reserves that
+    /// before the superstep that starts with this aggregate, and if it cannot, the job says what memory it needs.
+    fn growth(&self, _aggregated: &Aggregate<Self>, _vertices: u64, _held_bytes: u64) -> Option<Growth> {
+        None
+    }
+
+    /// If the job's seeds decide the [growth](Self::growth), returns what the value of a target may come to own: so many bytes,
+    /// and so many more for each seed. Without a table of targets, that is any value. A refusal's advice allows for it.
+    fn growth_by_seeds(&self) -> Option<(u64, u64)> {
+        None
     }
 
     /// The columns of the input that it reads, with [`Vertex::property`] and [`Vertex::edge_properties`]. A program that has

@@ -22,8 +22,11 @@ pub enum ToExecutor {
     /// Drop any older attempt and run this one, at this rank. Ignored unless it is newer than all before it.
     Begin(Arc<AttemptPlan>, Rank),
     Orders(Orders),
-    /// The worker's checkpoints now take so many bytes of the scratch limit.
-    KeptBytes(u64),
+    /// The worker's checkpoints now take so many bytes of its limits.
+    KeptBytes {
+        on_disk: u64,
+        in_memory: u64,
+    },
     /// Comes with the socket of a peer that the worker has authenticated.
     Peer(Call),
 }

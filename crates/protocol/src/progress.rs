@@ -247,6 +247,8 @@ pub struct Footprint {
 impl Footprint {
     /// What a thread reads, routes, plans, merges or encodes with. The fixed bytes include this for each thread.
     pub const THREAD_BYTES: u64 = 8 << 20;
+    /// So much memory may always hold checkpoints that the disk refuses. The fixed bytes include it.
+    pub const LEAST_FILE_BYTES: u64 = 1 << 20;
 
     pub const fn in_memory(fixed_bytes: u64, partition_bytes: u64) -> Footprint {
         Footprint {

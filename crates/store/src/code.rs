@@ -4,9 +4,11 @@
 //! whoever can write to the store can submit any program anyway.
 
 use bytes::Bytes;
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
-use crate::{Error, Result, Store};
+use crate::{Error, Object, Result, Store};
+
+const PIECE_BYTES: u64 = 4 << 20;
 
 /// The name of these bytes.
 pub fn hash(code: &[u8]) -> u128 {
@@ -23,12 +25,17 @@ pub fn upload(store: &Store, job_folder: &str, code: &Bytes) -> Result<()> {
     store.put(&path(job_folder, hash(code)), code.clone())
 }
 
-/// Returns the bytes that have this hash, or [`Error::Corrupt`].
-pub fn fetch(store: &Store, job_folder: &str, expected_hash: u128) -> Result<Bytes> {
-    let path = path(job_folder, expected_hash);
-    let code = store.get(&path)?;
-    if hash(&code) != expected_hash {
-        return Err(Error::Corrupt(format!("{} is damaged", store.url_of(&path))));
+/// Hands the `code` to `take` piece by piece. Unless it has this hash, the end is [`Error::Corrupt`].
+pub fn fetch(store: &Store, code: &Object, expected_hash: u128, mut take: impl FnMut(&[u8])) -> Result<()> {
+    let (mut hasher, mut piece) = (Xxh3Default::new(), Vec::new());
+    for start in (0..code.bytes).step_by(PIECE_BYTES as usize) {
+        piece.clear();
+        store.read_range(code, start..code.bytes.min(start + PIECE_BYTES), &mut piece)?;
+        hasher.update(&piece);
+        take(&piece);
     }
-    Ok(code)
+    if hasher.digest128() != expected_hash {
+        return Err(Error::Corrupt(format!("{} is damaged", store.url_of(&code.path))));
+    }
+    Ok(())
 }

@@ -23,8 +23,8 @@ use std::time::Duration;
 
 use lockstep_checkpoint::keeper::{self, DiskRoom, Keeper};
 use lockstep_protocol::{
-    Build, Directive, FailureReason, FromCoordinator, Incarnation, JobId, JobKey, KeptFiles, Phase, Progress,
-    Reached, Report, Resources, WorkerInfo,
+    Build, Directive, FailureReason, Footprint, FromCoordinator, Incarnation, JobId, JobKey, KeptFiles,
+    Phase, Progress, Reached, Report, Resources, WorkerInfo,
 };
 
 use self::action::Outbox;
@@ -38,9 +38,6 @@ use crate::{ConnectionId, Machine, Tick};
 /// What is left of the notice for stopping the executor and the process, on a machine that may be busy. A short notice
 /// gives up only its last quarter, since the leader counts on the rest.
 const TIME_TO_EXIT: Duration = Duration::from_secs(2);
-
-/// So much memory may always hold files that the disk refuses. It counts among the fixed buffers of the process.
-const LEAST_FILE_MEMORY_BYTES: u64 = 1 << 20;
 
 /// A worker that has notice and loses its leader looks for another coordinator for this long.
 const SEARCH_TIME: Duration = Duration::from_secs(2);
@@ -176,6 +173,7 @@ impl Worker {
     pub fn room_for_files(&self, memory_bytes: u64) -> DiskRoom {
         let shares = || self.supervisor.iter().chain(&self.parked).map(Supervisor::share);
         let peak_bytes = shares().map(|it| it.peak_memory_bytes).sum::<u64>().saturating_sub(memory_bytes);
+        let admitted_bytes = self.supervisor.iter().chain(&self.parked).map(|it| it.admitted_bytes).sum();
         DiskRoom {
             disk_bytes: self
                 .resources
@@ -185,8 +183,8 @@ impl Worker {
             memory_bytes: self
                 .resources
                 .memory_bytes
-                .saturating_sub(peak_bytes)
-                .max(2 * LEAST_FILE_MEMORY_BYTES)
+                .saturating_sub(peak_bytes.max(admitted_bytes))
+                .max(2 * Footprint::LEAST_FILE_BYTES)
                 / 2,
         }
     }

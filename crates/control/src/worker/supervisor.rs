@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Assignment, FailureReason, InputView, JobDirective, JobId, JobKey, JobSetup, Orders, Progress, Resources,
-    Share, ToExecutor, Work,
+    Assignment, FailureReason, InputView, JobDirective, JobId, JobKey, JobSetup, Orders, Phase, Progress,
+    Resources, Share, ToExecutor, Work,
 };
 
 use super::action::{Action, ExecutorId, Outbox};
@@ -41,6 +41,9 @@ pub(super) struct Supervisor {
     /// What the executor was last told.
     orders: Option<Orders>,
     executor: Option<Executor>,
+    owned_partitions: u64,
+    /// The most memory that the supersteps have been admitted with. A recovery must find it free again.
+    pub admitted_bytes: u64,
 }
 
 struct Executor {
@@ -67,6 +70,8 @@ impl Supervisor {
             attempt_began: io.clock().real,
             orders: None,
             executor: None,
+            owned_partitions: 0,
+            admitted_bytes: 0,
         }
     }
 
@@ -154,6 +159,7 @@ impl Supervisor {
         self.work = Work { job: setup.key, progress, superstep_before, ..Work::default() };
         (self.attempt_began, self.orders) = (self.io.clock().real, None);
         self.input_check = None;
+        self.owned_partitions = plan.owners.iter().filter(|&&owner| owner == rank).count() as u64;
         self.routine_gap = match rank.index() < FREQUENT_REPORTERS {
             true => Duration::ZERO,
             false => report_gap(plan.members),
@@ -202,6 +208,11 @@ impl Supervisor {
         progress.own.input_bytes_read += executor.input_bytes_before;
         progress.own.peak_memory_bytes =
             progress.own.peak_memory_bytes.max(self.work.progress.own.peak_memory_bytes);
+        if let Some(footprint) =
+            progress.own.footprint.filter(|_| progress.failure.is_none() && progress.phase >= Phase::Running)
+        {
+            self.admitted_bytes = self.admitted_bytes.max(footprint.memory_bytes(self.owned_partitions));
+        }
         let transfer_has_ended = self.work.progress.wants_permit && !progress.wants_permit;
         let work = Work { progress, ..self.work };
         let marks = |work: &Work| (work.progress.loaded_fraction * LOADING_MARKS) as u32;

@@ -17,7 +17,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use lockstep_net::Mesh;
-use lockstep_program::{Program, Rows, host};
+use lockstep_program::{Growth, Program, Rows, host};
 use lockstep_protocol::{Span, Summary};
 
 use self::fates::Fates;
@@ -266,6 +266,14 @@ impl<P: Program> Computation for Changing<P> {
 
     fn results(&self, shard: usize, vertices: Range<usize>) -> Rows {
         self.current().results(shard, vertices)
+    }
+
+    fn heap_bytes(&self) -> u64 {
+        self.current().heap_bytes()
+    }
+
+    fn growth(&self, held_bytes: u64) -> Option<Growth> {
+        self.current().growth(held_bytes)
     }
 
     fn summary(&self) -> Summary {

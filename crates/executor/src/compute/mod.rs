@@ -15,7 +15,7 @@ use lockstep_protocol::{Activity, Engine};
 
 use self::meter::Meter;
 use crate::member::{Assignment, Event};
-use crate::memory::{self, Budget};
+use crate::memory::{self, Budget, GrowingValues};
 
 /// A look at the process's size takes tens of microseconds, which a short superstep would feel.
 const MEMORY_LOOK_GAP: Duration = Duration::from_millis(10);
@@ -26,6 +26,7 @@ pub struct Running<'a> {
     pub computation: Box<dyn Computation>,
     meter: Meter<'a>,
     next_memory_look: Instant,
+    growing: GrowingValues,
 }
 
 impl<'a> Running<'a> {
@@ -37,11 +38,20 @@ impl<'a> Running<'a> {
     ) -> (Self, Event) {
         let meter = Meter::start(assignment, &*computation, engine, copies_of_edge);
         let restored = Event::Restored(meter.position(&*computation));
-        (Running { assignment, computation, meter, next_memory_look: Instant::now() }, restored)
+        (
+            Running {
+                assignment,
+                computation,
+                meter,
+                next_memory_look: Instant::now(),
+                growing: GrowingValues::default(),
+            },
+            restored,
+        )
     }
 
     pub fn superstep(&mut self, budget: &Budget, max_supersteps: Option<u64>) -> Result<Event> {
-        let Running { assignment, computation, meter, next_memory_look } = self;
+        let Running { assignment, computation, meter, next_memory_look, growing } = self;
         if let Some(most) = max_supersteps.filter(|&most| computation.position().superstep >= most) {
             return Err(Error::fatal(not_halted(most) + "; raise --max-supersteps, or leave it out"));
         }
@@ -49,6 +59,7 @@ impl<'a> Running<'a> {
             budget.stop_keeping_freed_memory_near_limit();
             *next_memory_look = Instant::now() + MEMORY_LOOK_GAP;
         }
+        growing.admit(budget, assignment, &**computation)?;
         let spilled_bytes = computation.position().totals.spilled_bytes;
         let step = computation.step(&assignment.mesh, &|| assignment.vote())?;
         let position = meter.position(&**computation);

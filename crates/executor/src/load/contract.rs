@@ -3,16 +3,16 @@
 //! A partition of such a job has only its vertices, which depend on the input alone. The links depend on who has read which
 //! split, so they are state: an attempt gets all of them either here or from a checkpoint.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lockstep_engine::{Exchange, Links, PagedPartition, Result, parallel_map_on};
-use lockstep_graph::{Partition, Strings};
-use lockstep_protocol::{Activity, PartitionId};
+use lockstep_graph::Partition;
+use lockstep_protocol::Activity;
 use parking_lot::Mutex;
 
 use super::Survey;
 use super::progress::{BUILDING, ProgressRange, SHUFFLING};
+use super::read::Runs;
 use super::survey::Surveyor;
 use crate::member::Event;
 use crate::memory;
@@ -22,10 +22,10 @@ pub fn run(
     &Surveyor { assignment, budget, spools, share, .. }: &Surveyor,
     survey: &Survey,
     wanted: &[bool],
-    mut strings: BTreeMap<PartitionId, Strings>,
+    strings: Runs,
 ) -> Result<Links> {
-    let string_bytes = strings.values().map(|run| run.heap_bytes() as u64).sum();
-    let room = budget.admit_contracting(assignment, survey, string_bytes)?;
+    let (mut strings, room) = strings
+        .admitted_by(assignment, spools, |bytes| budget.admit_contracting(assignment, survey, bytes))?;
 
     assignment.begin(Activity::Shuffle);
     let (mesh, owners, pager) = (&assignment.mesh, &assignment.plan.owners[..], budget.pager);

@@ -3,21 +3,18 @@
 //! Members read an even eighth of their splits, then up to a quarter, and then up to half, and count together after each. Only
 //! what has been read can refuse a job. The refusal's advice is for the whole input, and is extrapolated.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use lockstep_engine::{Error, Result};
-use lockstep_graph::{Partitioning, Resample, Sample};
-use lockstep_protocol::{Footprint, Layout};
+use lockstep_graph::Sample;
+use lockstep_protocol::Layout;
 use serde::{Deserialize, Serialize};
 
 use super::read::{SplitCounts, Spools};
-use super::survey::{Members, Survey, in_edge_skew};
+use super::rough_survey::RoughSample;
 use crate::all_to_all::{draw, hash};
 use crate::member::Assignment;
 use crate::memory::Budget;
-use crate::storage::failure;
 
 /// One split in so many has been read at each count.
 const SPLIT_STRIDES: [usize; 3] = [8, 4, 2];
@@ -92,7 +89,7 @@ pub fn run(
     let is_tight =
         input.estimated_edges() / mesh.members() as u64 > budget.limit_bytes() / AMPLE_BYTES_AN_EDGE;
     let is_large = costs.len() >= LEAST_SPLITS_A_MEMBER * mesh.members();
-    if !is_large || input.has_string_ids || budget.contracts || !mesh.all_reduce(is_tight, |a, b| a || b)? {
+    if !is_large || input.has_string_ids || !mesh.all_reduce(is_tight, |a, b| a || b)? {
         return Ok(());
     }
     for split_stride in SPLIT_STRIDES {
@@ -109,12 +106,16 @@ pub fn run(
         let need = budget.room_for_part(assignment, edges, vertices, all.counts.chunk_bytes).err();
         if mesh.all_reduce(need.is_some(), |a, b| a || b)? {
             let growth = costs.iter().sum::<u64>() as f64 / all.cost.max(1) as f64;
-            let whole = Extrapolation {
+            let whole = RoughSample {
                 sample: thinned(Sample::merge(&samples), sketch.most_growth(growth) / growth),
                 stride: (stride as f64 * growth).ceil() as u64,
                 chunk_bytes: (all.counts.chunk_bytes as f64 * growth) as u64,
             };
-            return whole.refuse(assignment, budget, layout, spools, need);
+            let (survey, hubs) = whole.survey(assignment, budget, layout, spools)?;
+            // A member without a need of its own waits for the next attempt.
+            return Err(
+                need.map_or(Error::Interrupted, |need| budget.refuse_part(assignment, &survey, hubs, need))
+            );
         }
     }
     Ok(())
@@ -125,48 +126,6 @@ fn thinned(mut sample: Sample, fraction: f64) -> Sample {
     const STEPS: u64 = 1 << 20;
     sample.vertices.retain(|&id| (draw(id, THINNING_SALT, STEPS) as f64) < fraction * STEPS as f64);
     sample
-}
-
-/// A sample of a part of the input, with the stride at which it stands for the whole.
-struct Extrapolation {
-    sample: Sample,
-    stride: u64,
-    chunk_bytes: u64,
-}
-
-impl Extrapolation {
-    /// Always fails. A member without a `need` of its own waits for the next attempt.
-    fn refuse(
-        self,
-        assignment: &Assignment,
-        budget: &Budget,
-        layout: Layout,
-        spools: &Spools,
-        need: Option<Footprint>,
-    ) -> Result<()> {
-        let has_lesser_hubs = Cell::new(false);
-        let resample: Resample<Error> = &|_| {
-            has_lesser_hubs.set(true);
-            Ok(Sample::default())
-        };
-        let (members, partitions) = (Members(&assignment.mesh), assignment.plan.owners.len() as u32);
-        let resample = layout.split_hubs.then_some(resample);
-        let partitioning = Partitioning::choose(&members, &self.sample, self.stride, partitions, resample)?;
-        let ids = assignment.mesh.all_reduce(spools.input().ids_seen(), |a, b| a.merge(b))?;
-        let in_edge_skew = in_edge_skew(assignment, budget, &partitioning, &self.sample)?;
-        let need = need.ok_or(Error::Interrupted)?;
-        let survey = Survey {
-            partitioning: Arc::new(partitioning),
-            chunk_bytes: self.chunk_bytes,
-            renumbering: None,
-            method: None,
-            ids: ids.decide().map_err(failure::of_input)?,
-            input_digest: 0,
-            leaving_fraction: 1.0,
-            in_edge_skew,
-        };
-        Err(budget.refuse_part(assignment, &survey, has_lesser_hubs.get(), need))
-    }
 }
 
 #[cfg(test)]

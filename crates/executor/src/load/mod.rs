@@ -20,8 +20,10 @@ mod prepared;
 mod progress;
 mod read;
 mod renumber;
+mod rough_survey;
 mod share;
 mod shuffle;
+mod string_survey;
 mod survey;
 pub mod tables;
 
@@ -188,7 +190,7 @@ impl Loader {
     pub fn spool_input(&mut self, assignment: &Assignment) -> Result<(Vec<usize>, InputWeights)> {
         let spooled = assignment.mesh.all_gather(self.spools.splits())?;
         let spooled: Vec<&[usize]> = spooled.iter().map(Vec::as_slice).collect();
-        let splits = self.spools.fill(assignment, &spooled)?;
+        let splits = string_survey::fill(assignment, &self.budget, self.layout, &mut self.spools, &spooled)?;
         let weights = assignment.mesh.all_reduce(self.spools.input_weights(&splits), Ord::max)?;
         if weights == InputWeights::Absent {
             self.spools.ignore_weights();
@@ -222,10 +224,12 @@ impl Loader {
     fn build_missing(&mut self, assignment: &Assignment, inventories: &[Inventory]) -> Result<Event> {
         assignment.begin(Activity::Read);
         let spooled: Vec<&[usize]> = inventories.iter().map(|inventory| &inventory.spooled[..]).collect();
-        if inventory::survey_holder(inventories).is_none() && !assignment.resumes_midway() {
+        let splits = if inventory::survey_holder(inventories).is_none() && !assignment.resumes_midway() {
             early_refusal::run(assignment, &self.budget, self.layout, &mut self.spools, &spooled)?;
-        }
-        let splits = self.spools.fill(assignment, &spooled)?;
+            string_survey::fill(assignment, &self.budget, self.layout, &mut self.spools, &spooled)?
+        } else {
+            self.spools.fill(assignment, &spooled)?
+        };
 
         assignment.begin(Activity::Survey);
         let begun = Instant::now();
@@ -246,11 +250,8 @@ impl Loader {
             self.links = if assignment.resumes_midway() { Links::default() } else { links };
             return Ok(Event::Built { rebuilding: begun.elapsed(), shuffling: begun.elapsed() });
         }
-        let room = budget.admit_surveyed(
-            assignment,
-            &survey,
-            strings.values().map(|run| run.heap_bytes() as u64).sum(),
-        )?;
+        let (strings, room) = strings
+            .admitted_by(assignment, spools, |bytes| budget.admit_surveyed(assignment, &survey, bytes))?;
 
         assignment.begin(Activity::Shuffle);
         let shuffle_begun = Instant::now();

@@ -34,7 +34,7 @@ pub struct Survey {
     pub input_digest: u64,
     /// About this fraction of the edges lead out of their partitions. It is not saved, and is 1 where it is not known.
     pub leaving_fraction: f64,
-    /// The most edges that lead to any member's partitions are about this many times the mean. It too is 1 where it is not known.
+    /// The most edges that lead to any member's partitions are about this many times the mean. It is infinite where it is not known.
     pub in_edge_skew: f64,
 }
 
@@ -73,7 +73,7 @@ impl Survey {
             ids,
             input_digest: 0,
             leaving_fraction: 1.0,
-            in_edge_skew: 1.0,
+            in_edge_skew: f64::INFINITY,
         })
     }
 }

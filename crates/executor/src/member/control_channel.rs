@@ -211,7 +211,10 @@ impl ControlChannel {
                 }
                 (ToExecutor::Begin(plan, rank), _) => self.begin(&mut state, job, plan, rank),
                 (ToExecutor::Orders(orders), _) => state.member.handle_orders(orders),
-                (ToExecutor::KeptBytes(bytes), _) => SCRATCH_USAGE.set_kept(bytes),
+                (ToExecutor::KeptBytes { on_disk, in_memory }, _) => {
+                    SCRATCH_USAGE.set_kept(on_disk);
+                    memory::set_checkpoint_bytes(in_memory);
+                }
                 (ToExecutor::Peer(call), Some(socket)) => state.early_calls.push((call, socket.into())),
                 _ => {}
             }

@@ -4,7 +4,7 @@ use lockstep_engine::{Error, Result};
 use lockstep_protocol::{FailureReason, Footprint};
 
 use super::estimate::Estimate;
-use super::{Budget, lend_to_links};
+use super::{Budget, files, lend_to_links};
 use crate::load::Survey;
 use crate::member::Assignment;
 use crate::scratch;
@@ -75,6 +75,20 @@ impl Budget {
         tightest.filter(|&stage| self.capacity(stage) < assignment.partitions().count()).map_or(Ok(()), Err)
     }
 
+    /// Sets the need to report if the pages of a stage that has this `basis` reach the scratch limit.
+    pub(super) fn advise_at_scratch_limit(
+        &self,
+        assignment: &Assignment,
+        basis: Footprint,
+        enough: Footprint,
+    ) {
+        let owned = assignment.partitions().count() as u64;
+        let fitting_bytes =
+            self.limit_bytes.saturating_sub(basis.memory_bytes(owned)).saturating_add(self.scratch_bytes);
+        let beyond_limit = Footprint { page_bytes: (fitting_bytes / owned).saturating_add(1), ..basis };
+        *self.need_at_scratch_limit.lock() = Some(beyond_limit.in_doubt_up_to(enough));
+    }
+
     /// Admits a `stage` if it and those that follow fit. A refusal also tells what is enough by the high `estimate`.
     pub(super) fn admit(
         &self,
@@ -90,14 +104,19 @@ impl Budget {
         let all = stages().fold(stage, Footprint::max);
         // Only a job that has work to lose may use all of its room.
         let needs_margin = self.snapshots && !assignment.resumes_midway() && self.retired_bytes.is_none();
+        let file_bytes = files::bytes_in_memory().saturating_sub(Footprint::LEAST_FILE_BYTES);
+        // Checkpoints that lie in memory need no room among the pages.
+        let unpaged_bytes = files::checkpoint_bytes().div_ceil(owned);
         let with_margin = |it: Footprint| Footprint {
-            page_bytes: it.page_bytes
+            fixed_bytes: it.fixed_bytes + file_bytes,
+            page_bytes: it.page_bytes.saturating_sub(unpaged_bytes)
                 + (it.page_bytes / RECOVERY_SHARE + self.further_snapshot_bytes(estimate.low) / owned)
                     * u64::from(needs_margin),
             ..it
         };
         // No stage needs all of that at once, so it is only advice.
         let enough = enough.max(with_margin(all));
+        self.foreseen.lock().enough = enough;
         self.room_for_stages(assignment, stages().map(with_margin))
             .map_err(|need| refuse(assignment, need.in_doubt_up_to(enough)))?;
         let largest = stages().max_by_key(|stage| stage.memory_bytes(owned));
@@ -109,15 +128,12 @@ impl Budget {
 
         // The estimate may be too low, which shows when the pages reach the limit. The coordinator merges that need with the
         // footprint above, so it is put in the same terms, and then lowers the capacity by no more than a partition.
-        let basis = largest.unwrap_or(stage);
-        let fitting_bytes = (self.limit_bytes - basis.memory_bytes(owned)).saturating_add(self.scratch_bytes);
-        let beyond_limit = Footprint { page_bytes: (fitting_bytes / owned).saturating_add(1), ..basis };
-        *self.need_at_scratch_limit.lock() = Some(beyond_limit.in_doubt_up_to(enough));
+        self.advise_at_scratch_limit(assignment, largest.unwrap_or(stage), enough);
 
         let scratch_of = |stage: Footprint| stage.scratch_bytes(owned, self.limit_bytes);
         let least_bytes = stages().map(with_margin).map(scratch_of).fold(0, u64::max);
         let room_bytes = scratch::admit(self.pager.folder(), least_bytes, scratch_of(enough))?;
-        let spare_bytes = self.limit_bytes - stage.memory_bytes(owned);
+        let spare_bytes = self.limit_bytes - stage.memory_bytes(owned) - file_bytes;
         let page_bytes = stage.page_bytes * owned;
         self.return_freed_memory_unless_room_for(stage.memory_bytes(owned) + page_bytes);
         let needed_bytes = page_bytes.saturating_sub(room_bytes).max(LEAST_PINNED_BYTES).min(spare_bytes);

@@ -43,12 +43,38 @@ pub fn threads(resources: &Resources) -> u64 {
     Footprint::threads_used(resources.memory_bytes, resources.threads)
 }
 
+/// Admits holding so many `bytes` of a user's code in memory, before there is a budget for the job.
+pub fn admit_code(resources: &Resources, bytes: u64) -> Result<()> {
+    // A worker that is too small for any job still runs a small program, which can then tell all that the job needs.
+    if bytes <= MIB || BASE_BYTES + bytes <= resources.memory_bytes {
+        return Ok(());
+    }
+    let fixed_bytes = BASE_BYTES + threads(resources) * THREAD_BYTES + bytes;
+    Err(Error::FailureReason(FailureReason::OutOfMemory(Footprint::in_memory(fixed_bytes, 1))))
+}
+
+/// What the stages so far have found out about the job's needs.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Foreseen {
+    /// Every refusal advises at least this.
+    pub enough: Footprint,
+    /// No table of the string ids of a split or a run is larger.
+    pub string_table_bytes: u64,
+    /// The pages of a partition take this much while string ids are sorted.
+    pub sorting_page_bytes: u64,
+    /// Up to so many values may each come to own so many bytes.
+    pub growing_values: (u64, u64),
+    /// What is enough allows this much for those.
+    pub grown_bytes: u64,
+}
+
 #[derive(Clone, Copy)]
 pub struct Budget {
     /// An executor has one for as long as its process lasts.
     pub pager: &'static Arc<Pager>,
     /// What to ask for if the pages reach the scratch limit. It is known once a stage has been admitted.
     pub need_at_scratch_limit: &'static Mutex<Option<Footprint>>,
+    pub(super) foreseen: &'static Mutex<Foreseen>,
     pub(super) limit_bytes: u64,
     /// The most that may be on scratch.
     pub(super) scratch_bytes: u64,
@@ -142,6 +168,7 @@ impl Budget {
         Budget {
             pager: Box::leak(Box::new(pager)),
             need_at_scratch_limit: Box::leak(Box::default()),
+            foreseen: Box::leak(Box::default()),
             limit_bytes,
             scratch_bytes: u64::MAX,
             margin_bytes: 0,
@@ -247,6 +274,11 @@ impl Budget {
         self.limit_bytes.saturating_sub(BASE_BYTES + resident_bytes())
     }
 
+    /// Returns how much the sort of string ids could ask for just now.
+    pub fn free_bytes_to_sort(&self) -> u64 {
+        self.with_margin_for_recovery().free_bytes().saturating_sub(self.threads * THREAD_BYTES)
+    }
+
     /// How many partitions fit at once, with all that computing on them takes.
     pub fn capacity(&self, footprint: Footprint) -> usize {
         footprint.capacity(self.limit_bytes, self.scratch_bytes) as usize
@@ -260,7 +292,8 @@ impl Budget {
         let all_bytes = all_bytes + self.margin_bytes;
         // A quarter more, as later steps may want more still.
         let partition_bytes = all_bytes.div_ceil(assignment.partitions().count() as u64) * 5 / 4;
-        Err(Footprint::in_memory(self.fixed_bytes(), partition_bytes))
+        Err(Footprint::in_memory(self.fixed_bytes(), partition_bytes)
+            .in_doubt_up_to(self.foreseen.lock().enough))
     }
 
     /// As [`Self::room_for`], for a decoder, whose need no other assignment of the partitions would lower. The error is the
@@ -391,6 +424,16 @@ mod tests {
         let budget = Budget { snapshots: true, ..within(limit_bytes) };
         assert!(fits(budget) && !fits(budget.with_margin_for_recovery()));
         assert!(fits(Budget { snapshots: false, ..budget }.with_margin_for_recovery()));
+    }
+
+    #[test]
+    fn the_memory_that_the_workers_checkpoints_take_cannot_be_asked_for() {
+        let fits = || within(1000 << 30).excess_with(996 << 30).is_none();
+        assert!(fits());
+        crate::memory::set_checkpoint_bytes(4 << 30);
+        let fits_beside_them = fits();
+        crate::memory::set_checkpoint_bytes(0);
+        assert!(!fits_beside_them);
     }
 
     #[test]

@@ -88,7 +88,7 @@ impl Budget {
     }
 
     /// Counts links and requests in place of laid-out edges. Each vertex has a link at least, and each edge two at most.
-    fn with_links(&self, Estimate { low, high }: Estimate) -> Estimate {
+    pub(super) fn with_links(&self, Estimate { low, high }: Estimate) -> Estimate {
         const LEAST_LINK_BYTES: u64 = 4;
         const ID_BYTES: u64 = 8;
         let most_bytes = high.edges * 4 * ID_BYTES + high.vertices * (3 * ID_BYTES + self.value_bytes);

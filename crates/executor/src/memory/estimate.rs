@@ -92,7 +92,7 @@ impl Budget {
                 + 2 * string_bytes / SAMPLING_SHARE
                 + name_bytes
                 + hub_degree_bytes(high),
-            in_edges: (edges as f64 * survey.in_edge_skew) as u64,
+            in_edges: (edges as f64 * survey.in_edge_skew.min(assignment.mesh.members() as f64)) as u64,
             senders: vertices.min(edges),
             has_wide_weights: true,
             largest_partition_rows: largest_partition_edges,

@@ -56,7 +56,7 @@ impl Budget {
 
     /// Refuses a job for the `need` of the sample that would have found its lesser hubs. The `survey` was made without that.
     pub fn refuse_sample(&self, assignment: &Assignment, survey: &Survey, need: Footprint) -> Error {
-        let enough = self.enough_with_lesser_hubs(assignment, survey, survey.partitioning.most_lesser_hubs());
+        let enough = self.foresee(assignment, survey, survey.partitioning.most_lesser_hubs(), 0);
         Error::FailureReason(FailureReason::OutOfMemory(need.in_doubt_up_to(enough)))
     }
 
@@ -69,29 +69,44 @@ impl Budget {
         chunk_bytes: u64,
     ) -> Result<(), Footprint> {
         let counts = self.least_even_share(assignment, edges, vertices);
+        if self.contracts {
+            return self
+                .room_for_stages(assignment, self.contraction(self.with_links(Estimate::exact(counts)).low));
+        }
         let page_bytes = self.loading_page_bytes(counts, chunk_bytes / assignment.plan.owners.len() as u64);
         let loading = Footprint { page_bytes, ..Footprint::in_memory(self.fixed_bytes(), 0) };
         self.room_for_stages(assignment, [loading, self.computing(counts)])
     }
 
     /// Refuses a job for the `need` of a part of its input. The `survey` is extrapolated to the whole.
-    pub fn refuse_part(
+    pub fn refuse_part(&self, assignment: &Assignment, survey: &Survey, hubs: u64, need: Footprint) -> Error {
+        refuse(assignment, need.in_doubt_up_to(self.foresee(assignment, survey, hubs, 0)))
+    }
+
+    /// Notes the size of the largest table of string ids, and that of all members' pages and spools while those are sorted.
+    pub fn foresee_sorting(&self, assignment: &Assignment, largest_bytes: u64, all_bytes: u64) {
+        let mut foreseen = self.foreseen.lock();
+        foreseen.string_table_bytes = largest_bytes;
+        foreseen.sorting_page_bytes = all_bytes / assignment.plan.owners.len() as u64;
+    }
+
+    /// Returns what is enough by a `survey` that may have missed so many `hubs`. Any later refusal advises that too.
+    pub fn foresee(
         &self,
         assignment: &Assignment,
         survey: &Survey,
-        has_lesser_hubs: bool,
-        need: Footprint,
-    ) -> Error {
-        let hubs = survey.partitioning.most_lesser_hubs() * u64::from(has_lesser_hubs);
-        refuse(assignment, need.in_doubt_up_to(self.enough_with_lesser_hubs(assignment, survey, hubs)))
-    }
-
-    fn enough_with_lesser_hubs(&self, assignment: &Assignment, survey: &Survey, hubs: u64) -> Footprint {
-        let high = self.estimate_from_survey(assignment, survey, 0).high;
+        hubs: u64,
+        string_bytes: u64,
+    ) -> Footprint {
+        let estimate = self.estimate_from_survey(assignment, survey, string_bytes);
+        let high = if self.contracts { self.with_links(estimate).high } else { estimate.high };
         let hubs = high.hubs.max(hubs);
         let resident_bytes =
             high.resident_bytes + hub_degree_bytes(Counts { hubs: hubs - high.hubs, ..high });
-        self.enough(assignment, survey, Counts { hubs, resident_bytes, ..high })
+        let enough = self.enough(assignment, survey, Counts { hubs, resident_bytes, ..high });
+        self.foreseen.lock().enough = enough;
+        self.advise_at_scratch_limit(assignment, Footprint::in_memory(self.fixed_bytes(), 0), enough);
+        enough
     }
 
     /// Admits the shuffle and the build, and sets the pager's allowance for both. It refuses a job now that a later stage would

@@ -1,5 +1,6 @@
 //! A worker's memory: its limit (`budget.rs`), what each stage needs (`estimate.rs`, `need.rs`), whether that fits
-//! (`admission.rs`), how the rest is used (`loading.rs`, `computing.rs`, `contracting.rs`), and what the process has (`system.rs`, `monitor.rs`).
+//! (`admission.rs`), how the rest is used (`loading.rs`, `computing.rs`, `contracting.rs`, `growing.rs`), and what the
+//! worker has (`system.rs`, `files.rs`, `monitor.rs`).
 
 mod admission;
 mod asker;
@@ -8,6 +9,8 @@ mod computing;
 mod contracting;
 mod decoders;
 mod estimate;
+mod files;
+mod growing;
 mod loading;
 mod monitor;
 mod need;
@@ -17,9 +20,11 @@ mod system;
 pub use lockstep_engine::{allowing_huge_pages, decline_huge_pages};
 
 pub use self::asker::Asker;
-pub use self::budget::{Budget, lend_to_links, threads};
+pub use self::budget::{Budget, admit_code, lend_to_links, threads};
 pub use self::computing::Room;
 pub use self::decoders::Decoders;
+pub use self::files::{count_own_binary, set_checkpoint_bytes};
+pub use self::growing::GrowingValues;
 pub use self::loading::LoadingRoom;
 pub use self::records::PagedRecords;
 pub use self::system::{

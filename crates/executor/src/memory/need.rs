@@ -6,9 +6,10 @@ use lockstep_graph::{Partitioning, Router};
 use lockstep_protocol::Footprint;
 use lockstep_store::BUCKET_WRITER_BYTES;
 
-use super::Budget;
 use super::admission::LEAST_PINNED_BYTES;
-use super::budget::{BASE_BYTES, LEAST_PAGE_BYTES, MIB, THREAD_BYTES};
+use super::budget::{BASE_BYTES, Foreseen, LEAST_PAGE_BYTES, MIB, THREAD_BYTES};
+use super::system::ARENA_SLACK_BYTES;
+use super::{Budget, files};
 use crate::load::Survey;
 use crate::member::Assignment;
 
@@ -26,6 +27,9 @@ const MOST_SHUFFLED_BYTES: u64 = 16;
 
 /// A table's row, its vertex's question and the answer take this much while they are joined.
 const JOINING_BYTES: u64 = 64;
+
+/// A thread that sorts a table of strings holds or asks for its size this many times, if it is larger than was thought.
+const STRING_TABLE_COPIES: u64 = 3;
 
 /// A thread that saves or restores a partition's state holds it this many times.
 const SEGMENT_COPIES: u64 = 2;
@@ -111,11 +115,63 @@ impl Budget {
     /// Returns what a refusal advises: a footprint that is enough for all stages, with as many threads as so much memory brings.
     pub(super) fn enough(&self, assignment: &Assignment, survey: &Survey, counts: Counts) -> Footprint {
         // Any vertex may turn out to be a seed and a target.
-        let mut advised = Budget { table_bytes: counts.vertices * self.table_row_bytes, ..*self };
+        let advised = Budget { table_bytes: counts.vertices * self.table_row_bytes, ..*self };
+        let (values, value_bytes) = self.foreseen.lock().growing_values;
+        let grown_bytes = values.min(counts.vertices) * value_bytes;
+        self.foreseen.lock().grown_bytes = grown_bytes;
+        advised.with_further_threads(counts.partitions, |it| {
+            it.with_room_to_grow(
+                assignment,
+                it.enough_on_own_threads(assignment, survey, counts),
+                grown_bytes,
+            )
+        })
+    }
+
+    /// As [`Self::enough`], once the values own so many `bytes` on the heap.
+    pub(super) fn enough_for_grown_values(&self, assignment: &Assignment, bytes: u64) -> Footprint {
+        let Foreseen { enough, grown_bytes, .. } = *self.foreseen.lock();
+        self.with_further_threads(assignment.partitions().count() as u64, |advised| {
+            let fixed_bytes = enough.fixed_bytes + (advised.threads - self.threads) * THREAD_BYTES;
+            advised.with_room_to_grow(
+                assignment,
+                Footprint { fixed_bytes, ..enough },
+                bytes.saturating_sub(grown_bytes),
+            )
+        })
+    }
+
+    /// As [`Self::with_grown_values`], with room for all the checkpoints that a job would like.
+    fn with_room_to_grow(&self, assignment: &Assignment, footprint: Footprint, bytes: u64) -> Footprint {
+        let further_bytes = (KEPT_SNAPSHOTS - LEAST_KEPT_SNAPSHOTS) * bytes * u64::from(self.snapshots);
+        let page_bytes = footprint.page_bytes + further_bytes / assignment.partitions().count() as u64;
+        self.with_grown_values(assignment, Footprint { page_bytes, ..footprint }, bytes)
+    }
+
+    /// Adds to a `footprint` what values take that own so many `bytes` on the heap, and what saving them does.
+    pub(super) fn with_grown_values(
+        &self,
+        assignment: &Assignment,
+        footprint: Footprint,
+        bytes: u64,
+    ) -> Footprint {
+        let (each_bytes, saves) = (bytes / assignment.partitions().count() as u64, u64::from(self.snapshots));
+        let saving_bytes = self.threads * SEGMENT_COPIES * each_bytes + bytes.min(CODING_BYTES);
+        Footprint {
+            fixed_bytes: footprint.fixed_bytes + saving_bytes * saves,
+            partition_bytes: footprint.partition_bytes + each_bytes,
+            page_bytes: footprint.page_bytes + LEAST_KEPT_SNAPSHOTS * each_bytes * saves,
+            ..footprint
+        }
+    }
+
+    /// Returns the `need` of so many `partitions` on a worker that has that much memory, and so perhaps more threads.
+    fn with_further_threads(&self, partitions: u64, need: impl Fn(&Budget) -> Footprint) -> Footprint {
+        let mut advised = *self;
         loop {
-            let enough = advised.enough_on_own_threads(assignment, survey, counts);
+            let enough = need(&advised);
             // The advice takes each figure from whichever member needs the most, so it may come to a little more.
-            let memory_bytes = enough.memory_bytes(counts.partitions + 1) / 8 * 9;
+            let memory_bytes = enough.memory_bytes(partitions + 1) / 8 * 9;
             let threads = Footprint::threads_used(memory_bytes, self.most_threads);
             if threads <= advised.threads {
                 // The coordinator adds this much for the further threads.
@@ -129,6 +185,7 @@ impl Budget {
     fn enough_on_own_threads(&self, assignment: &Assignment, survey: &Survey, counts: Counts) -> Footprint {
         let has_tables = self.initial_bytes + self.table_row_bytes > 0;
         let joining_bytes = counts.resident_bytes + counts.vertices * JOINING_BYTES * u64::from(has_tables);
+        let joining = Footprint::in_memory(self.fixed_bytes(), joining_bytes / counts.partitions);
         let settling = Budget { settles: self.may_settle, ..*self };
         let with_all_pages = |budget: &Budget| Footprint {
             page_bytes: budget.engine_need(counts).all_page_bytes / counts.partitions,
@@ -137,20 +194,38 @@ impl Budget {
         let stages = [
             self.loading(assignment, survey, counts),
             self.planning(&survey.partitioning, counts),
-            Footprint::in_memory(self.fixed_bytes(), joining_bytes / counts.partitions),
             with_all_pages(self),
             with_all_pages(&settling),
         ];
         let stages = if self.contracts { &self.contraction(counts)[..] } else { &stages };
-        let all = stages.iter().copied().fold(Footprint::default(), Footprint::max);
+        let all = stages
+            .iter()
+            .copied()
+            .chain([joining, self.sorting(counts)])
+            .fold(Footprint::default(), Footprint::max);
         // A graph that has yet to change is taken to keep its size.
         let changed =
             Budget { retired_bytes: self.retired_bytes.or(self.changes_graph.then_some(0)), ..*self };
         let kept_bytes = changed.kept_file_bytes(counts) / counts.partitions;
+        // Under other limits, a user's binary may lie in the other place.
         Footprint {
-            fixed_bytes: all.fixed_bytes + self.slack_bytes() + LEAST_PINNED_BYTES,
-            page_bytes: all.page_bytes + kept_bytes,
+            fixed_bytes: all.fixed_bytes + self.slack_bytes() + LEAST_PINNED_BYTES + files::binary_bytes(),
+            page_bytes: all.page_bytes + kept_bytes + files::binary_bytes() / counts.partitions,
             ..all
+        }
+    }
+
+    /// Returns what reading and sorting string ids need.
+    fn sorting(&self, counts: Counts) -> Footprint {
+        let Foreseen { string_table_bytes, sorting_page_bytes, .. } = *self.foreseen.lock();
+        let working_bytes = self.threads
+            * (STRING_TABLE_COPIES * string_table_bytes + ARENA_SLACK_BYTES.min(string_table_bytes));
+        Footprint {
+            page_bytes: sorting_page_bytes,
+            ..Footprint::in_memory(
+                self.fixed_bytes() + working_bytes,
+                counts.resident_bytes / counts.partitions,
+            )
         }
     }
 

@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use super::files;
+
 /// Even when memory is freed eagerly, each thread's arena may keep this much at its end.
 pub const ARENA_SLACK_BYTES: u64 = 4 << 20;
 const LEAST_ARENA_SLACK_BYTES: u64 = 512 << 10;
@@ -14,13 +16,14 @@ pub fn resident_and_peak_bytes() -> [u64; 2] {
     status_bytes(["VmRSS:", "VmHWM:"])
 }
 
+/// This includes the worker's [files in memory](files).
 pub fn resident_bytes() -> u64 {
-    status_bytes(["VmRSS:"])[0]
+    status_bytes(["VmRSS:"])[0] + files::bytes_in_memory()
 }
 
-/// Without the pages of files, which the kernel can take back.
+/// The same without the pages of files on disk, which the kernel can take back.
 pub fn private_resident_bytes() -> u64 {
-    status_bytes(["RssAnon:"])[0]
+    status_bytes(["RssAnon:"])[0] + files::bytes_in_memory()
 }
 
 fn status_bytes<const N: usize>(labels: [&str; N]) -> [u64; N] {

@@ -150,7 +150,11 @@ impl Segments {
     ) -> Result<()> {
         self.read(assignment, budget, from, &from.segments, |segments| {
             let header = segments.first().ok_or_else(incomplete)?.only_piece(HEADER_KEY)?;
+            let has_growing_values = computation.growth(0).is_some();
             computation.restore(&header, &|partition, take| {
+                if has_growing_values {
+                    budget.make_room_to_restore(assignment);
+                }
                 let segment = segment_with(segments, partition)?;
                 segment.visit(partition.0.into(), take)?;
                 segment.close_if_done();

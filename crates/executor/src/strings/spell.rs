@@ -18,7 +18,7 @@ use crate::member::Assignment;
 use crate::memory::{Budget, free_eagerly, return_code_pages};
 
 const IDS_A_BATCH: usize = 1 << 14;
-const BATCH_VERTICES: usize = 1 << 10;
+const BATCH_ROWS: usize = 1 << 10;
 
 pub struct Spellings<'a> {
     id_columns: &'a [&'a str],
@@ -160,8 +160,15 @@ fn ids_in_results(
 ) -> Result<Vec<u64>> {
     let (original_ids, vertices, mut ids) =
         (plan.shards[shard].original_ids(), plan.shards[shard].ids.len(), Vec::new());
-    for first in (0..vertices).step_by(BATCH_VERTICES) {
-        let batch = first..vertices.min(first + BATCH_VERTICES);
+    let (batch_vertices, mut most_ids) = (computation.batch_vertices(BATCH_ROWS), 4 * vertices);
+    for first in (0..vertices).step_by(batch_vertices) {
+        // Vertices that give many rows repeat their ids.
+        if ids.len() > most_ids {
+            ids.sort_unstable();
+            ids.dedup();
+            most_ids = most_ids.max(2 * ids.len());
+        }
+        let batch = first..vertices.min(first + batch_vertices);
         let rows = computation.results(shard, batch.clone());
         match rows.vertices {
             None => ids.extend(original_ids.slice(batch)),

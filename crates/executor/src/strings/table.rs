@@ -43,9 +43,18 @@ impl Table {
         }
     }
 
+    /// Returns the size of a table of so many `strings`, which have `text_bytes` together.
+    pub fn bytes_of(strings: u64, text_bytes: u64) -> u64 {
+        text_bytes + strings * STRING_BYTES
+    }
+
+    pub fn bytes(&self) -> u64 {
+        Table::bytes_of(self.ends.len() as u64, self.bytes.len() as u64)
+    }
+
     /// Whenever the table has grown by a quarter, asks `admit` for the bytes to do so again.
     pub fn admit_growth(&mut self, admit: impl FnOnce(u64) -> Result<()>) -> Result<()> {
-        let bytes = self.bytes.len() as u64 + self.ends.len() as u64 * STRING_BYTES;
+        let bytes = self.bytes();
         if bytes > self.admitted_bytes {
             self.admitted_bytes = bytes + bytes / 4;
             // The rest is for the entries while they move, or the sorted copy.

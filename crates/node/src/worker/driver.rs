@@ -151,7 +151,7 @@ impl Driver<Worker> for WorkerDriver {
                     Event::Progress(id, _) => {
                         self.update_credentials(id);
                         if let Some(executor) = self.executors.get_mut(&id) {
-                            executor.update_kept_bytes(self.files.disk_bytes());
+                            executor.update_kept_bytes(self.files.disk_bytes(), self.files.memory_bytes());
                         }
                     }
                     _ => {}

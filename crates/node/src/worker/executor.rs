@@ -24,8 +24,8 @@ pub(super) struct Executor {
     connection_sender: Sender<(ToExecutor, Option<OwnedFd>)>,
     /// The credentials that it was last sent.
     credentials: Option<Credentials>,
-    /// The size of the worker's checkpoints that it was last sent.
-    kept_bytes: u64,
+    /// The sizes of the worker's checkpoints on disk and in memory that it was last sent.
+    kept_bytes: [u64; 2],
 }
 
 impl Executor {
@@ -50,7 +50,7 @@ impl Executor {
             child: Arc::new(Mutex::new(Some(command.spawn()?))),
             connection_sender,
             credentials: None,
-            kept_bytes: 0,
+            kept_bytes: [0; 2],
         };
 
         let child = executor.child.clone();
@@ -88,9 +88,9 @@ impl Executor {
     }
 
     /// Sends the size of the worker's checkpoints if that has changed.
-    pub fn update_kept_bytes(&mut self, bytes: u64) {
-        if std::mem::replace(&mut self.kept_bytes, bytes) != bytes {
-            self.send(ToExecutor::KeptBytes(bytes), None);
+    pub fn update_kept_bytes(&mut self, on_disk: u64, in_memory: u64) {
+        if std::mem::replace(&mut self.kept_bytes, [on_disk, in_memory]) != [on_disk, in_memory] {
+            self.send(ToExecutor::KeptBytes { on_disk, in_memory }, None);
         }
     }
 

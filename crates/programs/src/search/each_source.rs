@@ -5,13 +5,13 @@
 //! that wait stay awake, and the master step picks the next when a round has come to rest.
 
 use lockstep_program::{
-    Broadcast, Column, Declarations, Delivery, Fold, Master, Messages, NamedColumn, Output, Parameters,
-    Program, Rows, Vertex, VertexId, Weights, record,
+    Aggregate, Broadcast, Column, Declarations, Delivery, Fold, Growth, Master, Messages, NamedColumn,
+    Output, Parameters, Program, Rows, Vertex, VertexId, Weights, record,
 };
 
 use super::horizon::Targets;
 use super::query::Query;
-use super::rare_list::RareList;
+use super::rare_list::{GROWTH_SHARE, RareList};
 
 pub struct EachSource(Query);
 
@@ -58,20 +58,24 @@ impl Distances {
     }
 }
 
-/// Whether any source waits, and the least sort key among those that do.
+/// Whether any source waits, and the least sort key among those that do. Last comes the number of all sources.
 pub struct NextSource;
 
 impl Fold for NextSource {
-    type Item = (bool, u64);
+    type Item = (bool, u64, u64);
 
     #[inline]
-    fn identity() -> (bool, u64) {
-        (false, u64::MAX)
+    fn identity() -> (bool, u64, u64) {
+        (false, u64::MAX, 0)
     }
 
     #[inline]
-    fn fold(into: &mut (bool, u64), (any, key): (bool, u64)) {
-        *into = (into.0 | any, into.1.min(key));
+    fn fold(into: &mut (bool, u64, u64), (any, key, count): (bool, u64, u64)) {
+        *into = (into.0 | any, into.1.min(key), into.2 + count);
+    }
+
+    fn carry(earlier: &Self::Item, into: &mut Self::Item) {
+        into.2 += earlier.2;
     }
 }
 
@@ -130,7 +134,8 @@ impl Program for EachSource {
             self.take(vertex, found);
         }
         if vertex.value.is_waiting {
-            vertex.aggregate((Targets::identity(), (true, self.0.ids.sort_key(vertex.id())), Vec::new()));
+            let waiting = (true, self.0.ids.sort_key(vertex.id()), u64::from(vertex.superstep() == 0));
+            vertex.aggregate((Targets::identity(), waiting, Vec::new()));
         } else {
             vertex.vote_to_halt();
         }
@@ -138,7 +143,7 @@ impl Program for EachSource {
 
     fn master(&self, master: &mut Master<Self>) {
         let is_at_rest = !master.has_messages();
-        if let (targets, (true, key), sources) = &mut *master.aggregated
+        if let (targets, (true, key, _), sources) = &mut *master.aggregated
             && is_at_rest
         {
             sources.push(self.0.ids.sort_key(*key));
@@ -162,7 +167,30 @@ impl Program for EachSource {
             || found.distance > self.0.max_distance
     }
 
-    fn rows(&self, values: &[Distances], (_, _, sources): &(Targets, (bool, u64), Vec<VertexId>)) -> Rows {
+    fn growth(&self, aggregated: &Aggregate<Self>, vertices: u64, held_bytes: u64) -> Option<Growth> {
+        let (targets, (.., all_sources), sources) = aggregated;
+        let writers = if self.0.has_targets { vertices.min(targets.listed()) } else { vertices };
+        let (first_bytes, most_bytes) =
+            (RareList::<Found>::most_bytes(1), RareList::<Found>::most_bytes(*all_sources));
+        let next_bytes =
+            if sources.len() > 1 { writers * first_bytes + held_bytes / GROWTH_SHARE } else { 0 };
+        // Searches with a limit may reach a tiny part of the graph, so those to come are taken to be like those so far.
+        let likely_bytes = match self.0.max_distance.is_finite() {
+            true => ((held_bytes + next_bytes) / sources.len().max(1) as u64).saturating_mul(*all_sources),
+            false => u64::MAX,
+        };
+        Some(Growth { next_bytes, final_bytes: likely_bytes.min(writers * most_bytes), rows: sources.len() })
+    }
+
+    fn growth_by_seeds(&self) -> Option<(u64, u64)> {
+        let most_bytes = RareList::<Found>::most_bytes;
+        Some(match self.0.max_distance.is_finite() {
+            true => (most_bytes(1), 0),
+            false => (most_bytes(1 + self.0.named_sources().len() as u64), size_of::<Found>() as u64),
+        })
+    }
+
+    fn rows(&self, values: &[Distances], (_, _, sources): &Aggregate<Self>) -> Rows {
         let mut rows = Vec::new();
         for (vertex, value) in values.iter().enumerate().filter(|(_, it)| self.0.writes(it.is_target, 0.0)) {
             let all =

@@ -28,6 +28,11 @@ record! {
 }
 
 impl Front {
+    /// Returns the most that a front owns on the heap in this `round`.
+    pub fn most_heap_bytes(round: &Round) -> u64 {
+        RareList::<Offer>::most_bytes(round.most_paths() - 1)
+    }
+
     /// Returns the smallest source that gives the distance in this round, unless a path that was dropped gives it.
     #[inline]
     pub fn certain_source(&self) -> Option<u64> {
@@ -64,7 +69,7 @@ impl Front {
 
     #[inline]
     fn is_single(&self) -> bool {
-        self.rivals.items().is_empty() && self.dropped_distance == f64::INFINITY
+        self.rivals.items().is_empty() && !self.has_dropped()
     }
 }
 
@@ -125,6 +130,11 @@ impl Label for Front {
     #[inline]
     fn is_news(&self, _: &Front) -> bool {
         true
+    }
+
+    #[inline]
+    fn has_dropped(&self) -> bool {
+        self.dropped_distance < f64::INFINITY
     }
 
     #[inline]

@@ -30,6 +30,10 @@ impl Targets {
         if self.listed > 0 && self.reached == self.listed { self.farthest } else { f64::INFINITY }
     }
 
+    pub fn listed(&self) -> u64 {
+        self.listed
+    }
+
     /// Begins another search for the same targets.
     pub fn forget_reached(&mut self) {
         (self.reached, self.farthest) = (0, 0.0);

@@ -4,6 +4,11 @@ use std::cmp::Ordering;
 
 use lockstep_program::Datum;
 
+/// A full list grows by one part in this many. If lists doubled, those of all vertices could do so in one superstep.
+pub const GROWTH_SHARE: u64 = 8;
+/// The box takes this much, with what the allocator adds to it and to the items.
+const BOX_BYTES: usize = 48;
+
 /// It is encoded as a vector is.
 #[derive(Clone, Default)]
 #[expect(clippy::box_collection, reason = "the box is what makes it small")]
@@ -13,7 +18,16 @@ impl<T: Datum> RareList<T> {
     pub const EMPTY: Self = RareList(None);
 
     pub fn push(&mut self, item: T) {
-        self.0.get_or_insert_default().push(item);
+        let items = self.0.get_or_insert_default();
+        if items.len() == items.capacity() {
+            items.reserve_exact(1 + items.len() / GROWTH_SHARE as usize);
+        }
+        items.push(item);
+    }
+
+    /// Returns the most that a list of so many `items` owns on the heap.
+    pub fn most_bytes(items: u64) -> u64 {
+        BOX_BYTES as u64 + (items + items / GROWTH_SHARE) * size_of::<T>() as u64
     }
 
     pub fn items(&self) -> &Vec<T> {
@@ -36,6 +50,6 @@ impl<T: Datum> Datum for RareList<T> {
     }
 
     fn heap_bytes(&self) -> usize {
-        self.0.as_ref().map_or(0, |items| size_of::<Vec<T>>() + items.heap_bytes())
+        self.0.as_ref().map_or(0, |items| BOX_BYTES + items.heap_bytes())
     }
 }

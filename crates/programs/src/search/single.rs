@@ -9,10 +9,11 @@
 use std::marker::PhantomData;
 
 use lockstep_program::{
-    Aggregate, Column, Declarations, Delivery, Fold, Master, Max, Messages, Min, NamedColumn, Output,
+    Aggregate, Column, Declarations, Delivery, Fold, Growth, Master, Max, Messages, Min, NamedColumn, Output,
     Parameters, Program, Rows, Vertex, VertexId, Weights, record,
 };
 
+use super::front::Front;
 use super::horizon::Targets;
 use super::label::{Label, Least, NO_SOURCE};
 use super::nearest::Nearest;
@@ -101,6 +102,14 @@ impl<L: Label, N: Nearest<L>> Search<L, N> {
         let round = vertex.aggregated().2.number;
         if round == 0 {
             vertex.aggregate((Targets::identity(), f64::INFINITY, Round::identity(), label.distance()));
+        }
+        if label.has_dropped() {
+            vertex.aggregate((
+                Targets::identity(),
+                f64::INFINITY,
+                Round { is_crowded: true, ..Round::identity() },
+                0.0,
+            ));
         }
         if label.is_news(&vertex.value.label) {
             let leaving = self.leaving(vertex, label.clone());
@@ -197,6 +206,16 @@ impl<L: Label, N: Nearest<L>> Program for Search<L, N> {
     #[inline]
     fn is_superseded(&self, label: &L, place: &Place<L, N>) -> bool {
         !label.improves_on(&place.label) || label.distance() > self.query.max_distance
+    }
+
+    /// Few vertices have rivals until some have too many. Then any value may, and any message that waits.
+    fn growth(&self, (_, _, round, _): &Aggregate<Self>, vertices: u64, held_bytes: u64) -> Option<Growth> {
+        let final_bytes = 2 * vertices * Front::most_heap_bytes(round) * u64::from(round.is_crowded);
+        L::HAS_RIVALS.then_some(Growth {
+            next_bytes: final_bytes.saturating_sub(held_bytes),
+            final_bytes,
+            rows: 1,
+        })
     }
 
     fn rows(&self, places: &[Place<L, N>], &(_, stop_distance, ..): &Aggregate<Self>) -> Rows {

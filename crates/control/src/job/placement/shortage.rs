@@ -82,27 +82,36 @@ fn known_workers<'a>(&Placer { record, attempt, context, .. }: &Placer<'a>) -> V
     workers
 }
 
-/// Returns figures that are enough, whatever later stages of loading may find.
+/// Returns the least limits under which a worker has the [`capacity`] for its share, whatever later stages of loading may find.
 fn describe_need(start: &Start, footprint: Footprint, largest: &WorkerInfo) -> String {
-    let mebibytes = |bytes: u64| bytes.div_ceil(1 << 20);
-    let (footprint, each) = (footprint.beyond_doubt(), start.partitions.div_ceil(start.workers).into());
-    let usable = footprint.memory_bytes(each);
+    let (footprint, each) = (footprint.beyond_doubt(), start.partitions.div_ceil(start.workers));
+    let admits = |memory_bytes, scratch_bytes| {
+        capacity(Some(footprint), &WorkerInfo { memory_bytes, scratch_bytes, ..largest.clone() }) >= each
+    };
+    let mut memory = least_mebibytes(|bytes| admits(bytes, u64::MAX));
     // Where scratch space is short, the memory that the workers have beyond the least lowers what they need of it.
-    let lacks_scratch = footprint.scratch_bytes(each, usable) > largest.scratch_bytes;
-    let usable = if lacks_scratch { usable.max(usable_bytes(largest)) } else { usable };
-    // A worker with more memory uses more of its threads.
-    let mut enough = WorkerInfo { memory_bytes: usable, ..largest.clone() };
-    while usable_bytes(&enough) < usable && enough.memory_bytes < u64::MAX {
-        enough.memory_bytes = enough.memory_bytes.saturating_add(usable - usable_bytes(&enough));
+    if !admits(memory << 20, largest.scratch_bytes) {
+        memory = least_mebibytes(|bytes| bytes >= largest.memory_bytes && admits(bytes, u64::MAX));
     }
-    let mut more_room =
-        format!("{} workers with --memory {}MiB", start.workers, mebibytes(enough.memory_bytes));
-    if let scratch_bytes @ 1.. = footprint.scratch_bytes(each, usable_bytes(&enough)) {
-        more_room += &format!(" and {}MiB of scratch space each", mebibytes(scratch_bytes));
+    let mut more_room = format!("{} workers with --memory {memory}MiB", start.workers);
+    if let scratch @ 1.. = least_mebibytes(|bytes| admits(memory << 20, bytes)) {
+        more_room += &format!(" and {scratch}MiB of scratch space each");
     }
     let capacity = capacity(Some(footprint), largest);
     match start.partitions.div_ceil(capacity.max(1)).max(start.min_workers) {
         workers if capacity == 0 || workers == start.workers => more_room,
-        workers => format!("{more_room}, or about {workers} with {}MiB", mebibytes(largest.memory_bytes)),
+        workers => {
+            format!("{more_room}, or about {workers} with {}MiB", largest.memory_bytes.div_ceil(1 << 20))
+        }
     }
+}
+
+/// Bisects for a number of mebibytes that is enough, while one less is not.
+fn least_mebibytes(is_enough: impl Fn(u64) -> bool) -> u64 {
+    let (mut least, mut enough) = (0u64, u64::MAX >> 20);
+    while least < enough {
+        let middle = least.midpoint(enough);
+        if is_enough(middle << 20) { enough = middle } else { least = middle + 1 }
+    }
+    enough
 }

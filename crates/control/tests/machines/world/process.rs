@@ -71,7 +71,7 @@ impl Executor {
                 (self.plan, self.rank) = (Some(plan), rank);
             }
             ToExecutor::Orders(orders) => self.orders = orders,
-            ToExecutor::KeptBytes(_) => unreachable!("only a driver knows the sizes of files"),
+            ToExecutor::KeptBytes { .. } => unreachable!("only a driver knows the sizes of files"),
             ToExecutor::Credentials(_) | ToExecutor::Peer(_) => {
                 unreachable!("sockets are the driver's business")
             }

@@ -27,6 +27,8 @@ const MOST_RUN_BYTES: u64 = 64 << 20;
 /// It may change the chunk, which is filled anew for the next call.
 pub type UseChunk<'a> = &'a mut dyn FnMut(&mut Chunk) -> Result<()>;
 
+pub type IdOf<'a> = &'a dyn Fn(&[u8]) -> u64;
+
 pub struct Input {
     listing: Listing,
     reader: Reader,
@@ -70,16 +72,22 @@ impl Input {
     }
 
     /// The runs of string ids for this member's partitions, if the input is a prepared graph that has any.
-    pub fn prepared_strings(&self, assignment: &Assignment) -> Result<BTreeMap<PartitionId, Strings>> {
+    /// `admit` is given their size first.
+    pub fn prepared_strings(
+        &self,
+        assignment: &Assignment,
+        admit: impl Fn(u64) -> Result<()>,
+    ) -> Result<BTreeMap<PartitionId, Strings>> {
         let Some(folder) = self.listing.prepared_folder().filter(|folder| folder.has_strings()) else {
             return Ok(BTreeMap::new());
         };
         let own: Vec<PartitionId> = assignment.partitions().collect();
-        let read = || -> lockstep_formats::Result<_> {
-            let (reader, mut buffer) = (StringReader::open(folder, &own)?, Vec::new());
-            own.iter().map(|&id| Ok((id, reader.read(id, &mut buffer)?))).collect()
-        };
-        assignment.retry(Need::Essential, || read().map_err(failure::of_input))
+        let reader = assignment
+            .retry(Need::Essential, || StringReader::open(folder, &own).map_err(failure::of_input))?;
+        admit(own.iter().map(|&id| reader.bytes(id)).sum())?;
+        let mut buffer = Vec::new();
+        let mut read = |&id| Ok((id, reader.read(id, &mut buffer).map_err(failure::of_input)?));
+        assignment.retry(Need::Essential, || own.iter().map(&mut read).collect())
     }
 
     /// Returns a guess from the sizes of the files.
@@ -204,6 +212,30 @@ impl Input {
         let digest = digester.finish(number, &table);
         let (first_digest, _) = *self.first_reads.lock().entry(number).or_insert((digest, stamp));
         if digest == first_digest { Ok(table) } else { Err(Error::input_changed()) }
+    }
+
+    /// Hands a split's chunks to `take` with the id that `id_of` gives each string. After an outage it starts over.
+    pub fn read_under(
+        &self,
+        assignment: &Assignment,
+        split: usize,
+        id_of: IdOf,
+        take: UseChunk,
+    ) -> Result<()> {
+        let mut chunk = Chunk::default();
+        let mut read = || {
+            let mut taken = Ok(());
+            let sink = &mut |batch: Batch| {
+                self.convert(batch, &mut chunk);
+                taken = take(&mut chunk);
+                if taken.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            };
+            let number_of: NumberOf = &|id| id_of(id.as_bytes());
+            let read =
+                self.reader.read_with(&self.splits[split], &ReadAhead::default(), Some(number_of), sink);
+            if taken.is_ok() { read.map(|_| taken) } else { Ok(taken) }
+        };
+        assignment.retry(Need::Essential, || self.decoders.run(&mut read)?)
     }
 
     fn convert(&self, batch: Batch, chunk: &mut Chunk) {

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use super::adopted::{Adopted, SpooledChunk, free_unshared};
 use super::assign;
-use super::input::{Input, UseChunk};
+use super::input::{IdOf, Input, UseChunk};
 use super::spooled_strings::SpooledStrings;
 use crate::load::progress::{ProgressRange, READING};
 use crate::member::{Assignment, Need};
@@ -211,9 +211,9 @@ impl Spools {
         assignment: &Assignment,
         spooled: &[&[usize]],
     ) -> Result<Vec<usize>> {
-        let costs = self.open(assignment)?.split_costs();
+        self.open(assignment)?;
         self.by_split.lock().values().for_each(|spool| spool.is_shuffled.store(false, Ordering::Relaxed));
-        let splits = assign::splits_for(assignment.mesh.rank(), &costs, spooled, &assignment.plan.owners);
+        let splits = self.own_splits(assignment, spooled);
         let splits = Vec::from_iter(splits.chunks(ADJACENT_SPLITS).step_by(stride).flatten().copied());
         let unread: Vec<usize> =
             splits.iter().copied().filter(|split| !self.by_split.lock().contains_key(split)).collect();
@@ -236,6 +236,40 @@ impl Spools {
         });
         self.reading += begun.elapsed();
         read.map(|_| splits)
+    }
+
+    /// Returns the splits that this member answers for, given those that each has `spooled`.
+    pub fn own_splits(&self, assignment: &Assignment, spooled: &[&[usize]]) -> Vec<usize> {
+        assign::splits_for(
+            assignment.mesh.rank(),
+            &self.input().split_costs(),
+            spooled,
+            &assignment.plan.owners,
+        )
+    }
+
+    /// Returns the size that the table of a split's strings had, or 0 if it is not spooled.
+    pub fn table_bytes(&self, split: usize) -> u64 {
+        self.by_split.lock().get(&split).map_or(0, |spool| spool.strings.table_bytes)
+    }
+
+    /// Hands the chunks of any split to `take`, with the id that `id_of` gives each string.
+    pub fn replay_under(
+        &self,
+        assignment: &Assignment,
+        split: usize,
+        id_of: IdOf,
+        take: UseChunk,
+    ) -> Result<()> {
+        let spool = self.by_split.lock().get(&split).cloned();
+        let Some(ids) = spool.and_then(|spool| spool.strings.ids_by_number(id_of)) else {
+            return self.input().read_under(assignment, split, id_of, take);
+        };
+        self.replay(assignment, split, &mut |chunk| {
+            let all = [&mut chunk.sources, &mut chunk.targets, &mut chunk.vertices];
+            all.into_iter().flatten().for_each(|id| *id = ids[*id as usize]);
+            take(chunk)
+        })
     }
 
     fn sampled_items(&self) -> usize {

@@ -20,6 +20,30 @@ pub struct StringNumbers(Option<BTreeMap<usize, Page>>);
 /// The same for one split, in memory.
 pub struct SplitNumbers(Option<Vec<u64>>);
 
+/// The strings that this member's partitions keep.
+pub enum Runs {
+    Sorted(BTreeMap<PartitionId, Strings>),
+    /// Any that a prepared graph has are not read until they have been admitted.
+    Prepared,
+}
+
+impl Runs {
+    /// Returns them with the room that `admit` finds beside them, which is given their size.
+    pub fn admitted_by<Room>(
+        self,
+        assignment: &Assignment,
+        spools: &Spools,
+        admit: impl Fn(u64) -> Result<Room>,
+    ) -> Result<(BTreeMap<PartitionId, Strings>, Room)> {
+        let runs = match self {
+            Runs::Sorted(runs) => runs,
+            Runs::Prepared => spools.input().prepared_strings(assignment, |bytes| admit(bytes).map(drop))?,
+        };
+        let room = admit(runs.values().map(|run| run.heap_bytes() as u64).sum())?;
+        Ok((runs, room))
+    }
+}
+
 impl StringNumbers {
     /// Also returns the runs of strings that this member's partitions keep. All members call this together,
     /// with the spooled `splits` that they answer for.
@@ -28,10 +52,10 @@ impl StringNumbers {
         budget: &Budget,
         spools: &Spools,
         splits: &[usize],
-    ) -> Result<(StringNumbers, BTreeMap<PartitionId, Strings>)> {
+    ) -> Result<(StringNumbers, Runs)> {
         let input = spools.input();
         if !input.has_string_ids {
-            return Ok((StringNumbers(None), input.prepared_strings(assignment)?));
+            return Ok((StringNumbers(None), Runs::Prepared));
         }
         let count = splits.iter().map(|&split| spools.of(split).strings.count).sum();
         let strings_of = |split| match spools.of(split).strings.read() {
@@ -41,7 +65,7 @@ impl StringNumbers {
             }
         };
         let numbered = strings::sort(assignment, budget, splits, count, &strings_of)?;
-        Ok((StringNumbers(Some(numbered.by_split)), numbered.runs))
+        Ok((StringNumbers(Some(numbered.by_split)), Runs::Sorted(numbered.runs)))
     }
 
     pub fn of(&self, split: usize) -> Result<SplitNumbers> {

@@ -9,6 +9,7 @@ mod properties;
 mod rows;
 
 pub use self::context::Tables;
+pub use self::rows::count_rows;
 use lockstep_engine::{Error, InitialValues, Result};
 use lockstep_protocol::{MissingIds, VertexTable};
 

@@ -5,16 +5,17 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use lockstep_engine::{Error, Result};
-use lockstep_formats::{Stamp, TableReader, TableSplit};
+use lockstep_formats::{IdType, NumberOf, Stamp, TableReader, TableSplit};
 use lockstep_program::Number;
-use lockstep_protocol::{MissingIds, VertexTable};
+use lockstep_protocol::{JobSetup, MissingIds, VertexTable};
+use lockstep_store::Store;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::context::Tables;
 use crate::load::read::{read_listing, splits_for};
 use crate::member::{Assignment, Need};
-use crate::memory::Decoders;
+use crate::memory::{Budget, Decoders};
 use crate::storage::failure;
 use crate::strings::{Record, Rules, Table};
 
@@ -28,15 +29,45 @@ pub struct Rows<'a> {
     pub rules: Rules,
 }
 
+fn open(
+    assignment: &Assignment,
+    job: &JobSetup,
+    store: &Store,
+    table: VertexTable,
+) -> Result<Option<TableReader>> {
+    assignment.retry(Need::Essential, || {
+        TableReader::new(&read_listing(store, job)?, &job.spec.input, table).map_err(failure::of_input)
+    })
+}
+
+/// Counts a table's rows before there is a graph, unless the job has no such table. All members call this together.
+pub fn count_rows(
+    assignment: &Assignment,
+    job: &JobSetup,
+    store: &Store,
+    budget: &Budget,
+    table: VertexTable,
+) -> Result<Option<u64>> {
+    let Some(reader) = open(assignment, job, store, table)? else { return Ok(None) };
+    let (reader, mut rows) = (reader.within(Decoders::new(*budget).room()), 0);
+    let (splits, strings) = (reader.splits(), job.spec.input.ids.are_strings().then_some::<NumberOf>(&|_| 0));
+    for split in own_splits(assignment, &splits) {
+        assignment.check()?;
+        // The count serves only advice. Whatever is wrong with the table is reported when it is joined.
+        let _incomplete = reader.read_each(&splits[split], IdType::UNSIGNED, strings, &mut |_, _| {
+            rows += 1;
+            ControlFlow::Continue(())
+        });
+    }
+    Ok(Some(assignment.mesh.all_reduce(rows, |a, b| a + b)?))
+}
+
 impl<'a> Rows<'a> {
     /// `None` if the job has no such table.
     pub fn open(tables: &'a Tables<'a>, table: VertexTable) -> Result<Option<Rows<'a>>> {
         let Tables { assignment, job, store, budget, .. } = *tables;
         let Some(url) = job.spec.input.url_of(table) else { return Ok(None) };
-        let open = || {
-            TableReader::new(&read_listing(store, job)?, &job.spec.input, table).map_err(failure::of_input)
-        };
-        let reader = assignment.retry(Need::Essential, open)?.expect("the listing is of the job's input");
+        let reader = open(assignment, job, store, table)?.expect("the listing is of the job's input");
         let values = if table == VertexTable::Initial { "initial values" } else { "weights" };
         let rules = Rules {
             url: url.clone(),

@@ -16,7 +16,7 @@ use crate::support::graphs::{self, Graph};
 use crate::support::network_rig::{FAILURE_TIMEOUT, NetworkRig, Target};
 use crate::support::own_programs::{binary, spawn};
 use crate::support::scripts::shell;
-use crate::support::{Cluster, Site, StatusRecorder, eventually, names};
+use crate::support::{Cluster, Limits, Site, StatusRecorder, eventually, names};
 
 /// So near to diverging on [`graph`] that one lost message still shows at the end.
 const ALPHA: f64 = 0.2;
@@ -54,6 +54,30 @@ fn submit_katz(rig: &NetworkRig, iterations: u64, how: &str) -> StatusRecorder {
     );
     assert_eq!(spawn(site, &binary("katz"), &line).finish().succeeded().stdout, "job\n");
     StatusRecorder::of(site.store(&store), "job")
+}
+
+#[test]
+fn a_users_binary_counts_as_memory_where_scratch_has_no_room_for_it() {
+    let site = Site::new();
+    site.write("edges.tsv", graph().tsv());
+    // Symbols for a debugger make a binary as large.
+    let padded = site.path("katz");
+    let mut pad = site.program("sh");
+    pad.args(["-c", "cp \"$0\" katz && truncate --size=+64M katz"]).arg(binary("katz"));
+    assert!(pad.status().unwrap().success());
+    let binary_mebibytes = padded.metadata().unwrap().len() >> 20;
+    let ending = |name: &str, limits: Limits| {
+        let cluster = limits.start(&site, name, 1);
+        let line = format!(
+            "submit --store {name} --input edges.tsv --output {name}-out --job-id job --alpha {ALPHA}"
+        );
+        spawn(&site, &padded, &line).finish().succeeded();
+        cluster.await_status("job", |status| status.state.has_ended())
+    };
+    let cramped = |memory_mebibytes| Limits { memory_mebibytes, scratch_mebibytes: Some(64) };
+    assert!(Limits::advised_by(&ending("unfetched", cramped(72))).memory_mebibytes > binary_mebibytes);
+    let advised = Limits::advised_by(&ending("fetched", cramped(binary_mebibytes + 42)));
+    assert_eq!(ending("advised", cramped(advised.memory_mebibytes)).state, JobState::Done);
 }
 
 #[test]

@@ -56,8 +56,11 @@ fn the_first_advice_is_enough_for_every_kind_of_program() {
 
 #[test]
 fn a_large_input_is_refused_when_a_part_of_it_has_been_read_with_figures_that_are_enough() {
-    for shape in ["web", "web --ids random --shuffle --uneven", "power-law"] {
-        let (site, question) = (Site::new(), "checksum --iterations 2 --input edges");
+    let (checksum, uneven) = ("checksum --iterations 2 --input edges", "web --ids random --shuffle --uneven");
+    for (question, shape) in
+        [(checksum, "web"), (checksum, uneven), (checksum, "power-law"), ("wcc --input edges", uneven)]
+    {
+        let site = Site::new();
         site.lockstep(&format!("generate {shape} --scale 18 --files 256 --output edges")).succeeded();
         let refusal = Limits::TINY.refusal_of(&site, question, 2);
         let limits = Limits::advised_by(&refusal);

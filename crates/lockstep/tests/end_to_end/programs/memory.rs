@@ -17,38 +17,6 @@ fn ending(cluster: &Cluster, job: &str) -> JobStatus {
 }
 
 #[test]
-fn the_advice_is_enough_to_survive_a_loss_with_every_kind_of_id_and_table() {
-    let cases = [
-        "pagerank --initial table.txt --input edges.tsv",
-        "pagerank --weighted --seeds table.txt --input edges.tsv",
-        "pagerank --seeds table.txt --initial table.txt --ids string --input prepared",
-        "checksum --input edges.tsv",
-    ];
-    side_by_side(cases, |question| {
-        let (site, hub) = (Site::new(), graphs::star(50_000).and(graphs::star(50_000).reversed()));
-        site.write("edges.tsv", hub.and(graphs::chain(100_000)).renamed(graphs::scramble).tsv());
-        site.write(
-            "table.txt",
-            "id\tweight\n".to_owned() + &lines(100_000, |id| format!("{}\t0.5", graphs::scramble(id))),
-        );
-        if question.ends_with("prepared") {
-            site.lockstep(
-                "prepare --input edges.tsv --output prepared --ids string --for pagerank --workers 2",
-            )
-            .succeeded();
-        }
-        let question = format!("{question} --iterations 500");
-        let limits = Limits::TINY.advice_for(&site, &question, 2);
-        let mut cluster = limits.start(&site, "store", 2);
-        let job = cluster.submit(&format!("{question} --output out --checkpoint-every 20"));
-        limits.assert_kept(&cluster.await_status(&job, |it| it.superstep > 20));
-        limits.add_worker(&mut cluster, 0);
-        limits.assert_kept(&cluster.await_done(&job));
-        site.lockstep(&format!("verify {question} --output out")).succeeded();
-    });
-}
-
-#[test]
 fn the_advice_allows_for_the_threads_that_more_memory_brings() {
     let (site, job) = (Site::new(), "harmonic --registers 1024 --input generated:web?scale=13");
     let start = |store, limits: Limits| {
@@ -83,8 +51,10 @@ fn with_in_edges_on_one_worker(is_prepared: bool) -> String {
 
 #[test]
 fn the_advice_allows_for_in_edges_that_all_lead_to_one_worker() {
-    let reason = with_in_edges_on_one_worker(false);
-    assert!(reason.contains("--max-supersteps"), "{reason}");
+    side_by_side([false, true], |is_prepared| {
+        let reason = with_in_edges_on_one_worker(is_prepared);
+        assert!(reason.contains("--max-supersteps"), "{reason}");
+    });
 }
 
 /// Its ids take 130 MB.
@@ -102,11 +72,27 @@ fn the_strings_of_a_prepared_graph_are_refused_before_they_are_read() {
     let site = site_with_long_ids();
     site.lockstep("prepare --input edges --output prepared --ids string --for pagerank --workers 1")
         .succeeded();
-    let question = "pagerank --iterations 2 --ids string --input prepared";
-    let refusal = memory(112).refusal_of(&site, question, 1);
-    memory(112).assert_kept(&refusal);
-    let limits = Limits::advised_by(&refusal);
-    limits.assert_kept(&limits.start(&site, "store", 1).check(question, ""));
+    // Only the first takes the partitions as they are.
+    for (program, limit) in
+        [("pagerank --iterations 2", 112), ("pagerank --iterations 2 --undirected", 111), ("wcc", 110)]
+    {
+        let question = format!("{program} --ids string --input prepared");
+        let refusal = memory(limit).refusal_of(&site, &question, 1);
+        memory(limit).assert_kept(&refusal);
+        let limits = Limits::advised_by(&refusal);
+        let cluster = limits.start(&site, &format!("store-{limit}"), 1);
+        limits.assert_kept(&cluster.check_into(&format!("out-{limit}"), &question, ""));
+    }
+}
+
+#[test]
+fn the_first_advice_is_enough_for_string_ids() {
+    // The first limit refuses them as they are read, and the second as they are sorted.
+    side_by_side([48, 112], |limit| {
+        let (site, question) = (site_with_long_ids(), "pagerank --iterations 2 --ids string --input edges");
+        let limits = memory(limit).advice_for(&site, question, 1);
+        limits.assert_kept(&limits.start(&site, "store", 1).check(question, ""));
+    });
 }
 
 #[test]
@@ -152,34 +138,46 @@ fn a_job_that_only_just_fits_its_scratch_space_resumes_after_a_loss() {
     panic!("the job never ran");
 }
 
-/// Each of these is expected to fail. See `journal/bugs/memory-that-is-not-foreseen.md`.
-mod known_issues {
-    use super::*;
+#[test]
+fn the_rows_of_each_source_stay_within_the_limit_and_the_job_resumes_on_the_advised_worker() {
+    let (site, small) = (Site::new(), memory(96));
+    site.write("edges.tsv", graphs::star(50_000).tsv());
+    site.write("seeds", lines(120, |id| id.to_string()));
+    let question = "bfs --each-source --undirected --seeds seeds --input edges.tsv --output out";
+    let mut cluster = small.start(&site, "store", 1);
+    let job = cluster.submit(&format!("{question} --checkpoint-every 40"));
+    let refusal =
+        cluster.await_status(&job, |it| it.reason.as_ref().is_some_and(|why| why.contains("--memory ")));
+    small.assert_kept(&refusal);
+    let limits = Limits::advised_by(&refusal);
+    limits.add_worker(&mut cluster, 0);
+    limits.assert_kept(&cluster.await_done(&job));
+    site.lockstep(&format!("verify {question}")).succeeded();
+}
 
-    #[test]
-    #[should_panic(expected = "the advice was too low")]
-    fn the_advice_allows_for_a_prepared_graphs_in_edges_that_all_lead_to_one_worker() {
-        let reason = with_in_edges_on_one_worker(true);
-        assert!(reason.contains("--max-supersteps"), "the advice was too low: {reason}");
-    }
+#[test]
+fn string_ids_whose_sort_outgrows_the_scratch_limit_are_refused_with_a_figure_that_is_enough() {
+    let (site, question) = (site_with_long_ids(), "pagerank --iterations 2 --ids string --input edges");
+    let limits = Limits { scratch_mebibytes: Some(20), ..memory(160) }.advice_for(&site, question, 1);
+    limits.assert_kept(&limits.start(&site, "store", 1).check(question, ""));
+}
 
-    #[test]
-    #[should_panic(expected = "the advice was too low")]
-    fn the_first_advice_is_enough_for_string_ids() {
-        let (site, job) = (site_with_long_ids(), "pagerank --ids string --input edges");
-        let limits = memory(64).advice_for(&site, job, 1);
-        let status = ending(&limits.start(&site, "store", 1), &format!("{job} --output out"));
-        assert_eq!(status.state, JobState::Done, "the advice was too low");
-    }
+#[test]
+fn the_advice_before_any_search_allows_for_the_rows_of_each_source() {
+    let site = Site::new();
+    site.write("edges.tsv", graphs::star(50_000).tsv());
+    site.write("seeds", lines(1000, |id| id.to_string()));
+    let limits =
+        Limits::TINY.advice_for(&site, "bfs --each-source --undirected --seeds seeds --input edges.tsv", 1);
+    assert!(limits.memory_mebibytes << 20 > 50_000 * 1000 * 16, "the advice was too low");
+}
 
-    #[test]
-    #[should_panic(expected = "the rows have passed the limit")]
-    fn the_rows_of_each_source_stay_within_the_limit() {
-        let site = Site::new();
-        site.write("edges.tsv", graphs::star(100_000).tsv());
-        site.write("seeds", lines(80, |id| id.to_string()));
-        let job = "bfs --each-source --undirected --seeds seeds --input edges.tsv --checkpoint-every 0 --output out";
-        let status = ending(&memory(96).start(&site, "store", 1), job);
-        assert!(status.workers[0].peak_memory_bytes <= 96 << 20, "the rows have passed the limit");
-    }
+#[test]
+fn the_rows_of_many_sources_that_reach_nothing_are_written_within_the_limit() {
+    let (site, limits) = (Site::new(), memory(96));
+    site.write("edges.tsv", graphs::self_loops(40_000).tsv());
+    site.write("seeds", lines(2000, |id| id.to_string()));
+    let cluster = limits.start(&site, "store", 1);
+    let job = "bfs --each-source --seeds seeds --targets seeds --input edges.tsv --output out";
+    limits.assert_kept(&cluster.await_done(&cluster.submit(job)));
 }

@@ -1,6 +1,7 @@
 //! The built-in programs beside the reference's and other people's answers, on awkward graphs, and through
 //! the loss of a worker.
 
+mod advice;
 mod answers;
 mod capacity;
 mod components;
