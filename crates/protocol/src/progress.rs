@@ -321,7 +321,7 @@ impl Footprint {
 
     /// Returns how many of its `threads` a worker uses: no more than leave most of its memory to the graph.
     pub fn threads_used(memory_bytes: u64, threads: u32) -> u64 {
-        (memory_bytes / (8 * Self::THREAD_BYTES)).clamp(1, threads.into())
+        (memory_bytes / (8 * Self::THREAD_BYTES)).min(threads.into()).max(1)
     }
 }
 

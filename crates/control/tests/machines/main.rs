@@ -5,6 +5,7 @@ mod checkpoints;
 mod connections;
 mod culprits;
 mod endings;
+mod extremes;
 mod former_members;
 mod handover;
 mod history;
