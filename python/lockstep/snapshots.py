@@ -216,9 +216,9 @@ def _takes_all_rows(scan: Any, task: Any) -> bool:
         tested = extract_field_ids(bind(metadata.schema(), scan.row_filter, scan.case_sensitive))
         parts = enumerate(metadata.specs()[task.file.spec_id].fields)
         values = [task.file.partition[nth] for nth, part in parts if part.source_id in tested]
-        if all(value is not None and value == value for value in values):
+        if not any(value is None or isinstance(value, float) for value in values):
             return True
-        # The residual compares null and NaN as Python does, so only the library's reader can judge these.
+        # The residual compares nulls and floats in its own way, so only the library's reader can judge these.
         columns = prune_columns(metadata.schema(), tested)
         reader = ArrowScan(metadata, scan.io, columns, scan.row_filter, scan.case_sensitive)
         rows = sum(map(len, reader.to_record_batches([task])))

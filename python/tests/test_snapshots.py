@@ -10,6 +10,7 @@ import pyarrow.dataset
 import pyarrow.parquet as pq
 import pytest
 from pyiceberg.catalog.sql import SqlCatalog
+from pyiceberg.expressions import NotEqualTo
 from pyiceberg.transforms import IdentityTransform, TruncateTransform
 
 import lockstep
@@ -328,3 +329,11 @@ def test_days_do_not_pass_for_the_times_to_which_their_column_was_widened(tmp_pa
     commit(tmp_path, {"protocol": protocol}, {"metaData": metadata | {"schemaString": json.dumps(schema)}})
     with pytest.raises(lockstep.UsageError, match="widened from dates"):
         lockstep.run(latest, tmp_path, workers=1)
+
+
+def test_a_filter_on_a_partition_of_floats_takes_the_rows_that_the_library_reads(iceberg: Any) -> None:
+    rows = pa.table({"src": [1, 3], "dst": [2, 4], "share": [0.1, 0.5]})
+    table = iceberg.catalog.create_table("web.shares", rows.schema)
+    table.update_spec().add_identity("share").commit()
+    table.append(rows)
+    assert components(table.scan(row_filter=NotEqualTo("share", 0.1))) == {3: 3, 4: 3}
