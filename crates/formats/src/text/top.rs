@@ -124,16 +124,15 @@ impl FirstLine<'_> {
             if self.lacks_a_name_for_row_names(as_header, header.len(), &below)? {
                 header.insert(0, String::new());
             }
-            let columns = request.by_name(url, &borrowed(&header)).map_err(|why| {
-                match below.iter().find(|row| request.is_named_by(&borrowed(row))) {
-                    Some(_) if !request.is_named_by(&borrowed(&header)) => {
-                        LineProblem::AboveHeader(excerpt(line))
-                    }
-                    _ => LineProblem::Columns(why),
+            let explain = |why| match below.iter().find(|row| request.is_named_by(&borrowed(row))) {
+                Some(_) if !request.is_named_by(&borrowed(&header)) => {
+                    LineProblem::AboveHeader(excerpt(line))
                 }
-            })?;
+                _ => LineProblem::Columns(why),
+            };
+            let columns = request.by_name(url, &borrowed(&header)).map_err(explain)?;
             if first_row::has_an_index_of_its_own(&borrowed(&header), &below) {
-                request.check_beside_an_index(&header[columns.source]).map_err(LineProblem::Columns)?;
+                request.check_beside_an_index(&header[columns.source]).map_err(explain)?;
             }
             self.check_ids_are_exact(columns, below.iter())?;
             dialect.trims = as_header.trims;

@@ -253,3 +253,13 @@ fn two_units_are_refused_after_a_file_whose_weights_are_all_null() {
     );
     assert_bad_input(read(&folder.input(""), Weights::Any, 1), &["in seconds here, but in milliseconds"]);
 }
+
+#[test]
+fn a_title_above_the_vertices_is_not_blamed_on_an_index() {
+    let folder = Folder::new();
+    let vertices = Some(folder.write("people.csv", "Staff,\nid,name\n5,Ann\n").edges);
+    assert_bad_input(
+        Listing::list(&InputSpec { vertices, ..folder.write("edges", "1 2\n") }),
+        &["stands above"],
+    );
+}
