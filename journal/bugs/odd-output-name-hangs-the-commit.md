@@ -8,6 +8,7 @@
 
 **Fix.** The trial copy that precedes a job goes to a folder with the output's name, inside the staging folder, and a listing must show it.
 Otherwise the job fails before it starts. No list of names is built in, since other servers take them.
+A tester of the connectors found that such a job left its claim and staging folder under the changed name, so it now deletes them there.
 
 **Test.** `an_output_whose_name_the_bucket_changes_or_hides_is_refused_before_the_job_starts`.
 

@@ -113,13 +113,29 @@ async fn win(io: &Io, output: &Output, key: JobKey, claim: &Claim) -> Result<(),
     let fault = rehearsal.as_ref().err().map(Error::fault).unwrap_or_default();
     let trouble = match rehearsal {
         Ok(true) => return Ok(()),
-        Ok(false) => "its storage does not list files under that name; choose another".to_owned(),
+        Ok(false) => {
+            delete_misnamed(io, output, key).await?;
+            "its storage does not list files under that name; choose another".to_owned()
+        }
         Err(outage @ Error::Unavailable(_)) => return Err(outage),
         Err(error) => {
             format!("{error}; a disk must have hard links, and a bucket must allow copies and deletions")
         }
     };
     Err(Error::Refused(fault.told_as(format!("the output {} cannot be published: {trouble}", output.url))))
+}
+
+/// Some servers store a backslash as a slash. The job's own files can then be deleted only by the names that they were given.
+async fn delete_misnamed(io: &Io, output: &Output, key: JobKey) -> Result<(), Error> {
+    let Some((parent, _)) = lockstep_store::split_url(&output.url).filter(|_| output.url.contains('\\'))
+    else {
+        return Ok(());
+    };
+    let [parent, staging, claim] =
+        [parent, output.staging(key), output.claim(key)].map(|it| it.replace('\\', "/"));
+    let store = io.store(&parent);
+    io.persist(|| store.delete_folder(&staging)).await?;
+    io.persist(|| store.delete(&claim)).await.map(drop)
 }
 
 /// Outlasts the outages of a call that needs the job's claim or its staging folder, as `prefix` says. If that has been removed

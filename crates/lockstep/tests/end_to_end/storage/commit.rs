@@ -567,6 +567,7 @@ fn an_output_whose_name_the_bucket_changes_or_hides_is_refused_before_the_job_st
             let status = rig.cluster.await_status(&job, |status| status.state.has_ended());
             assert_eq!((status.state, status.superstep), (JobState::Failed, 0), "{name}");
             assert!(status.reason.unwrap().contains("cannot be published"), "{name}");
+            assert_eq!(rig.volume.list("results/.a").unwrap(), [], "{name}");
         }
     });
 }
