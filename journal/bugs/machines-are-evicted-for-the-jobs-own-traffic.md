@@ -1,6 +1,6 @@
 # Sound machines were evicted because the job had filled their links
 
-**Harm:** broken promise. **Status:** fixed for files; open for a link that messages fill from the first moment. **Found by:** a tester of wide clusters.
+**Harm:** broken promise. **Status:** fixed. **Found by:** a tester of wide clusters.
 
 **How it showed.** With equal links and no fault, the machines that held permits to upload were evicted as "slow or lossy". On very narrow links, so were
 those with a little more to send than the median one.
@@ -10,13 +10,18 @@ also counted when they entered a buffer and forgotten within a few supersteps, a
 
 **Fix.** `slow_links/own_traffic.rs` judges such a machine by what it carries. Files excuse it for as long as a link of half the known capacity would need for
 them, and no longer than the transfer lasts. Messages excuse it if it has once kept up with half as many, carries half of that capacity, and either has more than the others or a superstep is
-only a burst. Nothing excuses a machine that alone loses 5% of its packets.
+only a burst. Nothing excuses a machine that alone loses 5% of its packets. Messages between the workers of one machine count as files if those workers are on several hosts.
 
-**Test.** `sound_workers.rs` among the control crate's machines, whose model of the network now has queues, bursts and uploads. The simulator still reports no use of links.
-`a_busier_machine_stays_although_its_link_is_full_from_the_first_moment` is expected to fail, since such a link looks just like one that is slow.
+A link that messages fill from the first moment looks just like a slow one, and only a trial can tell. So `trials.rs` moves one machine at a time, and takes them back unless supersteps become faster.
+No further trial begins at that pace for 120 failure timeouts or more. The workers that are out, and the count of futile moves, are in the log, and slow hosts share that budget.
+
+**Test.** `sound_workers.rs` among the control crate's machines, whose model of the network now has queues, bursts and uploads. `--full-links` gives the simulator's links queues, which messages, uploads and fragments share,
+and demands that 16, 100 and 1,000 machines all stay. The planted bug `own-traffic-is-evidence` shows that it evicts sound machines without the fix.
+
+**What failed.** Slow hosts at first left one at a time too. Three stragglers among 100 then took over 20 s and three moves instead of one. Their time for a unit of work is their own, so they leave together, and are on trial together.
 
 **Cost.** A slow machine that uploads is found later. In a job so small that no link has ever carried 128 KiB in half a second, a link that turns slow without
-losing packets may stay.
+losing packets may stay. A futile trial costs a few moves, and two slow machines cost two.
 
 **The try on 800 workers.** Its 24 evicted machines fit this cause, since 32 permits lie on about 28 of 100 machines. But no record says that saving crossed those
 links. The two reads of the store that got no answer for 20 s could explain up to half of its 86 s of loading. Only separate machines can settle either point.

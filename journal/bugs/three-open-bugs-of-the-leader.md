@@ -1,6 +1,6 @@
-# Three open bugs of the leader
+# Three bugs of the leader
 
-None costs an answer. Each has a deterministic test that is expected to fail, in `crates/control/tests/machines/known_issues.rs`.
+None costs an answer. The first two are fixed.
 
 ## A sound machine is left for a slow link (P57)
 
@@ -10,17 +10,12 @@ Those jobs did show how much the workers of one machine send each other: up to 9
 `slow_links` does not count it. The test gives a machine that share, and the job leaves it.
 
 Adding those bytes to `Observations::loads` is not enough. Loads are compared with the median machine's, so an equal amount on every machine would take the excuse from one that owns a hub.
-The bytes must be charged as a share of each host's link, and only where the addresses differ.
+They are now [charged like files](machines-are-evicted-for-the-jobs-own-traffic.md), and only where the addresses differ. If the guess is wrong, the trial takes the machine back.
+The test is `a_machine_whose_link_also_carries_the_traffic_between_its_own_workers_stays`.
 
 ## A replacement connection that stalls too costs a rollback (P59)
 
-A worker has one replacement under way, however long that takes, so that [a slow coordinator gets one more call from each worker](../control-connections.md) and no more. A replacement whose SYNs are
-dropped fails after 2 s, and one that stalls in its handshake after 10 s. The default failure timeout outlasts only the first.
-
-This would explain the one breach at `6245e1f`, where the check's own firewall rules were suspected of blocking the new connection. That was not confirmed. A single stall is survived at every
-phase of the heartbeat, which `a_connection_that_stalls_costs_no_attempt_whenever_it_does` shows.
-
-The fix is a second replacement after twice the wait. It doubles the calls on a slow coordinator, so it needs a measurement with 800 workers first.
+This has [a page of its own](a-stalled-replacement-connection-loses-the-worker.md).
 
 ## Redone supersteps go uncounted (P182)
 

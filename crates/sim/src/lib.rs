@@ -68,6 +68,7 @@ const LONGEST_RUN: Duration = seconds(900);
         Scale::Peers => " --peers".to_owned(),
         Scale::Wide(workers) => format!(" --workers {workers}"),
         Scale::WideSharing(workers) => format!(" --workers {workers} --sharing"),
+        Scale::FullLinks(machines) => format!(" --full-links {machines}"),
         Scale::BadDisks => " --bad-disks".to_owned(),
         Scale::Disks => " --disks".to_owned(),
         Scale::Upgrade => " --upgrade".to_owned(),

@@ -27,6 +27,9 @@ struct Options {
     /// Put those workers on machines of up to eight each
     #[arg(long, requires = "workers")]
     sharing: bool,
+    /// Run one job on this many machines, whose links its own files fill, which must cost no machine and no attempt
+    #[arg(long, group = "suite", value_name = "MACHINES", value_parser = clap::value_parser!(u32).range(8..))]
+    full_links: Option<u32>,
     /// Race two jobs for one output in each seed, through a link or for a folder inside it
     #[arg(long, group = "suite")]
     overlapping: bool,
@@ -104,6 +107,7 @@ struct Options {
 fn main() -> ExitCode {
     let options = Options::parse();
     let small = match options {
+        Options { full_links: Some(machines), .. } => Scale::FullLinks(machines as usize),
         Options { overlapping: true, .. } => Scale::Overlapping,
         Options { bad_control_connections: true, .. } => Scale::BadControlConnections,
         Options { peers: true, .. } => Scale::Peers,

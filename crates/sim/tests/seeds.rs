@@ -374,3 +374,21 @@ fn each_planted_bug_still_has_exactly_one_place_in_the_code() {
         }
     }
 }
+
+fn check_full_links(seeds: Range<u64>, machines: usize) {
+    let summary = run_all(seeds, Scale::FullLinks(machines));
+    assert!(summary.failures.is_empty(), "{}", summary.failures[0]);
+    assert_eq!(summary.coverage.count(Seen::Rollback), 0);
+    assert!(summary.coverage.count(Seen::CopyBegun) > 0 && summary.coverage.count(Seen::Done) > 0);
+}
+
+#[test]
+fn links_that_the_job_has_filled_cost_no_machine_and_no_attempt() {
+    check_full_links(0..10, 16);
+    check_full_links(0..1, 100);
+}
+
+#[test]
+fn links_that_the_job_has_filled_cost_none_of_a_thousand_machines() {
+    check_full_links(0..1, 1000);
+}

@@ -323,6 +323,7 @@ impl Job {
         }
         // The entry carries the status, so that must be brought up to date first.
         self.update_status(record, &events, context);
+        self.meter.note_slowness(self.monitor.slowness_budget());
         self.make_entry(record, events, context)
     }
 
@@ -648,15 +649,16 @@ impl Job {
                 let drain = leaver.flatten().map(|rank| format!("worker {} is leaving", attempt.name(rank)));
                 let preemption = preemption::reason(context.queue_position.release);
                 let departure = self.monitor.departure(&placer).filter(|_| preemption.is_none());
-                self.mover.step(&placer, &self.pace, departure, drain.or(preemption))
+                let may_evict = self.monitor.takes_proposals(&placer);
+                self.mover.step(&placer, &self.pace, departure, drain.or(preemption), may_evict)
             }
             false => self.mover.withdraw(),
         };
         attempt.order_stop(self.mover.stop_order());
         match step {
             Step::Nothing => None,
-            Step::Evict(verdict) => {
-                self.monitor.evict_for_slowness(&self.io, &verdict, record, attempt, &self.pace);
+            Step::Evict(proposal) => {
+                self.monitor.consider(proposal, record, attempt, footprint, &self.pace, context);
                 None
             }
             Step::Restart(reason) => {

@@ -3,6 +3,7 @@
 //! These types, and all that they contain, are the stored format. `tests/recorded/` lists its fields, and `tests/encoding.rs`
 //! says how to change it. A field that format 3 lacks has a default. Older logs are converted by `lockstep store migrate`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub use lockstep_protocol::Fingerprint;
@@ -297,4 +298,15 @@ pub struct Tally {
     pub timeline: Timeline,
     /// The input that the job has read, if it is done by its receipt. The log may have lost that start, or have another.
     pub input_by_receipt: Option<Fingerprint>,
+    #[serde(default)]
+    pub slowness: SlownessBudget,
+}
+
+/// What a job has spent on leaving out workers that seemed slow.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SlownessBudget {
+    /// The names of those that have not been members since.
+    pub left_out: BTreeSet<String>,
+    /// How many departures are not known to have helped. Each doubles the evidence that the next one needs.
+    pub doublings: u32,
 }

@@ -5,7 +5,8 @@
 //! on the worker does not read it either.
 //!
 //! A worker cannot tell a stalled connection from a slow coordinator, which all workers notice together. So each
-//! waits for a random extra time, and has no more than one replacement under way, however long that takes.
+//! waits for a random extra time, and has no more than one replacement under way. It gives up one that is not answered, since that
+//! may have stalled too, and then waits for the second however long that takes.
 
 use std::time::Duration;
 
@@ -43,6 +44,7 @@ pub(super) struct CoordinatorContact {
     /// The connection that carries reports. It is `None` from its close until the replacement is answered.
     pub connection: Option<ConnectionId>,
     replacement: Option<ConnectionId>,
+    is_second_try: bool,
     dialled_at: Tick,
     /// When the coordinator was last heard or, until it has answered, when it was first dialled.
     pub heard_at: Tick,
@@ -70,6 +72,7 @@ impl CoordinatorContact {
             address: address.to_owned(),
             connection: Some(dialler.dial(coordinator, address, outbox)),
             replacement: None,
+            is_second_try: false,
             dialled_at: io.now(),
             heard_at: io.now(),
             has_answered: false,
@@ -119,12 +122,20 @@ impl CoordinatorContact {
         dialler: &mut Dialler,
         outbox: &mut Outbox,
     ) {
-        if !self.has_answered || self.replacement.is_some() {
+        if !self.has_answered || (self.replacement.is_some() && self.is_second_try) {
             return;
         }
         let delay = heartbeat_interval(failure_timeout, workers).mul_f64(self.delay_share);
         let since = if self.misses_reports { self.dialled_at } else { self.dialled_at.max(self.heard_at) };
-        if self.connection.is_none() || io.has_reached(since + stall_time(failure_timeout, workers) + delay) {
+        let has_stalled = || io.has_reached(since + stall_time(failure_timeout, workers) + delay);
+        let is_due = match self.replacement {
+            None => self.connection.is_none() || has_stalled(),
+            // This is as late as still leaves the second time to be answered within the failure timeout.
+            Some(_) => io.has_reached(since + failure_timeout * 2 / 5),
+        };
+        if is_due {
+            self.is_second_try = self.replacement.is_some();
+            outbox.extend(self.replacement.map(Action::Close));
             tracing::debug!("replacing the connection to the coordinator at {}", self.address);
             self.replacement = Some(dialler.dial(self.coordinator, &self.address, outbox));
             self.dialled_at = io.now();

@@ -5,7 +5,7 @@ use lockstep_protocol::JobState::Running;
 use crate::world::*;
 
 #[test]
-fn a_slow_coordinator_is_dialled_once_by_each_worker_and_not_by_all_together() {
+fn a_slow_coordinator_is_dialled_twice_by_each_worker_and_not_by_all_together() {
     const WORKERS: u64 = 40;
     let mut world = World::running(WORKERS as usize, spec("out", WORKERS as u32));
     let before = world.connections;
@@ -20,7 +20,7 @@ fn a_slow_coordinator_is_dialled_once_by_each_worker_and_not_by_all_together() {
     }
     world.wake_coordinator(0);
     world.run(2 * TIMEOUT);
-    assert_eq!(world.connections, before + WORKERS);
+    assert_eq!(world.connections, before + 2 * WORKERS);
     world.assert_job(Running, 1, "");
 }
 
@@ -63,4 +63,15 @@ fn a_connection_that_stalls_costs_no_attempt_whenever_it_does() {
         world.run(2 * TIMEOUT + SECOND * twentieths / 20);
         world.assert_job(Running, 1, "");
     }
+}
+
+#[test]
+fn a_replacement_connection_that_stalls_before_its_first_answer_costs_no_attempt() {
+    let mut world = World::running(4, spec("out", 4));
+    world.cut_pairs.push((0, 1));
+    world.run(2 * SECOND);
+    world.stall_connections(1);
+    world.cut_pairs.clear();
+    world.run(2 * TIMEOUT);
+    assert_eq!(world.status().attempt.0, 1, "a sound worker is lost");
 }

@@ -49,12 +49,36 @@ fn a_slow_link_is_found_when_its_peers_stand_idle_for_most_of_each_superstep() {
 }
 
 #[test]
-fn two_lossy_machines_go_together_though_a_superstep_takes_seconds() {
-    let mut job = eight(8);
-    (job.hosts[2], job.hosts[5]) = (LOSSY, LOSSY);
-    assert!(job.run(10).is_some());
-    assert_eq!(job.run(20), None);
-    assert_eq!(job.machines(), [0, 1, 3, 4, 6, 7]);
+fn two_slow_machines_leave_one_at_a_time_and_stay_out_although_the_first_move_alone_gains_nothing() {
+    for (host, counts_packets) in [(SLOW, false), (LOSSY, false), (LOSSY, true)] {
+        let mut job = eight(8);
+        job.counts_packets = counts_packets;
+        // So little computing gives the job no other reason to try them again.
+        (job.hosts[2], job.hosts[5], job.computing) = (host, host, Duration::from_millis(5));
+        for members in [7, 6] {
+            assert!(job.run(10).is_some());
+            assert_eq!(job.world.plan().members, members);
+        }
+        assert_eq!(job.run(100), None);
+        assert_eq!(job.machines(), [0, 1, 3, 4, 6, 7]);
+    }
+}
+
+#[test]
+fn a_new_leader_knows_that_a_quarter_of_the_machines_have_been_left_out() {
+    let mut job = NetworkJob::of(World::on_machines(10, 10, spec("out", 8)), vec![HOST; 10]);
+    for machine in [2, 5] {
+        assert_eq!(job.run(4), None);
+        job.hosts[machine] = SLOW;
+        assert!(job.run(20).is_some());
+    }
+    assert_eq!(job.run(4), None);
+    job.world.kill_coordinator(0);
+    job.world.add_coordinator();
+    job.world.run(2 * TIMEOUT);
+    assert_eq!(job.run(4), None);
+    job.hosts[3] = SLOW;
+    assert_eq!(job.run(90), None);
 }
 
 #[test]
@@ -215,7 +239,7 @@ fn evictions_that_do_not_help_make_the_next_wait_longer_and_those_that_help_do_n
 }
 
 /// Each complaint is of one worker about another, after the job has stood still for the failure timeout.
-pub fn break_links(world: &mut World, complaints: impl IntoIterator<Item = (usize, usize)>) {
+fn break_links(world: &mut World, complaints: impl IntoIterator<Item = (usize, usize)>) {
     world.run(TIMEOUT);
     for (worker, peer) in complaints {
         let rank = world.executor(peer).rank;
@@ -529,4 +553,16 @@ fn a_sound_worker_stays_although_two_workers_of_a_lossy_machine_lose_their_links
         world.run(2 * SECOND);
     }
     assert_eq!(Vec::from_iter((0..9).filter(|it| !world.executors.contains_key(it))), [2, 5]);
+}
+
+/// Worker 0 reaches neither worker 1 nor worker 4, which share a machine, but not all three complain each time.
+#[test]
+fn one_worker_that_misses_a_smaller_machine_goes_alone_although_the_complaints_come_apart() {
+    let mut world = World::on_machines(3, 7, spec("out", 7));
+    for peer in [1, 4] {
+        if world.executors.contains_key(&0) {
+            break_links(&mut world, [(peer, 0)]);
+        }
+    }
+    assert_eq!(Vec::from_iter(world.executors.keys().copied()), [1, 2, 3, 4, 5, 6], "a sound worker is lost");
 }

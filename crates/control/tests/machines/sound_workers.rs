@@ -71,18 +71,32 @@ fn a_machine_that_loses_packets_goes_although_it_uploads() {
     assert_eq!(job.machines(), [0, 1, 2, 4, 5, 6, 7]);
 }
 
-/// Two of sixteen machines get a fifth more to carry after so many seconds.
-pub fn keeps_busier_machines(even_seconds: u64) -> bool {
-    let mut job = NetworkJob::new(vec![NARROW; 16], 16);
-    job.burst_bytes = 32e3;
-    job.run(even_seconds);
-    (job.hosts[3].bytes, job.hosts[9].bytes) = (NARROW.bytes * 1.2, NARROW.bytes * 1.2);
-    stays_whole(&mut job, 40)
-}
-
 #[test]
 fn machines_with_a_little_more_to_carry_stay_although_only_their_links_keep_a_queue() {
-    assert!(keeps_busier_machines(2));
+    let mut job = NetworkJob::new(vec![NARROW; 16], 16);
+    job.burst_bytes = 32e3;
+    job.run(2);
+    (job.hosts[3].bytes, job.hosts[9].bytes) = (NARROW.bytes * 1.2, NARROW.bytes * 1.2);
+    assert!(stays_whole(&mut job, 40));
+}
+
+/// A link that is full from the first moment looks just like a slow one, but its load goes where the partitions go.
+#[test]
+fn busier_machines_that_leave_in_vain_are_taken_back_without_a_rollback_and_then_stay() {
+    let mut job = NetworkJob::new(vec![NARROW; 16], 16);
+    job.burst_bytes = 32e3;
+    let mut widths = Vec::new();
+    for _ in 0..120 {
+        let machines = job.machines();
+        job.hosts.fill(Host { bytes: NARROW.bytes * 15.0 / (machines.len() - 1) as f64, ..NARROW });
+        [3, 9].into_iter().for_each(|nth| job.hosts[machines[nth]].bytes *= 1.2);
+        job.run(1);
+        widths.push(job.world.plan().members);
+    }
+    assert!(widths.contains(&15) && widths.is_sorted_by(|before, after| *after + 1 >= *before), "{widths:?}");
+    assert_eq!(widths[40..], [16; 80], "{widths:?}");
+    let status = job.world.status();
+    assert_eq!((status.attempt.0, status.supersteps_redone), (1, 0));
 }
 
 #[test]
@@ -114,4 +128,18 @@ fn a_run_of_bad_luck_with_an_erratic_store_costs_no_worker_but_one_that_stays_cu
     world.assert_job(Running, 1, "");
     probe_store(&mut world, 14, |_, worker| worker != 5);
     assert_eq!((world.plan().members, world.executors.contains_key(&5)), (7, false));
+    world.assert_job(Running, 1, "");
+}
+
+/// Workers 0 and 8 are named as one machine, but what they send each other takes 95% of its link.
+#[test]
+fn a_machine_whose_link_also_carries_the_traffic_between_its_own_workers_stays() {
+    let mut job = NetworkJob::new(vec![HOST; 8], 9);
+    job.hosts[0].bytes_per_second /= 20.0;
+    for _ in 0..60 {
+        for worker in [0, 8] {
+            job.world.executor(worker).progress.own.network_bytes += (0.475 * HOST.bytes_per_second) as u64;
+        }
+        assert_eq!(job.run(1), None, "a sound machine is left");
+    }
 }

@@ -68,7 +68,10 @@ fn count(world: &World, measure: Measure, period: u64) {
 }
 
 fn note(world: &World, measure: Measure, value: impl FnOnce() -> u64) {
-    if world.scenario.theme != Theme::Wide || world.scenario.has_one_silence {
+    if world.scenario.theme != Theme::Wide
+        || world.scenario.has_one_silence
+        || world.scenario.links.have_queues
+    {
         return;
     }
     let (value, peak) = (value(), &mut world.checks.load.peaks.borrow_mut().0[measure as usize]);

@@ -31,6 +31,8 @@ pub struct Assignment {
     /// The neighbours that the background thread is to dial again.
     pub redials: RefCell<Vec<Rank>>,
     pub is_saving_checkpoint: Cell<bool>,
+    /// When this superstep's messages entered a queue, until its barrier opens.
+    pub blocked_since: Cell<Option<Duration>>,
     is_abandoned: Cell<bool>,
 }
 
@@ -54,6 +56,7 @@ impl Assignment {
             links_due_at: Cell::default(),
             redials: RefCell::default(),
             is_saving_checkpoint: Cell::new(false),
+            blocked_since: Cell::default(),
             is_abandoned: Cell::new(false),
         }
     }

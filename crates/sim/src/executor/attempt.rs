@@ -241,6 +241,7 @@ impl Executor {
     async fn step(&self, assignment: &Assignment, state: &mut File) -> Result<Event> {
         let began = assignment.control_channel.process.now();
         self.work_on_superstep(assignment).await?;
+        assignment.send_bulk().await?;
         let sent = state.vertices.iter_mut().flat_map(|vertex| self.graph.compute(state.superstep, vertex));
         let vote = assignment.control_channel.drive(|member, now| member.vote(now, assignment.plan.attempt));
         let owner = |&(target, _): &(PartitionId, u64)| assignment.plan.owners[target.index()];
@@ -251,6 +252,7 @@ impl Executor {
             }
         }
         state.superstep += 1;
+        assignment.blocked_since.set(None);
         self.world.see(Seen::Superstep);
         assignment.report(|progress| {
             progress.own.timing.supersteps += 1;

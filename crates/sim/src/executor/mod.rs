@@ -15,6 +15,7 @@ mod probe;
 mod replicas;
 mod round;
 mod save;
+mod traffic;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -103,10 +104,14 @@ impl Listener {
             || control_channel.process.has_reached(control_channel.report_by.get())
         {
             let silent_peers = self.current.as_ref().and_then(|current| current.silent_peers());
-            self.worker.send(Progress { silent_peers, ..control_channel.member.borrow_mut().take_report() });
+            let mut progress = Progress { silent_peers, ..control_channel.member.borrow_mut().take_report() };
+            self.current.iter().for_each(|current| current.report_traffic(&mut progress));
+            self.worker.send(progress);
             // The real one repeats itself ten times a second, which would take most of a run's time.
             let scenario = &control_channel.process.world.scenario;
-            let is_frequent = scenario.has_one_silence || scenario.has_bad_control_connections;
+            let is_frequent = scenario.has_one_silence
+                || scenario.has_bad_control_connections
+                || scenario.links.have_queues;
             let pause = if is_frequent { REPORT_EVERY } else { control_channel.job.failure_timeout / 5 };
             control_channel.report_by.set(control_channel.process.now() + pause);
             control_channel.process.has_reached(control_channel.report_by.get());

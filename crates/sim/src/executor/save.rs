@@ -11,7 +11,7 @@ use super::error::of_store;
 use super::{Assignment, ControlChannel, Error, Event, Result};
 use crate::coverage::Seen;
 use crate::graph::{File, Graph, Vertex};
-use crate::world::storage;
+use crate::world::{queues, storage};
 
 /// The uploading thread, which ends with the attempt.
 pub async fn run_uploads(assignment: Rc<Assignment>, graph: Graph) {
@@ -29,6 +29,7 @@ pub async fn run_uploads(assignment: Rc<Assignment>, graph: Graph) {
 async fn upload(assignment: &Assignment, path: String, file: &File) -> Result<SavedFile> {
     let ControlChannel { process, resources, .. } = &*assignment.control_channel;
     let put = async || {
+        queues::send_file(process, &[], queues::UPLOAD_BYTES).await;
         let call = StoreCall::Put(file.encode().into());
         storage::call(process, &resources.store_url, &path, call).await.map_err(of_store)
     };

@@ -127,6 +127,7 @@ impl Saboteur {
             Theme::Restore => self.restore_store().await,
             Theme::Storm => self.storm().await,
             Theme::Wide if world.scenario.has_one_silence => self.silence_a_member().await,
+            Theme::Wide if world.scenario.links.have_queues => {}
             Theme::Wide => self.strike_wide().await,
             Theme::Peers | Theme::Moves => self.cause_moves().await,
             Theme::Faults if world.scenario.starves_jobs => self.starve_jobs().await,

@@ -81,6 +81,14 @@ impl Scenario {
                 scenario.jobs[0].spec.exchange = Some(dice.pick(&[Exchange::Direct, Exchange::Relayed]));
                 Scenario { has_one_silence: true, links: LinkPlan::default(), ..scenario }
             }
+            Scale::FullLinks(machines) => {
+                let mut scenario = Scenario::wide(dice, machines, &[1]);
+                let job = &mut scenario.jobs[0];
+                (job.superstep_time, job.last_superstep, job.spec.checkpoint_every) =
+                    (millis(50), 40, Some(4));
+                scenario.links.have_queues = true;
+                Scenario { max_store_transfers: Some((machines as u32 / 8).clamp(1, 32)), ..scenario }
+            }
             Scale::Wide(workers) => Scenario::wide(dice, workers, &[1]),
             Scale::WideSharing(workers) => Scenario::wide(dice, workers, &[8, 8, 7, 8, 1, 8, 5]),
         }
@@ -384,6 +392,7 @@ impl LinkPlan {
             splits_writes: dice.one_in(4),
             has_scarce_credit: dice.one_in(4),
             are_lazy: false,
+            have_queues: false,
         }
     }
 }

@@ -70,6 +70,8 @@ pub enum Scale {
     Wide(usize),
     /// As wide, but most machines have eight workers, and some have fewer.
     WideSharing(usize),
+    /// One job on this many machines, whose links fill up with its own files. There is no fault, so all must stay.
+    FullLinks(usize),
 }
 
 #[derive(Debug)]
@@ -165,6 +167,8 @@ pub struct LinkPlan {
     /// Links ping and acknowledge only about three times in a failure timeout, and are that much slower to doubt a
     /// connection. On a wide cluster those segments would otherwise take most of a run's time.
     pub are_lazy: bool,
+    /// Messages, uploads and fragments share links of limited speed, and members report their use of those.
+    pub have_queues: bool,
 }
 
 #[derive(Debug)]

@@ -10,6 +10,7 @@ pub mod exchanges;
 pub mod network;
 mod objects;
 mod process;
+pub mod queues;
 pub mod storage;
 
 use std::cell::{Cell, RefCell};
@@ -50,6 +51,7 @@ pub struct World {
     pub scenario: Scenario,
     pub dice: Dice,
     pub network: Network,
+    pub queues: queues::Queues,
     pub storage: Storage,
     /// The disk of the worker that was last started at each address.
     pub disks: RefCell<BTreeMap<String, Weak<Disk>>>,
@@ -78,6 +80,7 @@ impl World {
             scenario,
             dice,
             network: Network::default(),
+            queues: queues::Queues::default(),
             storage: Storage::default(),
             disks: RefCell::default(),
             joined_disks: RefCell::default(),
@@ -110,6 +113,11 @@ impl World {
             .borrow_mut()
             .get_or_insert_with(|| self.start_process("store", Host::OUTSIDE))
             .clone()
+    }
+
+    /// Returns the host of the live worker at this address.
+    pub fn host_at(&self, address: &str) -> Option<Host> {
+        Some(self.disks.borrow().get(address)?.upgrade()?.worker.host)
     }
 
     /// Returns the disks of the workers that have joined, and are neither dead nor paused.

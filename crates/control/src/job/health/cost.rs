@@ -23,7 +23,7 @@ pub(crate) struct Loss {
 
 /// What an eviction would set off.
 #[derive(Clone, Copy)]
-pub(super) struct Rollback {
+pub(crate) struct Rollback {
     pub members: u32,
     /// The time from the start of an attempt until its members compute, if that is known.
     pub last_took: Option<Duration>,

@@ -21,7 +21,6 @@ use super::misreads::Misreads;
 use super::newcomers::Newcomers;
 use super::silence::Silences;
 use super::slow_links::SlowLinks;
-use super::store_silence::StoreSilence;
 use super::verdict::{Eviction, Health, Verdict};
 use crate::Tick;
 use crate::io::Task;
@@ -77,7 +76,6 @@ pub(super) struct Diagnosis {
     search: Option<Task<Findings>>,
     lacks_checkpoint_files: bool,
     pub misreads: Misreads,
-    store_silence: StoreSilence,
     newcomers: Newcomers,
     /// The names of the members of the first attempt that this leader has seen.
     first_members: BTreeSet<String>,
@@ -150,8 +148,7 @@ impl Diagnosis {
         mistaken.extend(misreaders);
         let what = "is unfit: it cannot read the job's list of input files, which is sound in the store";
         mistaken.extend(lack_listing.into_iter().map(|rank| (rank, what.to_owned())));
-        let cut_off = self.store_silence.cut_off(io.now(), record, attempt, context);
-        let mut evidence = Evidence::gather(attempt, &cut_off, handover, context.membership);
+        let mut evidence = Evidence::gather(attempt, handover, context.membership);
         evidence.own_failure = mistaken
             .first()
             .map(|(rank, what)| format!("worker {} {what}", attempt.name(*rank)))
@@ -207,7 +204,7 @@ impl Diagnosis {
             && !self.links.are_excused(&evidence.links, &slow_machines, attempt, was_outage)
         {
             verdicts.extend(self.links.blame(&evidence.links, &slow_machines, attempt, exclusions));
-            backoff.count_eviction(io.now(), None);
+            backoff.count_eviction(io.now());
         } else if evidence.only_links {
             backoff.count_relapse();
         }

@@ -33,19 +33,13 @@ pub(super) struct Evidence {
 }
 
 impl Evidence {
-    pub fn gather(
-        attempt: &LiveAttempt,
-        cut_off_from_store: &[Rank],
-        handover: Handover,
-        membership: &Membership,
-    ) -> Evidence {
+    pub fn gather(attempt: &LiveAttempt, handover: Handover, membership: &Membership) -> Evidence {
         let mut evidence = Evidence::default();
         for (rank, failure) in attempt.failures().filter(|(rank, _)| !attempt.is_lost(*rank, membership)) {
             evidence.add_failure(attempt, rank, failure);
         }
-        let cut_off = cut_off_from_store.iter().map(|&rank| (rank, "it cannot reach the store"));
         let why = "what it saves does not reach the store, so it may see an old copy of that";
-        for (rank, why) in cut_off.chain(attempt.savers_elsewhere().map(|rank| (rank, why))) {
+        for rank in attempt.savers_elsewhere() {
             evidence.add_failure(attempt, rank, &FailureReason::Unfit(why.to_owned()));
         }
         if let Some((rank, progress)) = attempt.unreconciled() {

@@ -217,7 +217,7 @@ fn names_smaller_accuser(
 }
 
 /// The machines that explain the links which cross the network, and that have several workers at fault. If those have
-/// very few broken links, they must be all of the machine's members.
+/// very few broken links, they must be all of the machine's members. One worker at the far end of them all explains them better.
 fn faulty_machines<'a>(links: &'a BTreeSet<(End, End)>, attempt: &LiveAttempt) -> Vec<&'a str> {
     let crossing = || links.iter().filter(|(a, b)| a.machine != b.machine);
     let mut machines = vertex_cover(crossing().map(|(a, b)| (&*a.machine, &*b.machine)).collect());
@@ -229,7 +229,9 @@ fn faulty_machines<'a>(links: &'a BTreeSet<(End, End)>, attempt: &LiveAttempt) -
         let is_member = |worker: Incarnation| attempt.rank_of(worker).is_some();
         let count = broken.iter().filter(|(_, end)| is_member(end.worker)).count()
             + at_fault.iter().filter(|&&worker| !is_member(worker)).count();
+        let far_ends = BTreeSet::from_iter(broken.iter().map(|(end, _)| end.worker));
         at_fault.len() > 1
+            && far_ends.len() > 1
             && (count > MOST_COINCIDING_LINKS || members.all(|it| at_fault.contains(&it.incarnation)))
     });
     machines

@@ -9,15 +9,16 @@
 //! | Says that its machine is unfit | `evidence` | By the `diagnosis` | Yes |
 //! | Calls a sound file of the checkpoint corrupt | `misreads` | By the `diagnosis` | Yes |
 //! | Finds an input file missing, changed or damaged | `input_faults` | By the `diagnosis` | If the job can spare it |
-//! | Cannot reach the store | `store_silence` | By the `diagnosis` | Yes |
+//! | Cannot reach the store | `store_silence` | By a move | Yes |
 //! | Cannot reach its peers | `links` | By the `diagnosis` | If that persists |
 //! | Has just come, and cannot reach the others | `newcomers` | By the `diagnosis` | If the job can spare it |
-//! | Is far slower than the rest | The job's mover | By a move, if the job can spare it | Yes |
-//! | Is on a machine with a slow or lossy link | `slow_links` | By a move, if the job can spare it | Yes, with its machine |
+//! | Is far slower than the rest | The job's mover | By a move, if the job can spare it | On trial |
+//! | Is on a machine with a slow or lossy link | `slow_links` | By a move, if the job can spare it | On trial, with its machine |
 //! | Cannot keep its segments | The job's durability | Only if a spare can take its place | Yes |
 //! | Cannot reach the input or the output | `unreachable_files` | Only if the job can spare it | Yes |
 //!
-//! An eviction for slowness must be worth its `cost`, and those that do not help become rarer by `backoff`.
+//! An eviction for slowness must be worth its `cost`, and `trials` undo it unless it helps. Evictions for broken links that do not help
+//! become rarer by `backoff`.
 //!
 //! A move that is not made in time, and all else, ends in [`Health::Over`], so recovery takes one way whatever the
 //! cause. A `checkup` is to name a fault rather than get round it, and has a judge of its own.
@@ -37,6 +38,7 @@ mod newcomers;
 mod silence;
 mod slow_links;
 mod store_silence;
+mod trials;
 mod unreachable_files;
 mod verdict;
 mod vertex_cover;
@@ -54,9 +56,13 @@ use self::diagnosis::Diagnosis;
 use self::handover::Handover;
 use self::silence::Silences;
 use self::slow_links::SlowLinks;
+use self::store_silence::StoreSilence;
+pub(super) use self::trials::Proposal;
+use self::trials::Trials;
 use self::unreachable_files::UnreachableFiles;
 pub(super) use self::verdict::{Departure, Health, Verdict, describe_workers};
 use super::durability::Durability;
+use super::moves::STOP_SUPERSTEPS;
 use super::pace::Pace;
 use super::placement::{Exclusions, Placer};
 use super::status::{Congestion, Meter};
@@ -64,9 +70,9 @@ use crate::Tick;
 use crate::io::Io;
 use crate::job::attempt::LiveAttempt;
 use crate::job::context::Context;
-use crate::ledger::JobRecord;
+use crate::ledger::{JobRecord, SlownessBudget};
 
-/// Members that are evicted for slowness have as long to leave by a move as a rollback would cost, and at least this.
+/// Evicted members leave by a rollback once their move is overdue by as much as that would cost, and at least by this.
 const LEAST_TIME_TO_LEAVE: Duration = Duration::from_secs(2);
 
 /// Watches over all of one job's attempts.
@@ -81,13 +87,19 @@ pub(super) struct Monitor {
     evicted: Option<(Departure, Tick)>,
     slow_links: SlowLinks,
     unreachable_files: UnreachableFiles,
+    store_silence: StoreSilence,
+    trials: Trials,
     backoff: Backoff,
     exclusions: Exclusions,
 }
 
 impl Monitor {
     pub fn new(record: &JobRecord) -> Monitor {
-        Monitor { checkup: record.spec.checkup.as_ref().map(|_| Checkup::default()), ..Monitor::default() }
+        Monitor {
+            checkup: record.spec.checkup.as_ref().map(|_| Checkup::default()),
+            trials: Trials::new(record.tally.slowness.clone()),
+            ..Monitor::default()
+        }
     }
 
     pub fn begin_attempt(&mut self, attempt: &LiveAttempt) {
@@ -97,12 +109,24 @@ impl Monitor {
         self.evicted = None;
         self.slow_links.begin_attempt();
         self.unreachable_files.begin_attempt();
+        self.trials.begin_attempt(attempt);
         self.exclusions.swaps.clear();
         attempt.workers().for_each(|it| self.exclusions.lift(it.incarnation, &it.machine));
     }
 
     pub fn exclusions(&self) -> &Exclusions {
         &self.exclusions
+    }
+
+    pub fn slowness_budget(&self) -> &SlownessBudget {
+        &self.trials.budget
+    }
+
+    /// Whether any more members may be left out for slow computing.
+    pub fn takes_proposals(&self, placer: &Placer) -> bool {
+        self.evicted.is_none()
+            && self.trials.has_room(placer.record)
+            && !self.trials.has_lately_failed(placer.context.io.now())
     }
 
     /// Whether attempt after attempt has ended without progress, for the members' own failures.
@@ -193,22 +217,32 @@ impl Monitor {
     ) {
         let (now, timeout) = (context.io.now(), context.config.failure_timeout);
         self.slow_links.observe(now, attempt, pace, durability);
+        let cut_off = self.store_silence.cut_off(now, record, attempt, context);
         if self.evicted.is_some() {
             // Past the last superstep there is no barrier to move at, and slowness matters little.
             self.evicted.take_if(|_| !attempt.all_compute());
             return;
         }
-        self.backoff.review(now, pace, timeout);
+        self.backoff.review(now, timeout);
+        let has_suspects = self.slow_links.has_suspects(now, attempt);
+        for worker in self.trials.review(record, pace, has_suspects, context) {
+            self.exclusions.recall(&worker);
+        }
         let placer = Placer { record, attempt, exclusions: &self.exclusions, footprint, context };
-        let caution = self.backoff.caution_for_slowness();
-        if let Some(verdict) = self.slow_links.examine(now, &placer, pace, caution) {
-            self.backoff.count_eviction(now, verdict.pace);
-            self.evict_for_slowness(context.io, &verdict, record, attempt, pace);
+        if !cut_off.is_empty() {
+            let eviction = |rank| (rank, "is unfit: it cannot reach the store".to_owned());
+            let verdict =
+                Verdict { evictions: cut_off.into_iter().map(eviction).collect(), ..Verdict::default() };
+            self.see_off(context.io, &verdict, Rollback::of(record, attempt, pace), attempt, pace);
         } else if let Some(evictions) = self.unreachable_files.examine(&placer) {
             let verdict = Verdict { evictions, ..Verdict::default() };
             verdict.impose(&mut self.exclusions, attempt);
             verdict.reason(attempt).into_iter().for_each(|reason| self.diagnosis.end_attempt(reason));
             context.io.step_soon();
+        } else if self.trials.has_room(record)
+            && let Some(proposal) = self.slow_links.examine(now, &placer, pace, self.trials.caution())
+        {
+            self.consider(proposal, record, attempt, footprint, pace, context);
         }
     }
 
@@ -239,23 +273,40 @@ impl Monitor {
         }
     }
 
-    /// The members leave by a move, unless waiting for the next barrier would cost more than a rollback.
-    pub fn evict_for_slowness(
+    /// Lets as many of the proposal's members leave as the trials allow.
+    pub fn consider(
+        &mut self,
+        proposal: Proposal,
+        record: &JobRecord,
+        attempt: &LiveAttempt,
+        footprint: Option<Footprint>,
+        pace: &Pace,
+        context: &Context,
+    ) {
+        let placer = Placer { record, attempt, exclusions: &self.exclusions, footprint, context };
+        let rollback = proposal.rollback;
+        if let Some(verdict) = self.trials.admit(proposal, &placer) {
+            self.see_off(context.io, &verdict, rollback, attempt, pace);
+        }
+    }
+
+    /// The members leave by a move if the attempt has barriers, and the next one comes in time.
+    fn see_off(
         &mut self,
         io: &Io,
         verdict: &Verdict,
-        record: &JobRecord,
+        rollback: Rollback,
         attempt: &LiveAttempt,
         pace: &Pace,
     ) {
         let Some(reason) = verdict.reason(attempt) else { return };
         verdict.impose(&mut self.exclusions, attempt);
-        let rollback =
-            Rollback::of(record, attempt, pace).seconds(pace.usual().unwrap_or_default().as_secs_f64());
-        let timeout = LEAST_TIME_TO_LEAVE.max(Duration::from_secs_f64(rollback));
-        if attempt.all_compute() && verdict.pace.is_none_or(|pace| 2.0 * pace <= timeout.as_secs_f64()) {
-            let leavers = verdict.evictions.iter().map(|&(rank, _)| rank).collect();
-            self.evicted = Some((Departure { leavers, reason }, io.now() + timeout));
+        if attempt.all_compute() {
+            let superstep = pace.usual().unwrap_or_default();
+            let cost = Duration::from_secs_f64(rollback.seconds(superstep.as_secs_f64()));
+            let deadline = io.now() + superstep * STOP_SUPERSTEPS + cost.max(LEAST_TIME_TO_LEAVE);
+            let leavers = BTreeSet::from_iter(verdict.evictions.iter().map(|&(rank, _)| rank));
+            self.evicted = Some((Departure { leavers: Vec::from_iter(leavers), reason }, deadline));
         } else {
             self.diagnosis.end_attempt(reason);
         }

@@ -37,8 +37,6 @@ pub(crate) struct Verdict {
     pub excludes_machines: bool,
     /// Whether they go for their broken links.
     pub are_cut_off: bool,
-    /// The seconds that a superstep takes with them, if they go for slowing supersteps down.
-    pub pace: Option<f64>,
     /// This is set if they may do in a larger worker set.
     pub crowding: Option<Crowding>,
     /// Each of these pairs of members changes ranks.

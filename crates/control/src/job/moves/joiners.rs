@@ -48,6 +48,7 @@ impl Joiners {
     pub fn is_welcome(&self, worker: &WorkerInfo, Placer { exclusions, context, .. }: &Placer) -> bool {
         exclusions.is_served(worker, context.io)
             && self.lost_relapses >= f64::from(self.setbacks(worker, exclusions)).exp2() - 1.0
+            || exclusions.is_recalled(worker) && !exclusions.is_excluded(worker)
     }
 
     pub fn count_admissions(&mut self, workers: &[WorkerInfo]) {
@@ -101,6 +102,8 @@ impl Joiners {
         let gathering = cost.clamp(SHORTEST_GATHERING, LONGEST_GATHERING);
         let are_gathered =
             workers.len() == replacement || context.membership.arrivals_have_stopped(gathering);
+        // The gain is reckoned from computing alone, so it is no reason to leave a futile eviction standing.
+        let gain = if workers.iter().any(|it| exclusions.is_recalled(it)) { f64::INFINITY } else { gain };
         (pays(gain) && are_gathered).then_some((workers, quotas))
     }
 }

@@ -33,7 +33,7 @@ use self::relief::{Relief, StragglerAction};
 use self::restart::Restart;
 use super::attempt::{StopOrder, number_machines};
 use super::health::cost::RESTART_PER_MEMBER;
-use super::health::{Departure, Verdict, describe_workers};
+use super::health::{Departure, Proposal, describe_workers};
 use super::pace::Pace;
 use super::placement::Placer;
 use crate::Tick;
@@ -47,13 +47,13 @@ const UNMEASURED_COST_FACTOR: f64 = 1.5;
 
 /// An order for relief or for joiners is withdrawn if the members have not stopped within this many supersteps, on top
 /// of the time for which they wait.
-const STOP_SUPERSTEPS: u32 = 3;
+pub(super) const STOP_SUPERSTEPS: u32 = 3;
 
 /// What the job should do about moves in this step.
 pub(super) enum Step {
     Nothing,
     /// These members are so slow that they should leave.
-    Evict(Verdict),
+    Evict(Proposal),
     /// The attempt is to end for this reason, so that the next one has more workers.
     Restart(String),
     /// The members are to stop, and the workers of this assignment are spoken for. Once all have stopped at one
@@ -143,6 +143,7 @@ impl Mover {
         pace: &Pace,
         departure: Option<Departure>,
         snapshot_reason: Option<String>,
+        may_evict: bool,
     ) -> Step {
         let Placer { record, attempt, context, .. } = *placer;
         let io = context.io;
@@ -179,8 +180,8 @@ impl Mover {
         let may_order = self.order.is_none() && io.now() >= self.next_order && !anyone_leaves;
         if may_order && !self.order_intake(io, placer, pace) && !record.spec.repeatable {
             let (members, cost) = (|| candidates(placer, &[], |_| 1.0), self.cost(attempt));
-            match self.relief.examine(io.now(), placer, members, cost) {
-                Some(StragglerAction::Evict(verdict)) => return Step::Evict(verdict),
+            match self.relief.examine(placer, pace, members, cost, may_evict) {
+                Some(StragglerAction::Evict(proposal)) => return Step::Evict(proposal),
                 Some(StragglerAction::Rebalance { slownesses, quotas }) => {
                     self.order_relief(placer, pace, slownesses, &quotas)
                 }

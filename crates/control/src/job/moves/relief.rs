@@ -16,8 +16,9 @@ use super::balance::{self, MoveCandidate};
 use super::speeds::{COARSE_FACTOR, Effort, SpeedWindow, Speeds, round_to};
 use crate::Tick;
 use crate::job::attempt::LiveAttempt;
-use crate::job::health::Verdict;
-use crate::job::health::cost::{Loss, are_few};
+use crate::job::health::cost::{Loss, Rollback, are_few};
+use crate::job::health::{Proposal, Verdict};
+use crate::job::pace::Pace;
 use crate::job::placement::Placer;
 
 /// A speed has lasted when it shows in this many windows in a row.
@@ -51,7 +52,7 @@ pub(super) enum StragglerAction {
         slownesses: Vec<f64>,
         quotas: Vec<u32>,
     },
-    Evict(Verdict),
+    Evict(Proposal),
 }
 
 #[derive(Default)]
@@ -65,7 +66,6 @@ pub(super) struct Relief {
     calm_since: Tick,
     /// For how many windows in a row there have been stragglers.
     straggling: usize,
-    evicted: usize,
 }
 
 impl Relief {
@@ -87,11 +87,13 @@ impl Relief {
     /// `members` are the attempt's, by rank, and `cost` is that of a move.
     pub fn examine(
         &mut self,
-        now: Tick,
         placer: &Placer,
+        job_pace: &Pace,
         members: impl FnOnce() -> Vec<MoveCandidate>,
         cost: Duration,
+        may_evict: bool,
     ) -> Option<StragglerAction> {
+        let now = placer.context.io.now();
         let (attempt, caution) = (placer.attempt, self.caution(now, cost));
         let recent = WINDOWS_IN_A_ROW * caution as usize;
         if !self.speeds.observe(now, recent, || efforts(attempt)) {
@@ -102,7 +104,7 @@ impl Relief {
         for (member, slowness) in members.iter_mut().zip(self.speeds.estimate(recent, &assumed)) {
             member.slowness = slowness;
         }
-        let stragglers = stragglers(&members, placer, self.evicted);
+        let stragglers = if may_evict { stragglers(&members, placer) } else { Vec::new() };
         let mut staying = members.clone();
         stragglers.iter().for_each(|(rank, _)| staying[rank.index()].capacity = 0);
         let quotas = balance::quotas(&staying, LOAD_TOLERANCE)
@@ -131,13 +133,18 @@ impl Relief {
         }
         (self.doublings, self.calm_since) = ((self.doublings + 1).min(MOST_DOUBLINGS), now);
         (self.speeds, self.lost_seconds, self.straggling) = Default::default();
-        self.evicted += stragglers.len();
         let slownesses = members.iter().map(|it| it.slowness).collect();
         let eviction = |&(rank, it): &(Rank, f64)| (rank, format!("is {it:.1} times as slow as the others"));
         let evictions = stragglers.iter().map(eviction).collect();
         Some(match stragglers.is_empty() {
             true => StragglerAction::Rebalance { slownesses, quotas },
-            false => StragglerAction::Evict(Verdict { evictions, ..Verdict::default() }),
+            false => StragglerAction::Evict(Proposal {
+                verdict: Verdict { evictions, ..Verdict::default() },
+                loss,
+                pace: Some(pace),
+                rollback: Rollback::of(placer.record, attempt, job_pace),
+                is_direct: true,
+            }),
         })
     }
 
@@ -166,10 +173,10 @@ fn efforts(attempt: &LiveAttempt) -> Option<Vec<Effort>> {
 }
 
 /// Returns the members that should hold nothing, if the job can go on without them.
-fn stragglers(members: &[MoveCandidate], placer: &Placer, evicted_before: usize) -> Vec<(Rank, f64)> {
+fn stragglers(members: &[MoveCandidate], placer: &Placer) -> Vec<(Rank, f64)> {
     let slownesses = placer.attempt.ranks().zip(members.iter().map(|member| member.slowness));
     let slow = Vec::from_iter(slownesses.filter(|&(_, slowness)| slowness >= STRAGGLER_SLOWNESS));
-    if slow.is_empty() || !are_few(evicted_before + slow.len(), members.len()) {
+    if slow.is_empty() || !are_few(slow.len(), members.len()) {
         return Vec::new();
     }
     // If the next slowest would take their place, all of them are better relieved together.

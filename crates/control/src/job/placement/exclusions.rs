@@ -6,7 +6,7 @@
 //!
 //! A worker that has lacked room in a short-handed worker set may have enough in a larger one, where its share is smaller.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_protocol::{Incarnation, Rank, WorkerInfo};
 
@@ -36,6 +36,8 @@ pub(crate) struct Exclusions {
     workers: BTreeMap<Incarnation, Exclusion>,
     machines: BTreeMap<String, Exclusion>,
     evictions: BTreeMap<Incarnation, u32>,
+    /// The workers that have been evicted in vain, until they are members again.
+    recalled: BTreeSet<Incarnation>,
     /// These pairs of members change ranks in the next attempt, because the job cannot do without the suspect in each.
     pub swaps: Vec<[Incarnation; 2]>,
 }
@@ -70,6 +72,19 @@ impl Exclusions {
     pub fn lift(&mut self, worker: Incarnation, machine: &str) {
         self.workers.remove(&worker);
         self.machines.remove(machine);
+        self.recalled.remove(&worker);
+    }
+
+    /// Undoes an eviction that has not helped.
+    pub fn recall(&mut self, worker: &WorkerInfo) {
+        tracing::info!("worker {} may return, since the job is no faster without it", worker.name);
+        self.lift(worker.incarnation, &worker.machine);
+        self.evictions.entry(worker.incarnation).and_modify(|count| *count = count.saturating_sub(1));
+        self.recalled.insert(worker.incarnation);
+    }
+
+    pub fn is_recalled(&self, worker: &WorkerInfo) -> bool {
+        self.recalled.contains(&worker.incarnation)
     }
 
     pub fn is_excluded(&self, worker: &WorkerInfo) -> bool {

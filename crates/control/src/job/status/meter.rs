@@ -15,7 +15,7 @@ use crate::Tick;
 use crate::io::Io;
 use crate::job::attempt::LiveAttempt;
 use crate::job::placement::{cut_to_fit, more_threads_bytes};
-use crate::ledger::{JobEvent, JobRecord, Stage, Tally};
+use crate::ledger::{JobEvent, JobRecord, SlownessBudget, Stage, Tally};
 use crate::membership::Membership;
 use crate::output::receipt::Receipt;
 
@@ -100,6 +100,10 @@ impl Meter {
     /// The log's is only as new as the job's last entry.
     pub fn tally(&self) -> &Tally {
         &self.tally
+    }
+
+    pub fn note_slowness(&mut self, budget: &SlownessBudget) {
+        self.tally.slowness.clone_from(budget);
     }
 
     pub fn span(&self) -> tracing::Span {

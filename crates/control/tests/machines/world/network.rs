@@ -167,7 +167,10 @@ impl NetworkJob {
             self.computing_left = self.computing;
             let executors = self.world.executors.values_mut();
             let executors = executors.filter(|it| !self.is_loading && it.progress.stopped.is_none());
-            return executors.for_each(|executor| executor.progress.superstep += 1);
+            return executors.for_each(|executor| {
+                executor.progress.superstep += 1;
+                executor.progress.own.busy += self.computing;
+            });
         }
         let mut flowing = vec![[0.0; 2]; self.hosts.len()];
         for &(from, to) in pairs.iter().filter(|&&(from, to)| self.transfers[from][to].stall_left.is_zero()) {

@@ -197,7 +197,7 @@ fn a_job_goes_on_without_a_worker_that_alone_cannot_reach_the_store() {
             });
         }
         let report = rig.finish(&job);
-        assert!(is_without(&report) && report.attempt.0 == 2, "{report:?}");
+        assert!(is_without(&report) && report.attempt.0 + report.moves == 2, "{report:?}");
     });
 }
 

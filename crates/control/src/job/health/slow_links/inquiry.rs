@@ -5,6 +5,7 @@
 //!
 //! Invariant: no time that a machine reports counts for or against that machine.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -64,6 +65,7 @@ struct Window {
 
 /// Some machines that most of their peers accuse, and that have held the job up over one span of windows.
 pub(super) struct Finding {
+    /// The one with the most excess comes first.
     pub machines: Vec<Machine>,
     pub loss: Loss,
     /// The seconds that a superstep takes, or at least takes if none has ended.
@@ -178,7 +180,10 @@ fn judge(
         usual => (pace - delay).min(usual.unwrap_or(pace)),
     };
     let loss = Loss { pace: without + delay, delay, total: lost };
-    Some(Finding { machines: accused.into_keys().collect(), loss, pace, strength: strength as u32 })
+    let excess = |machine| totals.iter().filter(|(pair, _)| pair.1 == machine).map(|it| it.1).sum();
+    let mut machines = Vec::from_iter(accused.into_keys());
+    machines.sort_by_cached_key(|&machine| Reverse(Duration::from_secs_f64(excess(machine))));
+    Some(Finding { machines, loss, pace, strength: strength as u32 })
 }
 
 /// The machines that most of their peers accuse, and at least two, with the number of those.

@@ -18,6 +18,7 @@ use self::inquiry::{Circumstances, Finding, Inquiry};
 use self::observations::{Flow, Machine, Observations, Path};
 use super::cost::{Rollback, are_few};
 use super::loss;
+use super::trials::Proposal;
 use super::verdict::Verdict;
 use crate::Tick;
 use crate::job::attempt::LiveAttempt;
@@ -40,8 +41,8 @@ pub(super) struct SlowLinks {
     blocked: (Tick, f64),
     /// The counters of each link when the window began, by the member that reports them and its peer.
     counters: BTreeMap<(Rank, Rank), LinkUse>,
-    /// The bytes of files that each member had sent and read when the window began.
-    file_bytes: BTreeMap<Rank, [u64; 2]>,
+    /// When the window began, the bytes of files that each member had sent and read, and of its messages within its machine.
+    file_bytes: BTreeMap<Rank, [u64; 3]>,
     busiest: Option<Path>,
     inquiry: Inquiry,
     /// These are as of the latest window, with the shortest span first.
@@ -50,17 +51,11 @@ pub(super) struct SlowLinks {
     suspected_at: BTreeMap<Machine, Tick>,
     /// The seconds that slow machines have added to this attempt's loading.
     lost_while_loading: f64,
-    /// This counts machines, over all attempts.
-    evicted: usize,
 }
 
 impl SlowLinks {
     pub fn begin_attempt(&mut self) {
-        *self = SlowLinks {
-            evicted: self.evicted,
-            inquiry: self.inquiry.for_next_attempt(),
-            ..SlowLinks::default()
-        };
+        *self = SlowLinks { inquiry: self.inquiry.for_next_attempt(), ..SlowLinks::default() };
     }
 
     pub fn observe(&mut self, now: Tick, attempt: &LiveAttempt, pace: &Pace, durability: &Durability) {
@@ -116,9 +111,14 @@ impl SlowLinks {
         self.suspected_at.iter().filter(|&(_, &at)| now - at <= period).map(|(&it, _)| it).collect()
     }
 
-    pub fn examine(&mut self, now: Tick, placer: &Placer, pace: &Pace, caution: u32) -> Option<Verdict> {
+    /// Whether some machine has been found slow in the later half of this attempt.
+    pub fn has_suspects(&self, now: Tick, attempt: &LiveAttempt) -> bool {
+        !self.recent_suspects(now, (now - attempt.known_since()) / 2).is_empty()
+    }
+
+    pub fn examine(&self, now: Tick, placer: &Placer, pace: &Pace, caution: u32) -> Option<Proposal> {
         let (attempt, machines) = (placer.attempt, placer.attempt.machines());
-        let is_worth = |finding: &Finding| {
+        let rollback = |finding: &Finding| {
             let mut rollback = Rollback::of(placer.record, attempt, pace);
             if pace.usual().is_none() || attempt.furthest().is_none() {
                 // The next attempt would have to do again all that this one has done.
@@ -134,39 +134,55 @@ impl SlowLinks {
                 let share = 1.0 - finding.loss.delay / finding.loss.pace;
                 rollback.last_took = rollback.last_took.map(|took| took.mul_f64(share.max(0.0)));
             }
-            finding.loss.is_worth(&rollback, caution)
+            rollback
         };
-        let is_few =
-            |finding: &Finding| are_few(self.evicted + finding.machines.len(), attempt.machine_count());
+        let is_worth = |finding: &Finding| finding.loss.is_worth(&rollback(finding), caution);
+        let is_few = |finding: &Finding| are_few(finding.machines.len(), attempt.machine_count());
         let proven = self.findings.iter().filter(|it| it.strength >= caution && is_few(it) && is_worth(it));
-        // The one with the most machines may save a second rollback.
+        // The one with the most machines names all that the trial may have to move.
         let finding = proven.rev().max_by_key(|finding| finding.machines.len())?;
         let names = Vec::from_iter(finding.machines.iter().map(|&machine| machine_name(attempt, machine)));
         if !placer.can_do_without(|worker| names.contains(&&*worker.machine)) {
             return None;
         }
-        self.evicted += names.len();
         let eviction = |rank| {
             let machine = &attempt.worker(rank).machine;
             (rank, format!("is on machine {machine}, whose network link is slow or lossy"))
         };
-        let ranks = attempt.ranks().filter(|rank| finding.machines.contains(&machines[rank.index()]));
-        let pace = attempt.furthest().map(|_| finding.pace);
-        let evictions = ranks.map(eviction).collect();
-        Some(Verdict { evictions, excludes_machines: true, pace, ..Verdict::default() })
+        let ranks_on = |&machine| attempt.ranks().filter(move |rank| machines[rank.index()] == machine);
+        let evictions = finding.machines.iter().flat_map(ranks_on).map(eviction).collect();
+        let lossy = loss::heavily_lossy(&loss::packets(attempt));
+        let is_direct = finding.machines.iter().all(|machine| lossy.contains(machine));
+        Some(Proposal {
+            verdict: Verdict { evictions, excludes_machines: true, ..Verdict::default() },
+            loss: finding.loss,
+            pace: attempt.furthest().filter(|_| !is_direct).map(|_| finding.pace),
+            rollback: rollback(finding),
+            is_direct,
+        })
     }
 
-    /// Adds the files that the job has moved over the same links since the last call.
+    /// Adds the files that the job has moved over the same links since the last call. Messages within a machine count
+    /// as files too if its workers are on several hosts, since they then cross those hosts' links.
     fn add_files(&mut self, window: &mut Observations, attempt: &LiveAttempt, durability: &Durability) {
         let addresses = attempt.workers().map(|worker| &worker.address);
         let machine_at = BTreeMap::from_iter(addresses.zip(attempt.machines().iter().copied()));
+        let mut hosts: BTreeMap<Machine, BTreeSet<&str>> = BTreeMap::new();
+        for (address, &machine) in &machine_at {
+            hosts.entry(machine).or_default().insert(address.rsplit_once(':').map_or(address, |it| it.0));
+        }
         for (rank, Work { progress, .. }) in attempt.reports() {
-            let counts = [progress.background_bytes, progress.own.input_bytes_read];
+            let own = &progress.own;
+            let within = own.network_bytes.saturating_sub(own.network_bytes_between_machines);
+            let counts = [progress.background_bytes, own.input_bytes_read, within];
             let before = self.file_bytes.insert(rank, counts).unwrap_or(counts);
-            let [sent, read] = [0, 1].map(|way| counts[way].saturating_sub(before[way]) as f64);
+            let [sent, read, within] = [0, 1, 2].map(|way| counts[way].saturating_sub(before[way]) as f64);
             let machine = attempt.machines()[rank.index()];
             *window.saved_bytes.entry(machine).or_default() += sent;
             *window.fetched_bytes.entry(machine).or_default() += read;
+            if within > 0.0 && hosts.get(&machine).is_some_and(|hosts| hosts.len() > 1) {
+                *window.fetched_bytes.entry(machine).or_default() += within;
+            }
 
             let orders = durability.orders(attempt.worker(rank).incarnation);
             let targets = Vec::from_iter(orders.iter().flat_map(|it| &it.protect).flat_map(|it| &it.targets));

@@ -2,7 +2,6 @@
 
 from pathlib import Path
 
-import pytest
 from rig import Rig
 
 VERTICES = 100_000
@@ -18,7 +17,6 @@ def start_job(rig: Rig, work_seconds: float) -> str:
     return job
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wait counts as an imminent start")
 def test_p416_a_small_job_uses_idle_workers_while_another_waits_for_its_lost_disks() -> None:
     Path("pair.tsv").write_text("src\tdst\n1\t2\n")
     with Rig() as rig:
