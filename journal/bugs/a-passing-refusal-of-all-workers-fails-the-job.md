@@ -10,7 +10,7 @@ The job had failed within a second. A job whose saved graph was "too large" for 
 **Fix.** A job that has a checkpoint leaves the refused workers out, pauses when too few are left, and tries them again. It fails only once it has waited as long as it had worked, and
 90 s at least if the checkpoint is in the store. A saved file that is too large holds only the saving up, as a full store does.
 
-**Test.** `a_job_that_has_a_checkpoint_outlasts_a_refusal_of_all_workers_but_not_for_ever`, `a_refusal_that_finds_the_workers_one_by_one_is_waited_out_too`,
+**Test.** `a_job_that_has_loaded_outlasts_a_refusal_of_all_workers`, `a_refusal_that_finds_the_workers_one_by_one_is_waited_out_too`,
 `a_graph_that_is_too_large_to_be_saved_does_not_fail_its_job`.
 
 **Cost.** A refusal that does last fails such a job that much later. The job shows the refusal as its reason meanwhile, and can be cancelled.

@@ -11,6 +11,6 @@ storage refuses after the commit all the same, the job can be cancelled while no
 ends a job whose first part is larger than the 5 GiB that S3 copies in one request.
 
 **Test.** `an_output_that_takes_no_links_or_no_deletions_is_refused_before_the_job_starts` and
-`a_committed_job_whose_output_refuses_it_can_be_cancelled_and_otherwise_fails_in_the_end`.
+`a_committed_job_whose_output_refuses_it_can_be_cancelled_and_otherwise_waits`.
 
-**Cost.** Five more small writes before each job starts. A committed job whose rights are not restored within 15 minutes now fails.
+**Cost.** Five more small writes before each job starts. A committed job whose rights are not restored within 15 minutes then failed. It [now waits](passing-faults-still-fail-some-jobs.md) until it is cancelled.

@@ -14,7 +14,7 @@ An input file fails the job at once if the coordinator cannot read it either.
 
 **Test.** `workers_that_storage_refuses_are_replaced_while_they_are_a_minority`,
 `the_only_worker_of_a_job_is_refused_without_failing_it` and
-`a_refusal_of_all_members_fails_the_job_at_once_and_one_that_follows_a_file_soon`. The simulator deals this fault too.
+`a_refusal_of_all_members_fails_a_loading_job_at_once_and_one_that_follows_a_file_soon`. The simulator deals this fault too.
 
 **Cost.** A new variant in the protocol. A file that no worker can read takes up to eight attempts to fail the job. A loaded job
 on one lone worker pauses instead.

@@ -15,5 +15,5 @@ An input that has no files when it is first listed is still refused at once, as 
 
 **Cost.** The start of a job whose input lies on a mount has a new field. Older logs are still read, but an older release refuses a log that has it. The job keeps its workers while it waits, and a file that has been deleted from a mount is looked at four times as often.
 
-**The tests today.** `an_input_that_is_deleted_from_its_mount_fails_the_job_at_once_and_a_mount_that_stays_away_in_the_end` has become `a_missing_file_pauses_a_job_for_15_minutes_and_lets_younger_jobs_pass`.
+**The tests today.** `an_input_that_is_deleted_from_its_mount_fails_the_job_at_once_and_a_mount_that_stays_away_in_the_end` has become `a_missing_file_pauses_a_job_and_lets_younger_jobs_pass`.
 `the_mount_under_a_folder_is_known_by_its_point` was removed in `d533f66`, with the code that [the pinned input](../pinned-input.md) has replaced.

@@ -8,6 +8,6 @@
 
 **Fix.** A denial does not count in that try if the job has a checkpoint in the store. The job then waits as for any general refusal. A file that is missing still fails it at once.
 
-**Test.** `a_job_that_has_a_checkpoint_outlasts_a_denial_of_its_input_but_not_for_ever`.
+**Test.** `a_job_outlasts_any_fault_of_others_and_leaves_its_workers_to_the_next_job_meanwhile`.
 
 **Cost.** A lasting denial fails such a job after 90 s, or after as long as it had worked.

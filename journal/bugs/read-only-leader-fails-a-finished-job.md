@@ -12,6 +12,6 @@ Meanwhile a standby can take over. The first fix took that for an outage, and so
 
 **Test.** `a_job_that_has_its_answer_outlasts_a_coordinator_that_may_not_write_or_read_beside_the_output`,
 `a_job_that_has_its_answer_waits_while_its_leader_may_not_look_at_the_input` and
-`a_job_whose_input_no_coordinator_may_look_at_any_more_waits_and_fails_in_the_end`.
+`a_job_whose_input_no_coordinator_may_look_at_any_more_waits_until_one_may`.
 
 **Cost.** A job whose output or input is refused for good at that point fails 15 minutes later, unless it is cancelled.

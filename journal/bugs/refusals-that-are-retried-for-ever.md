@@ -10,7 +10,7 @@
 **Fix.** If every worker of the cluster is refused, the job fails after eight tries, once it has waited as long as it had worked. `EFBIG` is a refusal, and so is a spill
 to a folder that is forbidden or read-only. One refused worker beside sound ones still never fails a job that has loaded.
 
-**Test.** `a_refusal_of_the_only_worker_that_there_is_fails_the_job_once_it_has_waited_as_long_as_it_has_worked`,
+**Test.** `a_job_whose_workers_exist_only_for_it_gives_up`,
 `a_file_that_is_too_large_is_refused_and_a_full_disk_may_pass`, `a_scratch_folder_that_refuses_a_spill_is_not_taken_for_a_full_one`.
 
 **Cost.** A refusal of the only worker that lasts for longer than that wait now costs the job. At first it also failed a job whose saved graph was "too large" for the store, which

@@ -23,4 +23,4 @@ An input on a mount of its own [has a fix of its own](outage-of-the-inputs-mount
 cannot read takes one more attempt to fail.
 
 **The tests today.** `an_input_that_vanishes_and_returns_with_the_store_fails_no_job` has become `an_input_that_vanishes_with_the_store_again_and_again_fails_no_job`.
-`an_input_that_all_members_miss_but_the_coordinator_finds_gets_one_more_try` has become `a_missing_file_pauses_a_job_for_15_minutes_and_lets_younger_jobs_pass`.
+`an_input_that_all_members_miss_but_the_coordinator_finds_gets_one_more_try` has become `a_missing_file_pauses_a_job_and_lets_younger_jobs_pass`.

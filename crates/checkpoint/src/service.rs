@@ -21,8 +21,9 @@ use crate::transfer::Transfer;
 /// After a loss, every member of a job may read from one worker at once, and their workers too.
 const MOST_CONNECTIONS: usize = 2048;
 
-/// A transfer gives up on a target that is silent for this long. A hung disk at the target is noticed sooner.
-const PEER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A transfer gives up on a target that is silent for the failure timeout, or for this long if that is more.
+/// A hung disk at the target is noticed sooner.
+const LEAST_PEER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Its clones share all files and transfers.
 #[derive(Clone)]
@@ -34,6 +35,7 @@ pub struct Service {
     transfers: Arc<Mutex<BTreeMap<TransferId, Arc<AtomicBool>>>>,
     connections: Arc<AtomicUsize>,
     sent_bytes: Arc<AtomicU64>,
+    peer_timeout: Duration,
 }
 
 impl Service {
@@ -45,7 +47,20 @@ impl Service {
         tell: impl Fn(Event) + Send + Sync + 'static,
     ) -> io::Result<Service> {
         let (files, (transfers, connections)) = (Files::start(location, Box::new(tell))?, Default::default());
-        Ok(Service { files, store, worker_name, transfers, connections, sent_bytes: Arc::default() })
+        Ok(Service {
+            files,
+            store,
+            worker_name,
+            transfers,
+            connections,
+            sent_bytes: Arc::default(),
+            peer_timeout: LEAST_PEER_TIMEOUT,
+        })
+    }
+
+    /// Sets the cluster's failure timeout for the transfers that this clone starts.
+    pub fn set_failure_timeout(&mut self, timeout: Duration) {
+        self.peer_timeout = timeout.max(LEAST_PEER_TIMEOUT);
     }
 
     /// Starts an action without waiting for any disk or peer.
@@ -71,7 +86,7 @@ impl Service {
         let client = FileClient {
             identity: identity.clone(),
             name: self.worker_name.clone(),
-            timeout: PEER_TIMEOUT,
+            timeout: self.peer_timeout,
             is_cancelled: Arc::new(move || flag.load(Relaxed)),
         };
         let Service { files, store, sent_bytes, .. } = self.clone();

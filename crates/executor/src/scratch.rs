@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use lockstep_engine::{Error, MakeRoom, Result, SCRATCH_USAGE, Scratch};
 use lockstep_protocol::{FailureReason, Progress, StorageFault, Why};
+use parking_lot::Mutex;
 
 use crate::load::{SpoolMap, evict_spool};
 use crate::member::Assignment;
@@ -91,6 +92,24 @@ fn waits_for_room(progress: &Progress) -> bool {
     progress.waiting_for.iter().chain(&progress.cannot_save).any(is_full)
 }
 
+/// The least that the disk has held in an attempt, and the part of that which was probably the job's.
+///
+/// A member takes its siblings to have as much there as it has. Their messages can be very uneven, so that is nearest the
+/// truth when the disk is emptiest.
+#[derive(Default)]
+struct LowWater(Option<(u64, u64)>);
+
+impl LowWater {
+    fn note(&mut self, used_bytes: u64, job_bytes: u64) {
+        self.0 = self.0.into_iter().chain([(used_bytes, job_bytes)]).min();
+    }
+
+    /// Returns what other programs have on the disk.
+    fn foreign_bytes(&self) -> u64 {
+        self.0.map_or(0, |(used_bytes, job_bytes)| used_bytes.saturating_sub(job_bytes))
+    }
+}
+
 /// It serves one attempt.
 #[derive(Clone)]
 pub struct Warden {
@@ -99,8 +118,7 @@ pub struct Warden {
     folder: PathBuf,
     spools: SpoolMap,
     spills_as_a_rule: bool,
-    /// What other programs had on the disk when the attempt began.
-    foreign_bytes: u64,
+    low_water: Arc<Mutex<LowWater>>,
     /// Set once the attempt no longer reads the checkpoint that it resumes from.
     segments: Arc<OnceLock<Segments>>,
 }
@@ -114,21 +132,21 @@ impl Warden {
         spools: SpoolMap,
         spills_as_a_rule: bool,
     ) -> Result<Warden> {
-        let used_bytes = Scratch::disk_bytes(&folder).map_or(0, |(free, all)| all.saturating_sub(free));
         let warden = Warden {
-            foreign_bytes: used_bytes.saturating_sub(SCRATCH_USAGE.bytes_with_kept() * siblings(assignment)),
+            low_water: Arc::default(),
             assignment: Arc::downgrade(assignment),
             folder,
             spools,
             spills_as_a_rule,
             segments: Arc::default(),
         };
+        warden.measure(assignment);
         let (watcher, assignment) = (warden.clone(), assignment.clone());
         let watch = move || {
             while !assignment.mesh.interrupt().wait(2 * POLL_GAP)
                 && (spills_as_a_rule || !watcher.spools.lock().is_empty())
             {
-                let Ok((free, all)) = Scratch::disk_bytes(&watcher.folder) else { continue };
+                let Some((free, all)) = watcher.measure(&assignment) else { continue };
                 if spills_as_a_rule && free < LEAST_FREE_BYTES.max(all / FULL_SHARE) {
                     watcher.shed(&assignment);
                 } else if free < margin_bytes(all) / 2
@@ -139,6 +157,15 @@ impl Warden {
             }
         };
         thread::Builder::new().name("scratch".into()).spawn(watch).map(|_| warden).map_err(unstarted)
+    }
+
+    /// Returns the free bytes of the disk, and its size.
+    fn measure(&self, assignment: &Assignment) -> Option<(u64, u64)> {
+        let own_bytes = SCRATCH_USAGE.bytes_with_kept();
+        let (free, all) = Scratch::disk_bytes(&self.folder).ok()?;
+        let own_bytes = own_bytes.min(SCRATCH_USAGE.bytes_with_kept());
+        self.low_water.lock().note(all.saturating_sub(free), own_bytes * siblings(assignment));
+        Some((free, all))
     }
 
     /// From now on the job's checkpoints give way too.
@@ -189,13 +216,30 @@ impl MakeRoom for Warden {
                     self.folder.display(),
                     all >> 20
                 );
-                let is_crowded_out = self.foreign_bytes > LEAST_FREE_BYTES.max(all / BLAMELESS_SHARE);
+                let foreign_bytes = self.low_water.lock().foreign_bytes();
+                let is_crowded_out = foreign_bytes > LEAST_FREE_BYTES.max(all / BLAMELESS_SHARE);
                 if is_crowded_out {
-                    why += &format!(", of which other files take {} MiB", self.foreign_bytes >> 20);
+                    why += &format!(", of which other files take {} MiB", foreign_bytes >> 20);
                 }
                 Err(lack_of_room(is_crowded_out, why))
             }
             _ => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn messages_that_are_left_from_the_last_attempt_neither_hide_other_files_nor_count_as_such() {
+        for (foreign_bytes, job_bytes_at_first) in [(126, 4 * 120), (0, 4)] {
+            let mut low_water = LowWater::default();
+            low_water.note(foreign_bytes + 123, job_bytes_at_first);
+            low_water.note(foreign_bytes + 4, 4);
+            low_water.note(252, 4 * 120);
+            assert_eq!(low_water.foreign_bytes(), foreign_bytes);
         }
     }
 }

@@ -126,6 +126,8 @@ pub struct Report {
     pub zone: Option<String>,
     /// It is `None` until the worker has measured its scratch disk.
     pub disk: Option<ScratchDisk>,
+    /// The answer to the [`InputQuestion`] with this id.
+    pub input_view: Option<(u64, InputView)>,
     pub work: Option<Box<Work>>,
     /// Only the leader is sent these, and other coordinators get `None`.
     pub files: Option<Box<KeptFiles>>,
@@ -158,8 +160,6 @@ pub struct Work {
     /// Counts the times that the executor has stopped wanting a permit.
     pub transfer: u32,
     pub permit: Option<Permit>,
-    /// The answer to [`JobDirective::checks_input`].
-    pub input_view: Option<InputView>,
 }
 
 impl Work {
@@ -171,7 +171,6 @@ impl Work {
             || old.resumed_superstep != new.resumed_superstep
             || old.graph_missed_by != new.graph_missed_by
             || old.failure != new.failure
-            || before.input_view != self.input_view
     }
 
     /// Whether a peer that was heard has fallen silent.
@@ -223,6 +222,7 @@ pub struct Directive {
     pub job_directive: Option<JobDirective>,
     /// The paused job that has lent this worker to the checkup of its job directive. The worker keeps that job's executor meanwhile.
     pub lender: Option<JobKey>,
+    pub input_question: Option<Box<InputQuestion>>,
     pub files: FileOrders,
 }
 
@@ -242,8 +242,15 @@ pub struct JobDirective {
     pub orders: Orders,
     /// The [`Work::transfer`] that the permit is for. One that arrives after that has ended is void.
     pub transfer: u32,
-    /// Whether the worker is to say if the input is still as it was listed.
-    pub checks_input: bool,
+}
+
+/// Asks a worker whether a job's input is still as it was listed. The worker need not be a member of that job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct InputQuestion {
+    pub id: u64,
+    /// The path of the listing in the store.
+    pub listing: String,
+    pub ignore_fstab: bool,
 }
 
 /// The call of a client that submits a job.

@@ -19,9 +19,6 @@ use super::{
 /// A wait looks this often whether it has been cancelled.
 const CANCEL_CHECK: Duration = Duration::from_millis(50);
 
-/// Connecting cannot be cancelled, so it has a shorter limit. This leaves time for one lost SYN.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-
 /// A wide code gets a thread for this many new connections, since its small fragments mostly wait for handshakes and disks.
 const HANDSHAKES_A_THREAD: usize = 12;
 
@@ -86,8 +83,9 @@ impl FileClient {
     pub(crate) fn connect(&self, address: &str) -> io::Result<Link> {
         self.check()?;
         let mut socket = Err(io::Error::new(ErrorKind::NotFound, "the name has no address"));
+        // Connecting cannot be cancelled, so it has a shorter limit. By default that leaves time for one lost SYN.
         for address in address.to_socket_addrs()? {
-            socket = socket.or_else(|_| TcpStream::connect_timeout(&address, CONNECT_TIMEOUT));
+            socket = socket.or_else(|_| TcpStream::connect_timeout(&address, self.timeout * 2 / 5));
         }
         let socket = socket?;
         let mut handshake = Handshake::as_client(&self.identity, socket.try_clone()?)?;

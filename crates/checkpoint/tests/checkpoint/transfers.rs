@@ -211,3 +211,16 @@ fn a_silent_worker_is_given_up_after_the_timeout_or_as_soon_as_the_read_is_cance
     let cancelled = FileClient { is_cancelled, ..client(Tls::Auto) }.open_segment(segment(), &sources);
     assert!(matches!(cancelled, Err(Error::NotFound(_))) && began.elapsed() < TIMEOUT / 2);
 }
+
+#[test]
+fn a_transfer_waits_for_a_silent_target_for_as_long_as_the_failure_timeout() {
+    let (silent, mut writer) = (TcpListener::bind("127.0.0.1:0").unwrap(), Worker::start());
+    writer.put(segment(), &pieces(1000));
+    writer.service.set_failure_timeout(Duration::from_secs(60));
+    let targets = [(0, silent.local_addr().unwrap().to_string())].into();
+    let order = Protect { targets, ..order(ErasureCode { data: 1, parity: 1 }, &[]) };
+    writer.perform(Action::Protect(TransferId(0), order));
+    assert!(writer.is_silent_for(Duration::from_secs(6)));
+    writer.perform(Action::Cancel(TransferId(0)));
+    assert!(writer.await_end().is_err());
+}

@@ -297,7 +297,8 @@ impl Leader {
                 let job_directive = attempts().find_map(|it| {
                     it.job_directive(worker, |permit_request| self.permits.held_for(permit_request))
                 });
-                (job_directive, self.file_orders(worker, files))
+                let question = self.jobs.iter().find_map(|job| job.input_question(worker));
+                (job_directive, self.file_orders(worker, files), question.cloned())
             },
             |worker| {
                 let is_borrowed = checkups.iter().any(|job| job.holds(worker));

@@ -9,7 +9,7 @@ use crate::config::Config;
 use crate::io::{Answer, Io, Operation, Streak, Task};
 use crate::ledger::{Fingerprint, JobRecord};
 use crate::output::claim::ReadOnlySpell;
-use crate::output::retry::TIMEOUT;
+use crate::output::patience::Patience;
 use crate::{fingerprint, log};
 
 const EDGES_PER_PARTITION: u64 = 1 << 20;
@@ -141,6 +141,7 @@ pub(super) struct Original {
     fingerprint: Fingerprint,
     /// Whether this coordinator would write a listing that the job's members can read.
     is_of_this_build: bool,
+    pub patience: Patience,
 }
 
 impl Original {
@@ -153,6 +154,7 @@ impl Original {
             ignore_fstab: record.ignore_fstab,
             fingerprint: start.input,
             is_of_this_build: start.build == config.build,
+            patience: Patience::new(config.ephemeral.is_none()),
         }
     }
 
@@ -162,7 +164,7 @@ impl Original {
             return Ok(());
         }
         let find = Operation::FindInput { input: self.input.clone(), ignore_fstab: self.ignore_fstab };
-        match outlast_refusals(&io, || io.start(find.clone())).await? {
+        match self.outlast_refusals(&io, || io.start(find.clone())).await? {
             Answer::Objects(files) if files.is_empty() => Ok(()),
             Answer::Objects(files) => check_same(fingerprint::of(&files), self.fingerprint, &loss),
             other => panic!("the driver answered a listing with {other:?}"),
@@ -178,7 +180,7 @@ impl Original {
             Err(_) => self.list_again(&io, &loss).await?,
         };
         let store = io.store(&self.store_url);
-        outlast_refusals(&io, || store.put(&self.path, listing.clone())).await.map(|_| true)
+        self.outlast_refusals(&io, || store.put(&self.path, listing.clone())).await.map(|_| true)
     }
 
     async fn list_again(&self, io: &Io, loss: &str) -> Result<Bytes, Error> {
@@ -193,7 +195,7 @@ impl Original {
     /// Returns the listing at this path, or what has happened to it if it is of no use.
     async fn check_by_listing(&self, io: &Io, path: &str) -> Result<Result<Bytes, String>, Error> {
         let store = io.store(&self.store_url);
-        let listing = match outlast_refusals(io, || store.get(path)).await {
+        let listing = match self.outlast_refusals(io, || store.get(path)).await {
             Err(Error::NotFound(why)) => {
                 return Ok(Err(format!("the job's list of input files is gone: {why}")));
             }
@@ -211,21 +213,24 @@ impl Original {
                 outcome => Ok(outcome),
             }
         };
-        match outlast_refusals(io, check).await? {
+        match self.outlast_refusals(io, check).await? {
             Err(Error::Corrupt(why)) => Ok(Err(why)),
             outcome => outcome.map(|_| Ok(listing)),
         }
     }
-}
 
-/// A job that has done work is not given up at the first refusal. The right may be restored, and a standby may have it.
-async fn outlast_refusals<T, F: Future<Output = Result<T, Error>>>(
-    io: &Io,
-    try_once: impl Fn() -> F,
-) -> Result<T, Error> {
-    let mut refusals = Streak::default();
-    let is_final = |error: &Error| !matches!(error, Error::Refused(_)) || refusals.exceeds(io, true, TIMEOUT);
-    io.retry_unless(is_final, || io.persist(&try_once)).await
+    /// A job that has done work is not given up at the first refusal. The right may be restored, and a standby may have it.
+    async fn outlast_refusals<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        io: &Io,
+        try_once: impl Fn() -> F,
+    ) -> Result<T, Error> {
+        let mut refusals = Streak::default();
+        let is_final = |error: &Error| {
+            !matches!(error, Error::Refused(_)) || self.patience.runs_out(io, &mut refusals, true)
+        };
+        io.retry_unless(is_final, || io.persist(&try_once)).await
+    }
 }
 
 #[cfg(test)]

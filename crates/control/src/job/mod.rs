@@ -42,8 +42,8 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    CheckpointName, FileOrders, Incarnation, JobHistory, JobId, JobKey, JobState, JobStatus, KeptFiles,
-    Phase, STOP_TIMEOUT, Work, WorkerInfo,
+    CheckpointName, FileOrders, Incarnation, InputQuestion, JobHistory, JobId, JobKey, JobState, JobStatus,
+    KeptFiles, Phase, STOP_TIMEOUT, Work, WorkerInfo,
 };
 
 use self::admission::{ARRIVAL_GAP, Admission, Preparation};
@@ -258,9 +258,9 @@ impl Job {
         self.meter.is_held_up_here() || self.preparation.as_ref().is_some_and(|it| it.obstacle().is_some())
     }
 
-    /// Whether the job is committed, but its storage refuses even the first part.
+    /// Whether the job is committed, but its storage refuses even the first part, or has long refused something else.
     pub fn is_stuck(&self) -> bool {
-        self.ending.is_stuck()
+        self.ending.is_stuck() || self.ending.is_overdue()
     }
 
     /// Has no effect once the commit is on its way to the log, unless the job [is stuck](Job::is_stuck).
@@ -285,6 +285,10 @@ impl Job {
         let is_queued = self.attempt.is_none() && self.committed_attempt.is_none();
         let useless = files.in_the_way.iter().find(|name| is_queued && name.job == self.key);
         useless.map(|&name| (Worth::Incomplete, name)).or_else(|| self.durability.as_ref()?.offer(worker))
+    }
+
+    pub fn input_question(&self, worker: Incarnation) -> Option<&InputQuestion> {
+        self.precommit.as_ref()?.input_question(worker)
     }
 
     /// Whether the job has no use for any checkpoint.
@@ -535,8 +539,9 @@ impl Job {
         // A preempted attempt ends once that loses no superstep. Past its last superstep, it finishes instead.
         if let Some(reason) = preemption::reason(context.queue_position.release)
             && (attempt.has_stopped() || (attempt.furthest().is_none() && !attempt.is_being_taken_over()))
+            && self.monitor.end_for_reassignment(record, reason)
         {
-            self.monitor.end_for_reassignment(record, reason);
+            self.meter.note_preemption(attempt);
         }
         let health = self.monitor.examine(record, attempt, context, &self.pace, &mut self.meter);
         attempt.order(record.newest_checkpoint(), checkpoints::is_graph_saved(record, attempt));
@@ -564,7 +569,7 @@ impl Job {
 
         let is_retracted = record.attempt.as_ref().is_some_and(|logged| logged.is_retracted);
         if attempt.furthest_phase() >= Phase::Halted && !is_retracted {
-            let start = || Precommit::start(&self.io, context.config, record);
+            let start = || Precommit::start(context, record);
             let precommit = self.precommit.get_or_insert_with(start);
             if let ControlFlow::Break(event) = precommit.step(context, record, attempt, &mut self.meter) {
                 return Vec::from_iter(event);

@@ -300,6 +300,9 @@ pub struct Tally {
     pub input_by_receipt: Option<Fingerprint>,
     #[serde(default)]
     pub slowness: SlownessBudget,
+    /// The latest attempt that has ended to make room for another job, which is no error.
+    #[serde(default)]
+    pub preempted: Option<Attempt>,
 }
 
 /// What a job has spent on leaving out workers that seemed slow.

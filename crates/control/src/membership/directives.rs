@@ -1,8 +1,8 @@
 //! What goes out to each worker: its job directive as soon as that changes, and otherwise a sign of life now and then.
 
 use lockstep_protocol::{
-    Assignment, Attempt, Directive, FileOrders, FromCoordinator, Incarnation, JobDirective, JobKey,
-    KeptFiles, Orders,
+    Assignment, Attempt, Directive, FileOrders, FromCoordinator, Incarnation, InputQuestion, JobDirective,
+    JobKey, KeptFiles, Orders,
 };
 
 use super::{Membership, Told, WorkerContact};
@@ -14,7 +14,7 @@ impl Told {
     /// A worker gives its permit up by itself, so the lack of one is no news.
     fn covers(&self, job_directive: Option<JobDirective>, in_doubt: bool, files: &FileOrders) -> bool {
         let gist = |job_directive: JobDirective| {
-            (job_directive.job, job_directive.checks_input, Orders { permit: None, ..job_directive.orders })
+            (job_directive.job, Orders { permit: None, ..job_directive.orders })
         };
         let is_same = match job_directive.and_then(|job_directive| job_directive.orders.permit) {
             Some(_) => self.job_directive == job_directive,
@@ -40,11 +40,12 @@ impl Membership {
     }
 
     /// Tells each of `only`, or every worker, its job directive, if that has changed or a heartbeat is due.
+    /// A question about an input waits for the next of those.
     pub fn direct(
         &mut self,
         only: Option<&[Incarnation]>,
         in_doubt: bool,
-        orders_for: impl Fn(Incarnation, &KeptFiles) -> (Option<JobDirective>, FileOrders),
+        orders_for: impl Fn(Incarnation, &KeptFiles) -> (Option<JobDirective>, FileOrders, Option<InputQuestion>),
         lender_of: impl Fn(Incarnation) -> Option<JobKey>,
         assignment_of: impl Fn(Incarnation) -> Option<Assignment>,
         outbox: &mut Outbox,
@@ -57,7 +58,8 @@ impl Membership {
             job_directive.map(|job_directive| (job_directive.job, job_directive.orders.attempt))
         };
         let mut tell = |connection: ConnectionId, contact: &mut WorkerContact| {
-            let (job_directive, files) = orders_for(contact.worker.incarnation, &contact.files);
+            let (job_directive, files, input_question) =
+                orders_for(contact.worker.incarnation, &contact.files);
             let assigned = contact
                 .told
                 .as_ref()
@@ -93,6 +95,7 @@ impl Membership {
                 job_directive,
                 lender: lender_of(contact.worker.incarnation)
                     .filter(|&job| job_directive.is_some_and(|it| it.job != job)),
+                input_question: input_question.map(Box::new),
                 files,
             };
             outbox.push_back(Action::Send(connection, FromCoordinator::Directive(directive)));

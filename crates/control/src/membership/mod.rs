@@ -20,8 +20,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, Build, CoordinatorId, FileOrders, FromCoordinator, Incarnation, JobDirective, JobId, JobKey,
-    KeptFiles, LogEnd, Report, StoreId, Term, Work, WorkerInfo,
+    Attempt, Build, CoordinatorId, FileOrders, FromCoordinator, Incarnation, InputQuestion, InputView,
+    JobDirective, JobId, JobKey, KeptFiles, LogEnd, Report, StoreId, Term, Work, WorkerInfo,
 };
 use rustc_hash::FxHashMap;
 
@@ -316,6 +316,10 @@ impl Membership {
     pub fn scratch_room_bytes(&self, worker: &WorkerInfo, members: u32) -> u64 {
         let disk = self.contact(worker.incarnation).and_then(|it| it.report.disk);
         disk.map_or(u64::MAX, |disk| self.disks.room_bytes(worker, disk, members)).min(worker.scratch_bytes)
+    }
+
+    pub fn input_view(&self, worker: Incarnation, question: &InputQuestion) -> Option<InputView> {
+        self.contact(worker)?.report.input_view.filter(|(id, _)| *id == question.id).map(|(_, view)| view)
     }
 
     pub fn has_just_died(&self, worker: Incarnation) -> bool {

@@ -13,7 +13,7 @@ use lockstep_store::{Error, Object};
 use super::aftermath;
 use super::proof::by_path;
 use super::publication::{Escape, Publication, Setback, published};
-use super::retry::{LISTING_LAG, TIMEOUT, outlast};
+use super::retry::{LISTING_LAG, outlast};
 use super::tenure::Tenure;
 use crate::io::{Io, Streak};
 use crate::ledger::{Commit, Fingerprint, JobEvent};
@@ -73,7 +73,7 @@ impl<'a> Marker<'a> {
                 }
                 Err(error) => error,
             };
-            if failures.exceeds(io, !matches!(error, Error::Unavailable(_)), TIMEOUT) {
+            if output.patience.runs_out(io, &mut failures, !matches!(error, Error::Unavailable(_))) {
                 return Err(output.incomplete(&error).into());
             }
             retries.after(&error).await;

@@ -27,7 +27,7 @@
 //! | `receipt`, `lost_commit` | Recognising a job's own files after the store has been restored |
 //! | `legacy` | Removing what a job had begun to publish under an earlier release |
 //! | `original` | Whether the cluster that an adopted store was copied from still runs a job, or has finished it |
-//! | `proof`, `provenance`, `retry` | Whether a file is a certain part or of a certain commit, and how long errors are borne |
+//! | `proof`, `provenance`, `retry`, `patience` | Whether a file is a certain part or of a certain commit, and how long errors are borne |
 
 mod aftermath;
 pub(crate) mod claim;
@@ -38,6 +38,7 @@ mod legacy;
 mod lost_commit;
 pub(crate) mod marker;
 pub(crate) mod original;
+pub(crate) mod patience;
 mod proof;
 mod provenance;
 pub(crate) mod publication;
@@ -66,6 +67,7 @@ pub(crate) struct Output {
     name: String,
     /// It has no tokens in a bucket, or for a look by the name alone.
     proof: Proof,
+    patience: patience::Patience,
 }
 
 impl Output {
@@ -74,7 +76,13 @@ impl Output {
         let (parent_url, name) = split_url(url).ok_or_else(|| {
             format!("the output {url} is a root, but parts are staged beside the output; name a folder in it")
         })?;
-        Ok(Output { url: url.to_owned(), parent_url, name, proof: Proof::default() })
+        Ok(Output {
+            url: url.to_owned(),
+            parent_url,
+            name,
+            proof: Proof::default(),
+            patience: Default::default(),
+        })
     }
 
     /// Returns the folder that the job's submitter saw.

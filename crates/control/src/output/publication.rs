@@ -71,7 +71,7 @@ impl Copy<'_> {
     }
 }
 
-/// Its steps give up only on proof that these files can never be a whole output, or after their [`TIMEOUT`], since
+/// Its steps give up only on proof that these files can never be a whole output, or once the job's patience runs out, since
 /// the log has promised that they will be.
 pub(crate) struct Publication<'a> {
     io: &'a Io,
@@ -277,7 +277,7 @@ impl<'a> Publication<'a> {
             if let Some((loss, _)) = loss.filter(|_| is_lost) {
                 return Err(Setback::Loss(loss.clone()));
             }
-            if refusals.exceeds(self.io, is_refusal(error), TIMEOUT) {
+            if self.output.patience.runs_out(self.io, &mut refusals, is_refusal(error)) {
                 return Err(self.output.incomplete(error).into());
             }
             retries.after(error).await;

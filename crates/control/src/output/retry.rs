@@ -5,6 +5,7 @@ use std::time::Duration;
 use lockstep_store::Error;
 
 use super::Output;
+pub(crate) use super::patience::TIMEOUT;
 use crate::io::{Io, Pending, Streak};
 
 /// A copy takes a few round trips or more, and its coordinator a thread and a connection or two. S3 allows 3,500
@@ -17,10 +18,6 @@ pub(super) const LOSS_TIMEOUT: Duration = Duration::from_secs(20);
 /// A mount may show another machine's file, or its whole size, only after a moment.
 pub(super) const LISTING_LAG: Duration = Duration::from_secs(2);
 
-/// How long a committed job outlasts errors that should be final. Rights may be restored, and S3 denies knowing an
-/// upload for as long as it is completing it, which can take minutes.
-pub(crate) const TIMEOUT: Duration = Duration::from_secs(15 * 60);
-
 /// Tries a step of a job that has its answer until it succeeds, or has been refused for too long.
 pub(super) async fn outlast<T, F: Future<Output = Result<T, Error>>>(
     io: &Io,
@@ -28,7 +25,7 @@ pub(super) async fn outlast<T, F: Future<Output = Result<T, Error>>>(
     try_once: impl FnMut() -> F,
 ) -> F::Output {
     let mut refusals = Streak::default();
-    let is_final = |error: &Error| refusals.exceeds(io, is_refusal(error), TIMEOUT);
+    let is_final = |error: &Error| output.patience.runs_out(io, &mut refusals, is_refusal(error));
     io.retry_unless(is_final, try_once).await.map_err(|error| output.incomplete(&error))
 }
 

@@ -8,12 +8,13 @@ use lockstep_store::outputs::SUCCESS;
 use lockstep_store::{Error, Object};
 
 use super::Output;
+use super::patience::Patience;
 use super::proof::unless_vanished;
 use super::provenance::{is_late, is_marker_of};
-use super::retry::{TIMEOUT, outlast};
+use super::retry::outlast;
 use super::rivals::{Claim, check_not_nested, check_unrivalled};
 use crate::config::Config;
-use crate::io::Io;
+use crate::io::{Io, Streak};
 use crate::ledger::{Commit, Fingerprint, JobRecord};
 use crate::log::read_ledger;
 
@@ -44,6 +45,10 @@ impl Tenure {
 
     pub(super) fn has_retracted(&self, commit: &Commit) -> bool {
         self.retracted_files.contains(&commit.marker)
+    }
+
+    pub fn with_patience(self, patience: &Patience) -> Tenure {
+        Tenure { output: Output { patience: patience.clone(), ..self.output }, ..self }
     }
 
     pub fn expects_late_files(&self) -> bool {
@@ -118,7 +123,7 @@ impl Tenure {
     /// Makes the claim and the staging folder again whenever somebody has deleted them. It ends only if the claim has gone,
     /// and the output cannot be claimed again.
     pub async fn keep(self, io: Io) -> Error {
-        let mut read_only_since = None;
+        let mut read_only = Streak::default();
         loop {
             io.sleep(STAGING_RECHECK).await;
             let look = || async {
@@ -130,10 +135,10 @@ impl Tenure {
             };
             let Ok(Some(has_claim)) = io.persist(look).await else { continue };
             if has_claim {
-                read_only_since = None;
+                read_only = Streak::default();
                 self.output.make_staging(&io, self.key).await.ok();
             } else if let Err(refusal @ Error::Refused(_)) = self.reclaim(&io).await
-                && (!refusal.is_read_only() || io.now() > *read_only_since.get_or_insert(io.now()) + TIMEOUT)
+                && (!refusal.is_read_only() || self.output.patience.runs_out(&io, &mut read_only, true))
             {
                 return refusal;
             }

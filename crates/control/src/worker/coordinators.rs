@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Beacon, CoordinatorId, Directive, FromCoordinator, Incarnation, KeptFiles, Report, ScratchDisk, Term,
-    ToCoordinator, Work, WorkerInfo,
+    Beacon, CoordinatorId, Directive, FromCoordinator, Incarnation, InputView, KeptFiles, Report,
+    ScratchDisk, Term, ToCoordinator, Work, WorkerInfo,
 };
 use lockstep_store::Error;
 
@@ -144,6 +144,10 @@ impl Coordinators {
     /// The next reports tell of this `disk`.
     pub fn note_disk(&mut self, disk: ScratchDisk) {
         self.common.disk = Some(disk);
+    }
+
+    pub fn note_input_view(&mut self, view: Option<(u64, InputView)>) {
+        self.has_news |= std::mem::replace(&mut self.common.input_view, view) != view;
     }
 
     pub fn announce_leaving(&mut self) {

@@ -30,6 +30,7 @@ use lockstep_protocol::{
 use self::action::Outbox;
 pub use self::action::{Action, ExecutorId};
 use self::coordinators::Coordinators;
+use self::input_check::InputViewer;
 use self::supervisor::Supervisor;
 use self::verifier::Verifier;
 use crate::io::{Io, OperationId, Outcome};
@@ -91,6 +92,7 @@ pub struct Worker {
     coordinators: Coordinators,
     keeper: Keeper,
     verifier: Verifier,
+    input_viewer: InputViewer,
     /// What the state directory was last told.
     reached: Option<Reached>,
     supervisor: Option<Supervisor>,
@@ -127,6 +129,7 @@ impl Worker {
             coordinators: Coordinators::new(&io, &config.store_url, info, report),
             keeper: Keeper::default(),
             verifier: Verifier::default(),
+            input_viewer: InputViewer::default(),
             reached: None,
             resources: Resources {
                 worker: config.name,
@@ -157,6 +160,10 @@ impl Worker {
 
     pub fn resources(&self) -> &Resources {
         &self.resources
+    }
+
+    pub fn failure_timeout(&self) -> Duration {
+        self.coordinators.failure_timeout()
     }
 
     /// Whether it has lately heard from a leader.
@@ -193,6 +200,7 @@ impl Worker {
         (self.directed_at, self.in_touch_at) = (self.io.now(), self.io.now());
         self.lease_ends = Tick(directive.lease_ends);
         self.verifier.obey(&self.io, &self.resources.store_url, directive.files.verify.clone());
+        self.input_viewer.obey(&self.io, &self.resources.store_url, directive.input_question.map(|it| *it));
         self.keeper.obey(directive.files);
         let job = directive.job_directive.map(|job_directive| job_directive.job);
         let job_of = |supervisor: &Option<Supervisor>| supervisor.as_ref().map(Supervisor::job);
@@ -223,7 +231,7 @@ impl Worker {
             self.coordinators.report_soon();
         }
         if let (Some(supervisor), Some(job_directive)) = (&mut self.supervisor, directive.job_directive) {
-            supervisor.obey(job_directive, &self.resources.store_url, &mut self.outbox);
+            supervisor.obey(job_directive, &mut self.outbox);
         }
     }
 
@@ -256,6 +264,7 @@ impl Worker {
         if let Some(supervisor) = self.supervisor.as_mut().filter(|_| self.leaves_at.is_some()) {
             supervisor.blame_shutdown();
         }
+        self.coordinators.note_input_view(self.input_viewer.answer());
         let verified = self.verifier.verdict();
         let files = || KeptFiles { verified: verified.clone(), ..self.keeper.report() };
         self.coordinators

@@ -6,14 +6,13 @@
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Assignment, FailureReason, InputView, JobDirective, JobId, JobKey, JobSetup, Orders, Phase, Progress,
-    Resources, Share, ToExecutor, Work,
+    Assignment, FailureReason, JobDirective, JobId, JobKey, JobSetup, Orders, Phase, Progress, Resources,
+    Share, ToExecutor, Work,
 };
 
 use super::action::{Action, ExecutorId, Outbox};
-use super::input_check::view_input;
 use crate::Tick;
-use crate::io::{Io, Task};
+use crate::io::Io;
 use crate::periods::report_gap;
 
 /// Most members space their routine reports, but this many report all along. Members are in step, so that keeps
@@ -27,9 +26,6 @@ pub(super) struct Supervisor {
     io: Io,
     job: JobId,
     work: Work,
-    listing_path: String,
-    ignore_fstab: bool,
-    input_check: Option<Task<InputView>>,
     /// Whether `work` should be reported now.
     has_news: bool,
     last_news_at: Tick,
@@ -60,9 +56,6 @@ impl Supervisor {
             io: io.clone(),
             job: setup.id.clone(),
             work,
-            listing_path: setup.listing.clone(),
-            ignore_fstab: setup.ignore_fstab,
-            input_check: None,
             has_news: false,
             last_news_at: io.now(),
             next_accusation_at: io.now(),
@@ -102,8 +95,6 @@ impl Supervisor {
     }
 
     pub fn take_news(&mut self) -> bool {
-        let view = self.input_check.as_mut().and_then(Task::poll).copied();
-        self.has_news |= std::mem::replace(&mut self.work.input_view, view) != view;
         std::mem::take(&mut self.has_news)
     }
 
@@ -158,7 +149,6 @@ impl Supervisor {
         let superstep_before = if before.attempt.0 + 1 == attempt { before.superstep } else { 0 };
         self.work = Work { job: setup.key, progress, superstep_before, ..Work::default() };
         (self.attempt_began, self.orders) = (self.io.clock().real, None);
-        self.input_check = None;
         self.owned_partitions = plan.owners.iter().filter(|&&owner| owner == rank).count() as u64;
         self.routine_gap = match rank.index() < FREQUENT_REPORTERS {
             true => Duration::ZERO,
@@ -175,16 +165,11 @@ impl Supervisor {
         outbox.push_back(Action::Instruct(executor.id, ToExecutor::Begin(plan, rank)));
     }
 
-    pub fn obey(&mut self, job_directive: JobDirective, store_url: &str, outbox: &mut Outbox) {
+    pub fn obey(&mut self, job_directive: JobDirective, outbox: &mut Outbox) {
         if job_directive.orders.attempt != self.work.progress.attempt {
             return;
         }
         self.work.halted |= job_directive.orders.halt;
-        if job_directive.checks_input {
-            let look =
-                |io| view_input(io, store_url.to_owned(), self.listing_path.clone(), self.ignore_fstab);
-            self.input_check.get_or_insert_with(|| Task::start(&self.io, look));
-        }
         // A permit lasts to the end of its transfer, even if a new leader has yet to hear of it.
         if job_directive.transfer == self.work.transfer && self.work.progress.wants_permit {
             self.work.permit = self.work.permit.or(job_directive.orders.permit);

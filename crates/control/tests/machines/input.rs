@@ -218,6 +218,7 @@ fn a_change_that_the_coordinator_sees_before_the_commit_fails_the_job_only_if_it
         let mut world = World::on_machines(machines, 3, spec("out", 3));
         (world.storage.input_has_changed, world.see_listed_input) = (true, see_listed_input);
         world.finish();
+        world.run(SECOND);
         world.assert_job(state, 1, if state == Failed { "the input changed" } else { "" });
     }
 }
@@ -228,17 +229,18 @@ fn members_vouch_for_an_input_that_the_only_coordinator_cannot_reach_before_the_
         let mut world = World::on_machines(3, 3, spec("out", 3));
         (world.storage.input_has_changed, world.stale_inputs) = (has_changed, vec![0]);
         world.finish();
+        world.run(SECOND);
         assert_eq!(world.status().state, state);
     }
 }
 
 #[test]
-#[should_panic(expected = "the input changed")]
 fn an_idle_machine_vouches_for_the_input_of_a_job_that_runs_on_one_other() {
     let mut world = World::on_machines(3, 3, spec("out", 1));
     let idle = (0..3).filter(|worker| !world.executors.contains_key(worker)).collect();
     (world.storage.input_has_changed, world.see_listed_input) = (true, idle);
     world.finish();
+    world.run(SECOND);
     world.assert_job(Done, 1, "");
 }
 

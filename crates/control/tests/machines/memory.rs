@@ -55,6 +55,16 @@ fn a_job_that_has_loaded_pauses_for_memory_and_tries_its_first_workers_again_whe
 }
 
 #[test]
+fn workers_that_have_run_out_of_memory_for_a_share_that_once_fitted_are_tried_again_after_a_while() {
+    let mut world = outgrown_with_spare_on("machine-4");
+    world.run(55 * TIMEOUT);
+    world.assert_job(Paused, 2, "the workers left have memory for");
+    world.begins_by_loading = false;
+    world.run(10 * TIMEOUT);
+    world.assert_job(Running, 3, "");
+}
+
+#[test]
 fn a_job_that_has_been_beyond_superstep_0_is_not_failed_when_it_runs_out_of_memory_there() {
     let mut world = World::running(3, spec("out", 2));
     world.advance_to(5);

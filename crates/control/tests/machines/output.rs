@@ -502,14 +502,15 @@ fn a_job_ends_by_aborting_the_witnesses_that_a_dead_leader_has_left() {
 }
 
 #[test]
-fn a_job_whose_input_no_coordinator_may_look_at_any_more_waits_and_fails_in_the_end() {
+fn a_job_whose_input_no_coordinator_may_look_at_any_more_waits_until_one_may() {
     let mut world = World::running(2, spec("out", 2));
     world.storage.denies_input = true;
     world.finish();
-    world.run(60 * SECOND);
+    world.run(60 * SECOND + LONG_TIME);
     world.assert_job(Paused, 1, "denied");
-    world.run(LONG_TIME);
-    world.assert_job(Failed, 1, "denied");
+    world.storage.denies_input = false;
+    world.run(60 * SECOND);
+    world.assert_job(Done, 1, "");
 }
 
 #[test]
@@ -1734,6 +1735,8 @@ pub fn verified(output: &str) -> World {
 fn a_verified_job_cannot_be_cancelled_and_fails_only_once_it_has_seen_that_it_has_no_marker() {
     for has_marker in [false, true] {
         let mut world = verified("/data/out");
+        // Only a job with workers of its own gives up by itself.
+        world.add_worker_with(|config| config.only_job = Some(id("job")));
         if has_marker {
             // A try has taken effect although its reply was lost.
             world.storage.objects.insert("/data/out/_SUCCESS".into(), "".into());
@@ -2047,7 +2050,7 @@ fn an_output_that_takes_no_links_or_no_deletions_is_refused_before_the_job_start
 }
 
 #[test]
-fn a_committed_job_whose_output_refuses_it_can_be_cancelled_and_otherwise_fails_in_the_end() {
+fn a_committed_job_whose_output_refuses_it_can_be_cancelled_and_otherwise_waits() {
     for cancels in [true, false] {
         let mut world = committed();
         assert_refused(world.ask(Request::Cancel(id("job").into())), "committed");
@@ -2058,11 +2061,14 @@ fn a_committed_job_whose_output_refuses_it_can_be_cancelled_and_otherwise_fails_
         if cancels {
             assert!(matches!(world.ask(Request::Cancel(id("job").into())), Reply::Job { .. }));
             world.assert_job(Cancelled, 1, "");
+            assert_eq!(world.storage.under("/data"), [""; 0]);
         } else {
             world.run(LONG_TIME);
-            world.assert_job(Failed, 1, "denied");
+            world.assert_job(Paused, 1, "denied");
+            world.storage.meddler = None;
+            world.run(60 * SECOND);
+            world.assert_job(Done, 1, "");
         }
-        assert_eq!(world.storage.under("/data"), [""; 0]);
     }
 }
 
@@ -2162,4 +2168,19 @@ fn a_claim_that_names_a_forged_log_stands_and_harms_no_coordinator() {
     let claim = r#"{"job": "job", "store": "/forged", "lasts_as_long_as": null}"#;
     world.storage.objects.insert("/data/.home.lockstep/claim-0000000000000001".into(), claim.into());
     assert_refused(world.submit("inner", spec("home/out", 2)), "is claimed as an output");
+}
+
+#[test]
+fn a_job_whose_marker_is_refused_waits_and_after_a_quarter_of_an_hour_can_be_made_to_give_up() {
+    let mut world = committed();
+    world.storage.meddler =
+        Some(|url, call| is_copy_to(url, call, "/out/_SUCCESS").then(|| Err(Error::refused("denied"))));
+    world.run(60 * SECOND);
+    assert_refused(world.ask(Request::Cancel(id("job").into())), "committed");
+    world.run(LONG_TIME);
+    world.assert_job(Paused, 1, "denied");
+    world.send(0, Request::Cancel(id("job").into()));
+    world.run(60 * SECOND);
+    world.assert_job(Failed, 1, "denied");
+    assert_eq!(world.storage.under("/data"), [""; 0]);
 }

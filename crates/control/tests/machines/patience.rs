@@ -100,3 +100,15 @@ fn what_looks_like_a_bug_fails_a_short_job_at_once_and_a_long_one_when_it_recurs
         }
     }
 }
+
+#[test]
+fn a_member_that_now_and_then_overlooks_other_files_on_its_disk_fails_no_job() {
+    let mut world = World::running(1, spec("out", 1));
+    world.checkpoint(7);
+    for _ in 0..5 {
+        keep_complaining(&mut world, &[0], FailureReason::CrowdedOut("amiss".into()), 1);
+        world.run(9 * TIMEOUT);
+        keep_complaining(&mut world, &[0], FailureReason::Overflow("amiss".into()), 1);
+    }
+    assert_eq!(world.status().state, Running);
+}

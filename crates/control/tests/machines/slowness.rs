@@ -566,3 +566,12 @@ fn one_worker_that_misses_a_smaller_machine_goes_alone_although_the_complaints_c
     }
     assert_eq!(Vec::from_iter(world.executors.keys().copied()), [1, 2, 3, 4, 5, 6], "a sound worker is lost");
 }
+
+#[test]
+fn the_smaller_side_of_a_partition_goes_at_once_although_each_member_names_only_one_peer() {
+    let mut world = World::on_machines(16, 16, spec("out", 16));
+    let smaller_side = Vec::from_iter((11..16).map(|worker| world.executor(worker).rank));
+    (0..11).for_each(|worker| world.executor(worker).progress.silent_peers = Some(smaller_side.clone()));
+    break_links(&mut world, (0..16).map(|worker| (worker, if worker < 11 { 11 } else { 0 })));
+    assert_eq!(Vec::from_iter(world.executors.keys().copied()), Vec::from_iter(0..11));
+}

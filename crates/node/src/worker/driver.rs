@@ -143,6 +143,7 @@ impl Driver<Worker> for WorkerDriver {
                 None
             }
             Input::Event(event) => {
+                self.files.set_failure_timeout(worker.failure_timeout());
                 self.files.allow(worker.room_for_files(self.files.memory_bytes()));
                 match event {
                     Event::Closed(id) => self.connection_table.close(id),

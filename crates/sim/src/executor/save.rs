@@ -29,7 +29,7 @@ pub async fn run_uploads(assignment: Rc<Assignment>, graph: Graph) {
 async fn upload(assignment: &Assignment, path: String, file: &File) -> Result<SavedFile> {
     let ControlChannel { process, resources, .. } = &*assignment.control_channel;
     let put = async || {
-        queues::send_file(process, &[], queues::UPLOAD_BYTES).await;
+        process.world.send_file(process, &[], queues::UPLOAD_BYTES).await;
         let call = StoreCall::Put(file.encode().into());
         storage::call(process, &resources.store_url, &path, call).await.map_err(of_store)
     };

@@ -143,7 +143,7 @@ impl Disk {
         let content = self.obtain(segment, &sources).await?;
         self.worker.sleep(world.dice.up_to(world.scenario.copy_time)).await;
         let receivers = Vec::from_iter(targets.iter().filter_map(|(_, address)| world.host_at(address)));
-        queues::send_file(&self.worker, &receivers, queues::FRAGMENTS_BYTES).await;
+        world.send_file(&self.worker, &receivers, queues::FRAGMENTS_BYTES).await;
         let name = |index| FileName { segment, fragment: Some(Fragment { code, index }) };
         let mut undelivered = BTreeMap::from_iter(targets.iter().map(|(index, it)| (name(*index), it)));
         call_each(&self.worker, undelivered.clone().into_iter(), |name, disk| {
@@ -165,7 +165,7 @@ impl Disk {
         if world.scenario.theme == Theme::BadDisks {
             return Err(TransferFailure::Store("it has no room for checkpoints".to_owned()));
         }
-        queues::send_file(&self.worker, &[], queues::UPLOAD_BYTES).await;
+        world.send_file(&self.worker, &[], queues::UPLOAD_BYTES).await;
         let call = StoreCall::Put(content.encode().into());
         let mut put = pin!(storage::call(&self.worker, store_url, &order.path, call));
         let mut timeout = pin!(self.worker.sleep(UPLOAD_TIMEOUT));

@@ -115,6 +115,13 @@ impl World {
             .clone()
     }
 
+    /// Takes no time unless links have queues.
+    pub async fn send_file(&self, sender: &Process, receivers: &[Host], bytes: u64) {
+        if self.scenario.links.have_queues {
+            self.queues.send_file(sender, receivers, bytes).await;
+        }
+    }
+
     /// Returns the host of the live worker at this address.
     pub fn host_at(&self, address: &str) -> Option<Host> {
         Some(self.disks.borrow().get(address)?.upgrade()?.worker.host)

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{Attempt, Rank, Transit};
 
-use super::{Host, Process};
+use super::process::{Environment, Host, Process};
 
 const BYTES_PER_SECOND: u64 = 10_000_000;
 
@@ -58,7 +58,12 @@ impl Queues {
     }
 
     /// Divides the bytes among the paths, each of which comes with its receiver. Returns how long all take to arrive.
-    pub fn send_messages(&self, sender: &Process, paths: &[(Path, Host)], bytes: u64) -> Duration {
+    pub fn send_messages(
+        &self,
+        sender: &Process<impl Environment>,
+        paths: &[(Path, Host)],
+        bytes: u64,
+    ) -> Duration {
         let sent_at = sender.world.now();
         let left_at = self.enqueue(sender.host, sent_at, bytes);
         let send = |&(path, receiver): &(Path, Host)| {
@@ -85,22 +90,19 @@ impl Queues {
     pub fn sent_file_bytes(&self, host: Host) -> u64 {
         self.with_link(host, |link| link.sent_file_bytes)
     }
-}
 
-/// Takes as long as a file needs to leave its sender, if links have queues. The `receivers` get equal parts of it.
-pub async fn send_file(sender: &Process, receivers: &[Host], bytes: u64) {
-    let (world, queues) = (&sender.world, &sender.world.queues);
-    if !world.scenario.links.have_queues {
-        return;
-    }
-    for _ in 0..bytes / QUEUE_BYTES {
-        let fill = |host, bytes| {
-            let end = queues.enqueue(host, world.now(), bytes);
-            queues.with_link(host, |link| link.clear_of_files_at = end);
-            end
-        };
-        receivers.iter().for_each(|&host| _ = fill(host, QUEUE_BYTES / receivers.len() as u64));
-        queues.with_link(sender.host, |link| link.sent_file_bytes += QUEUE_BYTES);
-        sender.sleep(fill(sender.host, QUEUE_BYTES) - world.now()).await;
+    /// Takes as long as a file needs to leave its sender. The `receivers` get equal parts of it.
+    pub async fn send_file(&self, sender: &Process<impl Environment>, receivers: &[Host], bytes: u64) {
+        let world = &sender.world;
+        for _ in 0..bytes / QUEUE_BYTES {
+            let fill = |host, bytes| {
+                let end = self.enqueue(host, world.now(), bytes);
+                self.with_link(host, |link| link.clear_of_files_at = end);
+                end
+            };
+            receivers.iter().for_each(|&host| _ = fill(host, QUEUE_BYTES / receivers.len() as u64));
+            self.with_link(sender.host, |link| link.sent_file_bytes += QUEUE_BYTES);
+            sender.sleep(fill(sender.host, QUEUE_BYTES) - world.now()).await;
+        }
     }
 }

@@ -215,8 +215,8 @@ impl Caller {
         let is_open = record.stage != Stage::Ended;
         let is_stuck = || view.jobs.iter().any(|job| job.id() == id && job.is_stuck());
         let is_too_late = || match record.stage {
-            Stage::Committed => !is_stuck(),
-            Stage::Verified(_) | Stage::Retracting(_) | Stage::Published => true,
+            Stage::Committed | Stage::Verified(_) | Stage::Retracting(_) => !is_stuck(),
+            Stage::Published => true,
             _ => record.tally.status.state == JobState::Done,
         };
         match self.request {

@@ -50,8 +50,6 @@ pub(crate) struct LiveAttempt {
     dismissed: FxHashSet<Incarnation>,
     /// The member that wrote a part which is not in the staging folder as it was written, and what is wrong.
     rejected: Option<(Rank, String)>,
-    /// The members that are asked whether the input has changed.
-    pub(super) input_checkers: Vec<Rank>,
     /// By path, whether another worker has found sound a stored segment that a member calls corrupt, if any could tell.
     pub(super) second_opinions: BTreeMap<String, Option<bool>>,
     /// The paths of files that members have saved and the store no longer has.
@@ -123,7 +121,6 @@ impl LiveAttempt {
             halting_since: None,
             dismissed: FxHashSet::default(),
             rejected: None,
-            input_checkers: Vec::new(),
             second_opinions: BTreeMap::new(),
             lost_files: FxHashSet::default(),
             missed_calls: BTreeMap::new(),
@@ -207,7 +204,6 @@ impl LiveAttempt {
             job: self.setup.key,
             orders: Orders { permit, stop, lost_graph_file, ..self.orders },
             transfer,
-            checks_input: self.input_checkers.contains(&rank),
         })
     }
 

@@ -28,6 +28,7 @@ use crate::io::{Io, Task};
 use crate::job::context::Context;
 use crate::ledger::{JobEvent, JobRecord, Remains, Stage};
 use crate::output::marker::Marker;
+use crate::output::patience::Patience;
 use crate::output::publication::{Escape, Publication, Setback};
 use crate::output::receipt::Receipt;
 use crate::output::retraction::{self, RetractionCause};
@@ -56,6 +57,8 @@ pub(super) struct Ending {
     markers: Vec<String>,
     committed_since: Option<Tick>,
     escape: Escape,
+    patience: Patience,
+    gives_up: bool,
     /// It gives the next event of a job that is stopping or published, as this stage says.
     settlement: Option<(Stage, Task<JobEvent>)>,
     stopping_since: Option<Tick>,
@@ -66,6 +69,11 @@ impl Ending {
     /// Whether the job can be cancelled although it is committed.
     pub fn is_stuck(&self) -> bool {
         self.escape.is_open()
+    }
+
+    /// Whether its storage has refused it for so long that a cancellation makes it give up, and fail.
+    pub fn is_overdue(&self) -> bool {
+        self.publication.is_some() && !self.gives_up && self.patience.is_overdue()
     }
 
     /// This is called in every step, since late files come between a retraction and whatever follows it.
@@ -92,6 +100,10 @@ impl Ending {
             if is_cancelled && self.is_stuck() && record.stage == Stage::Committed {
                 return Some(JobEvent::Stopping { state: JobState::Cancelled, reason: None });
             }
+            self.gives_up = context.gives_up(record);
+            if self.gives_up || (is_cancelled && self.is_overdue()) {
+                self.patience.end();
+            }
             if let Some(reason) = &record.spoilt_by {
                 return Some(JobEvent::failure(reason.clone()));
             }
@@ -103,7 +115,8 @@ impl Ending {
             let may_replace_marker = self.markers.len() < MOST_COMMITS as usize;
             self.publication.take_if(|(stage, _)| *stage != record.stage);
             let (_, publication) = self.publication.get_or_insert_with(|| {
-                let tenure = Tenure::of(context.config, record);
+                self.patience = Patience::new(!self.gives_up);
+                let tenure = Tenure::of(context.config, record).with_patience(&self.patience);
                 (
                     record.stage.clone(),
                     start_publishing(io, tenure, record, self.escape.clone(), may_replace_marker),

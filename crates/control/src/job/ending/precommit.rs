@@ -2,17 +2,17 @@
 
 use std::ops::ControlFlow;
 
-use lockstep_protocol::JobState;
+use lockstep_protocol::{Incarnation, InputQuestion, JobState};
 use lockstep_store::Error;
 
 use super::input_check::InputCheck;
-use crate::config::Config;
-use crate::io::{Io, Task};
+use crate::io::Task;
 use crate::job::attempt::LiveAttempt;
 use crate::job::context::Context;
 use crate::job::status::Meter;
 use crate::ledger::{Commit, JobEvent, JobRecord};
 use crate::output::commit::{self, Flaw};
+use crate::output::patience::Patience;
 use crate::output::receipt::Receipt;
 use crate::output::tenure::Tenure;
 
@@ -23,21 +23,29 @@ pub(crate) struct Precommit {
     folder: Task<Result<Option<Commit>, Error>>,
     staging: Option<Task<Result<Result<Commit, Flaw>, Error>>>,
     input: Option<InputCheck>,
+    patience: Patience,
 }
 
 impl Precommit {
-    pub fn start(io: &Io, config: &Config, record: &JobRecord) -> Precommit {
+    pub fn start(context @ &Context { io, config, .. }: &Context, record: &JobRecord) -> Precommit {
+        let patience = Patience::new(!context.gives_up(record));
+        let tenure = || Tenure::of(config, record).with_patience(&patience);
         Precommit {
-            keeper: Task::start(io, |io| Tenure::of(config, record).keep(io)),
+            keeper: Task::start(io, |io| tenure().keep(io)),
             staging: None,
-            folder: Task::start(io, |io| commit::check_still_free(io, Tenure::of(config, record))),
+            folder: Task::start(io, |io| commit::check_still_free(io, tenure())),
             input: None,
+            patience,
         }
     }
 
     /// Returns the outage of a leader that lacks the job's token. It says more than a member that misses its staging folder can.
     pub fn obstacle(&self) -> Option<String> {
         self.keeper.obstacle()
+    }
+
+    pub fn input_question(&self, worker: Incarnation) -> Option<&InputQuestion> {
+        self.input.as_ref()?.question_for(worker)
     }
 
     /// Whether the job must fail for what has become of its output.
@@ -50,7 +58,7 @@ impl Precommit {
     /// Breaks once the attempt no longer matters, with what to log if that is known yet.
     pub fn step(
         &mut self,
-        &Context { io, config, .. }: &Context,
+        context @ &Context { io, config, .. }: &Context,
         record: &JobRecord,
         attempt: &mut LiveAttempt,
         meter: &mut Meter,
@@ -61,9 +69,9 @@ impl Precommit {
         let parts = attempt.finished_parts();
         // Writing can take long, and the input may change meanwhile.
         if parts.is_some() {
-            self.input.get_or_insert_with(|| InputCheck::start(io, config, record));
+            self.input.get_or_insert_with(|| InputCheck::start(io, config, record, self.patience.clone()));
         }
-        let input = self.input.as_mut().and_then(|it| it.poll(io, config, attempt));
+        let input = self.input.as_mut().and_then(|it| it.poll(context, record, attempt));
         let (is_folder_checked, is_input_checked) = match (self.folder.poll(), input.as_ref()) {
             (Some(Err(error)), _) | (_, Some(Err(error))) => {
                 return ControlFlow::Break(Some(JobEvent::failure(error.to_string())));
@@ -83,7 +91,8 @@ impl Precommit {
         }
         let staging = self.staging.get_or_insert_with(|| {
             let receipt = Receipt::new(record, &parts, meter.counters());
-            Task::start(io, |io| commit::prepare(io, Tenure::of(config, record), receipt, parts))
+            let tenure = Tenure::of(config, record).with_patience(&self.patience);
+            Task::start(io, |io| commit::prepare(io, tenure, receipt, parts))
         });
         let event = match staging.poll().cloned() {
             None => {
@@ -93,7 +102,7 @@ impl Precommit {
             Some(Err(error)) => Some(JobEvent::failure(error.to_string())),
             Some(Ok(Ok(commit))) => is_input_checked.then_some(JobEvent::Committed(commit)),
             Some(Ok(Err(Flaw::NoMarker))) => {
-                *self = Precommit::start(io, config, record);
+                *self = Precommit::start(context, record);
                 None
             }
             Some(Ok(Err(Flaw::Part(path, why)))) => {

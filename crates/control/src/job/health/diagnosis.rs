@@ -184,6 +184,7 @@ impl Diagnosis {
                 Ok(verdict) => verdict.impose(exclusions, attempt),
                 Err(waiting @ Health::Waiting(_)) => {
                     self.verdict = preemption::reason(context.queue_position.release).map(Health::Over);
+                    self.verdict.iter().for_each(|_| meter.note_preemption(attempt));
                     return self.verdict.clone().unwrap_or(waiting);
                 }
                 Err(health) => return health,

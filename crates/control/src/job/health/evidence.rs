@@ -1,6 +1,6 @@
 //! What is wrong with an attempt at one moment: its members' failures, and their standing with the coordinator.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_protocol::{FailureReason, InputFault, Phase, Rank};
 
@@ -37,6 +37,14 @@ impl Evidence {
         let mut evidence = Evidence::default();
         for (rank, failure) in attempt.failures().filter(|(rank, _)| !attempt.is_lost(*rank, membership)) {
             evidence.add_failure(attempt, rank, failure);
+        }
+        // A member complains only of the first peer that it misses. Its other silent peers count if they complain too.
+        let complainers = BTreeSet::from_iter(evidence.links.iter().map(|link| link.0));
+        for (reporter, named) in evidence.links.clone() {
+            let silent =
+                attempt.progress(reporter).and_then(|it| it.silent_peers.as_ref()).into_iter().flatten();
+            let others = silent.filter(|&peer| *peer != named && complainers.contains(peer));
+            evidence.links.extend(others.map(|&peer| (reporter, peer)));
         }
         let why = "what it saves does not reach the store, so it may see an old copy of that";
         for rank in attempt.savers_elsewhere() {

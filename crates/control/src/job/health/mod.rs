@@ -161,11 +161,13 @@ impl Monitor {
         self.handover.lets_leavers_go()
     }
 
-    /// Ends the attempt so that the workers can be assigned anew, unless it is over already.
-    pub fn end_for_reassignment(&mut self, record: &JobRecord, reason: String) {
-        if record.paused_for().is_none() && self.diagnosis.is_sound() {
+    /// Ends the attempt so that the workers can be assigned anew, unless it is over already. Returns whether it did.
+    pub fn end_for_reassignment(&mut self, record: &JobRecord, reason: String) -> bool {
+        let is_live = record.paused_for().is_none() && self.diagnosis.is_sound();
+        if is_live {
             self.diagnosis.end_attempt(reason);
         }
+        is_live
     }
 
     pub fn examine(

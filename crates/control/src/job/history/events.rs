@@ -4,8 +4,6 @@
 
 use lockstep_protocol::{Attempt, EventKind, HistoryEvent, JobError, JobHistory, JobState, JobStatus};
 
-use crate::job::preemption;
-
 const MOST_EVENTS: usize = 512;
 
 /// So many of the first are kept when other events than checkpoints must go.
@@ -21,7 +19,7 @@ pub fn moment_of(status: &JobStatus) -> HistoryEvent {
     }
 }
 
-pub fn add(history: &mut JobHistory, mut event: HistoryEvent) {
+pub fn add(history: &mut JobHistory, mut event: HistoryEvent, is_preemption: bool) {
     if is_known(&history.events, &event) {
         return;
     }
@@ -30,8 +28,7 @@ pub fn add(history: &mut JobHistory, mut event: HistoryEvent) {
     event.at_seconds = event.at_seconds.max(history.events.last().map_or(0.0, |last| last.at_seconds));
     let is_error =
         event.kind == EventKind::Rollback || matches!(event.state, Some(JobState::Paused | JobState::Failed));
-    if let Some(message) = event.reason.clone().filter(|reason| is_error && !preemption::is_cause_of(reason))
-    {
+    if let Some(message) = event.reason.clone().filter(|_| is_error && !is_preemption) {
         let HistoryEvent { at_seconds, superstep, .. } = event;
         history.first_error.get_or_insert(JobError { at_seconds, superstep, message });
     }
@@ -77,7 +74,7 @@ mod tests {
         let mut run = |history: &mut JobHistory, attempts: std::ops::Range<u32>| {
             for (attempt, superstep) in attempts.flat_map(|it| (0..20).map(move |step| (Attempt(it), step))) {
                 let kind = if superstep == 0 { EventKind::Rollback } else { EventKind::Checkpoint };
-                add(history, HistoryEvent { kind, attempt, superstep, ..HistoryEvent::default() });
+                add(history, HistoryEvent { kind, attempt, superstep, ..HistoryEvent::default() }, false);
                 added += 1;
                 assert!(history.events.len() <= MOST_EVENTS);
                 assert_eq!(history.events.len() as u64 + history.events_dropped, added);

@@ -154,11 +154,13 @@ impl HistoryRecorder {
         }
         let now = events::moment_of(meter.counters());
         if std::mem::take(&mut self.has_takeover_to_note) {
-            self.note(HistoryEvent { kind: EventKind::Takeover, ..now.clone() });
+            self.note(HistoryEvent { kind: EventKind::Takeover, ..now.clone() }, false);
         }
         self.note_log(record, meter.superstep_at_rollback());
         if self.noted_state.replace(state) != Some(state) {
-            self.note(HistoryEvent { state: Some(state), reason: reason.cloned(), ..now });
+            let is_preemption =
+                state == JobState::Paused && meter.tally().preempted == Some(record.last_attempt);
+            self.note(HistoryEvent { state: Some(state), reason: reason.cloned(), ..now }, is_preemption);
         }
     }
 
@@ -189,11 +191,12 @@ impl HistoryRecorder {
         // A rollback or a move begins its attempt, so it comes before that attempt's checkpoints, and after any others.
         let is_later = newest.is_some_and(|id| id.attempt == logged.plan.attempt);
         let news = if is_later { [change, checkpoint] } else { [checkpoint, change] };
-        news.into_iter().flatten().for_each(|event| self.note(event));
+        let follows_preemption = record.tally.preempted.is_some_and(|it| it.0 + 1 == logged.plan.attempt.0);
+        news.into_iter().flatten().for_each(|event| self.note(event, follows_preemption));
     }
 
-    fn note(&mut self, event: HistoryEvent) {
-        events::add(&mut self.history, event);
+    fn note(&mut self, event: HistoryEvent, is_preemption: bool) {
+        events::add(&mut self.history, event, is_preemption);
         self.has_news = true;
     }
 
@@ -215,7 +218,12 @@ impl HistoryRecorder {
         let own = std::mem::replace(&mut self.history, earlier);
         self.history.reason_audience = self.history.reason_audience.max(own.reason_audience);
         members::take_over(&mut self.history, &own);
-        own.events.into_iter().for_each(|event| self.note(event));
+        for event in own.events {
+            // No event before this leader's first error is one.
+            let is_harmless =
+                own.first_error.as_ref().is_none_or(|first| event.at_seconds < first.at_seconds);
+            self.note(event, is_harmless);
+        }
     }
 
     fn save(&mut self) {
@@ -238,7 +246,7 @@ pub(crate) fn recall(io: &Io, store_url: &str, record: &JobRecord) -> Task<Resul
 pub(crate) fn conclude(mut history: JobHistory, last: &JobStatus) -> JobHistory {
     let end =
         HistoryEvent { state: Some(last.state), reason: last.reason.clone(), ..events::moment_of(last) };
-    events::add(&mut history, end);
+    events::add(&mut history, end, false);
     history.reason_audience = history.reason_audience.max(last.reason_audience);
     history
 }

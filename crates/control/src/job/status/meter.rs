@@ -106,6 +106,10 @@ impl Meter {
         self.tally.slowness.clone_from(budget);
     }
 
+    pub fn note_preemption(&mut self, attempt: &LiveAttempt) {
+        self.tally.preempted = Some(attempt.plan().attempt);
+    }
+
     pub fn span(&self) -> tracing::Span {
         event_logger::span(&self.tally.status)
     }

@@ -1,0 +1,13 @@
+# A partition was resolved one pair of workers at a time
+
+**Harm:** lost time, and sound workers evicted. **Status:** fixed. **Found by:** a tester of wide clusters.
+
+**How it showed.** Each of two partitions took four rollbacks and about 55 s.
+
+**Cause.** A member complains only of the first peer that it misses, and all on one side name the same one. The leader saw two stars of broken links, and evicted their two centres, one of which was on the larger side.
+
+**Fix.** A complaining member's other silent peers count as broken links too, if they also complain. The leader then sees the whole cut at once.
+
+**Test.** `the_smaller_side_of_a_partition_goes_at_once_although_each_member_names_only_one_peer`. The tester's partitions were not repeated on real processes.
+
+**Cost.** None. A job with a checkpoint on its workers still tries twice more before it gives up several machines, since the partition may pass. So a lasting one costs three rollbacks.
