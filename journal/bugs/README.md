@@ -6,6 +6,12 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Open
 
+- [The manual's backup onto a full disk ends as if it were whole](a-backup-onto-a-full-disk-passes-for-whole.md)
+- [A batch job that is repeated with `--retry` cancels its job and starts over](a-repeated-batch-job-starts-over.md)
+- [A copy on another file system passes for its store if their inode numbers agree](a-copy-with-the-same-inode-passes-for-its-store.md)
+- [An input in the store is not followed when it moves, or is followed to a path that the workers lack](inputs-in-a-store-are-followed-to-the-wrong-place.md)
+- [An alias retires the cluster's own URL, so a restore there is refused](an-alias-retires-the-clusters-own-url.md)
+- [Root's commands lock a group out of a store whose folder is root's](root-locks-a-group-out-of-its-store.md)
 - [An upgrade fails an open job whose input is away for a moment, or has gained a file](an-upgrade-fails-a-job-whose-input-is-away.md)
 - [A broken link in the store stops the retention](a-broken-link-in-the-store-stops-the-retention.md)
 - [A sound machine is left, a second stalled connection costs a rollback, and redone supersteps go uncounted](three-open-bugs-of-the-leader.md)

@@ -482,3 +482,29 @@ def test_workers_keep_checkpoints_on_their_nodes_disks_and_get_the_users_options
     eventually("a worker keeps a file", lambda: list(tmp_path.glob("disk/lockstep-state-*")))
     slurm("scancel", batch.id)
     assert batch.end() == ("CANCELLED", 1)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/a-repeated-batch-job-starts-over.md"
+)
+def test_a_batch_job_that_is_repeated_with_retry_carries_its_job_on(
+    own_slurm: slurm_cluster.Slurm, tmp_path: Path
+) -> None:
+    def start() -> Batch:
+        options = ("--cpus-per-task=1", "--mem=1000", "--no-requeue")
+        batch = Batch(own_slurm, tmp_path, *ENDLESS_JOB, "--job-id=nightly", "--retry", allocation=options)
+        batch.job = "nightly"
+        batch.await_checkpoint()
+        return batch
+
+    first = start()
+    key = status(first.store, first.job)["key"]
+    own_slurm("scontrol", "update", "NodeName=n1", "State=DOWN", "Reason=test")
+    own_slurm("scontrol", "update", "NodeName=n1", "State=RESUME")
+    first.end()
+    second = start()
+    report = status(second.store, second.job)
+    own_slurm("scancel", second.id)
+    second.end()
+    if report["key"] != key:
+        pytest.fail("the job was cancelled, and has started over")
