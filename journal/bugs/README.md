@@ -15,6 +15,8 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [An upgrade fails an open job whose input is away for a moment, or has gained a file](an-upgrade-fails-a-job-whose-input-is-away.md)
 - [A broken link in the store stops the retention](a-broken-link-in-the-store-stops-the-retention.md)
 - [A sound machine is left, a second stalled connection costs a rollback, and redone supersteps go uncounted](three-open-bugs-of-the-leader.md)
+- [A migration vouches for an output of the first release that has changed since](migration-vouches-for-a-changed-output.md)
+- [Root's doctor passes a store that every user can write to](roots-doctor-passes-a-store-that-all-can-write.md)
 - [The weights in a Series of seeds become ids if its ids are 0, 1, 2 and so on](weights-of-the-first-ids-in-a-series-become-ids.md)
 - [An array of the `sum` of no arrays is read beyond its end](an-array-without-axes-is-read-beyond-its-end.md)
 - [Sound edges are refused for a word in their file's name, or for comments that are numbers](sound-edges-are-refused-for-a-name-or-a-comment.md)
