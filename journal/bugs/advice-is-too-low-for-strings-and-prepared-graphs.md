@@ -13,8 +13,9 @@ The coordinator no longer has its own arithmetic for the figures, and bisects ov
 
 At ten times its size, the test of the whole kind found two more. The first advice left out the rows of `--each-source`. And a sort of strings that reached the scratch limit
 paused the job for good, as if the disk were full. It now refuses the job, and the advice counts the spooled strings and long ones that sort together.
+The advice also allows for a message along each edge where there is no combiner, and for the strings of each column of ids.
 
-**Test.** `string_ids_whose_sort_outgrows_the_scratch_limit_are_refused_with_a_figure_that_is_enough`, `the_first_advice_is_enough_for_string_ids`, `the_advice_allows_for_in_edges_that_all_lead_to_one_worker`, `the_strings_of_a_prepared_graph_are_refused_before_they_are_read`,
+**Test.** `the_advice_allows_for_a_message_along_each_edge_without_a_combiner`, `string_ids_whose_sort_outgrows_the_scratch_limit_are_refused_with_a_figure_that_is_enough`, `the_first_advice_is_enough_for_string_ids`, `the_advice_allows_for_in_edges_that_all_lead_to_one_worker`, `the_strings_of_a_prepared_graph_are_refused_before_they_are_read`,
 `a_large_input_is_refused_when_a_part_of_it_has_been_read_with_figures_that_are_enough`, and for the whole kind `the_advice_is_enough_to_survive_a_loss_with_every_program_and_every_kind_of_id_and_table`.
 
 **Cost.** A tight job with string ids replays its spools once more. For listed in-edges of a prepared graph, each worker is advised scratch space for all of them, which is far too much on a wide cluster. No job is refused for that.

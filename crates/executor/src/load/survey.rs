@@ -203,14 +203,14 @@ impl Surveyor<'_> {
     }
 }
 
-/// Only a job that lists its in-edges needs to know this. All members call it together.
+/// Only a job whose size depends on its in-edges needs to know this. All members call it together.
 pub(super) fn in_edge_skew(
     assignment: &Assignment,
     budget: &Budget,
     partitioning: &Partitioning,
     sample: &Sample,
 ) -> Result<f64> {
-    if !budget.in_edges.are_listed() {
+    if !budget.grows_with_in_edges() {
         return Ok(1.0);
     }
     let (mesh, owners) = (&assignment.mesh, &assignment.plan.owners);

@@ -115,6 +115,8 @@ pub struct Budget {
     pub(super) table_row_bytes: u64,
     /// Whether snapshots or results go to a bucket.
     pub(super) uploads: bool,
+    /// So many columns of the output hold ids, besides the first.
+    pub(super) id_columns: u64,
     pub(super) value_bytes: u64,
     pub(super) message_bytes: u64,
 }
@@ -144,6 +146,7 @@ impl Budget {
             initial_bytes: if spec.input.initial.is_some() { InitialValues::VERTEX_BYTES } else { 0 },
             table_row_bytes: InitialValues::SEED_BYTES * u64::from(spec.input.seeds.is_some())
                 + InitialValues::TARGET_BYTES * u64::from(spec.input.targets.is_some()),
+            id_columns: program_info.id_columns.len() as u64,
             value_bytes: program_info.value_bytes,
             message_bytes: program_info.message_bytes,
             ..Budget::for_preparing(resources, uploads)
@@ -195,6 +198,7 @@ impl Budget {
             table_bytes: 0,
             table_row_bytes: 0,
             uploads: false,
+            id_columns: 0,
             value_bytes: 0,
             message_bytes: 0,
         }
@@ -218,6 +222,11 @@ impl Budget {
     /// Returns the budget beside the seeds and targets that have been `read`, if the job has any. All members agree on that.
     pub fn beside_tables(self, read: &InitialValues) -> Option<Budget> {
         (self.table_row_bytes > 0).then(|| Budget { table_bytes: read.bytes_of_seeds_and_targets(), ..self })
+    }
+
+    /// Whether a member keeps something for each edge that leads to it: the edge itself, or a message that is not combined.
+    pub fn grows_with_in_edges(&self) -> bool {
+        self.in_edges.are_listed() || self.computes && !self.combine
     }
 
     pub fn ignore_weights(&mut self) {

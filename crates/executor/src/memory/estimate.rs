@@ -86,9 +86,9 @@ impl Budget {
             partitioning.edges().iter().max().map_or(0, |most| most + most / SAMPLING_SHARE);
         let leaving_edges = (edges as f64 * survey.leaving_fraction) as u64;
         let high = Counts {
-            // The output needs the strings once more.
+            // The output needs the strings once more for each column of ids.
             resident_bytes: high.resident_bytes
-                + string_bytes
+                + string_bytes * (1 + self.id_columns)
                 + 2 * string_bytes / SAMPLING_SHARE
                 + name_bytes
                 + hub_degree_bytes(high),

@@ -31,6 +31,9 @@ const JOINING_BYTES: u64 = 64;
 /// A thread that sorts a table of strings holds or asks for its size this many times, if it is larger than was thought.
 const STRING_TABLE_COPIES: u64 = 3;
 
+/// The messages of one superstep are read while those of the next arrive. Without a combiner, advice allows one along each edge.
+const SPILLED_SUPERSTEPS: u64 = 2;
+
 /// A thread that saves or restores a partition's state holds it this many times.
 const SEGMENT_COPIES: u64 = 2;
 /// An executor that restores from fragments holds up to this much of them.
@@ -187,8 +190,10 @@ impl Budget {
         let joining_bytes = counts.resident_bytes + counts.vertices * JOINING_BYTES * u64::from(has_tables);
         let joining = Footprint::in_memory(self.fixed_bytes(), joining_bytes / counts.partitions);
         let settling = Budget { settles: self.may_settle, ..*self };
+        let uncombined = if self.computes && !self.combine { counts.in_edges } else { 0 };
+        let spilled_bytes = SPILLED_SUPERSTEPS * uncombined * (size_of::<u64>() as u64 + self.message_bytes);
         let with_all_pages = |budget: &Budget| Footprint {
-            page_bytes: budget.engine_need(counts).all_page_bytes / counts.partitions,
+            page_bytes: (budget.engine_need(counts).all_page_bytes + spilled_bytes) / counts.partitions,
             ..budget.computing(counts)
         };
         let stages = [

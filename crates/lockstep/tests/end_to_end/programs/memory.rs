@@ -27,6 +27,13 @@ fn the_advice_allows_for_the_threads_that_more_memory_brings() {
     limits.assert_kept(&start("store", limits).check(job, ""));
 }
 
+#[test]
+fn the_advice_allows_for_a_message_along_each_edge_without_a_combiner() {
+    let (site, question) = (Site::new(), "harmonic --registers 1024 --input generated:web?scale=13");
+    let limits = Limits::TINY.advice_for(&site, &format!("{question} --no-combiner"), 2);
+    limits.assert_kept(&limits.start(&site, "store", 2).check(question, "--no-combiner"));
+}
+
 /// Users link to items whose ids form a range of their own. Returns why a job ends that stops before it sends any message.
 fn with_in_edges_on_one_worker(is_prepared: bool) -> String {
     let site = Site::new();
