@@ -3,7 +3,7 @@
 //! `LOCKSTEP_TEST_SCALE` multiplies the size of the graph.
 
 use crate::support::own_programs::compile_example;
-use crate::support::storage_rig::Tap;
+use crate::support::storage_rig::{STAGING, Tap};
 use crate::support::{Cluster, Limits, Site, Storage, graphs, side_by_side};
 
 use self::Ids::{Binary, Dense, Hashed, PreparedNumbers, PreparedStrings, Signed, Strings};
@@ -105,14 +105,16 @@ fn the_advice_is_enough_to_survive_a_loss_with_every_program_and_every_kind_of_i
 /// The job cannot end before the loss, because the worker that will be lost cannot write its part of `volume/out`.
 fn lose_a_worker_within(limits: Limits, site: &Site, question: &str) {
     let (mut cluster, tap) = (Cluster::new(site, "store"), Tap::new(Storage::Folder));
-    tap.hold_writes("/part-");
+    tap.hold_writes(STAGING);
     cluster.add_coordinator("");
     cluster.add_worker_in("w0", &format!("--threads 1 --machine m0 {limits}"), &tap.env());
     limits.add_worker(&mut cluster, 1);
     cluster.await_workers(2);
     let job = cluster
         .submit(&format!("{question} --output volume/out --workers 2 --min-workers 2 --checkpoint-every 2"));
-    let before = cluster.await_status(&job, |it| it.superstep > 2 || !tap.struck("/part-").is_empty());
+    // One program runs until it is held, which shows that the hold works.
+    let superstep = if question.starts_with("triangles") { u64::MAX } else { 2 };
+    let before = cluster.await_status(&job, |it| it.superstep > superstep || !tap.struck(STAGING).is_empty());
     assert_eq!(before.attempt.0, 1, "{before:?}");
     limits.assert_kept(&before);
     limits.add_worker(&mut cluster, 0);
