@@ -44,3 +44,10 @@ def test_p29_a_reader_may_take_a_part_as_soon_as_the_marker_appears(rig: Rig) ->
     for output in marked_outputs(rig):
         min(output.glob("part-*")).unlink()
         assert rig.until(output.name)["state"] == "done"
+
+
+def test_p29_a_reader_may_move_the_parts_and_then_the_marker(rig: Rig) -> None:
+    for output in marked_outputs(rig):
+        for file in [*output.glob("part-*"), output / "_SUCCESS"]:
+            file.rename(f"{output}-{file.name}")
+        assert rig.until(output.name)["state"] == "done"

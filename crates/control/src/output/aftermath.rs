@@ -6,6 +6,8 @@
 //!
 //! Invariant: no verdict removes a part, since a reader may have seen the marker and be halfway through the answer.
 
+use std::cmp::Ordering;
+
 use lockstep_protocol::Part;
 use lockstep_store::outputs::SUCCESS;
 use lockstep_store::{Error, Links, Object};
@@ -30,10 +32,11 @@ pub(super) async fn judge(
 ) -> Result<Option<JobEvent>, Error> {
     let (output, publication) = (&tenure.output, Publication::new(io, tenure, commit, Escape::default()));
     let Some(marker) = listing.get(&output.path_of(SUCCESS)) else {
-        // With no sign of a reader, the storage may have lost the marker, and another is just as true.
         let is_untouched =
             publication.fingerprint(listing) == verified && listing.len() == commit.parts.len();
-        let is_taken = !is_untouched && was_marker_taken(io, tenure, commit, listing, is_created).await?;
+        // With no sign of a reader, the storage may have lost the marker, and another is just as true.
+        let has_sign = !is_untouched || (is_created && was_linked_last(io, tenure, commit).await?);
+        let is_taken = has_sign && was_marker_taken(io, tenure, commit, listing, is_created).await?;
         let version = commit.marker_version.clone().unwrap_or_default();
         let marker = Object { path: SUCCESS.to_owned(), bytes: 0, version, modified_unix_seconds: 0 };
         return Ok(is_taken.then(|| published(verified, &marker)));
@@ -69,6 +72,12 @@ pub(super) async fn judge(
     Ok(Some(published(verified, marker)))
 }
 
+/// Whether a disk shows that the marker has been linked after the first part.
+async fn was_linked_last(io: &Io, tenure: &Tenure, commit: &Commit) -> Result<bool, Error> {
+    let Some(part) = commit.parts.first() else { return Ok(false) };
+    Ok(compare_to_marker(io, tenure, commit, part).await?.is_some_and(Ordering::is_le))
+}
+
 /// Whether this commit's marker has appeared, and somebody has moved or removed it since.
 async fn was_marker_taken(
     io: &Io,
@@ -101,12 +110,10 @@ async fn was_taken(
     part: &Part,
 ) -> Result<bool, Error> {
     let output = &tenure.output;
+    if output.is_on_a_disk() {
+        return Ok(compare_to_marker(io, tenure, commit, part).await?.is_some_and(Ordering::is_ge));
+    }
     let look = || async {
-        if output.is_on_a_disk() {
-            // A leader that has found a part lost before the marker has deleted the marker's source.
-            let both = links(io, tenure, &part.path).await?.zip(links(io, tenure, &commit.marker).await?);
-            return Ok(both.is_some_and(|(part, marker)| part.changed >= marker.changed));
-        }
         let is_a_part = |file: &Object| {
             commit.parts.iter().any(|it| output.path_of(published_name(&it.path)) == file.path)
         };
@@ -118,6 +125,19 @@ async fn was_taken(
         Ok(false)
     };
     outlast(io, output, look).await
+}
+
+/// Compares the times at which the links of a part and of the marker last changed, if both are still staged. A leader that has
+/// found a part lost before the marker has deleted the marker's source.
+async fn compare_to_marker(
+    io: &Io,
+    tenure: &Tenure,
+    commit: &Commit,
+    part: &Part,
+) -> Result<Option<Ordering>, Error> {
+    let look =
+        || async { Ok(links(io, tenure, &part.path).await?.zip(links(io, tenure, &commit.marker).await?)) };
+    Ok(outlast(io, &tenure.output, look).await?.map(|(part, marker)| part.changed.cmp(&marker.changed)))
 }
 
 /// Returns nothing in a bucket, or if the staged file of this name is gone.

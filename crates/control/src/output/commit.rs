@@ -30,9 +30,10 @@ pub(crate) async fn check_still_free(io: Io, tenure: Tenure) -> Result<Option<Co
 /// Returns the commit that has won the output, if a cluster on a copy of the store has made it for this very job and input.
 /// Both clusters then publish that one. They share the claim and the staging, so neither could fail without harming the other.
 pub(crate) async fn find_twins(io: &Io, tenure: &Tenure, own: &Commit) -> Option<Commit> {
-    let found = lost_commit::find(io, &tenure.output, tenure.key).await?;
-    let is_twins = found.input == Some(tenure.input) && found.commit.parts != own.parts;
-    (is_twins && !tenure.has_retracted(&found.commit)).then_some(found.commit)
+    let is_twins = |it: &StagedCommit| {
+        it.input == Some(tenure.input) && it.commit.parts != own.parts && !tenure.has_retracted(&it.commit)
+    };
+    lost_commit::find_among(io, &tenure.output, tenure.key, is_twins).await.map(|it| it.commit)
 }
 
 /// Stages a file that can become `_SUCCESS`, and gives its name.

@@ -49,6 +49,16 @@ impl StagedCommit {
 
 /// Returns the job's commit that has published every file in the output, if there are any files.
 pub(super) async fn find(io: &Io, output: &Output, key: JobKey) -> Option<StagedCommit> {
+    find_among(io, output, key, |_| true).await
+}
+
+/// Considers only the commits that are wanted, since the proof of each may read the whole output.
+pub(super) async fn find_among(
+    io: &Io,
+    output: &Output,
+    key: JobKey,
+    is_wanted: impl Fn(&StagedCommit) -> bool,
+) -> Option<StagedCommit> {
     let store = output.parent(io);
     let look = || async {
         output.check_folder(io).await?;
@@ -61,6 +71,7 @@ pub(super) async fn find(io: &Io, output: &Output, key: JobKey) -> Option<Staged
             let content = unless_vanished(store.get(&copy.path).await)?;
             let content = content.ok_or_else(|| vanished(output, &copy.path))?;
             if let Ok(staged) = serde_json::from_slice::<StagedCommit>(&content)
+                && is_wanted(&staged)
                 && staged.has_published(io, output, &files).await?
             {
                 return Ok(Some(staged));

@@ -45,9 +45,15 @@ impl<'a> Marker<'a> {
             {
                 return Ok(published(self.verified, marker));
             }
-            if let Some(verdict) =
-                aftermath::judge(io, self.tenure, self.commit, self.verified, &listing, is_created).await?
-            {
+            let verdict =
+                aftermath::judge(io, self.tenure, self.commit, self.verified, &listing, is_created).await?;
+            let may_be_taken = marker.is_none() && (is_created || listing.values().any(|it| it.bytes == 0));
+            let is_adverse = verdict.as_ref().map_or(may_be_taken, |it| matches!(it, JobEvent::Spoilt(_)));
+            // A verdict rests on several looks, between which a reader may have been at work.
+            if is_adverse && publication.list(&output.name).await?.keys().ne(listing.keys()) {
+                continue;
+            }
+            if let Some(verdict) = verdict {
                 return Ok(verdict);
             }
             if publication.fingerprint(&publication.own_files(listing).await?) != self.verified {

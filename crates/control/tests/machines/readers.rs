@@ -1,7 +1,7 @@
 //! Files that leave an output just before its marker appears, or just after.
 
 use lockstep_control::io::{Operation, Proof, StoreCall};
-use lockstep_protocol::JobState::Failed;
+use lockstep_protocol::JobState::{Done, Failed};
 
 use crate::output::{assert_done_and_changed_since, just_marked, staged, verified};
 use crate::world::*;
@@ -86,5 +86,28 @@ fn a_part_that_is_deleted_just_before_the_marker_does_not_pass_for_taken() {
         world.run(8 * TIMEOUT);
         world.assert_job(Failed, 1, "part-00001.tsv is missing");
         assert_eq!(world.storage.under(root), ["out/part-00000.tsv"]);
+    }
+}
+
+#[test]
+fn a_marker_that_a_reader_has_deleted_from_a_disk_is_not_made_again() {
+    let mut world = just_marked("/data/out");
+    world.storage.objects.remove("/data/out/_SUCCESS");
+    assert_eq!(end(&mut world, "/data", false), world.storage.under("/data"));
+    assert_done_and_changed_since(&mut world);
+}
+
+#[test]
+fn a_reader_may_give_the_marker_its_name_back_at_any_point() {
+    for operations in 0..10 {
+        let mut world = just_marked("/data/out");
+        world.storage.rename("/data/out/_SUCCESS", "/data/out/_BUSY");
+        world.freeze_after = Some(operations);
+        world.wake_coordinator(0);
+        world.run(MOMENT);
+        world.freeze_after = None;
+        world.storage.rename("/data/out/_BUSY", "/data/out/_SUCCESS");
+        assert_eq!(end(&mut world, "/data", false), world.storage.under("/data"));
+        world.assert_job(Done, 1, "");
     }
 }

@@ -177,8 +177,9 @@ impl Storage {
             }
             StoreCall::Links => {
                 let count = 1 + self.linked().filter(|source| **source == url).count() as u64;
+                // A marker is staged first, then the parts are linked, and then the marker is.
                 let changed =
-                    ((self.labels.contains_key(&url) || self.linked_at_marker.contains(&url)).into(), 0);
+                    (if self.linked_at_marker.contains(&url) { 2 } else { url.contains("/part-").into() }, 0);
                 return content
                     .map(|_| Answer::Links(url.starts_with('/').then_some(Links { count, changed })));
             }
@@ -199,9 +200,9 @@ impl Storage {
                 }
                 if content.is_ok() && !self.objects.contains_key(&to) {
                     self.published.extend(Some(to.clone()).filter(|to| !to.contains("/staging-")));
-                    self.sources.insert(to.clone(), url);
+                    self.sources.insert(to.clone(), url.clone());
                     if to.ends_with("/_SUCCESS") {
-                        self.linked_at_marker = self.linked().cloned().collect();
+                        self.linked_at_marker = self.linked().cloned().chain([url]).collect();
                     }
                 }
                 return self.create(to, content?);

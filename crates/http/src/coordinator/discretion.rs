@@ -27,8 +27,9 @@ fn public_reason(reason: String, audience: Audience) -> String {
     if audience == Audience::Anyone { reason } else { WITHHELD.to_owned() }
 }
 
-fn public_column(ChosenColumn { role, file, position, .. }: ChosenColumn) -> ChosenColumn {
-    ChosenColumn { role, file, position, name: None }
+fn public_column(ChosenColumn { role, position, .. }: ChosenColumn) -> ChosenColumn {
+    // The name of a file may be a line of a list.
+    ChosenColumn { role, file: String::new(), position, name: None }
 }
 
 fn public_status(status: JobStatus) -> JobStatus {

@@ -130,8 +130,10 @@ fn a_marker_in_any_cell_of_any_table_reaches_no_reader_without_the_token() {
         ("below.csv", "id,value\n#,-#\n"),
         ("absent.csv", "id\n#\n#2\n"),
         ("files.txt", "#.csv\n"),
+        ("found.txt", "edges-#.csv\n"),
+        ("edges-#.csv", "src,dst\n1,2\n"),
     ] {
-        site.write(name, rows.replace('#', MARKER));
+        site.write(&name.replace('#', MARKER), rows.replace('#', MARKER));
     }
     let stranger = Caller::of(&cluster.coordinators[0]);
     let owner = stranger.with_token_of(&cluster);
@@ -139,6 +141,7 @@ fn a_marker_in_any_cell_of_any_table_reaches_no_reader_without_the_token() {
         "scc --input edges.csv",
         "sssp --source 1 --input negative.csv",
         "wcc --input list:files.txt",
+        "wcc --input list:found.txt",
         "pagerank --input edges.csv --initial twice.csv",
         "pagerank --input edges.csv --initial below.csv",
         "pagerank --input edges.csv --seeds twice.csv",
