@@ -11,3 +11,6 @@
 **Test.** `after_a_rebuild_that_was_chosen_for_its_speed_has_failed_the_saved_graph_is_read`, with `an_input_that_the_rebuild_cannot_do_without_is_fatal_at_once` for the other side.
 
 **Cost.** Such a recovery takes one more attempt.
+
+**Since then.** The first checkpoint now reaches a slow store before the graph does. The reproduction took `checkpoint_superstep` for proof of a saved graph, deleted the input too early, and saw the job pause for it.
+The status is right: `saving.graph_bytes` shows the graph, and the manual says that resuming may need the input.

@@ -20,3 +20,5 @@ This has [a page of its own](a-stalled-replacement-connection-loses-the-worker.m
 ## Redone supersteps go uncounted (P182)
 
 If the leader is lost with all disks, only the history in the store knows how far the job had come, and that is saved every 2 s. An exact count needs a write to the store before each superstep is shown.
+Two runs that differ only in their last moments leave the same store, so no later leader can tell their counts apart. The same holds for a restart of everything before the first checkpoint,
+since a worker notes its superstep only beside the files that it keeps.

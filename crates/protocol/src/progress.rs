@@ -335,8 +335,10 @@ pub enum FailureReason {
     /// A member that gives up keeps its other links open and alive until the next attempt, so this
     /// is evidence about that one link.
     Unreachable(Rank),
-    /// A file of the checkpoint to restore is corrupt. Fall back to an older one.
+    /// The checkpoint to restore makes no sense. Fall back to an older one.
     CheckpointDamaged(String),
+    /// The store's copy of its segment of this rank has failed a checksum. Fall back too, unless this member has misread it.
+    StoredSegmentCorrupt { rank: Rank, why: String },
     /// This member cannot get a segment of that checkpoint from the workers. Choose again, and pass it over if that recurs.
     SegmentUnreadable(String),
     /// This member cannot find such a file. Go on without it, unless the coordinator cannot find the file either.

@@ -282,11 +282,6 @@ impl dyn Source {
     }
 }
 
-/// Whether this text is a reader's error about the bundle at `path`, whatever URL that reader has for the store.
-pub fn is_called_corrupt(path: &str, error: &str) -> bool {
-    error.contains(&format!("/{path} is corrupt: "))
-}
-
 /// A path is the one within the store, so a whole store may be moved or mounted elsewhere.
 fn index_checksum(label: &str, index: &[u8]) -> u64 {
     xxh3_64_with_seed(index, xxh3_64(label.as_bytes()))

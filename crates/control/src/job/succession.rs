@@ -160,7 +160,9 @@ impl Succession {
     fn decide(&mut self, job: &mut Interrupted, context: &Context) -> Next {
         let (record, attempt, exclusions) = (job.record, &*job.attempt, job.monitor.exclusions());
         let placer = Placer { record, attempt, exclusions, footprint: job.meter.footprint(), context };
-        let grace = (OUTDATED_TIMEOUTS * context.config.failure_timeout).max(job.meter.time_since(0));
+        let unlogged = job.durability.unlogged_work(record, attempt, context).unwrap_or_default();
+        let work = placement::stake(&placer, job.meter, job.pace, Some(0)) + unlogged;
+        let grace = work.max(OUTDATED_TIMEOUTS * context.config.failure_timeout);
         if self.outdated.exceeds(context.io, placer.is_outdated() && !job.is_log_obstructed, grace) {
             return Next::Requeue;
         }

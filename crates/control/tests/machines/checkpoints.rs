@@ -133,7 +133,8 @@ fn damage_falls_back_to_the_checkpoint_before_and_then_to_the_start() {
 /// The worker complains of a file of the checkpoint that it is to restore. This gives the file's URL.
 fn call_corrupt(world: &mut World, worker: usize) -> String {
     let url = format!("/store/{}", stored_segments(&world.plan())[0]);
-    world.complain(worker, FailureReason::CheckpointDamaged(format!("{url} is corrupt: bad checksum")));
+    let rank = world.plan().resume_from.unwrap().segments[0].rank;
+    world.complain(worker, FailureReason::StoredSegmentCorrupt { rank, why: "bad checksum".into() });
     url
 }
 

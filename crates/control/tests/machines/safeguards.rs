@@ -2,7 +2,7 @@
 
 use lockstep_checkpoint::keeper::Event;
 use lockstep_protocol::JobState::{Queued, Recovering, Running};
-use lockstep_protocol::{FailureReason, JobSpec, Phase};
+use lockstep_protocol::{Build, FailureReason, JobSpec, Phase};
 
 use crate::world::*;
 
@@ -319,4 +319,31 @@ fn a_job_that_waits_for_its_holders_keeps_only_the_workers_that_it_needs_from_la
     assert_eq!(states, [Recovering, Running, Queued]);
     world.restart_worker(0);
     world.assert_resumes_from(10);
+}
+
+#[test]
+fn a_spare_that_comes_late_does_not_cost_the_work_that_a_member_could_not_save() {
+    let mut world = at_work(World::with_workers(2), 2);
+    (11..200).for_each(|superstep| miss_checkpoint(&mut world, superstep));
+    world.add_worker();
+    (200..250).for_each(|superstep| miss_checkpoint(&mut world, superstep));
+    world.assert_job(Running, 1, "");
+    assert_eq!(world.status().saving.obstacle.as_deref(), Some("worker w1: its disk is full"));
+}
+
+#[test]
+fn a_job_waits_for_its_build_for_as_long_as_its_work_took() {
+    for (absence, resumed) in [(90, Some(10)), (120, None)] {
+        let mut world = at_work(World::with_workers(1), 1);
+        let upgrade = Build { source: 1, dependencies: 1 };
+        world.kill_worker(0);
+        world.run(SECOND);
+        world.kill_coordinator(0);
+        world.add_coordinator_with(|it| it.build = upgrade);
+        world.add_worker_with(|it| it.build = upgrade);
+        world.run(absence * SECOND);
+        world.restart_worker(0);
+        world.run(2 * TIMEOUT);
+        assert_eq!((world.status().state, world.resumed_superstep()), (Running, resumed));
+    }
 }

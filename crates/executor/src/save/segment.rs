@@ -195,7 +195,9 @@ impl Segments {
         for segment in from.segments.chunks(1) {
             match self.read(assignment, budget, from, segment, |only| only[0].only_piece(GROUPING_KEY)) {
                 Err(Error::FailureReason(
-                    FailureReason::SegmentUnreadable(_) | FailureReason::CheckpointDamaged(_),
+                    FailureReason::SegmentUnreadable(_)
+                    | FailureReason::CheckpointDamaged(_)
+                    | FailureReason::StoredSegmentCorrupt { .. },
                 )) => {}
                 piece => return Ok(postcard::from_bytes(&piece?).ok()),
             }
@@ -333,13 +335,19 @@ impl Segment<'_> {
             Ok(())
         })?;
         found.ok_or_else(|| {
-            self.failure(lockstep_store::Error::Corrupt(format!("segment {} has no piece {key}", self.name)))
+            let why = format!("segment {} has no piece {key}", self.name);
+            // No checksum has failed, so another reading of the store's file would show nothing.
+            if self.stored.is_some() {
+                failure::damaged(why)
+            } else {
+                self.failure(lockstep_store::Error::Corrupt(why))
+            }
         })
     }
 
     fn failure(&self, error: lockstep_store::Error) -> Error {
         if self.stored.is_some() {
-            return failure::of_checkpoint(error);
+            return failure::of_checkpoint(error, self.name.rank);
         }
         self.workers_failed.store(true, Relaxed);
         Error::FailureReason(FailureReason::SegmentUnreadable(error.to_string()))

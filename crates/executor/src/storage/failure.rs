@@ -1,7 +1,7 @@
 //! What the errors of the store and of the input mean for an attempt.
 
 use lockstep_engine::Error;
-use lockstep_protocol::{FailureReason, Footprint, InputFault, abridged};
+use lockstep_protocol::{FailureReason, Footprint, InputFault, Rank, abridged};
 
 pub fn of_store(error: lockstep_store::Error) -> Error {
     match error.after_contact() {
@@ -24,10 +24,13 @@ pub fn of_saved(error: lockstep_store::Error) -> Error {
 }
 
 /// A file of the checkpoint may be missing only from this machine's view of the store.
-pub fn of_checkpoint(error: lockstep_store::Error) -> Error {
+pub fn of_checkpoint(error: lockstep_store::Error, rank: Rank) -> Error {
     match error {
         lockstep_store::Error::NotFound(_) => {
             Error::FailureReason(FailureReason::CheckpointMissing(error.to_string()))
+        }
+        lockstep_store::Error::Corrupt(why) => {
+            Error::FailureReason(FailureReason::StoredSegmentCorrupt { rank, why })
         }
         _ => of_saved(error),
     }

@@ -4,7 +4,7 @@ use std::fs;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use lockstep_store::bundle::{BundleReader, BundleWriter, is_called_corrupt};
+use lockstep_store::bundle::{BundleReader, BundleWriter};
 use lockstep_store::{Pace, Result, Store};
 
 use crate::fixtures::{MIB, assert_fails, folder, pattern, proxied_bucket};
@@ -82,8 +82,7 @@ fn assert_caught(damage: impl Fn(&[u8], usize) -> Vec<Vec<u8>>) {
     verify().unwrap();
     for damaged in (0..whole.len()).flat_map(|offset| damage(&whole, offset)) {
         fs::write(folder.path().join("bundle"), damaged).unwrap();
-        let error = verify().unwrap_err().to_string();
-        assert!(is_called_corrupt("bundle", &error) && !is_called_corrupt("bund", &error), "{error}");
+        assert_fails!(verify(), Corrupt);
         assert_fails!(read(&store, "bundle", &[7, u64::MAX]), Corrupt);
     }
 }

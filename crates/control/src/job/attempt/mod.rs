@@ -15,7 +15,6 @@ use lockstep_protocol::{
     JobSetup, Orders, Part, Permit, Phase, Progress, Rank, SavedFile, SegmentName, Sources, Stop, Wait, Work,
     WorkerInfo,
 };
-use lockstep_store::bundle;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::member_plans::MemberPlans;
@@ -531,13 +530,17 @@ impl LiveAttempt {
         &self,
     ) -> impl Iterator<Item = (Rank, Option<(SegmentName, &String)>)> {
         self.failures().filter_map(|(rank, failure)| {
-            let FailureReason::CheckpointDamaged(why) = failure else { return None };
+            let writer = match *failure {
+                FailureReason::CheckpointDamaged(_) => return Some((rank, None)),
+                FailureReason::StoredSegmentCorrupt { rank: writer, .. } => writer,
+                _ => return None,
+            };
             // A stored checkpoint has its files in the order of their ranks.
-            let mut files = (0..).map(Rank).zip(self.plan.restore.iter().flat_map(|it| &it.files));
-            let corrupt = files
-                .find(|(_, file)| bundle::is_called_corrupt(&file.path, why))
-                .zip(self.plan.resumed_name());
-            Some((rank, corrupt.map(|((writer, file), name)| (name.segment(writer), &file.path))))
+            let file = self.plan.restore.as_ref().and_then(|it| it.files.get(writer.index()));
+            Some((
+                rank,
+                file.zip(self.plan.resumed_name()).map(|(file, name)| (name.segment(writer), &file.path)),
+            ))
         })
     }
 

@@ -24,6 +24,8 @@ pub(in crate::job) struct Blockers {
 struct Misses {
     newest: CheckpointName,
     first_at: Tick,
+    /// When the last but one was reported, and when the last.
+    before_at: Tick,
     last_at: Tick,
     why: String,
 }
@@ -48,8 +50,8 @@ impl Blockers {
             if before.is_none_or(|it| it.newest < missed) {
                 let why =
                     files.cannot_keep.clone().unwrap_or_else(|| "it has no room for checkpoints".to_owned());
-                let first_at = before.map_or(now, |it| it.first_at);
-                self.misses.insert(rank, Misses { newest: missed, first_at, last_at: now, why });
+                let (first_at, before_at) = before.map_or((now, now), |it| (it.first_at, it.last_at));
+                self.misses.insert(rank, Misses { newest: missed, first_at, before_at, last_at: now, why });
             }
         }
         self.misses.retain(|_, it| Some(it.newest) > whole);
@@ -60,11 +62,14 @@ impl Blockers {
     }
 
     /// Returns those that have missed every checkpoint for as long as replacing them would take, each with the reason.
+    /// One that has gone on missing them after twice that time stays, since the rollback would by now throw much work away.
     pub fn worth_replacing(&self, status: &JobStatus, context: &Context) -> Vec<(Rank, String)> {
         let loading = Duration::from_secs_f64((status.seconds.load - status.seconds.queued).max(0.0));
         let cost = loading.max(LEAST_TIMEOUTS * context.config.failure_timeout);
         let least = cost.saturating_mul(2u32.saturating_pow(self.blocked_attempts));
-        let lasting = self.misses.iter().filter(|(_, it)| it.last_at - it.first_at >= least);
+        let is_due =
+            |it: &Misses| it.last_at - it.first_at >= least && (it.before_at - it.first_at) / 2 < least;
+        let lasting = self.misses.iter().filter(|(_, it)| is_due(it));
         lasting.map(|(&rank, it)| (rank, format!("keeps the job from saving: {}", it.why))).collect()
     }
 }

@@ -90,21 +90,31 @@ impl Durability {
         let since = |name: Option<CheckpointName>| time_since(name.map_or(0, |name| name.superstep));
         let newest =
             catalogue.checkpoints().pop_last().max(self.last_local).max(attempt.plan().resumed_name());
-        let known = since(choice).saturating_sub(newest.map_or(Duration::ZERO, |it| since(Some(it))));
-        let is_unheard = is_inherited_with_checkpoints(record, attempt) && attempt.is_being_taken_over();
-        let Some((inherited_at, logged_age)) = self.inherited.filter(|_| is_unheard) else { return known };
-        if attempt.furthest().is_some() || record.paused_for().is_some() {
-            return since(choice);
-        }
-        // Without a member's word, the job may have computed from its last entry until the next would have been due.
-        let timeline = &record.tally.timeline;
-        let unlogged = self.job_age.saturating_sub(logged_age + (context.io.now() - inherited_at));
-        let most = most_unlogged(logged_work(record, timeline), context).min(unlogged);
+        let Some(most) = self.unlogged_work(record, attempt, context) else {
+            return since(choice).saturating_sub(newest.map_or(Duration::ZERO, |it| since(Some(it))));
+        };
         // The disks that make a recent checkpoint whole show how far beyond it the job came.
         let shown = choice.zip(newest).filter(|_| choice == self.last_local);
-        let shown =
-            shown.and_then(|(from, to)| timeline.time_for(to.superstep.saturating_sub(from.superstep)));
-        since(choice) + shown.map_or(most, |it| it.min(most))
+        let supersteps = shown.map(|(from, to)| to.superstep.saturating_sub(from.superstep));
+        since(choice)
+            + supersteps.and_then(|it| record.tally.timeline.time_for(it)).map_or(most, |it| it.min(most))
+    }
+
+    /// Returns how much more the job may have computed than this leader knows, or `None` if it has heard all members.
+    pub fn unlogged_work(
+        &self,
+        record: &JobRecord,
+        attempt: &LiveAttempt,
+        context: &Context,
+    ) -> Option<Duration> {
+        let is_unheard = is_inherited_with_checkpoints(record, attempt) && attempt.is_being_taken_over();
+        let (inherited_at, logged_age) = self.inherited.filter(|_| is_unheard)?;
+        if attempt.furthest().is_some() || record.paused_for().is_some() {
+            return Some(Duration::ZERO);
+        }
+        // Without a member's word, the job may have computed from its last entry until the next would have been due.
+        let unlogged = self.job_age.saturating_sub(logged_age + (context.io.now() - inherited_at));
+        Some(most_unlogged(logged_work(record, &record.tally.timeline), context).min(unlogged))
     }
 
     /// Returns why the job should wait for a newer checkpoint than `choice`, if it should.

@@ -124,7 +124,7 @@ impl Evidence {
             FailureReason::CheckpointMissing(why) => (None, damaged(why)),
             FailureReason::SegmentUnreadable(why) => (None, format!("cannot read the checkpoint: {why}")),
             FailureReason::CodeMissing { why, .. } => (None, broke_down(why)),
-            FailureReason::CheckpointDamaged(why) => {
+            FailureReason::CheckpointDamaged(why) | FailureReason::StoredSegmentCorrupt { why, .. } => {
                 (attempt.plan().resume_from.is_none().then_some(Kind::Breakdown), damaged(why))
             }
             FailureReason::OutOfMemory(footprint) => {

@@ -14,6 +14,7 @@ fn may_quote(failure: &FailureReason) -> bool {
         failure,
         Unreachable(_)
             | CheckpointDamaged(_)
+            | StoredSegmentCorrupt { .. }
             | SegmentUnreadable(_)
             | CheckpointMissing(_)
             | CodeMissing { .. }

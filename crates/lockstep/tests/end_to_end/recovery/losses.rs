@@ -4,7 +4,7 @@ use std::fs;
 use std::io::Write;
 
 use lockstep_protocol::{JobState, JobStatus, Reached};
-use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::fs::{CWD, Mode, RenameFlags, mkfifoat, renameat_with};
 
 use crate::support::Storage::Bucket;
 use crate::support::graphs;
@@ -228,6 +228,20 @@ fn a_member_whose_own_files_are_damaged_takes_its_state_from_the_fragments() {
     for path in fleet.rig.kept_files("w0") {
         // The file may have been released since it was listed.
         fs::File::options().write(true).open(path).and_then(|mut file| file.write_all(b"damage")).ok();
+    }
+    fleet.rig.kill("w1", Target::Executor);
+    finish_from(&mut job, before.peer_checkpoint_superstep);
+}
+
+#[test]
+fn a_member_whose_disk_hangs_on_all_its_checkpoints_costs_none_of_them() {
+    let mut fleet = Fleet::start(4, false);
+    let (mut job, before) = fleet.run(CHECKSUM, [2, 4], "");
+    for path in fleet.rig.kept_files("w0") {
+        // Opening a pipe waits for its other end.
+        let pipe = path.with_extension("pipe");
+        mkfifoat(CWD, &pipe, Mode::RWXU).unwrap();
+        fs::rename(pipe, path).unwrap();
     }
     fleet.rig.kill("w1", Target::Executor);
     finish_from(&mut job, before.peer_checkpoint_superstep);

@@ -1,0 +1,13 @@
+# A new leader gave a job's build up too early
+
+**Harm:** starting over. **Status:** fixed. **Found by:** a new test of the wait.
+
+**How it showed.** A job had computed for 100 s when its worker and its coordinator were upgraded. The old worker returned after 90 s, and the job had begun again.
+
+**Cause.** The log may lack the last fifth of the work. The wait for lost disks allowed for that, and the wait for a build did not.
+
+**Fix.** Both take the stake from the same functions. After that wait the job still begins again, since another build cannot read its checkpoints.
+
+**Test.** `a_job_waits_for_its_build_for_as_long_as_its_work_took`.
+
+**Cost.** After such an upgrade a job may wait up to a quarter longer.
