@@ -1,11 +1,13 @@
-# A worker that joins makes a job throw away all that it could not save
+# A spare that joined late cost a job all the work that it could not save
 
-**Harm:** lost work, although no worker has failed. **Status:** open. **Found by:** a tester of the core.
+**Harm:** a needless rollback. **Status:** fixed. **Found by:** a tester of the core.
 
-**How it showed.** Another program kept one member's scratch disk full, and the store was slow. The job named the obstacle, and computed on for 45 s.
-A fourth worker then joined the cluster, and the job at once went back from superstep 816 to 83. Until then it had lost nothing, and at `eff07101` it computes on.
+**How it showed.** One member's scratch disk was full for most of a job. A worker joined, and the job went from superstep 816 back to 83.
 
-**Cause.** `Blockers::worth_replacing` takes the time of loading for the whole cost of a replacement, and `Monitor::replace` ends the attempt by a rollback.
-Neither weighs the work since the last checkpoint or the work that is left, and no hand-over is tried.
+**Cause.** A member that keeps no segments was replaced as soon as there was a spare, whatever the rollback would discard.
 
-**Test.** `test_p72_a_worker_that_joins_costs_no_work_while_a_member_cannot_save` is expected to fail.
+**Fix.** It is replaced only while that is cheap, which is until it has missed checkpoints for twice the time that a recovery takes.
+
+**Test.** `a_spare_that_comes_late_does_not_cost_the_work_that_a_member_could_not_save`.
+
+**Cost.** Such a job computes on unsaved until the disk has room or a loss rolls it back. `saving.obstacle` names the worker meanwhile.

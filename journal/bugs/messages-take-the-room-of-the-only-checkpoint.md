@@ -8,7 +8,8 @@
 
 **Fix.** A worker lists the checkpoints of all jobs, and `durability/room.rs` gives them one order: incomplete ones, those that the store has, spare ones, and then a job's last safe one.
 That one is uploaded at once, and goes when the store has it. If the store does not take it, it goes once executors have waited for as long as its work took, and at least a failure timeout. A wait without end would hang a job whose store is on the full disk.
+A checker found two faults in the first version: a preempted job lost its last checkpoint to another job's messages, and the wait for a running job's checkpoint grew as fast as it passed. The stake is now fixed when the wait begins, and after it another job's executor is told that no room will come.
 
-**Test.** The three tests of `machines/room.rs`.
+**Test.** The tests of `machines/room.rs`.
 
 **Cost.** A job whose messages and checkpoint do not fit together waits for uploads, in all for about as long as it computes, and for up to a failure timeout for each.

@@ -6,7 +6,7 @@
 
 **Cause.** The log may lack the last fifth of the work. The wait for lost disks allowed for that, and the wait for a build did not.
 
-**Fix.** Both take the stake from the same functions. After that wait the job still begins again, since another build cannot read its checkpoints.
+**Fix.** A leader that has not heard the members waits a quarter longer. After that wait the job still begins again, since another build cannot read its checkpoints.
 
 **Test.** `a_job_waits_for_its_build_for_as_long_as_its_work_took`.
 

@@ -39,7 +39,6 @@ def blocked_job() -> Iterator[tuple[Rig, Status]]:
         yield rig, rig.until(job, has_long_been_blocked)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the replacement ignores the work at stake")
 def test_p72_a_worker_that_joins_costs_no_work_while_a_member_cannot_save(
     blocked_job: tuple[Rig, Status],
 ) -> None:

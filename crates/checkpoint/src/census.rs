@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lockstep_protocol::{CheckpointName, ErasureCode, Fragment, Protect, Rank, Sources};
+use lockstep_protocol::{CheckpointName, ErasureCode, Fragment, Persistence, Protect, Rank, Sources};
 
 use crate::placement::{Group, Placement};
 
@@ -81,7 +81,10 @@ impl<'a> Census<'a> {
     /// Returns whether the segment would still be readable after a restart of all workers, or a loss of power.
     pub fn is_synced(&self, rank: Rank) -> bool {
         let is_synced = |site: usize| {
-            self.placement.sites[site].files.of(self.checkpoint).is_some_and(|it| !it.is_volatile)
+            self.placement.sites[site]
+                .files
+                .of(self.checkpoint)
+                .is_some_and(|it| it.persistence == Persistence::Synced)
         };
         self.holders(rank).iter().any(|&site| is_synced(site))
             || self.decodable_codes(rank).any(|(code, held)| {

@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lockstep_protocol::{
-    CheckpointName, ErasureCode, FileName, FileOrders, Fragment, KeptCheckpoint, KeptFiles, Protect, Rank,
-    Reached, ScratchDisk, SegmentName, TransferFailure, Upload,
+    CheckpointName, ErasureCode, FileName, FileOrders, Fragment, KeptCheckpoint, KeptFiles, Persistence,
+    Protect, Rank, Reached, ScratchDisk, SegmentName, TransferFailure, Upload,
 };
 
 /// The first pause before an order is carried out again. After a success it gives the reports time to reach the leader.
@@ -30,7 +30,9 @@ pub struct TransferId(pub u64);
 pub enum Event {
     /// A file of a segment of this size is now kept. The scan has found it, or somebody has put it, or a transfer has fetched it.
     Kept(FileName, u64),
-    /// The same, but the file is in memory or has yet to be synced. [`Event::Kept`] follows if it is synced after all.
+    /// The same, but the file has yet to be synced. [`Event::Kept`] follows.
+    Syncing(FileName, u64),
+    /// The same, but the file is in memory.
     KeptVolatile(FileName, u64),
     /// A file has turned out to be damaged or gone, and is no longer kept.
     Lost(FileName),
@@ -100,8 +102,7 @@ pub struct Keeper {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Condition {
-    Synced,
-    Volatile,
+    Readable(Persistence),
     Unreadable,
 }
 
@@ -123,8 +124,9 @@ impl Keeper {
     pub fn handle(&mut self, now: Duration, event: Event) {
         self.has_news = true;
         match event {
-            Event::Kept(name, segment_bytes) => self.gain(name, segment_bytes, Condition::Synced),
-            Event::KeptVolatile(name, segment_bytes) => self.gain(name, segment_bytes, Condition::Volatile),
+            Event::Kept(name, segment_bytes) => self.gain(name, segment_bytes, Persistence::Synced),
+            Event::Syncing(name, segment_bytes) => self.gain(name, segment_bytes, Persistence::Syncing),
+            Event::KeptVolatile(name, segment_bytes) => self.gain(name, segment_bytes, Persistence::InMemory),
             Event::Unreadable(name) => {
                 self.files.entry(name).and_modify(|(_, condition)| *condition = Condition::Unreadable);
             }
@@ -154,8 +156,8 @@ impl Keeper {
         }
     }
 
-    fn gain(&mut self, name: FileName, segment_bytes: u64, condition: Condition) {
-        self.files.insert(name, (segment_bytes, condition));
+    fn gain(&mut self, name: FileName, segment_bytes: u64, persistence: Persistence) {
+        self.files.insert(name, (segment_bytes, Condition::Readable(persistence)));
         self.files_gained += 1;
     }
 
@@ -264,6 +266,10 @@ impl Keeper {
         may_have_files && self.orders.dismissal != Some(self.files_gained)
     }
 
+    pub fn is_denied_room(&self) -> bool {
+        self.orders.denies_room
+    }
+
     pub fn is_uploading(&self) -> bool {
         self.upload.is_some()
     }
@@ -311,7 +317,10 @@ impl Keeper {
             segment_bytes,
             fragments: fragments.into_iter().map(|(it, ranks)| (it, ranks.into_iter().collect())).collect(),
             uploaded: uploaded.map(|(segment, &bytes)| (segment.rank, bytes)).collect(),
-            is_volatile: has_any(Condition::Volatile),
+            persistence: [Persistence::InMemory, Persistence::Syncing]
+                .into_iter()
+                .find(|&it| has_any(Condition::Readable(it)))
+                .unwrap_or_default(),
             has_unreadable: has_any(Condition::Unreadable),
             is_missed: self.missed.contains(&name),
         }

@@ -136,6 +136,11 @@ impl Service {
         self.files.doubt_hung_files(now);
     }
 
+    /// Sets whether an executor that asks for room is told that none will come.
+    pub fn deny_room(&self, is_denied: bool) {
+        self.files.is_denied_room.store(is_denied, Relaxed);
+    }
+
     /// Sets how much all files may take. Those that are kept already stay.
     pub fn allow(&self, room: DiskRoom) {
         self.files.allow(room);

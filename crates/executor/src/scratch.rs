@@ -216,7 +216,10 @@ impl MakeRoom for Warden {
                     self.folder.display(),
                     all >> 20
                 );
-                let foreign_bytes = self.low_water.lock().foreign_bytes();
+                // The checkpoints that are left by now are other jobs'.
+                let kept_bytes = SCRATCH_USAGE.bytes_with_kept().saturating_sub(SCRATCH_USAGE.bytes());
+                let foreign_bytes =
+                    self.low_water.lock().foreign_bytes() + kept_bytes * siblings(&assignment);
                 let is_crowded_out = foreign_bytes > LEAST_FREE_BYTES.max(all / BLAMELESS_SHARE);
                 if is_crowded_out {
                     why += &format!(", of which other files take {} MiB", foreign_bytes >> 20);

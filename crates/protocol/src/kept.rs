@@ -169,7 +169,7 @@ impl KeptFiles {
     }
 }
 
-/// A worker's files of one checkpoint. A file is reported as volatile until it is synced to disk.
+/// A worker's files of one checkpoint.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct KeptCheckpoint {
     pub name: CheckpointName,
@@ -181,12 +181,21 @@ pub struct KeptCheckpoint {
     pub fragments: Vec<(Fragment, RankSet)>,
     /// The segments that this process has uploaded to the store, with their sizes.
     pub uploaded: Vec<(Rank, u64)>,
-    /// Whether any of those files is in memory, or has yet to be synced.
-    pub is_volatile: bool,
+    /// That of the least safe among those files.
+    pub persistence: Persistence,
     /// Whether the worker has further files, which its disk does not give for now.
     pub has_unreadable: bool,
     /// Whether the worker could not keep the segment of its own executor, so that the checkpoint will never be whole.
     pub is_missed: bool,
+}
+
+/// Whether a kept file would survive a loss of power, from the safest down.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Persistence {
+    #[default]
+    Synced,
+    Syncing,
+    InMemory,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -224,6 +233,8 @@ pub struct FileOrders {
     pub release: Vec<CheckpointName>,
     /// The worker deletes its files of these checkpoints too, because they are in the way. Other workers keep theirs.
     pub shed: Vec<CheckpointName>,
+    /// None of the checkpoints that are in the way will be shed, so the executor should not wait for that.
+    pub denies_room: bool,
     /// The worker reads this segment at this path in the store, since another has called it corrupt.
     pub verify: Option<(SegmentName, String)>,
     /// The worker begins these in the order given. It abandons one that is no longer listed.

@@ -47,6 +47,8 @@ pub(crate) struct Files {
     tasks: Sender<Task>,
     /// Notes have a thread of their own, so that they wait for no sync.
     notes: SyncSender<Reached>,
+    /// Whether the leader has said that it will shed nothing.
+    pub is_denied_room: AtomicBool,
     pub tell: Box<dyn Fn(Event) + Send + Sync>,
 }
 
@@ -73,7 +75,14 @@ impl Files {
         let (tasks, queue) = mpsc::channel::<Task>();
         start_thread("disk", move || queue.iter().for_each(|task| task()))?;
         let (space, (notes, to_note)) = (Space::new(location), mpsc::sync_channel(MOST_WAITING_NOTES));
-        let files = Arc::new(Files { space: space.clone(), index: Mutex::default(), tasks, notes, tell });
+        let files = Arc::new(Files {
+            space: space.clone(),
+            index: Mutex::default(),
+            tasks,
+            notes,
+            is_denied_room: AtomicBool::default(),
+            tell,
+        });
         let watched = Arc::downgrade(&files);
         start_thread("note", move || note_and_measure(&space, &to_note, &watched))?;
         Ok(files)
@@ -155,7 +164,11 @@ impl Files {
         let Some(_index) = self.index_with(file).filter(|_| !file.is_doubted.load(Relaxed)) else { return };
         // No file of an ephemeral worker is safer than another.
         let is_settled = file.is_synced.load(Relaxed) || self.space.location.is_ephemeral;
-        let event = if is_settled { Event::Kept } else { Event::KeptVolatile };
+        let event = match file.blob.is_on_disk() {
+            _ if is_settled => Event::Kept,
+            true => Event::Syncing,
+            false => Event::KeptVolatile,
+        };
         (self.tell)(event(file.trailer.name, file.trailer.segment_bytes));
     }
 
@@ -178,7 +191,7 @@ impl Files {
         }
     }
 
-    /// Has the leader asked to free the disk of checkpoints, whichever job they belong to. Returns whether there are any.
+    /// Has the leader asked to free the disk of checkpoints, whichever job they belong to. Returns whether that may yet happen.
     pub fn ask_for_room(&self) -> bool {
         let index = self.index.lock();
         let on_disk =
@@ -186,6 +199,7 @@ impl Files {
         let mut names = Vec::from_iter(on_disk);
         names.dedup();
         (!names.is_empty()).then(|| (self.tell)(Event::InTheWay(names))).is_some()
+            && !self.is_denied_room.load(Relaxed)
     }
 
     pub fn note(&self, reached: Reached) {

@@ -73,7 +73,7 @@ impl FileClient {
         }
     }
 
-    /// Has the worker at `address` ask its leader to free its disk of checkpoints. Returns whether it still has any there.
+    /// Has the worker at `address` ask its leader to free its disk of checkpoints. Returns whether any may yet give way.
     pub fn ask_for_room(&self, address: &str) -> io::Result<bool> {
         let mut link = self.connect(address)?;
         channel::send(&mut link, &FileRequest::WantRoom)?;

@@ -4,7 +4,7 @@
 //! Get   ->  Found, and the range in chunks      | Absent
 //! Put   ->  Ready, then the content in chunks -> Kept | Refused
 //!       ->  Kept, if the worker has the file    | Refused
-//! WantRoom -> Kept, if there are files on the disk | Absent
+//! WantRoom -> Kept, if files on the disk may yet give way | Absent
 //! ```
 //!
 //! A chunk is a 4-byte length of at most a page, and then that many bytes. An empty chunk ends the content, so a file

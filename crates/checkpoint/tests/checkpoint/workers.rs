@@ -109,7 +109,7 @@ impl Worker {
     pub fn put(&self, name: SegmentName, pieces: &[Vec<u8>]) -> u64 {
         let bytes = self.try_put(name, pieces).unwrap();
         let first = self.events.try_recv().expect("the segment has been told of");
-        let last = if first == Event::KeptVolatile(name.into(), bytes) { self.next_event() } else { first };
+        let last = if first == Event::Syncing(name.into(), bytes) { self.next_event() } else { first };
         assert_eq!(last, Event::Kept(name.into(), bytes));
         bytes
     }

@@ -250,11 +250,13 @@ impl Leader {
         let job_of = |key| self.jobs.iter().find(|job| job.key() == key);
         let is_held = |key| self.held_jobs.iter().any(|&(_, held)| held == key);
         let is_closed = |key| job_of(key).map_or(!self.in_doubt && !is_held(key), Job::is_past_checkpoints);
-        // A held job can upload nothing.
-        let held =
-            files.in_the_way.iter().filter_map(|&name| is_held(name.job).then_some((Worth::Last, name)));
-        let cheapest = self.jobs.iter().filter_map(|job| job.offer_of_room(worker, files)).chain(held).min();
+        // A job gives its last checkpoint up only for its own executor, and a held job gives up none.
+        let offer_of = |job: &Job| {
+            job.offer_of_room(worker, files).filter(|&(worth, _)| worth < Worth::Last || job.holds(worker))
+        };
+        let cheapest = self.jobs.iter().filter_map(offer_of).min();
         merged.shed.extend(cheapest.filter(|&(worth, _)| worth != Worth::InUse).map(|(_, name)| name));
+        merged.denies_room = cheapest.is_none() && !files.in_the_way.is_empty();
         // A job's orders may answer an earlier report, and it has none for a worker that has just connected.
         let lets_go = |job: &Job| {
             job.is_past_checkpoints()

@@ -160,8 +160,9 @@ impl Succession {
     fn decide(&mut self, job: &mut Interrupted, context: &Context) -> Next {
         let (record, attempt, exclusions) = (job.record, &*job.attempt, job.monitor.exclusions());
         let placer = Placer { record, attempt, exclusions, footprint: job.meter.footprint(), context };
-        let unlogged = job.durability.unlogged_work(record, attempt, context).unwrap_or_default();
-        let work = placement::stake(&placer, job.meter, job.pace, Some(0)) + unlogged;
+        // The log may lack the last fifth of an earlier leader's work.
+        let quarters = 4 + u32::from(attempt.is_being_taken_over());
+        let work = placement::stake(&placer, job.meter, job.pace, Some(0)) * quarters / 4;
         let grace = work.max(OUTDATED_TIMEOUTS * context.config.failure_timeout);
         if self.outdated.exceeds(context.io, placer.is_outdated() && !job.is_log_obstructed, grace) {
             return Next::Requeue;

@@ -196,6 +196,11 @@ impl Worker {
         }
     }
 
+    /// See [`lockstep_protocol::FileOrders::denies_room`].
+    pub fn is_denied_room(&self) -> bool {
+        self.keeper.is_denied_room()
+    }
+
     fn obey(&mut self, directive: Directive) {
         (self.directed_at, self.in_touch_at) = (self.io.now(), self.io.now());
         self.lease_ends = Tick(directive.lease_ends);

@@ -36,3 +36,14 @@ fn another_jobs_checkpoint_that_the_store_has_gives_way_first() {
     keep_asking(&mut world, 1, 2);
     assert_eq!((world.kept_supersteps(0), world.kept_supersteps(1)), (vec![5, 70], vec![5]));
 }
+
+#[test]
+fn another_jobs_last_checkpoint_stays_and_is_not_waited_for_without_end() {
+    let mut world = at_work(World::with_workers(2), 1);
+    for superstep in 11..65 {
+        assert!(superstep > 50 || !world.workers[1].machine.is_denied_room());
+        world.executor(0).progress.superstep = superstep;
+        keep_asking(&mut world, 1, 2);
+    }
+    assert!(world.workers[1].machine.is_denied_room() && world.kept_supersteps(1).contains(&10));
+}

@@ -2,7 +2,7 @@
 
 use lockstep_checkpoint::keeper::Event;
 use lockstep_protocol::JobState::{Queued, Recovering, Running};
-use lockstep_protocol::{Build, FailureReason, JobSpec, Phase};
+use lockstep_protocol::{Build, FailureReason, JobSpec, Phase, Rank};
 
 use crate::world::*;
 
@@ -333,7 +333,7 @@ fn a_spare_that_comes_late_does_not_cost_the_work_that_a_member_could_not_save()
 
 #[test]
 fn a_job_waits_for_its_build_for_as_long_as_its_work_took() {
-    for (absence, resumed) in [(90, Some(10)), (120, None)] {
+    for (absence, resumed) in [(90, Some(10)), (130, None)] {
         let mut world = at_work(World::with_workers(1), 1);
         let upgrade = Build { source: 1, dependencies: 1 };
         world.kill_worker(0);
@@ -346,4 +346,17 @@ fn a_job_waits_for_its_build_for_as_long_as_its_work_took() {
         world.run(2 * TIMEOUT);
         assert_eq!((world.status().state, world.resumed_superstep()), (Running, resumed));
     }
+}
+
+#[test]
+fn a_checkpoint_stays_until_it_is_synced_although_newer_ones_come_sooner() {
+    let mut world = World::running(1, spec("out", 1));
+    (1..=2).for_each(|superstep| world.checkpoint_on_peers(superstep));
+    for superstep in 3..=8 {
+        let name = world.write_segment(0, superstep).segment(Rank(0)).into();
+        world.tell(0, Event::Syncing(name, 1));
+        world.advance_to(superstep);
+    }
+    // These are being uploaded, synced, next to be synced, and the newest.
+    assert_eq!(world.kept_supersteps(0), [1, 2, 3, 8]);
 }

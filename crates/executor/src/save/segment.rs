@@ -64,7 +64,7 @@ impl Segments {
         }
     }
 
-    /// Asks for the disk of this member's worker to be freed of checkpoints. Returns whether it still has any.
+    /// Asks for the disk of this member's worker to be freed of checkpoints. Returns whether any may yet give way.
     pub fn ask_for_room(&self, assignment: &Assignment) -> bool {
         self.client(assignment).ask_for_room(&self.worker_address).unwrap_or(false)
     }

@@ -145,6 +145,7 @@ impl Driver<Worker> for WorkerDriver {
             Input::Event(event) => {
                 self.files.set_failure_timeout(worker.failure_timeout());
                 self.files.allow(worker.room_for_files(self.files.memory_bytes()));
+                self.files.deny_room(worker.is_denied_room());
                 match event {
                     Event::Closed(id) => self.connection_table.close(id),
                     // A leader speaks several times within a failure timeout, whatever the disk does.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use lockstep_checkpoint::{Census, Placement, Site};
 use lockstep_protocol::{
-    CheckpointId, CheckpointName, Incarnation, KeptFiles, Protect, Rank, Tolerance, WorkerInfo,
+    CheckpointId, CheckpointName, Incarnation, KeptFiles, Persistence, Protect, Rank, Tolerance, WorkerInfo,
 };
 
 use crate::ledger::JobRecord;
@@ -74,6 +74,12 @@ impl<'a> Catalogue<'a> {
 
     pub fn is_synced(&self, name: CheckpointName) -> bool {
         self.census(name).is_some_and(|census| census.ranks().all(|rank| census.is_synced(rank)))
+    }
+
+    pub fn is_syncing(&self, name: CheckpointName) -> bool {
+        self.reports()
+            .filter_map(|(_, files)| files.of(name))
+            .any(|it| it.persistence == Persistence::Syncing)
     }
 
     /// Returns the checkpoints of this job for which one worker reports that it could not keep its own segment.

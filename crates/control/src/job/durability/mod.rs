@@ -96,6 +96,8 @@ pub(super) struct Durability {
     is_waiting: bool,
     /// For how long executors have lacked the room of this job's checkpoints, since the store got the one that is named.
     room_wait: HolderWait,
+    /// The work that the store lacked when that wait began. The job may compute on, which must not lengthen the wait.
+    room_stake: Option<Duration>,
     room_wait_since: Option<CheckpointId>,
     is_in_the_way: bool,
     /// By worker, the checkpoint that the job would shed first.
@@ -111,7 +113,7 @@ impl Durability {
         let logged_age = Duration::from_secs_f64(record.tally.status.seconds.total);
         Durability {
             inherited: record.start.is_some().then(|| (io.now(), logged_age)),
-            safeguards: Safeguards { protected: record.reliance.safeguards.clone(), synced: None },
+            safeguards: Safeguards { protected: record.reliance.safeguards.clone(), ..Safeguards::default() },
             ..Durability::default()
         }
     }
@@ -183,7 +185,7 @@ impl Durability {
     ) {
         self.job_age = meter.age();
         if std::mem::replace(&mut self.room_wait_since, record.last_stored) != record.last_stored {
-            self.room_wait = HolderWait::default();
+            (self.room_wait, self.room_stake) = Default::default();
         }
         self.room_wait.advance(self.is_in_the_way, context);
         let was_waiting = std::mem::take(&mut self.is_waiting);
@@ -218,9 +220,10 @@ impl Durability {
         }
         let resumed_from = attempt.as_deref().and_then(LiveAttempt::checkpoint_being_restored);
         self.release(&catalogue, &checkpoints, resumed_from, context);
-        let unstored_work = meter.time_since(catalogue.stored().map_or(0, |name| name.superstep));
+        let unstored_work = || meter.time_since(catalogue.stored().map_or(0, |name| name.superstep));
+        self.room_stake = self.room_stake.or_else(|| self.is_in_the_way.then(unstored_work));
         for (worker, files) in catalogue.reports() {
-            let offer = self.cheapest(files, &catalogue, resumed_from, unstored_work, context);
+            let offer = self.cheapest(files, &catalogue, resumed_from, context);
             self.offers.extend(offer.map(|it| (worker.incarnation, it)));
             let orders = self.orders.remove(&worker.incarnation).unwrap_or_default();
             let names = files.checkpoints.iter().map(|kept| kept.name);

@@ -101,7 +101,7 @@ impl Durability {
     }
 
     /// Returns how much more the job may have computed than this leader knows, or `None` if it has heard all members.
-    pub fn unlogged_work(
+    fn unlogged_work(
         &self,
         record: &JobRecord,
         attempt: &LiveAttempt,
@@ -109,7 +109,7 @@ impl Durability {
     ) -> Option<Duration> {
         let is_unheard = is_inherited_with_checkpoints(record, attempt) && attempt.is_being_taken_over();
         let (inherited_at, logged_age) = self.inherited.filter(|_| is_unheard)?;
-        if attempt.furthest().is_some() || record.paused_for().is_some() {
+        if attempt.furthest().is_some() {
             return Some(Duration::ZERO);
         }
         // Without a member's word, the job may have computed from its last entry until the next would have been due.

@@ -1,9 +1,7 @@
 //! Which checkpoint gives way when an executor needs its worker's disk.
 //!
-//! Each job makes an offer, and the worker sheds the cheapest of all. A job's last safe checkpoint goes only once the store has it, or
-//! after the executor has waited for as long as the work in it took.
-
-use std::time::Duration;
+//! Each job makes an offer, and the worker sheds the cheapest of all. A job's last safe checkpoint goes only once the store has it. An executor
+//! waits for that for as long as the work in it took. It then gets the room if the checkpoint is its own job's, and otherwise does without.
 
 use lockstep_protocol::{CheckpointName, KeptFiles};
 
@@ -22,7 +20,6 @@ impl Durability {
         files: &KeptFiles,
         catalogue: &Catalogue,
         resumed_from: Option<CheckpointName>,
-        unstored_work: Duration,
         context: &Context,
     ) -> Option<(Worth, CheckpointName)> {
         let (record, stored) = (catalogue.record, catalogue.stored());
@@ -33,7 +30,8 @@ impl Durability {
             } else if it <= stored {
                 Worth::Stored
             } else if it == self.uploader.target() || it == self.last_safe(catalogue) {
-                let stake = unstored_work.max(LEAST_TIMEOUTS * context.config.failure_timeout);
+                let stake =
+                    self.room_stake.unwrap_or_default().max(LEAST_TIMEOUTS * context.config.failure_timeout);
                 if self.room_wait.is_worth(stake, context) { Worth::InUse } else { Worth::Last }
             } else if catalogue.is_readable(name) {
                 Worth::Spare

@@ -18,6 +18,8 @@ pub(super) struct Safeguards {
     pub protected: Vec<Safeguard>,
     /// The newest checkpoint that has been whole on the disks alone.
     pub synced: Option<CheckpointName>,
+    /// The next that will be. It stays until then, or checkpoints that come faster than a sync would all be released before theirs.
+    pub syncing: Option<CheckpointName>,
 }
 
 impl Safeguards {
@@ -28,6 +30,8 @@ impl Safeguards {
             checkpoints.iter().copied().filter(|&it| self.synced < Some(it) && Some(it) <= levels.local);
         self.synced =
             newer.rfind(|&it| catalogue.is_synced(it)).or(self.synced).filter(|&it| Some(it) > stored);
+        let mut unsynced = checkpoints.iter().copied().filter(|&it| Some(it) > self.synced.max(stored));
+        self.syncing = unsynced.find(|&it| catalogue.is_syncing(it) && catalogue.is_readable(it));
         if let Some(name) = levels.protected {
             self.add(name, catalogue);
         }
@@ -71,6 +75,10 @@ impl Safeguards {
     }
 
     pub fn names(&self, record: &JobRecord) -> impl Iterator<Item = CheckpointName> {
-        self.protected.iter().filter_map(|it| record.name_of(it.checkpoint)).chain(self.synced)
+        self.protected
+            .iter()
+            .filter_map(|it| record.name_of(it.checkpoint))
+            .chain(self.synced)
+            .chain(self.syncing)
     }
 }
