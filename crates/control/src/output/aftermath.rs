@@ -16,7 +16,7 @@ use super::proof::{Listing, has_content_of, is_altered, is_copy_of, unless_vanis
 use super::publication::{Escape, Publication, Setback, published};
 use super::retry::outlast;
 use super::tenure::Tenure;
-use super::{published_name, receipt};
+use super::{lost_commit, published_name, receipt};
 use crate::io::Io;
 use crate::ledger::{Commit, Fingerprint, JobEvent};
 
@@ -88,8 +88,7 @@ async fn was_marker_taken(
 ) -> Result<bool, Error> {
     let output = &tenure.output;
     let look = || async {
-        let mut has_appeared =
-            is_created || links(io, tenure, &commit.marker).await?.is_some_and(|it| it.count > 1);
+        let mut has_appeared = is_created || has_a_further_name(io, tenure, commit).await?;
         for file in listing.values().filter(|it| it.bytes == 0 && !output.is_on_a_disk()) {
             let label = unless_vanished(receipt::read_at(io, output, &file.path).await)?.flatten();
             has_appeared |= label.is_some_and(|(name, _)| name == commit.marker);
@@ -98,6 +97,20 @@ async fn was_marker_taken(
         Ok(has_appeared && unless_vanished(output.parent(io).head(&output.path_of(SUCCESS)).await)?.is_none())
     };
     outlast(io, output, look).await
+}
+
+/// Whether the staged marker has a link anywhere on its disk. A backup may have linked the whole staging folder, so the count is
+/// compared with that of the commit's copy, which is never published.
+async fn has_a_further_name(io: &Io, tenure: &Tenure, commit: &Commit) -> Result<bool, Error> {
+    let Some(marker) = links(io, tenure, &commit.marker).await? else { return Ok(false) };
+    let staged = tenure.output.parent(io).list(&tenure.output.staging(tenure.key)).await?;
+    let mut most = None;
+    for name in
+        staged.iter().map(|it| published_name(&it.path)).filter(|it| it.starts_with(lost_commit::PREFIX))
+    {
+        most = most.max(links(io, tenure, name).await?.map(|it| it.count));
+    }
+    Ok(most.is_some_and(|count| marker.count > count))
 }
 
 /// Whether a missing part was still in the output when the marker appeared. A disk has the times of both changes, on the staged

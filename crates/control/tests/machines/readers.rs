@@ -111,3 +111,27 @@ fn a_reader_may_give_the_marker_its_name_back_at_any_point() {
         world.assert_job(Done, 1, "");
     }
 }
+
+#[test]
+fn a_backup_by_hard_links_does_not_pass_for_a_reader_that_has_taken_the_marker() {
+    let mut world = verified("/data/out");
+    for name in ["success-", "commit-"] {
+        let source = staged(&world, name);
+        world.storage.objects.insert(format!("/backup/{name}"), "".into());
+        world.storage.sources.insert(format!("/backup/{name}"), source);
+    }
+    world.storage.objects.insert("/data/out/.hidden".into(), "".into());
+    world.storage.meddler = None;
+    world.run(2 * TIMEOUT);
+    world.assert_job(Done, 1, "");
+    assert!(world.storage.objects.contains_key("/data/out/_SUCCESS"));
+}
+
+/// See journal/bugs/reader-that-empties-a-bucket-at-the-marker.md.
+#[test]
+#[should_panic(expected = "a file was published twice")]
+fn a_new_leader_does_not_publish_again_what_a_reader_has_moved_out_of_a_bucket() {
+    let mut world = just_marked("s3://data/out");
+    world.storage.delete_under("s3://data/out");
+    end(&mut world, "s3://data", true);
+}

@@ -4,6 +4,7 @@ mod abuse;
 mod access;
 mod documented;
 mod links;
+mod secrets;
 mod standby;
 
 use std::io::{self, Read, Write};
