@@ -158,6 +158,18 @@ impl Owned {
     }
 }
 
+/// Whether this is the path of a beacon or of an entry of the log, whose absence from a listing would mean something.
+/// Users keep all sorts of things in a store, so a listing passes over any other broken link, closed folder or odd name.
+pub(crate) fn must_be_listed(path: &str) -> bool {
+    let name = path.strip_prefix("log/").or(path.strip_prefix("coordinators/"));
+    name.is_some_and(|it| it.len() >= 12 && it.bytes().all(|it| it.is_ascii_hexdigit()))
+}
+
+/// Whether this is something else in the beacons' folder, which workers and clients list before they know the store to be in use.
+pub(crate) fn is_stray_among_beacons(path: &str) -> bool {
+    path.starts_with("coordinators/") && !must_be_listed(path)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -16,13 +16,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Folder;
+use super::errors::is_absence;
+use super::{Folder, listing};
 use crate::backend::{Backend, Existing, Upload};
 use crate::open_path::OpenPath;
 use crate::url::{join, split_url};
-use crate::{Error, Links, Object, Owned, Result, fstab};
+use crate::{Error, Links, Object, Owned, Result, fstab, owned};
 
 /// What tells a root from any other directory at its path.
 pub(crate) enum Anchor {
@@ -56,7 +58,15 @@ impl Anchor {
                 first.or_else(|error| looks.find(|it| it.is_ok()).unwrap_or(Err(error)))
             }
             Anchor::Marks { paths, hashes } => {
-                let hash = |path: &String| fs::read(root.join(path)).ok().map(|content| xxh3_64(&content));
+                // A mark that cannot be read, as for want of a descriptor, is not known to be gone.
+                let mut failure = io::Error::from(ErrorKind::NotFound);
+                let hash = |path: &String| match fs::read(root.join(path)) {
+                    Err(error) if !is_absence(&error) => {
+                        failure = error;
+                        None
+                    }
+                    content => content.ok().map(|it| xxh3_64(&it)),
+                };
                 let (found, mut known) = (Vec::from_iter(paths.iter().map(hash)), hashes.lock());
                 let is_first_look = known.iter().all(Option::is_none);
                 if !found
@@ -64,7 +74,7 @@ impl Anchor {
                     .zip(&*known)
                     .any(|(it, known)| it.is_some() && (is_first_look || it == known))
                 {
-                    return Err(ErrorKind::NotFound.into());
+                    return Err(failure);
                 }
                 known.iter_mut().zip(found).for_each(|(known, found)| *known = known.or(found));
                 Ok(())
@@ -75,10 +85,16 @@ impl Anchor {
     fn outage(&self, url: &str, error: &io::Error) -> Error {
         let cause = if error.kind() == ErrorKind::NotFound { String::new() } else { format!(" ({error})") };
         match self {
+            _ if matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE)) => {
+                Error::unavailable(format!("{url} cannot be opened{cause}; raise the limit on open files"))
+            }
             Anchor::Tokens(tokens) => Error::no_token(url, &join(url, &tokens[0]), &cause),
             _ if error.kind() == ErrorKind::PermissionDenied => Error::unavailable(format!(
                 "{url} cannot be reached{cause}; check that it is mounted on this machine, and that the user who runs \
                  Lockstep here may enter the folders above it"
+            )),
+            _ if !is_absence(error) => Error::unavailable(format!(
+                "{url} cannot be reached{cause}; check that it is mounted on this machine"
             )),
             _ => Error::unavailable(format!(
                 "{url} is gone, or has been emptied or replaced{cause}; check that it is mounted on this machine"
@@ -162,7 +178,12 @@ impl Backend for Anchored {
     }
 
     fn list(&self, folder: &str) -> Result<Vec<Object>> {
-        self.confirmed(|it| it.list(folder))
+        self.confirmed(|it| match *self.anchor {
+            Anchor::Marks { .. } => {
+                listing::list(&it.url, folder, &|path| path == folder || owned::must_be_listed(path))
+            }
+            _ => it.list(folder),
+        })
     }
 
     fn list_from(&self, prefix: &str, is_wanted: &dyn Fn(&str) -> bool) -> Result<Vec<Object>> {

@@ -29,7 +29,7 @@ use rustix::io::Errno;
 
 use crate::backend::{Backend, Existing, Upload, have_same_bytes};
 use crate::url::join;
-use crate::{Error, Links, Object, Owned, Result};
+use crate::{Error, Links, Object, Owned, Result, owned};
 pub(crate) use anchor::{Anchor, Anchored};
 use directories::Directories;
 use errors::{io_error, is_absence, read_error};
@@ -142,7 +142,9 @@ impl Backend for Folder {
         let is_hidden_link = |path: &str| {
             path.rsplit('/').next().is_some_and(|it| it.starts_with('.')) && self.file(path).is_symlink()
         };
-        listing::list(&self.url, folder, &|path| !is_hidden_link(path))
+        listing::list(&self.url, folder, &|path| {
+            !is_hidden_link(path) && !owned::is_stray_among_beacons(path)
+        })
     }
 
     fn list_from(&self, prefix: &str, is_wanted: &dyn Fn(&str) -> bool) -> Result<Vec<Object>> {

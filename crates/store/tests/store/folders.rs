@@ -271,3 +271,27 @@ fn a_disk_that_vanishes_during_a_publication_leaves_nothing_in_its_mount_point()
         assert_eq!(fs::read_dir(&point).unwrap().count(), 0);
     }
 }
+
+#[test]
+fn a_clusters_store_is_listed_past_what_users_keep_there_but_not_past_an_entry_that_is_a_broken_link() {
+    use std::os::unix::ffi::OsStrExt;
+    let (folder, store) = folder();
+    let break_link = |path: &str| std::os::unix::fs::symlink("nowhere", folder.path().join(path)).unwrap();
+    store.put("secret", "x".into()).unwrap();
+    let store = lockstep_store::cluster::in_use(&store);
+    for kind in ["clients", "jobs", "history", "log", "coordinators"] {
+        store.put(&format!("{kind}/a/file"), "x".into()).unwrap();
+        ["latest", "a/latest"].iter().for_each(|name| break_link(&format!("{kind}/{name}")));
+        std::fs::write(folder.path().join(kind).join(std::ffi::OsStr::from_bytes(b"\xff")), "").unwrap();
+        assert_eq!(store.list(kind).unwrap().len(), 1);
+    }
+    break_link("log/000000000007");
+    assert_fails!(store.list("log"), Refused, "000000000007");
+}
+
+#[test]
+fn a_store_whose_marks_cannot_be_read_is_not_called_gone() {
+    let (folder, store) = folder();
+    std::os::unix::fs::symlink("mark", folder.path().join("mark")).unwrap();
+    assert_fails!(store.anchored(&["mark"]).check_in_place(), Unavailable, "cannot be reached (Too many");
+}
