@@ -18,7 +18,8 @@ pub enum Operation {
     /// One call to the store at `url`.
     Store { url: String, proof: Proof, path: String, call: StoreCall },
     /// Lists a job's input files. Gives [`Answer::Input`], or [`Answer::Denied`] if this machine does not have them.
-    ListInput { input: InputSpec, ignore_fstab: bool },
+    /// It keeps to the files of the `earlier` listing, unless that is empty or cannot be read.
+    ListInput { input: InputSpec, ignore_fstab: bool, earlier: Bytes },
     /// Gives [`Answer::Objects`]: the files that `ListInput` would give, even if it would refuse them.
     FindInput { input: InputSpec, ignore_fstab: bool },
     /// Refuses if a file in this encoded listing has changed. Gives [`Error::Corrupt`] if the listing is damaged.

@@ -1,16 +1,15 @@
 //! A job's input is listed once, at its submission, so that all members and attempts read the files that its user saw.
 
-use std::time::Duration;
-
 use lockstep_protocol::{InputSpec, MOST_PARTITIONS, PinnedInput, SubmittedInput};
 use lockstep_store::{Bytes, Error};
 
+use super::lister::{Lister, check_same};
 use crate::config::Config;
+use crate::fingerprint;
 use crate::io::{Answer, Io, Operation, Streak, Task};
 use crate::ledger::{Fingerprint, JobRecord};
 use crate::output::claim::ReadOnlySpell;
 use crate::output::patience::Patience;
-use crate::{fingerprint, log};
 
 const EDGES_PER_PARTITION: u64 = 1 << 20;
 
@@ -25,9 +24,6 @@ const AMPLE_PARTITIONS: u32 = 4096;
 /// then does not grow with a worker's share.
 const USUAL_MOST_PARTITIONS_EACH: u32 = 256;
 const USUAL_MOST_PARTITIONS: u32 = 16_384;
-
-/// A listing that is refused is tried once more after this long, since it may have met a remount or a misread.
-const SECOND_LISTING_DELAY: Duration = Duration::from_millis(250);
 
 /// Returns a guess at the edges that the job will hold.
 pub(super) fn estimated_edges(pinned: &PinnedInput, input: &InputSpec) -> u64 {
@@ -54,18 +50,21 @@ pub(super) fn pin(io: &Io, config: &Config, record: &JobRecord) -> Task<Result<P
     let (store_url, build, submitted) = (config.store_url.clone(), config.build, record.input.clone());
     let (folder, input, is_checkup) =
         (record.folder(), record.spec.input.clone(), record.spec.checkup.is_some());
-    let ignore_fstab = record.ignore_fstab;
+    let (ignore_fstab, gives_up) = (record.ignore_fstab, config.ephemeral.is_some());
     Task::start(io, |io| async move {
         let (listing, pinned) = match submitted {
             _ if is_checkup => Default::default(),
             SubmittedInput::Bad(why) => return Err(Error::refused(why)),
-            SubmittedInput::Unseen { ignore_fstab } => list(&io, &store_url, &input, ignore_fstab).await?,
+            SubmittedInput::Unseen { ignore_fstab } => {
+                Lister { io: &io, store_url: &store_url, input: &input, ignore_fstab }.list().await?
+            }
             SubmittedInput::Pinned(it) if it.listing.is_some() && it.build.source == build.source => {
                 return check_partitions(*it, &input);
             }
             SubmittedInput::Pinned(it) => {
                 let cause = "the job's list of input files is missing, or is another build's";
-                list_again(&io, &store_url, &input, ignore_fstab, it.files, cause).await?
+                let lister = Lister { io: &io, store_url: &store_url, input: &input, ignore_fstab };
+                lister.list_again(it.files, it.listing.as_deref(), cause, gives_up).await?
             }
         };
         let (store, path) = (io.store(&store_url), PinnedInput::listing_path(&folder, io.nonce()));
@@ -86,50 +85,6 @@ fn check_partitions(pinned: PinnedInput, input: &InputSpec) -> Result<PinnedInpu
             input.edges, graph.partitions
         ))),
     }
-}
-
-async fn list(
-    io: &Io,
-    store_url: &str,
-    input: &InputSpec,
-    ignore_fstab: bool,
-) -> Result<(Bytes, PinnedInput), Error> {
-    let list_once = || async {
-        match io.persist(|| io.start(Operation::ListInput { input: input.clone(), ignore_fstab })).await? {
-            Answer::Input { listing, pinned } => Ok((listing, pinned)),
-            Answer::Denied(why) => Err(Error::refused(why)),
-            other => panic!("the driver answered a listing with {other:?}"),
-        }
-    };
-    match list_once().await {
-        Err(Error::Refused(_)) => {
-            // The input may have vanished with the store's mount, and is then back once the store answers.
-            io.sleep(SECOND_LISTING_DELAY).await;
-            io.persist(|| io.store(store_url).head(&log::path(0))).await.ok();
-            list_once().await
-        }
-        outcome => outcome,
-    }
-}
-
-/// Makes a listing in place of one that is of no use for this `cause`. It must have the same `files`.
-async fn list_again(
-    io: &Io,
-    store_url: &str,
-    input: &InputSpec,
-    ignore_fstab: bool,
-    files: Fingerprint,
-    cause: &str,
-) -> Result<(Bytes, PinnedInput), Error> {
-    let listed = list(io, store_url, input, ignore_fstab).await;
-    let listed =
-        listed.map_err(|error| Error::refused(format!("{cause}, and cannot be made again: {error}")))?;
-    check_same(listed.1.files, files, cause).map(|()| listed)
-}
-
-fn check_same(found: Fingerprint, pinned: Fingerprint, cause: &str) -> Result<(), Error> {
-    let changed = || Error::refused(format!("{cause}, and the input has changed since the job listed it"));
-    (found == pinned).then_some(()).ok_or_else(changed)
 }
 
 /// The input as a job first listed it. The log's fingerprint stands in if the store has lost or damaged both copies of the listing.
@@ -189,7 +144,10 @@ impl Original {
                 "{loss}, and the coordinator has another build than the job"
             )));
         }
-        Ok(list_again(io, &self.store_url, &self.input, self.ignore_fstab, self.fingerprint, loss).await?.0)
+        let lister =
+            Lister { io, store_url: &self.store_url, input: &self.input, ignore_fstab: self.ignore_fstab };
+        // The job holds its workers meanwhile, so it must not wait without end.
+        Ok(lister.list_again(self.fingerprint, None, loss, true).await?.0)
     }
 
     /// Returns the listing at this path, or what has happened to it if it is of no use.

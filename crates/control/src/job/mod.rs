@@ -31,6 +31,7 @@ mod ending;
 mod health;
 pub(crate) mod history;
 mod input;
+mod lister;
 mod moves;
 mod pace;
 mod placement;

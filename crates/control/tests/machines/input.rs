@@ -54,6 +54,30 @@ fn a_listing_that_cannot_be_used_is_made_again_only_from_the_files_that_the_subm
 }
 
 #[test]
+fn a_job_whose_listing_is_another_builds_waits_for_files_that_are_away() {
+    for (back_as, state, reason) in [("new", Running, ""), ("old", Failed, "the input has changed")] {
+        let mut world = World::with_workers(2);
+        let (build, listing) = ("00000007-00000007".parse().unwrap(), Some("jobs/job/input".into()));
+        let pinned = PinnedInput {
+            listing,
+            build,
+            files: lockstep_control::fingerprint_of(&files("new")),
+            ..PinnedInput::default()
+        };
+        submit(&mut world, SubmittedInput::Pinned(pinned.into()));
+        world.run(60 * SECOND);
+        let status = world.status();
+        assert!(
+            status.state == Queued && format!("{status:?}").contains("only 0 of its 1 files"),
+            "{status:?}"
+        );
+        world.storage.input_files = files(back_as);
+        world.run(10 * SECOND);
+        world.assert_job(state, 1, reason);
+    }
+}
+
+#[test]
 fn an_input_that_the_submitter_has_found_bad_fails_the_job_whatever_the_coordinator_has() {
     let mut world = World::with_workers(2);
     submit(&mut world, SubmittedInput::Bad("line 1 is no edge".into()));

@@ -6,6 +6,7 @@ use lockstep_generate::{Base, Recipe};
 use lockstep_protocol::{InputSpec, VertexTable};
 
 use super::checks::Role;
+use super::earlier::Earlier;
 use super::evidence::Evidence;
 use super::find::FileSet;
 use super::preview::Look;
@@ -21,11 +22,17 @@ impl Listing {
     /// It also fails if the first rows of an input cannot be read, or do not settle which column is which.
     /// Of a graph in WebGraph's format, this reads all of the offsets, or else all of the graph.
     pub fn list(input: &InputSpec) -> Result<Listing> {
+        Listing::list_again(input, &[])
+    }
+
+    /// Does the same, but needs the files of an `earlier` encoded listing, and leaves out those that folders have gained since.
+    pub fn list_again(input: &InputSpec, earlier: &[u8]) -> Result<Listing> {
+        let earlier = &Earlier::of(input, earlier)?;
         let recipe = Recipe::from_url(&input.edges)?;
         let edges = match recipe.as_ref().map(Recipe::base) {
-            _ if several::applies_to(input) => Edges::Files(find_several(input)?),
-            None => find_edges(&input.edges, input)?,
-            Some(Base::Files { url, .. }) => find_edges(url, input)?,
+            _ if several::applies_to(input) => Edges::Files(find_several(input, earlier)?),
+            None => find_edges(&input.edges, input, earlier)?,
+            Some(Base::Files { url, .. }) => find_edges(url, input, earlier)?,
             Some(Base::Generated(spec)) => Edges::Generated(*spec),
         };
         if let Edges::Prepared(folder) = &edges {
@@ -61,8 +68,9 @@ impl Listing {
             let url = &input.edges;
             return Err(Error::BadInput(format!("the ids of {url} are numbers; leave out --ids string")));
         }
-        let beside_edges =
-            |url: Option<&String>, role| url.map(|url| find_beside(&edges, url, role, input)).transpose();
+        let beside_edges = |url: Option<&String>, role| {
+            url.map(|url| find_beside(&edges, url, role, input, earlier)).transpose()
+        };
         let vertices = beside_edges(input.vertices.as_ref(), Role::Vertices)?;
         let labels = beside_edges(input.labels.as_ref(), Role::Table(VertexTable::Initial))?;
         if let Some(set) = &labels {
@@ -96,8 +104,8 @@ impl Listing {
     }
 }
 
-fn find_edges(url: &str, input: &InputSpec) -> Result<Edges> {
-    let (set, all) = FileSet::find_among(url)?;
+fn find_edges(url: &str, input: &InputSpec, earlier: &Earlier) -> Result<Edges> {
+    let (set, all) = earlier.find_among(url)?;
     if let Some(graph) = BvGraph::among(&set)? {
         return Ok(Edges::BvGraph(graph));
     }
@@ -112,22 +120,31 @@ fn find_edges(url: &str, input: &InputSpec) -> Result<Edges> {
     Ok(Edges::Files(set))
 }
 
-fn find_several(input: &InputSpec) -> Result<FileSet> {
-    let find_one =
-        |url: &str| match Recipe::from_url(url)?.is_none().then(|| find_edges(url, input)).transpose()? {
-            Some(Edges::Files(set)) => Ok(set),
-            _ => Err(Error::BadInput(format!(
-                "{url} is a whole graph, and not a table of edges, so it must be the only --input"
-            ))),
-        };
+fn find_several(input: &InputSpec, earlier: &Earlier) -> Result<FileSet> {
+    let find_one = |url: &str| match Recipe::from_url(url)?
+        .is_none()
+        .then(|| find_edges(url, input, earlier))
+        .transpose()?
+    {
+        Some(Edges::Files(set)) => Ok(set),
+        _ => Err(Error::BadInput(format!(
+            "{url} is a whole graph, and not a table of edges, so it must be the only --input"
+        ))),
+    };
     let set = existing(several::gather(input, find_one)?)?;
     checks::mixtures::check(&set, Role::Edges)?;
     checks::partitions::check(&set, Role::Edges, input).map(|()| set)
 }
 
 /// Finds the vertices or a table that go with `edges`.
-fn find_beside(edges: &Edges, url: &str, role: Role, input: &InputSpec) -> Result<FileSet> {
-    let (set, all) = FileSet::find_among(url)?;
+fn find_beside(
+    edges: &Edges,
+    url: &str,
+    role: Role,
+    input: &InputSpec,
+    earlier: &Earlier,
+) -> Result<FileSet> {
+    let (set, all) = earlier.find_among(url)?;
     let set = existing(set)?;
     checks::check(&set, &all, role, input)?;
     if let Edges::Files(edges) = edges {

@@ -2,6 +2,7 @@
 
 mod bare;
 mod checks;
+mod earlier;
 pub(crate) mod evidence;
 pub(crate) mod find;
 pub(crate) mod glob;
@@ -39,7 +40,7 @@ use crate::{Error, Result, prepared};
 /// Two ids of seven digits, a separator and a newline.
 const TYPICAL_LINE_BYTES: u64 = 16;
 
-/// Every input file, with its size and version.
+/// Every input file, with its size and version. Later builds read the first four fields, so those keep their encoding.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Listing {
     pub(crate) edges: Edges,
@@ -58,6 +59,11 @@ pub(crate) enum Edges {
     Generated(GraphSpec),
     Prepared(prepared::Folder),
     BvGraph(BvGraph),
+}
+
+fn intact_body(encoded: &[u8]) -> Option<&[u8]> {
+    let (checksum, body) = encoded.split_first_chunk()?;
+    (u64::from_le_bytes(*checksum) == xxh3_64(body)).then_some(body)
 }
 
 impl Listing {
@@ -103,10 +109,8 @@ impl Listing {
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Listing> {
-        let intact =
-            bytes.split_first_chunk().filter(|(sum, body)| u64::from_le_bytes(**sum) == xxh3_64(body));
-        intact
-            .and_then(|(_, body)| postcard::from_bytes(body).ok())
+        intact_body(bytes)
+            .and_then(|body| postcard::from_bytes(body).ok())
             .ok_or_else(|| Error::BadInput("the job's list of input files is damaged in the store".into()))
     }
 

@@ -38,8 +38,11 @@ pub(super) fn gather(input: &InputSpec, find_one: impl Fn(&str) -> Result<FileSe
             "{url} is in the input twice, which would double its edges; name it once"
         )));
     }
-    let url = Vec::from_iter(input.edge_urls().map(String::as_str)).join(", ");
-    Ok(FileSet { url, root: String::new(), files })
+    Ok(FileSet { url: url_of(input), root: String::new(), files })
+}
+
+pub(super) fn url_of(input: &InputSpec) -> String {
+    Vec::from_iter(input.edge_urls().map(String::as_str)).join(", ")
 }
 
 /// Returns the folders that hold the files of a list on a disk, as far as it can be read.

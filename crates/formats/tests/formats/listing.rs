@@ -260,3 +260,22 @@ fn a_glob_leaves_out_no_file_in_silence_that_it_may_mean() {
     assert!(warnings("p{1,3}.csv").contains("p3.csv"));
     assert_eq!(warnings("{p1,day/p2}.{csv,tsv}") + &warnings("*.{csv,tsv}") + &warnings("*.csv{,.gz}"), "");
 }
+
+#[test]
+fn an_input_that_is_listed_again_has_the_files_of_the_earlier_listing_and_no_others() {
+    let folder = Folder::new();
+    for name in ["edges/a.tsv", "edges/b.tsv", "ids/a.tsv"] {
+        folder.write(name, if name.starts_with("ids") { "7\n" } else { "1 2\n" });
+    }
+    let input = InputSpec { vertices: Some(folder.input("ids").edges), ..folder.input("edges") };
+    let earlier = Listing::list(&input).unwrap();
+    let list_again = || Listing::list_again(&input, &earlier.to_bytes());
+    folder.write("edges/c.tsv", "3 4\n");
+    folder.write("ids/b.tsv", "8\n");
+    assert_eq!(list_again().unwrap().files(), earlier.files());
+    assert_eq!(Listing::list_again(&input, b"a damaged listing").unwrap().files().len(), 5);
+    fs::remove_file(folder.input("edges/b.tsv").edges).unwrap();
+    assert!(list_again().unwrap_err().to_string().contains("b.tsv has vanished"));
+    let moved = folder.write("moved.tsv", "1 2\n");
+    assert_eq!(Listing::list_again(&moved, &earlier.to_bytes()).unwrap().files().len(), 1);
+}

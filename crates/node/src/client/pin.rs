@@ -44,7 +44,11 @@ impl Pin {
     ) -> Result<Pin, Error> {
         let (began, mut has_refused, mut has_warned) = (Instant::now(), false, false);
         let (input, listing) = loop {
-            match inspector::examine(&Question::List { input: spec.clone(), ignore_fstab }) {
+            match inspector::examine(&Question::List {
+                input: spec.clone(),
+                ignore_fstab,
+                earlier: Vec::new(),
+            }) {
                 Finding::Listed { listing, pinned } => {
                     let input = SubmittedInput::Pinned(Box::new(PinnedInput { build, ..pinned }));
                     break (input, Some((listing.into(), PinnedInput::listing_path(folder, key.0))));

@@ -173,7 +173,8 @@ impl Home<'_> {
             }
             _ => return Ok(None),
         };
-        let question = Question::List { input: input.clone(), ignore_fstab: job.ignore_fstab };
+        let question =
+            Question::List { input: input.clone(), ignore_fstab: job.ignore_fstab, earlier: Vec::new() };
         let Finding::Listed { listing, pinned } = inspector::examine(&question) else { return Ok(None) };
         if job
             .input_files()

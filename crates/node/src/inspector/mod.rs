@@ -45,7 +45,7 @@ struct Outage {
 /// The operations `ListInput`, `FindInput` and `CheckInput`.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Question {
-    List { input: InputSpec, ignore_fstab: bool },
+    List { input: InputSpec, ignore_fstab: bool, earlier: Vec<u8> },
     Find { input: InputSpec, ignore_fstab: bool },
     Check { listing: Vec<u8>, ignore_fstab: bool },
 }
@@ -137,7 +137,9 @@ pub fn inspect() -> io::Result<()> {
 
 fn answer(question: &Question) -> lockstep_formats::Result<Finding> {
     match question {
-        Question::List { input, ignore_fstab } => disks::while_mounted(input, *ignore_fstab, || list(input)),
+        Question::List { input, ignore_fstab, earlier } => {
+            disks::while_mounted(input, *ignore_fstab, || list(input, earlier))
+        }
         Question::Find { input, ignore_fstab } => disks::while_mounted(input, *ignore_fstab, || {
             find_files(input).map(with_strict_versions).map(Finding::Found)
         }),
@@ -155,8 +157,8 @@ fn answer(question: &Question) -> lockstep_formats::Result<Finding> {
     }
 }
 
-fn list(input: &InputSpec) -> lockstep_formats::Result<Finding> {
-    Listing::list(input).map(|listing| Finding::Listed {
+fn list(input: &InputSpec, earlier: &[u8]) -> lockstep_formats::Result<Finding> {
+    Listing::list_again(input, earlier).map(|listing| Finding::Listed {
         listing: listing.to_bytes(),
         pinned: PinnedInput {
             files: lockstep_control::fingerprint_of(&with_strict_versions(listing.files())),

@@ -147,6 +147,29 @@ fn a_store_of_the_newest_release_is_served_as_it_is() {
 }
 
 #[test]
+fn a_job_that_the_newest_release_has_queued_waits_for_an_input_that_is_away() {
+    let (recording, site) = (Recording::of("eff07101"), Site::new());
+    let rename = |from: &str, to: &str| {
+        for input in ["small", "small.tsv"].map(|name| format!("{}/{name}", recording.root)) {
+            fs::rename(format!("{input}{from}"), format!("{input}{to}")).unwrap();
+        }
+    };
+    rename("", ".away");
+    let cluster = Cluster::new(&site, &recording.store).with_processes(3, "--threads 1");
+    // Only the earlier build's listing can tell that a file has vanished.
+    for (job, why) in
+        [("queued", "waiting to list the input again"), ("queued-python", "small.tsv has vanished")]
+    {
+        let status = cluster.await_status(job, |it| it.reason.iter().any(|it| it.contains(why)));
+        assert_eq!(status.state, JobState::Queued);
+    }
+    cluster.lockstep("cancel running").succeeded();
+    rename(".away", "");
+    cluster.await_done("queued");
+    recording.verify(&site, "queued", "wcc");
+}
+
+#[test]
 fn a_migration_that_is_killed_at_any_step_is_finished_by_the_next() {
     side_by_side(MIGRATED_RELEASES, |release| {
         let recording = Recording::of(release);
