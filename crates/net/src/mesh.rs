@@ -123,6 +123,10 @@ impl Mesh {
         self.0.options.attempt
     }
 
+    pub fn failure_timeout(&self) -> Duration {
+        self.0.options.failure_timeout
+    }
+
     pub fn members(&self) -> usize {
         self.0.routes.members()
     }

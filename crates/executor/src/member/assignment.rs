@@ -16,17 +16,20 @@ use lockstep_store::Pace;
 use super::control_channel::ControlChannel;
 use super::data::{Event, Member, Task, Upload};
 use super::peers::Peers;
+use crate::storage::bad_sectors::BadSectors;
 
 pub struct Assignment {
     pub plan: Arc<AttemptPlan>,
     pub mesh: Arc<Mesh>,
+    pub bad_sectors: BadSectors,
     peers: Arc<Peers>,
     control_channel: Arc<ControlChannel>,
 }
 
 impl Assignment {
     pub(super) fn among(peers: Arc<Peers>, control_channel: Arc<ControlChannel>) -> Assignment {
-        Assignment { plan: peers.plan.clone(), mesh: peers.mesh.clone(), peers, control_channel }
+        let bad_sectors = BadSectors::new(peers.mesh.failure_timeout());
+        Assignment { plan: peers.plan.clone(), mesh: peers.mesh.clone(), bad_sectors, peers, control_channel }
     }
 
     #[cfg(test)]

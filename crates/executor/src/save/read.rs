@@ -1,6 +1,7 @@
 //! Reads back the partitions that this member lacks.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use lockstep_engine::PagedPartition;
 use lockstep_engine::{Error, Result, parallel_map};
@@ -35,8 +36,11 @@ pub fn read_graph(
                 assignment.announce(|progress| progress.graph_missed_by = Some(assignment.mesh.rank()));
             }
         };
-        let open =
-            |file| Opened::new(store, file, pace).inspect_err(note_if_missing).map_err(failure::of_saved);
+        let open = |file| {
+            Opened::new(assignment, store, file, pace)
+                .inspect_err(note_if_missing)
+                .map_err(|error| failure_of(assignment, file, error))
+        };
         let opened = parallel_map(files, |(), file| unless_damaged(open(file)))?;
         let opened: Vec<Opened> = opened.into_iter().flatten().collect();
         if survey.is_none() {
@@ -74,19 +78,31 @@ pub(super) fn transfer<T: Send>(
     })
 }
 
+fn failure_of(assignment: &Assignment, file: &SavedFile, error: lockstep_store::Error) -> Error {
+    failure::of_saved(assignment.bad_sectors.judge(Instant::now(), &file.path, error))
+}
+
 struct Opened<'a> {
+    assignment: &'a Assignment,
     file: &'a SavedFile,
     bundle: BundleReader,
 }
 
 impl<'a> Opened<'a> {
-    fn new(store: &Store, file: &'a SavedFile, pace: &Pace) -> lockstep_store::Result<Self> {
-        Ok(Opened { file, bundle: BundleReader::open(store, &file.path, pace.clone())? })
+    fn new(
+        assignment: &'a Assignment,
+        store: &Store,
+        file: &'a SavedFile,
+        pace: &Pace,
+    ) -> lockstep_store::Result<Self> {
+        Ok(Opened { assignment, file, bundle: BundleReader::open(store, &file.path, pace.clone())? })
     }
 
     fn only_piece(&self, key: u64) -> Result<Vec<u8>> {
         let piece = self.bundle.pieces(key).next();
-        piece.ok_or_else(|| failure::damaged("a saved file lacks a section"))?.map_err(failure::of_saved)
+        piece
+            .ok_or_else(|| failure::damaged("a saved file lacks a section"))?
+            .map_err(|error| failure_of(self.assignment, self.file, error))
     }
 
     fn decode<T>(&self, key: u64, decode: impl FnOnce(&[u8]) -> Option<T>) -> Result<T> {

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lockstep_checkpoint::FileClient;
 use lockstep_engine::{
@@ -346,6 +346,11 @@ impl Segment<'_> {
     }
 
     fn failure(&self, error: lockstep_store::Error) -> Error {
+        let url = |path| format!("{}/{path}", self.segments.store.url());
+        let error = match self.stored {
+            Some((path, _)) => self.assignment.bad_sectors.judge(Instant::now(), &url(path), error),
+            None => error,
+        };
         if self.stored.is_some() {
             return failure::of_checkpoint(error, self.name.rank);
         }

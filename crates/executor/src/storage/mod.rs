@@ -1,5 +1,6 @@
 //! What every stage needs that reads or writes the store, the input or the output.
 
+pub mod bad_sectors;
 pub mod failure;
 pub mod overlap;
 pub mod probe;
