@@ -38,3 +38,40 @@ The set-up was that of [the first runs](sixteen-machines.md), with an MTU of 60,
 Loading took 86 s, in which two reads of the store got no answer for 20 s. The supersteps took 85 s. The leader then went from 799 workers to 607, and named slow or lossy links.
 
 The cause is not known. `8565f6d` did not run on those machines, so a regression cannot be told from a bad network. The store also had 6 volumes for each bucket and machine, instead of 24.
+
+### A second reading
+
+No report, log or counter of that try was kept, so the paragraphs above are its whole record. **They do not settle its cause.** What follows compares them with
+[three earlier runs of that size](../bench/results/scale/full-size) at `925d82a`, with the first job of `08f5fc1c` on 16 machines, and with the code. Nothing was run.
+
+| | `925d82a`, 100 machines | `08f5fc1c`, 16 | `08f5fc1c`, 100 |
+|---|--:|--:|--:|
+| Loading, s | 22 to 27, with a loss | 39 | 86 |
+| Reading the input, s | 7 to 10 | 26.5 | Unknown |
+| A superstep, s | 1.3 to 1.45, the median | 0.79, the median | About 9.4, the mean |
+| Bytes that a machine sent to others, for each superstep | 115 MB | 105 MB | Unknown |
+| A worker's links to other machines | 99 | 15 | 99 |
+| Retransmission timeouts in the first job | 7,284 | 35 | Unknown |
+
+**What is shown**
+
+- **The eviction did not cause the slowness,** which came first. [Sound machines could be evicted](bugs/machines-are-evicted-for-the-jobs-own-traffic.md) for the job's own traffic, and 24 machines fit that bug's bound of 25. That is no proof that it acted here.
+- **The width alone explains neither time.** An earlier version did the same work on as many machines in a third of the time for loading, and in a seventh for a superstep. A machine's traffic hardly grows with the width.
+- **One unanswered read holds all 800 workers.** A request to a bucket is given up after 20 s of silence, and no other member takes over a late split. The two such reads cost up to 40 s if one followed the other, and up to 20 s if they overlapped.
+  That leaves 20 s or more of the 60 s by which loading was late.
+- **The store's fewer volumes need not have mattered.** Six hold 6 GiB for each bucket and machine, and a machine's share was 2.8 GiB of input, and 2.3 GiB of saved graph at `925d82a`. The record does not say what else lay there.
+- **The try had 799 workers before the eviction.** If the 800th was lost during the job, one of the two times may include a recovery.
+
+**What is guessed**
+
+- **Lost packets are the likeliest cause of both,** since they would also explain the unanswered reads and the leader's complaint. A link carries about 145 KB in a superstep at this width, which is three packets at an MTU of 60,000, against 15 on 16 machines.
+  So few may leave a loss to TCP's timeout, and each barrier waits for the worst of 39,600 links. The earlier runs had 33 times as many timeouts for each machine as the run on 16, and their MTU was not recorded.
+- **Uploads may have begun just before the eviction.** A member may start to save its graph once it has computed for as long as it loaded, and the eviction came after 85 s of supersteps and 86 s of loading.
+  But at that pace it does so only if it spends less than about a quarter of its time blocked or on its links, which speaks against the first guess.
+- **A regression is not excluded.** Shared memory within a machine, and coded checkpoints with their 79,200 fragments, have run on 100 separate machines only in this try.
+
+**The code.** No defect of width was found in the assignment of splits, their reading, the shuffle, the choice of routes or the sizes of the links' buffers. The engine's stripes and the sending of fragments were not read.
+One size does shrink with the width: without spare memory, each of a worker's 106 connections buffers 19 KiB, which is a third of such a packet. Spare memory raises that, and its effect was not measured.
+
+**Only separate machines can settle the rest.** Run `lockstep doctor` first, and then this version and `8565f6d` in turns on the same machines, at two MTUs, with 24 volumes, and once without checkpoints.
+Keep the status, the leader's log and the kernels' counters of a run that is cut off, too.
