@@ -6,8 +6,10 @@ import subprocess
 import time
 from pathlib import Path
 
+import numpy
 import pytest
 from sites import (
+    CHAIN,
     ENDLESS,
     SHORT,
     Process,
@@ -213,6 +215,34 @@ def test_a_job_that_is_done_by_its_receipt_keeps_what_its_report_has_found(site:
     after, names = status("ranks"), ("aggregators", "converged", "missing_seeds")
     changes = {name: (before[name], after[name]) for name in names if before[name] != after[name]}
     assert not changes, changes
+
+
+def test_a_job_that_is_done_by_its_receipt_keeps_a_large_aggregator(site: Site) -> None:
+    counts = lockstep.Sum(lockstep.Array[float, 1000])
+
+    @lockstep.program()
+    def count(v: Vertex[int, int], messages: Messages[int]) -> None:
+        v.aggregate(counts, numpy.ones(1000))
+        v.vote_to_halt()
+
+    count.compile("count.so")
+    leader = finish_after_a_backup(site, f"count.so --input {CHAIN}")
+    site.restore(leader)
+    do("lockstep wait ranks --store store")
+    assert status("ranks")["aggregators"] == {"counts": [1000] * 1000}
+
+
+def test_a_finished_job_still_knows_its_input_in_a_store_that_has_moved(site: Site) -> None:
+    leader, _ = site.lead(), site.work()
+    Path("store/links.tsv").write_text("1 2\n")
+    line = "lockstep submit wcc --input {0}/links.tsv --output {0}/labels --job-id labels --store {0}"
+    do(line.format("store"))
+    do("lockstep wait labels --store store")
+    stop(leader)
+    os.rename("store", "moved")
+    do("lockstep store alias --store moved")
+    site.lead("moved")
+    do(line.format("moved"))
 
 
 def test_adopt_tells_of_entries_that_the_copy_lacks(site: Site) -> None:

@@ -36,7 +36,7 @@ impl HttpPort {
     /// on loopback.
     pub fn open(listen: &str, advertised: &str) -> Result<HttpPort, Error> {
         let open = || -> io::Result<HttpPort> {
-            let listener = port::bind(listen)?;
+            let listener = port::bind(&port::in_family_of(listen, advertised))?;
             let bound = listener.local_addr()?;
             let host =
                 Some(host_of(advertised)).filter(|host| bound.ip().is_unspecified() && !is_loopback(host));

@@ -99,6 +99,7 @@ impl Owned {
                 "result/part-*",
                 ".result.lockstep/claim-%",
                 ".result.lockstep-receipt",
+                ".result.lockstep-findings",
                 ".result.lockstep/staging-%/success-%",
                 ".result.lockstep/staging-%/success-%.label",
                 ".result.lockstep/staging-%/commit-%",

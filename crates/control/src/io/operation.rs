@@ -58,6 +58,7 @@ pub enum StoreCall {
     List,
     Put(Bytes),
     Create(Bytes),
+    CreatePrivate(Bytes),
     Publish {
         to: String,
     },

@@ -72,6 +72,10 @@ impl Remote {
         self.start(path, StoreCall::Create(content))
     }
 
+    pub fn create_private(&self, path: &str, content: Bytes) -> Pending {
+        self.start(path, StoreCall::CreatePrivate(content))
+    }
+
     pub fn publish(&self, from: &str, to: String) -> Pending {
         self.start(from, StoreCall::Publish { to })
     }

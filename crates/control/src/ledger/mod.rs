@@ -377,6 +377,7 @@ impl JobRecord {
             pinned.files = files;
         }
         self.start.iter_mut().for_each(|start| start.input = files);
+        self.tally.input_by_receipt = self.tally.input_by_receipt.and(Some(files));
     }
 
     /// Whether the job has failed or was cancelled, or is on its way to such an end. A retry may then take its id.

@@ -48,7 +48,11 @@ pub(crate) async fn stage_marker(
     let (output, staging) = (&tenure.output, tenure.output.staging_store(io, tenure.key));
     let put_fresh_marker = || async {
         let name = fresh_marker(io);
-        let put = staging.put_labelled(&name, receipt.map(|it| it.label_of(&name)).unwrap_or_default()).await;
+        let label = match receipt {
+            Some(receipt) => receipt.label_for(io, output, &name).await,
+            None => String::new(),
+        };
+        let put = staging.put_labelled(&name, label).await;
         // A job that has taken the folder has deleted this staging, and then the put would be tried for ever.
         if put.is_err()
             && let Err(refusal) = tenure.check_still_held(io).await
@@ -88,7 +92,7 @@ pub(crate) async fn replace_marker(
     let staging = tenure.output.staging_store(io, tenure.key);
     let replace = || async {
         let name = fresh_marker(io);
-        staging.put_labelled(&name, receipt.label_of(&name)).await?;
+        staging.put_labelled(&name, receipt.label_for(io, &tenure.output, &name).await).await?;
         let version = unless_vanished(staging.head(&name).await)?.map(|it| it.version);
         Ok(Ok((name, version)))
     };

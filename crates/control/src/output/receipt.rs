@@ -11,6 +11,7 @@ use lockstep_protocol::{JobKey, JobStatus, Part, Summary};
 use lockstep_store::outputs::{SUCCESS, digest_of_files};
 use lockstep_store::{Error, MOST_LABEL_BYTES, Object};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::retry::MOST_COPIES_AT_ONCE;
 use super::{Output, published_name};
@@ -19,6 +20,9 @@ use crate::io::Io;
 use crate::ledger::{Commit, Fingerprint, JobRecord};
 
 const TOKEN_RECHECK: Duration = Duration::from_secs(2);
+
+/// Anybody who can write beside the output can replace the file of findings, so it is read with a bound.
+const MOST_FINDINGS_BYTES: u64 = 64 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Receipt {
@@ -38,6 +42,9 @@ pub(crate) struct Receipt {
     pub messages: u64,
     #[serde(default)]
     pub summary: Summary,
+    /// A hash of the whole summary, if this one is abridged. That then lies in a file beside the output.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    findings: Option<u64>,
 }
 
 impl Receipt {
@@ -60,6 +67,7 @@ impl Receipt {
             rows,
             superstep,
             messages,
+            findings: None,
             summary: Summary {
                 aggregators: status.aggregators.clone(),
                 string_aggregators: status.string_aggregators.clone(),
@@ -69,9 +77,32 @@ impl Receipt {
         }
     }
 
-    /// The marker's name in the staging tells the commits of one job apart. A label is short, so it may have to leave out
-    /// the examples of missing seeds, and then the largest aggregators.
-    pub(super) fn label_of(&self, marker: &str) -> String {
+    /// Returns the label for a marker, whose name in the staging tells the commits of one job apart. A summary that does not fit
+    /// is first written beside the output. That is tried only once, since it serves only after a restore.
+    pub(super) async fn label_for(&self, io: &Io, output: &Output, marker: &str) -> String {
+        let (receipt, store, path) = (self.abridged_for(marker), output.parent(io), findings_path(output));
+        if receipt.findings.is_some() {
+            store.delete(&path).await.ok();
+            if let Err(error) = store.create_private(&path, to_ascii_json(&self.summary).into()).await {
+                tracing::warn!("committing without a copy of the job's large aggregators: {error}");
+            }
+        }
+        to_ascii_json(&(marker, &receipt))
+    }
+
+    /// Puts back what the label has left out, unless somebody has removed or replaced that file.
+    async fn unabridged(self, io: &Io, output: &Output) -> Receipt {
+        let Some(hash) = self.findings else { return self };
+        let (store, path) = (output.by_name().parent(io), findings_path(output));
+        let content = io.persist(|| store.peek(&path, MOST_FINDINGS_BYTES)).await.unwrap_or_default();
+        match (xxh3_64(&content) == hash).then(|| serde_json::from_slice(&content)) {
+            Some(Ok(summary)) => Receipt { summary, findings: None, ..self },
+            _ => self,
+        }
+    }
+
+    /// A label is short, so it may have to leave out the examples of missing seeds, and then the largest aggregators.
+    fn abridged_for(&self, marker: &str) -> Receipt {
         let mut receipt = self.clone();
         loop {
             let label = to_ascii_json(&(marker, &receipt));
@@ -81,9 +112,10 @@ impl Receipt {
                 || (missing_seeds.examples.pop().is_none()
                     && largest.and_then(|it| aggregators.remove(&it)).is_none())
             {
-                return label;
+                return receipt;
             }
             string_aggregators.retain(|name| aggregators.contains_key(name));
+            receipt.findings.get_or_insert_with(|| xxh3_64(to_ascii_json(&self.summary).as_bytes()));
         }
     }
 
@@ -153,6 +185,7 @@ pub(crate) async fn find(
     let files = io.persist(|| fingerprint::output_files(io, output)).await?;
     let (markers, parts): (Vec<_>, Vec<_>) = files.iter().partition(|file| file.path == SUCCESS);
     let is_whole = !markers.is_empty() && receipt.vouches_for(io, output, &parts).await?;
+    let receipt = receipt.unabridged(io, output).await;
     Ok((is_whole || has_ended).then(|| (receipt, is_whole.then(|| fingerprint::of(&files)))))
 }
 
@@ -191,6 +224,10 @@ pub(super) async fn read_at(
     Ok(serde_json::from_slice(&label).ok())
 }
 
+fn findings_path(output: &Output) -> String {
+    format!("{}-findings", output.claims())
+}
+
 /// A label travels in a header of HTTP, which has only ASCII and does not keep runs of spaces.
 fn to_ascii_json(value: &impl Serialize) -> String {
     let escape = |unit: u16| match u8::try_from(unit) {
@@ -221,7 +258,7 @@ mod tests {
         let counts = json!({"key": 1, "parts": 2, "vertices": 3, "edges": 4, "superstep": 5, "messages": 6});
         let summary = serde_json::from_value(summary).unwrap();
         let receipt = Receipt { summary, ..serde_json::from_value(counts).unwrap() };
-        let label = receipt.label_of("success-0");
+        let label = to_ascii_json(&("success-0", receipt.abridged_for("success-0")));
         assert!(label.len() <= MOST_LABEL_BYTES && label.bytes().all(|it| it.is_ascii_graphic()));
         (receipt.summary, serde_json::from_str::<(String, Receipt)>(&label).unwrap().1.summary)
     }
@@ -233,10 +270,9 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "an aggregator is lost")]
-    fn a_receipt_keeps_a_large_aggregator() {
-        let (summary, kept) = through_a_label(Vec::from_iter(0..1000).into());
+    fn a_label_leaves_out_only_the_aggregator_that_is_too_large() {
+        let (_, kept) = through_a_label(Vec::from_iter(0..1000).into());
         assert_eq!((kept.converged, kept.missing_seeds.count), (Some(false), 1));
-        assert!(summary.aggregators == kept.aggregators, "an aggregator is lost");
+        assert_eq!(Vec::from_iter(kept.aggregators.keys()), ["größe  eins"]);
     }
 }

@@ -187,7 +187,9 @@ impl Storage {
                 self.objects.get(&format!("{root}/{eraser}")).ok_or(Error::NotFound(eraser))?;
                 self.objects.remove(&url);
             }
-            StoreCall::Create(content) => return self.create(url, content),
+            StoreCall::Create(content) | StoreCall::CreatePrivate(content) => {
+                return self.create(url, content);
+            }
             StoreCall::Publish { .. } if self.aborted_uploads.contains(&url) => {
                 let is_listed = self.uploads.contains_key(&url);
                 return Err(if is_listed { Error::Changed(url) } else { Error::Corrupt(url) });

@@ -27,7 +27,7 @@ impl Port {
         let limit = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).ok();
         let open = || -> io::Result<Port> {
-            let listener = bind(listen)?;
+            let listener = bind(&in_family_of(listen, advertise.as_deref().unwrap_or_default()))?;
             let bound = listener.local_addr()?;
             Ok(Port { advertised: advertised(bound, advertise), local_address: local(bound), listener })
         };
@@ -75,6 +75,15 @@ fn local(bound: SocketAddr) -> SocketAddr {
     }
 }
 
+/// A port on all interfaces must take calls at its advertised address, even if that is of IPv6.
+pub(crate) fn in_family_of(listen: &str, advertised: &str) -> String {
+    let is_ipv6 = advertised.starts_with('[') || advertised.parse::<IpAddr>().is_ok_and(|ip| ip.is_ipv6());
+    match listen.strip_prefix("0.0.0.0:") {
+        Some(port) if is_ipv6 => format!("[::]:{port}"),
+        _ => listen.to_owned(),
+    }
+}
+
 /// A host that is given without a port gets the one that was bound.
 pub(crate) fn advertised(bound: SocketAddr, given: Option<String>) -> String {
     match given {
@@ -112,6 +121,14 @@ mod tests {
         let port = Port::open("0.0.0.0:0", None).unwrap();
         assert!(!port.advertised.starts_with("0.0.0.0"));
         std::net::TcpStream::connect(&port.advertised).unwrap();
+    }
+
+    #[test]
+    fn a_wildcard_takes_the_family_of_the_advertised_address() {
+        let listen = |advertised| in_family_of("0.0.0.0:7000", advertised);
+        assert_eq!(["fd00::1", "[fd00::1]:80"].map(listen), ["[::]:7000"; 2]);
+        assert_eq!(["10.0.0.1", "alpha:80", ""].map(listen), ["0.0.0.0:7000"; 3]);
+        assert_eq!(in_family_of("127.0.0.1:0", "::1"), "127.0.0.1:0");
     }
 
     #[test]

@@ -123,6 +123,7 @@ impl Home<'_> {
         let published = self.find_output(job, &spec.output).or(job.published);
         let reads_the_store = job.may_compute() && spec.input.urls().any(|url| self.path_of(url).is_some());
         let found = if reads_the_store { self.find_input(job, &spec.input, build)? } else { None };
+        let found = found.or_else(|| self.find_renamed_input(job, &spec.input));
         if spec == job.spec && published == job.published && found.is_none() {
             return Ok(None);
         }
@@ -196,6 +197,21 @@ impl Home<'_> {
             None => self.lasting_facts(&now).keys().all(|path| path.starts_with(CLIENTS_PREFIX)),
         });
         Ok(is_same.then(|| FoundInput { files: pinned.files, listing: path.cloned().zip(Some(listing)) }))
+    }
+
+    /// Recognises an input that has only been renamed. That takes no listing, which a job lacks after its end or an upgrade.
+    fn find_renamed_input(&self, job: &JobRecord, input: &InputSpec) -> Option<FoundInput> {
+        let (old_url, _) = job.spec.input.urls().zip(input.urls()).find(|(old, new)| old != new)?;
+        let old_root = old_url.strip_suffix(self.path_of(old_url)?)?;
+        let question = Question::Find { input: input.clone(), ignore_fstab: job.ignore_fstab };
+        let Finding::Found(files) = inspector::examine(&question) else { return None };
+        let as_it_was = |file: &Object| match path_within(&self.url, &file.path) {
+            Some(path) => Object { path: format!("{old_root}{path}"), ..file.clone() },
+            None => file.clone(),
+        };
+        let is_same =
+            Some(fingerprint::of(&Vec::from_iter(files.iter().map(as_it_was)))) == job.input_files();
+        is_same.then(|| FoundInput { files: fingerprint::of(&files), listing: None })
     }
 
     /// Returns each file's size, and as much of its version as a copy of the store keeps. An archive may have only whole seconds.

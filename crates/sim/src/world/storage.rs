@@ -287,7 +287,9 @@ impl Request {
                     crate::checks::upload_aborted(&self.caller.world, id);
                 }
             }
-            StoreCall::Create(bytes) => self.create(path, bytes.clone(), None)?,
+            StoreCall::Create(bytes) | StoreCall::CreatePrivate(bytes) => {
+                self.create(path, bytes.clone(), None)?
+            }
             StoreCall::Publish { to } => {
                 let (bytes, to) = (existing()?, real_path(&format!("{url}/{to}")));
                 if storage.objects.borrow().get(&to).is_none_or(|it| it.source.as_deref() != Some(path)) {
