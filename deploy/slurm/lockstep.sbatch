@@ -110,12 +110,12 @@ requeue_without_node() {
 }
 
 # Slurm runs no script for a batch job that is cancelled while it waits or is suspended, so its job is cancelled here.
+# The job $1 is spared.
 cancel_abandoned_jobs() {
     local status batch_jobs id owner
     status=$(lockstep status --store "$store") && batch_jobs=$(list_batch_jobs) || return
     for id in $(awk 'jobs && !/ s +(done|failed|cancelled)/ { print $1 } !NF { jobs = 1 }' <<<"$status"); do
-        # Without --retry, a batch job carries on the job that has its name.
-        [[ $id != "$job" || $retries ]] || continue
+        [[ $id != "${1:-}" ]] || continue
         read -r owner _ 2>/dev/null <"$notes/$id" || owner=$id
         if [[ $owner =~ ^slurm-[0-9]+$ && $owner != "slurm-$SLURM_JOB_ID" ]] && ! grep -qxF "$owner" <<<"$batch_jobs"; then
             lockstep cancel "$id" --store "$store" || return
@@ -132,7 +132,7 @@ cancel_abandoned_claimants() {
         [[ -f $claim && $(<"$claim") =~ \"job\":\"([^\"]+)\",\"store\":\"([^\"]+)\" ]] || continue
         id=${BASH_REMATCH[1]} other=${BASH_REMATCH[2]}
         note=$(notes_of "$other")/$id
-        if [[ -O $note ]] && read -r owner cluster <"$note" && [[ $cluster == "$SLURM_CLUSTER_NAME" ]] &&
+        if [[ -O $note && ! $note -ef $notes/$id ]] && read -r owner cluster <"$note" && [[ $cluster == "$SLURM_CLUSTER_NAME" ]] &&
             batch_jobs=$(list_batch_jobs) && ! grep -qxF "$owner" <<<"$batch_jobs"; then
             cancel_without_cluster "$id" "$other"
         fi
@@ -198,7 +198,7 @@ for nth in "${!nodes[@]}"; do
     fi
 done
 # A coordinator may start later than `lockstep status` waits for one.
-until cancel_abandoned_jobs || ((SECONDS > 90)); do
+until cancel_abandoned_jobs "$job" || ((SECONDS > 90)); do
     sleep 1
 done
 cancel_abandoned_claimants
@@ -209,7 +209,12 @@ for entry in "${nodes[@]}"; do
 done
 
 await_workers
-lockstep submit --store "$store" "$@" >/dev/null || exit
+# An abandoned job of this name is carried on if it is the same, and otherwise gives way to --retry.
+lockstep submit --store "$store" "$@" >/dev/null || {
+    code=$?
+    ((code == 1)) && [[ $retries && -f $notes/$job ]] && cancel_abandoned_jobs || exit $code
+    lockstep submit --store "$store" "$@" >/dev/null || exit
+}
 mkdir -p "$notes" && echo "slurm-$SLURM_JOB_ID $SLURM_CLUSTER_NAME" >"$notes/$job"
 # A signal that ends only `lockstep wait` says nothing about the job.
 while true; do

@@ -17,3 +17,5 @@ If both then commit, the one that loses the first part publishes the other's com
 
 **What is left.** A resumed job that is cancelled or fails in the copy releases the claim and the token that it shares with the original, whose job then waits until it is submitted again. Keeping them would leave every real restore with a claim that nobody can release.
 `test_a_job_that_is_resumed_and_cancelled_in_a_copy_goes_on_in_the_stopped_original` is expected to fail.
+
+Under load, the stricter test also showed that a search for the receipt waited for ever if the token went while it ran. It now begins again.

@@ -6,7 +6,7 @@
 
 **Cause.** The log holds paths inside the store as the submitter's absolute URLs, and nothing translates them. `alias` in `crates/node/src/admin.rs` adds URLs to the identity, and never retires one.
 
-**Fix.** `alias` retires a URL that no longer leads to a stopped store. Such a URL still works where it leads to the very same folder, as another machine's mount does.
+**Fix.** `alias` retires a URL that no longer leads to a stopped store. Such a URL still works on a machine that does not see the store elsewhere, since it may be that machine's mount.
 Before a coordinator serves, `crates/node/src/coordinator/relocation.rs` seeks each job's files at their paths within the store, and logs their new URLs and versions if their content is the same. So an adopted copy reads and writes its own files too, and not the original's.
 A client that mounts the store at another path translates its URLs to the leader's and back.
 Relative paths in the log were the other choice. They would have left out every job of an earlier release, and the versions that a copy changes.

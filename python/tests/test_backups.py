@@ -232,19 +232,6 @@ def test_a_job_that_is_done_by_its_receipt_keeps_a_large_aggregator(site: Site) 
     assert status("ranks")["aggregators"] == {"counts": [1000] * 1000}
 
 
-def test_a_finished_job_still_knows_its_input_in_a_store_that_has_moved(site: Site) -> None:
-    leader, _ = site.lead(), site.work()
-    Path("store/links.tsv").write_text("1 2\n")
-    line = "lockstep submit wcc --input {0}/links.tsv --output {0}/labels --job-id labels --store {0}"
-    do(line.format("store"))
-    do("lockstep wait labels --store store")
-    stop(leader)
-    os.rename("store", "moved")
-    do("lockstep store alias --store moved")
-    site.lead("moved")
-    do(line.format("moved"))
-
-
 def test_adopt_tells_of_entries_that_the_copy_lacks(site: Site) -> None:
     leader = site.lead()
     submit(SHORT)

@@ -484,9 +484,6 @@ def test_workers_keep_checkpoints_on_their_nodes_disks_and_get_the_users_options
     assert batch.end() == ("CANCELLED", 1)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/a-repeated-batch-job-starts-over.md"
-)
 def test_a_batch_job_that_is_repeated_with_retry_carries_its_job_on(
     own_slurm: slurm_cluster.Slurm, tmp_path: Path
 ) -> None:
@@ -506,5 +503,4 @@ def test_a_batch_job_that_is_repeated_with_retry_carries_its_job_on(
     report = status(second.store, second.job)
     own_slurm("scancel", second.id)
     second.end()
-    if report["key"] != key:
-        pytest.fail("the job was cancelled, and has started over")
+    assert report["key"] == key

@@ -102,7 +102,7 @@ pub fn alias(store_url: &str) -> Result<Vec<String>> {
     identity.add(&store)?;
     let vacated = identity.vacated_urls();
     if !vacated.is_empty() && is_stopped(&store)? {
-        identity.retire(vacated, &store);
+        identity.retire(vacated);
     }
     if identity != before {
         identity.write(&store)?;

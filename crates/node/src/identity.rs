@@ -7,7 +7,7 @@
 use lockstep_control::log;
 use lockstep_control::sealed::{self, FORMAT, OLDEST_READ_FORMAT};
 use lockstep_protocol::StoreId;
-use lockstep_store::cluster::inode_of;
+use lockstep_store::cluster::is_same_folder;
 use lockstep_store::{Error, Result, Store, real_url};
 use serde::{Deserialize, Serialize};
 
@@ -23,12 +23,9 @@ pub(crate) struct StoreIdentity {
     pub id: StoreId,
     /// The real URL at which the store was founded, and then its aliases.
     pub urls: Vec<String>,
-    /// The URLs that the store seems to have left.
+    /// The URLs that the store seems to have left. One may only be another machine's path to it.
     #[serde(default)]
     pub former_urls: Vec<String>,
-    /// The [`inode_of`] the store when it last left a URL. That URL may only be another machine's path to it, which this proves.
-    #[serde(default)]
-    pub inode: Option<u64>,
     /// The URLs of the stores from which this one was copied.
     #[serde(default)]
     pub copied_from: Vec<String>,
@@ -42,7 +39,6 @@ impl StoreIdentity {
             id: StoreId(host::random()),
             urls: vec![real_url(store.url())?],
             former_urls: Vec::new(),
-            inode: None,
             copied_from: Vec::new(),
         })
     }
@@ -68,10 +64,15 @@ impl StoreIdentity {
         store.put(PATH, self.encode().into())
     }
 
+    /// A former URL counts unless this machine sees the store elsewhere.
     pub fn lists(&self, store: &Store) -> Result<bool> {
         let url = real_url(store.url())?;
-        let is_same_folder = || self.inode.is_some() && self.inode == inode_of(&url);
-        Ok(self.urls.contains(&url) || self.former_urls.contains(&url) && is_same_folder())
+        let holds_another = |listed: &String| {
+            !is_same_folder(listed, &url)
+                && Store::open(listed).and_then(|place| self.is_at(&place)) == Ok(true)
+        };
+        Ok(self.urls.contains(&url)
+            || self.former_urls.contains(&url) && !self.urls.iter().any(holds_another))
     }
 
     /// Returns the URLs that this very store has or has had.
@@ -105,10 +106,9 @@ impl StoreIdentity {
         self.urls.iter().filter(is_vacated).cloned().collect()
     }
 
-    pub fn retire(&mut self, urls: Vec<String>, store: &Store) {
+    pub fn retire(&mut self, urls: Vec<String>) {
         self.urls.retain(|url| !urls.contains(url));
         self.former_urls.extend(urls);
-        self.inode = inode_of(store.url());
     }
 
     /// Says why this identity keeps the store from being used by its present URL, if so.

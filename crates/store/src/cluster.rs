@@ -21,12 +21,8 @@ pub fn check_trusted(store: &Store) -> Result<()> {
     TRUSTED.iter().try_for_each(|path| store.check_trusted(path))
 }
 
-/// Returns a number that is the same for every mount of a store's folder, and differs for a copy. A bucket has none.
-pub fn inode_of(store_url: &str) -> Option<u64> {
-    fs::symlink_metadata(format!("{store_url}/log")).ok().map(|log| log.ino())
-}
-
 /// Whether both paths lead this machine to one store.
 pub fn is_same_folder(url: &str, other_url: &str) -> bool {
-    inode_of(url).is_some_and(|inode| Some(inode) == inode_of(other_url))
+    let log_of = |url| fs::symlink_metadata(format!("{url}/log")).ok().map(|log| (log.dev(), log.ino()));
+    log_of(url).is_some_and(|log| Some(log) == log_of(other_url))
 }

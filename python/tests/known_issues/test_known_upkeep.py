@@ -6,6 +6,7 @@ import pytest
 from sites import (
     SHORT,
     Site,
+    attempt,
     do,
     stop,
     submit,
@@ -38,3 +39,18 @@ def test_a_job_that_is_resumed_and_cancelled_in_a_copy_goes_on_in_the_stopped_or
     do("lockstep resume ranks --store backup")
     do("lockstep cancel ranks --store backup")
     demand(os.listdir("disk"), "the original's job has lost its token and its claim")
+
+
+@known("inputs-in-a-store-are-followed-to-the-wrong-place")
+def test_a_job_without_a_listing_outlives_a_restore_that_rounds_its_inputs_time(site: Site) -> None:
+    leader = site.lead()
+    with open("store/links.tsv", "w") as links:
+        links.write("1 2\n")
+    os.utime("store/links.tsv", (1e9 + 0.5, 1e9 + 0.5))
+    submit("wcc --input store/links.tsv")
+    stop(leader)
+    do("rm -r store/jobs/ranks")
+    os.utime("store/links.tsv", (1e9, 1e9))
+    site.lead()
+    site.work()
+    demand((reply := attempt("timeout 20 lockstep wait ranks --store store")).returncode == 0, reply.stderr)

@@ -265,7 +265,7 @@ impl Client {
     }
 
     fn alias(&self) -> Option<places::Alias> {
-        places::Alias::of(self.finder.store().url(), self.finder.leader()?)
+        places::Alias::of(self.finder.store(), self.finder.leader()?)
     }
 
     fn call(&mut self, request: Request, timeout: Option<Duration>) -> Result<Reply, Error> {

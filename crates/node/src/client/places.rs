@@ -5,9 +5,10 @@
 
 use lockstep_protocol::{Beacon, JobId, JobSpec, SubmittedInput, path_within};
 use lockstep_store::outputs::{check_not_mounted_on, is_claims_folder};
-use lockstep_store::{Owned, real_url};
+use lockstep_store::{Owned, Store, real_url};
 
 use crate::Error;
+use crate::identity::StoreIdentity;
 
 /// Returns the output's real URL, or refuses a place where the output could not stay as it was written.
 pub(super) fn resolve_output(store_url: &str, spec: &JobSpec) -> Result<String, Error> {
@@ -58,18 +59,26 @@ fn is_written_by_the_cluster(store_url: &str, output: &str) -> Result<bool, Erro
     Ok(false)
 }
 
-/// The URLs of a store that this machine mounts at another path than the leader's does.
+/// The URLs of a store that this machine mounts at another path than the cluster does.
 pub(super) struct Alias {
     own_urls: [String; 2],
-    leaders_url: String,
+    clusters_url: String,
 }
 
 impl Alias {
-    pub fn of(store_url: &str, leader: &Beacon) -> Option<Alias> {
-        let leaders_url = leader.store_url.clone().filter(|url| url != store_url)?;
+    pub fn of(store: &Store, leader: &Beacon) -> Option<Alias> {
+        let store_url = store.url();
+        let clusters_url = leader.store_url.clone().filter(|url| url != store_url)?;
+        // The leader may go by an alias itself, and the workers then by the store's first URL.
+        let urls = StoreIdentity::read(store)
+            .ok()
+            .flatten()
+            .map(|it| it.urls)
+            .filter(|it| it.contains(&clusters_url));
+        let clusters_url = urls.map_or(clusters_url, |urls| urls[0].clone());
         let real = real_url(store_url).ok()?;
-        (real_url(&leaders_url).ok()? != real)
-            .then(|| Alias { own_urls: [real, store_url.to_owned()], leaders_url })
+        (real_url(&clusters_url).ok()? != real)
+            .then(|| Alias { own_urls: [real, store_url.to_owned()], clusters_url })
     }
 
     /// Names a job's files in the store as the cluster sees them. The leader then lists the input, which it may do only if no
@@ -77,7 +86,7 @@ impl Alias {
     pub fn translate(&self, spec: &mut JobSpec, input: &mut SubmittedInput) {
         let for_leader = |url: &str| {
             let path = self.own_urls.iter().find_map(|root| path_within(root, url))?;
-            Some(format!("{}/{path}", self.leaders_url))
+            Some(format!("{}/{path}", self.clusters_url))
         };
         let translated = spec.relocated(for_leader);
         let is_elsewhere = |url: &String| url.starts_with('/') && for_leader(url).is_none();
@@ -91,6 +100,6 @@ impl Alias {
 
     /// Returns this machine's URL for one in the store that the leader has given.
     pub fn own_url(&self, url: &str) -> Option<String> {
-        Some(format!("{}/{}", self.own_urls[0], path_within(&self.leaders_url, url)?))
+        Some(format!("{}/{}", self.own_urls[0], path_within(&self.clusters_url, url)?))
     }
 }

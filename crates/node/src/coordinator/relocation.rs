@@ -11,7 +11,7 @@ use lockstep_control::ledger::{Content, Entry, JobRecord, Relocation};
 use lockstep_control::log;
 use lockstep_formats::Listing;
 use lockstep_protocol::{
-    Beacon, Build, Fingerprint, InputSpec, JobId, PinnedInput, SubmittedInput, path_within,
+    Beacon, Build, Fingerprint, InputSpec, JobId, JobSpec, PinnedInput, SubmittedInput, path_within,
 };
 use lockstep_store::outputs::{SUCCESS, claims_folder};
 use lockstep_store::{Error, Object, Result, Store, cluster, real_url};
@@ -67,7 +67,9 @@ struct Home<'a> {
     store: &'a Store,
     url: String,
     /// The URLs that it has had, and that do not lead to it from here.
-    former_urls: Vec<String>,
+    other_urls: Vec<String>,
+    /// The URLs that it has now, if only on other machines.
+    listed_urls: Vec<String>,
     /// The paths of the clients' folders.
     client_folders: BTreeSet<String>,
 }
@@ -75,13 +77,16 @@ struct Home<'a> {
 impl Home<'_> {
     fn of(store: &Store) -> Result<Home<'_>> {
         let url = real_url(store.url())?;
-        let known = StoreIdentity::read(store)?.into_iter().flat_map(|it| it.logged_urls());
-        let former_urls = known.filter(|it| *it != url && !cluster::is_same_folder(it, &url)).collect();
+        let identity = StoreIdentity::read(store)?;
+        let known = identity.iter().flat_map(|it| it.logged_urls());
+        let other_urls = known.filter(|it| *it != url && !cluster::is_same_folder(it, &url)).collect();
+        let listed_urls = identity.map(|it| it.urls).unwrap_or_default();
         let clients = store.sample_names("clients", usize::MAX)?;
         Ok(Home {
             store,
             url,
-            former_urls,
+            other_urls,
+            listed_urls,
             client_folders: clients.iter().map(|it| format!("clients/{it}")).collect(),
         })
     }
@@ -89,7 +94,7 @@ impl Home<'_> {
     /// This spares most starts a second reading of the log. A bucket's top is not listed, since it may hold much else.
     fn may_hold_jobs_files(&self) -> Result<bool> {
         if !self.store.is_local() {
-            return Ok(!self.former_urls.is_empty() || !self.client_folders.is_empty());
+            return Ok(!self.other_urls.is_empty() || !self.client_folders.is_empty());
         }
         let names = self.store.sample_names("", OWN_NAMES.len() + 1)?;
         Ok(names.iter().any(|name| !OWN_NAMES.contains(&name.as_str())))
@@ -102,7 +107,7 @@ impl Home<'_> {
             let end = CLIENTS_PREFIX.len() + path[CLIENTS_PREFIX.len()..].find('/')?;
             self.client_folders.contains(&path[..end]).then_some(path)
         };
-        let roots = self.former_urls.iter().chain([&self.url]);
+        let roots = self.other_urls.iter().chain([&self.url]);
         of_client().or_else(|| roots.filter_map(|root| path_within(root, url)).min_by_key(|path| path.len()))
     }
 
@@ -110,20 +115,29 @@ impl Home<'_> {
     fn new_url(&self, url: &str) -> Option<String> {
         let path = self.path_of(url)?;
         let root = &url[..url.len() - path.len()];
-        let is_in_place =
-            real_url(root).is_ok_and(|it| it == self.url) || cluster::is_same_folder(root, &self.url);
+        let is_in_place = real_url(root).is_ok_and(|it| it == self.url || self.listed_urls.contains(&it))
+            || cluster::is_same_folder(root, &self.url);
         let top = path.split('/').next()?;
         let holds = |folder: &str| self.store.sample_names(folder, 1).is_ok_and(|names| !names.is_empty());
-        let has_come_along = || holds(top) || holds(&claims_folder(top)) || self.store.head(top).is_ok();
+        let has_come_along = || {
+            holds(top)
+                || holds(&claims_folder(top))
+                || self.store.head(top).is_ok()
+                || top.contains(['*', '?', '[', '{'])
+        };
         (!is_in_place && has_come_along()).then(|| format!("{}/{path}", self.url))
     }
 
     fn find_move(&self, job: &JobRecord, build: Build) -> Result<Option<Move>> {
-        let spec = job.spec.relocated(|url| self.new_url(url));
+        let mut spec = job.spec.relocated(|url| self.new_url(url));
         let published = self.find_output(job, &spec.output).or(job.published);
         let reads_the_store = job.may_compute() && spec.input.urls().any(|url| self.path_of(url).is_some());
         let found = if reads_the_store { self.find_input(job, &spec.input, build)? } else { None };
         let found = found.or_else(|| self.find_renamed_input(job, &spec.input));
+        // An input that is not known to be the same here may still be where it was.
+        if found.is_none() && job.input_files().is_some() {
+            spec = JobSpec { output: spec.output, ..job.spec.clone() };
+        }
         if spec == job.spec && published == job.published && found.is_none() {
             return Ok(None);
         }

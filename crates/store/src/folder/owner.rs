@@ -27,8 +27,14 @@ fn give(file: &File, (user, group): (u32, u32)) -> io::Result<()> {
 
 /// Returns the user and the group of a directory, if this process is root's and the directory lies in another user's store.
 fn owner_of(directory: &Path) -> Option<(u32, u32)> {
-    let metadata = geteuid().is_root().then(|| fs::metadata(directory))?.ok().filter(|it| it.uid() != 0)?;
-    let is_in_a_store =
-        fs::canonicalize(directory).ok()?.ancestors().any(|it| it.join("log/000000000000").is_file());
-    is_in_a_store.then(|| (metadata.uid(), metadata.gid()))
+    if !geteuid().is_root() {
+        return None;
+    }
+    let first_entry = |top: &Path| fs::metadata(top.join("log/000000000000")).ok();
+    let owner = match fs::metadata(directory).ok()? {
+        // The top of a store that is shared with a group may be root's own.
+        own if own.uid() == 0 => (own.mode() & 0o020 != 0).then(|| first_entry(directory))??,
+        other => fs::canonicalize(directory).ok()?.ancestors().find_map(first_entry).map(|_| other)?,
+    };
+    (owner.uid() != 0).then(|| (owner.uid(), owner.gid()))
 }

@@ -210,10 +210,10 @@ fn start_publishing(
                 late_files::fence(&io, &tenure).await?;
                 match Publication::new(&io, &tenure, &commit, escape).complete().await {
                     Ok(parts) => Ok(JobEvent::Verified(parts)),
-                    Err(setback) => match commit::find_twins(&io, &tenure, &commit).await {
-                        Some(twins) => Ok(JobEvent::Committed(twins)),
-                        None => overcome(setback).await,
-                    },
+                    Err(Setback::Failure(error)) => {
+                        commit::find_twins(&io, &tenure, &commit).await.map(JobEvent::Committed).ok_or(error)
+                    }
+                    Err(setback) => overcome(setback).await,
                 }
             }
         }

@@ -28,6 +28,7 @@ pub(crate) struct ReceiptCheck {
     io: Io,
     search: Option<Search>,
     earlier_end: Task<Object>,
+    has_seen_earlier_end: bool,
 }
 
 impl ReceiptCheck {
@@ -37,6 +38,7 @@ impl ReceiptCheck {
             io: io.clone(),
             search: is_inherited.then(|| Search::start(io, record, Suspicion::LostEntries)),
             earlier_end: Task::start(io, watch),
+            has_seen_earlier_end: false,
         }
     }
 
@@ -51,6 +53,17 @@ impl ReceiptCheck {
         self.search.take_if(|search| search.is_outdated(record));
         if !record.may_compute() {
             return;
+        }
+        // A search that began just before the token went would wait for it for ever.
+        if self.earlier_end.poll().is_some()
+            && !std::mem::replace(&mut self.has_seen_earlier_end, true)
+            && let Some(search) = &mut self.search
+            && search.search.poll().is_none()
+        {
+            *search = Search {
+                stopping_since: search.stopping_since,
+                ..Search::start(&self.io, record, search.suspicion)
+            };
         }
         match (self.earlier_end.poll(), &record.stage) {
             (Some(marker), Stage::Verified(parts)) => {
@@ -80,6 +93,7 @@ struct Search {
     /// The search holds only for the log's commit and stage at its start, since this leader may then take files away.
     premise: (Option<Commit>, bool),
     stopping_since: Option<Tick>,
+    suspicion: Suspicion,
 }
 
 /// Why a job may be done although its log does not say so.
@@ -114,7 +128,7 @@ impl Search {
             Some((receipt, files))
         });
         let stopping_since = (suspicion == Suspicion::Copy).then(|| io.now());
-        Search { search, premise, stopping_since }
+        Search { search, premise, stopping_since, suspicion }
     }
 
     fn is_outdated(&self, record: &JobRecord) -> bool {

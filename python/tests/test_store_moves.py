@@ -1,4 +1,4 @@
-"""Open bugs in copying, moving and sharing a store. Each has a page in journal/bugs."""
+"""Copying, moving and sharing a store."""
 
 import os
 import subprocess
@@ -13,19 +13,6 @@ from test_store_tools import isolated as isolated
 from test_store_tools import unprivileged as unprivileged
 
 
-class BrokenPromise(Exception):
-    """Only this is expected, so that a mistake in setting a case up still fails its test."""
-
-
-def known(page: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(strict=True, raises=BrokenPromise, reason=f"journal/bugs/{page}.md")
-
-
-def demand(holds: object, evidence: object) -> None:
-    if not holds:
-        raise BrokenPromise(evidence)
-
-
 def with_own_mounts(lines: str) -> subprocess.CompletedProcess[str]:
     namespace = ["unshare", "--mount", *["--map-root-user"] * (os.geteuid() != 0)]
     return subprocess.run([*namespace, "sh", "-c", lines], capture_output=True, text=True, timeout=120)
@@ -35,22 +22,21 @@ def submit_labels(edges: str, store: str = "store") -> subprocess.CompletedProce
     return attempt(f"lockstep submit wcc --input {edges} --output labels --job-id labels --store {store}")
 
 
-def demand_labels(store: str) -> None:
+def assert_labels(store: str) -> None:
     def is_decided() -> bool:
         job = status("labels", store)
         return job["state"] in ("done", "failed") or "has vanished" in (job["reason"] or "")
 
     wait_until(is_decided)
     job = status("labels", store)
-    demand(job["state"] == "done", job["reason"])
+    assert job["state"] == "done", job["reason"]
 
 
-@known("a-backup-onto-a-full-disk-passes-for-whole")
 def test_the_manuals_backup_is_whole_although_its_disk_was_full_for_a_round(site: Site) -> None:
     stop(site.lead())
     Path("store/table").write_bytes(os.urandom(1 << 20))
     os.mkdir("disk")
-    manual = (Path(__file__).resolve().parents[3] / "docs/store.md").read_text()
+    manual = (Path(__file__).resolve().parents[2] / "docs/store.md").read_text()
     lines = manual.partition("## Backing up")[2].partition("```sh")[2].partition("```")[0]
     reply = with_own_mounts(
         f"""
@@ -61,10 +47,9 @@ def test_the_manuals_backup_is_whole_although_its_disk_was_full_for_a_round(site
         """
     )
     assert reply.returncode == 0, reply
-    demand(not reply.stdout, reply.stdout)
+    assert not reply.stdout, reply.stdout
 
 
-@known("a-copy-with-the-same-inode-passes-for-its-store")
 def test_a_copy_on_another_file_system_is_not_migrated_as_the_original(isolated: Site) -> None:
     store = unpack("8565f6d")
     os.rename(store, "recorded")
@@ -76,7 +61,7 @@ def test_a_copy_on_another_file_system_is_not_migrated_as_the_original(isolated:
         lockstep store migrate --store copy
         """
     )
-    demand(reply.returncode != 0, reply.stderr)
+    assert reply.returncode != 0, reply.stderr
     assert "belongs to the store" in reply.stderr, reply
 
 
@@ -87,7 +72,6 @@ def other_machine(isolated: Site) -> str:
     return "--bind here/disk here"
 
 
-@known("an-alias-retires-the-clusters-own-url")
 def test_a_store_that_got_an_alias_while_it_was_stopped_is_restored_at_its_own_url(
     isolated: Site, other_machine: str
 ) -> None:
@@ -100,11 +84,10 @@ def test_a_store_that_got_an_alias_while_it_was_stopped_is_restored_at_its_own_u
     do(f"cp -a lost {store}")
     isolated.start(f"coordinator --store {store}")
     reply = attempt(f"lockstep status --store {store}")
-    demand("may be a copy" not in reply.stderr, reply.stderr)
+    assert "may be a copy" not in reply.stderr, reply.stderr
     assert reply.returncode == 0, reply
 
 
-@known("inputs-in-a-store-are-followed-to-the-wrong-place")
 @pytest.mark.parametrize("is_queued", [False, True])
 def test_workers_find_their_input_although_the_leader_has_another_path_to_the_store(
     isolated: Site, other_machine: str, is_queued: bool
@@ -122,7 +105,7 @@ def test_workers_find_their_input_although_the_leader_has_another_path_to_the_st
     if not is_queued:
         submit_labels(f"{store}/links.tsv", store).check_returncode()
     isolated.work(store=store)
-    demand_labels(store)
+    assert_labels(store)
 
 
 def move_store(site: Site) -> None:
@@ -132,7 +115,6 @@ def move_store(site: Site) -> None:
     site.work("b", "moved")
 
 
-@known("inputs-in-a-store-are-followed-to-the-wrong-place")
 @pytest.mark.parametrize(("edges", "has_listing"), [("*.tsv", True), ("links.tsv", False)])
 def test_a_queued_jobs_input_moves_with_its_store(site: Site, edges: str, has_listing: bool) -> None:
     """No build reads another's listing, so a job without one stands for that of an earlier release."""
@@ -143,10 +125,9 @@ def test_a_queued_jobs_input_moves_with_its_store(site: Site, edges: str, has_li
     for listing in [] if has_listing else list(Path("store/jobs/labels").glob("input-*")):
         listing.unlink()
     move_store(site)
-    demand_labels("moved")
+    assert_labels("moved")
 
 
-@known("inputs-in-a-store-are-followed-to-the-wrong-place")
 def test_a_finished_job_can_be_submitted_again_after_its_store_has_moved(site: Site) -> None:
     leader, worker = site.lead(), site.work()
     Path("store/links.tsv").write_text("1 2\n")
@@ -156,11 +137,10 @@ def test_a_finished_job_can_be_submitted_again_after_its_store_has_moved(site: S
     stop(leader)
     move_store(site)
     reply = submit_labels("moved/links.tsv", "moved")
-    demand(reply.returncode == 0, reply.stderr)
+    assert reply.returncode == 0, reply.stderr
 
 
 @needs_root
-@known("root-locks-a-group-out-of-its-store")
 def test_a_job_that_root_submits_harms_no_later_one_in_a_groups_store(unprivileged: Site) -> None:
     do(f"install -d -g {CLUSTER_USER} -m 2770 store")
     unprivileged.lead()
@@ -170,4 +150,4 @@ def test_a_job_that_root_submits_harms_no_later_one_in_a_groups_store(unprivileg
     first = f"{AS_ROOT} lockstep submit wcc --input links.tsv --output first --store store"
     subprocess.run(first.split(), umask=0o022, timeout=120)
     submit_labels("links.tsv").check_returncode()
-    demand_labels("store")
+    assert_labels("store")
