@@ -1,6 +1,6 @@
 # Sound machines were evicted because the job had filled their links
 
-**Harm:** broken promise. **Status:** fixed. **Found by:** a tester of wide clusters.
+**Harm:** broken promise. **Status:** open for needless trials. **Found by:** a tester of wide clusters.
 
 **How it showed.** With equal links and no fault, the machines that held permits to upload were evicted as "slow or lossy". On very narrow links, so were
 those with a little more to send than the median one.
@@ -16,7 +16,8 @@ A link that messages fill from the first moment looks just like a slow one, and 
 No further trial begins at that pace for 120 failure timeouts or more. The workers that are out, and the count of futile moves, are in the log, and slow hosts share that budget.
 
 **Test.** `sound_workers.rs` among the control crate's machines, whose model of the network now has queues, bursts and uploads. `--full-links` gives the simulator's links queues, which messages, uploads and fragments share,
-and demands that 16, 100 and 1,000 machines all stay. The planted bug `own-traffic-is-evidence` shows that it evicts sound machines without the fix.
+and demands that 16, 100 and 1,000 machines all stay. The planted bug `own-traffic-is-evidence` shows that it evicts sound machines without the fix, in 4 seeds of 10.
+With the fix, 2 of 40 still move a sound machine, so `no_sound_machine_is_even_put_on_trial_for_the_jobs_own_files` is expected to fail.
 
 **What failed.** Slow hosts at first left one at a time too. Three stragglers among 100 then took over 20 s and three moves instead of one. Their time for a unit of work is their own, so they leave together, and are on trial together.
 

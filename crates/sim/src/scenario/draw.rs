@@ -85,7 +85,7 @@ impl Scenario {
                 let mut scenario = Scenario::wide(dice, machines, &[1]);
                 let job = &mut scenario.jobs[0];
                 (job.superstep_time, job.last_superstep, job.spec.checkpoint_every) =
-                    (millis(50), 40, Some(4));
+                    (millis(50), 40, Some(dice.pick(&[4, 32])));
                 scenario.links.have_queues = true;
                 Scenario { max_store_transfers: Some((machines as u32 / 8).clamp(1, 32)), ..scenario }
             }

@@ -94,6 +94,8 @@ impl Queues {
     /// Takes as long as a file needs to leave its sender. The `receivers` get equal parts of it.
     pub async fn send_file(&self, sender: &Process<impl Environment>, receivers: &[Host], bytes: u64) {
         let world = &sender.world;
+        // A sender counts its bytes as a buffer takes them, which is long before they have crossed the link.
+        self.with_link(sender.host, |link| link.sent_file_bytes += bytes);
         for _ in 0..bytes / QUEUE_BYTES {
             let fill = |host, bytes| {
                 let end = self.enqueue(host, world.now(), bytes);
@@ -101,7 +103,6 @@ impl Queues {
                 end
             };
             receivers.iter().for_each(|&host| _ = fill(host, QUEUE_BYTES / receivers.len() as u64));
-            self.with_link(sender.host, |link| link.sent_file_bytes += QUEUE_BYTES);
             sender.sleep(fill(sender.host, QUEUE_BYTES) - world.now()).await;
         }
     }
