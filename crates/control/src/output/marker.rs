@@ -47,7 +47,9 @@ impl<'a> Marker<'a> {
             }
             let verdict =
                 aftermath::judge(io, self.tenure, self.commit, self.verified, &listing, is_created).await?;
-            let may_be_taken = marker.is_none() && (is_created || listing.values().any(|it| it.bytes == 0));
+            let is_whole = marker.is_some() && publication.fingerprint(&listing) == self.verified;
+            // An empty file may be the marker, under any name.
+            let may_be_taken = !is_whole && (is_created || listing.values().any(|it| it.bytes == 0));
             let is_adverse = verdict.as_ref().map_or(may_be_taken, |it| matches!(it, JobEvent::Spoilt(_)));
             // A verdict rests on several looks, between which a reader may have been at work.
             if is_adverse && publication.list(&output.name).await?.keys().ne(listing.keys()) {
