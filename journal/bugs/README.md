@@ -6,68 +6,23 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Open
 
-- [The manual's backup onto a full disk ends as if it were whole](a-backup-onto-a-full-disk-passes-for-whole.md)
-- [A batch job that is repeated with `--retry` cancels its job and starts over](a-repeated-batch-job-starts-over.md)
-- [A copy on another file system passes for its store if their inode numbers agree](a-copy-with-the-same-inode-passes-for-its-store.md)
 - [An input in the store is not followed when it moves, or is followed to a path that the workers lack](inputs-in-a-store-are-followed-to-the-wrong-place.md)
-- [An alias retires the cluster's own URL, so a restore there is refused](an-alias-retires-the-clusters-own-url.md)
-- [Root's commands lock a group out of a store whose folder is root's](root-locks-a-group-out-of-its-store.md)
-- [An upgrade fails an open job whose input is away for a moment, or has gained a file](an-upgrade-fails-a-job-whose-input-is-away.md)
-- [A broken link in the store stops the retention](a-broken-link-in-the-store-stops-the-retention.md)
 - [A sound machine is left, a second stalled connection costs a rollback, and redone supersteps go uncounted](three-open-bugs-of-the-leader.md)
 - [A migration vouches for an output of the first release that has changed since](migration-vouches-for-a-changed-output.md)
 - [Root's doctor passes a store that every user can write to](roots-doctor-passes-a-store-that-all-can-write.md)
 - [The weights in a Series of seeds become ids if its ids are 0, 1, 2 and so on](weights-of-the-first-ids-in-a-series-become-ids.md)
-- [An array of the `sum` of no arrays is read beyond its end](an-array-without-axes-is-read-beyond-its-end.md)
-- [Sound edges are refused for a word in their file's name, or for comments that are numbers](sound-edges-are-refused-for-a-name-or-a-comment.md)
-- [A weight that is only in the path is lost if its name has a word such as `time`](a-weight-named-like-a-time-is-lost-in-the-path.md)
-- [Every table of deltalake 1.2 on a disk, and of PyIceberg 0.9, fails](tables-of-older-libraries-fail.md)
-- [An uncompiled run refuses 2.0 as the initial value of an int](an-uncompiled-run-refuses-a-whole-float-as-initial-value.md)
-- [A timestamp of Spark's cannot be a property](sparks-timestamps-are-no-properties.md)
-- [A Delta table is refused for a partition that can hold no weight](delta-partitions-that-hold-no-weight-are-refused.md)
-- [A dictionary of NumPy's 32-bit floats is no longer taken as initial values](initial-values-of-32-bits-are-refused.md)
-- [The maximum of no string ids is reported as the first vertex](an-empty-maximum-names-the-first-string-id.md)
-- [PageRank that is run by name follows an undirected self-loop twice](pagerank-by-name-follows-a-self-loop-twice.md)
-- [One missing weight makes `min_weight` drop edges of exactly that weight](a-missing-weight-widens-the-others.md)
-- [A backslash that Spark has escaped stays doubled in an id](sparks-escaped-backslash-stays-doubled.md)
-- [Ids that were rounded to a few digits and an exponent are merged](rounded-ids-with-an-exponent-are-merged.md)
-- [A checkpoint that members take while their attempt is being replaced is abandoned](a-checkpoint-of-a-replaced-attempt-is-abandoned.md)
-- [A checkpoint that is being synced as the executors die is passed over](a-checkpoint-that-is-being-synced-is-passed-over.md)
-- [A hand-over has only one try](a-hand-over-has-one-try.md)
-- [`store adopt` misses a live coordinator with a long failure timeout](adopt-misses-a-live-coordinator.md)
-- [A backup of a running cluster has a log that does not fit its jobs' files](backup-of-a-running-cluster-lacks-its-jobs-files.md)
-- [The doctor and the readiness probe pass a cluster that is not well](checks-pass-a-cluster-that-is-not-well.md)
 - [Damage to a file without checksums gives another graph](damage-without-a-checksum-gives-another-graph.md)
-- [The doctor passes a worker that nobody can dial](doctor-passes-a-worker-whose-port-is-closed.md)
-- [`wcc --initial` refuses an empty Delta table and a prepared graph](earlier-labels-are-refused-beside-some-inputs.md)
-- [Small spares, or another program's files, failed a job that fitted](faults-of-others-fail-a-job.md)
 - [An incomplete input gives a finished job](incomplete-input-gives-a-done-job.md)
 - [A header of numbers, an index or a narrow matrix is read as edges](input-with-a-second-reading-is-another-graph.md)
-- [A job shows as paused while its next attempt is on its way to the log](job-shows-as-paused-before-its-next-attempt.md)
-- [A large file that is rewritten with its size and time before the job loads it is read](large-file-rewritten-in-disguise-is-read.md)
 - [Sound machines were evicted because the job had filled their links](machines-are-evicted-for-the-jobs-own-traffic.md)
-- [Some needs for memory and scratch space are not foreseen](memory-that-is-not-foreseen.md)
-- [Messages take the room of the only checkpoint](messages-take-the-room-of-the-only-checkpoint.md)
 - [A migrated backup published a job that the live cluster had cancelled](migrated-backup-runs-a-cancelled-job.md)
-- [A migration changes what a job asked for](migration-changes-what-a-job-asked-for.md)
-- [A migration misjudges an old job's output](migration-misjudges-an-old-jobs-output.md)
-- [One machine's old input fails a job that runs only there, if `/etc/fstab` does not list the disk](one-machines-unlisted-old-input-fails-a-job.md)
-- [One worker that misread the store had sound checkpoints discarded](one-misreading-worker-discards-checkpoints.md)
-- [One worker that could not reach a smaller machine got that whole machine evicted](one-worker-gets-a-smaller-machine-evicted.md)
-- [`numpy.outer` of the `sum` of no arrays fails the job](outer-product-of-the-sum-of-no-arrays-fails-the-job.md)
-- [Parts without a header hide a missing column, or a mix of weights](parts-without-a-header-hide-what-they-mean.md)
-- [Some faults that are not the job's own still fail it](passing-faults-still-fail-some-jobs.md)
-- [A job that is done by its receipt reports no skipped seeds, tolerance or aggregators](receipt-lacks-the-jobs-findings.md)
-- [A restore by `tar` fails Python's jobs and disowns their results](restore-by-tar-fails-pythons-jobs.md)
-- [A restore brings a leaked secret back](restore-revives-a-replaced-secret.md)
 - [A restored store cancels a job whose output has `_SUCCESS`](restored-store-cancels-a-finished-job.md)
-- [Root's commands break a store that belongs to another user](roots-commands-break-another-users-store.md)
-- [`scancel` of a batch job that does not run leaves its job open](scancel-leaves-a-job-open.md)
-- [A store and its files are known by absolute paths](store-is-known-by-its-paths.md)
-- [The string id "inf" in an aggregator becomes a float in Python](string-id-inf-in-an-aggregator-becomes-a-float.md)
-- [A symmetric matrix that stores both triangles is doubled](symmetric-matrix-with-both-triangles-is-doubled.md)
-- [One very heavy edge makes `sssp --nearest` search from every source through the whole graph](one-heavy-edge-floods-the-nearest-search.md)
 - [A leader confirmed a job behind a hole in the log](job-is-confirmed-behind-a-hole.md)
+- [A cluster on a copy of the store can still make the live job fail](copy-can-still-fail-the-live-job.md)
+- [A job that cannot save keeps an urgent one from starting](job-that-cannot-save-starves-an-urgent-one.md)
+- [A reader that empties a bucket's folder at the marker can get the answer twice, or fail the job](reader-that-empties-a-bucket-at-the-marker.md)
+- [A job that kills its workers holds up the queue, and an unreadable file costs sound workers](two-faults-are-laid-at-the-wrong-door.md)
+- [Two workers that share a very small scratch disk may try to load for ever](workers-that-share-a-small-disk-never-finish-loading.md)
 
 ## Late recovery
 
@@ -149,6 +104,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A submission that had arrived was taken for a refused one](submission-that-arrived-was-taken-for-refused.md)
 - [A Python client that was suspended for days lost its result](suspended-client-lost-its-result.md)
 - [A reader that acts on `_SUCCESS` can make a job delete its answer](readers-file-deletes-a-marked-output.md)
+- [A reader that took `_SUCCESS` away lost the answer, or got it twice](reader-that-takes-the-marker-loses-the-answer.md)
 
 ## Wrong answers
 
@@ -164,7 +120,6 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [`generate` removed its marker although a file had gone](generate-does-not-notice-a-lost-file.md)
 - [A 3 x 3 adjacency matrix in a DuckDB relation or an Arrow reader was read as three edges](matrix-in-a-stream-is-read-as-edges.md)
 - [A worker that is started on a copy of the store joins the live cluster](worker-of-a-copy-joins-the-live-cluster.md)
-- [A cluster on a copy of the store can still make the live job fail](copy-can-still-fail-the-live-job.md)
 - [A cluster that was started on a copy of the store finished a live job's output, and the live job then failed](cluster-on-a-copy-fails-the-live-job.md)
 - [A failed job leaves `_SUCCESS` if it cannot prove that the marker is its own, recent and false](failed-job-leaves-a-marker-that-it-cannot-prove.md)
 - [In a bucket, a job that failed on a part that was replaced during the marker's copy left `_SUCCESS`](failed-job-leaves-its-marker-over-a-replaced-part.md)
@@ -302,6 +257,22 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [Weights of seeds and initial values that are only in the path are lost, and so is a column with an escaped name](values-of-a-table-only-in-the-path.md)
 - [A warm start took another field from Parquet than from text](warm-start-took-another-column-from-parquet.md)
 - [Writes to an array of the module were lost](writes-to-a-modules-array-vanished.md)
+- [A table of vertices with only a property made ids of its values](a-lone-property-passes-for-the-ids.md)
+- [One missing weight makes `min_weight` drop edges of exactly that weight](a-missing-weight-widens-the-others.md)
+- [A weight that is only in the path is lost if its name has a word such as `time`](a-weight-named-like-a-time-is-lost-in-the-path.md)
+- [An array of the `sum` of no arrays is read beyond its end](an-array-without-axes-is-read-beyond-its-end.md)
+- [The maximum of no string ids is reported as the first vertex](an-empty-maximum-names-the-first-string-id.md)
+- [Digests in a NumPy array of type `S` lost their last zeros](digests-in-numpy-lose-their-last-zeros.md)
+- [An Iceberg filter on a partition of floats took other files than the library reads](iceberg-filter-on-floats-takes-other-files.md)
+- [A large file that is rewritten with its size and time before the job loads it is read](large-file-rewritten-in-disguise-is-read.md)
+- [PageRank that is run by name follows an undirected self-loop twice](pagerank-by-name-follows-a-self-loop-twice.md)
+- [Parts without a header hide a missing column, or a mix of weights](parts-without-a-header-hide-what-they-mean.md)
+- [A job that is done by its receipt reports no skipped seeds, tolerance or aggregators](receipt-lacks-the-jobs-findings.md)
+- [Ids that were rounded to a few digits and an exponent are merged](rounded-ids-with-an-exponent-are-merged.md)
+- [A backslash that Spark has escaped stays doubled in an id](sparks-escaped-backslash-stays-doubled.md)
+- [The string id "inf" in an aggregator becomes a float in Python](string-id-inf-in-an-aggregator-becomes-a-float.md)
+- [A symmetric matrix that stores both triangles is doubled](symmetric-matrix-with-both-triangles-is-doubled.md)
+- [A Delta column that was widened from dates to times was read in days](widened-dates-of-a-delta-table-are-read-as-days.md)
 
 ## Starting over
 
@@ -455,6 +426,11 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [An old input under a missing disk failed a job that had its answer](old-input-under-a-listed-disk-failed-a-job.md)
 - [One full or hung scratch disk ended all checkpoints in silence](one-bad-disk-ends-all-checkpoints.md)
 - [A job gave up hours of work after waiting a minute, or not at all](the-wait-for-holders-is-shorter-than-the-work.md)
+- [A backup of a running cluster has a log that does not fit its jobs' files](backup-of-a-running-cluster-lacks-its-jobs-files.md)
+- [Messages took the room of the only checkpoint, and never that of another job](messages-take-the-room-of-the-only-checkpoint.md)
+- [A new leader gave a job's build up too early](new-leader-waits-too-briefly-for-a-build.md)
+- [One machine's old input failed a job that ran only there, if `/etc/fstab` did not list the disk](one-machines-unlisted-old-input-fails-a-job.md)
+- [One worker that misread the store had sound checkpoints discarded](one-misreading-worker-discards-checkpoints.md)
 
 ## Security
 
@@ -475,6 +451,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [Ids and weights that are numbers were shown to readers without the token](numbers-from-the-input-are-shown-without-the-token.md)
 - [Other users can read the findings of a private output](receipt-beside-a-private-output-is-public.md)
 - [Skipped seeds were shown to readers without the token](skipped-seeds-are-shown-without-the-token.md)
+- [The public status named a file of a list](public-status-names-a-listed-file.md)
 
 ## Hangs
 
@@ -566,6 +543,12 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A migration without an output's disk stranded its jobs](migration-without-an-outputs-disk.md)
 - [A Rust program that read its standard input hung its job](program-reads-the-workers-orders.md)
 - [An urgent job lost its claim on workers](urgent-job-loses-its-claim-on-workers.md)
+- [A migration misjudges an old job's output](migration-misjudges-an-old-jobs-output.md)
+- [One very heavy edge makes `sssp --nearest` search from every source through the whole graph](one-heavy-edge-floods-the-nearest-search.md)
+- [A reader's lock or checksum in an output held or failed its job](readers-lock-or-checksum-harms-a-job.md)
+- [Reading a part back could hold a job for ever, or pass for a hung disk](reading-a-part-back-can-hold-a-job-for-ever.md)
+- [A store and its files are known by absolute paths](store-is-known-by-its-paths.md)
+- [One unreadable file in the store holds a job up without end](unreadable-file-in-the-store-holds-a-job.md)
 
 ## Memory
 
@@ -585,6 +568,9 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A worker with a billion edges on scratch passed `--memory`](large-share-passes-its-memory-limit.md)
 - [A hub, prepared strings or a table of seeds passed the memory limit](hubs-strings-and-seeds-pass-the-memory-limit.md)
 - [Kubernetes' manifest left a worker's pod no margin](pods-had-no-margin.md)
+- [The advice was too low for string ids and for a prepared graph's in-edges, and some refusals came late](advice-is-too-low-for-strings-and-prepared-graphs.md)
+- [A user's binary, and checkpoints that a disk had refused, were outside the executor's budget](files-in-memory-pass-the-memory-limit.md)
+- [The rows of `--each-source` took a worker beyond `--memory`](memory-that-is-not-foreseen.md)
 
 ## Other broken promises
 
@@ -700,6 +686,53 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [`to_spark` failed on a Spark cluster for unsigned columns](to-spark-fails-for-unsigned-columns.md)
 - [Each job left its token in a sticky folder if its submitter was not the cluster's user](token-of-another-user-stays-in-a-sticky-folder.md)
 - [A wait with a timeout gave up in an outage](wait-with-a-timeout-gives-up.md)
+- [The manual's backup onto a full disk ends as if it were whole](a-backup-onto-a-full-disk-passes-for-whole.md)
+- [A broken link in the store stops the retention](a-broken-link-in-the-store-stops-the-retention.md)
+- [A checkpoint that members took while their attempt was being replaced was abandoned](a-checkpoint-of-a-replaced-attempt-is-abandoned.md)
+- [A checkpoint that was being synced as the executors died was passed over](a-checkpoint-that-is-being-synced-is-passed-over.md)
+- [A copy on another file system passes for its store if their inode numbers agree](a-copy-with-the-same-inode-passes-for-its-store.md)
+- [A hand-over had only one try](a-hand-over-has-one-try.md)
+- [A partition was resolved one pair of workers at a time](a-partition-is-resolved-one-pair-at-a-time.md)
+- [A pod with an address of IPv6 cannot be called](a-pod-with-an-ipv6-address-cannot-be-called.md)
+- [A batch job that is repeated with `--retry` cancels its job and starts over](a-repeated-batch-job-starts-over.md)
+- [A worker was lost if the replacement of its stalled connection stalled too](a-stalled-replacement-connection-loses-the-worker.md)
+- [`store adopt` misses a live coordinator with a long failure timeout](adopt-misses-a-live-coordinator.md)
+- [An alias retires the cluster's own URL, so a restore there is refused](an-alias-retires-the-clusters-own-url.md)
+- [An uncompiled run refuses 2.0 as the initial value of an int](an-uncompiled-run-refuses-a-whole-float-as-initial-value.md)
+- [An upgrade fails an open job whose input is away for a moment, or has gained a file](an-upgrade-fails-a-job-whose-input-is-away.md)
+- [The doctor and the readiness probe pass a cluster that is not well](checks-pass-a-cluster-that-is-not-well.md)
+- [Decisions went by the words of a message](decisions-go-by-the-words-of-a-message.md)
+- [A Delta table is refused for a partition that can hold no weight](delta-partitions-that-hold-no-weight-are-refused.md)
+- [The doctor passes a worker that nobody can dial](doctor-passes-a-worker-whose-port-is-closed.md)
+- [`wcc --initial` refuses an empty Delta table and a prepared graph](earlier-labels-are-refused-beside-some-inputs.md)
+- [Small spares, or another program's files, failed a job that fitted](faults-of-others-fail-a-job.md)
+- [Transfers of fragments ignored the failure timeout](fragments-ignore-the-failure-timeout.md)
+- [A dictionary of NumPy's 32-bit floats is no longer taken as initial values](initial-values-of-32-bits-are-refused.md)
+- [A job shows as paused while its next attempt is on its way to the log](job-shows-as-paused-before-its-next-attempt.md)
+- [A spare that joined late cost a job all the work that it could not save](joining-spare-rolls-back-a-job-that-cannot-save.md)
+- [A migration changes what a job asked for](migration-changes-what-a-job-asked-for.md)
+- [One worker that could not reach a smaller machine got that whole machine evicted](one-worker-gets-a-smaller-machine-evicted.md)
+- [`numpy.outer` of the `sum` of no arrays fails the job](outer-product-of-the-sum-of-no-arrays-fails-the-job.md)
+- [A part that was deleted just before the marker passed for taken by a reader](part-deleted-just-before-the-marker-passes-for-taken.md)
+- [Faults that were not the job's own failed it](passing-faults-still-fail-some-jobs.md)
+- [A job that was only polled lost its result, and a `Job` could not be pickled](polled-job-loses-its-result.md)
+- [After a restart of everything, a job waited long for a machine that it did not need](restart-without-one-machine-waits-long.md)
+- [A restore by `tar` fails Python's jobs and disowns their results](restore-by-tar-fails-pythons-jobs.md)
+- [A restore brings a leaked secret back](restore-revives-a-replaced-secret.md)
+- [Root's commands lock a group out of a store whose folder is root's](root-locks-a-group-out-of-its-store.md)
+- [Root's commands break a store that belongs to another user](roots-commands-break-another-users-store.md)
+- [`scancel` of a batch job that does not run leaves its job open](scancel-leaves-a-job-open.md)
+- [Slurm's workers get neither a scratch folder nor a zone](slurms-workers-get-no-scratch-or-zone.md)
+- [Sound edges are refused for a word in their file's name, or for comments that are numbers](sound-edges-are-refused-for-a-name-or-a-comment.md)
+- [`to_spark` failed for a folder named `[x]:y`](spark-cannot-read-a-folder-with-a-colon-and-a-bracket.md)
+- [A timestamp of Spark's cannot be a property](sparks-timestamps-are-no-properties.md)
+- [The status did not say which losses its checkpoint survives](status-does-not-say-what-a-checkpoint-survives.md)
+- [`sum(items, 0.5)` did not compile](sum-refuses-a-start-without-its-name.md)
+- [Every table of deltalake 1.2 on a disk, and of PyIceberg 0.9, fails](tables-of-older-libraries-fail.md)
+- [A Delta or Iceberg table served only as the edges, and not by a `file://` URL](tables-serve-only-as-edges.md)
+- [A title above a table of vertices was blamed on pandas' index](title-above-vertices-is-blamed-on-an-index.md)
+- [A job that waits for its lost disks holds up the whole queue](wait-for-lost-disks-holds-up-the-queue.md)
+- [A process without a free descriptor said that its store was gone](want-of-open-files-was-called-a-lost-store.md)
 
 ## Tests
 
