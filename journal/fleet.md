@@ -65,9 +65,9 @@ No report, log or counter of that try was kept, so the paragraphs above are its 
 **What is guessed**
 
 - **Lost packets are the likeliest cause of both,** since they would also explain the unanswered reads and the leader's complaint. A link carries about 145 KB in a superstep at this width, which is three packets at an MTU of 60,000, against 15 on 16 machines.
-  So few may leave a loss to TCP's timeout, and each barrier waits for the worst of 39,600 links. The earlier runs had 33 times as many timeouts for each machine as the run on 16, and their MTU was not recorded.
+  So few may leave a loss to TCP's timeout, and each barrier waits for the worst of 39,600 links. The first earlier run had 33 times as many timeouts for each machine as the run on 16, but it also lost three workers and saved its graph. The journal does not give its MTU.
 - **Uploads may have begun just before the eviction.** A member may start to save its graph once it has computed for as long as it loaded, and the eviction came after 85 s of supersteps and 86 s of loading.
-  But at that pace it does so only if it spends less than about a quarter of its time blocked or on its links, which speaks against the first guess.
+  But at that pace this rule applies only if it spends less than about a quarter of its time blocked or on its links, which speaks against the first guess.
 - **A regression is not excluded.** Shared memory within a machine, and coded checkpoints with their 79,200 fragments, have run on 100 separate machines only in this try.
 
 **The code.** No defect of width was found in the assignment of splits, their reading, the shuffle, the choice of routes or the sizes of the links' buffers. The engine's stripes and the sending of fragments were not read.

@@ -346,12 +346,8 @@ impl Segment<'_> {
     }
 
     fn failure(&self, error: lockstep_store::Error) -> Error {
-        let url = |path| format!("{}/{path}", self.segments.store.url());
-        let error = match self.stored {
-            Some((path, _)) => self.assignment.bad_sectors.judge(Instant::now(), &url(path), error),
-            None => error,
-        };
-        if self.stored.is_some() {
+        if let Some((path, _)) = self.stored {
+            let error = self.assignment.bad_sectors.judge(Instant::now(), path, error);
             return failure::of_checkpoint(error, self.name.rank);
         }
         self.workers_failed.store(true, Relaxed);
