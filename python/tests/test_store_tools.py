@@ -296,3 +296,22 @@ def test_a_tool_that_root_runs_changes_nothing_outside_the_store_and_leaves_it_t
     if reply.returncode == 0:
         unprivileged.lead(str(store))
         assert status("done", str(store))["state"] == "done"
+
+
+@needs_root
+def test_roots_doctor_finds_a_store_that_every_user_can_write_to(isolated: Site) -> None:
+    isolated.lead()
+    isolated.work()
+    # A store within a private folder would be safe.
+    os.chmod(".", 0o755)
+    os.chmod("store", 0o777)
+    reply = attempt("lockstep doctor --store store --exchange-bytes 1KiB")
+    assert "every user" in reply.stdout
+
+
+def test_a_migration_does_not_vouch_for_a_part_that_was_cut_after_its_jobs_end(isolated: Site) -> None:
+    store = unpack("cfb7f4f")
+    os.truncate(min(Path(store).with_name("done").glob("part-*")), 4)
+    do(f"lockstep store migrate --store {store}")
+    isolated.lead(store)
+    assert attempt(f"lockstep wait done --store {store}").returncode == 1

@@ -66,7 +66,13 @@ pub(crate) fn find_marked(job: &OldJob) -> Result<Option<Marked>> {
         return Ok(None);
     }
     let commit = job.commit.as_deref().unwrap_or_default();
+    // The storage's clock may differ from the log's, so the marker's time counts too.
+    let is_younger = |file: &Object| {
+        files.iter().any(|it| it.path == SUCCESS && it.modified_unix_seconds < file.modified_unix_seconds)
+            && job.status.ended_unix_seconds.is_some_and(|end| file.modified_unix_seconds as f64 > end)
+    };
     let is_whole = files.len() == commit.len() + 1
+        && !files.iter().any(is_younger)
         && files.iter().all(|file| file.path == SUCCESS || is_among(file, commit));
     Ok(Some(if is_whole { Marked::Whole(fingerprint::of(&files)) } else { Marked::Other }))
 }

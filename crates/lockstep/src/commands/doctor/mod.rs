@@ -11,6 +11,7 @@ mod report;
 mod text;
 
 use std::hash::{BuildHasher, RandomState};
+use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -92,8 +93,9 @@ fn try_store(url: &str, ignore_fstab: bool, id: &JobId) -> Result<StoreReport> {
     let (store, path) = (Store::open(url)?, format!(".{id}"));
     let trial = move || {
         lockstep_node::check_store_mounted(store.url(), ignore_fstab)?;
-        // Whether a store that is in use can be trusted is judged as for any other client.
-        if !lockstep_node::admin::is_founded(&store)? {
+        // Root may look after another user's store, but no coordinator starts on one that every user can write to.
+        let is_open_to_all = std::fs::metadata(store.url()).is_ok_and(|top| top.mode() & 0o002 != 0);
+        if is_open_to_all || !lockstep_node::admin::is_founded(&store)? {
             store.make_private("")?;
         }
         store.check_atomic_create()?;
