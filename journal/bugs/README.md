@@ -6,6 +6,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Open
 
+- [A reader that renames `_SUCCESS` between two looks of the leader loses the answer, or gets it twice](reader-that-acts-between-two-looks-loses-the-answer.md)
 - [An input in the store is not followed when it moves, or is followed to a path that the workers lack](inputs-in-a-store-are-followed-to-the-wrong-place.md)
 - [A sound machine is left, a second stalled connection costs a rollback, and redone supersteps go uncounted](three-open-bugs-of-the-leader.md)
 - [A migration vouches for an output of the first release that has changed since](migration-vouches-for-a-changed-output.md)

@@ -1,0 +1,13 @@
+# A reader that renames `_SUCCESS` between two looks of the leader loses the answer, or gets it twice
+
+**Harm:** lost data. **Status:** open. **Found by:** a tester of the fixes to the core.
+
+**How it showed.** All of these came on a disk, with no fault. A reader moved the parts away one by one, and then `_SUCCESS`. Eight jobs of 50 published their parts again, and two failed.
+Another kept renaming `_SUCCESS` to `_BUSY` and back, and two jobs of 50 failed and removed all of their parts. When it took a part while it held the marker, 49 jobs of 50 failed, but kept their other parts.
+
+**Cause.** `aftermath::judge` gives no verdict if the marker has come or gone since the listing. `Marker::create` then treats the output as one that has never had a marker, although the storage has confirmed one.
+In the last case the rename has changed the marker's time, so the part seems to have gone first.
+
+**Fix.** The output is listed again, and judged anew if its names have changed. That mends the first case. The second remains if both listings show `_BUSY`, and came once in 100 jobs.
+
+**Test.** `audit/aimed/test_readers.py` has the first case. The two tests of `audit/aimed/known_issues/test_known_readers.py` are expected to fail.
