@@ -6,6 +6,10 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Open
 
+- [Sound folders are refused for the names of their files and partitions](sound-folders-are-refused-for-their-names.md)
+- [A time in Parquet's `INT96` loses its nanoseconds](int96-times-lose-their-nanoseconds.md)
+- [A list of vertices whose name has three words is read as edges](a-list-of-vertices-with-a-long-name-is-read-as-edges.md)
+- [A `chown` that changes nothing fails a job that starts over](a-chown-fails-a-job-that-starts-over.md)
 - [A reader that renames `_SUCCESS` between two looks of the leader loses the answer, or gets it twice](reader-that-acts-between-two-looks-loses-the-answer.md)
 - [An input in the store is not followed when it moves, or is followed to a path that the workers lack](inputs-in-a-store-are-followed-to-the-wrong-place.md)
 - [A sound machine is left, a second stalled connection costs a rollback, and redone supersteps go uncounted](three-open-bugs-of-the-leader.md)
