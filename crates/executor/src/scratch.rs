@@ -67,22 +67,45 @@ pub fn admit(folder: &Path, least_bytes: u64, enough_bytes: u64) -> Result<u64> 
 }
 
 /// Makes room for pages by evicting spools. If the scratch limit is in the way even then, the graph does not fit.
-pub struct SpoolEvictor(pub SpoolMap, pub Budget);
+pub struct SpoolEvictor(SpoolMap, Budget);
+
+impl SpoolEvictor {
+    /// For as long as the spools exist, they also give way on a disk that another member's pages are filling.
+    pub fn start(spools: SpoolMap, budget: Budget) -> SpoolEvictor {
+        let (watched, folder) = (Arc::downgrade(&spools), budget.pager.folder().to_owned());
+        let is_tight =
+            move || Scratch::disk_bytes(&folder).is_ok_and(|(free, all)| free < margin_bytes(all) / 2);
+        let watch = move || {
+            while let Some(spools) = watched.upgrade() {
+                while is_tight() && evict_spool(&spools) {}
+                drop(spools);
+                thread::sleep(2 * POLL_GAP);
+            }
+        };
+        if let Err(error) = thread::Builder::new().name("spools".into()).spawn(watch) {
+            tracing::warn!("cannot watch the scratch disk: {error}");
+        }
+        SpoolEvictor(spools, budget)
+    }
+}
 
 impl MakeRoom for SpoolEvictor {
     fn make_room(&self, _: u64, write: &mut dyn FnMut() -> bool) -> Result<()> {
-        let SpoolEvictor(spools, budget) = self;
-        loop {
+        let (SpoolEvictor(spools, budget), mut polls) = (self, 0);
+        while polls <= SIBLING_POLLS {
             let (has_evicted, refusals) = (evict_spool(spools), SCRATCH_USAGE.refusals());
             if write() {
-                return Ok(());
-            } else if !has_evicted {
-                let need =
-                    budget.need_at_scratch_limit.lock().filter(|_| SCRATCH_USAGE.refusals() > refusals);
+                break;
+            } else if !has_evicted && SCRATCH_USAGE.refusals() > refusals {
+                let need = *budget.need_at_scratch_limit.lock();
                 return need
                     .map_or(Ok(()), |need| Err(Error::FailureReason(FailureReason::OutOfMemory(need))));
+            } else if !has_evicted {
+                polls += 1;
+                thread::sleep(POLL_GAP);
             }
         }
+        Ok(())
     }
 }
 

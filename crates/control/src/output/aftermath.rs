@@ -32,8 +32,7 @@ pub(super) async fn judge(
 ) -> Result<Option<JobEvent>, Error> {
     let (output, publication) = (&tenure.output, Publication::new(io, tenure, commit, Escape::default()));
     let Some(marker) = listing.get(&output.path_of(SUCCESS)) else {
-        let is_untouched =
-            publication.fingerprint(listing) == verified && listing.len() == commit.parts.len();
+        let is_untouched = publication.is_all_of(listing, verified);
         // With no sign of a reader, the storage may have lost the marker, and another is just as true.
         let has_sign = !is_untouched || (is_created && was_linked_last(io, tenure, commit).await?);
         let is_taken = has_sign && was_marker_taken(io, tenure, commit, listing, is_created).await?;
@@ -60,7 +59,7 @@ pub(super) async fn judge(
             None => missing.push(part),
         }
     }
-    if missing.is_empty() || !tenure.owns_marker(io, marker, commit).await? {
+    if missing.is_empty() || !(is_created || tenure.owns_marker(io, marker, commit).await?) {
         return Ok(None);
     }
     for part in missing {

@@ -36,6 +36,7 @@ impl<'a> Marker<'a> {
         let (io, output) = (self.io, &self.tenure.output);
         let publication = Publication::new(io, self.tenure, self.commit, Escape::default());
         let (mut retries, mut failures, mut is_created) = (io.retries(), Streak::default(), false);
+        let missing = || Error::unavailable(format!("{}/{SUCCESS} is missing", output.url));
         loop {
             let listing = publication.list(&output.name).await?;
             let marker = listing.get(&output.path_of(SUCCESS)).cloned();
@@ -58,6 +59,11 @@ impl<'a> Marker<'a> {
             if let Some(verdict) = verdict {
                 return Ok(verdict);
             }
+            // The marker is back in its place, so this listing is out of date, and must undo nothing.
+            if is_created && marker.is_none() && !publication.is_all_of(&listing, self.verified) {
+                retries.after(&missing()).await;
+                continue;
+            }
             if publication.fingerprint(&publication.own_files(listing).await?) != self.verified {
                 match publication.complete().await? {
                     parts if parts == self.verified => continue,
@@ -75,7 +81,7 @@ impl<'a> Marker<'a> {
             let was_created = std::mem::replace(&mut is_created, outcome.is_ok());
             let error = match outcome {
                 Ok(()) if !was_created => continue,
-                Ok(()) => Error::unavailable(format!("{}/{SUCCESS} is missing", output.url)),
+                Ok(()) => missing(),
                 Err(Error::NotFound(_)) if self.has_lost_source(&publication).await? => {
                     return Err(self.loss());
                 }

@@ -135,6 +135,11 @@ impl<'a> Publication<'a> {
         }
     }
 
+    /// Whether the `verified` parts are all that this listing of the output has.
+    pub(super) fn is_all_of(&self, listing: &Listing, verified: Fingerprint) -> bool {
+        listing.len() == self.parts.len() && self.fingerprint(listing) == verified
+    }
+
     /// Returns the fingerprint of the parts in this listing of the output.
     pub(super) fn fingerprint(&self, listing: &Listing) -> Fingerprint {
         let within_output =

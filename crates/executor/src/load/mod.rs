@@ -86,7 +86,7 @@ impl Loader {
         let (scratch, segments) =
             (resources.scratch.clone(), save::Segments::new(&job, resources, store.clone()));
         let spools = Spools::new(job.clone(), store.clone(), scratch, weights, layout.both_ways, budget);
-        budget.pager.when_full(Arc::new(SpoolEvictor(spools.by_split(), budget)));
+        budget.pager.when_full(Arc::new(SpoolEvictor::start(spools.by_split(), budget)));
         Loader {
             job,
             store,
