@@ -6,6 +6,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Open
 
+- [Labels for a prepared graph of strings take a worker past its memory limit](labels-on-prepared-strings-pass-the-memory-limit.md)
 - [Sound folders are refused for the names of their files and partitions](sound-folders-are-refused-for-their-names.md)
 - [A time in Parquet's `INT96` loses its nanoseconds](int96-times-lose-their-nanoseconds.md)
 - [A list of vertices whose name has three words is read as edges](a-list-of-vertices-with-a-long-name-is-read-as-edges.md)

@@ -3,6 +3,7 @@
 Each test first shows the same call without its trigger.
 """
 
+import json
 import os
 import warnings
 from collections.abc import Callable
@@ -12,7 +13,7 @@ from typing import Any, NamedTuple
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from sites import Site, status, submit
+from sites import Site, attempt, do, status, submit
 from sites import site as site
 from support import wait_until
 from test_known_upkeep import demand, known
@@ -95,9 +96,9 @@ def test_a_second_download_with_other_rows_is_no_copy(tmp_path: Path) -> None:
 
 @known("a-chown-fails-a-job-that-starts-over")
 def test_a_job_that_has_loaded_its_tables_starts_over_after_a_chown_that_changes_nothing(site: Site) -> None:
-    def restarted(attempt: int) -> Any:
+    def restarted(earlier: int) -> Any:
         def has_restarted(job: Any) -> bool:
-            return bool(job["state"] == "failed" or job["state"] == "running" and job["attempt"] > attempt)
+            return bool(job["state"] == "failed" or job["state"] == "running" and job["attempt"] > earlier)
 
         wait_until(lambda: has_restarted(status("ranks")))
         return status("ranks")
@@ -119,3 +120,19 @@ def test_a_job_that_has_loaded_its_tables_starts_over_after_a_chown_that_changes
         worker = site.work(f"after-{len(touched)}")
         job = restarted(job["attempt"])
     demand(job["state"] == "running", job["reason"])
+
+
+@known("labels-on-prepared-strings-pass-the-memory-limit")
+def test_a_prepared_graph_of_strings_takes_labels_within_the_memory_limit(temporary: Path) -> None:
+    def peak_bytes(edges: str) -> int:
+        attempt(
+            f"lockstep run wcc --ids string --input {edges} --initial labels.csv --output {edges}-out "
+            f"--workers 1 --threads 2 --memory 128MiB --report {edges}.json"
+        )
+        return int(json.loads(Path(f"{edges}.json").read_text())["workers"][0]["peak_memory_bytes"])
+
+    Path("pairs.csv").write_text("src,dst\n" + "".join(f"v{it:0100},w{it:0100}\n" for it in range(1_000_000)))
+    Path("labels.csv").write_text("id,value\na,a\n")
+    do("lockstep prepare --ids string --input pairs.csv --output prepared --workers 1 --threads 2")
+    assert peak_bytes("pairs.csv") <= 128 << 20
+    demand((peak := peak_bytes("prepared")) <= 128 << 20, peak)
