@@ -14,8 +14,6 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A reader that renames `_SUCCESS` between two looks of the leader loses the answer, or gets it twice](reader-that-acts-between-two-looks-loses-the-answer.md)
 - [An input in the store is not followed when it moves, or is followed to a path that the workers lack](inputs-in-a-store-are-followed-to-the-wrong-place.md)
 - [A sound machine is left, a second stalled connection costs a rollback, and redone supersteps go uncounted](three-open-bugs-of-the-leader.md)
-- [A migration vouches for an output of the first release that has changed since](migration-vouches-for-a-changed-output.md)
-- [Root's doctor passes a store that every user can write to](roots-doctor-passes-a-store-that-all-can-write.md)
 - [The weights in a Series of seeds become ids if its ids are 0, 1, 2 and so on](weights-of-the-first-ids-in-a-series-become-ids.md)
 - [Damage to a file without checksums gives another graph](damage-without-a-checksum-gives-another-graph.md)
 - [An incomplete input gives a finished job](incomplete-input-gives-a-done-job.md)
@@ -28,7 +26,6 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A job that cannot save keeps an urgent one from starting](job-that-cannot-save-starves-an-urgent-one.md)
 - [A reader that empties a bucket's folder at the marker can get the answer twice, or fail the job](reader-that-empties-a-bucket-at-the-marker.md)
 - [A job that kills its workers holds up the queue, and an unreadable file costs sound workers](two-faults-are-laid-at-the-wrong-door.md)
-- [Two workers that share a very small scratch disk may try to load for ever](workers-that-share-a-small-disk-never-finish-loading.md)
 
 ## Late recovery
 
@@ -739,6 +736,9 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A title above a table of vertices was blamed on pandas' index](title-above-vertices-is-blamed-on-an-index.md)
 - [A job that waits for its lost disks holds up the whole queue](wait-for-lost-disks-holds-up-the-queue.md)
 - [A process without a free descriptor said that its store was gone](want-of-open-files-was-called-a-lost-store.md)
+- [A migration vouches for an output of the first release that has changed since](migration-vouches-for-a-changed-output.md)
+- [Root's doctor passes a store that every user can write to](roots-doctor-passes-a-store-that-all-can-write.md)
+- [Two workers that shared a very small scratch disk could try to load for ever](workers-that-share-a-small-disk-never-finish-loading.md)
 
 ## Tests
 

@@ -205,6 +205,10 @@ impl<'a> Publication<'a> {
         }
         for ((copy, _), _) in sealed.iter().zip(checksums).filter(|((_, seal), it)| *it != Ok(seal.checksum))
         {
+            // If a second output cannot be read either, the fault is this machine's, and writing a third would not help.
+            if self.tenure.has_written_before() {
+                io.persist(|| store.checksum(&copy.to)).await.ok();
+            }
             let found = &published[&copy.to];
             let look = || async { unless_vanished(has_content_of(io, output, found, copy.part).await) };
             match outlast(io, output, look).await? {

@@ -51,8 +51,12 @@ impl Tenure {
         Tenure { output: Output { patience: patience.clone(), ..self.output }, ..self }
     }
 
+    pub(super) fn has_written_before(&self) -> bool {
+        !self.retracted_files.is_empty()
+    }
+
     pub fn expects_late_files(&self) -> bool {
-        !self.retracted_files.is_empty() && !self.output.is_on_a_disk()
+        self.has_written_before() && !self.output.is_on_a_disk()
     }
 
     /// Whether the log, as it is in the store now, has this job and says so of it.

@@ -241,18 +241,33 @@ fn what_a_lost_worker_stages_in_a_bucket_long_after_its_jobs_end_is_removed() {
     assert_eq!(world.storage.under("s3://data"), WHOLE_OUTPUT);
 }
 
+const BAD_SECTOR: Meddler = |url, call| {
+    let error = Error::Unavailable(StorageFault::BadSector.told_as("input/output error"));
+    (*call == StoreCall::Checksum && url.ends_with("/out/part-00001.tsv")).then_some(Err(error))
+};
+
 #[test]
 fn a_part_on_a_bad_sector_is_written_again_but_not_for_a_passing_error() {
     for (seconds, attempt) in [(10, 1), (30, 2)] {
         let mut world = committed();
-        world.storage.meddler = Some(|url, call| {
-            let error = Error::Unavailable(StorageFault::BadSector.told_as("input/output error"));
-            (*call == StoreCall::Checksum && url.ends_with("part-00001.tsv")).then_some(Err(error))
-        });
+        world.storage.meddler = Some(BAD_SECTOR);
         world.run(seconds * SECOND);
         world.storage.meddler = None;
         world.finish();
         world.run(2 * SECOND);
         world.assert_job(Done, attempt, "");
     }
+}
+
+#[test]
+fn a_job_waits_if_its_leader_cannot_read_the_second_output_either() {
+    let mut world = committed();
+    world.storage.meddler = Some(BAD_SECTOR);
+    world.run(30 * SECOND);
+    world.finish();
+    world.run(120 * SECOND);
+    world.assert_job(Paused, 2, "input/output error");
+    world.storage.meddler = None;
+    world.run(3 * SECOND);
+    world.assert_job(Done, 2, "");
 }
