@@ -446,10 +446,12 @@ def _may_be_ids_or_weights(series: Any) -> bool:
 
 
 def _check_series_of_seeds(series: Any) -> None:
-    """Seeds may be ids or weights, so integers count as ids only if the index just counts the rows."""
+    """Seeds may be ids or weights, so integers count as ids only in a frame's whole column."""
     (meaning,) = naming.of([series.name]).meanings
     # The index of `value_counts` is no range, even if its ids are 0, 1, 2 and so on.
-    is_a_column = has_default_index(series) and is_a(series.index, "pandas", "RangeIndex")
+    is_a_column = (
+        series.name is not None and has_default_index(series) and is_a(series.index, "pandas", "RangeIndex")
+    )
     # pandas makes a range of a dictionary's keys 0, 1, 2 too. Weights repeat, and seeds seldom do.
     is_a_column &= series.is_unique or meaning is not None or str(series.name).lower().endswith("id")
     is_unclear = _may_be_ids_or_weights(series) and not (is_a_column and meaning not in ("weight", "value"))

@@ -1,7 +1,6 @@
 """The roles, types and units that a table has in Python are those that its job reads."""
 
 import math
-from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -29,7 +28,7 @@ def shares(cluster: Connection, seeds: Any) -> dict[int, float]:
     [
         (pandas.DataFrame({"id": [2, 1]}, [0, 3]), {2: 0.5, 1: 0.5}),
         (pandas.Series([2, 1], name="page"), {2: 0.5, 1: 0.5}),
-        (pandas.Series([1, 2]), {2: 0.5, 1: 0.5}),
+        (pandas.Series([1, 2], name="user"), {2: 0.5, 1: 0.5}),
         ([[1, 0.5]], {1: 1}),
         (pandas.Series({2: 3.0, 1: 1.0}), {2: 0.75, 1: 0.25}),
         (pandas.Series([0, 0, 0, 1], name="page").value_counts(), {0: 0.75, 1: 0.25}),
@@ -43,6 +42,7 @@ def test_an_index_of_seeds_holds_their_ids_or_nothing(seeds: Any, expected: Any,
 @pytest.mark.parametrize(
     "seeds",
     [
+        pandas.Series({0: 3, 1: 1}),
         pandas.Series({2: 3, 1: 1}),
         pandas.Series({0: 1, 1: 2, 2: 2, 3: 1}),
         pandas.Series({0: 1, 1: 2, 2: 2, 3: 1}, name="degree"),
@@ -190,12 +190,6 @@ def test_a_sign_of_an_incomplete_input_is_a_warning(cluster: Connection, tmp_pat
     (file := tmp_path / "edges.csv").write_text("src,dst\n110,111\n111,11")
     with pytest.warns(UserWarning, match="cut short"):
         cluster.wcc(file)
-
-
-@pytest.mark.xfail(strict=True, reason="pandas builds the same object from the list of ids `[3, 1]`")
-def test_distinct_whole_weights_of_the_first_ids_are_no_ids(cluster: Connection) -> None:
-    with suppress(lockstep.UsageError):
-        assert shares(cluster, pandas.Series({0: 3, 1: 1})) == {0: 0.75, 1: 0.25}
 
 
 def test_a_property_does_not_pass_for_the_ids_of_its_vertices(cluster: Connection) -> None:
