@@ -6,12 +6,11 @@ from pathlib import Path
 import pytest
 from rig import BINARY, HTTP_ADDRESS, Rig, eventually, system
 
-NEEDS_STRACE = pytestmark = pytest.mark.skipif(
-    not shutil.which("strace"), reason="strace plays the slow disk"
-)
+pytestmark = pytest.mark.skipif(not shutil.which("strace"), reason="strace plays the slow disk")
 
 OUTPUT = Path("job1")
 MARKER, PART = OUTPUT / "_SUCCESS", OUTPUT / "part-00000.parquet"
+LOCK = OUTPUT / "_BUSY"
 LOOK_BEGINS, LOOK_HAS_FOUND = "statx", "stx_mask"
 
 
@@ -52,3 +51,15 @@ def test_p29_a_reader_that_takes_a_part_and_then_the_marker_does_not_get_it_agai
         status = rig.until(OUTPUT.name)
         assert not PART.exists(), "the part has been published twice"
         assert status["state"] == "done", status["reason"]
+
+
+def test_p29_a_reader_that_takes_the_marker_twice_keeps_the_parts() -> None:
+    with Rig() as rig:
+        await_file(rig, MARKER)
+        MARKER.rename(LOCK)
+        await_call(rig, LOOK_BEGINS)
+        LOCK.rename(MARKER)
+        await_call(rig, LOOK_HAS_FOUND)
+        MARKER.rename(LOCK)
+        status = rig.until(OUTPUT.name)
+        assert PART.exists(), f"the answer has been deleted: {status['reason']}"

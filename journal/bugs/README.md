@@ -14,7 +14,6 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A reader that renames `_SUCCESS` between two looks of the leader loses the answer, or gets it twice](reader-that-acts-between-two-looks-loses-the-answer.md)
 - [An input in the store is not followed when it moves, or is followed to a path that the workers lack](inputs-in-a-store-are-followed-to-the-wrong-place.md)
 - [A sound machine is left, a second stalled connection costs a rollback, and redone supersteps go uncounted](three-open-bugs-of-the-leader.md)
-- [The weights in a Series of seeds become ids if its ids are 0, 1, 2 and so on](weights-of-the-first-ids-in-a-series-become-ids.md)
 - [Damage to a file without checksums gives another graph](damage-without-a-checksum-gives-another-graph.md)
 - [An incomplete input gives a finished job](incomplete-input-gives-a-done-job.md)
 - [A header of numbers, an index or a narrow matrix is read as edges](input-with-a-second-reading-is-another-graph.md)
@@ -276,6 +275,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [The string id "inf" in an aggregator becomes a float in Python](string-id-inf-in-an-aggregator-becomes-a-float.md)
 - [A symmetric matrix that stores both triangles is doubled](symmetric-matrix-with-both-triangles-is-doubled.md)
 - [A Delta column that was widened from dates to times was read in days](widened-dates-of-a-delta-table-are-read-as-days.md)
+- [The weights in a Series of seeds became ids if its ids were 0, 1, 2 and so on](weights-of-the-first-ids-in-a-series-become-ids.md)
 
 ## Starting over
 

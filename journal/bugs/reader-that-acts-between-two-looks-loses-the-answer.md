@@ -1,4 +1,4 @@
-# A reader that renames `_SUCCESS` between two looks of the leader loses the answer, or gets it twice
+# A reader that renames `_SUCCESS` between two looks of the leader can fail the job
 
 **Harm:** lost data. **Status:** open. **Found by:** a tester of the fixes to the core.
 
@@ -8,6 +8,6 @@ Another kept renaming `_SUCCESS` to `_BUSY` and back, and two jobs of 50 failed 
 **Cause.** `aftermath::judge` gives no verdict if the marker has come or gone since the listing. `Marker::create` then treats the output as one that has never had a marker, although the storage has confirmed one.
 In the last case the rename has changed the marker's time, so the part seems to have gone first.
 
-**Fix.** The output is listed again, and judged anew if its names have changed. That mends the first case. The second remains if both listings show `_BUSY`, and came once in 100 jobs.
+**Fix.** The output is listed again, and judged anew if its names have changed. That mends the first case. A leader whose marker has been confirmed now undoes nothing on a listing that lacks it, which mends the second. The last remains, and loses nothing: the disk shows the same as if the part had gone before the marker.
 
-**Test.** `audit/aimed/test_readers.py` has the first case. The two tests of `audit/aimed/known_issues/test_known_readers.py` are expected to fail.
+**Test.** `audit/aimed/test_readers.py` has the first two cases. `a_reader_may_take_a_part_while_it_holds_the_marker` is expected to fail.

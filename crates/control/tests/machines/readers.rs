@@ -135,3 +135,15 @@ fn a_new_leader_does_not_publish_again_what_a_reader_has_moved_out_of_a_bucket()
     world.storage.delete_under("s3://data/out");
     end(&mut world, "s3://data", true);
 }
+
+/// See journal/bugs/reader-that-acts-between-two-looks-loses-the-answer.md.
+#[test]
+#[should_panic(expected = "part-00000.tsv is missing")]
+fn a_reader_may_take_a_part_while_it_holds_the_marker() {
+    let mut world = just_marked("/data/out");
+    world.storage.rename("/data/out/_SUCCESS", "/data/out/_BUSY");
+    world.storage.objects.remove("/data/out/part-00000.tsv");
+    world.storage.rename("/data/out/_BUSY", "/data/out/_SUCCESS");
+    end(&mut world, "/data", false);
+    world.assert_job(Done, 1, "");
+}

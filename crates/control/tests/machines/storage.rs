@@ -241,6 +241,9 @@ impl Storage {
         let content = self.objects.remove(from).unwrap();
         self.objects.insert(to.to_owned(), content);
         self.sources.extend(self.sources.get(from).cloned().map(|source| (to.to_owned(), source)));
+        if to.ends_with("/_SUCCESS") {
+            self.linked_at_marker = self.linked().cloned().collect();
+        }
     }
 
     /// Returns the source of each published file that exists.
