@@ -8,7 +8,7 @@
 
 **Fix.** A folder is refused wherever a sign is sure:
 
-- a gap among the parts of Dask or of an RDD, which write a file even for an empty partition;
+- a gap among the parts of Dask with PyArrow or of an RDD, which write a file even for an empty partition;
 - a part of Spark's that its `.crc` or a committer's `_SUCCESS` names, and that is missing beside others of the same write;
 - a file that is a true prefix of what its `.crc` covers;
 - a job's own output whose parts are not those of its receipt;

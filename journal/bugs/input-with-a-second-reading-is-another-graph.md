@@ -6,7 +6,7 @@
 
 **Cause.** Columns without names are taken in order.
 
-**Fix.** A likely matrix is refused, and so is a file manager's copy, such as `links (1).csv`, beside an original of its size. The job reports a first line `1,2` that is unlike the others, and a first column that counts from 1. No whole fix is possible: `1,2` above `2,3` is also the commonest list of two edges.
+**Fix.** A likely matrix is refused, and so is a file manager's copy, such as `links (1).csv`, beside an original with its size, start and end. The job reports a first line `1,2` that is unlike the others, and a first column that counts from 1. No whole fix is possible: `1,2` above `2,3` is also the commonest list of two edges.
 
 **Test.** `a_matrix_of_three_vertices_is_refused` and `a_file_managers_copy_is_refused_beside_its_original`. `a_header_of_numbers_above_small_ids_is_noticed` is expected to fail.
 

@@ -65,6 +65,14 @@ def test_ids_that_their_writer_has_rounded_are_refused(tmp_path: Path, form: str
     assert labels == REFUSED
 
 
+def test_a_lone_seed_may_have_the_exponent_that_only_r_writes(tmp_path: Path) -> None:
+    edges, seeds = [(100_000, 1_000_000)], tmp_path / "seeds.csv"
+    seeds.write_text('"id"\n1e+05\n')
+    assert outcome(lockstep.bfs, edges, seeds=seeds) == {100_000: 0, 1_000_000: 1}
+    seeds.write_text(f"id\n{1_000_001:g}\n")
+    assert outcome(lockstep.bfs, edges, seeds=seeds) == REFUSED
+
+
 def test_a_backslash_that_spark_has_escaped_is_one_backslash_or_is_refused(tmp_path: Path) -> None:
     # These are the lines that Spark writes by default. The second shows how the file escapes.
     file, lines = tmp_path / "part-00000-c000.csv", ["src,dst", r'"say \"hi\"",z', r'"CORP\\Smith, Ann",z']
@@ -124,6 +132,13 @@ def test_a_timestamp_as_spark_writes_it_is_a_property(tmp_path: Path) -> None:
     pq.write_table(table, file, use_deprecated_int96_timestamps=True)
     counts = outcome(lockstep.run, count_visits, file)
     assert counts == {1: 1, 2: 0}
+
+
+def test_a_timestamp_as_hive_writes_it_loses_no_nanoseconds(tmp_path: Path) -> None:
+    table = pa.table({"src": [1, 1], "dst": [2, 3], "at": pa.array([5000, 5001], pa.timestamp("ns"))})
+    pq.write_table(table, file := tmp_path / "visits.parquet", use_deprecated_int96_timestamps=True)
+    with pytest.raises(lockstep.JobError, match="microseconds"):
+        lockstep.run(count_visits, file, workers=1)
 
 
 def test_an_uncompiled_run_takes_a_whole_float_for_an_initial_int() -> None:

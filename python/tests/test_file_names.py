@@ -5,8 +5,10 @@ Each test first shows the same call without its trigger.
 
 from pathlib import Path
 
+import polars
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 
 import lockstep
 
@@ -45,3 +47,46 @@ def test_comments_may_give_the_numbers_of_vertices_and_edges(tmp_path: Path) -> 
     file.write_text("# 4\n# 3\n" + edges)
     distances = distances_unless_refused(file)
     assert distances == expected
+
+
+def partitioned(folder: Path, key: str, values: list[float]) -> Path:
+    pq.write_to_dataset(pa.table({"src": [1, 2], "dst": [2, 3], key: values}), folder, partition_cols=[key])
+    return folder
+
+
+@pytest.mark.parametrize("key", ["flight_year", "trip_type", "trip_hour", "price_group", "type_of_cost"])
+def test_a_key_that_divides_flights_or_prices_is_no_weight(tmp_path: Path, key: str) -> None:
+    assert distances_unless_refused(partitioned(tmp_path, key, [1, 2])) == {1: 0, 2: 1, 3: 2}
+
+
+def test_a_timestamp_with_a_fraction_is_no_weight(tmp_path: Path) -> None:
+    folder = partitioned(tmp_path, "ts", [1700000000.25, 1700000060.5])
+    assert distances_unless_refused(folder) == {1: 0, 2: 1, 3: 2}
+
+
+@pytest.mark.parametrize("key", ["travel_time_s", "price_per_hour", "run_length", "length_of_run"])
+def test_a_measure_in_whole_numbers_may_be_the_weight(tmp_path: Path, key: str) -> None:
+    assert distances_unless_refused(partitioned(tmp_path, key, [1, 2])) is None
+
+
+@pytest.mark.parametrize(
+    "names", ["ny_road_edges.csv ny_road_nodes.csv", "datagen-7_5-fb.e datagen-7_5-fb.v"]
+)
+def test_a_list_of_vertices_is_refused_beside_the_edges_of_its_name(tmp_path: Path, names: str) -> None:
+    edges, vertices = (tmp_path / name for name in names.split())
+    edges.write_text("1,2,5\n")
+    vertices.write_text("1,40,73\n2,41,74\n")
+    assert distances_unless_refused(edges) == {1: 0, 2: 5}
+    with pytest.raises(lockstep.JobError, match="seems to list vertices"):
+        lockstep.wcc([edges, vertices], workers=1)
+
+
+def test_a_gap_among_dasks_parts_is_a_loss_only_if_pyarrow_wrote_them(tmp_path: Path) -> None:
+    parts = {tmp_path / f"part.{n}.parquet": polars.DataFrame({"src": [1], "dst": [n]}) for n in (0, 2)}
+    for file, frame in parts.items():
+        pq.write_table(frame.to_arrow(), file)
+    assert distances_unless_refused(tmp_path) is None
+    for file, frame in parts.items():
+        frame.write_parquet(file)
+    with pytest.warns(match="no part number 1"):
+        assert distances_unless_refused(tmp_path) == {0: 1, 1: 0, 2: 1}

@@ -108,7 +108,7 @@ impl TableReader {
     pub fn new(listing: &Listing, input: &InputSpec, table: VertexTable) -> Result<Option<TableReader>> {
         let found = listing.tables.get(&table).zip(listing.look.tables.get(&table));
         let reader = found.map(|(set, look)| TableReader::open(set, input, table, look)).transpose()?;
-        Ok(reader.map(|reader| TableReader { evidence: listing.evidence.clone(), ..reader }))
+        Ok(reader.map(|reader| TableReader { evidence: listing.evidence.on(&reader.set), ..reader }))
     }
 
     fn open(set: &FileSet, input: &InputSpec, table: VertexTable, look: &TableLook) -> Result<TableReader> {

@@ -3,7 +3,7 @@
 //! A hash is sure, so the listing has one of as many files as can be read while a client waits. For the others only the
 //! change time is left. A `chown` that changes nothing moves that too, so it counts only until the job has read the file.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::fs::{self, File, Metadata};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
@@ -16,6 +16,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::find::FileSet;
 use crate::file::{FOLDER_READ_BYTES, count_read};
 use crate::{Error, Result};
 
@@ -31,9 +32,9 @@ const MOST_ROUTINE_BYTES: u64 = 16 << 20;
 static BOOT: LazyLock<Option<u64>> =
     LazyLock::new(|| fs::read("/proc/sys/kernel/random/boot_id").ok().map(|id| xxh3_64(&id)));
 
-/// Its keys are the hashes of the files' paths.
+/// It is sorted by the hashes of the files' paths. Every executor holds it, so an entry is kept small.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Evidence(BTreeMap<u64, Listed>);
+pub(crate) struct Evidence(Vec<(u64, Listed)>);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Listed {
@@ -46,36 +47,39 @@ struct Listed {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct State {
     bytes: u64,
-    change_time: (i64, i64),
-    /// Its mode, owners and number of links. A change to one of these explains a new change time.
-    attributes: [u64; 4],
+    /// In nanoseconds.
+    change_time: i64,
+    /// A hash of its mode, owners and number of links. A change to one of these explains a new change time.
+    attributes: u64,
     identity: Identity,
     folder: Identity,
-    /// The running kernel and its number for the disk.
-    disk: Option<(u64, u64)>,
+    /// A hash of the running kernel and its number for the disk.
+    disk: Option<u64>,
 }
 
-/// An inode's number, and its time of birth if that is kept. New disks give out the same numbers.
-type Identity = (u64, Option<u128>);
+/// A hash of an inode's number, and of its time of birth if that is kept. New disks give out the same numbers.
+type Identity = u64;
+
+fn digest<const N: usize>(numbers: [u64; N]) -> u64 {
+    xxh3_64(numbers.map(u64::to_le_bytes).as_flattened())
+}
 
 impl State {
     fn of(path: &str) -> Option<State> {
         let _call = calls::begin_if_folder(&path.into())?;
         let identity = |it: &Metadata| {
-            (
-                it.ino(),
-                it.created().ok().and_then(|time| Some(time.duration_since(UNIX_EPOCH).ok()?.as_nanos())),
-            )
+            let birth = it.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+            digest([it.ino(), birth.unwrap_or_default().as_nanos() as u64])
         };
         // A pipe that has taken the file's place would never open.
         let file = fs::metadata(path).ok().filter(Metadata::is_file)?;
         Some(State {
             bytes: file.len(),
-            change_time: (file.ctime(), file.ctime_nsec()),
-            attributes: [file.mode().into(), file.uid().into(), file.gid().into(), file.nlink()],
+            change_time: file.ctime().wrapping_mul(1_000_000_000).wrapping_add(file.ctime_nsec()),
+            attributes: digest([file.mode().into(), file.uid().into(), file.gid().into(), file.nlink()]),
             identity: identity(&file),
             folder: identity(&fs::metadata(Path::new(path).parent()?).ok()?),
-            disk: BOOT.map(|boot| (boot, file.dev())),
+            disk: BOOT.map(|boot| digest([boot, file.dev()])),
         })
     }
 
@@ -90,9 +94,28 @@ impl State {
 }
 
 impl Evidence {
-    /// The paths of the `files` are whole URLs.
-    pub(super) fn of(files: Vec<Object>) -> Evidence {
-        Evidence::within(files, MOST_WHOLE_BYTES)
+    /// The paths of the `files` are whole URLs. A recovery reads the `tables` among them again, so those are hashed however
+    /// large the graph is.
+    pub(super) fn of<'a>(files: Vec<Object>, tables: impl Iterator<Item = &'a FileSet>) -> Evidence {
+        let urls = BTreeSet::from_iter(tables.flat_map(FileSet::with_whole_urls).map(|file| file.path));
+        let (of_tables, of_graph) = files.into_iter().partition(|file| urls.contains(&file.path));
+        let [of_tables, of_graph] =
+            [of_tables, of_graph].map(|files| Evidence::within(files, MOST_WHOLE_BYTES).0);
+        Evidence::sorted([of_tables, of_graph].concat())
+    }
+
+    fn sorted(mut entries: Vec<(u64, Listed)>) -> Evidence {
+        entries.sort_unstable_by_key(|&(key, _)| key);
+        Evidence(entries)
+    }
+
+    /// Returns what it has on the files of one `set`.
+    pub(crate) fn on(&self, set: &FileSet) -> Evidence {
+        Evidence::sorted(set.with_whole_urls().filter_map(|file| self.entry(&file.path).cloned()).collect())
+    }
+
+    fn entry(&self, path: &str) -> Option<&(u64, Listed)> {
+        Some(&self.0[self.0.binary_search_by_key(&xxh3_64(path.as_bytes()), |&(key, _)| key).ok()?])
     }
 
     fn within(mut files: Vec<Object>, most_bytes: u64) -> Evidence {
@@ -113,19 +136,19 @@ impl Evidence {
             let start = hashed.and_then(|bytes| Some((bytes, hash_of(path, bytes)?)));
             Some((xxh3_64(path.as_bytes()), Listed { state, start }))
         };
-        Evidence(files.par_iter().enumerate().filter_map(listed).collect())
+        Evidence::sorted(files.par_iter().enumerate().filter_map(listed).collect())
     }
 
     /// Returns the lengths and hashes in order, wherever their files lie.
     pub(super) fn contents(&self) -> Vec<(u64, u64)> {
-        let mut contents = Vec::from_iter(self.0.values().filter_map(|listed| listed.start));
+        let mut contents = Vec::from_iter(self.0.iter().filter_map(|(_, listed)| listed.start));
         contents.sort_unstable();
         contents
     }
 
     /// Fails if a hash proves that one of the `files` has changed.
     pub(super) fn check_hashes(&self, files: &[Object]) -> Result<()> {
-        let hashed_bytes: u64 = self.0.values().filter_map(|listed| Some(listed.start?.0)).sum();
+        let hashed_bytes: u64 = self.0.iter().filter_map(|(_, listed)| Some(listed.start?.0)).sum();
         files.iter().try_for_each(|Object { path, .. }| match self.compare(path) {
             Some((listed, now)) if hashed_bytes <= MOST_ROUTINE_BYTES || now != listed.state => {
                 listed.check_hash(path)
@@ -147,7 +170,7 @@ impl Evidence {
 
     /// A file that cannot be seen matters only to whoever must read it.
     fn compare(&self, path: &str) -> Option<(&Listed, State)> {
-        Some((self.0.get(&xxh3_64(path.as_bytes()))?, State::of(path)?))
+        Some((&self.entry(path)?.1, State::of(path)?))
     }
 }
 
@@ -189,7 +212,6 @@ mod tests {
     use std::os::unix::fs::PermissionsExt;
 
     use super::*;
-    use crate::listing::find::FileSet;
 
     /// Returns whether a file passes after a `change`, if it was hashed and if it was too large for that.
     fn passes(change: impl Fn(&str)) -> [bool; 2] {
@@ -214,6 +236,20 @@ mod tests {
     fn replace(path: &str, last_line: &str) {
         fs::write(format!("{path}.new"), text(last_line)).unwrap();
         fs::rename(format!("{path}.new"), path).unwrap();
+    }
+
+    #[test]
+    fn a_table_is_hashed_whole_beside_a_graph_that_is_too_large_for_that() {
+        let site = tempfile::tempdir().unwrap();
+        for nth in 0..400 {
+            fs::write(site.path().join(nth.to_string()), "1\n").unwrap();
+        }
+        let table = FileSet::find(site.path().to_str().unwrap()).unwrap();
+        let graph =
+            Object { path: table.url_at("graph"), bytes: 2 * MOST_WHOLE_BYTES, ..table.files[0].clone() };
+        let evidence = Evidence::of(table.with_whole_urls().chain([graph]).collect(), [&table].into_iter());
+        assert_eq!(evidence.on(&table).contents().len(), 400);
+        assert!(size_of_val(&evidence.0[..]) <= 400 * 100);
     }
 
     #[test]

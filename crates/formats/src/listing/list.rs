@@ -99,7 +99,7 @@ impl Listing {
             look: Look::default(),
             evidence: Evidence::default(),
         };
-        let evidence = Evidence::of(listing.files_without_checksums());
+        let evidence = Evidence::of(listing.files_without_checksums(), listing.tables.values());
         Ok(Listing { look: Look::at(&listing, input)?, evidence, ..listing })
     }
 }

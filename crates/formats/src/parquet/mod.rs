@@ -107,6 +107,10 @@ impl Footer {
             .is_ok_and(|(all, most)| all >= file.object.bytes / 8 * 7 && most <= BUCKET_READ_BYTES)
     }
 
+    pub(crate) fn is_by_pyarrow(&self) -> bool {
+        self.metadata.file_metadata().created_by().is_some_and(|writer| writer.starts_with("parquet-cpp"))
+    }
+
     pub(crate) fn column_names(&self) -> impl Iterator<Item = &str> {
         self.metadata.file_metadata().schema().get_fields().iter().map(|field| field.name())
     }

@@ -5,7 +5,7 @@ use std::ops::{ControlFlow, Range};
 use lockstep_program::{Number, Property};
 use parquet::basic::Type;
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl, get_column_reader};
-use parquet::data_type::DataType;
+use parquet::data_type::{DataType, Int96};
 use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 
 use super::CheckedPages;
@@ -126,7 +126,7 @@ impl<'a> PropertyColumn<'a> {
                 words(it, wanted, |it| Number::U64(it.cast_unsigned()))
             }
             (ColumnReader::Int64ColumnReader(it), false) => words(it, wanted, Number::I64),
-            (ColumnReader::Int96ColumnReader(it), _) => words(it, wanted, |it| Number::I64(it.to_micros())),
+            (ColumnReader::Int96ColumnReader(it), _) => checked_words(it, wanted, microseconds),
             (ColumnReader::FloatColumnReader(it), _) => {
                 words(it, wanted, |it| Number::of_stored_float(it.into()))
             }
@@ -139,10 +139,27 @@ impl<'a> PropertyColumn<'a> {
     }
 }
 
+/// Spark counts microseconds, but the type has room for the nanoseconds of Hive and Impala.
+fn microseconds(time: Int96) -> Result<Number, String> {
+    let nanoseconds_of_day = u64::from(time.data()[1]) << 32 | u64::from(time.data()[0]);
+    match nanoseconds_of_day % 1000 {
+        0 => Ok(Number::I64(time.to_micros())),
+        _ => Err("a time of the type INT96 is read in microseconds, which would cut this one; round it, or write it as INT64".to_owned()),
+    }
+}
+
 fn words<T: DataType>(
     reader: &mut ColumnReaderImpl<T>,
-    (property, rows): (&Property, usize),
+    wanted: (&Property, usize),
     number: impl Fn(T::T) -> Number,
+) -> Result<Vec<u64>, Fault> {
+    checked_words(reader, wanted, |it| Ok(number(it)))
+}
+
+fn checked_words<T: DataType>(
+    reader: &mut ColumnReaderImpl<T>,
+    (property, rows): (&Property, usize),
+    number: impl Fn(T::T) -> Result<Number, String>,
 ) -> Result<Vec<u64>, Fault> {
     let (mut definitions, mut repetitions, mut values) = (Vec::new(), Vec::new(), Vec::new());
     let (records, _, levels) =
@@ -164,6 +181,8 @@ fn words<T: DataType>(
         let level = definitions.iter().position(|level| Some(level) != present).unwrap_or(0);
         return Err(fault(level, "a property is null; fill it in".to_owned()));
     }
-    let word = |(level, value)| property.kind.word_of(number(value)).map_err(|why| fault(level, why));
+    let word = |(level, value)| {
+        number(value).and_then(|it| property.kind.word_of(it)).map_err(|why| fault(level, why))
+    };
     values.into_iter().enumerate().map(word).collect()
 }

@@ -18,6 +18,7 @@ fn assert_only_a_glob_is_read(folder: &Folder, phrase: &str) {
 #[test]
 fn a_gap_is_refused_if_the_writer_leaves_no_number_out() {
     assert_only_a_glob_is_read(&folder_of("part-00000|part-00002"), "no part number 1");
+    assert_only_a_glob_is_read(&folder_of("part-00001|part-00002|part-00004"), "no part number 3");
     for names in ["part-00000-a.csv|part-00002-a.csv", "part-r-00000|part-r-00002", "part-00001|part-00002"] {
         assert_eq!(edges(&folder_of(names).input("")).len(), 2);
     }
@@ -57,7 +58,9 @@ fn a_file_managers_copy_is_refused_beside_its_original() {
     for copy in ["links (1).csv", "links - Copy.csv", "links copy.csv", "links-Copy1.csv"] {
         let folder = folder_of(&format!("links.csv|{copy}"));
         assert_bad_input(Listing::list(&folder.input("")), &["seems to be a copy"]);
-        folder.write(copy, "15,16\n");
-        assert_eq!(edges(&folder.input("")).len(), 2);
+        for other_rows in ["15,16\n", "7,8\n"] {
+            folder.write(copy, other_rows);
+            assert_eq!(edges(&folder.input("")).len(), 2);
+        }
     }
 }

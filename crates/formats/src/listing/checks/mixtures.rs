@@ -11,6 +11,7 @@ use regex::Regex;
 
 use super::paths::split_path;
 use super::role::Role;
+use crate::file::GLANCE_BYTES;
 use crate::file::encoding::Encoding;
 use crate::listing::find::FileSet;
 use crate::{Error, Result};
@@ -22,9 +23,11 @@ const UNFINISHED_ENDINGS: [&str; 5] = [".crdownload", ".filepart", ".partial", "
 const DATA_ENDINGS: [&str; 7] = [".csv", ".tsv", ".txt", ".mtx", ".gr", ".snappy.parquet", ".parquet"];
 const DOCUMENTATION_STEMS: [&str; 3] = ["readme", "license", "licence"];
 const DOCUMENTATION_ENDINGS: [&str; 5] = [".md", ".rst", ".pdf", ".yaml", ".yml"];
+const VERTEX_WORDS: [&str; 3] = ["nodes", "vertices", "nodelist"];
+const EDGE_WORDS: [&str; 4] = ["edge", "edges", "links", "edgelist"];
 const HASHES: [&str; 6] = ["md5", "sha1", "sha224", "sha256", "sha384", "sha512"];
 
-/// Browsers and file managers add this to the name of a second copy. It counts beside an original of the same size.
+/// Browsers and file managers add this to the name of a second copy.
 static COPY_MARK: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"(?i)( ?\((copy|[0-9])\)|( -)? copy|-copy[0-9])$").expect("it is valid"));
 
@@ -42,11 +45,9 @@ pub(in crate::listing) fn check(set: &FileSet, role: Role) -> Result<()> {
     if role == Role::Vertices {
         return Ok(());
     }
-    let duplicated =
-        || first_pair(&files, |file| Some((COPY_MARK.replace(stem(&file.path), ""), file.bytes)));
-    let duplicated =
-        || duplicated().filter(|pair| [pair.0, pair.1].iter().any(|it| !COPY_MARK.is_match(stem(&it.path))));
-    if let Some((first, second)) = first_pair(&files, |file| Some(stem(&file.path))).or_else(duplicated) {
+    if let Some((first, second)) =
+        first_pair(&files, |file| Some(stem(&file.path))).or(marked_copy(set, &files)?)
+    {
         let first = set.url_of(first);
         let why = format!("seems to be a copy of {first}, so its rows would count twice; {ADVICE}");
         return refuse(second, format!("{why}. If the two hold different rows, rename one"));
@@ -58,10 +59,13 @@ pub(in crate::listing) fn check(set: &FileSet, role: Role) -> Result<()> {
         );
         return refuse(second, format!("{why}; remove the link, or select one of them with a glob"));
     }
+    let edge_subjects = LazyLock::new(|| {
+        let names = files.iter().map(|file| split_path(&file.path).1);
+        HashSet::from_iter(names.filter(|name| !names_vertices(name)).map(subject))
+    });
     // The folders in a whole URL were named by the user, and say nothing of one file among the others.
-    // So were the files, of which only a name as short as `road_nodes.csv` is taken for a mistake.
     let is_of_vertices = |path: &str| match split_path(path).1 {
-        name if set.root.is_empty() => names_vertices(name) && stem(name).split(['_', '-', ' ']).count() <= 2,
+        name if set.root.is_empty() => names_vertices(name) && is_given_by_mistake(name, &edge_subjects),
         _ => names_vertices(path),
     };
     let (vertices, others): (Vec<&Object>, Vec<_>) =
@@ -124,6 +128,28 @@ fn first_pair<'a, K: Hash + Eq>(
     files.iter().find_map(|&file| Some((seen.insert(key(file)?, file)?, file)))
 }
 
+/// Returns an original, and a file that is named as its copy and has the same size, start and end.
+fn marked_copy<'a>(set: &FileSet, files: &[&'a Object]) -> Result<Option<(&'a Object, &'a Object)>> {
+    let by_stem = HashMap::<_, _>::from_iter(files.iter().map(|&file| (stem(&file.path), file)));
+    let ends = |file: &Object| -> Result<Vec<u8>> {
+        let (input, bytes) = (set.open()?.file(file), file.bytes.min(GLANCE_BYTES));
+        let (mut start, mut end) = (Vec::new(), Vec::new());
+        input.read(0..bytes, &mut start)?;
+        input.read(file.bytes - bytes..file.bytes, &mut end)?;
+        Ok([start, end].concat())
+    };
+    for &copy in files {
+        if let Some(mark) = COPY_MARK.find(stem(&copy.path))
+            && let Some(&original) = by_stem.get(&copy.path[..mark.start()])
+            && original.bytes == copy.bytes
+            && ends(original)? == ends(copy)?
+        {
+            return Ok(Some((original, copy)));
+        }
+    }
+    Ok(None)
+}
+
 /// Returns the path without the endings that a backup, compression or another format would add or change.
 fn stem(path: &str) -> &str {
     fn strip<'a>(path: &'a str, endings: &[&str]) -> &'a str {
@@ -181,5 +207,19 @@ fn lists_checksums(name: &str) -> bool {
 fn names_vertices(path: &str) -> bool {
     let path = Encoding::strip_compression(path).to_ascii_lowercase();
     let has = |words: &[&str]| path.split(|it: char| !it.is_alphabetic()).any(|word| words.contains(&word));
-    path.ends_with(".v") || has(&["nodes", "vertices", "nodelist"]) && !has(&["edge", "edges", "links"])
+    path.ends_with(".v") || has(&VERTEX_WORDS) && !has(&EDGE_WORDS)
+}
+
+/// A file that the user has named, such as `roads_to_new_nodes.csv`, may hold edges. It does not if its `name` is as short
+/// as `road_nodes.csv`, or is the counterpart of another's, as `ny_road_nodes.csv` is of `ny_road_edges.csv`.
+fn is_given_by_mistake(name: &str, edge_subjects: &HashSet<Vec<String>>) -> bool {
+    Encoding::strip_compression(name).ends_with(".v")
+        || stem(name).split(['_', '-', ' ']).count() <= 2
+        || edge_subjects.contains(&subject(name))
+}
+
+/// Returns the words of a file's `name`, less those for vertices and edges.
+fn subject(name: &str) -> Vec<String> {
+    let words = stem(name).split(|it: char| !it.is_alphanumeric()).map(str::to_ascii_lowercase);
+    words.filter(|word| !VERTEX_WORDS.contains(&&**word) && !EDGE_WORDS.contains(&&**word)).collect()
 }

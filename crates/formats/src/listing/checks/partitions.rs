@@ -26,9 +26,12 @@ const DIVIDING_WORDS: &str = "year month week day hour minute quarter date time 
                               partition p bucket shard chunk batch split hash mod run version snapshot region country \
                               tenant type kind group";
 
-/// With one of these beside it, such a word is part of a measure, as in `travel_time` or `price_per_hour`.
-const MEASURING_WORDS: &str = "per length cost price weight distance duration travel trip transit drive driving walk walking \
-                               flight wait waiting response elapsed total mean avg";
+/// These make a measure of such a word before them, as in `run_length`, but not of one after them, as in `price_group`.
+const QUANTITY_WORDS: &str = "length cost price weight distance duration";
+
+/// Beside one of these, `time` is a duration.
+const DURATION_WORDS: &str =
+    "travel trip transit drive driving walk walking flight wait waiting response elapsed total mean avg";
 
 /// A key that is one of these words, alone or with `id`, names one end of a relation.
 const END_WORDS: &str = "follower followee following followed sender receiver recipient caller callee citing cited parent \
@@ -49,18 +52,29 @@ static DATE: LazyLock<Regex> = LazyLock::new(|| {
 /// It finds the words of `event_day`, `eventDay` or `EVENT_DAY`.
 static WORD: LazyLock<Regex> = LazyLock::new(|| Regex::new("[A-Z]?[a-z]+|[A-Z]+").expect("it is valid"));
 
+/// Whether a folder's name only divides the rows. Of the known words in its `key`, the last one before any `of` decides.
+fn divides(key: &str, value: &str) -> bool {
+    let words = Vec::from_iter(WORD.find_iter(key).map(|word| word.as_str()));
+    let is_in = |list: &str, word: &str| list.split(' ').any(|it| it.eq_ignore_ascii_case(word));
+    let has = |list: &str| words.iter().any(|word| is_in(list, word));
+    let is_known = |word: &&&str| is_in(DIVIDING_WORDS, word) || is_in(QUANTITY_WORDS, word);
+    let head = words.split(|word| is_in("of", word)).find_map(|words| words.iter().rfind(is_known));
+    // `2024.01` is a month, and a billion or more are the seconds since 1970.
+    let is_a_fraction =
+        value.parse().is_ok_and(|it: f64| it.fract() != 0.0 && !(1900.0..2100.0).contains(&it) && it < 1e9);
+    let is_a_measure = has("per")
+        || is_a_fraction && !has("version snapshot")
+        || head.is_some_and(|it| is_in("time", it)) && has(DURATION_WORDS);
+    head.is_some_and(|word| is_in(DIVIDING_WORDS, word)) && !is_a_measure
+}
+
 /// Returns the keys and values of a path, less those that only divide the rows.
 fn keys_of_data(path: &str) -> impl Iterator<Item = [Cow<'_, str>; 2]> {
     // Without a year, `m` and `d` may be metres and a distance.
     let has_a_year = keys_in(path).any(|[key, value]| key == "y" && matches!(value.parse(), Ok(1900..2100)));
     keys_in(path).filter(move |[key, value]| {
         let is_a_time = DATE.is_match(value) || has_a_year && ["y", "m", "d", "h"].contains(&&**key);
-        let has = |words: &str| {
-            WORD.find_iter(key).any(|word| words.split(' ').any(|it| it.eq_ignore_ascii_case(word.as_str())))
-        };
-        let is_a_fraction =
-            value.parse().is_ok_and(|it: f64| it.fract() != 0.0 && !(1900.0..2100.0).contains(&it));
-        !is_a_time && (!has(DIVIDING_WORDS) || has(MEASURING_WORDS) || is_a_fraction && !has("version"))
+        !is_a_time && !divides(key, value)
     })
 }
 

@@ -12,8 +12,10 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 
 use super::paths::{find, split_path};
+use crate::file::InputFile;
 use crate::listing::find::{FileSet, open};
 use crate::reader::names::is_named_as_a_part;
+use crate::reader::opened::Opened;
 use crate::{Error, Result};
 
 /// Hadoop's `.NAME.crc` has a header, and then four bytes for each block of the file.
@@ -39,7 +41,7 @@ pub(in crate::listing) fn write_of(path: &str) -> String {
 
 pub(in crate::listing) struct Gap {
     pub(in crate::listing) number: usize,
-    /// Dask and Spark's RDDs write a file even for an empty partition. DataFrames do not, and MapReduce need not.
+    /// Dask with PyArrow and Spark's RDDs write a file even for an empty partition. DataFrames do not, and MapReduce need not.
     is_a_loss: bool,
 }
 
@@ -59,7 +61,7 @@ pub(in crate::listing) fn gap(set: &FileSet) -> Option<Gap> {
         // Somebody who names files alike by hand may count from 1.
         let first = usize::from(!numbers.contains(&0));
         let inner = (first..first + numbers.len()).find(|it| !numbers.contains(it));
-        let number = if first == 1 { 0 } else { inner? };
+        let number = inner.filter(|&it| it > first).or((first == 1).then_some(0))?;
         Some(Gap { number, is_a_loss: writes_all && inner.is_some() && !is_a_partition })
     })
 }
@@ -74,7 +76,9 @@ pub(super) fn check(set: &FileSet, all: &[Object]) -> Result<()> {
             "{why}; copy or write the folder again, or give '{folder}/*' to read what is there"
         )))
     };
-    if let Some(Gap { number, .. }) = gap(set).filter(|gap| gap.is_a_loss) {
+    if let Some(Gap { number, .. }) = gap(set).filter(|gap| gap.is_a_loss)
+        && !is_parquet_of_another_writer(set)?
+    {
         return refuse(format!("{folder} has no part number {number}, although its writer leaves none out"));
     }
     let mut named = names_in_marker(set, all)?;
@@ -107,6 +111,14 @@ pub(super) fn check(set: &FileSet, all: &[Object]) -> Result<()> {
         ));
     }
     Ok(())
+}
+
+/// With another engine than PyArrow, such as fastparquet, Dask may write no file for an empty partition.
+fn is_parquet_of_another_writer(set: &FileSet) -> Result<bool> {
+    let is_of_dask = |file: &&Object| file.path.starts_with("part.") && file.bytes > 0;
+    let Some(part) = set.files.iter().find(is_of_dask) else { return Ok(false) };
+    let part = InputFile { is_glance: true, ..set.open()?.file(part) };
+    Ok(matches!(Opened::read(&part, false)?, Opened::Parquet(footer) if !footer.is_by_pyarrow()))
 }
 
 /// A sign that the user may not read is no sign.
