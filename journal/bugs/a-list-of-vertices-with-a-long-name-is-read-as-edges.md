@@ -1,9 +1,13 @@
-# A list of vertices whose name has three words is read as edges
+# A list of vertices with a long name is read as edges
 
-**Harm:** a wrong answer after a user's mistake. **Status:** open. **Found by:** a tester of the fixes to the readers of inputs.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** a tester of the fixes to input.
 
-**How it showed.** Given `ny_road_edges.csv` and `ny_road_nodes.csv` by name, and without headers, a job took the latitudes for vertices. `road_nodes.csv` is refused. The last release read such a file too.
+**How it showed.** With `--input ny_road_edges.csv --input ny_road_nodes.csv`, coordinates became edges.
 
-**Cause.** `crates/formats/src/listing/checks/mixtures.rs` judges a file that is given by name only if that has at most two words, so that `roads_to_new_nodes.csv` passes. It does not notice that the other file differs only in its last word.
+**Cause.** A file that the user names may hold edges whatever it is called, so only names of up to two words were refused.
 
-**Test.** `test_a_list_of_vertices_is_refused_beside_the_edges_of_the_same_name` is expected to fail.
+**Fix.** A longer name is refused if it ends in `.v`, or differs from that of another input only in the words for vertices and edges.
+
+**Test.** `test_a_list_of_vertices_is_refused_beside_the_edges_of_its_name`.
+
+**Cost.** None.

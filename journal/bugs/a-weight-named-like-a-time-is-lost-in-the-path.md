@@ -7,7 +7,7 @@ The same rows are refused in one table, or under `minutes=`.
 
 **Cause.** `keys_of_data` passes over a key if any one of its words is among `DIVIDING_WORDS`, whatever its other words and its values are.
 
-**Fix.** Such a word no longer excuses a key that [names a measure](a-year-of-flights-is-taken-for-a-weight.md), as those three do, or whose values are fractions.
+**Fix.** Such a word no longer excuses a key that [names a measure](sound-folders-are-refused-for-their-names.md), as those three do, or whose values are fractions.
 
 **Test.** `test_edges_that_are_partitioned_by_their_travel_time_are_refused`.
 

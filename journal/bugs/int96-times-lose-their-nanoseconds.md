@@ -1,9 +1,13 @@
-# A time in Parquet's `INT96` loses its nanoseconds
+# Timestamps of Hive and Impala lose their nanoseconds
 
-**Harm:** a wrong answer. **Status:** open. **Found by:** a tester of the fixes to the readers of inputs.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** a tester of the fixes to input.
 
-**How it showed.** Two edges whose times differed by 788 ns gave a program the same property, although properties are promised to be exactly the cells of the input. The last release refused such a column. Spark writes only whole microseconds, but PyArrow keeps nanoseconds in this type.
+**How it showed.** Two different times were equal as properties. No release had this.
 
-**Cause.** `crates/formats/src/parquet/properties.rs` converts each cell with `to_micros`, which drops the rest without a word.
+**Cause.** `INT96` was read in Spark's microseconds, although it holds nanoseconds.
 
-**Test.** `test_the_nanoseconds_of_an_int96_time_are_read_or_refused` is expected to fail.
+**Fix.** A time that is no whole number of microseconds is refused, with its row.
+
+**Test.** `test_a_timestamp_as_hive_writes_it_loses_no_nanoseconds`.
+
+**Cost.** None.

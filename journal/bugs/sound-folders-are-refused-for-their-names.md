@@ -1,6 +1,6 @@
 # Sound folders are refused for the names of their files and partitions
 
-**Harm:** inputs that the last release read rightly are refused. **Status:** open. **Found by:** a tester of the fixes to the readers of inputs.
+**Harm:** inputs that the last release read rightly are refused. **Status:** fixed. **Found by:** a tester of the fixes to the readers of inputs.
 
 **How it showed.** These three were refused:
 
@@ -10,4 +10,8 @@
 
 **Cause.** All are in `crates/formats/src/listing/checks`. In `partitions.rs`, a word such as `trip` overrides every word that only divides rows. `parts.rs` holds that Dask writes a file for each partition, but fastparquet writes none for an empty one. `mixtures.rs` compares the sizes of two files, and none of their bytes.
 
-**Test.** `test_the_year_month_or_type_of_a_trip_is_not_its_length`, `test_dask_may_write_no_file_for_an_empty_partition` and `test_a_second_download_with_other_rows_is_no_copy` are expected to fail.
+**Fix.** The last known word of a key decides, and a word of travel counts only beside `time`. A gap among Dask's parts is a loss only if the footer names PyArrow; otherwise the job reads the folder and reports the gap. A copy must also have the start and the end of its original.
+
+**Test.** `test_a_key_that_divides_flights_or_prices_is_no_weight`, `test_a_gap_among_dasks_parts_is_a_loss_only_if_pyarrow_wrote_them` and `a_file_managers_copy_is_refused_beside_its_original`.
+
+**Cost.** A few short reads for each suspect.

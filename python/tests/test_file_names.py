@@ -54,7 +54,9 @@ def partitioned(folder: Path, key: str, values: list[float]) -> Path:
     return folder
 
 
-@pytest.mark.parametrize("key", ["flight_year", "trip_type", "trip_hour", "price_group", "type_of_cost"])
+@pytest.mark.parametrize(
+    "key", ["flight_year", "trip_month", "trip_type", "trip_hour", "price_group", "type_of_cost"]
+)
 def test_a_key_that_divides_flights_or_prices_is_no_weight(tmp_path: Path, key: str) -> None:
     assert distances_unless_refused(partitioned(tmp_path, key, [1, 2])) == {1: 0, 2: 1, 3: 2}
 

@@ -94,14 +94,15 @@ impl State {
 }
 
 impl Evidence {
-    /// The paths of the `files` are whole URLs. A recovery reads the `tables` among them again, so those are hashed however
-    /// large the graph is.
+    /// The paths of the `files` are whole URLs. A recovery reads the `tables` among them again, so those are hashed whole
+    /// at any size.
     pub(super) fn of<'a>(files: Vec<Object>, tables: impl Iterator<Item = &'a FileSet>) -> Evidence {
         let urls = BTreeSet::from_iter(tables.flat_map(FileSet::with_whole_urls).map(|file| file.path));
         let (of_tables, of_graph) = files.into_iter().partition(|file| urls.contains(&file.path));
-        let [of_tables, of_graph] =
-            [of_tables, of_graph].map(|files| Evidence::within(files, MOST_WHOLE_BYTES).0);
-        Evidence::sorted([of_tables, of_graph].concat())
+        Evidence::sorted(
+            [Evidence::within(of_tables, u64::MAX).0, Evidence::within(of_graph, MOST_WHOLE_BYTES).0]
+                .concat(),
+        )
     }
 
     fn sorted(mut entries: Vec<(u64, Listed)>) -> Evidence {

@@ -11,7 +11,12 @@ use super::manifest::{File, Holds};
 use super::{Folder, earlier};
 use crate::id_type::IdNotes;
 use crate::reader::batch::{Batch, NumberOf, Sink, Weights, check_weight};
-use crate::{Error, Result, Split};
+use crate::{Error, Result, Room, Split};
+
+/// About what an entry of a hash table takes just after the table has grown.
+const ENTRY_BYTES: u64 = 40;
+/// Room is asked for each time that so many more bytes of strings have been numbered.
+const STRING_STEP_BYTES: u64 = 1 << 20;
 
 impl Folder {
     /// The number, bytes and rows of each file of edges.
@@ -48,25 +53,40 @@ impl Folder {
         store: &Store,
         split: &Split,
         weights: Weights,
+        room: &Room,
         number_of: NumberOf<'_>,
         sink: &mut Sink<'_>,
     ) -> Result<()> {
         let ((file, sections), mut numbers) = (self.sections_of(split), HashMap::new());
+        let admit = |bytes| room.admit(&self.set.url, "a split's string ids", bytes);
         self.for_each_chunk(store, file, sections.clone(), |chunk| {
+            let most_ids = numbers.len() + 2 * chunk.sources.len() + chunk.vertices.len();
+            if most_ids > numbers.capacity() {
+                admit(most_ids as u64 * ENTRY_BYTES)?;
+            }
             numbers.extend(
                 [&chunk.sources, &chunk.targets, &chunk.vertices].into_iter().flatten().map(|&id| (id, 0)),
             );
             Ok(ControlFlow::Continue(()))
         })?;
+        admit((numbers.len() * size_of::<u64>()) as u64)?;
         let mut unspelt = Vec::from_iter(numbers.keys().copied());
         unspelt.sort_unstable_by(|one, other| other.cmp(one));
         if !unspelt.is_empty() {
-            self.each_run(|first, run| {
+            let (mut spelt_bytes, mut admitted_bytes) = (0, 0);
+            self.each_run(room, |first, run| {
                 let mut cursor = run.cursor();
                 while let Some(id) = unspelt.pop_if(|id| *id < first + run.len() as u64) {
-                    numbers
-                        .insert(id, number_of(&String::from_utf8_lossy(cursor.get((id - first) as usize))));
+                    let string = String::from_utf8_lossy(cursor.get((id - first) as usize));
+                    spelt_bytes += string.len() as u64 + ENTRY_BYTES;
+                    // The caller keeps the strings in a table, which takes as much again while it grows.
+                    if spelt_bytes > admitted_bytes {
+                        admitted_bytes = spelt_bytes + STRING_STEP_BYTES;
+                        admit(admitted_bytes)?;
+                    }
+                    numbers.insert(id, number_of(&string));
                 }
+                Ok(())
             })?;
         }
         if !unspelt.is_empty() {

@@ -12,8 +12,8 @@ use lockstep_store::bundle::BundleReader;
 
 use super::Folder;
 use super::manifest::Holds;
-use crate::Result;
 use crate::listing::find;
+use crate::{Result, Room};
 
 /// Reads some partitions' runs, from any number of threads.
 pub struct StringReader<'a> {
@@ -56,21 +56,27 @@ impl Folder {
 
     /// Hands each string id to `visit`, after its number.
     pub fn each_string(&self, mut visit: impl FnMut(u64, &str)) -> Result<()> {
-        self.each_run(|first, run| {
+        self.each_run(&Room::default(), |first, run| {
             let mut cursor = run.cursor();
             for (place, number) in (0..run.len()).zip(first..) {
                 visit(number, &String::from_utf8_lossy(cursor.get(place)));
             }
+            Ok(())
         })
     }
 
     /// Hands each run to `visit`, after the number of its first string.
-    pub(super) fn each_run(&self, mut visit: impl FnMut(u64, &Strings)) -> Result<()> {
+    pub(super) fn each_run(
+        &self,
+        room: &Room,
+        mut visit: impl FnMut(u64, &Strings) -> Result<()>,
+    ) -> Result<()> {
         let all: Vec<PartitionId> = (0..self.graph().partitions).map(PartitionId).collect();
         let (reader, mut buffer, mut first) = (StringReader::open(self, &all)?, Vec::new(), 0);
         for id in all {
+            room.admit(&self.set.url, "a partition's string ids", 2 * reader.bytes(id))?;
             let run = reader.read(id, &mut buffer)?;
-            visit(first, &run);
+            visit(first, &run)?;
             first += run.len() as u64;
         }
         Ok(())

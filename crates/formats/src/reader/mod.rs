@@ -286,7 +286,9 @@ impl Reader {
                 (Content::Edges, EdgeSource::Prepared(folder, store, weights)) => {
                     narrow.set(folder.provenance.narrow_floats);
                     return match strings {
-                        Some(number_of) => folder.read_strings(store, split, *weights, number_of, sink),
+                        Some(number_of) => {
+                            folder.read_strings(store, split, *weights, &self.room, number_of, sink)
+                        }
                         None => folder.read(store, split, *weights, &self.id_notes, sink),
                     };
                 }
