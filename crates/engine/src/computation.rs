@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use lockstep_net::Mesh;
 use lockstep_program::{
-    Declarations, Delivery, Edges, Growth, InEdges, NamedColumn, Output, ParallelEdges, Program, Properties,
+    Declarations, Delivery, Edges, InEdges, NamedColumn, Output, ParallelEdges, Program, Properties,
     PropertyOwner, Rows, VertexId, Weights,
 };
 use lockstep_protocol::{JobSpec, Layout, Position, Span, Summary};
@@ -180,16 +180,14 @@ pub trait Computation: Send + Sync {
     /// The results of some vertices of one of the plan's shards.
     fn results(&self, shard: usize, vertices: Range<usize>) -> Rows;
 
-    /// Returns for how many vertices to ask [`Self::results`] at a time, so as to get no more than `most_rows`.
-    fn batch_vertices(&self, most_rows: usize) -> usize {
-        (most_rows / self.growth(0).map_or(1, |growth| growth.rows.max(1))).max(1)
-    }
+    /// Divides a shard's vertices into ranges that have one vertex, or no more than `most_rows` of [results](Self::results).
+    fn batches(&self, shard: usize, most_rows: usize) -> Box<dyn Iterator<Item = Range<usize>> + '_>;
 
     /// Returns what the values own on the heap, by looking at each.
     fn heap_bytes(&self) -> u64;
 
     /// See [`Program::growth`].
-    fn growth(&self, held_bytes: u64) -> Option<Growth>;
+    fn growth(&self, held_bytes: u64) -> Option<u64>;
 
     /// What the job's report says of the aggregate after the last superstep.
     fn summary(&self) -> Summary;

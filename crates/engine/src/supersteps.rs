@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use lockstep_net::Mesh;
 use lockstep_program::host::report_aggregators;
-use lockstep_program::{Datum, Growth, Program, Rows};
+use lockstep_program::{Datum, Program, Rows};
 use lockstep_protocol::{Span, Summary};
 
 use crate::barrier::GlobalState;
@@ -161,12 +161,26 @@ impl<P: Program, E: Engine<P> + ?Sized> Computation for Supersteps<P, E> {
             .run(|| self.program.rows(&self.engine.values(shard)[vertices], self.global.aggregated()))
     }
 
+    fn batches(&self, shard: usize, most_rows: usize) -> Box<dyn Iterator<Item = Range<usize>> + '_> {
+        let (values, mut end) = (self.engine.values(shard), 0);
+        Box::new(std::iter::from_fn(move || {
+            let (first, mut rows) = (end, 0);
+            let fits = |value: &&P::Value| {
+                rows += self.program.most_rows(value, self.global.aggregated());
+                rows <= most_rows
+            };
+            let count = CallScope::Writing.run(|| values[first..].iter().take_while(fits).count());
+            end = values.len().min(first + count.max(1));
+            (first < end).then_some(first..end)
+        }))
+    }
+
     fn heap_bytes(&self) -> u64 {
         let values = (0..self.plan.shards.len()).flat_map(|shard| self.engine.values(shard));
         CallScope::Data.run(|| values.map(|value| value.heap_bytes() as u64).sum())
     }
 
-    fn growth(&self, held_bytes: u64) -> Option<Growth> {
+    fn growth(&self, held_bytes: u64) -> Option<u64> {
         let (aggregated, vertices) = (self.global.aggregated(), self.plan.own_vertices());
         CallScope::Aggregating.run(|| self.program.growth(aggregated, vertices, held_bytes))
     }

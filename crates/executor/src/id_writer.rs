@@ -39,12 +39,9 @@ impl<'a> IdWriter<'a> {
                 words(&column.1).filter(|_| id_columns.contains(&column.0)).into_iter().flatten();
             values.all(|&id| ids.integer.holds(ids.signedness().number(id)))
         };
-        let batch_vertices = computation.batch_vertices(BATCH_ROWS);
         let shard_fits = |shard: usize| {
-            let vertices = plan.shards[shard].ids.len();
-            let batch =
-                |first: usize| computation.results(shard, first..vertices.min(first + batch_vertices));
-            (0..vertices).step_by(batch_vertices).all(|first| batch(first).columns.iter().all(fits))
+            let mut batches = computation.batches(shard, BATCH_ROWS);
+            batches.all(|batch| computation.results(shard, batch).columns.iter().all(fits))
         };
         let all_fit = id_columns.is_empty() || ids.integer == ids.widest() || {
             let own = parallel_map(0..plan.shards.len(), |(), shard| Ok(shard_fits(shard)))?;

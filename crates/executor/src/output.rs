@@ -173,13 +173,10 @@ fn encode(
     let mut writer = PartWriter::new(format, id_writer.view(&no_ids).kind(), &heads, sink)?;
     let mut written = PartCounts::default();
     for shard in shards {
-        let vertices = plan.shards[shard].ids.len();
         let batch_ids = BATCH_ID_BYTES / id_writer.longest_id_bytes(shard).max(1);
-        let batch_vertices = computation.batch_vertices(BATCH_ROWS.min(batch_ids / longest_list));
-        for first in (0..vertices).step_by(batch_vertices) {
-            let batch = first..vertices.min(first + batch_vertices);
+        for batch in computation.batches(shard, BATCH_ROWS.min(batch_ids / longest_list)) {
             let pieces = match id_writer.count_listed_strings(computation, shard, batch.clone()) {
-                Some(counts) => cut_by_ids(first, &counts, batch_ids),
+                Some(counts) => cut_by_ids(batch.start, &counts, batch_ids),
                 None => vec![batch],
             };
             for piece in pieces {

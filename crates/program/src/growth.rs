@@ -1,12 +1,35 @@
-//! What a program foresees of values that grow on the heap.
+//! How values that grow on the heap ask their worker for memory.
 
-/// What [`Program::growth`](crate::Program::growth) returns. Its sizes are for all vertices of one worker together.
-#[derive(Clone, Copy, Debug)]
-pub struct Growth {
-    /// The values may own this much more after the next superstep.
-    pub next_bytes: u64,
-    /// They may own this much in all by the end.
-    pub final_bytes: u64,
-    /// A vertex gives up to this many rows of the output.
-    pub rows: usize,
+use std::cell::Cell;
+use std::sync::{PoisonError, RwLock};
+
+use crate::fail;
+
+/// Returns whether each thread may take so many bytes more.
+pub type MemoryGuard = Box<dyn Fn(u64) -> bool + Send + Sync>;
+
+/// A thread asks for this much beyond its need, since the guard takes tens of microseconds to answer.
+const CREDIT_BYTES: usize = 256 << 10;
+
+static GUARD: RwLock<Option<MemoryGuard>> = RwLock::new(None);
+
+thread_local! {
+    static CREDIT: Cell<usize> = const { Cell::new(CREDIT_BYTES) };
+}
+
+/// Call this before a value or a message takes so many `bytes` more on the heap. If the program declares its
+/// [growth](crate::Program::growth) and the worker has no room, the superstep ends here, and the job says what memory it needs.
+pub fn reserve_memory(bytes: usize) {
+    CREDIT.set(CREDIT.get().checked_sub(bytes).unwrap_or_else(|| {
+        let guard = GUARD.read().unwrap_or_else(PoisonError::into_inner);
+        if guard.as_ref().is_some_and(|has_room| !has_room((bytes + CREDIT_BYTES) as u64)) {
+            fail("the values do not fit in memory");
+        }
+        CREDIT_BYTES
+    }));
+}
+
+/// Sets whom [`reserve_memory`] asks, on all threads of the process. Without a guard, everything is granted.
+pub fn set_memory_guard(guard: Option<MemoryGuard>) {
+    *GUARD.write().unwrap_or_else(PoisonError::into_inner) = guard;
 }

@@ -66,7 +66,7 @@ pub use declarations::{Declarations, Delivery, Edges, InEdges, Precision, Weight
 pub use double_double::DoubleDouble;
 pub use failure::fail;
 pub use fold::{Broadcast, Combiner, Fold, Max, Min, NoCombiner, Sum, combine_all};
-pub use growth::Growth;
+pub use growth::reserve_memory;
 pub use harness::{Harness, Report};
 pub use number::Number;
 pub use output::{Column, NamedColumn, Output, Rows, as_list_item};

@@ -7,8 +7,8 @@ use crate::change::Change;
 use crate::neighbourhoods::Neighbourhoods;
 use crate::properties::PropertySource;
 use crate::{
-    Combiner, Datum, Declarations, Delivery, Edges, Fold, Growth, InEdges, Number, Output, ParallelEdges,
-    Parameters, Precision, Properties, Rows, VertexId, Weights,
+    Combiner, Datum, Declarations, Delivery, Edges, Fold, InEdges, Number, Output, ParallelEdges, Parameters,
+    Precision, Properties, Rows, VertexId, Weights,
 };
 
 /// What the vertices of program `P` add up in one superstep, and all read in the next.
@@ -146,10 +146,16 @@ pub trait Program: Sized + Send + Sync + 'static {
         (0, 0)
     }
 
-    /// Bounds how the values of a worker's `vertices` grow, which now own `held_bytes` on the heap. The worker reserves that
-    /// before the superstep that starts with this aggregate, and if it cannot, the job says what memory it needs.
-    fn growth(&self, _aggregated: &Aggregate<Self>, _vertices: u64, _held_bytes: u64) -> Option<Growth> {
+    /// If values grow, returns what those of a worker's `vertices` may own on the heap by the end, for a refusal's advice. They
+    /// now own `held_bytes`. Unless it returns 0, the worker watches the superstep that starts with this aggregate: it answers
+    /// [`reserve_memory`](crate::reserve_memory), and afterwards makes room to save the values.
+    fn growth(&self, _aggregated: &Aggregate<Self>, _vertices: u64, _held_bytes: u64) -> Option<u64> {
         None
+    }
+
+    /// Bounds how many [rows](Self::rows) a value gives, so that the output is made in batches of a limited size.
+    fn most_rows(&self, _value: &Self::Value, _aggregated: &Aggregate<Self>) -> usize {
+        1
     }
 
     /// If the job's seeds decide the [growth](Self::growth), returns what the value of a target may come to own: so many bytes,

@@ -17,7 +17,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use lockstep_net::Mesh;
-use lockstep_program::{Growth, Program, Rows, host};
+use lockstep_program::{Program, Rows, host};
 use lockstep_protocol::{Span, Summary};
 
 use self::fates::Fates;
@@ -268,11 +268,15 @@ impl<P: Program> Computation for Changing<P> {
         self.current().results(shard, vertices)
     }
 
+    fn batches(&self, shard: usize, most_rows: usize) -> Box<dyn Iterator<Item = Range<usize>> + '_> {
+        self.current().batches(shard, most_rows)
+    }
+
     fn heap_bytes(&self) -> u64 {
         self.current().heap_bytes()
     }
 
-    fn growth(&self, held_bytes: u64) -> Option<Growth> {
+    fn growth(&self, held_bytes: u64) -> Option<u64> {
         self.current().growth(held_bytes)
     }
 

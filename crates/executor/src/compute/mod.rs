@@ -59,9 +59,8 @@ impl<'a> Running<'a> {
             budget.stop_keeping_freed_memory_near_limit();
             *next_memory_look = Instant::now() + MEMORY_LOOK_GAP;
         }
-        growing.admit(budget, assignment, &**computation)?;
         let spilled_bytes = computation.position().totals.spilled_bytes;
-        let step = computation.step(&assignment.mesh, &|| assignment.vote())?;
+        let step = growing.step(budget, assignment, &mut **computation)?;
         let position = meter.position(&**computation);
         if position.totals.spilled_bytes > spilled_bytes {
             memory::free_eagerly();

@@ -296,13 +296,16 @@ impl Budget {
     /// For work whose needs depend on the graph's shape, and so are asked for bit by bit: whether so many
     /// more bytes are free just now, and if not, what to ask the coordinator for.
     pub(super) fn room_for(&self, assignment: &Assignment, bytes: u64) -> Result<(), Footprint> {
-        let Some(all_bytes) = self.excess_with(bytes) else { return Ok(()) };
+        self.excess_with(bytes).map_or(Ok(()), |all_bytes| Err(self.need_to_hold(assignment, all_bytes)))
+    }
+
+    /// Returns what to ask the coordinator for, so that the process may hold `all_bytes`.
+    pub(super) fn need_to_hold(&self, assignment: &Assignment, all_bytes: u64) -> Footprint {
         // The coordinator compares the need with the worker's whole limit.
         let all_bytes = all_bytes + self.margin_bytes;
         // A quarter more, as later steps may want more still.
         let partition_bytes = all_bytes.div_ceil(assignment.partitions().count() as u64) * 5 / 4;
-        Err(Footprint::in_memory(self.fixed_bytes(), partition_bytes)
-            .in_doubt_up_to(self.foreseen.lock().enough))
+        Footprint::in_memory(self.fixed_bytes(), partition_bytes).in_doubt_up_to(self.foreseen.lock().enough)
     }
 
     /// As [`Self::room_for`], for a decoder, whose need no other assignment of the partitions would lower. The error is the
@@ -312,7 +315,7 @@ impl Budget {
     }
 
     /// Returns what the process would hold with so many more `bytes`, if that is too much even without any pages.
-    fn excess_with(&self, bytes: u64) -> Option<u64> {
+    pub(super) fn excess_with(&self, bytes: u64) -> Option<u64> {
         let excess = || {
             Some(private_resident_bytes() + bytes).filter(|all| self.fixed_bytes() + all > self.limit_bytes)
         };

@@ -1,16 +1,23 @@
-//! Admits each superstep of a program whose values grow, since no plan can tell how far they will.
+//! Grants memory to a program's values as they grow, since no plan can tell how far they will.
 
-use lockstep_engine::{Computation, Result};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::{Arc, OnceLock};
+
+use lockstep_engine::{Computation, Result, Step};
+use lockstep_program::host::set_memory_guard;
 use lockstep_protocol::Footprint;
 
 use super::Budget;
 use super::admission::refuse;
+use super::budget::MIB;
 use crate::member::Assignment;
 
 /// Measuring visits every value, so it is repeated only when the process has changed by one part in this many.
 const CHANGE_SHARE: u64 = 32;
 /// Lists that grow side by side leave holes in the heap, so advice counts them this many times.
 const ADVISED_COPIES: u64 = 2;
+/// Values that own less than this count among the fixed buffers of the process.
+const LEAST_COUNTED_BYTES: u64 = MIB;
 
 /// It serves one attempt.
 #[derive(Default)]
@@ -20,37 +27,88 @@ pub struct GrowingValues {
     held_bytes: u64,
     /// The process held this much besides pages when they were measured.
     unpaged_bytes: u64,
+    /// Saving them takes this much.
+    saving_bytes: u64,
 }
 
 impl GrowingValues {
-    /// Makes room for what the next superstep may add, and for saving that. The coordinator is told, so that a recovery
-    /// gives nobody more partitions than fit as they are now.
-    pub fn admit(
+    /// Runs a superstep, and refuses the job as soon as its values leave no room to save them.
+    pub fn step(
+        &mut self,
+        budget: &Budget,
+        assignment: &Assignment,
+        computation: &mut dyn Computation,
+    ) -> Result<Step> {
+        let may_grow = computation.growth(self.held_bytes).is_some_and(|bytes| bytes > 0);
+        if may_grow && self.unpaged_bytes == 0 {
+            self.measure(budget, computation);
+        }
+        let mut step = || computation.step(&assignment.mesh, &|| assignment.vote());
+        if !may_grow {
+            return step();
+        }
+        let lacking = match guarded(*budget, self.saving_bytes, step) {
+            Ok(step) => {
+                let step = step?;
+                let Err(lacking) = self.admit(budget, assignment, computation) else { return Ok(step) };
+                lacking
+            }
+            Err(all_bytes) => {
+                // A superstep that was cut short has left no values to measure.
+                self.held_bytes += all_bytes.saturating_sub(self.saving_bytes + self.unpaged_bytes);
+                budget.need_to_hold(assignment, all_bytes)
+            }
+        };
+        let final_bytes = computation.growth(self.held_bytes).unwrap_or(0).max(self.held_bytes);
+        let enough = budget.enough_for_grown_values(assignment, ADVISED_COPIES * final_bytes);
+        Err(refuse(assignment, lacking.in_doubt_up_to(enough)))
+    }
+
+    /// Makes room for saving the values. The coordinator is told, so that a recovery gives nobody more partitions than fit as
+    /// they are now.
+    fn admit(
         &mut self,
         budget: &Budget,
         assignment: &Assignment,
         computation: &dyn Computation,
-    ) -> Result<()> {
-        if computation.growth(self.held_bytes).is_none_or(|growth| growth.next_bytes == 0) {
+    ) -> Result<(), Footprint> {
+        self.measure(budget, computation);
+        if self.held_bytes < LEAST_COUNTED_BYTES {
             return Ok(());
         }
+        let admitted = *self.admitted.get_or_insert_with(|| assignment.footprint().unwrap_or_default());
+        let need = budget.with_grown_values(assignment, admitted, self.held_bytes);
+        self.saving_bytes = need.fixed_bytes - admitted.fixed_bytes;
+        budget.room_for_stages(assignment, [need])?;
+        budget.room_for(assignment, self.saving_bytes)?;
+        assignment.report(|progress| progress.own.footprint = Some(need));
+        Ok(())
+    }
+
+    fn measure(&mut self, budget: &Budget, computation: &dyn Computation) {
         let unpaged_bytes = budget.unpaged_bytes();
         if unpaged_bytes.abs_diff(self.unpaged_bytes) > unpaged_bytes / CHANGE_SHARE {
             (self.held_bytes, self.unpaged_bytes) = (computation.heap_bytes(), unpaged_bytes);
         }
-        let Some(growth) = computation.growth(self.held_bytes) else { return Ok(()) };
-        let admitted = *self.admitted.get_or_insert_with(|| assignment.footprint().unwrap_or_default());
-        let need = budget.with_grown_values(assignment, admitted, self.held_bytes + growth.next_bytes);
-        let has_room = budget.room_for_stages(assignment, [need]).and_then(|()| {
-            budget.room_for(assignment, growth.next_bytes + need.fixed_bytes - admitted.fixed_bytes)
-        });
-        if let Err(lacking) = has_room {
-            let most_bytes = ADVISED_COPIES * growth.final_bytes.max(self.held_bytes) + growth.next_bytes;
-            let enough = budget.enough_for_grown_values(assignment, most_bytes);
-            return Err(refuse(assignment, lacking.in_doubt_up_to(enough)));
+    }
+}
+
+/// Lets the program reserve all but `spare_bytes` of the free memory during `work`. If it wants more, the work is cut short, and
+/// the error is what the process would have had to hold.
+fn guarded<T>(budget: Budget, spare_bytes: u64, work: impl FnOnce() -> T) -> Result<T, u64> {
+    let refused = Arc::new(OnceLock::new());
+    let noted = refused.clone();
+    set_memory_guard(Some(Box::new(move |bytes| {
+        if let Some(all_bytes) = budget.excess_with(spare_bytes + bytes * budget.threads) {
+            noted.get_or_init(|| all_bytes);
         }
-        assignment.report(|progress| progress.own.footprint = Some(need));
-        Ok(())
+        noted.get().is_none()
+    })));
+    let outcome = catch_unwind(AssertUnwindSafe(work));
+    set_memory_guard(None);
+    match refused.get() {
+        Some(&all_bytes) => Err(all_bytes),
+        None => Ok(outcome.unwrap_or_else(|panic| resume_unwind(panic))),
     }
 }
 

@@ -158,21 +158,19 @@ fn ids_in_results(
     shard: usize,
     id_columns: &[&str],
 ) -> Result<Vec<u64>> {
-    let (original_ids, vertices, mut ids) =
-        (plan.shards[shard].original_ids(), plan.shards[shard].ids.len(), Vec::new());
-    let (batch_vertices, mut most_ids) = (computation.batch_vertices(BATCH_ROWS), 4 * vertices);
-    for first in (0..vertices).step_by(batch_vertices) {
+    let (original_ids, mut ids) = (plan.shards[shard].original_ids(), Vec::new());
+    let mut most_ids = 4 * plan.shards[shard].ids.len();
+    for batch in computation.batches(shard, BATCH_ROWS) {
         // Vertices that give many rows repeat their ids.
         if ids.len() > most_ids {
             ids.sort_unstable();
             ids.dedup();
             most_ids = most_ids.max(2 * ids.len());
         }
-        let batch = first..vertices.min(first + batch_vertices);
         let rows = computation.results(shard, batch.clone());
         match rows.vertices {
             None => ids.extend(original_ids.slice(batch)),
-            Some(indices) => ids.extend(indices.into_iter().map(|nth| original_ids.get(first + nth))),
+            Some(indices) => ids.extend(indices.into_iter().map(|nth| original_ids.get(batch.start + nth))),
         }
         for (name, column) in rows.columns {
             match column.items() {

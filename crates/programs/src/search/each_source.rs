@@ -5,13 +5,13 @@
 //! that wait stay awake, and the master step picks the next when a round has come to rest.
 
 use lockstep_program::{
-    Aggregate, Broadcast, Column, Declarations, Delivery, Fold, Growth, Master, Messages, NamedColumn,
-    Output, Parameters, Program, Rows, Vertex, VertexId, Weights, record,
+    Aggregate, Broadcast, Column, Declarations, Delivery, Fold, Master, Messages, NamedColumn, Output,
+    Parameters, Program, Rows, Vertex, VertexId, Weights, record,
 };
 
 use super::horizon::Targets;
 use super::query::Query;
-use super::rare_list::{GROWTH_SHARE, RareList};
+use super::rare_list::RareList;
 
 pub struct EachSource(Query);
 
@@ -167,19 +167,28 @@ impl Program for EachSource {
             || found.distance > self.0.max_distance
     }
 
-    fn growth(&self, aggregated: &Aggregate<Self>, vertices: u64, held_bytes: u64) -> Option<Growth> {
+    fn growth(&self, aggregated: &Aggregate<Self>, vertices: u64, held_bytes: u64) -> Option<u64> {
         let (targets, (.., all_sources), sources) = aggregated;
         let writers = if self.0.has_targets { vertices.min(targets.listed()) } else { vertices };
         let (first_bytes, most_bytes) =
             (RareList::<Found>::most_bytes(1), RareList::<Found>::most_bytes(*all_sources));
-        let next_bytes =
-            if sources.len() > 1 { writers * first_bytes + held_bytes / GROWTH_SHARE } else { 0 };
+        // A distance goes to the heap only when a later search comes by.
+        let Some(search_bytes) = held_bytes.checked_div(sources.len().saturating_sub(1) as u64) else {
+            return Some(0);
+        };
         // Searches with a limit may reach a tiny part of the graph, so those to come are taken to be like those so far.
         let likely_bytes = match self.0.max_distance.is_finite() {
-            true => ((held_bytes + next_bytes) / sources.len().max(1) as u64).saturating_mul(*all_sources),
+            true => search_bytes.saturating_mul(*all_sources).saturating_add(writers * first_bytes),
             false => u64::MAX,
         };
-        Some(Growth { next_bytes, final_bytes: likely_bytes.min(writers * most_bytes), rows: sources.len() })
+        Some(likely_bytes.min(writers * most_bytes))
+    }
+
+    fn most_rows(&self, value: &Distances, (.., sources): &Aggregate<Self>) -> usize {
+        match self.0.writes(value.is_target, f64::INFINITY) {
+            true => sources.len(),
+            false => value.earlier.items().len() + 1,
+        }
     }
 
     fn growth_by_seeds(&self) -> Option<(u64, u64)> {

@@ -2,10 +2,10 @@
 
 use std::cmp::Ordering;
 
-use lockstep_program::Datum;
+use lockstep_program::{Datum, reserve_memory};
 
 /// A full list grows by one part in this many. If lists doubled, those of all vertices could do so in one superstep.
-pub const GROWTH_SHARE: u64 = 8;
+const GROWTH_SHARE: u64 = 8;
 /// The box takes this much, with what the allocator adds to it and to the items.
 const BOX_BYTES: usize = 48;
 
@@ -20,6 +20,8 @@ impl<T: Datum> RareList<T> {
     pub fn push(&mut self, item: T) {
         let items = self.0.get_or_insert_default();
         if items.len() == items.capacity() {
+            // The list may move, and leave a hole that nothing fills.
+            reserve_memory(Self::most_bytes(items.len() as u64 + 1) as usize);
             items.reserve_exact(1 + items.len() / GROWTH_SHARE as usize);
         }
         items.push(item);
@@ -42,7 +44,11 @@ impl<T: Datum> Datum for RareList<T> {
 
     fn decode(input: &mut &[u8]) -> Option<Self> {
         let items = Vec::decode(input)?;
-        Some(RareList((!items.is_empty()).then(|| Box::new(items))))
+        if items.is_empty() {
+            return Some(Self::EMPTY);
+        }
+        reserve_memory(Self::most_bytes(items.len() as u64) as usize);
+        Some(RareList(Some(Box::new(items))))
     }
 
     fn order(&self, other: &Self) -> Ordering {

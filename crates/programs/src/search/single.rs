@@ -9,7 +9,7 @@
 use std::marker::PhantomData;
 
 use lockstep_program::{
-    Aggregate, Column, Declarations, Delivery, Fold, Growth, Master, Max, Messages, Min, NamedColumn, Output,
+    Aggregate, Column, Declarations, Delivery, Fold, Master, Max, Messages, Min, NamedColumn, Output,
     Parameters, Program, Rows, Vertex, VertexId, Weights, record,
 };
 
@@ -209,13 +209,8 @@ impl<L: Label, N: Nearest<L>> Program for Search<L, N> {
     }
 
     /// Few vertices have rivals until some have too many. Then any value may, and any message that waits.
-    fn growth(&self, (_, _, round, _): &Aggregate<Self>, vertices: u64, held_bytes: u64) -> Option<Growth> {
-        let final_bytes = 2 * vertices * Front::most_heap_bytes(round) * u64::from(round.is_crowded);
-        L::HAS_RIVALS.then_some(Growth {
-            next_bytes: final_bytes.saturating_sub(held_bytes),
-            final_bytes,
-            rows: 1,
-        })
+    fn growth(&self, (_, _, round, _): &Aggregate<Self>, vertices: u64, _held_bytes: u64) -> Option<u64> {
+        L::HAS_RIVALS.then(|| 2 * vertices * Front::most_heap_bytes(round) * u64::from(round.is_crowded))
     }
 
     fn rows(&self, places: &[Place<L, N>], &(_, stop_distance, ..): &Aggregate<Self>) -> Rows {

@@ -188,3 +188,28 @@ fn the_rows_of_many_sources_that_reach_nothing_are_written_within_the_limit() {
     let job = "bfs --each-source --seeds seeds --targets seeds --input edges.tsv --output out";
     limits.assert_kept(&cluster.await_done(&cluster.submit(job)));
 }
+
+#[test]
+fn short_searches_from_each_source_take_no_memory_for_the_vertices_that_they_do_not_reach() {
+    let (site, limits) = (Site::new(), memory(180));
+    site.write("edges.tsv", graphs::grid(1000, 1000).tsv());
+    site.write("seeds", lines(3, |id| id.to_string()));
+    let question = "bfs --each-source --max-distance 3 --seeds seeds --input edges.tsv";
+    limits.assert_kept(&limits.start(&site, "store", 1).check(question, ""));
+}
+
+#[test]
+fn rows_that_outgrow_the_limit_within_one_superstep_are_refused_before_they_pass_it() {
+    let (site, small) = (Site::new(), memory(180));
+    site.write("edges.tsv", graphs::grid(1000, 1000).tsv());
+    site.write("seeds", lines(3, |id| id.to_string()));
+    let question = "bfs --each-source --max-distance 9000 --seeds seeds --input edges.tsv --output out";
+    let mut cluster = small.start(&site, "store", 1);
+    let job = cluster.submit(question);
+    let refusal =
+        cluster.await_status(&job, |it| it.reason.as_ref().is_some_and(|why| why.contains("--memory ")));
+    small.assert_kept(&refusal);
+    let limits = Limits::advised_by(&refusal);
+    limits.add_worker(&mut cluster, 0);
+    limits.assert_kept(&cluster.await_done(&job));
+}
