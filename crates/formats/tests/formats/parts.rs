@@ -64,3 +64,9 @@ fn a_file_managers_copy_is_refused_beside_its_original() {
         }
     }
 }
+
+#[test]
+fn a_list_of_vertices_is_refused_in_a_folder_that_is_named_for_its_format() {
+    let folder = folder_of("edgelist/nodes.csv|edgelist/roads.csv");
+    assert_bad_input(Listing::list(&folder.input("")), &["seems to list vertices"]);
+}

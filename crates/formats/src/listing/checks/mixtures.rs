@@ -24,7 +24,7 @@ const DATA_ENDINGS: [&str; 7] = [".csv", ".tsv", ".txt", ".mtx", ".gr", ".snappy
 const DOCUMENTATION_STEMS: [&str; 3] = ["readme", "license", "licence"];
 const DOCUMENTATION_ENDINGS: [&str; 5] = [".md", ".rst", ".pdf", ".yaml", ".yml"];
 const VERTEX_WORDS: [&str; 3] = ["nodes", "vertices", "nodelist"];
-const EDGE_WORDS: [&str; 4] = ["edge", "edges", "links", "edgelist"];
+const EDGE_WORDS: [&str; 3] = ["edge", "edges", "links"];
 const HASHES: [&str; 6] = ["md5", "sha1", "sha224", "sha256", "sha384", "sha512"];
 
 /// Browsers and file managers add this to the name of a second copy.
@@ -221,5 +221,9 @@ fn is_given_by_mistake(name: &str, edge_subjects: &HashSet<Vec<String>>) -> bool
 /// Returns the words of a file's `name`, less those for vertices and edges.
 fn subject(name: &str) -> Vec<String> {
     let words = stem(name).split(|it: char| !it.is_alphanumeric()).map(str::to_ascii_lowercase);
-    words.filter(|word| !VERTEX_WORDS.contains(&&**word) && !EDGE_WORDS.contains(&&**word)).collect()
+    words
+        .filter(|word| {
+            !VERTEX_WORDS.contains(&&**word) && !EDGE_WORDS.contains(&word.trim_end_matches("list"))
+        })
+        .collect()
 }
