@@ -9,7 +9,7 @@
 Batches of output likewise assumed a row for each source at each vertex.
 
 **Fix.** A list calls `reserve_memory` when it grows, and each thread asks the executor once for every 256 KiB. A refusal cuts the superstep short.
-Room for saving is made afterwards, for what the values really own. Batches are cut by the rows that each value has. The two jobs now finish within those limits, in 187 and 210 MiB with a development build.
+Room for saving is made afterwards, for what the values really own. Batches are cut by the rows that each value has. With `--max-distance`, a refusal while loading no longer advises a list for each vertex. The two jobs now finish within those limits, in 187 and 210 MiB with a development build.
 
 **Test.** `short_searches_from_each_source_take_no_memory_for_the_vertices_that_they_do_not_reach` and `rows_that_outgrow_the_limit_within_one_superstep_are_refused_before_they_pass_it`.
 

@@ -191,12 +191,10 @@ impl Program for EachSource {
         }
     }
 
+    /// Nothing tells beforehand how far searches with a limit reach.
     fn growth_by_seeds(&self) -> Option<(u64, u64)> {
-        let most_bytes = RareList::<Found>::most_bytes;
-        Some(match self.0.max_distance.is_finite() {
-            true => (most_bytes(1), 0),
-            false => (most_bytes(1 + self.0.named_sources().len() as u64), size_of::<Found>() as u64),
-        })
+        let named_bytes = RareList::<Found>::most_bytes(1 + self.0.named_sources().len() as u64);
+        self.0.max_distance.is_infinite().then_some((named_bytes, size_of::<Found>() as u64))
     }
 
     fn rows(&self, values: &[Distances], (_, _, sources): &Aggregate<Self>) -> Rows {

@@ -196,6 +196,8 @@ fn short_searches_from_each_source_take_no_memory_for_the_vertices_that_they_do_
     site.write("seeds", lines(3, |id| id.to_string()));
     let question = "bfs --each-source --max-distance 3 --seeds seeds --input edges.tsv";
     limits.assert_kept(&limits.start(&site, "store", 1).check(question, ""));
+    let advised = memory(100).advice_for(&site, question, 1);
+    assert!(advised.memory_mebibytes < 300, "{advised} is far more than it takes");
 }
 
 #[test]
