@@ -1,8 +1,8 @@
 //! When checkpoints are due, complete and deleted, and who may move them.
 
-use lockstep_control::io::StoreCall;
+use lockstep_control::io::{Outcome, StoreCall};
 use lockstep_protocol::{
-    Engine, FailureReason, JobSpec, JobState, Phase, Rank, Reply, Request, Series, Span,
+    Engine, FailureReason, JobSpec, JobState, Phase, Rank, Reply, Request, Series, Span, StorageFault,
 };
 use lockstep_store::Object;
 
@@ -235,6 +235,60 @@ fn a_worker_that_nobody_can_contradict_is_believed_only_after_as_long_as_the_wor
         assert_eq!([world.status().checkpoint_superstep, world.resumed_superstep()], [Some(expected); 2]);
         assert!(world.plan().attempt.0 > 2, "the file has not been tried again");
     }
+}
+
+/// Returns a job that is to restore twenty minutes of work from the store. The checkpoint before is nearly as new.
+fn long_job_that_restores() -> World {
+    let mut world = World::running(2, JobSpec { min_workers: Some(1), ..spec("out", 2) });
+    world.run(1200 * SECOND);
+    [2, 4].into_iter().for_each(|superstep| world.checkpoint(superstep));
+    world.wipe_disks();
+    world.kill_executor(0);
+    world.run(MOMENT);
+    world
+}
+
+fn bad_sector(url: &str, call: &StoreCall) -> Option<Outcome> {
+    let error = || Err(lockstep_store::Error::Unavailable(StorageFault::BadSector.told_as(url)));
+    matches!(call, StoreCall::VerifyBundle(_)).then(error)
+}
+
+/// For so long, every member that is to restore the checkpoint of superstep 4 calls it corrupt.
+fn fail_to_restore(world: &mut World, seconds: u32) {
+    for _ in 0..seconds {
+        for executor in world.executors.values_mut().filter(|it| it.progress.superstep == 4) {
+            let why = "input/output error".into();
+            executor.progress.failure = Some(FailureReason::StoredSegmentCorrupt { rank: Rank(0), why });
+        }
+        world.run(SECOND);
+    }
+}
+
+#[test]
+fn an_error_on_all_stored_checkpoints_costs_none_if_it_is_shorter_than_the_jobs_work() {
+    let mut world = long_job_that_restores();
+    world.storage.meddler = Some(bad_sector);
+    fail_to_restore(&mut world, 1150);
+    world.storage.meddler = None;
+    world.run(130 * SECOND);
+    assert_eq!(world.status().checkpoint_superstep, Some(4));
+    world.assert_resumes_from(4);
+}
+
+#[test]
+fn an_error_on_all_stored_checkpoints_is_not_waited_for_without_end() {
+    let mut world = long_job_that_restores();
+    world.storage.meddler = Some(bad_sector);
+    fail_to_restore(&mut world, 1600);
+    assert_eq!(world.status().checkpoint_superstep, Some(2));
+}
+
+#[test]
+fn an_unreadable_checkpoint_soon_gives_way_to_a_readable_one_that_is_nearly_as_new() {
+    let mut world = long_job_that_restores();
+    world.storage.meddler = Some(|url, call| bad_sector(url, call).filter(|_| url.contains("/1-4/")));
+    fail_to_restore(&mut world, 200);
+    assert_eq!([world.status().checkpoint_superstep, world.resumed_superstep()], [Some(2); 2]);
 }
 
 #[test]

@@ -50,6 +50,7 @@ use self::protection::Protection;
 pub(super) use self::resumption::may_gain_checkpoint;
 use self::retention::CheckpointRetention;
 use self::safeguards::Safeguards;
+use self::second_opinion::SecondOpinion;
 use self::upload::Uploader;
 use super::placement::Exclusions;
 use super::status::Meter;
@@ -93,6 +94,7 @@ pub(super) struct Durability {
     uploader: Uploader,
     interval_limit: IntervalLimit,
     holder_wait: HolderWait,
+    second_opinion: SecondOpinion,
     is_waiting: bool,
     /// For how long executors have lacked the room of this job's checkpoints, since the store got the one that is named.
     room_wait: HolderWait,
@@ -168,6 +170,7 @@ impl Durability {
                 it.failed_readers().next().is_some() || it.complaints_of_damage().next().is_some();
             has_failed && it.plan().resumed_name() == logged.plan.resumed_name()
         });
+        self.second_opinion.begin_attempt(self.is_rereading);
         if !self.is_rereading {
             self.holder_wait = HolderWait::default();
         }
@@ -192,9 +195,10 @@ impl Durability {
         let has_advanced =
             |it: &LiveAttempt| it.furthest().is_some_and(|at| at.superstep > it.plan().first_superstep());
         if self.is_rereading && attempt.as_deref().is_some_and(has_advanced) {
-            (self.is_rereading, self.holder_wait) = Default::default();
+            (self.is_rereading, self.holder_wait, self.second_opinion) = Default::default();
         }
         self.holder_wait.advance(was_waiting || self.is_rereading, context);
+        self.second_opinion.wait.advance(self.is_rereading, context);
         if !context.io.has_reached(self.next_review) {
             return;
         }
@@ -237,9 +241,7 @@ impl Durability {
         if let Some(attempt) = attempt.as_mut() {
             self.blockers.observe(context.io.now(), &catalogue, attempt, self.last_local);
             self.update_attempt(attempt, record, exclusions, context);
-            if let Some((worker, order)) =
-                second_opinion::seek(&catalogue, attempt, &self.holder_wait, context)
-            {
+            if let Some((worker, order)) = self.second_opinion.seek(&catalogue, attempt, context) {
                 self.orders.entry(worker).or_default().verify = Some(order);
             }
         }

@@ -1,40 +1,72 @@
 //! Has another worker read a stored segment that a member calls corrupt, so that one faulty machine cannot discard a checkpoint.
 
-use lockstep_protocol::{Incarnation, SegmentName, WorkerInfo};
+use lockstep_protocol::{Incarnation, Rank, SegmentName, WorkerInfo};
 
 use super::catalogue::Catalogue;
 use super::holder_wait::HolderWait;
 use super::upload;
+use crate::io::{Io, Task};
 use crate::job::attempt::LiveAttempt;
 use crate::job::context::Context;
 
-/// Tells the `attempt` of a verdict, or returns the worker that is to give one, with the segment and its path. If no worker can,
-/// the file is given up only after the job has tried it for as long as the work in it took.
-pub(super) fn seek(
-    catalogue: &Catalogue,
-    attempt: &mut LiveAttempt,
-    wait: &HolderWait,
-    context: &Context,
-) -> Option<(Incarnation, (SegmentName, String))> {
-    let (segment, path) = attempt.unverified_segment().map(|(segment, path)| (segment, path.clone()))?;
-    let complainers = Vec::from_iter(attempt.complaints_of_damage().map(|(rank, _)| attempt.worker(rank)));
-    // A worker may share a fault with those on its machine, and the uploader may have the file in its cache.
-    let bias = |worker: &WorkerInfo| {
-        let is_uploader = upload::path(catalogue.record, segment, worker.incarnation) == path;
-        (complainers.iter().any(|it| it.machine == worker.machine), is_uploader)
-    };
-    let others = catalogue.reports().filter(|(worker, _)| !complainers.contains(worker));
-    let is_sound = match others.min_by_key(|(worker, _)| bias(worker)) {
-        None => None,
-        Some((worker, files)) => match &files.verified {
-            Some((verified, is_sound)) if *verified == path => *is_sound,
-            _ => return Some((worker.incarnation, (segment, path))),
-        },
-    };
-    let (record, id) = (catalogue.record, segment.checkpoint.id());
-    let before = record.checkpoints.iter().rfind(|it| it.id < id).map_or(0, |it| it.id.superstep);
-    let [from, to] = [before, id.superstep].map(|superstep| record.tally.timeline.time_to(superstep));
-    let is_given_up = !wait.is_worth(to.saturating_sub(from).max(context.config.failure_timeout), context);
-    attempt.second_opinions.insert(path, is_sound.or(is_given_up.then_some(false)));
-    None
+/// It serves the attempts in a row that fail to read one checkpoint.
+#[derive(Default)]
+pub(super) struct SecondOpinion {
+    pub wait: HolderWait,
+    /// The leader's reading of a file of the checkpoint before, in this attempt.
+    fallback_reading: Option<Task<Option<bool>>>,
+    /// Whether that succeeded in the last attempt. A success in this one may only mean that the error has just passed.
+    has_fallback: bool,
+}
+
+impl SecondOpinion {
+    pub fn begin_attempt(&mut self, is_rereading: bool) {
+        let mut last = std::mem::take(self);
+        if is_rereading {
+            self.has_fallback = Task::take_result(&mut last.fallback_reading) == Some(Some(true));
+            self.wait = last.wait;
+        }
+    }
+
+    /// Tells the `attempt` of a verdict, or returns the worker that is to give one, with the segment and its path. If no worker can,
+    /// the file is given up only after the job has tried it for as long as the work at stake took. That is all of the work in it,
+    /// unless the store gives the checkpoint before.
+    pub fn seek(
+        &mut self,
+        catalogue: &Catalogue,
+        attempt: &mut LiveAttempt,
+        context: &Context,
+    ) -> Option<(Incarnation, (SegmentName, String))> {
+        let (segment, path) = attempt.unverified_segment().map(|(segment, path)| (segment, path.clone()))?;
+        let (record, id) = (catalogue.record, segment.checkpoint.id());
+        let fallback = record.checkpoints.iter().rfind(|it| it.id < id);
+        if self.fallback_reading.is_none()
+            && let Some((name, file)) = fallback.and_then(|it| record.name_of(it.id).zip(it.files.first()))
+        {
+            let (url, label) = (context.config.store_url.clone(), name.segment(Rank(0)).to_string());
+            let read = |io: Io| io.finds_bundle_sound(url, file.path.clone(), label);
+            self.fallback_reading = Some(Task::start(context.io, read));
+        }
+        let complainers =
+            Vec::from_iter(attempt.complaints_of_damage().map(|(rank, _)| attempt.worker(rank)));
+        // A worker may share a fault with those on its machine, and the uploader may have the file in its cache.
+        let bias = |worker: &WorkerInfo| {
+            let is_uploader = upload::path(catalogue.record, segment, worker.incarnation) == path;
+            (complainers.iter().any(|it| it.machine == worker.machine), is_uploader)
+        };
+        let others = catalogue.reports().filter(|(worker, _)| !complainers.contains(worker));
+        let is_sound = match others.min_by_key(|(worker, _)| bias(worker)) {
+            None => None,
+            Some((worker, files)) => match &files.verified {
+                Some((verified, is_sound)) if *verified == path => *is_sound,
+                _ => return Some((worker.incarnation, (segment, path))),
+            },
+        };
+        let before = fallback.filter(|_| self.has_fallback).map_or(0, |it| it.id.superstep);
+        let [from, to] = [before, id.superstep].map(|superstep| record.tally.timeline.time_to(superstep));
+        let is_given_up =
+            !self.wait.is_worth(to.saturating_sub(from).max(context.config.failure_timeout), context);
+        attempt.second_opinions.insert(path, is_sound.or(is_given_up.then_some(false)));
+        None
+    }
 }
