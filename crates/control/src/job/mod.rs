@@ -537,9 +537,23 @@ impl Job {
             durability.upload_obstacle(self.io.now()).or(log_obstacle.as_ref()).or(blocker.as_ref());
         self.checkpoint_obstacle.observe(&self.id, attempt, obstacle, context);
         self.garbage_collector.step(&self.io, &context.config.store_url, record);
-        // A preempted attempt ends once that loses no superstep. Past its last superstep, it finishes instead.
-        if let Some(reason) = preemption::reason(context.queue_position.release)
-            && (attempt.has_stopped() || (attempt.furthest().is_none() && !attempt.is_being_taken_over()))
+        // A preempted attempt ends once that loses no superstep, or it has long failed to save. Past its last superstep, it finishes instead.
+        let preemption = preemption::reason(context.queue_position.release);
+        let stake = || {
+            let (exclusions, footprint) = (self.monitor.exclusions(), self.meter.footprint());
+            let placer = Placer { record, attempt, exclusions, footprint, context };
+            let saved = attempt.local_superstep().max(record.newest_checkpoint().map(|id| id.superstep));
+            placement::stake(&placer, &self.meter, &self.pace, saved)
+        };
+        let cannot_save = durability.blockers.has_tried_enough(
+            preemption.is_some() && attempt.all_compute(),
+            stake,
+            context,
+        );
+        if let Some(reason) = preemption
+            && (attempt.has_stopped()
+                || cannot_save
+                || (attempt.furthest().is_none() && !attempt.is_being_taken_over()))
             && self.monitor.end_for_reassignment(record, reason)
         {
             self.meter.note_preemption(attempt);

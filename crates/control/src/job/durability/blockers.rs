@@ -6,6 +6,7 @@ use std::time::Duration;
 use lockstep_protocol::{CheckpointName, JobStatus, Rank};
 
 use super::catalogue::Catalogue;
+use super::holder_wait::HolderWait;
 use crate::Tick;
 use crate::job::attempt::LiveAttempt;
 use crate::job::context::Context;
@@ -18,6 +19,9 @@ pub(in crate::job) struct Blockers {
     misses: BTreeMap<Rank, Misses>,
     /// How many attempts in a row have ended with blockers. If their replacements fare no better, they are replaced ever later.
     blocked_attempts: u32,
+    preempted_since: Option<Tick>,
+    /// It begins when a preempted job misses a checkpoint, and lasts as long as the work took that was unsaved then.
+    last_chance: Option<(HolderWait, Duration)>,
 }
 
 /// The checkpoints that one member has missed since the last whole one.
@@ -33,7 +37,7 @@ struct Misses {
 impl Blockers {
     pub(super) fn begin_attempt(&mut self) {
         self.blocked_attempts = if self.misses.is_empty() { 0 } else { self.blocked_attempts + 1 };
-        self.misses.clear();
+        (self.misses, self.preempted_since, self.last_chance) = Default::default();
     }
 
     pub(super) fn observe(
@@ -59,6 +63,25 @@ impl Blockers {
 
     pub fn obstacle(&self, attempt: &LiveAttempt) -> Option<String> {
         self.misses.iter().next().map(|(&rank, it)| format!("worker {}: {}", attempt.name(rank), it.why))
+    }
+
+    /// Whether a job that `is_preempted` has tried to save for long enough. It computes on meanwhile, since it may finish or get a
+    /// checkpoint through. That does not add to the `stake`, or else the wait would never end.
+    pub fn has_tried_enough(
+        &mut self,
+        is_preempted: bool,
+        stake: impl FnOnce() -> Duration,
+        context: &Context,
+    ) -> bool {
+        self.preempted_since = self.preempted_since.or(Some(context.io.now())).filter(|_| is_preempted);
+        if !self.preempted_since.is_some_and(|since| self.misses.values().any(|it| it.last_at > since)) {
+            self.last_chance = None;
+            return false;
+        }
+        let begin = || (HolderWait::default(), stake().max(LEAST_TIMEOUTS * context.config.failure_timeout));
+        let (wait, stake) = self.last_chance.get_or_insert_with(begin);
+        wait.advance(true, context);
+        !wait.is_worth(*stake, context)
     }
 
     /// Returns those that have missed every checkpoint for as long as replacing them would take, each with the reason.

@@ -20,7 +20,8 @@ const LEAST_TIMEOUTS: u32 = 2;
 /// A standby may reach such a worker, and gets this many failure timeouts to find that out and take over.
 const STANDBY_TIMEOUTS: u32 = 12;
 
-/// It serves one change of attempt, and those that follow because the checkpoint could not be read. Another times the wait for room.
+/// It serves one change of attempt, and those that follow because the checkpoint could not be read. Others time the waits
+/// for room, for an unreadable file, and for the checkpoint of a preempted job.
 #[derive(Default)]
 pub(super) struct HolderWait {
     waited: Duration,

@@ -51,7 +51,6 @@ def test_p72_a_worker_that_joins_costs_no_work_while_a_member_cannot_save(
     assert after["supersteps_redone"] < before["superstep"] / 4, after["reason"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the order to stop is renewed without end")
 def test_p415_an_urgent_job_gets_the_workers_of_one_that_cannot_save(blocked_job: tuple[Rig, Status]) -> None:
     rig, _ = blocked_job
     urgent = rig.submit("wcc --input generated:chain?length=9 --priority 10")
