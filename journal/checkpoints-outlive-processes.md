@@ -74,6 +74,7 @@ returns or a survivor has every segment. The old test had given one survivor all
 
 The simulator misses the planted `peers-checkpoint-beats-a-newer-in-the-store` in 940 seeds of five kinds; the longer runs have not been tried. `lost-copies-are-not-made-again` has no successor.
 Nothing checked that a leader never takes an uploaded segment for lost. These three, and the wait of the last upload, have since got tests in `machines/safeguards.rs` and planted bugs whose names begin with `policy-`.
+That name excused the simulator, although the first breaks a promise. So it has its old name again, and the new `--old-disks` catches it in 38 seeds of 40.
 
 ## The main job on one machine
 

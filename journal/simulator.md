@@ -11,6 +11,7 @@ cargo run --release -p lockstep-sim -- --peers             # longer jobs, with f
 cargo run --release -p lockstep-sim -- --hung-write        # or --full-disks: an evicted worker has the only copies
 cargo run --release -p lockstep-sim -- --unled             # members compute on after a frozen leader has dropped them
 cargo run --release -p lockstep-sim -- --abandonment       # workers return with a checkpoint that the job has given up
+cargo run --release -p lockstep-sim -- --old-disks         # everything restarts on disks that are older than the store's checkpoint
 cargo run --release -p lockstep-sim -- --fallback          # the newest checkpoint is damaged everywhere
 cargo run --release -p lockstep-sim -- --rivals            # paused jobs need each other's workers
 cargo run --release -p lockstep-sim -- --runs              # those jobs have workers that serve no other

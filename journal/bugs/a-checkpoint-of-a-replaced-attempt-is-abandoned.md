@@ -10,5 +10,7 @@
 Members that reach each other but not the leader cannot be halted. They compute for one failure timeout at most, and no status shows what they save.
 
 **Test.** `members_are_halted_before_the_log_replaces_their_attempt`. In the simulator, `workers_whose_leader_freezes_as_it_drops_them_take_no_checkpoint_that_is_abandoned` goes by the files on the disks.
+That test again demands that no safe checkpoint is lost. It also used to demand that over 10 of its 100 jobs resume from their peers.
+Members that are halted while they load take no checkpoint, so it now demands that none does, and that no whole checkpoint is abandoned.
 
 **Cost.** One round trip. If the leader dies between the halt and the entry, its successor must roll back, where it might have carried the attempt on.

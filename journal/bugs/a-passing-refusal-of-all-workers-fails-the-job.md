@@ -12,5 +12,6 @@ The job had failed within a second. A job whose saved graph was "too large" for 
 
 **Test.** `a_job_that_has_loaded_outlasts_a_refusal_of_all_workers`, `a_refusal_that_finds_the_workers_one_by_one_is_waited_out_too`,
 `a_graph_that_is_too_large_to_be_saved_does_not_fail_its_job`.
+An unrelated change halved the first test's refusal. It lasts 400 s again, and the job outlasts that.
 
 **Cost.** A refusal that does last fails such a job that much later. The job shows the refusal as its reason meanwhile, and can be cancelled.

@@ -21,6 +21,9 @@ With the fix, 2 of 40 still move a sound machine, so `no_sound_machine_is_even_p
 
 **What failed.** Slow hosts at first left one at a time too. Three stragglers among 100 then took over 20 s and three moves instead of one. Their time for a unit of work is their own, so they leave together, and are on trial together.
 
+**A changed test.** Since this fix, a worker that cannot reach the store leaves by a move, so `a_job_goes_on_without_a_worker_that_alone_cannot_reach_the_store` cannot always demand a second attempt.
+For a while it accepted either. It now demands one move and no rollback while the job iterates, and one rollback and no move while it loads or writes.
+
 **Cost.** A slow machine that uploads is found later. In a job so small that no link has ever carried 128 KiB in half a second, a link that turns slow without
 losing packets may stay. A futile trial costs a few moves, and two slow machines cost two.
 

@@ -77,6 +77,7 @@ const LONGEST_RUN: Duration = seconds(900);
         Scale::HungWrite => " --hung-write".to_owned(),
         Scale::FullDisks => " --full-disks".to_owned(),
         Scale::Abandonment => " --abandonment".to_owned(),
+        Scale::OldDisks => " --old-disks".to_owned(),
         Scale::Fallback => " --fallback".to_owned(),
         Scale::FalseStart => " --false-start".to_owned(),
         Scale::Outage => " --outage".to_owned(),

@@ -66,6 +66,9 @@ struct Options {
     /// Have workers return with all of a checkpoint that the job has given up, which it must not resume from
     #[arg(long, group = "suite")]
     abandonment: bool,
+    /// Restart everything on earlier copies of the disks, whose checkpoint must not beat the store's newer one
+    #[arg(long, group = "suite")]
+    old_disks: bool,
     /// Damage the newest checkpoint in the store and all files on workers, so that the job needs the one before
     #[arg(long, group = "suite")]
     fallback: bool,
@@ -119,6 +122,7 @@ fn main() -> ExitCode {
         Options { hung_write: true, .. } => Scale::HungWrite,
         Options { full_disks: true, .. } => Scale::FullDisks,
         Options { abandonment: true, .. } => Scale::Abandonment,
+        Options { old_disks: true, .. } => Scale::OldDisks,
         Options { fallback: true, .. } => Scale::Fallback,
         Options { false_start: true, .. } => Scale::FalseStart,
         Options { divide: true, .. } => Scale::Divide,

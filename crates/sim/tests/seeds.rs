@@ -232,6 +232,9 @@ fn workers_whose_leader_freezes_as_it_drops_them_take_no_checkpoint_that_is_aban
     let [takeovers, rollbacks, abandoned] =
         [Seen::Takeover, Seen::Rollback, Seen::WholeCheckpointAbandoned].map(|it| summary.coverage.count(it));
     assert!(takeovers > 50 && rollbacks > 50 && abandoned == 0, "{}", summary.coverage);
+    // The members are halted while they load, so there is no checkpoint to lose or to resume from.
+    let counts = [Seen::PeerCheckpointLost, Seen::ResumedFromPeers].map(|it| summary.coverage.count(it));
+    assert_eq!(counts, [0, 0], "{}", summary.coverage);
 }
 
 fn check_that_no_holder_is_left_out(scale: Scale) {
@@ -247,6 +250,14 @@ fn workers_that_return_with_a_checkpoint_which_the_job_has_given_up_do_not_bring
     let failures = Vec::from_iter(summary.failures.iter().map(ToString::to_string));
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert!(summary.coverage.count(Seen::PeerCheckpointLost) > 50, "{}", summary.coverage);
+}
+
+#[test]
+fn a_job_that_restarts_on_old_disks_resumes_from_the_newer_checkpoint_in_the_store() {
+    let summary = run_all(0..40, Scale::OldDisks);
+    let failures = Vec::from_iter(summary.failures.iter().map(ToString::to_string));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(summary.coverage.count(Seen::RestoredFromStore) > 20, "{}", summary.coverage);
 }
 
 #[test]

@@ -331,7 +331,7 @@ fn a_job_that_has_loaded_outlasts_a_refusal_of_all_workers() {
             } else {
                 world.checkpoint_on_peers(7)
             }
-            keep_complaining(&mut world, &Vec::from_iter(0..workers), refusal(), 200);
+            keep_complaining(&mut world, &Vec::from_iter(0..workers), refusal(), 400);
             world.run(9 * TIMEOUT);
             assert_eq!((world.status().state, world.resumed_superstep()), (Running, Some(7)));
             assert_eq!(!stored_segments(&world.plan()).is_empty(), is_stored);

@@ -333,7 +333,7 @@ fn a_spare_that_comes_late_does_not_cost_the_work_that_a_member_could_not_save()
 
 #[test]
 fn a_job_waits_for_its_build_for_as_long_as_its_work_took() {
-    for (absence, resumed) in [(90, Some(10)), (130, None)] {
+    for (absence, resumed) in [(90, Some(10)), (120, None)] {
         let mut world = at_work(World::with_workers(1), 1);
         let upgrade = Build { source: 1, dependencies: 1 };
         world.kill_worker(0);

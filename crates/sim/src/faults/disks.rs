@@ -85,6 +85,21 @@ impl Saboteur {
         }
     }
 
+    /// The workers return with a whole checkpoint that the store has overtaken, and no leader remembers having released it.
+    pub(super) async fn restart_on_old_disks(&self) {
+        let world = self.world();
+        world.await_seeing(&self.process, Seen::CheckpointLogged, seconds(60)).await;
+        let old_disks = Vec::from_iter(self.workers().iter().map(|worker| worker.copy_disk()));
+        for _ in 0..2 {
+            world.await_seeing(&self.process, Seen::CheckpointLogged, seconds(60)).await;
+        }
+        world.see(Seen::EverythingKilled);
+        self.nodes.iter().for_each(|node| node.kill());
+        self.process.sleep(self.duration()).await;
+        self.workers().iter().zip(old_disks).for_each(|(worker, disk)| worker.replace_disk(disk));
+        self.nodes.iter().for_each(|node| node.start());
+    }
+
     /// All machines but one or more are given notice, and go with their disks.
     async fn reclaim_with_notice(&self) {
         let machines = self.world().scenario.clusters[0].worker_machines.last().expect("it has workers") + 1;

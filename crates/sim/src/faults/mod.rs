@@ -83,6 +83,7 @@ impl Saboteur {
             | Theme::HungWrite
             | Theme::FullDisks
             | Theme::Abandonment
+            | Theme::OldDisks
             | Theme::Fallback
             | Theme::FalseStart
             | Theme::Unled
@@ -121,6 +122,7 @@ impl Saboteur {
             Theme::HungWrite => self.hang_a_write().await,
             Theme::FullDisks => self.fill_disks().await,
             Theme::Abandonment => self.bring_back_an_abandoned_checkpoint().await,
+            Theme::OldDisks => self.restart_on_old_disks().await,
             Theme::Fallback => self.damage_the_newest_checkpoint(2..=3).await,
             Theme::FalseStart => self.damage_the_newest_checkpoint(1..=1).await,
             Theme::Unled => self.leave_dropped_members_unled().await,

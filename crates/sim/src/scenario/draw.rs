@@ -53,14 +53,9 @@ impl Scenario {
             Scale::HungWrite => Scenario::eviction(dice, Theme::HungWrite),
             Scale::FullDisks => Scenario::eviction(dice, Theme::FullDisks),
             Scale::Abandonment => Scenario::eviction(dice, Theme::Abandonment),
-            Scale::Fallback | Scale::FalseStart => {
-                let theme =
-                    if matches!(scale, Scale::Fallback) { Theme::Fallback } else { Theme::FalseStart };
-                let mut scenario = Scenario { theme, ..Scenario::peers(dice) };
-                let job = &mut scenario.jobs[0];
-                (job.spec.checkpoint_every, job.last_superstep) = (Some(2), 40);
-                Scenario { transfer_time: millis(1), store_bytes_per_second: None, ..scenario }
-            }
+            Scale::Fallback => Scenario::fast_store(dice, Theme::Fallback),
+            Scale::FalseStart => Scenario::fast_store(dice, Theme::FalseStart),
+            Scale::OldDisks => Scenario::fast_store(dice, Theme::OldDisks),
             Scale::Unled => {
                 let mut scenario = Scenario::eviction(dice, Theme::Unled);
                 let (cluster, job) = (&mut scenario.clusters[0], &mut scenario.jobs[0]);
@@ -256,6 +251,14 @@ impl Scenario {
         cluster.worker_memory_bytes = vec![AMPLE_MEMORY_BYTES; members + 2];
         (job.spec.workers, job.spec.checkpoint_every, job.prepared) = (Some(members as u32), Some(2), None);
         scenario
+    }
+
+    /// The job takes many checkpoints, which reach the store at once.
+    fn fast_store(dice: &Dice, theme: Theme) -> Scenario {
+        let mut scenario = Scenario { theme, ..Scenario::peers(dice) };
+        let job = &mut scenario.jobs[0];
+        (job.spec.checkpoint_every, job.last_superstep) = (Some(2), 40);
+        Scenario { transfer_time: millis(1), store_bytes_per_second: None, ..scenario }
     }
 
     fn crowd(dice: &Dice) -> Scenario {

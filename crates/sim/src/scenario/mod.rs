@@ -56,6 +56,8 @@ pub enum Scale {
     FullDisks,
     /// One job, whose silent members return with a checkpoint just after it has gone back behind that.
     Abandonment,
+    /// One job, all of whose processes restart on disks that are older than its checkpoint in the store.
+    OldDisks,
     /// One job, whose newest checkpoint is damaged both in the store and on its workers.
     Fallback,
     /// The same, but that checkpoint is its first.
@@ -142,6 +144,8 @@ pub enum Theme {
     HungWrite,
     /// See [`Scale::Abandonment`].
     Abandonment,
+    /// See [`Scale::OldDisks`].
+    OldDisks,
     /// See [`Scale::Fallback`].
     Fallback,
     /// See [`Scale::FalseStart`].

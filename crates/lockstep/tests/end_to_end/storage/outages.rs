@@ -197,7 +197,9 @@ fn a_job_goes_on_without_a_worker_that_alone_cannot_reach_the_store() {
             });
         }
         let report = rig.finish(&job);
-        assert!(is_without(&report) && report.attempt.0 + report.moves == 2, "{report:?}");
+        // A move needs a barrier, and there is none while a job loads or writes.
+        let expected = if moment == Iterating { (1, 1) } else { (2, 0) };
+        assert!(is_without(&report) && (report.attempt.0, report.moves) == expected, "{report:?}");
     });
 }
 
