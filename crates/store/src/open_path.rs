@@ -20,9 +20,9 @@ pub(crate) struct OpenPath {
 impl OpenPath {
     /// Opens a directory, or else the nearest one above it that exists and that this user may reach.
     pub fn nearest(directory: &Path) -> io::Result<OpenPath> {
-        let (flags, mut folder) = ((OFlags::PATH | OFlags::DIRECTORY).bits() as i32, directory);
+        let mut folder = directory;
         loop {
-            match File::options().read(true).custom_flags(flags).open(folder) {
+            match open(folder) {
                 Err(error) if matches!(error.kind(), NotFound | NotADirectory | PermissionDenied) => {
                     folder = folder.parent().ok_or(error)?
                 }
@@ -32,6 +32,14 @@ impl OpenPath {
                 }
             }
         }
+    }
+
+    /// Opens the directory itself, which may have come since. Each call would otherwise follow the rest of the way anew.
+    pub fn exact(self) -> io::Result<OpenPath> {
+        if self.rest.is_empty() {
+            return Ok(self);
+        }
+        Ok(OpenPath { descriptor: open(self.link().as_ref())?, rest: String::new() })
     }
 
     /// Returns a path that begins with the descriptor's link in `/proc`, which makes each system call the equal of its `*at` form.
@@ -45,5 +53,25 @@ impl OpenPath {
 
     fn own_link(&self) -> String {
         format!("/proc/self/fd/{}", self.descriptor.as_raw_fd())
+    }
+}
+
+fn open(directory: &Path) -> io::Result<File> {
+    File::options().read(true).custom_flags((OFlags::PATH | OFlags::DIRECTORY).bits() as i32).open(directory)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_directory_that_comes_late_is_held_as_firmly_as_one_that_was_there() {
+        let outer = tempfile::tempdir().unwrap();
+        let place = outer.path().join("place");
+        let above = OpenPath::nearest(&place).unwrap();
+        fs::create_dir_all(place.join("token")).unwrap();
+        let held = above.exact().unwrap();
+        fs::rename(&place, outer.path().join("moved")).unwrap();
+        assert!(Path::new(&held.link()).join("token").exists());
     }
 }

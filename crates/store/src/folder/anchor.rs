@@ -136,6 +136,8 @@ impl Anchored {
         {
             return Err(Error::no_disk(&complaint));
         }
+        let opened =
+            if matches!(*self.anchor, Anchor::Disk) { opened } else { opened.exact().map_err(outage)? };
         let link = join(&opened.link(), &name);
         self.anchor.find_in(link.as_ref()).map_err(outage)?;
         let is_closed_to_others = matches!(*self.anchor, Anchor::Marks { .. });
