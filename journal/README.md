@@ -93,6 +93,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [checkpoints-outlive-processes](checkpoints-outlive-processes.md): Checkpoints are files that workers keep, which replaces donors, reserves and salvage. It lists the steps that are left.
 - [scheduler](scheduler.md): One function serves jobs by priority, and backfills by preemption. A machine is lost in one attempt.
 - [blame](blame.md): One rule decides whether a trouble is the worker's or the job's.
+- [evictions-that-were-examined](evictions-that-were-examined.md): Some reports about evictions and scheduling led to no change.
 - [cheap-protection](cheap-protection.md): Rounded checkpoints, spaced by their true cost, and no saved graph in a short job; the code against copies and the store.
 - [kept-files](kept-files.md): A worker keeps checksummed pages, and sends Reed-Solomon fragments to other machines in fixed buffers.
 - [store-writers](store-writers.md): The bound on writers climbs towards the number that fills the store.

@@ -6,11 +6,6 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Open
 
-- [Labels for a prepared graph of strings take a worker past its memory limit](labels-on-prepared-strings-pass-the-memory-limit.md)
-- [Sound folders are refused for the names of their files and partitions](sound-folders-are-refused-for-their-names.md)
-- [A time in Parquet's `INT96` loses its nanoseconds](int96-times-lose-their-nanoseconds.md)
-- [A list of vertices whose name has three words is read as edges](a-list-of-vertices-with-a-long-name-is-read-as-edges.md)
-- [A `chown` that changes nothing fails a job that starts over](a-chown-fails-a-job-that-starts-over.md)
 - [A reader that renames `_SUCCESS` between two looks of the leader loses the answer, or gets it twice](reader-that-acts-between-two-looks-loses-the-answer.md)
 - [An input in the store is not followed when it moves, or is followed to a path that the workers lack](inputs-in-a-store-are-followed-to-the-wrong-place.md)
 - [A sound machine is left, a second stalled connection costs a rollback, and redone supersteps go uncounted](three-open-bugs-of-the-leader.md)
@@ -22,7 +17,6 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A restored store cancels a job whose output has `_SUCCESS`](restored-store-cancels-a-finished-job.md)
 - [A leader confirmed a job behind a hole in the log](job-is-confirmed-behind-a-hole.md)
 - [A cluster on a copy of the store can still make the live job fail](copy-can-still-fail-the-live-job.md)
-- [A job that cannot save keeps an urgent one from starting](job-that-cannot-save-starves-an-urgent-one.md)
 - [A reader that empties a bucket's folder at the marker can get the answer twice, or fail the job](reader-that-empties-a-bucket-at-the-marker.md)
 - [A job that kills its workers holds up the queue, and an unreadable file costs sound workers](two-faults-are-laid-at-the-wrong-door.md)
 
@@ -276,6 +270,8 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A symmetric matrix that stores both triangles is doubled](symmetric-matrix-with-both-triangles-is-doubled.md)
 - [A Delta column that was widened from dates to times was read in days](widened-dates-of-a-delta-table-are-read-as-days.md)
 - [The weights in a Series of seeds became ids if its ids were 0, 1, 2 and so on](weights-of-the-first-ids-in-a-series-become-ids.md)
+- [A list of vertices with a long name is read as edges](a-list-of-vertices-with-a-long-name-is-read-as-edges.md)
+- [Timestamps of Hive and Impala lose their nanoseconds](int96-times-lose-their-nanoseconds.md)
 
 ## Starting over
 
@@ -434,6 +430,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A new leader gave a job's build up too early](new-leader-waits-too-briefly-for-a-build.md)
 - [One machine's old input failed a job that ran only there, if `/etc/fstab` did not list the disk](one-machines-unlisted-old-input-fails-a-job.md)
 - [One worker that misread the store had sound checkpoints discarded](one-misreading-worker-discards-checkpoints.md)
+- [A passing error on all stored checkpoints discards the newest](passing-error-on-all-checkpoints-discards-the-newest.md)
 
 ## Security
 
@@ -574,6 +571,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [The advice was too low for string ids and for a prepared graph's in-edges, and some refusals came late](advice-is-too-low-for-strings-and-prepared-graphs.md)
 - [A user's binary, and checkpoints that a disk had refused, were outside the executor's budget](files-in-memory-pass-the-memory-limit.md)
 - [The rows of `--each-source` took a worker beyond `--memory`](memory-that-is-not-foreseen.md)
+- [Labels for a prepared graph of strings take a worker past its memory limit](labels-on-prepared-strings-pass-the-memory-limit.md)
 
 ## Other broken promises
 
@@ -739,6 +737,13 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A migration vouches for an output of the first release that has changed since](migration-vouches-for-a-changed-output.md)
 - [Root's doctor passes a store that every user can write to](roots-doctor-passes-a-store-that-all-can-write.md)
 - [Two workers that shared a very small scratch disk could try to load for ever](workers-that-share-a-small-disk-never-finish-loading.md)
+- [A `chown` that changes nothing fails a job that starts over](a-chown-fails-a-job-that-starts-over.md)
+- [A folder that came just after it was sought was not held](a-folder-that-comes-late-is-not-held.md)
+- [R's file of the one seed `1e+05` is refused](a-lone-seed-of-r-is-refused.md)
+- [The record of many files' change times fills an executor's memory](evidence-of-many-files-fills-an-executor.md)
+- [A job that cannot save keeps an urgent one from starting](job-that-cannot-save-starves-an-urgent-one.md)
+- [Searches were charged for lists that no vertex had](searches-are-charged-for-every-vertex.md)
+- [Sound folders are refused for the names of their files and partitions](sound-folders-are-refused-for-their-names.md)
 
 ## Tests
 
