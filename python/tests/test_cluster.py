@@ -6,7 +6,6 @@ import os
 import pickle
 import subprocess
 import sys
-from pathlib import Path
 
 import polars
 import pytest
@@ -173,7 +172,7 @@ def test_a_result_outlasts_a_handle_that_was_only_polled_or_was_pickled(store: s
         gc.collect()
         for other in others:
             assert other.wait().to_dict()[3] == 2
-            Scratch(str(Path(other.wait().url).parent)).remove()
+            Scratch(other.wait().url.rpartition("/")[0]).remove()
 
 
 def test_a_submitted_job_outlasts_a_timeout_and_keeps_its_table_until_it_is_cancelled(store: str) -> None:
