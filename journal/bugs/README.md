@@ -7,6 +7,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 ## Open
 
 - [A few tied paths at every vertex take `--nearest` past its memory limit](a-few-tied-paths-pass-the-memory-limit.md)
+- [Searches that only just fit can lack memory after a recovery](searches-that-just-fit-pause-after-a-recovery.md)
 - [A list of vertices, or a weight in the path, goes unnoticed under some names](some-names-of-vertices-and-weights-go-unnoticed.md)
 - [A reader that renames `_SUCCESS` between two looks of the leader loses the answer, or gets it twice](reader-that-acts-between-two-looks-loses-the-answer.md)
 - [An input in the store is not followed when it moves, or is followed to a path that the workers lack](inputs-in-a-store-are-followed-to-the-wrong-place.md)
