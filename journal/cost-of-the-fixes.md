@@ -81,17 +81,20 @@ The job now waits for a silent worker that may hold the only copy of a partition
 
 ## The fixes after `eff07101`
 
-The job is `run pagerank --iterations 50 --workers 16 --threads 2` on `generate web --scale 24`, which has 268 million edges. The two commits took turns on 32 cores of AMD EPYC
-that ran nothing else, and every answer was verified. The figures are the medians of three runs, with their ranges.
+The job is PageRank on 16 workers with 2 threads each, on `generate web --scale 24`, which has 268 million edges. The two commits took turns on 32 cores of AMD EPYC
+that ran nothing else. The figures are the medians of the reports of three runs, with their ranges. The cluster's workers were named as eight machines, and one was killed with its disks at superstep 80.
 
-| Seconds | `eff07101` | `6d75c00f` |
+| Seconds | `eff07101` | `4d57de67` |
 |---|--:|--:|
-| With default checkpoints | 3.33 (3.29–3.97) | 3.42 (3.28–3.48) |
-| With `--checkpoint-every 2` | 4.61 (4.59–4.83) | 5.01 (4.83–5.13) |
-| Writing, in that job | 0.27 (0.25–0.30) | 0.32 (0.32–0.35) |
+| `run`, 50 updates | 3.30 (3.25–3.35) | 3.41 (3.29–3.69) |
+| The same with `--checkpoint-every 2` | 4.87 (4.70–4.94) | 5.04 (4.87–5.53) |
+| A cluster, 200 updates | 11.26 (10.87–11.58) | 11.46 (11.11–11.83) |
+| The same with a machine lost | 11.71 and 12.54 | 12.11 and 12.54 |
+| Supersteps redone after that loss | 2 and 4 | 13 and 6 |
 
-With default settings the ranges overlap. Each checkpoint costs about 13 ms more, probably because it is now [always encrypted](bugs/checkpoints-within-a-machine-are-clear.md), and the leader now reads the parts back.
-`6d75c00f` lacks the changes to the policies for checkpoints and evictions, and no loss was timed.
+Every answer of the first three rows was verified. The benchmark's own time limit ended each series during or just after the last job, so that has only two runs, and neither was verified.
+The medians are 2 to 3% higher, and all ranges overlap. That includes checkpoints that are [always encrypted](bugs/checkpoints-within-a-machine-are-clear.md), the reading back of parts, hashes of the input, and checks for overflow in the crates that decide.
+None of those was timed by itself. Why the loss cost more supersteps has not been examined.
 
 The log has format 4. It only adds variants and fields with defaults to format 3, which coordinators therefore read as it is. A migration would have given every open job a new key and
 removed its claim, which is where most bugs of `store migrate` lie. The price is that no logged type may be renamed or removed.

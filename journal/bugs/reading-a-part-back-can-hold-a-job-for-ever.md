@@ -10,4 +10,4 @@
 
 **Test.** `a_part_on_a_bad_sector_is_written_again_but_not_for_a_passing_error` and `a_folder_is_silent_only_once_a_long_call_has_stopped_advancing`, and on real processes `audit/aimed/test_read_back.py`.
 
-**Cost.** None.
+**Cost.** A job that has written its output again for any reason waits on such a part, until it can be read.
