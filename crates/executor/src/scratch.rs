@@ -15,7 +15,7 @@ use lockstep_engine::{Error, MakeRoom, Result, SCRATCH_USAGE, Scratch};
 use lockstep_protocol::{FailureReason, Progress, StorageFault, Why};
 use parking_lot::Mutex;
 
-use crate::load::{SpoolMap, evict_spool};
+use crate::load::{SpoolMap, evict_spool, give_way};
 use crate::member::Assignment;
 use crate::memory::Budget;
 use crate::save::Segments;
@@ -77,7 +77,7 @@ impl SpoolEvictor {
             move || Scratch::disk_bytes(&folder).is_ok_and(|(free, all)| free < margin_bytes(all) / 2);
         let watch = move || {
             while let Some(spools) = watched.upgrade() {
-                while is_tight() && evict_spool(&spools) {}
+                give_way(&spools, &is_tight);
                 drop(spools);
                 thread::sleep(2 * POLL_GAP);
             }

@@ -44,7 +44,7 @@ use self::build::UsersIds;
 pub use self::changed::ChangedGraphLoader;
 use self::read::Spools;
 pub use self::read::StringNumbers;
-pub use self::read::{SpoolMap, evict_spool};
+pub use self::read::{SpoolMap, evict_spool, give_way};
 use self::renumber::Renumbered;
 use self::share::{Share, TakeChunk};
 use self::shuffle::Outgoing;

@@ -12,5 +12,5 @@ mod string_ids;
 pub use self::adopted::Adopted;
 pub use self::assign::splits_for;
 pub use self::input::{has_undirected_program, read_listing};
-pub use self::spool::{Replayed, SplitCounts, SpoolMap, Spools, evict_spool};
+pub use self::spool::{Replayed, SplitCounts, SpoolMap, Spools, evict_spool, give_way};
 pub use self::string_ids::{Runs, StringNumbers};

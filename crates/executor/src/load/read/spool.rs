@@ -139,6 +139,11 @@ impl Spool {
         }
         self.bounds.push(SourceBounds::of(chunk));
     }
+
+    fn evict(&self) {
+        let extents = std::mem::take(&mut *self.extents.lock());
+        free_unshared(extents.into_iter().map(|stored| stored.extent));
+    }
 }
 
 /// Frees the scratch space of one of the `spools`, and returns whether any had some. Those that the shuffle is done with
@@ -147,8 +152,18 @@ pub fn evict_spool(spools: &SpoolMap) -> bool {
     let all = Vec::from_iter(spools.lock().values().cloned());
     let on_scratch = all.into_iter().filter(|spool| !spool.extents.lock().is_empty());
     let victim = on_scratch.max_by_key(|spool| spool.is_shuffled.load(Ordering::Relaxed));
-    let extents = victim.map(|spool| std::mem::take(&mut *spool.extents.lock()));
-    extents.map(|extents| free_unshared(extents.into_iter().map(|stored| stored.extent))).is_some()
+    victim.map(|spool| spool.evict()).is_some()
+}
+
+/// Frees a disk that `is_tight`. Whoever fills it will want more than the next few bytes, so all the spools go that
+/// only a recovery would read. Those that the shuffle has yet to read go only while the disk stays tight.
+pub fn give_way(spools: &SpoolMap, is_tight: impl Fn() -> bool) {
+    if !is_tight() {
+        return;
+    }
+    let all = Vec::from_iter(spools.lock().values().cloned());
+    all.iter().filter(|spool| spool.is_shuffled.load(Ordering::Relaxed)).for_each(|spool| spool.evict());
+    while is_tight() && evict_spool(spools) {}
 }
 
 impl Spools {
@@ -487,5 +502,29 @@ impl Spools {
     /// Hands over the chunks of a split from number `first` on, from the input.
     fn read_again(&self, assignment: &Assignment, split: usize, first: usize, take: UseChunk) -> Result<()> {
         self.input().read(assignment, &self.budget, split, first, take).map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn all_shuffled_spools_leave_a_tight_disk_although_one_would_end_its_tightness() {
+        let mut scratch = Scratch::create(&std::env::temp_dir()).unwrap();
+        let spools = SpoolMap::default();
+        for (split, is_shuffled) in [true, true, true, false].into_iter().enumerate() {
+            let mut spool = Spool { is_shuffled: is_shuffled.into(), ..Spool::default() };
+            spool.append(&Chunk::default(), Some(&mut scratch), &[1; 100]);
+            spools.lock().insert(split, Arc::new(spool));
+        }
+        let on_scratch = || Vec::from_iter(spools.lock().values().map(|it| !it.extents.lock().is_empty()));
+
+        give_way(&spools, || false);
+        assert_eq!(on_scratch(), [true; 4]);
+        give_way(&spools, || on_scratch() == [true; 4]);
+        assert_eq!(on_scratch(), [false, false, false, true]);
+        give_way(&spools, || true);
+        assert_eq!(on_scratch(), [false; 4]);
     }
 }
