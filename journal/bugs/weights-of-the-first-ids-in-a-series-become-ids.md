@@ -7,10 +7,9 @@ Before `9897723f` such a Series was refused, unless it had a name.
 
 **Cause.** pandas 3.1 makes a `RangeIndex` of the keys 0, 1, 2 and 3, and `_check_series_of_seeds` takes that for a sign that the values are ids.
 
-**Fix.** A Series whose values repeat is refused, unless its name says that they are ids.
-So is any Series of integers without a name, since pandas builds one and the same object from `{0: 3, 1: 1}` and from the list of ids `[3, 1]`.
-Taking both for ids was tried, to spare that list, but a guess may not choose between two answers.
+**Fix.** A Series of integers is refused unless its name says that they are ids, since pandas builds one and the same object from `{0: 3, 1: 1}` and from the list of ids `[3, 1]`. The engine judges the name by its last word.
+Two earlier rules still guessed. One took distinct values under any name for ids, such as `clicks`, and the other any name that ends in the letters `id`, such as `paid`.
 
 **Test.** Cases of `test_seeds_that_could_be_ids_or_weights_are_refused`.
 
-**Cost.** A Series of ids that repeat, or that has no name, needs `to_list()`, or a name that ends in `id`.
+**Cost.** A Series of ids under another name, such as `account`, needs `to_list()`.

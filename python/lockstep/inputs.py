@@ -446,16 +446,12 @@ def _may_be_ids_or_weights(series: Any) -> bool:
 
 
 def _check_series_of_seeds(series: Any) -> None:
-    """Seeds may be ids or weights, so integers count as ids only in a frame's whole column."""
-    (meaning,) = naming.of([series.name]).meanings
+    """pandas makes one Series of the ids `[3, 1]` and the weights `{0: 3, 1: 1}`, so its name must tell."""
+    known = naming.of([series.name])
     # The index of `value_counts` is no range, even if its ids are 0, 1, 2 and so on.
-    is_a_column = (
-        series.name is not None and has_default_index(series) and is_a(series.index, "pandas", "RangeIndex")
-    )
-    # pandas makes a range of a dictionary's keys 0, 1, 2 too. Weights repeat, and seeds seldom do.
-    is_a_column &= series.is_unique or meaning is not None or str(series.name).lower().endswith("id")
-    is_unclear = _may_be_ids_or_weights(series) and not (is_a_column and meaning not in ("weight", "value"))
-    if not has_default_index(series) if meaning == "id" else is_unclear:
+    is_a_column = has_default_index(series) and is_a(series.index, "pandas", "RangeIndex")
+    is_unclear = _may_be_ids_or_weights(series) and not (is_a_column and known.hold_vertices[0])
+    if not has_default_index(series) if known.meanings == ["id"] else is_unclear:
         raise ValueError(
             "its values could be the ids, or the weights of the ids in its index; "
             "pass `it.to_list()` for ids, or `it.to_dict()` for weights"

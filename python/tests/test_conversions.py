@@ -65,6 +65,23 @@ def test_ids_that_their_writer_has_rounded_are_refused(tmp_path: Path, form: str
     assert labels == REFUSED
 
 
+@pytest.mark.parametrize(
+    "form, calls",
+    [
+        ("%.2g", [(5, 12_000_001), (7, 12_000_002)]),
+        ("%g", [(5, 2_000_001), (700_000, 2_000_002)]),
+        ("%.1g", [(100_001, 200_001), (100_002, 300_001)]),
+    ],
+)
+def test_rounded_ids_are_refused_whatever_stands_beside_them(
+    tmp_path: Path, form: str, calls: list[tuple[int, int]]
+) -> None:
+    numpy.savetxt(file := tmp_path / "calls.txt.gz", calls)
+    assert len(outcome(lockstep.wcc, file)) == 4
+    numpy.savetxt(file, calls, fmt=form)
+    assert outcome(lockstep.wcc, file) == REFUSED
+
+
 def test_a_lone_seed_may_have_the_exponent_that_only_r_writes(tmp_path: Path) -> None:
     edges, seeds = [(100_000, 1_000_000)], tmp_path / "seeds.csv"
     seeds.write_text('"id"\n1e+05\n')

@@ -55,7 +55,7 @@ def partitioned(folder: Path, key: str, values: list[float]) -> Path:
 
 
 @pytest.mark.parametrize(
-    "key", ["flight_year", "trip_month", "trip_type", "trip_hour", "price_group", "type_of_cost"]
+    "key", ["flight_year", "trip_month", "trip_type", "event_hour", "price_group", "type_of_cost"]
 )
 def test_a_key_that_divides_flights_or_prices_is_no_weight(tmp_path: Path, key: str) -> None:
     assert distances_unless_refused(partitioned(tmp_path, key, [1, 2])) == {1: 0, 2: 1, 3: 2}
@@ -66,21 +66,65 @@ def test_a_timestamp_with_a_fraction_is_no_weight(tmp_path: Path) -> None:
     assert distances_unless_refused(folder) == {1: 0, 2: 1, 3: 2}
 
 
-@pytest.mark.parametrize("key", ["travel_time_s", "price_per_hour", "run_length", "length_of_run"])
+@pytest.mark.parametrize(
+    "key",
+    [
+        "travel_time_s",
+        "price_per_hour",
+        "run_length",
+        "length_of_run",
+        "travel_time_minute",
+        "duration_minute",
+        "flight_hour",
+        "delay_day",
+        "lead_time",
+        "time",
+        "batch_size",
+        "p_value",
+        "gap_mm",
+    ],
+)
 def test_a_measure_in_whole_numbers_may_be_the_weight(tmp_path: Path, key: str) -> None:
     assert distances_unless_refused(partitioned(tmp_path, key, [1, 2])) is None
 
 
 @pytest.mark.parametrize(
-    "names", ["ny_road_edges.csv ny_road_nodes.csv", "datagen-7_5-fb.e datagen-7_5-fb.v"]
+    "names",
+    [
+        "ny_road_edges.csv ny_road_nodes.csv",
+        "ny_road_edge_list.csv ny_road_nodes.csv",
+        "ny_road_edges_1.csv ny_road_nodes.csv",
+        "streets.csv allStreetNodesOfNewYork.csv",
+        "edge.csv node-feat.csv",
+        "wiki_links_edges.csv wiki_links_nodes.csv",
+        "edges/0.csv nodes/0.csv",
+        "datagen-7_5-fb.e datagen-7_5-fb.v",
+    ],
 )
 def test_a_list_of_vertices_is_refused_beside_the_edges_of_its_name(tmp_path: Path, names: str) -> None:
     edges, vertices = (tmp_path / name for name in names.split())
+    for file in edges, vertices:
+        file.parent.mkdir(exist_ok=True)
     edges.write_text("1,2,5\n")
     vertices.write_text("1,40,73\n2,41,74\n")
     assert distances_unless_refused(edges) == {1: 0, 2: 5}
     with pytest.raises(lockstep.JobError, match="seems to list vertices"):
         lockstep.wcc([edges, vertices], workers=1)
+
+
+def test_a_header_with_an_id_does_not_make_edges_of_vertices(tmp_path: Path) -> None:
+    (tmp_path / "roads.csv").write_text("from,to\n1,2\n")
+    (tmp_path / "nodes.csv").write_text("from,to\n1,3\n")
+    assert distances_unless_refused(tmp_path) == {1: 0, 2: 1, 3: 1}
+    (tmp_path / "nodes.csv").write_text("id,from,to\n1,1999,2004\n")
+    assert distances_unless_refused(tmp_path) is None
+
+
+def test_a_unit_below_its_own_year_is_no_weight(tmp_path: Path) -> None:
+    partitioned(tmp_path / "sales/sale_year=2024", "sale_month", [1, 2])
+    assert distances_unless_refused(tmp_path / "sales") == {1: 0, 2: 1, 3: 2}
+    partitioned(tmp_path / "loans/sale_year=2024", "term_month", [1, 2])
+    assert distances_unless_refused(tmp_path / "loans") is None
 
 
 def test_a_gap_among_dasks_parts_is_a_loss_only_if_pyarrow_wrote_them(tmp_path: Path) -> None:

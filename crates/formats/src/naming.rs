@@ -12,6 +12,7 @@ use crate::reader::names;
 pub struct Naming {
     /// The role for which each name is well known, if any.
     meanings: Vec<Option<&'static str>>,
+    hold_vertices: Vec<bool>,
     edges: Verdict,
     weighted_edges: Verdict,
     vertices: Verdict,
@@ -36,6 +37,7 @@ impl Naming {
         };
         Naming {
             meanings: present.iter().map(|name| meaning(name)).collect(),
+            hold_vertices: present.iter().map(|name| names::holds_vertices(name)).collect(),
             edges: choose(Table::Edges, Weights::Ignored),
             weighted_edges: choose(Table::Edges, Weights::Any),
             vertices: choose(Table::Vertices, Weights::Ignored),

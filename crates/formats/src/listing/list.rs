@@ -133,6 +133,7 @@ fn find_several(input: &InputSpec, earlier: &Earlier) -> Result<FileSet> {
     };
     let set = existing(several::gather(input, find_one)?)?;
     checks::mixtures::check(&set, Role::Edges)?;
+    checks::vertex_lists::check(&set, input)?;
     checks::partitions::check(&set, Role::Edges, input).map(|()| set)
 }
 

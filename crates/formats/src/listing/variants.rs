@@ -5,6 +5,7 @@
 use std::collections::HashSet;
 use std::sync::OnceLock;
 
+use lockstep_store::Object;
 use rayon::prelude::*;
 
 use super::checks::parts::write_of;
@@ -29,19 +30,8 @@ pub(crate) fn add(schema: &mut Schema, set: &FileSet, request: &Request) -> Resu
     }
     let (stores, mut writes) = (set.open()?, HashSet::from([write_of(&schema.file)]));
     let files = set.files.iter().filter(|file| file.bytes > 0 && writes.insert(write_of(&set.url_of(file))));
-    let files = Vec::from_iter(files.map(|file| InputFile {
-        is_glance: true,
-        room: Room::for_a_look(),
-        ..stores.file(file)
-    }));
-    let look = |file: &InputFile| {
-        let request = Request { schema: OnceLock::new(), ..request.clone() };
-        match Opened::read(file, false).and_then(|opened| read_top(file, opened, &request)) {
-            Err(outage @ Error::Unavailable(_)) => Some(Err(outage)),
-            // Whoever reads the rows reports a file that cannot be read.
-            _ => request.schema.into_inner().filter(|it| it.file_without_names().is_none()).map(Ok),
-        }
-    };
+    let files = Vec::from_iter(files);
+    let look = |file: &&Object| named_schema(stores.file(file), request).transpose();
     let found: Result<Vec<_>> = at_once(files.len(), || files.par_iter().filter_map(look).collect())?;
     for other in found? {
         if schema.variants.len() < MOST_VARIANTS
@@ -51,6 +41,17 @@ pub(crate) fn add(schema: &mut Schema, set: &FileSet, request: &Request) -> Resu
         }
     }
     Ok(())
+}
+
+/// Returns a file's own schema, if it names its columns and the `request` can choose among them.
+pub(super) fn named_schema(file: InputFile, request: &Request) -> Result<Option<Schema>> {
+    let file = InputFile { is_glance: true, room: Room::for_a_look(), ..file };
+    let request = Request { schema: OnceLock::new(), ..request.clone() };
+    match Opened::read(&file, false).and_then(|opened| read_top(&file, opened, &request)) {
+        Err(outage @ Error::Unavailable(_)) => Err(outage),
+        // Whoever reads the rows reports a file that cannot be read.
+        _ => Ok(request.schema.into_inner().filter(|it| it.file_without_names().is_none())),
+    }
 }
 
 /// Gives the `request` the schema of the file, if that has a header or a row.

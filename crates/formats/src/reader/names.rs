@@ -4,6 +4,9 @@
 //! `FromNodeId` and `src_id` are sources. Other words may not: `valid_from` and `src_port` are no vertices.
 
 use std::fmt::Debug;
+use std::sync::LazyLock;
+
+use regex::Regex;
 
 const VERTEX_WORDS: [&str; 6] = ["id", "node", "vertex", "page", "url", "user"];
 const SOURCE_WORDS: [&str; 4] = ["src", "source", "from", "origin"];
@@ -20,6 +23,22 @@ const EDGE_LABELS: [&str; 3] = ["id", "edgeid", "index"];
 
 /// pandas, Arrow, DuckDB, Polars, Spark and R put these before a number to name a column that has no name.
 const NUMBERING_PREFIXES: [&str; 7] = ["", "f", "col", "column", "c", "v", "x"];
+
+/// Returns the words of `event_day`, `eventDay` or `EVENT-DAY-2`, in lower case.
+pub(crate) fn words(name: &str) -> Vec<String> {
+    static CAPITALISED: LazyLock<Regex> = LazyLock::new(|| Regex::new("[A-Z][a-z]{2}").expect("it is valid"));
+    static WORD: LazyLock<Regex> = LazyLock::new(|| Regex::new("[A-Z]+[a-z]*|[a-z]+").expect("it is valid"));
+    WORD.find_iter(&CAPITALISED.replace_all(name, " $0")).map(|it| it.as_str().to_ascii_lowercase()).collect()
+}
+
+/// Whether a column of this name holds vertices, as `user`, `seeds` and `account_id` do, and `user_count` does not.
+pub(crate) fn holds_vertices(name: &str) -> bool {
+    let is_for_a_vertex =
+        |word: &str| word == "seed" || !word.is_empty() && without_vertex_words(word).is_empty();
+    // Other plurals, such as `pages`, may be counts.
+    let last = words(name).pop().unwrap_or_default();
+    is_source(name) || is_target(name) || is_for_a_vertex(&last) || ["ids", "seeds"].contains(&&*last)
+}
 
 fn normalised(name: &str) -> String {
     name.chars().filter(|letter| letter.is_alphanumeric()).flat_map(char::to_lowercase).collect()

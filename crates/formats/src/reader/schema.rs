@@ -15,7 +15,7 @@ use super::names;
 pub(crate) struct Schema {
     pub(crate) file: String,
     /// This is empty if the file does not name its columns.
-    pub(super) names: Vec<String>,
+    pub(crate) names: Vec<String>,
     /// This is empty if the file does not give its columns types.
     pub(super) units: Vec<Unit>,
     /// How many columns the header or the first row has.

@@ -1,10 +1,11 @@
 //! The general parser, which defines what every line means. Faster routes must agree with it.
 
+use std::cell::Cell;
 use std::ops::RangeInclusive;
 
 use super::comments::{check_no_mark, reorders_columns};
 use super::fields::{Dialect, Field, as_text, is_list, is_null};
-use super::numbers::id_with_exponent;
+use super::numbers::{id_with_exponent, is_short};
 use super::problem::{BadLine, LineProblem, MAX_LINE_BYTES, excerpt};
 use crate::reader::batch::{Rows, Weights, check_weight};
 use crate::reader::columns::{Columns, Request, Table};
@@ -14,6 +15,8 @@ pub(super) struct Grammar {
     pub(super) dialect: Dialect,
     pub(super) columns: Columns,
     pub(super) weights: Weights,
+    /// The largest magnitude so far of an id that leaves out digits, as `1.2e+07` does.
+    pub(super) largest_short_id: Cell<Option<u128>>,
     /// How many fields a row may have. With any other number, its columns may have shifted.
     pub(super) widths: RangeInclusive<usize>,
     /// The names of the columns, from a header or a comment.
@@ -76,6 +79,7 @@ impl Grammar {
             dialect,
             columns,
             weights,
+            largest_short_id: Cell::default(),
             widths,
             header,
             table,
@@ -98,9 +102,17 @@ impl Grammar {
     /// `line` comes without its newline.
     pub(super) fn parse_line(&self, line: &[u8], rows: &mut Rows) -> Result<(), LineProblem> {
         let Some([source, target, weight]) = self.fields_with_numbers(line)? else { return Ok(()) };
-        let id = |field: Option<Field>| field.map_or(Ok(0), |field| parse_id(field.text));
+        let id = |field: Option<Field>| field.map_or(Ok(0), |field| self.numeric_id(field.text));
         rows.push_numbers(id(source)?, id(target)?, self.weight(weight)?);
         Ok(())
+    }
+
+    pub(super) fn numeric_id(&self, cell: &[u8]) -> Result<i128, LineProblem> {
+        let id = parse_id(cell)?;
+        if is_short(cell) {
+            self.largest_short_id.update(|it| it.max(Some(id.unsigned_abs())));
+        }
+        Ok(id)
     }
 
     /// Returns the cells of a row that hold its ids.

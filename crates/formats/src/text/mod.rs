@@ -14,6 +14,7 @@ mod lines;
 mod numbers;
 mod portable;
 mod problem;
+mod short_ids;
 mod stream;
 mod strings;
 mod syntax;
@@ -95,7 +96,14 @@ impl<'a> Text<'a> {
                 return Ok(());
             };
             skip_to(&mut lines, self.file, &range)?;
-            read(&grammar, &mut lines, range.end)
+            read(&grammar, &mut lines, range.end)?;
+            drop(lines);
+            // The check may take the whole file, so it is left to whoever reads all rows.
+            let Some(short) = grammar.largest_short_id.get().filter(|_| !self.file.is_glance) else {
+                return Ok(());
+            };
+            let from_the_top = self.lines_from_top(Vec::new(), self.file.object.bytes)?;
+            short_ids::check(short, from_the_top, &self.file.url, self.request)
         };
         read_all().map_err(|stop| self.advise(stop))
     }

@@ -40,14 +40,9 @@ pub(super) fn id_with_exponent(cell: &[u8]) -> Option<i128> {
     with_exponent(cell, MOST_SHORT_DIGITS)
 }
 
-/// Returns one of some `ids` that is in R's form, if none is in plain digits. R writes only round ids with an exponent, so a
-/// writer that gives one to all has rounded them. Below a million, C's `%g` writes all digits, so `1e+05` can only be R's.
-pub(super) fn rounded_among<'a>(mut ids: impl Iterator<Item = &'a String> + Clone) -> Option<&'a String> {
-    let is_short = |id: &&String| {
-        id_with_exponent(id.as_bytes()).is_some_and(|it| it.abs() >= 1_000_000)
-            && with_exponent(id.as_bytes(), 0).is_none()
-    };
-    ids.clone().all(|id| id.parse::<i128>().is_err()).then(|| ids.find(is_short))?
+/// Whether the `cell` of a valid id leaves out some digits, as R's form does.
+pub(super) fn is_short(cell: &[u8]) -> bool {
+    cell.contains(&b'e') && with_exponent(cell, 0).is_none()
 }
 
 fn with_exponent(cell: &[u8], most_short_digits: usize) -> Option<i128> {

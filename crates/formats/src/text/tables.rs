@@ -8,7 +8,7 @@ use std::ops::{ControlFlow, Range};
 use lockstep_program::Property;
 
 use super::fields::Field;
-use super::grammar::{Grammar, WantedFields, checked_line, parse_id};
+use super::grammar::{Grammar, WantedFields, checked_line};
 use super::lines::Stop;
 use super::numbers::{parse_value, parse_word};
 use super::problem::{LineProblem, excerpt};
@@ -98,7 +98,7 @@ impl Grammar {
     fn id(&self, field: Field<'_>, line: &[u8], strings: Option<NumberOf<'_>>) -> Result<i128, LineProblem> {
         match strings {
             Some(number_of) => self.string_id(field, line, number_of).map(i128::from),
-            None => parse_id(field.text),
+            None => self.numeric_id(field.text),
         }
     }
 

@@ -10,10 +10,10 @@ use super::first_row::{self, is_integer};
 use super::grammar::{Grammar, checked_line, is_comment};
 use super::lines::{BYTE_ORDER_MARK, Lines, Stop};
 use super::problem::{LineProblem, excerpt};
-use super::{numbers, syntax};
+use super::syntax;
 use crate::file::encoding::Encoding;
 use crate::file::{GLANCE_BYTES, extension};
-use crate::reader::columns::{Columns, Request, Table};
+use crate::reader::columns::{Request, Table};
 use crate::reader::names;
 
 /// How many rows are compared with the first line.
@@ -134,7 +134,6 @@ impl FirstLine<'_> {
             if first_row::has_an_index_of_its_own(&borrowed(&header), &below) {
                 request.check_beside_an_index(&header[columns.source]).map_err(explain)?;
             }
-            self.check_ids_are_exact(columns, below.iter())?;
             dialect.trims = as_header.trims;
             dialect = if dialect.names(line).is_ok() { dialect } else { as_header };
             return Ok((Grammar::new(request, dialect, columns, header.len(), Some(header)), true));
@@ -161,7 +160,6 @@ impl FirstLine<'_> {
         };
         let columns =
             columns.map_err(|why| LineProblem::Columns(format!("in {:?}, {why}", excerpt(line))))?;
-        self.check_ids_are_exact(columns, below.iter().chain([&fields]))?;
         let mut grammar = Grammar::new(request, dialect, columns, fields.len(), in_comment.map(Vec::from));
         if request.table == Table::Edges {
             let widths = below.iter().map(Vec::len).filter(|width| grammar.widths.contains(width));
@@ -170,21 +168,6 @@ impl FirstLine<'_> {
         }
         comments.check_none(|line| grammar.could_be_a_row(line))?;
         Ok((grammar, false))
-    }
-
-    fn check_ids_are_exact<'a>(
-        &self,
-        columns: Columns,
-        rows: impl Iterator<Item = &'a Vec<String>> + Clone,
-    ) -> Result<(), LineProblem> {
-        let columns = [Some(columns.source), columns.target.filter(|_| self.request.table.id_columns() == 2)];
-        let ids = rows.flat_map(|row| columns.into_iter().filter_map(|at| row.get(at?)));
-        match numbers::rounded_among(ids).filter(|_| !self.request.ids.are_strings()) {
-            Some(id) => Err(LineProblem::Columns(format!(
-                "all ids have an exponent, and {id} has too few digits to be exact; write them as integers"
-            ))),
-            None => Ok(()),
-        }
     }
 
     /// Whether the line is surely a header, and no row has been seen below it. Such a part agrees with any schema. pandas

@@ -28,9 +28,7 @@ fn a_quote_may_be_escaped_by_a_backslash() {
 fn an_id_with_an_exponent_is_read_unless_it_may_be_rounded() {
     let folder = Folder::new();
     let to = |id: &str| folder.write("edges.csv", format!("src,dst\n7,{id}\n"));
-    for (text, id) in
-        [("1e+05", 100_000), ("1.2e+07", 12_000_000), ("5.000000000000000000e+00", 5), ("0.000000e+00", 0)]
-    {
+    for (text, id) in [("1e+05", 100_000), ("5.000000000000000000e+00", 5), ("0.000000e+00", 0)] {
         assert_eq!(edges(&to(text)), [(7, id, 1.0)]);
     }
     for text in [
@@ -38,11 +36,31 @@ fn an_id_with_an_exponent_is_read_unless_it_may_be_rounded() {
         "1.2E+11",
         "1.23457e+11",
         "1.2346e+06",
+        "1.2e+02",
         "9.007199254740992000e+15",
         "2.5e+00",
         "1.000",
     ] {
         assert_bad_input(read(&to(text), Weights::Any, 1), &[text]);
+    }
+}
+
+#[test]
+fn a_short_id_needs_a_plain_one_of_its_length_anywhere_in_its_file() {
+    let (folder, filler) = (Folder::new(), "7,8,123456789\n".repeat(2000));
+    for (short, id, too_short, long_enough) in [
+        ("1.2e+07", 12_000_000, "9999999", "10000001"),
+        ("1e+06", 1_000_000, "99999", "999999"),
+        ("1e+06", 1_000_000, "9.999990e+05", "-999999"),
+    ] {
+        for splits in [1, 5] {
+            let beside = |plain: &str| {
+                let text = format!("src,dst,weight\n{filler}9,{short},1\n{filler}{plain},7,1");
+                read(&folder.write("edges.csv", text), Weights::Any, splits)
+            };
+            assert!(beside(long_enough).unwrap().edges.contains(&(9, id, 1.0)));
+            assert_bad_input(beside(too_short), &["may have been rounded"]);
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Files that do not belong with the others, as their names show: copies, unfinished files, documentation and lists of vertices.
+//! Files that do not belong with the others, as their names show: copies, unfinished files and documentation.
 
 use std::collections::{HashMap, HashSet};
 use std::fs;
@@ -16,15 +16,13 @@ use crate::file::encoding::Encoding;
 use crate::listing::find::FileSet;
 use crate::{Error, Result};
 
-const ADVICE: &str = "move it elsewhere, or select the other files with a glob";
+pub(super) const ADVICE: &str = "move it elsewhere, or select the other files with a glob";
 const COPY_ENDINGS: [&str; 5] = ["~", ".bak", ".old", ".orig", ".tmp"];
 /// Chrome, WinSCP, rclone, gsutil and Hadoop name a file so until it is complete.
 const UNFINISHED_ENDINGS: [&str; 5] = [".crdownload", ".filepart", ".partial", "_.gstmp", "._COPYING_"];
 const DATA_ENDINGS: [&str; 7] = [".csv", ".tsv", ".txt", ".mtx", ".gr", ".snappy.parquet", ".parquet"];
 const DOCUMENTATION_STEMS: [&str; 3] = ["readme", "license", "licence"];
 const DOCUMENTATION_ENDINGS: [&str; 5] = [".md", ".rst", ".pdf", ".yaml", ".yml"];
-const VERTEX_WORDS: [&str; 3] = ["nodes", "vertices", "nodelist"];
-const EDGE_WORDS: [&str; 3] = ["edge", "edges", "links"];
 const HASHES: [&str; 6] = ["md5", "sha1", "sha224", "sha256", "sha384", "sha512"];
 
 /// Browsers and file managers add this to the name of a second copy.
@@ -59,24 +57,7 @@ pub(in crate::listing) fn check(set: &FileSet, role: Role) -> Result<()> {
         );
         return refuse(second, format!("{why}; remove the link, or select one of them with a glob"));
     }
-    let edge_subjects = LazyLock::new(|| {
-        let names = files.iter().map(|file| split_path(&file.path).1);
-        HashSet::from_iter(names.filter(|name| !names_vertices(name)).map(subject))
-    });
-    // The folders in a whole URL were named by the user, and say nothing of one file among the others.
-    let is_of_vertices = |path: &str| match split_path(path).1 {
-        name if set.root.is_empty() => names_vertices(name) && is_given_by_mistake(name, &edge_subjects),
-        _ => names_vertices(path),
-    };
-    let (vertices, others): (Vec<&Object>, Vec<_>) =
-        files.iter().partition(|file| is_of_vertices(&file.path));
-    match (role, vertices.first(), others.first()) {
-        (Role::Edges, Some(file), Some(_)) => {
-            let why = "seems to list vertices, but would be read as edges";
-            refuse(file, format!("{why}; {ADVICE}, and give it as --vertices. If it holds edges, rename it"))
-        }
-        _ => Ok(()),
-    }
+    Ok(())
 }
 
 /// Fails if `edges` holds, among other files, one that the job also reads in another `role`.
@@ -201,29 +182,4 @@ fn lists_checksums(name: &str) -> bool {
         Some(kind) => ["check", "sha", "b2", "b3"].contains(&kind) || HASHES.contains(&kind),
         None => HASHES.contains(&last.trim_start_matches("tag").trim_start_matches("manifest-")),
     }
-}
-
-/// LDBC Graphalytics names its lists of vertices `NAME.v`.
-fn names_vertices(path: &str) -> bool {
-    let path = Encoding::strip_compression(path).to_ascii_lowercase();
-    let has = |words: &[&str]| path.split(|it: char| !it.is_alphabetic()).any(|word| words.contains(&word));
-    path.ends_with(".v") || has(&VERTEX_WORDS) && !has(&EDGE_WORDS)
-}
-
-/// A file that the user has named, such as `roads_to_new_nodes.csv`, may hold edges. It does not if its `name` is as short
-/// as `road_nodes.csv`, or is the counterpart of another's, as `ny_road_nodes.csv` is of `ny_road_edges.csv`.
-fn is_given_by_mistake(name: &str, edge_subjects: &HashSet<Vec<String>>) -> bool {
-    Encoding::strip_compression(name).ends_with(".v")
-        || stem(name).split(['_', '-', ' ']).count() <= 2
-        || edge_subjects.contains(&subject(name))
-}
-
-/// Returns the words of a file's `name`, less those for vertices and edges.
-fn subject(name: &str) -> Vec<String> {
-    let words = stem(name).split(|it: char| !it.is_alphanumeric()).map(str::to_ascii_lowercase);
-    words
-        .filter(|word| {
-            !VERTEX_WORDS.contains(&&**word) && !EDGE_WORDS.contains(&word.trim_end_matches("list"))
-        })
-        .collect()
 }

@@ -6,6 +6,7 @@
 
 mod commits;
 mod exports;
+mod keys;
 pub(super) mod mixtures;
 pub(super) mod partitions;
 pub(super) mod parts;
@@ -13,6 +14,7 @@ mod paths;
 mod role;
 mod shards;
 mod tables;
+pub(super) mod vertex_lists;
 
 pub(super) use self::role::Role;
 use lockstep_protocol::InputSpec;
@@ -33,6 +35,9 @@ pub(super) fn check(set: &FileSet, all: &[Object], role: Role, input: &InputSpec
     exports::check(set, all)?;
     shards::check(set, all)?;
     mixtures::check(set, role)?;
+    if role == Role::Edges {
+        vertex_lists::check(set, input)?;
+    }
     parts::check(set, all)?;
     partitions::check(set, role, input)
 }
