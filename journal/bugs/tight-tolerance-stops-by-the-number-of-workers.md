@@ -16,5 +16,4 @@ tolerance.
 
 **Cost.** Tolerances below 1e-13 no longer run. After a close call, `verify` may compute its answer more than once.
 
-**What remains cannot be fixed.** The promise of equal answers is for the same number of supersteps. A rule that stops by the ranks has a boundary, and the ranks' last bits
-depend on the order of sums, so for every rule some tolerance lies between two orders. A margin only moves that boundary. Both answers then meet the tolerance to within that noise.
+The rarer case that remained was [fixed by exact sums](tolerance-within-the-noise-of-a-sum.md).

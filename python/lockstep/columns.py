@@ -3,7 +3,7 @@
 import re
 import sys
 from collections.abc import Iterator, Mapping, Sequence, Set
-from datetime import timedelta
+from datetime import datetime, timedelta
 from numbers import Number, Real
 from typing import Any
 
@@ -58,6 +58,26 @@ def column(values: Any, *, is_weight: bool = False) -> pa.Array | pa.ChunkedArra
     return _with_nan_for_null(array) if is_weight else array
 
 
+def property_column(values: Any) -> pa.Array | pa.ChunkedArray:
+    """A program reads a time as its integer, so Arrow must not cut times to a unit that it has guessed."""
+    values = list(values) if isinstance(values, Iterator) else values
+    array = column(values)
+    is_date = pa.types.is_date(array.type)
+    if _is_untyped(values) and (is_date or pa.types.is_timestamp(array.type)):
+        for value in values:
+            is_finer = isinstance(value, datetime) and (is_date or getattr(value, "nanosecond", 0))
+            if (is_finer or isinstance(value, Number)) and value == value:
+                raise ValueError(
+                    f"{value!r} would change in a column of type {array.type}; give the times one type, "
+                    "as `pandas.to_datetime` does, or give them as integers"
+                )
+    return array
+
+
+def _is_untyped(values: Any) -> bool:
+    return isinstance(values, Sequence) or str(getattr(values, "dtype", None)).lower() == "object"
+
+
 def _check_padding(values: Any) -> None:
     """NumPy's type `S` takes final zeros for padding. They are that in text, but not in a digest."""
     if values.dtype.kind != "S" or (lengths := numpy.char.str_len(values)).min() == values.itemsize:
@@ -80,8 +100,7 @@ def _with_plain_floats(values: Any, is_weight: bool) -> Any:
 
     `min_weight` is compared in the weights' own type, so those keep 32 bits if no other weight needs more.
     """
-    is_untyped = isinstance(values, Sequence) or getattr(values, "dtype", None) == numpy.dtype(object)
-    kinds = set(map(type, values)) if is_untyped else set()
+    kinds = set(map(type, values)) if _is_untyped(values) else set()
     if not any(issubclass(kind, numpy.floating) for kind in kinds):
         return values
     plain = [float(it) if isinstance(it, numpy.floating) else it for it in values]

@@ -11,7 +11,7 @@ import numpy
 import pyarrow as pa
 
 from . import naming, networkx_graphs
-from .columns import column
+from .columns import column, property_column
 from .errors import UsageError
 from .inputs import EDGES, NO_PROPERTIES, VERTICES, Columns, PropertyNames, is_networkx_view
 from .libraries import is_a
@@ -116,7 +116,7 @@ def _attributes(owners: Any, names: Sequence[str]) -> dict[str, Any]:
             raise ValueError(
                 f"{' to '.join(map(repr, owner))} has no attribute {min(lacking)!r}, which the program reads"
             )
-    return {name: column([attributes[name] for *_, attributes in owners]) for name in names}
+    return {name: property_column([attributes[name] for *_, attributes in owners]) for name in names}
 
 
 def _weight_attributes(edges: list[dict[Any, Any]], columns: Columns) -> list[Any]:
@@ -166,7 +166,8 @@ def _from_sparse(matrix: Any, undirected: bool | None) -> Graph:
             "`dict(source=it.row, target=it.col, weight=it.data)` to keep them"
         )
     ends = {"source": entries.row.astype(numpy.int64), "target": entries.col.astype(numpy.int64)}
-    # `min_weight` is compared in the weights' own type.
-    weights = entries.data if entries.dtype == numpy.float32 else entries.data.astype(numpy.float64)
+    # `min_weight` is compared in the weights' own type, and a program may read integers as a property.
+    is_kept = entries.dtype == numpy.float32 or entries.dtype.kind in "iu"
+    weights = entries.data if is_kept else entries.data.astype(numpy.float64)
     table = pa.table(ends | {"weight": weights})
     return Graph(table, numpy.arange(matrix.shape[0]), undirected)

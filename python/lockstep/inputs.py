@@ -16,7 +16,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from . import naming
-from .columns import column
+from .columns import column, property_column
 from .libraries import is_a
 
 
@@ -170,7 +170,10 @@ def _converted(named: Iterable[tuple[Any, Any]], role: Role, columns: Columns) -
     pairs = [(name, values) for name, values in pairs if not columns or name in columns]
     weights = _weights_among([name for name, _ in pairs], role, columns)
     for name, values in pairs:
-        yield name, column(values, is_weight=name in weights and name not in role.properties)
+        if name in role.properties:
+            yield name, property_column(values)
+        else:
+            yield name, column(values, is_weight=name in weights)
 
 
 def _weights_among(names: list[str], role: Role, columns: Columns) -> Sequence[str]:
@@ -302,6 +305,13 @@ def _from_rows(rows: list[Any], role: Role, columns: Columns) -> pa.Table:
     kinds = set(map(type, rows))
     if all(issubclass(kind, str | bytes) or not hasattr(kind, "__len__") for kind in kinds):
         return _unnamed([rows], role, columns)
+    if not kinds <= {tuple, list} and any(
+        len(getattr(row, "shape", ())) > 1 for row in rows if not isinstance(row, Sequence)
+    ):
+        raise ValueError(
+            "its items are whole tables, and not rows; join them, as `pandas.concat(it)` does, or pass "
+            "them as the batches of a `pyarrow.RecordBatchReader`"
+        )
     records = [] if kinds <= {tuple, list} else [_fields_by_name(row) for row in rows]
     named = [record for record in records if record is not None]
     if len(named) == len(rows):

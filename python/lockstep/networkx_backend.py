@@ -58,7 +58,8 @@ def pagerank(
     if dangling is not None or not 0 <= alpha < 1 or len(G) * tol < LEAST_TOLERANCE:
         raise NotImplementedError("Lockstep takes no `dangling`, `alpha` of 1, or `tol` below 1e-13 / N")
     seeds = None if personalization is None else _shares(G, personalization)
-    if max_iter < 1:
+    # NetworkX divides a start of zeros by its sum, and then never converges.
+    if max_iter < 1 or nstart is not None and not any(nstart.get(node, 0) for node in G):
         raise nx.PowerIterationFailedConvergence(max_iter)
     # NetworkX starts from equal ranks even with a personalization, and the engine would start from that.
     initial = _shares(G, dict.fromkeys(G, 1) if nstart is None else nstart)
@@ -166,6 +167,8 @@ def louvain_communities(
     if not G:
         return []
     edges = [(u, v, data.get(weight, 1)) for u, v, data in G.edges(data=True)]
+    # A call that is declined must leave the generator to NetworkX as it was.
+    _as_floats([edge[2] for edge in edges])
     seed = nx.utils.create_py_random_state(seed).randrange(2**32)
     with _run(_client.louvain, G, edges, resolution=resolution, weighted=True, seed=seed) as result:
         return list(_groups(_by_node(G, result)))

@@ -4,7 +4,6 @@ The workers read those files as plain Parquet. A table whose rows are not those 
 with the name of the feature and a way to read it through the library.
 """
 
-import json
 import os
 import posixpath
 import sys
@@ -17,6 +16,7 @@ from urllib.parse import unquote, urlsplit
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+from pyarrow.fs import PyFileSystem
 
 from . import naming
 from .arguments import in_python
@@ -39,6 +39,7 @@ KNOWN_DELTA_FEATURES = {
     "vacuumProtocolCheck",
     "variantType",
 }
+ANOTHER_UNIT = "a file in which the column {!r} has another unit of time"
 THROUGH_DELTA = 'deltalake.QueryBuilder().register("edges", table).execute("select * from edges")'
 THROUGH_ICEBERG = "scan.to_arrow_batch_reader()"
 
@@ -122,15 +123,44 @@ def _of_delta(table: Any, columns: Columns, needs: Needs) -> Snapshot:
         # A partition's values are in the log, and not in the files.
         if name in (*schema.names, *needs.properties(EDGES)):
             raise _refuse_delta(f"partitions by {name}, which is a column of the graph")
-    for field in json.loads(table.schema().to_json())["fields"]:
-        # Earlier files keep their days, which a job would take for the table's microseconds.
-        was_a_date = any(it["fromType"] == "date" for it in field["metadata"].get("delta.typeChanges", ()))
-        if was_a_date and field["name"] in (*schema.names, *needs.properties(EDGES)):
-            raise _refuse_delta(f"a column {field['name']} that was widened from dates to times")
     _check_commits(table)
     actions = pa.table(table.get_add_actions())
     paths = actions["path"].to_pylist() if actions.num_rows else []
+    _check_delta_times(table, paths, [*schema.names, *needs.properties(EDGES)])
     return Snapshot([_delta_url(table.table_uri, path) for path in paths], schema)
+
+
+def _check_delta_times(table: Any, paths: list[str], names: list[str]) -> None:
+    """A file keeps its own unit of time if its folder was converted to a table, or its column was widened."""
+    from deltalake.fs import DeltaStorageHandler
+
+    fields = map(pa.schema(table.schema().to_arrow()).field, names)
+    times = [field for field in fields if pa.types.is_temporal(field.type)]
+    if not times or not paths:
+        return
+    # The engine sees to it that all files have one unit.
+    uri = paths[0] if urlsplit(paths[0]).scheme else posixpath.join(_as_uri(table.table_uri), paths[0])
+    folder, name = posixpath.split(uri)
+    try:
+        files = PyFileSystem(DeltaStorageHandler(folder, table._storage_options))
+        with files.open_input_file(unquote(name)) as file:
+            stored = _schema_in(file)
+    except OSError as error:
+        raise UnavailableError(f"cannot read the Delta table: {error}") from error
+    for field in times:
+        if field.name in stored.names and _has_another_unit(stored.field(field.name).type, field.type):
+            raise _refuse_delta(ANOTHER_UNIT.format(field.name))
+
+
+def _schema_in(file: Any) -> pa.Schema:
+    """The engine reads Spark's `INT96` in microseconds."""
+    return pq.ParquetFile(file, coerce_int96_timestamp_unit="us").schema_arrow
+
+
+def _has_another_unit(stored: pa.DataType, wanted: pa.DataType) -> bool:
+    return bool(pa.types.is_temporal(wanted)) and getattr(stored, "unit", None) != getattr(
+        wanted, "unit", None
+    )
 
 
 def _ends_beside_partitions(schema: pa.Schema, partitions: list[str]) -> Columns:
@@ -153,13 +183,16 @@ def _check_commits(table: Any) -> None:
 
 def _delta_url(root: str, path: str) -> str:
     """The log has escaped URIs, which are relative unless the table is a clone. The engine has no escapes."""
-    # Up to version 1.2, deltalake gives a table on a disk by its path.
-    root = Path(root).as_uri() if root.startswith("/") else root
-    base, own = urlsplit(root), urlsplit(path, allow_fragments=False)
+    base, own = urlsplit(_as_uri(root)), urlsplit(path, allow_fragments=False)
     if own.scheme:
         base = own
     whole = unquote(posixpath.join(base.path or "/", own.path))
     return whole if base.scheme == "file" else f"{base.scheme}://{base.netloc}{whole}"
+
+
+def _as_uri(root: str) -> str:
+    """Up to version 1.2, deltalake gives a table on a disk by its path."""
+    return Path(root).as_uri() if root.startswith("/") else root
 
 
 def _of_iceberg(scan: Any, columns: Columns, needs: Needs) -> Snapshot:
@@ -170,7 +203,8 @@ def _of_iceberg(scan: Any, columns: Columns, needs: Needs) -> Snapshot:
     try:
         with ThreadPoolExecutor(FILES_AT_ONCE) as pool:
             _check_manifests(scan, pool)
-            tasks = list(scan.plan_files())
+            # A catalog's own plan need not say what is left of the filter, which would then pass for nothing.
+            tasks = list((scan.update(catalog=None) if getattr(scan, "catalog", None) else scan).plan_files())
             tasks = list(compress(tasks, pool.map(partial(_takes_all_rows, scan), tasks)))
             spellings = set(pool.map(partial(_names_in_file, scan, fields), tasks))
     except OSError as error:
@@ -233,7 +267,7 @@ def _names_in_file(scan: Any, fields: list[Any], task: Any) -> tuple[str, ...]:
     from pyiceberg.schema import make_compatible_name
 
     with scan.io.new_input(task.file.file_path).open() as file:
-        stored = pq.read_schema(file)
+        stored = _schema_in(file)
     by_id = {int(it.metadata[FIELD_ID]): it.name for it in stored if FIELD_ID in (it.metadata or {})}
     if not by_id:
         mapping = scan.table_metadata.name_mapping() or ()
@@ -243,8 +277,8 @@ def _names_in_file(scan: Any, fields: list[Any], task: Any) -> tuple[str, ...]:
         if by_id.get(field.field_id) not in (field.name, make_compatible_name(field.name)):
             raise _refuse_iceberg(f"a file in which the column {field.name!r} is renamed or missing")
         kind, wanted = stored.field(by_id[field.field_id]).type, schema_to_pyarrow(field.field_type)
-        if pa.types.is_temporal(wanted) and getattr(kind, "unit", None) != getattr(wanted, "unit", None):
-            raise _refuse_iceberg(f"a file in which the column {field.name!r} has another unit of time")
+        if _has_another_unit(kind, wanted):
+            raise _refuse_iceberg(ANOTHER_UNIT.format(field.name))
     return tuple(by_id[field.field_id] for field in fields)
 
 

@@ -4,6 +4,7 @@ Each test first shows the same call without its trigger.
 """
 
 from collections.abc import Callable
+from datetime import date, datetime
 from pathlib import Path
 from typing import Any, NamedTuple
 from unittest import mock
@@ -11,9 +12,11 @@ from unittest import mock
 import deltalake
 import networkx
 import numpy
+import pandas
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+import scipy.sparse
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.io.pyarrow import PyArrowFileIO
 
@@ -192,3 +195,41 @@ def test_spark_is_not_given_a_glob_with_a_colon(tmp_path: Path) -> None:
     session = mock.Mock(conf={"spark.master": "local"})
     lockstep.wcc([(1, 2)], workers=1, output=tmp_path / "[x]:y").to_spark(session)
     assert session.createDataFrame.call_args.args[0].num_rows == 2
+
+
+@pytest.mark.parametrize(
+    "times",
+    [
+        [pandas.Timestamp(5001, unit="ns"), pandas.Timestamp(5002, unit="ns")],
+        [date(1970, 1, 6), datetime(1970, 1, 6, 12)],
+        [datetime(1970, 1, 1, 0, 0, 5), 5],
+    ],
+)
+def test_times_in_a_list_are_not_cut_to_a_guessed_unit(times: list[Any]) -> None:
+    ends, exact = {"src": [1, 1], "dst": [2, 2]}, [pandas.Timestamp(5, unit="us"), datetime(1970, 1, 1)]
+    assert outcome(lockstep.run, count_visits, ends | {"at": exact, "unused": times}) == {1: 1, 2: 0}
+    graph = networkx.MultiDiGraph((1, 2, {"at": at}) for at in times)
+    for edges in ends | {"at": times}, pandas.DataFrame(ends | {"at": times}, dtype=object), graph:
+        with pytest.raises(lockstep.UsageError, match="would change"):
+            lockstep.run(count_visits, edges, workers=1)
+
+
+def test_the_integers_of_a_sparse_matrix_stay_exact() -> None:
+    class Entry(NamedTuple):
+        target: VertexId
+        weight: int
+
+    @lockstep.program(edge_properties=Entry)
+    def row_sum(vertex: Vertex[int, int], messages: Messages[int]) -> None:
+        vertex.value = sum(entry.weight for entry in vertex.edge_properties)
+        vertex.vote_to_halt()
+
+    matrix = scipy.sparse.csr_array([[0, 2**53 + 1], [0, 0]])
+    assert outcome(lockstep.run, row_sum, matrix) == {0: 2**53 + 1, 1: 0}
+
+
+def test_frames_in_chunks_are_no_rows_of_their_columns_names() -> None:
+    chunks = [pandas.DataFrame({"src": [n], "dst": [n + 1]}) for n in (1, 2, 3)]
+    assert outcome(lockstep.wcc, pandas.concat(chunks)) == dict.fromkeys([1, 2, 3, 4], 1)
+    with pytest.raises(lockstep.UsageError, match="pandas.concat"):
+        lockstep.wcc(iter(chunks), workers=1)

@@ -141,6 +141,17 @@ def test_the_backend_declines_what_it_would_answer_differently() -> None:
         backend.pagerank(awkward(nx.DiGraph), max_iter=2)
 
 
+def test_a_start_without_any_weight_never_converges() -> None:
+    with pytest.raises(nx.PowerIterationFailedConvergence):
+        backend.pagerank(nx.path_graph(3), nstart={0: 0})
+
+
+def test_a_declined_call_draws_no_random_number() -> None:
+    with pytest.raises(NotImplementedError):
+        backend.louvain_communities(path_of(Fraction(1, 3)), seed=(dice := random.Random(1)))
+    assert dice.getstate() == random.Random(1).getstate()
+
+
 def path_of(weight: Any) -> Any:
     return nx.Graph((node, node + 1, {"weight": weight}) for node in range(3))
 

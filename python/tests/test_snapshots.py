@@ -3,14 +3,17 @@
 import json
 from pathlib import Path
 from typing import Any, NamedTuple
+from unittest.mock import Mock
 
 import deltalake
 import pyarrow as pa
 import pyarrow.dataset
 import pyarrow.parquet as pq
 import pytest
+from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.expressions import NotEqualTo
+from pyiceberg.table import FileScanTask
 from pyiceberg.transforms import IdentityTransform, TruncateTransform
 
 import lockstep
@@ -309,16 +312,18 @@ def test_a_table_serves_in_any_role(tmp_path: Path, iceberg: Any, cluster: locks
     assert cluster.wcc([(1, 2)], vertices=iceberg, vertex_column="dst").to_dict() == {1: 1, 2: 1, 3: 3, 4: 4}
 
 
+class Dated(NamedTuple):
+    target: VertexId
+    at: int
+
+
+@program(edge_properties=Dated)
+def latest(vertex: Vertex[int, int], messages):
+    vertex.value = max((edge.at for edge in vertex.edge_properties), default=0)
+    vertex.vote_to_halt()
+
+
 def test_days_do_not_pass_for_the_times_to_which_their_column_was_widened(tmp_path: Path) -> None:
-    class Dated(NamedTuple):
-        target: VertexId
-        at: int
-
-    @program(edge_properties=Dated)
-    def latest(vertex: Vertex[int, int], messages):
-        vertex.value = max((edge.at for edge in vertex.edge_properties), default=0)
-        vertex.vote_to_halt()
-
     deltalake.write_deltalake(tmp_path, pa.table({"src": [1], "dst": [2], "at": pa.array([3], pa.date32())}))
     actions = map(json.loads, (tmp_path / "_delta_log" / f"{0:020}.json").read_text().splitlines())
     metadata = next(it["metaData"] for it in actions if "metaData" in it)
@@ -327,7 +332,7 @@ def test_days_do_not_pass_for_the_times_to_which_their_column_was_widened(tmp_pa
     features = dict.fromkeys(["readerFeatures", "writerFeatures"], ("timestampNtz", "typeWidening"))
     protocol = {"minReaderVersion": 3, "minWriterVersion": 7, **features}
     commit(tmp_path, {"protocol": protocol}, {"metaData": metadata | {"schemaString": json.dumps(schema)}})
-    with pytest.raises(lockstep.UsageError, match="widened from dates"):
+    with pytest.raises(lockstep.UsageError, match="'at' has another unit of time"):
         lockstep.run(latest, tmp_path, workers=1)
 
 
@@ -337,3 +342,33 @@ def test_a_filter_on_a_partition_of_floats_takes_the_rows_that_the_library_reads
     table.update_spec().add_identity("share").commit()
     table.append(rows)
     assert components(table.scan(row_filter=NotEqualTo("share", 0.1))) == {3: 3, 4: 3}
+
+
+@pytest.mark.parametrize("unit", ["ms", "us", "ns", "int96"])
+def test_a_converted_folders_times_do_not_pass_for_the_tables(
+    unit: str, tmp_path: Path, cluster: Any
+) -> None:
+    times = pa.array([1], pa.timestamp("s", "UTC")).cast(pa.timestamp(unit.replace("int96", "ns"), "UTC"))
+    (folder := tmp_path / "web links/kind=a b").mkdir(parents=True)
+    rows = pa.table({"src": [1], "dst": [2], "at": times})
+    pq.write_table(rows, folder / "0 1.parquet", use_deprecated_int96_timestamps=unit == "int96")
+    deltalake.convert_to_deltalake(
+        folder.parent,
+        partition_by=deltalake.Schema([deltalake.Field("kind", "string")]),
+        partition_strategy="hive",
+    )
+    table = deltalake.DeltaTable(folder.parent)
+    if unit in ("ms", "ns"):
+        with pytest.raises(lockstep.UsageError, match="another unit of time"):
+            cluster.run(latest, table)
+        table = eval(snapshots.THROUGH_DELTA, globals(), {"table": table})
+    assert cluster.run(latest, table).to_dict() == {1: 1_000_000, 2: 0}
+
+
+def test_a_filter_holds_although_the_catalog_plans_scans_without_residuals(iceberg: Any) -> None:
+    tasks = [FileScanTask(task.file) for task in iceberg.scan().plan_files()]
+    iceberg.catalog = Mock(RestCatalog, **{"plan_scan.return_value": tasks})
+    scan = iceberg.scan("src != 2")
+    assert list(scan.plan_files()) == tasks
+    with pytest.raises(lockstep.UsageError, match="only some rows"):
+        components(scan)
