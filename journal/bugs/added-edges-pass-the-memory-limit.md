@@ -1,0 +1,14 @@
+# Edges that are added in one partition take a worker past its memory limit
+
+**Harm:** memory. **Status:** open. **Found by:** a tester of the core.
+
+**How it showed.** A hundred neighbouring vertices added 20 million edges in all. Their worker peaked at 271 MiB with `--memory 128MiB`, and the job then paused and advised about 165 MiB.
+It keeps to the limit if those vertices are far apart. A hub that added as many edges peaked at 458 MiB with the advised 395, and its job was done.
+
+**Cause.** `change::rewrite` lists and numbers the targets of all of a partition's added edges at once, and nothing admits that memory. By the code, `Senders::of` holds all removed edges likewise.
+
+**Fix.** None yet.
+
+**Test.** `test_p62_added_edges_stay_within_the_memory_limit`, which is expected to fail for neighbouring vertices.
+
+**Cost.** None.
