@@ -1,0 +1,15 @@
+# A held job of an earlier release hangs its submitter, or is cancelled with its parts in place
+
+**Harm:** broken promise. **Status:** open. **Found by:** a tester of the operator's tools.
+
+**How it showed.** Submitting a queued job again got no answer while a migrated store held it. Cancelling a job that `store migrate` had held succeeded, and left its claim and its published parts.
+In an adopted copy of a store of `cfb7f4f` or `2fdcd74`, `resume` was accepted although the original was running the job on the same machine.
+
+**Cause.** `awaits_pin` in `crates/control/src/coordinator/requests/submission.rs` waits for a listing that nobody makes for a held job. `held::rule` only logs the end of a cancelled job, which is right for a copy but not for the original.
+`original::check_stopped` probably cannot decode the beacons of those releases.
+
+**Fix.** None yet.
+
+**Test.** `test_a_repeated_submission_of_a_held_job_gets_an_answer` and `test_cancelling_a_job_that_a_migration_holds_frees_its_output`, which are expected to fail. The third case needs a running earlier release, and has no test.
+
+**Cost.** None.
