@@ -96,6 +96,8 @@ It ran those six cases, which are the karate club and Les Misérables under thre
 **The check** allows 5% again. Its serial run now takes the vertices in random order, as igraph and NetworkX do. On `generate web --scale 16 --seed 162`, whose pages mostly link to nearby ids,
 the order of the ids reaches 0.312, and NetworKit, which keeps that order, 0.307 to 0.311. igraph reaches 0.291 to 0.292, and Lockstep 0.289 to 0.290. So a strict check against the order of the ids would refuse right answers.
 All of 96 runs on 48 crawls and power-law graphs passed. From scale 10 to 16 the worst shortfall was 4.0%. At scale 8 it was 11%, which the allowance for small graphs covers.
+A later check ran 566 graphs of 12 to 4,096 vertices and nine kinds, from trees to dense random graphs, and `verify` refused none. The worst shortfalls were 24% on a power-law graph of scale 6, 17% at scale 7, and 7.7% on a dense random graph of 400 vertices.
+Such graphs have next to no communities, so a small difference in modularity is a large share of it.
 
 ## Where it stands
 

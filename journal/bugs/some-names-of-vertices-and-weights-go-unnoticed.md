@@ -9,6 +9,7 @@ Edges in folders such as `travel_time_minute=5` or `duration_minute=5` all weigh
 
 **Fix.** The burden of proof is reversed. A name that speaks of vertices raises a doubt whatever its other words are, and only a header of edges settles it.
 A key with several numbers may be the weight unless it is known to divide rows, so a word that the lists lack costs a refusal.
+The first version of this rule looked only at a path's last telling name, and a tester found that `node_0.csv` then hid its folder `nodes/`. Now the whole path counts.
 Vertices whose name says nothing of them are [a valid list of edges](input-with-a-second-reading-is-another-graph.md).
 
 **Test.** `test_a_list_of_vertices_is_refused_beside_the_edges_of_its_name`, `test_a_measure_in_whole_numbers_may_be_the_weight`, `test_a_header_with_an_id_does_not_make_edges_of_vertices` and `test_a_unit_below_its_own_year_is_no_weight`.

@@ -18,7 +18,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from pyarrow.fs import PyFileSystem
 
-from . import naming
+from . import delta_log, naming
 from .arguments import in_python
 from .errors import JobError, UnavailableError, UsageError
 from .inputs import EDGES, Columns
@@ -174,11 +174,8 @@ def _ends_beside_partitions(schema: pa.Schema, partitions: list[str]) -> Columns
 
 
 def _check_commits(table: Any) -> None:
-    """A crash can leave a commit on a disk without its bytes, and the library then skips it."""
     if (log := local_path(_delta_url(table.table_uri, "_delta_log"))) is not None:
-        for commit in Path(log).glob("*.json"):
-            if commit.stem.isdigit() and int(commit.stem) <= table.version() and not commit.stat().st_size:
-                raise UsageError(f"the Delta table is damaged, since {commit} is empty; restore that file")
+        delta_log.check(Path(log), table)
 
 
 def _delta_url(root: str, path: str) -> str:

@@ -233,3 +233,15 @@ def test_frames_in_chunks_are_no_rows_of_their_columns_names() -> None:
     assert outcome(lockstep.wcc, pandas.concat(chunks)) == dict.fromkeys([1, 2, 3, 4], 1)
     with pytest.raises(lockstep.UsageError, match="pandas.concat"):
         lockstep.wcc(iter(chunks), workers=1)
+
+
+def test_the_quotes_that_tabs_need_do_not_vouch_for_sparks_backslashes(tmp_path: Path) -> None:
+    (part := tmp_path / "part-00000-c000.csv").write_text('src\tdst\n"#a"\tc\n')
+    assert outcome(lockstep.wcc, part, ids="string", quotes=True) == {"#a": "#a", "c": "#a"}
+    part.write_text('src\tdst\n"#a\\\\b"\tc\n')
+    assert outcome(lockstep.wcc, part, ids="string", quotes=True) == REFUSED
+
+
+def test_a_generated_graph_has_no_columns_to_choose() -> None:
+    assert outcome(lockstep.bfs, "generated:chain?length=2", 0) == {0: 0, 1: 1}
+    assert outcome(lockstep.bfs, "generated:chain?length=2", 0, columns="2,1") == REFUSED

@@ -98,13 +98,15 @@ def test_a_measure_in_whole_numbers_may_be_the_weight(tmp_path: Path, key: str) 
         "edge.csv node-feat.csv",
         "wiki_links_edges.csv wiki_links_nodes.csv",
         "edges/0.csv nodes/0.csv",
+        "edges/node1/0.csv nodes/node1/0.csv",
+        "roads.csv link_nodes.csv",
         "datagen-7_5-fb.e datagen-7_5-fb.v",
     ],
 )
 def test_a_list_of_vertices_is_refused_beside_the_edges_of_its_name(tmp_path: Path, names: str) -> None:
     edges, vertices = (tmp_path / name for name in names.split())
     for file in edges, vertices:
-        file.parent.mkdir(exist_ok=True)
+        file.parent.mkdir(parents=True, exist_ok=True)
     edges.write_text("1,2,5\n")
     vertices.write_text("1,40,73\n2,41,74\n")
     assert distances_unless_refused(edges) == {1: 0, 2: 5}

@@ -372,3 +372,32 @@ def test_a_filter_holds_although_the_catalog_plans_scans_without_residuals(icebe
     assert list(scan.plan_files()) == tasks
     with pytest.raises(lockstep.UsageError, match="only some rows"):
         components(scan)
+
+
+@pytest.mark.parametrize("has_a_summary", [False, True])
+def test_a_delta_commit_with_fewer_files_than_were_counted_is_refused(
+    has_a_summary: bool, tmp_path: Path
+) -> None:
+    deltalake.write_deltalake(tmp_path, ROWS, partition_by=["day"])
+    (file,) = tmp_path.glob("_delta_log/*.json")
+    lines = file.read_text().splitlines(keepends=True)
+    if has_a_summary:
+        lines = [line for line in lines if "commitInfo" not in line]
+        state = {"numFiles": 2, "numMetadata": 1, "numProtocol": 1}
+        file.with_suffix(".crc").write_text(json.dumps(state))
+    file.write_text("".join(lines))
+    assert set(components(tmp_path).values()) == {1}
+    file.write_text("".join(lines[:-1]))
+    with pytest.raises(lockstep.UsageError, match="damaged"):
+        components(tmp_path)
+
+
+def test_no_operation_of_deltalakes_leaves_a_commit_that_seems_cut(tmp_path: Path) -> None:
+    feed = {"delta.enableChangeDataFeed": "true"}
+    for mode in "append", "overwrite", "append":
+        deltalake.write_deltalake(tmp_path, ROWS, mode=mode, partition_by=["day"], configuration=feed)
+    (table := deltalake.DeltaTable(tmp_path)).optimize.compact()
+    table.update({"dst": "9"}, predicate="src = 3")
+    table.merge(ROWS, "s.src = t.src", source_alias="s", target_alias="t").when_matched_update_all().execute()
+    table.delete("src = 2")
+    assert components(tmp_path) == WITHOUT_THE_SECOND

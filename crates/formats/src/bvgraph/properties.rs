@@ -76,12 +76,7 @@ impl Properties {
         if window_lists > MOST_WINDOW_LISTS {
             return Err(format!("its windowsize is over {MOST_WINDOW_LISTS}"));
         }
-        // Java's `zetak` is that of the residuals' default code too. The library applies it only to codes
-        // that the flags name.
-        let mut flags = get("compressionflags")?.to_owned();
-        if !flags.contains("RESIDUALS_") {
-            flags += if flags.is_empty() { "RESIDUALS_ZETA" } else { "|RESIDUALS_ZETA" };
-        }
+        let flags = flags_for_the_library(get("compressionflags")?, map.contains_key("endianness"))?;
         map.insert("compressionflags".into(), flags);
         // It may be negative, for no limit.
         let chain = map.remove("maxrefcount").and_then(|chain| chain.parse().ok()).unwrap_or(usize::MAX);
@@ -101,6 +96,23 @@ impl Properties {
         }
         Err(damaged(graph_url, format_args!("it has {found} arcs, but {url} declares {arcs}")))
     }
+}
+
+/// Spells Java's `flags` as the library takes them. Only the library's own graphs name their endianness.
+fn flags_for_the_library(flags: &str, is_its_own: bool) -> Result<String, String> {
+    let mut flags = Vec::from_iter(flags.split('|').map(str::trim).filter(|flag| !flag.is_empty()));
+    let code = |field| flags.iter().find_map(|flag| flag.strip_prefix(field));
+    // The library has one code for blocks and for their number, whereas Java has two.
+    let count = code("BLOCK_COUNT_").or((!is_its_own).then_some("GAMMA"));
+    if count.is_some_and(|count| count != code("BLOCKS_").unwrap_or("GAMMA")) {
+        return Err("its blocks and their number have different codes, which Lockstep does not read".into());
+    }
+    // Java's `zetak` is that of the residuals' default code too. The library applies it only to codes that the flags name.
+    if code("RESIDUALS_").is_none() {
+        flags.push("RESIDUALS_ZETA");
+    }
+    flags.retain(|flag| !flag.starts_with("BLOCK_COUNT_"));
+    Ok(flags.join("|"))
 }
 
 /// A library's message may hold text of the file, which only quotes keep from readers without the token.

@@ -60,6 +60,12 @@ impl Listing {
                 )));
             }
         }
+        if matches!(edges, Edges::Generated(_) | Edges::BvGraph(_)) && !input.columns.is_empty() {
+            return Err(Error::BadInput(format!(
+                "{} has no columns to choose from; leave out --columns",
+                input.edges
+            )));
+        }
         let may_hold_strings = match &edges {
             Edges::Prepared(folder) => folder.has_strings(),
             edges => recipe.is_none() && matches!(edges, Edges::Files(_)),

@@ -69,7 +69,7 @@ pub(super) enum LineProblem {
     UnclearQuote(String),
     #[error(
         "{0:?} has two backslashes in an id, which its writer may have made of one; write the file as Parquet, or with \
-         doubled quotes, in Spark with escape='\"', and then pass --quotes"
+         commas and doubled quotes, in Spark with escape='\"', and then pass --quotes"
     )]
     EscapedBackslash(String),
     #[error("in the column {0:?}, {1}; correct or remove the line")]

@@ -100,8 +100,10 @@ impl FirstLine<'_> {
         // Lockstep pads nothing that it writes.
         grammar.refuses_padding &= !names::is_named_as_a_part(self.url);
         let mut lines = self.below.split(|&byte| byte == b'\n').take(MOST_ROWS_BELOW).chain([self.line]);
+        // Between tabs, any quoted id needs `--quotes`, so there it says nothing of backslashes.
+        let is_standard = self.request.quotes.is_some() && b",;".contains(&grammar.dialect.delimiter);
         grammar.may_escape_backslashes = self.request.ids.are_strings()
-            && (self.request.quotes.is_none() && names::is_named_by_spark(self.url)
+            && (!is_standard && names::is_named_by_spark(self.url)
                 || lines.any(|line| grammar.dialect.quoting_of(line.trim_ascii_end()) == Quoting::Backslash));
         Ok((grammar, is_header))
     }

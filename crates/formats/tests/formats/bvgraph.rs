@@ -117,6 +117,15 @@ fn zetak_applies_to_the_default_code_as_java_means_it() {
 }
 
 #[test]
+fn javas_flags_are_read_unless_blocks_have_two_codes() {
+    let crawl = Crawl::new(500, CompFlags { blocks: Codes::Delta, ..CompFlags::default() });
+    crawl.set_property("compressionflags", "OUTDEGREES_GAMMA | BLOCKS_DELTA | BLOCK_COUNT_DELTA");
+    assert!(crawl.read(3).unwrap() == crawl.expected);
+    crawl.set_property("compressionflags", "BLOCKS_DELTA | BLOCK_COUNT_GAMMA");
+    assert_bad_input(crawl.read(3), &["different codes"]);
+}
+
+#[test]
 fn a_graph_is_found_by_its_name_its_folder_or_a_glob_if_it_is_alone() {
     let crawl = Crawl::new(100, CompFlags::default());
     crawl.put("ef", "not needed");

@@ -70,3 +70,10 @@ fn a_list_of_vertices_is_refused_in_a_folder_that_is_named_for_its_format() {
     let folder = folder_of("edgelist/nodes.csv|edgelist/roads.csv");
     assert_bad_input(Listing::list(&folder.input("")), &["seems to list vertices"]);
 }
+
+#[test]
+fn a_files_name_does_not_hide_that_its_folder_holds_vertices() {
+    let folder = folder_of("nodes/node_0.csv|roads/road_0.csv");
+    assert_bad_input(Listing::list(&folder.input("")), &["seems to list vertices"]);
+    assert_eq!(edges(&folder_of("node1/a.csv|gateway/a.csv").input("")).len(), 2);
+}

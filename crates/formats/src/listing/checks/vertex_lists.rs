@@ -16,39 +16,41 @@ use crate::reader::columns::{Request, Table};
 use crate::reader::names;
 use crate::{Error, Result, Weights};
 
-const LIST_WORDS: [&str; 4] = ["nodes", "vertices", "nodelist", "vertexlist"];
-/// These may also name the machine that wrote a file.
-const VERTEX_WORDS: [&str; 2] = ["node", "vertex"];
-const EDGE_WORDS: [&str; 8] = ["edge", "edges", "edgelist", "link", "links", "arcs", "rels", "relationships"];
+const VERTEX_WORDS: [&str; 4] = ["nodes", "vertices", "nodelist", "vertexlist"];
+const EDGE_WORDS: [&str; 3] = ["edge", "edges", "links"];
+/// These count only in comparison with another file's path, since `node` may also be the machine that wrote a file.
+const WEAK_VERTEX_WORDS: [&str; 2] = ["node", "vertex"];
+const WEAK_EDGE_WORDS: [&str; 5] = ["edgelist", "link", "arcs", "rels", "relationships"];
 
-/// What a path says in the innermost of its names that speaks of vertices or edges.
+/// What a path says of vertices and edges.
 #[derive(Default)]
 struct Subject<'a> {
-    name: &'a str,
+    /// The path as far as its last name that speaks of vertices.
+    mention: Option<&'a str>,
     edge_words: usize,
-    mentions_vertices: bool,
-    /// Whether it needs no comparison with the other files' names to raise a doubt.
+    /// Whether it needs no comparison with the other files' paths to raise a doubt.
     names_a_list: bool,
 }
 
 impl Subject<'_> {
     /// The folders of a whole URL, which the user has named, count only in comparison.
     fn of(path: &str, is_a_whole_url: bool) -> Subject<'_> {
-        let mut subjects = Encoding::strip_compression(path).rsplit('/').enumerate().map(|(depth, name)| {
+        let (mut subject, mut end) = (Subject::default(), 0);
+        for name in Encoding::strip_compression(path).split_inclusive('/') {
             let words = names::words(name);
             let count = |list: &[&str]| words.iter().filter(|word| list.contains(&word.as_str())).count();
             // LDBC Graphalytics names its lists of vertices `NAME.v`.
-            let has_the_ending = depth == 0 && name.to_ascii_lowercase().ends_with(".v");
-            let edge_words = count(&EDGE_WORDS);
-            Subject {
-                name,
-                edge_words,
-                mentions_vertices: has_the_ending || count(&LIST_WORDS) + count(&VERTEX_WORDS) > 0,
-                names_a_list: has_the_ending
-                    || count(&LIST_WORDS) > 0 && edge_words == 0 && (depth == 0 || !is_a_whole_url),
+            let has_the_ending = name.to_ascii_lowercase().ends_with(".v");
+            let names_a_list = count(&VERTEX_WORDS) > 0 && !(is_a_whole_url && name.ends_with('/'));
+            subject.names_a_list =
+                has_the_ending || (subject.names_a_list || names_a_list) && count(&EDGE_WORDS) == 0;
+            subject.edge_words += count(&EDGE_WORDS) + count(&WEAK_EDGE_WORDS);
+            end += name.len();
+            if has_the_ending || count(&VERTEX_WORDS) + count(&WEAK_VERTEX_WORDS) > 0 {
+                subject.mention = Some(&path[..end]);
             }
-        });
-        subjects.find(|it| it.mentions_vertices || it.edge_words > 0).unwrap_or_default()
+        }
+        subject
     }
 }
 
@@ -66,12 +68,12 @@ pub(in crate::listing) fn check(set: &FileSet, input: &InputSpec) -> Result<()> 
     let (doubtful, others): (Vec<_>, Vec<_>) = files
         .into_iter()
         .zip(subjects)
-        .partition(|(_, it)| it.names_a_list || it.mentions_vertices && it.edge_words < most_edge_words);
+        .partition(|(_, it)| it.names_a_list || it.mention.is_some() && it.edge_words < most_edge_words);
     let Some(&(other, _)) = others.first() else { return Ok(()) };
     // The parts in a folder have the same columns, so one file for each name is enough to look at.
     let mut seen = HashSet::new();
     for (file, subject) in doubtful {
-        if seen.insert(subject.name) && !has_a_header_of_edges(set, file, other, &request)? {
+        if seen.insert(subject.mention) && !has_a_header_of_edges(set, file, other, &request)? {
             return Err(Error::BadInput(format!(
                 "{} seems to list vertices, but would be read as edges; {ADVICE}, and give it as --vertices. If it \
                  holds edges, rename it, or name its source and target in a header",
