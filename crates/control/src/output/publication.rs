@@ -14,7 +14,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use lockstep_protocol::OutputFormat::{self, Csv, Parquet, Tsv};
-use lockstep_protocol::Part;
+use lockstep_protocol::{Part, StorageFault};
 use lockstep_store::outputs::SUCCESS;
 use lockstep_store::{Error, Object};
 
@@ -30,6 +30,9 @@ use crate::ledger::{Commit, Fingerprint, JobEvent};
 
 /// More would share a slow disk so thinly that it would seem not to answer.
 const MOST_READINGS_AT_ONCE: usize = 4;
+
+/// With each output that a job has written, it waits this many times as long for a part that cannot be read.
+const UNREADABLE_BACKOFF_FACTOR: u32 = 8;
 
 /// Lets a committed job be cancelled after all, for as long as its storage refuses the first part.
 #[derive(Clone, Default)]
@@ -205,10 +208,7 @@ impl<'a> Publication<'a> {
         }
         for ((copy, _), _) in sealed.iter().zip(checksums).filter(|((_, seal), it)| *it != Ok(seal.checksum))
         {
-            // If a second output cannot be read either, the fault is this machine's, and writing a third would not help.
-            if self.tenure.has_written_before() {
-                io.persist(|| store.checksum(&copy.to)).await.ok();
-            }
+            self.await_readable(copy).await?;
             let found = &published[&copy.to];
             let look = || async { unless_vanished(has_content_of(io, output, found, copy.part).await) };
             match outlast(io, output, look).await? {
@@ -218,6 +218,25 @@ impl<'a> Publication<'a> {
             }
         }
         Ok(None)
+    }
+
+    /// If one output after another cannot be read, the fault is likely to be this machine's. So the job waits ever longer before
+    /// it takes a part for damaged, and bears an unreadable part of its last output as it does a refusal.
+    async fn await_readable(&self, copy: &Copy<'_>) -> Result<(), Error> {
+        let Publication { io, output, tenure, .. } = *self;
+        let timeout = LOSS_TIMEOUT * (UNREADABLE_BACKOFF_FACTOR.saturating_pow(tenure.retractions) - 1);
+        let (mut retries, mut failures) = (io.retries(), Streak::default());
+        while let Err(error @ Error::Unavailable(_)) = output.parent(io).checksum(&copy.to).await {
+            let is_bad = error.fault() == StorageFault::BadSector;
+            if output.patience.runs_out(io, &mut failures, is_bad) {
+                return Err(output.incomplete(&error));
+            }
+            if !tenure.is_last_commit() && failures.exceeds(io, is_bad, timeout) {
+                break;
+            }
+            retries.after(&error).await;
+        }
+        Ok(())
     }
 
     /// A link shares its source's version. A copy in a bucket need not, but nothing there is changed in place, so it is

@@ -20,6 +20,9 @@ use crate::log::read_ledger;
 
 const STAGING_RECHECK: Duration = Duration::from_secs(2);
 
+/// Storage that has lost parts of so many outputs of one job will not keep the next.
+pub(crate) const MOST_COMMITS: u32 = 5;
+
 /// What a job that has started needs in order to keep its output.
 pub(crate) struct Tenure {
     pub output: Output,
@@ -27,6 +30,7 @@ pub(crate) struct Tenure {
     claim: Claim,
     /// The fingerprint of the files that the job reads.
     pub(super) input: Fingerprint,
+    pub(super) retractions: u32,
     retracted_files: BTreeSet<String>,
     replaced_markers: Vec<String>,
 }
@@ -38,6 +42,7 @@ impl Tenure {
             key: record.key,
             claim: Claim::new(config, record),
             input: record.started().input,
+            retractions: record.retractions,
             retracted_files: record.retracted_files.clone(),
             replaced_markers: record.replaced_markers.clone(),
         }
@@ -51,12 +56,13 @@ impl Tenure {
         Tenure { output: Output { patience: patience.clone(), ..self.output }, ..self }
     }
 
-    pub(super) fn has_written_before(&self) -> bool {
-        !self.retracted_files.is_empty()
+    /// Whether the job may not write its output again.
+    pub fn is_last_commit(&self) -> bool {
+        self.retractions + 1 >= MOST_COMMITS
     }
 
     pub fn expects_late_files(&self) -> bool {
-        self.has_written_before() && !self.output.is_on_a_disk()
+        self.retractions > 0 && !self.output.is_on_a_disk()
     }
 
     /// Whether the log, as it is in the store now, has this job and says so of it.

@@ -260,6 +260,43 @@ fn a_part_on_a_bad_sector_is_written_again_but_not_for_a_passing_error() {
 }
 
 #[test]
+fn a_bad_sector_under_the_second_output_does_not_hold_the_job_for_ever() {
+    let mut world = committed();
+    world.storage.meddler = Some(BAD_SECTOR);
+    world.run(30 * SECOND);
+    world.finish();
+    world.run(180 * SECOND);
+    assert_eq!(world.status().attempt.0, 3);
+    world.storage.meddler = None;
+    world.finish();
+    world.assert_job(Done, 3, "");
+}
+
+#[test]
+fn a_job_whose_leader_can_read_no_output_keeps_its_last_one_until_it_is_cancelled() {
+    for is_cancelled in [false, true] {
+        let mut world = World::running(2, spec("out", 2));
+        world.storage.meddler = Some(|url, call| {
+            is_copy_to(url, call, "/out/part-00001").then(|| Err(Error::Corrupt("no copy".into())))
+        });
+        for _ in 0..4 {
+            world.finish();
+            world.run(25 * SECOND);
+        }
+        world.storage.meddler = Some(BAD_SECTOR);
+        world.finish();
+        world.run(16 * 60 * SECOND);
+        world.assert_job(Paused, 5, "input/output error");
+        match is_cancelled {
+            true => drop(world.send(0, Request::Cancel(id("job").into()))),
+            false => world.storage.meddler = None,
+        }
+        world.run(120 * SECOND);
+        world.assert_job(if is_cancelled { Failed } else { Done }, 5, "");
+    }
+}
+
+#[test]
 fn a_job_waits_if_its_leader_cannot_read_the_second_output_either() {
     let mut world = committed();
     world.storage.meddler = Some(BAD_SECTOR);

@@ -33,7 +33,7 @@ use crate::output::publication::{Escape, Publication, Setback};
 use crate::output::receipt::Receipt;
 use crate::output::retraction::{self, RetractionCause};
 use crate::output::settlement::Settlement;
-use crate::output::tenure::Tenure;
+use crate::output::tenure::{MOST_COMMITS, Tenure};
 use crate::output::{commit, late_files};
 use crate::scheduler::Preemption;
 
@@ -45,9 +45,6 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// How long a committed job keeps its workers from other jobs while its output holds it up.
 const YIELD_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// Storage that has lost parts of so many outputs of one job will not keep the next.
-const MOST_COMMITS: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct Ending {
@@ -168,7 +165,6 @@ fn start_publishing(
     may_replace_marker: bool,
 ) -> Task<Result<JobEvent, Error>> {
     let (commit, stage) = (record.commit.clone().expect("the job is committed"), record.stage.clone());
-    let is_last_commit = record.retractions + 1 >= MOST_COMMITS;
     let receipt = Receipt::new(record, &commit.parts, &record.tally.status);
     Task::start(io, |io| async move {
         let overcome = async |setback| match setback {
@@ -176,7 +172,7 @@ fn start_publishing(
             Setback::NoMarker(_) if may_replace_marker => {
                 commit::replace_marker(&io, &tenure, commit.clone(), &receipt).await.map(JobEvent::Committed)
             }
-            Setback::Loss(loss) if !is_last_commit => {
+            Setback::Loss(loss) if !tenure.is_last_commit() => {
                 retraction::plan(&io, &tenure, &commit, RetractionCause::Loss(loss))
                     .await
                     .map(JobEvent::Retracting)
