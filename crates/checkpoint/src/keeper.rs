@@ -32,7 +32,7 @@ pub enum Event {
     Kept(FileName, u64),
     /// The same, but the file has yet to be synced. [`Event::Kept`] follows.
     Syncing(FileName, u64),
-    /// The same, but the file is in memory.
+    /// The same, but the file is in memory, or its sync has failed.
     KeptVolatile(FileName, u64),
     /// A file has turned out to be damaged or gone, and is no longer kept.
     Lost(FileName),

@@ -18,7 +18,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use lockstep_protocol::{FileName, Reached};
@@ -56,7 +56,8 @@ pub(crate) struct Files {
 pub(crate) struct KeptFile {
     pub trailer: Trailer,
     blob: Blob,
-    is_synced: AtomicBool,
+    /// It is set when the sync has ended.
+    is_synced: OnceLock<bool>,
     /// See [`doubts`].
     is_doubted: AtomicBool,
     /// When each call began that the disk has yet to answer.
@@ -146,7 +147,8 @@ impl Files {
             let is_kept = files.index_with(&own).is_some();
             match is_kept.then(|| own.blob.sync()) {
                 Some(Ok(())) => files.announce_synced(&own),
-                Some(Err(error)) => files.discard(&own, &error),
+                Some(Err(error)) if proves_loss(&error) => files.discard(&own, &error),
+                Some(Err(error)) => files.announce_unsynced(&own, &error),
                 None => {}
             }
             drop(done);
@@ -156,18 +158,27 @@ impl Files {
     }
 
     fn announce_synced(&self, file: &Arc<KeptFile>) {
-        file.is_synced.store(true, Relaxed);
+        file.is_synced.set(true).ok();
+        self.announce(file);
+    }
+
+    /// The file may be read for as long as its checksums hold, but nothing on this disk is to count as protection.
+    fn announce_unsynced(&self, file: &Arc<KeptFile>, why: &io::Error) {
+        let refusal = format!("cannot sync a checkpoint in {}: {why}", self.space.location.scratch.display());
+        tracing::warn!("{refusal}");
+        (self.tell)(Event::Refused(refusal));
+        file.is_synced.set(false).ok();
         self.announce(file);
     }
 
     fn announce(&self, file: &Arc<KeptFile>) {
         let Some(_index) = self.index_with(file).filter(|_| !file.is_doubted.load(Relaxed)) else { return };
-        // No file of an ephemeral worker is safer than another.
-        let is_settled = file.is_synced.load(Relaxed) || self.space.location.is_ephemeral;
-        let event = match file.blob.is_on_disk() {
-            _ if is_settled => Event::Kept,
-            true => Event::Syncing,
-            false => Event::KeptVolatile,
+        let event = match file.is_synced.get() {
+            // No file of an ephemeral worker is safer than another.
+            _ if self.space.location.is_ephemeral => Event::Kept,
+            Some(true) => Event::Kept,
+            None if file.blob.is_on_disk() => Event::Syncing,
+            _ => Event::KeptVolatile,
         };
         (self.tell)(event(file.trailer.name, file.trailer.segment_bytes));
     }

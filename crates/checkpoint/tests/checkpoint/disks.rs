@@ -226,6 +226,21 @@ fn a_file_that_cannot_be_read_for_a_while_is_neither_counted_on_nor_deleted() {
 }
 
 #[test]
+fn a_file_whose_sync_fails_stays_readable_and_its_worker_takes_no_more() {
+    let (worker, content) = (Worker::start(), pieces(1000));
+    let mut bundle = client(Tls::Auto).create_segment(&worker.address, segment(0)).unwrap();
+    (0..).zip(&content).for_each(|(key, piece)| bundle.append(key, piece).unwrap());
+    wait_until(|| worker.paths().len() == 1);
+    let mend = obstruct(&worker.scratch());
+    let bytes = bundle.finish().unwrap();
+    assert_eq!(worker.next_event(), Event::Syncing(segment(0).into(), bytes));
+    assert!(matches!(worker.next_event(), Event::Refused(_)));
+    assert_eq!(worker.next_event(), Event::KeptVolatile(segment(0).into(), bytes));
+    mend();
+    assert!(read(segment(0), &worker.as_source()).unwrap() == content);
+}
+
+#[test]
 fn a_file_on_which_the_disk_hangs_is_reported_as_unreadable() {
     let worker = Worker::start();
     worker.put(segment(0), &pieces(1000));
