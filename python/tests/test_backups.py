@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -155,6 +156,23 @@ def test_a_cluster_with_scratch_finds_its_checkpoints_after_a_restart(site: Site
     site.start(words)
     superstep = resumed_superstep()
     assert superstep >= 400, superstep
+
+
+def test_a_run_with_scratch_keeps_its_checkpoints_until_its_job_has_ended(site: Site) -> None:
+    words = f"run {ENDLESS} --output ranks --job-id ranks --store store --workers 2 --scratch scratch"
+    run = site.start(f"{words} --threads 1 --store-bandwidth 1")
+    wait_until(lambda: any(Path("scratch").glob("lockstep-state-*")))
+    wait_until(lambda: (status("ranks")["peer_checkpoint_superstep"] or 0) >= 400)
+    stop(run)
+    assert attempt(f"lockstep {words} --threads 1 --damping 0.5 --store-bandwidth 1").returncode == 1
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("LOCKSTEP_LOG", "info")
+        run = site.start(f"{words} --threads 1")
+    wait_until(lambda: "event=attempt" in Path("processes.log").read_text())
+    assert resumed_superstep() >= 400
+    run.send_signal(signal.SIGINT)
+    run.wait()
+    assert not os.listdir("scratch")
 
 
 @pytest.mark.parametrize("is_done", [False, True])

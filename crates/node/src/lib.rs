@@ -46,4 +46,4 @@ pub use inspector::{end_inspectors, inspect};
 pub use known_stores::check_store_mounted;
 pub use lockstep_control::{describe, fingerprint};
 pub use notice::expect_notice;
-pub use worker::{WorkerOptions, serve_worker};
+pub use worker::{WorkerOptions, remove_state_of_run, serve_worker};

@@ -24,6 +24,7 @@ pub fn demo() -> Result<()> {
         resources: ResourceArgs::default(),
         coordinator_options: Vec::new(),
         only_job: None,
+        is_resumable: false,
         ignore_fstab: false,
         quiet: true,
     })?;

@@ -65,16 +65,24 @@ pub fn run_locally(
     // A lasting store may have other jobs, and another leader.
     let only_job = store_url.is_some().then(|| submission.id.clone().unwrap_or_else(Submission::new_id));
     let coordinator_options = policy.to_words();
+    let (resumable, scratch) = (store_url.clone().zip(submission.id.clone()), resources.scratch.clone());
     let plan = ClusterPlan {
         store_url,
         workers,
         resources,
         coordinator_options,
         only_job,
+        is_resumable: resumable.is_some(),
         ignore_fstab: submission.ignore_fstab,
         quiet: true,
     };
-    Ok(Runner { is_sized_by_machine, ..Runner::start(plan)? }.run(submission))
+    let status = Runner { is_sized_by_machine, ..Runner::start(plan)? }.run(submission);
+    // A command that was refused counts as failed too, although its job may be open. Only the log dates an end.
+    if let (Some((store_url, job)), Some(scratch), Some(_)) = (resumable, scratch, status.ended_unix_seconds)
+    {
+        lockstep_node::remove_state_of_run(scratch, &store_url, &job);
+    }
+    Ok(status)
 }
 
 /// The number of workers is part of what a job is. If the machine chose it, the same command may have chosen another

@@ -69,6 +69,7 @@ pub fn cluster(args: ClusterArgs) -> Result<()> {
         resources: args.resources,
         coordinator_options: args.policy.to_words(),
         only_job: None,
+        is_resumable: true,
         ignore_fstab: args.fstab.is_ignored,
         quiet: false,
     };

@@ -34,6 +34,8 @@ pub struct ClusterPlan {
     pub coordinator_options: Vec<OsString>,
     /// The one job that the workers serve, if not any.
     pub only_job: Option<JobId>,
+    /// Whether the same command would carry on the work that this cluster leaves.
+    pub is_resumable: bool,
     pub ignore_fstab: bool,
     /// Whether the processes log only what goes wrong.
     pub quiet: bool,
@@ -64,8 +66,7 @@ impl LocalCluster {
 
         let (folder, sweeper) = sweeper::temporary_folder()?;
         // Only a cluster that can be started again on the same store and scratch folder has a use for its old checkpoints.
-        let is_ephemeral =
-            plan.store_url.is_none() || plan.only_job.is_some() || plan.resources.scratch.is_none();
+        let is_ephemeral = !plan.is_resumable || plan.resources.scratch.is_none();
         let mut coordinator_options = plan.coordinator_options;
         let store_url = plan.store_url.unwrap_or_else(|| {
             coordinator_options.push("--ephemeral".into());

@@ -2,6 +2,7 @@
 
 mod driver;
 mod executor;
+mod state;
 
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
@@ -16,10 +17,10 @@ use lockstep_security::{Caller, Connection, Introduction, Secret};
 use lockstep_store::{Store, cluster, real_url};
 
 use self::driver::{Input, WorkerDriver};
+pub use self::state::remove_state_of_run;
 use crate::connection::Keyring;
 use crate::connection::port::{Port, outward_ip};
 use crate::http::HttpPort;
-use crate::identity::StoreIdentity;
 use crate::notice::Notice;
 use crate::operations::{Operations, await_store, set_up_store};
 use crate::{Error, event_loop, host};
@@ -77,13 +78,11 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
     }
     let operations = Operations::at_home_in(&store);
     let scratch = make_scratch(options.scratch.unwrap_or_else(env::temp_dir), &store)?;
-    let location = match options.is_ephemeral {
-        true => Location::ephemeral(scratch.clone()),
-        false => locate_state(
-            scratch.clone(),
-            &store,
-            options.name.as_deref().filter(|_| !options.has_one_off_name),
-        ),
+    let location = match (options.has_one_off_name, &options.only_job) {
+        _ if options.is_ephemeral => Location::ephemeral(scratch.clone()),
+        (true, Some(job)) => state::locate_for_run(scratch.clone(), &store, job),
+        (true, None) => state::locate(scratch.clone(), &store, None),
+        (false, _) => state::locate(scratch.clone(), &store, options.name.as_deref()),
     };
     let port = Port::open(&options.listen, options.advertise)?;
     let cores = || thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
@@ -146,15 +145,6 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
 /// that each have a link of their own.
 fn default_machine() -> String {
     format!("{}/{}", host::name(), outward_ip())
-}
-
-/// A worker finds its files by every URL of its store, so that they outlast a move or another spelling.
-fn locate_state(scratch: PathBuf, store: &Store, name: Option<&str>) -> Location {
-    let own_url = real_url(store.url()).unwrap_or_else(|_| store.url().to_owned());
-    let aliases =
-        StoreIdentity::read(store).ok().flatten().map(|identity| identity.own_urls()).unwrap_or_default();
-    let location = Location::new(scratch, &own_url, name).with_alias(store.url());
-    aliases.iter().fold(location, |location, url| location.with_alias(url))
 }
 
 fn make_scratch(scratch: PathBuf, store: &Store) -> Result<PathBuf, Error> {
