@@ -94,7 +94,11 @@ that ran nothing else. The figures are the medians of the reports of three runs,
 
 Every answer of the first three rows was verified. The benchmark's own time limit ended each series during or just after the last job, so that has only two runs, and neither was verified.
 The medians are 2 to 3% higher, and all ranges overlap. That includes checkpoints that are [always encrypted](bugs/checkpoints-within-a-machine-are-clear.md), the reading back of parts, hashes of the input, and checks for overflow in the crates that decide.
-None of those was timed by itself. Why the loss cost more supersteps has not been examined.
+None of those was timed by itself.
+
+The supersteps that a loss costs depend on where it falls between two checkpoints, so two runs say little. The distance from the current superstep to the protected one was therefore sampled through whole jobs:
+200 updates on `generated:web?scale=22` and eight machines, four times for each commit, side by side on a busy machine. Its mean was 8.2 to 9.3 supersteps at `eff07101`, and 7.1 to 8.5 at `a23bfc9c`. The greatest was 22 and 20.
+Both took a checkpoint about every 16 supersteps, and protected it within two. So protection lags no more than it did.
 
 The log has format 4. It only adds variants and fields with defaults to format 3, which coordinators therefore read as it is. A migration would have given every open job a new key and
 removed its claim, which is where most bugs of `store migrate` lie. The price is that no logged type may be renamed or removed.
