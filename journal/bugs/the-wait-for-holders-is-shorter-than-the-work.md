@@ -10,4 +10,4 @@
 
 **Test.** `dead_holders_are_awaited_for_as_long_as_the_work_took_under_any_leader`, `an_outage_of_the_store_does_not_use_up_the_wait`, `a_lone_member_is_awaited_beside_an_old_disk_under_any_leader` and `a_checkpoint_that_cannot_be_read_is_tried_for_as_long_as_its_work_took`. The simulator's `--bad-disks` failed on this before the fix.
 
-**Cost.** If the disks never return, a loss beyond the code costs up to twice the time. A loss within it, or of ephemeral workers, has no wait. A long job logs a few dozen more entries. A new leader starts the wait anew, and may not know of the last fifth of the work.
+**Cost.** If the disks never return, a loss beyond the code costs up to twice the time. A loss within it, or of ephemeral workers, has no wait. A long job logs a few dozen more entries. A new leader [carries the wait on](a-new-leader-begins-the-waits-again.md), but may not know of the last fifth of the work.

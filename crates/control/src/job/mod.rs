@@ -394,6 +394,9 @@ impl Job {
             let timeline = &self.meter.tally().timeline;
             events.extend(self.durability.as_ref().and_then(|it| it.news(record, timeline, context)));
         }
+        if events.is_empty() && record.stage == Stage::Active {
+            events.extend(self.durability.as_ref().and_then(|it| it.news_of_waits(record, context)));
+        }
         // Until the files that it names have been seen, an entry waits as it does for a busy log.
         let files = events.iter().flat_map(checkpoints::files_of);
         let has_seen_files = self.saved_file_check.has_seen(&self.io, &context.config.store_url, files);

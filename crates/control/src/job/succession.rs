@@ -27,7 +27,6 @@ use super::pace::Pace;
 use super::placement::{self, PlacementOutcome, Placer, Replacement};
 use super::status::Meter;
 use crate::Tick;
-use crate::io::Streak;
 use crate::ledger::{Assignment, JobEvent, JobRecord};
 use crate::scheduler::{Demand, Preemption};
 
@@ -94,8 +93,6 @@ pub(super) struct Succession {
     first_pause: Option<FirstPause>,
     /// When the job last had workers while it was paused.
     kept_workers_at: Option<Tick>,
-    /// For how long the job has lacked workers of its own build.
-    outdated: Streak,
     /// The attempt whose successor is on its way to the log.
     succeeded: Option<Attempt>,
 }
@@ -164,7 +161,12 @@ impl Succession {
         let quarters = 4 + u32::from(attempt.is_being_taken_over());
         let work = placement::stake(&placer, job.meter, job.pace, Some(0)) * quarters / 4;
         let grace = work.max(OUTDATED_TIMEOUTS * context.config.failure_timeout);
-        if self.outdated.exceeds(context.io, placer.is_outdated() && !job.is_log_obstructed, grace) {
+        if job.durability.gives_up_its_build(
+            record,
+            placer.is_outdated() && !job.is_log_obstructed,
+            grace,
+            context,
+        ) {
             return Next::Requeue;
         }
         let placement = self.replacement.fill(&placer, job.meter, job.pace);

@@ -161,6 +161,8 @@ pub enum JobEvent {
     /// A listing has shown `_SUCCESS` over a harmed answer, and the job is about to fail for this reason. It removes its marker
     /// but leaves its parts, which a reader may have begun to take.
     Spoilt(String),
+    /// The job has waited so long for work that it would otherwise give up. It is logged as the waits grow.
+    Waited(Waited),
 }
 
 impl JobEvent {
@@ -217,6 +219,14 @@ pub struct Reliance {
     pub local: Option<CheckpointId>,
     /// Oldest first. Each survives more than the next.
     pub safeguards: Vec<Safeguard>,
+}
+
+/// For how long a job has held on to its checkpoint without being able to resume from it, by what it lacked.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Waited {
+    pub holders_ms: u64,
+    pub build_ms: u64,
+    pub stored_file_ms: u64,
 }
 
 /// A checkpoint that has been protected, and the workers that then had its files. It may have lost some since.

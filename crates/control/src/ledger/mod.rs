@@ -169,6 +169,7 @@ pub struct AttemptRecord {
     /// Why this one ended, if the job has paused since.
     pub paused_for: Option<String>,
     pub has_yielded: bool,
+    pub waited: Waited,
     /// Whether its parts were committed, and have been taken back.
     pub is_retracted: bool,
     /// The job's age when this attempt began.
@@ -494,6 +495,7 @@ impl JobRecord {
                     attempt.reason.take().map(|why| format!("a move failed, which was made as {why}"));
             }
             JobEvent::Paused(reason) => self.attempt_mut().paused_for = Some(reason),
+            JobEvent::Waited(waited) => self.attempt_mut().waited = waited,
             JobEvent::Yielded => self.attempt_mut().has_yielded = true,
             JobEvent::Requeued => {
                 self.former_workers = self.start.as_ref().map_or(0, |start| start.workers);
@@ -585,6 +587,7 @@ impl JobRecord {
             is_move: self.moves.last() == Some(&self.last_attempt),
             paused_for: None,
             has_yielded: false,
+            waited: Waited::default(),
             is_retracted: false,
             began_after: Duration::from_secs_f64(self.tally.status.seconds.total),
             input_bytes_before: self.tally.status.input_bytes_read,

@@ -36,4 +36,5 @@ mod silence;
 mod slowness;
 mod sound_workers;
 mod storage;
+mod waits;
 mod world;

@@ -360,3 +360,20 @@ fn a_checkpoint_stays_until_it_is_synced_although_newer_ones_come_sooner() {
     // These are being uploaded, synced, next to be synced, and the newest.
     assert_eq!(world.kept_supersteps(0), [1, 2, 3, 8]);
 }
+
+#[test]
+fn a_former_member_that_reaches_nobody_does_not_keep_newer_checkpoints_from_being_protected() {
+    let mut world = World::running(6, JobSpec { min_workers: Some(2), ..spec("out", 6) });
+    world.checkpoint_on_peers(5);
+    world.files.isolated.insert(1);
+    world.complain(1, FailureReason::Unfit("its network card has failed".into()));
+    world.kill_worker(2);
+    world.assert_resumes_from(5);
+    for superstep in 6..12 {
+        world.run(TIMEOUT);
+        world.checkpoint_on_peers(superstep);
+    }
+    world.run(3 * TIMEOUT);
+    let status = world.status();
+    assert_eq!((status.peer_checkpoint_superstep, status.saving.survives.machines), (Some(11), 2));
+}

@@ -145,7 +145,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             moves::check_move(world, job, &attempt)?;
             job.attempts.push(attempt);
         }
-        JobEvent::Recounted | JobEvent::Safeguarded(_) => {}
+        JobEvent::Recounted | JobEvent::Safeguarded(_) | JobEvent::Waited(_) => {}
         JobEvent::Requeued => {
             ensure!(world.scenario.theme == Theme::Upgrade, "a job is queued again without an upgrade");
             let last = job

@@ -6,7 +6,7 @@ use std::time::Duration;
 use lockstep_protocol::{CheckpointName, JobStatus, Rank};
 
 use super::catalogue::Catalogue;
-use super::holder_wait::HolderWait;
+use super::wait::Wait;
 use crate::Tick;
 use crate::job::attempt::LiveAttempt;
 use crate::job::context::Context;
@@ -21,7 +21,7 @@ pub(in crate::job) struct Blockers {
     blocked_attempts: u32,
     preempted_since: Option<Tick>,
     /// It begins when a preempted job misses a checkpoint, and lasts as long as the work took that was unsaved then.
-    last_chance: Option<(HolderWait, Duration)>,
+    last_chance: Option<(Wait, Duration)>,
 }
 
 /// The checkpoints that one member has missed since the last whole one.
@@ -78,7 +78,7 @@ impl Blockers {
             self.last_chance = None;
             return false;
         }
-        let begin = || (HolderWait::default(), stake().max(LEAST_TIMEOUTS * context.config.failure_timeout));
+        let begin = || (Wait::default(), stake().max(LEAST_TIMEOUTS * context.config.failure_timeout));
         let (wait, stake) = self.last_chance.get_or_insert_with(begin);
         wait.advance(true, context);
         !wait.is_worth(*stake, context)

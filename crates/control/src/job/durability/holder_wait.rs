@@ -1,14 +1,11 @@
-//! The one wait of a recovery: for workers whose files would make a newer checkpoint whole.
-//!
-//! The job waits for as long as going on without them would cost. Only time in which it could have gone on counts, and only while
-//! the store answers, since workers find their leader through the store.
+//! Which absent workers a recovery waits for, because their files would make a newer checkpoint whole.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lockstep_protocol::Incarnation;
 
-use crate::Tick;
+use super::wait::Wait;
 use crate::io::Task;
 use crate::job::context::Context;
 use crate::ledger::Holder;
@@ -20,21 +17,18 @@ const LEAST_TIMEOUTS: u32 = 2;
 /// A standby may reach such a worker, and gets this many failure timeouts to find that out and take over.
 const STANDBY_TIMEOUTS: u32 = 12;
 
-/// It serves one change of attempt, and those that follow because the checkpoint could not be read. Others time the waits
-/// for room, for an unreadable file, and for the checkpoint of a preempted job.
 #[derive(Default)]
 pub(super) struct HolderWait {
-    waited: Duration,
-    counted_to: Option<Tick>,
     /// Each of these ends when that worker proves to be dead.
     probes: BTreeMap<Incarnation, Task<()>>,
 }
 
 impl HolderWait {
-    /// Returns the name of one of the `holders` that is absent, while the wait for it is worth the `stake`.
+    /// Returns the name of one of the `holders` that is absent, while the `wait` for it is worth the `stake`.
     /// With `are_returning`, others have come back with their files, so the rest of that wave is waited for too.
     pub fn await_any<'a>(
         &mut self,
+        wait: &Wait,
         holders: impl Iterator<Item = &'a Holder>,
         (stake, are_returning): (Duration, bool),
         context @ Context { io, membership, config, .. }: &Context,
@@ -58,21 +52,7 @@ impl HolderWait {
             None => (absent.iter().find(|it| !it.is_ephemeral)?, 0),
         };
         let is_in_wave = are_returning && silent.is_empty() && !membership.arrivals_have_stopped(WAVE_GAP);
-        (is_in_wave || self.is_worth(stake.max(least_timeouts * config.failure_timeout), context))
+        (is_in_wave || wait.is_worth(stake.max(least_timeouts * config.failure_timeout), context))
             .then(|| awaited.name.clone())
-    }
-
-    /// Returns whether a job still holds on to work that would take so long to redo.
-    pub fn is_worth(&self, stake: Duration, Context { io, .. }: &Context) -> bool {
-        !io.has_reached(io.now() + stake.saturating_sub(self.waited))
-    }
-
-    /// Begins a step. The time since the last one counts if the job `has_waited` in it.
-    pub fn advance(&mut self, has_waited: bool, context: &Context) {
-        let now = context.io.now();
-        let before = self.counted_to.replace(now).unwrap_or(now);
-        if has_waited && !context.is_in_doubt && context.log_obstacle.is_none() {
-            self.waited += now - before;
-        }
     }
 }

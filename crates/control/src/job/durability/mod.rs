@@ -29,14 +29,15 @@ mod room;
 mod safeguards;
 mod second_opinion;
 mod upload;
+mod wait;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lockstep_checkpoint::Census;
 use lockstep_protocol::{
-    Checkpoint, CheckpointId, CheckpointName, FileOrders, Incarnation, KeptFiles, Phase, Sources, Tolerance,
-    WorkerInfo,
+    Checkpoint, CheckpointId, CheckpointName, FileOrders, Incarnation, JobState, KeptFiles, Phase, Sources,
+    Tolerance, WorkerInfo,
 };
 use rustc_hash::FxHashMap;
 
@@ -52,6 +53,7 @@ use self::retention::CheckpointRetention;
 use self::safeguards::Safeguards;
 use self::second_opinion::SecondOpinion;
 use self::upload::Uploader;
+use self::wait::{RecoveryWaits, Wait};
 use super::placement::Exclusions;
 use super::status::Meter;
 use crate::Tick;
@@ -95,9 +97,11 @@ pub(super) struct Durability {
     interval_limit: IntervalLimit,
     holder_wait: HolderWait,
     second_opinion: SecondOpinion,
+    waits: RecoveryWaits,
     is_waiting: bool,
+    awaits_build: bool,
     /// For how long executors have lacked the room of this job's checkpoints, since the store got the one that is named.
-    room_wait: HolderWait,
+    room_wait: Wait,
     /// The work that the store lacked when that wait began. The job may compute on, which must not lengthen the wait.
     room_stake: Option<Duration>,
     room_wait_since: Option<CheckpointId>,
@@ -172,7 +176,7 @@ impl Durability {
         });
         self.second_opinion.begin_attempt(self.is_rereading);
         if !self.is_rereading {
-            self.holder_wait = HolderWait::default();
+            (self.holder_wait, self.waits) = (HolderWait::default(), RecoveryWaits::inherit(logged.waited));
         }
         (self.proposed, self.is_finished, self.next_review) = Default::default();
     }
@@ -192,13 +196,17 @@ impl Durability {
         }
         self.room_wait.advance(self.is_in_the_way, context);
         let was_waiting = std::mem::take(&mut self.is_waiting);
-        let has_advanced =
-            |it: &LiveAttempt| it.furthest().is_some_and(|at| at.superstep > it.plan().first_superstep());
-        if self.is_rereading && attempt.as_deref().is_some_and(has_advanced) {
-            (self.is_rereading, self.holder_wait, self.second_opinion) = Default::default();
+        let has_recovered = |it: &LiveAttempt| match self.is_rereading {
+            true => it.furthest().is_some_and(|at| at.superstep > it.plan().first_superstep()),
+            // A new leader may reach the members that the last one was waiting for.
+            false => !it.is_being_taken_over() && meter.state().0 == JobState::Running,
+        };
+        if attempt.as_deref().is_some_and(has_recovered) {
+            (self.is_rereading, self.waits, self.second_opinion) = Default::default();
         }
-        self.holder_wait.advance(was_waiting || self.is_rereading, context);
-        self.second_opinion.wait.advance(self.is_rereading, context);
+        self.waits.holders.advance(was_waiting || self.is_rereading, context);
+        self.waits.build.advance(std::mem::take(&mut self.awaits_build), context);
+        self.waits.stored_file.advance(self.is_rereading, context);
         if !context.io.has_reached(self.next_review) {
             return;
         }
@@ -241,7 +249,9 @@ impl Durability {
         if let Some(attempt) = attempt.as_mut() {
             self.blockers.observe(context.io.now(), &catalogue, attempt, self.last_local);
             self.update_attempt(attempt, record, exclusions, context);
-            if let Some((worker, order)) = self.second_opinion.seek(&catalogue, attempt, context) {
+            if let Some((worker, order)) =
+                self.second_opinion.seek(&catalogue, attempt, &self.waits.stored_file, context)
+            {
                 self.orders.entry(worker).or_default().verify = Some(order);
             }
         }
@@ -289,7 +299,7 @@ impl Durability {
                 false if has_leavers => Urgency::Soon,
                 false => Urgency::Routine,
             };
-        self.protection.note_failures(now, catalogue, context.config.failure_timeout);
+        self.protection.note_failures(now, catalogue, (levels, urgency), context.config.failure_timeout);
         for (worker, order) in self.protection.step(context.io, catalogue, levels, urgency, longest_interval)
         {
             self.orders.entry(worker).or_default().protect.push(order);

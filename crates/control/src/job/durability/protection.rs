@@ -1,7 +1,7 @@
 //! Which checkpoint the workers are to erasure-code across their machines, and when.
 //!
-//! One checkpoint is protected at a time. The work is finished even if newer ones arrive meanwhile, and whatever happens to the
-//! attempt. Repair after a loss is the same work, since the orders name only the fragments that are missing.
+//! One checkpoint is protected at a time. The work is finished even if newer ones arrive meanwhile, unless a worker outside the
+//! attempt fails at it. Repair after a loss is the same work, since the orders name only the fragments that are missing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -73,16 +73,30 @@ impl Protection {
         self.target().map(|name| catalogue.protection(name, |_| true)).unwrap_or_default()
     }
 
-    pub fn note_failures(&mut self, now: Tick, catalogue: &Catalogue, failure_timeout: Duration) {
-        let failures = catalogue.reports().flat_map(|(_, files)| &files.failures);
-        let undelivered = failures.flat_map(|(segment, failure)| match failure {
-            TransferFailure::Undelivered(addresses) if Some(segment.checkpoint) == self.target() => {
-                &addresses[..]
+    /// The members reach each other, but any other worker may be cut off from all. So its failures are held against nobody
+    /// while the job computes, and make the target yield to a newer checkpoint, of which the members have every segment.
+    pub fn note_failures(
+        &mut self,
+        now: Tick,
+        catalogue: &Catalogue,
+        (levels, urgency): (Levels, Urgency),
+        failure_timeout: Duration,
+    ) {
+        let (target, mut undelivered) = (self.target(), Vec::new());
+        for (worker, files) in catalogue.reports() {
+            for (_, failure) in files.failures.iter().filter(|(it, _)| Some(it.checkpoint) == target) {
+                let is_member = catalogue.record.members().iter().any(|it| it.worker == *worker);
+                if !is_member && target < levels.local {
+                    self.target = None;
+                } else if let TransferFailure::Undelivered(addresses) = failure
+                    && (is_member || urgency != Urgency::Routine)
+                {
+                    undelivered.extend(addresses);
+                }
             }
-            _ => &[],
-        });
+        }
         let since = |address: &String| (address.clone(), *self.failing_since.get(address).unwrap_or(&now));
-        self.failing_since = undelivered.map(since).collect();
+        self.failing_since = undelivered.into_iter().map(since).collect();
         self.avoided_until.retain(|_, until| now < *until);
         let has_lasted =
             |_: &String, since: &mut Tick| now - *since >= UNDELIVERED_TIMEOUTS * failure_timeout;

@@ -16,11 +16,12 @@ use std::time::Duration;
 use lockstep_protocol::{CheckpointName, FailureReason, Work, WorkerInfo};
 
 use super::catalogue::{Catalogue, Role};
+use super::wait::{Wait, most_unlogged};
 use super::{Durability, Resumption};
 use crate::job::attempt::LiveAttempt;
 use crate::job::context::Context;
 use crate::job::placement::Exclusions;
-use crate::ledger::{Assignment, Holder, JobEvent, JobRecord, Reliance, Timeline};
+use crate::ledger::{Assignment, Holder, JobEvent, JobRecord, Reliance, Timeline, Waited};
 
 impl Durability {
     /// Chooses the newest checkpoint that the job has not abandoned and that the members of `assignment` can read.
@@ -46,7 +47,7 @@ impl Durability {
         };
         let is_damaged = attempt.complaints_of_damage().next().is_some();
         let unreadable = unreadable
-            .filter(|_| is_damaged || !self.holder_wait.is_worth(best_without(unreadable).1, context));
+            .filter(|_| is_damaged || !self.waits.holders.is_worth(best_without(unreadable).1, context));
         let (choice, redo_time) = best_without(unreadable);
         if let Some(reason) = self.reason_to_wait(choice, unreadable, redo_time, &catalogue, attempt, context)
         {
@@ -56,6 +57,28 @@ impl Durability {
         // The choice must not be released while the entry that names it is on its way to the log.
         self.proposed.extend(context.is_log_ready.then_some(choice));
         Resumption::From(choice)
+    }
+
+    /// Returns whether a job that `is_outdated` has waited for workers of its own build for as long as the `stake`.
+    pub fn gives_up_its_build(
+        &mut self,
+        record: &JobRecord,
+        is_outdated: bool,
+        stake: Duration,
+        context: &Context,
+    ) -> bool {
+        if context.membership.joined_for(record).any(|it| it.build == record.started().build) {
+            self.waits.build = Wait::default();
+        }
+        self.awaits_build = is_outdated;
+        is_outdated
+            && !self.waits.build.is_worth(stake, context)
+            && !context.membership.awaits_first_reports()
+    }
+
+    /// Returns what the next leader should know of the job's waits.
+    pub fn news_of_waits(&self, record: &JobRecord, context: &Context) -> Option<JobEvent> {
+        self.waits.news(record.attempt.as_ref()?.waited, context).map(JobEvent::Waited)
     }
 
     /// Returns what the next leader should know of the workers' checkpoints, if the log has fallen too far behind.
@@ -114,7 +137,10 @@ impl Durability {
         }
         // Without a member's word, the job may have computed from its last entry until the next would have been due.
         let unlogged = self.job_age.saturating_sub(logged_age + (context.io.now() - inherited_at));
-        Some(most_unlogged(logged_work(record, &record.tally.timeline), context).min(unlogged))
+        let most = most_unlogged(logged_work(record, &record.tally.timeline), context);
+        // The entry of a wait sets no such bound, since its leader may have known no more than this one.
+        let has_waited = record.attempt.as_ref().is_some_and(|it| it.waited != Waited::default());
+        Some(if has_waited { most } else { most.min(unlogged) })
     }
 
     /// Returns why the job should wait for a newer checkpoint than `choice`, if it should.
@@ -156,7 +182,7 @@ impl Durability {
             true => {
                 let members = Vec::from_iter(members().map(Holder::from));
                 let holders = members.iter().chain(safeguards.flat_map(|it| &it.holders));
-                self.holder_wait.await_any(holders, (redo_time, are_returning), context)
+                self.holder_wait.await_any(&self.waits.holders, holders, (redo_time, are_returning), context)
             }
             false => None,
         };
@@ -168,7 +194,7 @@ impl Durability {
             format!(
                 "waiting a moment for worker {name}, which may have the only copy of part of the newest checkpoint"
             )
-        } else if has_newer_on_cut_off && self.holder_wait.is_worth(redo_time, context) {
+        } else if has_newer_on_cut_off && self.waits.holders.is_worth(redo_time, context) {
             "waiting a moment for the workers that are cut off to pass the newest checkpoint on".to_owned()
         } else {
             return None;
@@ -210,9 +236,4 @@ fn is_inherited_with_checkpoints(record: &JobRecord, attempt: &LiveAttempt) -> b
 fn logged_work(record: &JobRecord, timeline: &Timeline) -> Duration {
     let logged = record.reliance.local.and_then(|id| record.name_of(id));
     timeline.time_to(logged.map_or(0, |name| name.superstep))
-}
-
-/// Returns how much work may follow the `logged` before the log hears of it. A long job thus takes a few dozen entries.
-fn most_unlogged(logged: Duration, context: &Context) -> Duration {
-    (logged / 4).max(context.config.failure_timeout)
 }

@@ -3,8 +3,8 @@
 use lockstep_protocol::{Incarnation, Rank, SegmentName, WorkerInfo};
 
 use super::catalogue::Catalogue;
-use super::holder_wait::HolderWait;
 use super::upload;
+use super::wait::Wait;
 use crate::io::{Io, Task};
 use crate::job::attempt::LiveAttempt;
 use crate::job::context::Context;
@@ -12,7 +12,6 @@ use crate::job::context::Context;
 /// It serves the attempts in a row that fail to read one checkpoint.
 #[derive(Default)]
 pub(super) struct SecondOpinion {
-    pub wait: HolderWait,
     /// The leader's reading of a file of the checkpoint before, in this attempt.
     fallback_reading: Option<Task<Option<bool>>>,
     /// Whether that succeeded in the last attempt. A success in this one may only mean that the error has just passed.
@@ -24,7 +23,6 @@ impl SecondOpinion {
         let mut last = std::mem::take(self);
         if is_rereading {
             self.has_fallback = Task::take_result(&mut last.fallback_reading) == Some(Some(true));
-            self.wait = last.wait;
         }
     }
 
@@ -35,6 +33,7 @@ impl SecondOpinion {
         &mut self,
         catalogue: &Catalogue,
         attempt: &mut LiveAttempt,
+        wait: &Wait,
         context: &Context,
     ) -> Option<(Incarnation, (SegmentName, String))> {
         let (segment, path) = attempt.unverified_segment().map(|(segment, path)| (segment, path.clone()))?;
@@ -65,7 +64,7 @@ impl SecondOpinion {
         let before = fallback.filter(|_| self.has_fallback).map_or(0, |it| it.id.superstep);
         let [from, to] = [before, id.superstep].map(|superstep| record.tally.timeline.time_to(superstep));
         let is_given_up =
-            !self.wait.is_worth(to.saturating_sub(from).max(context.config.failure_timeout), context);
+            !wait.is_worth(to.saturating_sub(from).max(context.config.failure_timeout), context);
         attempt.second_opinions.insert(path, is_sound.or(is_given_up.then_some(false)));
         None
     }
