@@ -23,6 +23,7 @@ and 3% of those of `eventually` to up to 300 ms. A test that waits for a state w
 | What a restart redoes | It waited for one worker's note, and that worker stood a superstep behind the status | It takes the greatest note, as the leader does |
 | The loss of all executors | The kills came 200 ms apart, so the job recovered between them, from reports that were a moment old | All are found before any is killed |
 | A `run` whose processes cannot serve | It ended while it listed the input, and its inspector took a moment to die | The test waits for that one process |
+| A move after SIGTERM | The status showed the notice before the members had their orders, and a job of 20 supersteps ended first | The test waits until every member has its order |
 
 **A wrong guess.** Members look at the input once. If they regain the right later and the leader does not, the job goes on waiting.
 

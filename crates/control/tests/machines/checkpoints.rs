@@ -175,6 +175,27 @@ fn one_members_word_does_not_cost_a_job_with_a_spare_the_checkpoint_that_only_wo
 }
 
 #[test]
+fn the_others_are_not_sent_for_files_to_a_member_that_could_not_get_theirs() {
+    let mut world = World::running(4, JobSpec { min_workers: Some(2), ..spec("out", 4) });
+    world.checkpoint_on_peers(10);
+    world.run(SECOND);
+    world.files.isolated.insert(0);
+    world.checkpoint_on_peers(50);
+    world.begins_by_loading = true;
+    world.kill_executor(1);
+    for _ in 0..30 {
+        world.run(SECOND);
+        if !world.member_names().contains(&"w0".into()) {
+            break;
+        } else if world.executors.contains_key(&0) {
+            world.complain(0, FailureReason::SegmentUnreadable("connection reset".into()));
+        }
+    }
+    assert_eq!(world.member_names(), ["w3", "w1", "w2"]);
+    assert_eq!(world.resumed_superstep(), Some(10));
+}
+
+#[test]
 fn a_checkpoint_on_the_workers_that_no_member_can_read_gives_way_to_the_stores() {
     for failure in READ_FAILURES {
         let mut world = World::running(3, spec("out", 2));

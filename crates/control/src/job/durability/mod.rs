@@ -412,8 +412,12 @@ impl Durability {
             let catalogue = Catalogue::new(record, context.membership, role_of);
             let census = catalogue.census(name);
             // An attempt does not outlast a member, so a segment that a member has needs no other source.
-            let is_member = |&site: &usize| attempt.rank_of(catalogue.workers[site].incarnation).is_some();
-            let sources_of = |census: &Census, rank| match census.holders(rank).iter().any(is_member) {
+            // But one that has been evicted before may still be unable to send it.
+            let is_reliable = |&site: &usize| {
+                let worker = catalogue.workers[site];
+                attempt.rank_of(worker.incarnation).is_some() && exclusions.evictions_of(worker) == 0
+            };
+            let sources_of = |census: &Census, rank| match census.holders(rank).iter().any(is_reliable) {
                 _ if self.retention.has_released(name) => Sources::default(),
                 true => Sources { fragments: Vec::new(), ..census.sources(rank) },
                 false => census.sources(rank),

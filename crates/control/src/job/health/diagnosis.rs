@@ -191,8 +191,13 @@ impl Diagnosis {
             }
         }
         let crowding = Some(Crowding { members: attempt.members().len(), is_certain: false });
-        let unfit = Verdict { evictions: evidence.unfit.clone(), crowding, ..Verdict::default() };
-        let mut verdicts = vec![unfit];
+        // No checkpoint may count on the files of a member that could not get those of its peers.
+        let has_failed_to_read = |(rank, _): &Eviction| attempt.failed_readers().any(|it| it == *rank);
+        let (cut_off, unfit) = evidence.unfit.iter().cloned().partition(has_failed_to_read);
+        let mut verdicts = vec![
+            Verdict { evictions: unfit, crowding, ..Verdict::default() },
+            Verdict { evictions: cut_off, crowding, are_cut_off: true, ..Verdict::default() },
+        ];
         let slow_machines = slow_links.recent_suspects(io.now(), timeout * SUSPICION_TIMEOUTS);
         let was_outage = silences.was_shared(io.now(), timeout);
         let placer = Placer { record, attempt, exclusions, footprint: meter.footprint(), context };

@@ -36,10 +36,17 @@ fn share_of(status: &JobStatus, name: &str) -> f64 {
 
 /// Gives the workers notice while the job stands still, and waits until its members have been ordered to stop.
 pub(super) fn give_notice(rig: &NetworkRig, job: &Job, leavers: &[&str]) {
+    for member in send_notice(rig, job, leavers).workers {
+        rig.await_log(&member.name, "is to stop for a move");
+    }
+}
+
+/// Gives the first status that shows the notice. The coordinator's orders may still be on their way.
+fn send_notice(rig: &NetworkRig, job: &Job, leavers: &[&str]) -> JobStatus {
     leavers.iter().for_each(|name| assert!(rig.signal(name, Target::Both, Signal::TERM)));
     let ending =
         if leavers.len() == 1 { "is leaving" } else { &format!("{} more are leaving", leavers.len() - 1) };
-    job.until(|status| status.reason.as_ref().is_some_and(|reason| reason.contains(ending)));
+    job.until(|status| status.reason.as_ref().is_some_and(|reason| reason.contains(ending)))
 }
 
 /// The job goes on before the run without faults is made, since a worker that is leaving cannot wait for that.
@@ -220,7 +227,7 @@ fn hold_move(moment: Moment) -> (NetworkRig, Job) {
         rig.hold_writes("c0", "/log/");
     }
     let entries = rig.count_writes("c0", "/log/");
-    give_notice(&rig, &job, &["w1"]);
+    send_notice(&rig, &job, &["w1"]);
     match moment {
         Moment::Ordered => {}
         Moment::Stopped => _ = job.creep_until(|_| 256, |_| rig.count_writes("c0", "/log/") > entries),
@@ -286,8 +293,6 @@ fn members_that_have_stopped_compute_on_when_their_coordinator_is_frozen() {
     let mut job = rig.submit("job", CHECKSUM, [2, 3], NEVER_SAVED);
     job.advance_until(|status| status.superstep >= 3);
     give_notice(&rig, &job, &["w1"]);
-    // The status can show the notice before the coordinator has sent its orders.
-    ["w0", "w1", "w2"].iter().for_each(|name| rig.await_log(name, "is to stop for a move"));
     assert!(rig.signal("c0", Target::Parent, Signal::STOP));
     let opened_at = Instant::now();
     rig.network().set_gate_open(true);
