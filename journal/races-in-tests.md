@@ -35,3 +35,4 @@ and 3% of those of `eventually` to up to 300 ms. A test that waits for a state w
 - The test of a job that stays with its build failed in 2 of 120 runs at a load average near 200. [A late rollback](bugs/job-shows-as-paused-before-its-next-attempt.md) was the cause.
 - At a load average over 300, the test of the loss of all executors once resumed from superstep 11 and not 19. The leader rolled back for the first executor's death.
   By the code, it then chooses a checkpoint from the other workers' last reports of their files, without waiting for newer ones. This was not reproduced.
+- At a load average over 500, the members of a frozen coordinator did not finish their 300 supersteps within the leaver's notice, in 3 of 5 runs.
