@@ -76,6 +76,7 @@ def test_a_timestamp_with_a_fraction_is_no_weight(tmp_path: Path) -> None:
         "travel_time_minute",
         "duration_minute",
         "flight_hour",
+        "trip_hour",
         "delay_day",
         "lead_time",
         "time",
