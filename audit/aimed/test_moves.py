@@ -9,13 +9,6 @@ from bucket import Bucket, Request
 from test_storage import bucket as bucket
 
 
-class KeptUrl(Exception):
-    """Only this is expected, so that a mistake in setting the case up still fails it."""
-
-
-@pytest.mark.xfail(
-    strict=True, raises=KeptUrl, reason="journal/bugs/an-alias-keeps-the-url-of-a-deleted-bucket.md"
-)
 def test_a_store_that_has_left_a_deleted_bucket_retires_its_url(
     bucket: Bucket, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -36,5 +29,4 @@ def test_a_store_that_has_left_a_deleted_bucket_retires_its_url(
         monkeypatch.setattr(Request, method, refuse)
     words = ["lockstep", "store", "alias", "--store=store"]
     urls = subprocess.run(words, check=True, capture_output=True, text=True).stderr
-    if "s3://old" in urls:
-        raise KeptUrl(urls)
+    assert "s3://old" not in urls

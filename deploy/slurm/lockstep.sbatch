@@ -180,7 +180,7 @@ trap 'trap "" TERM; cancel_or_requeue; exit 1' TERM
 mapfile -t nodes < <(sinfo --Node --nodes="$SLURM_JOB_NODELIST" --partition="$SLURM_JOB_PARTITION" \
     --noheader --format='%N %o')
 # Only a first start may found the store. If a later one finds none, its node lacks the disk.
-((${SLURM_RESTART_COUNT:-0} > 0)) || export LOCKSTEP_CREATE_STORE=1
+((${SLURM_RESTART_COUNT:-0} > 0)) || [[ -e ${store#file://}/identity ]] || export LOCKSTEP_CREATE_STORE=1
 for entry in "${nodes[0]}" "${nodes[-1]}"; do
     read -r node address <<<"$entry"
     keep_running coordinator --nodelist="$node" lockstep coordinator "${coordinator_options[@]}" \

@@ -6,8 +6,10 @@
 
 **Cause.** Only the identity of the moved store records the move. `StoreIdentity::lists` in `crates/node/src/identity.rs` reads that of the backup, which still has the former path as its own.
 
-**Fix.** None yet.
+**Fix.** `store alias` and each coordinator note a moved store's URLs under its id, in the user's state folder. A store is refused if that note leads to one of the same id that has retired its URL.
 
-**Test.** `test_a_backup_from_before_a_move_is_refused_at_the_former_path`, which is expected to fail.
+**Test.** `test_a_backup_from_before_a_move_is_refused_at_the_former_path`.
 
-**Cost.** None.
+**Cost.** Each check of a store looks for that note.
+
+**What is left.** A user without the note has nothing that tells the backup from a store that was restored in place. Any backup also passes on a machine that cannot see the moved store, since its path may be that machine's mount of the real one. `test_a_backup_at_a_former_path_is_refused_where_the_moved_store_is_out_of_sight` is expected to fail.

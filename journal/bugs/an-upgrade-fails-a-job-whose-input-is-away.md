@@ -1,6 +1,6 @@
 # An upgrade fails an open job whose input is away for a moment, or has gained a file
 
-**Harm:** a confirmed job fails. **Status:** fixed. **Found by:** a tester of operations.
+**Harm:** a confirmed job fails. **Status:** open. **Found by:** a tester of operations.
 
 **How it showed.** Jobs were queued under eff07101. When a coordinator of this version started, each failed within seconds if its folder or one of its files was away, or if the folder had a further file.
 After a restart without an upgrade, the same jobs waited for their files and were done.
@@ -12,5 +12,7 @@ If there are no names, it waits while there are fewer files than the fingerprint
 
 **Test.** `a_job_that_the_newest_release_has_queued_waits_for_an_input_that_is_away`, `a_job_whose_listing_is_another_builds_waits_for_files_that_are_away` and `an_input_that_is_listed_again_has_the_files_of_the_earlier_listing_and_no_others`.
 
-**Cost.** The first four fields of a listing must keep their encoding. The fingerprint stays stricter than a listing, so by the code a job still fails in two cases, neither of which was run.
+**Cost.** The first four fields of a listing must keep their encoding. The fingerprint stays stricter than a listing, so a job still fails in two cases.
 A large input's fingerprint has each file's change time, which renaming that very file alters. And an added file cannot be told apart without the names, which are not read from a migrated store, or for a prepared graph or one in WebGraph's format.
+
+**What is left.** In both cases only a sum of hashes is left, which cannot show that the job's own files are unchanged. `test_a_job_whose_listing_has_no_names_ignores_an_added_file` is expected to fail. The case of the renamed file was not run.

@@ -8,8 +8,8 @@ In an adopted copy of a store of `cfb7f4f` or `2fdcd74`, `resume` was accepted a
 **Cause.** `awaits_pin` in `crates/control/src/coordinator/requests/submission.rs` waits for a listing that nobody makes for a held job. `held::rule` only logs the end of a cancelled job, which is right for a copy but not for the original.
 `original::check_stopped` probably cannot decode the beacons of those releases.
 
-**Fix.** None yet.
+**Fix.** No submitter waits for the listing of a held job. In a store that has not been adopted, a held job whose claim names that store is cancelled like any other. The third case remains.
 
-**Test.** `test_a_repeated_submission_of_a_held_job_gets_an_answer` and `test_cancelling_a_job_that_a_migration_holds_frees_its_output`, which are expected to fail. The third case needs a running earlier release, and has no test.
+**Test.** `test_a_repeated_submission_of_a_held_job_gets_an_answer` and `test_cancelling_a_job_that_a_migration_holds_frees_its_output`. The third case needs a running earlier release, and has no test.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A submission is logged only after a scrub that began after it arrived. The log still has one copy, so an entry that is lost later must come from a backup.
 
-**Test.** `no_job_is_confirmed_behind_a_hole`.
+**Test.** `no_job_is_confirmed_behind_a_hole` passes, and `no_job_is_confirmed_behind_a_hole_in_a_long_log` is expected to fail.
 
 **Cost.** A submission waits for one listing of the log, beside the look at its output. Without the bound, the leader had 103 MiB after 1,759 small jobs, against 39 MiB after the 2,912 that `eff07101` took in the same 70 s. So a longer log has only its regular scrubs. A second copy of each entry would serve at any length.

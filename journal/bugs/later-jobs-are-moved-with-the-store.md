@@ -1,6 +1,6 @@
 # A job that is submitted after a move or an adoption is moved too
 
-**Harm:** a job is done with its output in the wrong place, or never ends. **Status:** open. **Found by:** a tester of the operator's tools.
+**Harm:** a job is done with its output in the wrong place, or never ends. **Status:** fixed. **Found by:** a tester of the operator's tools.
 
 **How it showed.** A store with outputs in it was moved, or a copy was adopted. A later job was given an output under the old URL, and the coordinator was restarted.
 In a bucket, a queued job was done and `wait` exited with 0, but the output lay under the new URL and the requested folder was empty. A running job paused and blamed its worker.
@@ -8,8 +8,8 @@ On a disk, a queued job waited for its token, the output of a finished job was c
 
 **Cause.** `find_move` in `crates/node/src/coordinator/relocation.rs` runs at every start, and never asks whether a job is older than the move.
 
-**Fix.** None yet.
+**Fix.** `store alias` and `store adopt` record in the identity how long the log was when the store left each URL. Only jobs that were submitted before that are followed.
 
-**Test.** `test_a_job_that_is_submitted_after_a_move_keeps_its_output`, which is expected to fail.
+**Test.** `test_a_job_that_is_submitted_after_a_move_keeps_its_output`.
 
-**Cost.** None.
+**Cost.** `store alias` reads the log when it retires a URL, and `identity` has a further field.

@@ -18,7 +18,7 @@ from concurrent.futures import Future
 from contextlib import suppress
 from typing import IO, Any, cast
 
-from .arguments import option_words
+from .arguments import flag_words, option_words
 from .client import Connection, attach
 from .cluster import RunningCluster
 from .command import executable
@@ -81,6 +81,7 @@ class RayCluster(RunningCluster):
 
     def __init__(self, store_url: str, env: dict[str, str]) -> None:
         super().__init__(store_url)
+        self._store_url = store_url
         self._env = env
         self._actors: list[Any] = []
         self._worker_names: set[str] = set()
@@ -90,9 +91,10 @@ class RayCluster(RunningCluster):
         self._coordinator_places = ray.util.placement_group(bundles, strategy="SPREAD")
 
     def add_coordinators(self, options: Mapping[str, object]) -> None:
+        is_new = not os.path.exists(f"{self._store_url}/identity")
         for place in range(COORDINATORS):
             strategy = PlacementGroupSchedulingStrategy(self._coordinator_places, place)
-            words = ["coordinator", *option_words(options)]
+            words = ["coordinator", *option_words(options), *flag_words(create_store=is_new)]
             self._add(words, num_cpus=0, memory=COORDINATOR_MEMORY_BYTES, scheduling_strategy=strategy)
 
     def add_workers(self, count: int, threads: int, memory_bytes: int, scratch: str | None) -> None:
@@ -152,9 +154,9 @@ class Process:
         if words[0] == "worker":
             # Ray chooses the node, and may choose another when it restarts the actor.
             words = [*words, f"--machine={host}"]
-        elif not ray.get_runtime_context().was_current_actor_reconstructed:
+        elif ray.get_runtime_context().was_current_actor_reconstructed:
             # A coordinator that finds no store after a restart is on a node that lacks the disk.
-            words = [*words, "--create-store"]
+            words = [word for word in words if word != "--create-store"]
         self._ending = Future[str]()
         prctl, actor_pid = ctypes.CDLL(None).prctl, os.getpid()
 

@@ -47,8 +47,8 @@ def await_next_checkpoint() -> None:
 class Site(ExitStack):
     """The processes of one test. They write to one log."""
 
-    def start(self, words: str) -> Process:
-        line = f"setpriv --pdeathsig KILL lockstep {words}".split()
+    def start(self, words: str, wrapper: str = "") -> Process:
+        line = f"setpriv --pdeathsig KILL {wrapper} lockstep {words}".split()
         with open("processes.log", "a") as log:
             process = self.enter_context(subprocess.Popen(line, stderr=log))
         self.callback(process.kill)
@@ -90,3 +90,14 @@ def site(temporary: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Site]:
     monkeypatch.delenv("LOCKSTEP_LOG", raising=False)
     with Site() as processes:
         yield processes
+
+
+def backup_script() -> str:
+    """Returns the manual's lines that copy `$store` to `$backup`."""
+    manual = (Path(__file__).resolve().parents[2] / "docs/store.md").read_text()
+    return manual.partition("## Backing up")[2].partition("```sh")[2].partition("```")[0]
+
+
+def back_up(before: str = "") -> None:
+    lines = f"store=store backup=backup\n{before}\n{backup_script()}"
+    subprocess.run(["sh", "-c", lines], check=True, timeout=120)

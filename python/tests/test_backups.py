@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -17,6 +18,8 @@ from sites import (
     Site,
     attempt,
     await_next_checkpoint,
+    back_up,
+    backup_script,
     do,
     resumed_superstep,
     status,
@@ -67,8 +70,7 @@ def test_the_manuals_backup_of_a_running_cluster_has_its_checkpoints_and_program
         v.value = 1
         v.vote_to_halt()
 
-    manual = (Path(__file__).resolve().parents[2] / "docs/store.md").read_text()
-    lines = manual.partition("## Backing up")[2].partition("```sh")[2].partition("```")[0]
+    lines = backup_script()
     leader, worker = site.lead(), site.work()
     submit(ENDLESS)
     with lockstep.connect("store") as cluster:
@@ -290,3 +292,71 @@ def test_other_files_in_the_logs_folder_make_no_job_expire(site: Site) -> None:
     wait_until(lambda: not status()["jobs"])
     age_seconds = time.time() - status("ranks")["ended_unix_seconds"]
     assert age_seconds > 18, age_seconds
+
+
+def test_the_manuals_backup_of_a_store_in_a_private_folder_is_private(site: Site) -> None:
+    os.mkdir("private", 0o700)
+    os.mkdir("private/store")
+    os.chmod("private/store", 0o755)
+    os.symlink("private/store", "store")
+    stop(site.lead())
+    back_up()
+    mode = os.stat("backup").st_mode
+    assert mode & 0o007 == 0, oct(mode)
+
+
+def test_the_manuals_backup_sees_the_log_grow_beside_another_file(site: Site) -> None:
+    site.lead()
+    Path("store/log/coordinator.log").touch()
+    job = f"lockstep submit {SHORT} --output ranks --job-id ranks --store store"
+    grow = f"cd {os.getcwd()}; [ -e grown ] || {{ {job} && ls store/log >grown; }}"
+    back_up(f'xargs() {{ command xargs "$@" || return; {grow}; }}')
+    missed = set(Path("grown").read_text().split()) - set(os.listdir("backup/log"))
+    assert not missed, missed
+
+
+def test_the_manuals_backup_passes_over_a_broken_link_and_follows_a_sound_one(site: Site) -> None:
+    keep_on_another_disk("log")
+    stop(site.lead())
+    os.symlink("nowhere", "store/latest")
+    back_up("sleep() { exit 1; }")
+    assert not os.path.islink("backup/log")
+    assert sorted(os.listdir("backup/log")) == sorted(os.listdir("store/log"))
+
+
+def test_the_retention_removes_all_tables_of_a_killed_client(site: Site) -> None:
+    leader = site.lead()
+    site.work()
+    tables = "seeds=pyarrow.table({'id': [1]}), targets=pyarrow.table({'id': [2]})"
+    call = f"lockstep.connect('store').submit('sssp', [(1, 2)], {tables}, output='paths', job_id='paths')"
+    subprocess.run(
+        [sys.executable, "-c", f"import lockstep, os, pyarrow; job = {call}; os._exit(0)"], check=True
+    )
+    do("lockstep wait paths --store store")
+    stop(leader)
+    for pattern, days in ("log/*", 3), ("clients/*/*", 2):
+        for file in Path("store").glob(pattern):
+            os.utime(file, (time.time() - days * 24 * 3600,) * 2)
+    site.lead(options="--retention 1s")
+
+    def left() -> list[str]:
+        return [name for _, _, names in os.walk("store/clients") for name in names]
+
+    wait_until(lambda: not left())
+
+
+def test_a_job_that_is_done_by_its_receipt_in_a_copy_can_be_submitted_again(site: Site) -> None:
+    leader = site.lead()
+    Path("store/links.tsv").write_text("1 2\n")
+    submit("wcc --input store/links.tsv")
+    back_up()
+    site.work()
+    do("lockstep wait ranks --store store")
+    stop(leader)
+    do("lockstep store adopt --store backup")
+    site.lead("backup")
+    do("lockstep resume ranks --store backup")
+    do("lockstep wait ranks --store backup")
+    job = "wcc --input backup/links.tsv --output disk/ranks --job-id ranks"
+    reply = attempt(f"lockstep submit {job} --store backup")
+    assert reply.returncode == 0, reply.stderr

@@ -5,7 +5,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from sites import Site, attempt, do, status, stop
+from sites import SHORT, Site, attempt, back_up, backup_script, do, status, stop, submit
 from sites import site as site
 from support import wait_until
 from test_store_tools import AS_ROOT, CLUSTER_USER, needs_root, unpack
@@ -36,8 +36,7 @@ def test_the_manuals_backup_is_whole_although_its_disk_was_full_for_a_round(site
     stop(site.lead())
     Path("store/table").write_bytes(os.urandom(1 << 20))
     os.mkdir("disk")
-    manual = (Path(__file__).resolve().parents[2] / "docs/store.md").read_text()
-    lines = manual.partition("## Backing up")[2].partition("```sh")[2].partition("```")[0]
+    lines = backup_script()
     reply = with_own_mounts(
         f"""
         mount -t tmpfs -o size=512k none disk || exit
@@ -151,3 +150,35 @@ def test_a_job_that_root_submits_harms_no_later_one_in_a_groups_store(unprivileg
     subprocess.run(first.split(), umask=0o022, timeout=120)
     submit_labels("links.tsv").check_returncode()
     assert_labels("store")
+
+
+@pytest.mark.parametrize(("copy", "tool"), [("mv", "alias"), ("cp -a", "adopt")])
+def test_a_job_that_is_submitted_after_a_move_keeps_its_output(site: Site, copy: str, tool: str) -> None:
+    stop(site.lead("data"))
+    os.makedirs("data/ranks/monday")
+    do(f"{copy} data store")
+    do(f"lockstep store {tool} --store store")
+    leader = site.lead()
+    do(f"lockstep submit {SHORT} --output data/ranks/tuesday --job-id ranks --store store")
+    stop(leader)
+    site.lead()
+    output = status("ranks")["output"]
+    assert output == os.path.realpath("data/ranks/tuesday"), output
+
+
+def test_a_backup_from_before_a_move_is_refused_at_the_former_path(site: Site) -> None:
+    leader = site.lead()
+    submit(SHORT)
+    stop(leader)
+    back_up()
+    os.rename("store", "moved")
+    do("lockstep store alias --store moved")
+    site.lead("moved")
+    os.rename("backup", "store")
+    for command in "coordinator", "cancel ranks", "store alias":
+        reply = attempt(f"lockstep {command} --store store")
+        assert reply.returncode == 1 and "store adopt" in reply.stderr, reply
+    do("lockstep store adopt --store store")
+    site.lead()
+    assert "held" in status("ranks")["reason"]
+    assert list(Path("disk").glob(".lockstep-token-*"))

@@ -315,3 +315,38 @@ def test_a_migration_does_not_vouch_for_a_part_that_was_cut_after_its_jobs_end(i
     do(f"lockstep store migrate --store {store}")
     isolated.lead(store)
     assert attempt(f"lockstep wait done --store {store}").returncode == 1
+
+
+def test_a_migration_does_not_vouch_for_an_input_that_an_older_file_has_replaced(isolated: Site) -> None:
+    store = unpack("cfb7f4f-defaults", HERE / "recordings")
+    root = Path(store).parent
+    written = (root / "links.tsv").stat().st_mtime - 3600
+    Path("other.tsv").write_text("7\t8\n")
+    os.utime("other.tsv", (written, written))
+    os.rename("other.tsv", root / "links.tsv")
+    do(f"lockstep store migrate --store {store}")
+    isolated.lead(store)
+    job = f"--input {root}/links.tsv --output {root}/graph --job-id graph"
+    reply = attempt(f"lockstep prepare {job} --store {store}")
+    assert reply.returncode == 1, reply.stderr
+
+
+def test_a_repeated_submission_of_a_held_job_gets_an_answer(isolated: Site) -> None:
+    store = unpack("8565f6d")
+    do(f"lockstep store adopt --store {store}")
+    isolated.lead(store)
+    reply = attempt(f"lockstep submit {SHORT} --output ranks --job-id queued --store {store}")
+    assert "with other options" in reply.stderr, reply.stderr
+
+
+def test_cancelling_a_job_that_a_migration_holds_frees_its_output(isolated: Site) -> None:
+    store = unpack("2fdcd74")
+    root = Path(store).parent
+    for edges in root.glob("*.tsv"):
+        edges.unlink()
+    do(f"lockstep store migrate --store {store}")
+    isolated.lead(store)
+    assert "held" in status("committed", store)["reason"]
+    do(f"lockstep cancel committed --store {store}")
+    wait_until(lambda: status("committed", store)["state"] == "cancelled")
+    assert not list(root.glob("committed/*")) + list(root.glob(".committed.lockstep/*"))

@@ -175,3 +175,11 @@ def test_a_node_without_the_package_is_an_error_that_says_to_install_it(nodes):
     nodes.kill("198.51.100.5")
     assert "is the same lockstep-graph installed on every node?" in error
     assert "No module named 'lockstep'" in error
+
+
+def test_no_coordinator_may_found_a_store_that_the_driver_sees(nodes: RayNodes) -> None:
+    for is_new in True, False:
+        with driver(nodes, "workers=1, threads=1") as (_, run):
+            assert ["--create-store" in it.words for it in ours(nodes, "coordinator")] == [is_new] * 2
+            run("cluster.close()")
+            eventually("nothing is left", lambda: not ours(nodes))

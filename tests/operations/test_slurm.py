@@ -504,3 +504,33 @@ def test_a_batch_job_that_is_repeated_with_retry_carries_its_job_on(
     own_slurm("scancel", second.id)
     second.end()
     assert report["key"] == key
+
+
+def test_no_coordinator_of_a_later_batch_job_may_found_the_store(
+    slurm: slurm_cluster.Slurm, tmp_path: Path
+) -> None:
+    lockstep(
+        "run", "wcc", *GRAPH, "--output", tmp_path / "first", "--store", tmp_path / "store", "--workers", 1
+    )
+    batch = Batch(slurm, tmp_path, *ENDLESS_JOB)
+    batch.await_checkpoint()
+    founders = [
+        words for words, settings in batch.processes().values() if "LOCKSTEP_CREATE_STORE=1" in settings
+    ]
+    slurm("scancel", batch.id)
+    batch.end()
+    assert not founders
+
+
+@pytest.mark.xfail(
+    strict=True, raises=FileExistsError, reason="journal/bugs/launcher-founds-a-second-store.md"
+)
+def test_a_later_batch_job_founds_no_store_in_a_bare_mount_point(
+    slurm: slurm_cluster.Slurm, tmp_path: Path
+) -> None:
+    store = tmp_path / "store"
+    lockstep("run", "wcc", *GRAPH, "--output", tmp_path / "first", "--store", store, "--workers", 1)
+    store.rename(tmp_path / "away")
+    Batch(slurm, tmp_path, "wcc", *GRAPH).end()
+    if (store / "identity").exists():
+        raise FileExistsError(store)

@@ -3,6 +3,10 @@
 //! Format 0 has no record of a job's files, and format 1 has their names, sizes and times. This version's fingerprint has more
 //! than that, so it is taken here, but only of files that the old evidence shows to be unchanged.
 
+use std::collections::BTreeSet;
+use std::fs::{self, Metadata};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use lockstep_control::fingerprint;
@@ -37,14 +41,30 @@ pub(crate) fn identify(job: &OldJob) -> Result<Option<Fingerprint>, Objection> {
         None => files.iter().all(|file| modified_unix_seconds(file) <= started),
     };
     match is_unchanged {
+        true if job.input.is_none() && !have_stayed(job, &files, started) => {
+            Err(doubt("a file of it has been moved, removed or touched since the job started".to_owned()))
+        }
         true => Ok(Some(fingerprint::of(&with_strict_versions(files)))),
         false => Err(Objection::Certain("its input has changed since it started".to_owned())),
     }
 }
 
+/// Whether a disk shows that no file has come or gone since the job `started`. One that is moved into place keeps its older
+/// time of modification, but not its change time. Nor does one that is restored, so a change before the store's own restore is no sign.
+fn have_stayed(job: &OldJob, files: &[Object], started: f64) -> bool {
+    let changed = |it: Metadata| it.ctime() as f64 + it.ctime_nsec() as f64 / 1e9;
+    let since = fs::metadata(&job.entry_url).map_or(started, |entry| changed(entry).max(started));
+    let is_in_input = |folder: &&Path| job.spec.input.urls().any(|url| folder.starts_with(url));
+    let paths = files.iter().map(|file| Path::new(&file.path));
+    let folders =
+        BTreeSet::from_iter(paths.clone().flat_map(|it| it.ancestors().skip(1).take_while(is_in_input)));
+    let states = paths.chain(folders).flat_map(|path| [fs::metadata(path), fs::symlink_metadata(path)]);
+    states.flatten().all(|it| changed(it) <= since)
+}
+
 /// A listing has whole seconds, which is all that a bucket keeps.
 fn modified_unix_seconds(file: &Object) -> f64 {
-    let exact = std::fs::metadata(&file.path).and_then(|it| it.modified()).ok();
+    let exact = fs::metadata(&file.path).and_then(|it| it.modified()).ok();
     let exact = exact.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     exact.map_or(file.modified_unix_seconds as f64, |time| time.as_secs_f64())
 }

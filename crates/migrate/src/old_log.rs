@@ -46,6 +46,8 @@ pub(crate) struct OldJob {
     /// How many attempts it has begun, with those that moves began.
     pub attempts: u64,
     pub submitted_at_position: u64,
+    /// The URL of the log's object at that position.
+    pub entry_url: String,
     pub ended_at_position: Option<u64>,
     pub started_unix_seconds: Option<f64>,
     /// The files that the job has read. Format 0 has no fingerprints, and format 1 took those of inputs in another way.
@@ -164,8 +166,12 @@ impl OldLog {
                 if body.previous.is_some_and(|previous| previous != old.end.checksum) {
                     return Err(fault("does not follow the entry before it; restore both from a backup"));
                 }
+                let earlier_jobs = old.jobs.len();
                 let applied = body.entries.into_iter().try_for_each(|entry| old.apply(entry, format));
                 applied.map_err(|why| fault(&unknown(&why)))?;
+                for job in &mut old.jobs[earlier_jobs..] {
+                    job.entry_url = format!("{}/{}", store.url(), log::path(position));
+                }
                 last_format = format;
                 old.end = LogEnd { length: position + 1, checksum: sealed::checksum_of(&object) };
             }
@@ -202,6 +208,7 @@ impl OldLog {
                     status: JobStatus { submitted_unix_seconds: unix_seconds, ..JobStatus::default() },
                     stage: Stage::Active,
                     submitted_at_position: self.end.length,
+                    entry_url: String::new(),
                     ended_at_position: None,
                     started_unix_seconds: None,
                     input: None,

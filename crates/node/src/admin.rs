@@ -61,7 +61,7 @@ pub fn migrate(store_url: &str) -> Result<Option<Vec<String>>> {
 /// Makes a copy a store of its own, with a new id and secret. Returns the jobs that it now holds until they are resumed.
 pub fn adopt(store_url: &str) -> Result<Vec<JobId>> {
     let (store, identity) = open(store_url)?;
-    if !identity.as_ref().map_or(Ok(false), |identity| identity.lists(&store))? {
+    if !identity.as_ref().map_or(Ok(false), |identity| identity.up_to_date().lists(&store))? {
         check_shares_no_folder(&store)?;
     }
     check_stopped(&store)?;
@@ -78,9 +78,9 @@ pub fn adopt(store_url: &str) -> Result<Vec<JobId>> {
     }
     // Until here, the original's beacons are the evidence of the log's length.
     delete_beacons(&store)?;
-    let copied_from = identity.map(|original| original.logged_urls()).unwrap_or_default();
-    let identity = StoreIdentity { copied_from, ..StoreIdentity::new(&store)? };
     let mut ledger = log::find_ledger(store.url(), perform)?;
+    let identity =
+        identity.map_or_else(|| StoreIdentity::new(&store), |it| it.of_copy(&store, ledger.length))?;
     append(&store, &mut ledger, vec![Entry::Adopted { store: identity.id, url: identity.urls[0].clone() }])?;
     secrets::replace(&store)?;
     identity.write(&store)?;
@@ -95,14 +95,15 @@ pub fn alias(store_url: &str) -> Result<Vec<String>> {
     let mut identity = identity
         .filter(|identity| identity.format >= OLDEST_READ_FORMAT)
         .ok_or_else(|| Error::refused(log::needs_migration(store.url())))?;
-    let before = identity.clone();
-    if !identity.lists(&store)? {
-        check_not_a_copy(&store, &identity)?;
+    let (before, latest) = (identity.clone(), identity.up_to_date());
+    if !latest.lists(&store)? {
+        check_not_a_copy(&store, &latest)?;
     }
     identity.add(&store)?;
     let vacated = identity.vacated_urls();
     if !vacated.is_empty() && is_stopped(&store)? {
-        identity.retire(vacated);
+        let ledger = log::find_ledger(store.url(), |batch| Operations::perform_all(&store, batch))?;
+        identity.retire(vacated, ledger.length);
     }
     if identity != before {
         identity.write(&store)?;

@@ -4,6 +4,8 @@
 //! cluster, or write its jobs' outputs. Every process therefore refuses a store whose identity does not list the URL that it was given.
 //! The identity is a file of its own because workers and clients never read the log.
 
+use std::collections::BTreeMap;
+
 use lockstep_control::log;
 use lockstep_control::sealed::{self, FORMAT, OLDEST_READ_FORMAT};
 use lockstep_protocol::StoreId;
@@ -11,7 +13,7 @@ use lockstep_store::cluster::is_same_folder;
 use lockstep_store::{Error, Result, Store, real_url};
 use serde::{Deserialize, Serialize};
 
-use crate::host;
+use crate::{host, user_state};
 
 pub(crate) const PATH: &str = "identity";
 
@@ -29,6 +31,9 @@ pub(crate) struct StoreIdentity {
     /// The URLs of the stores from which this one was copied.
     #[serde(default)]
     pub copied_from: Vec<String>,
+    /// The log's length when the store was moved or copied away from a URL. A later job that names a path there means that place.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub left_at: BTreeMap<String, u64>,
 }
 
 impl StoreIdentity {
@@ -40,7 +45,30 @@ impl StoreIdentity {
             urls: vec![real_url(store.url())?],
             former_urls: Vec::new(),
             copied_from: Vec::new(),
+            left_at: BTreeMap::new(),
         })
+    }
+
+    /// Draws the identity of a copy of this store, whose log has this length.
+    pub fn of_copy(&self, copy: &Store, log_length: u64) -> Result<StoreIdentity> {
+        let left_at = |url: String| {
+            let earlier = self.left_at.get(&url).filter(|_| !self.urls.contains(&url));
+            (url, earlier.map_or(log_length, |it| log_length.min(*it)))
+        };
+        Ok(StoreIdentity {
+            copied_from: self.logged_urls(),
+            left_at: self.logged_urls().into_iter().map(left_at).collect(),
+            ..StoreIdentity::new(copy)?
+        })
+    }
+
+    /// A backup knows of no move after it was taken. If this user has a note of one, this returns the moved store's identity.
+    pub fn up_to_date(&self) -> StoreIdentity {
+        let has_moved_on =
+            |it: &StoreIdentity| it.id == self.id && it.former_urls.iter().any(|url| self.urls.contains(url));
+        let unknown = user_state::moved_to(self.id).into_iter().filter(|it| !self.own_urls().contains(it));
+        let mut found = unknown.filter_map(|url| StoreIdentity::read(&Store::open(&url).ok()?).ok()?);
+        found.find(has_moved_on).unwrap_or_else(|| self.clone())
     }
 
     /// Returns `None` if the store has no identity. The file counts as damaged only on a second reading.
@@ -100,13 +128,17 @@ impl StoreIdentity {
         Ok(StoreIdentity::read(place)?.is_some_and(|found| found.id == self.id))
     }
 
-    /// Returns the listed URLs at which this machine sees that the store is not.
+    /// Returns the listed URLs at which this machine sees that the store is not. A bucket that has been deleted only refuses.
     pub fn vacated_urls(&self) -> Vec<String> {
-        let is_vacated = |url: &&String| Store::open(url).and_then(|place| self.is_at(&place)) == Ok(false);
+        let is_vacated = |url: &&String| match Store::open(url).and_then(|place| self.is_at(&place)) {
+            Err(Error::Refused(_)) => url.contains("://"),
+            is_there => is_there == Ok(false),
+        };
         self.urls.iter().filter(is_vacated).cloned().collect()
     }
 
-    pub fn retire(&mut self, urls: Vec<String>) {
+    pub fn retire(&mut self, urls: Vec<String>, log_length: u64) {
+        self.left_at.extend(urls.iter().map(|url| (url.clone(), log_length)));
         self.urls.retain(|url| !urls.contains(url));
         self.former_urls.extend(urls);
     }
@@ -153,7 +185,9 @@ pub(crate) fn find_fault(store: &Store) -> Result<Option<String>> {
         Ok(None) if was_founded_with_one(store)? => Ok(Some(why_lost(store))),
         identity => match identity?.filter(|identity| identity.format >= OLDEST_READ_FORMAT) {
             None => Ok(Some(log::needs_migration(store.url()))),
-            Some(identity) => Ok(identity.why_too_new(store).or(identity.misplacement(store)?)),
+            Some(identity) => {
+                Ok(identity.why_too_new(store).or(identity.up_to_date().misplacement(store)?))
+            }
         },
     }
 }

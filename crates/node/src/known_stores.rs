@@ -5,16 +5,17 @@
 //! if the way there is as it was. A store that is deleted or restored in place passes that test.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::{env, fs};
 
 use lockstep_store::{Error, Result, Store, real_url};
 use serde::{Deserialize, Serialize};
 
 use crate::fstab::Fstab;
-use crate::identity;
+use crate::identity::{self, StoreIdentity};
 use crate::mounts::{self, Reach};
+use crate::user_state::{note_of_move, open_state};
 
 /// Where a store's URL has led.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -77,6 +78,7 @@ pub fn check_store_mounted(url: &str, ignore_fstab: bool) -> Result<()> {
 
 /// Notes where a store lies. A user whose home cannot be written to goes without, and is warned.
 pub(crate) fn remember(store: &Store) -> Result<()> {
+    remember_move(store)?;
     let Some(notes) = open_notes(store.url()) else { return Ok(()) };
     let mut now = Location::of(store.url())?;
     store.check_in_place()?;
@@ -95,16 +97,21 @@ pub(crate) fn remember(store: &Store) -> Result<()> {
     Ok(())
 }
 
+/// Notes the URLs of a store that has been moved.
+fn remember_move(store: &Store) -> Result<()> {
+    if let Some(moved) = StoreIdentity::read(store)?.filter(|it| !it.former_urls.is_empty())
+        && let Some((notes, name)) = note_of_move(moved.id)
+        && let Err(error) =
+            notes.put(&name, serde_json::to_vec(&moved.urls).expect("it is plain data").into())
+    {
+        tracing::info!("cannot note the store's move, so an earlier backup may pass for it: {error}");
+    }
+    Ok(())
+}
+
 /// Returns the user's folder of notes, unless the store is in a bucket.
 fn open_notes(store_url: &str) -> Option<Store> {
     open_state("stores").filter(|_| store_url.starts_with('/'))
-}
-
-/// Returns one of the folders in which Lockstep keeps this user's state.
-pub(crate) fn open_state(folder: &str) -> Option<Store> {
-    let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
-    let state = state.or(env::home_dir().map(|home| home.join(".local/state")))?;
-    Store::open(state.join("lockstep").join(folder).to_str()?).ok()
 }
 
 /// A store is noted by its URL as given, since a link on the way may vanish, and by its real URL, which other links lead to.

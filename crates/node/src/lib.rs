@@ -34,6 +34,7 @@ mod operations;
 pub mod own_program;
 mod secrets;
 mod slow_calls;
+mod user_state;
 mod worker;
 
 pub use client::{Client, Comparison, PageLink, RUN_ANEW, Submission, Submitted, workers_of_open_job};

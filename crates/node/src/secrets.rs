@@ -10,7 +10,7 @@ use lockstep_security::Secret;
 use lockstep_store::{Result, Store};
 use rustix::fs::{Mode, OFlags};
 
-use crate::known_stores;
+use crate::user_state;
 
 /// Gives the store a new secret, which a group may read if it could read the old one.
 pub(crate) fn replace(store: &Store) -> Result<()> {
@@ -31,7 +31,7 @@ pub(crate) fn replace(store: &Store) -> Result<()> {
 /// Returns the store's secret. One that has been replaced before is first replaced again.
 pub(crate) fn read_unrevoked(store: &Store, id: StoreId) -> Result<Secret> {
     let mut secret = Secret::read_or_create(store)?;
-    let Some(notes) = known_stores::open_state("secrets") else { return Ok(secret) };
+    let Some(notes) = user_state::open_state("secrets") else { return Ok(secret) };
     let name = format!("{:016x}.json", id.0);
     let noted = notes.get(&name).ok().and_then(|note| serde_json::from_slice(&note).ok());
     let mut digests: Vec<[u8; 32]> = noted.unwrap_or_default();

@@ -37,6 +37,8 @@ pub enum Owned {
     Beacons,
 }
 
+const CLIENT_TABLES: [&str; 5] = ["edges", "vertices", "initial", "seeds", "targets"];
+
 impl Owned {
     /// Whether the cluster writes a file at this path.
     pub fn has_file(self, path: &str) -> bool {
@@ -52,6 +54,7 @@ impl Owned {
     /// In a pattern, `#` is a number without leading zeros, `$` is the job's key, `?` is one
     /// digit, `%` is 16 hexadecimal digits, and `*` is the rest of a name. `~` is a dot and the number that
     /// marks a saved file's writer, or nothing in the files of an earlier version. `@` is one of the job's attempts, and `&` the hash of its program.
+    /// `^` is one of a client's tables, which Spark writes as a folder.
     fn patterns(self) -> &'static [&'static str] {
         match self {
             Owned::Job { .. } => &[
@@ -90,10 +93,12 @@ impl Owned {
             Owned::History => &["0?????????"],
             Owned::Client => &[
                 "in-use",
-                "edges.parquet",
                 "edges.list",
-                "vertices.parquet",
-                "initial.parquet",
+                "^.parquet",
+                "^.parquet/part-*",
+                "^.parquet/.part-*",
+                "^.parquet/_SUCCESS",
+                "^.parquet/._SUCCESS.crc",
                 ".lockstep-token-%",
                 "result/_SUCCESS",
                 "result/part-*",
@@ -148,6 +153,7 @@ impl Owned {
                 '~' => path
                     .rfind('.')
                     .filter(|&key| key == 0 || self.remainder(".#", &path[..key]) == Some(""))?,
+                '^' => CLIENT_TABLES.iter().find(|it| path.starts_with(*it))?.len(),
                 '?' => (run(u8::is_ascii_digit) >= 1).then_some(1)?,
                 '%' => (run(u8::is_ascii_hexdigit) >= 16).then_some(16)?,
                 '*' => run(|byte| *byte != b'/'),
@@ -174,6 +180,16 @@ pub(crate) fn is_stray_among_beacons(path: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_clients_table_may_be_a_folder_of_sparks() {
+        for name in ["part-00000-1f.snappy.parquet", ".part-00000-1f.snappy.parquet.crc", "_SUCCESS"] {
+            assert!(Owned::Client.has_file(&format!("seeds.parquet/{name}")), "{name}");
+            assert!(!Owned::Client.has_file(&format!("mine.parquet/{name}")), "{name}");
+        }
+        assert!(Owned::Client.has_folder("edges.parquet") && Owned::Client.has_file("edges.parquet"));
+        assert!(!Owned::Client.has_file("edges.parquet/notes"));
+    }
 
     #[test]
     fn only_the_names_that_a_job_would_choose_are_its_own() {

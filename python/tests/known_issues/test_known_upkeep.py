@@ -1,17 +1,28 @@
 """Open bugs in backing up, restoring and looking after a cluster. Each has a page in journal/bugs."""
 
 import os
+import shutil
+from pathlib import Path
 
 import pytest
 from sites import (
+    CHAIN,
     SHORT,
     Site,
     attempt,
     do,
+    status,
     stop,
     submit,
 )
 from sites import site as site
+from support import wait_until
+from test_machine_faults import on_a_bad_sector
+from test_store_tools import happens_within, unpack
+from test_store_tools import isolated as isolated
+
+import lockstep
+from lockstep import Messages, Vertex
 
 
 class BrokenPromise(Exception):
@@ -54,3 +65,88 @@ def test_a_job_without_a_listing_outlives_a_restore_that_rounds_its_inputs_time(
     site.lead()
     site.work()
     demand((reply := attempt("timeout 20 lockstep wait ranks --store store")).returncode == 0, reply.stderr)
+
+
+@known("a-backup-from-before-a-move-passes-for-its-store")
+def test_a_backup_at_a_former_path_is_refused_where_the_moved_store_is_out_of_sight(site: Site) -> None:
+    stop(site.lead("former"))
+    os.rename("former", "store")
+    do("lockstep store alias --store store")
+    do("cp -a store former")
+    os.rename("store", "out-of-sight")
+    demand(attempt("lockstep token --store former").returncode == 1, "the backup passes for the store")
+
+
+@known("new-machine-accepts-a-replaced-secret")
+def test_a_new_machine_does_not_accept_a_replaced_secret(site: Site, monkeypatch: pytest.MonkeyPatch) -> None:
+    stop(site.lead())
+    do("cp -a store backup")
+    leaked = do("lockstep token --store store")
+    os.remove("store/secret")
+    leader = site.lead()
+    monkeypatch.setenv("XDG_STATE_HOME", os.path.abspath("new-machine"))
+    site.restore(leader)
+    demand(do("lockstep token --store store") != leaked, "the leaked token is valid again")
+
+
+@known("bad-sector-under-a-jobs-code-or-listing")
+def test_a_job_whose_code_nobody_can_read_fails(site: Site) -> None:
+    @lockstep.program()
+    def halt(v: Vertex[int, int], messages: Messages[int]) -> None:
+        v.vote_to_halt()
+
+    halt.compile("halt.so")
+    site.lead(options="--failure-timeout 1s")
+    submit(f"halt.so --input {CHAIN}")
+    (code,) = Path("store/jobs").rglob("code/*")
+    site.start("worker --store store --threads 1", on_a_bad_sector(code))
+    demand(happens_within(20, lambda: status("ranks")["state"] == "failed"), status("ranks")["reason"])
+
+
+@known("an-upgrade-fails-a-job-whose-input-is-away")
+def test_a_job_whose_listing_has_no_names_ignores_an_added_file(site: Site) -> None:
+    leader = site.lead()
+    os.mkdir("links")
+    Path("links/a.tsv").write_text("1 2\n")
+    submit("wcc --input links")
+    stop(leader)
+    shutil.rmtree("store/jobs/ranks")
+    Path("links/b.tsv").write_text("3 4\n")
+    site.lead()
+    site.work()
+    demand((reply := attempt("lockstep wait ranks --store store")).returncode == 0, reply.stderr)
+
+
+@known("a-migration-passes-an-input-with-an-older-time")
+def test_a_migration_misses_no_input_that_was_replaced_before_a_restore(isolated: Site) -> None:
+    store = unpack("cfb7f4f-defaults", Path(__file__).resolve().parents[1] / "recordings")
+    root = Path(store).parent
+    (root / "links.tsv").write_text("7\t8\n")
+    os.utime(root / "links.tsv", (0, 0))
+    os.rename(store, "backup")
+    do(f"cp -a backup {store}")
+    do(f"lockstep store migrate --store {store}")
+    isolated.lead(store)
+    job = f"--input {root}/links.tsv --output {root}/graph --job-id graph"
+    demand(
+        attempt(f"lockstep prepare {job} --store {store}").returncode == 1, "the input passes for unchanged"
+    )
+
+
+@known("deleted-parent-folder-pauses-the-job")
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_job_whose_token_is_gone_for_good_ends_without_help(site: Site, is_restored: bool) -> None:
+    leader = site.lead()
+    submit(SHORT)
+    stop(leader)
+    do("cp -a store backup" if is_restored else "rm -r disk")
+    leader = site.lead()
+    if is_restored:
+        do("lockstep cancel ranks --store store")
+        wait_until(lambda: not os.listdir("disk"))
+        site.restore(leader)
+    site.work()
+    wait_until(
+        lambda: (it := status("ranks"))["ended_unix_seconds"] or "make the empty file" in (it["reason"] or "")
+    )
+    demand((job := status("ranks"))["ended_unix_seconds"], job["reason"])

@@ -3,7 +3,7 @@
 use lockstep_protocol::{InputSpec, MOST_PARTITIONS, PinnedInput, SubmittedInput};
 use lockstep_store::{Bytes, Error};
 
-use super::lister::{Lister, check_same};
+use super::lister::{Lister, check_same, read_listing};
 use crate::config::Config;
 use crate::fingerprint;
 use crate::io::{Answer, Io, Operation, Streak, Task};
@@ -152,8 +152,7 @@ impl Original {
 
     /// Returns the listing at this path, or what has happened to it if it is of no use.
     async fn check_by_listing(&self, io: &Io, path: &str) -> Result<Result<Bytes, String>, Error> {
-        let store = io.store(&self.store_url);
-        let listing = match self.outlast_refusals(io, || store.get(path)).await {
+        let listing = match self.outlast_refusals(io, || read_listing(io, &self.store_url, path)).await {
             Err(Error::NotFound(why)) => {
                 return Ok(Err(format!("the job's list of input files is gone: {why}")));
             }

@@ -4,13 +4,14 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{InputSpec, PinnedInput};
+use lockstep_protocol::{InputSpec, PinnedInput, StorageFault};
 use lockstep_store::{Bytes, Error};
 
 use crate::io::{Answer, Io, Operation, Streak};
 use crate::ledger::Fingerprint;
 use crate::log;
 use crate::output::patience::TIMEOUT;
+use crate::output::retry::LOSS_TIMEOUT;
 
 /// A listing that is refused is tried once more after this long, since it may have met a remount or a misread.
 const SECOND_LISTING_DELAY: Duration = Duration::from_millis(250);
@@ -47,9 +48,9 @@ impl Lister<'_> {
         cause: &str,
         gives_up: bool,
     ) -> Result<Listed, Error> {
-        let (store, mut copies) = (self.io.store(self.store_url), Vec::new());
+        let mut copies = Vec::new();
         for path in earlier.into_iter().flat_map(PinnedInput::copies_of) {
-            copies.extend(self.io.persist(|| store.get(&path)).await);
+            copies.extend(read_listing(self.io, self.store_url, &path).await);
         }
         copies.dedup();
         loop {
@@ -120,6 +121,16 @@ impl Lister<'_> {
         }
         outcome.map_err(Failure::Bad)
     }
+}
+
+/// Reads one copy of a listing through any outage. A copy that its disk keeps failing to read counts as lost.
+pub(super) async fn read_listing(io: &Io, store_url: &str, path: &str) -> Result<Bytes, Error> {
+    let (store, mut failures) = (io.store(store_url), Streak::default());
+    let is_bad = |error: &Error| error.fault() == StorageFault::BadSector;
+    let is_final =
+        |it: &Error| failures.exceeds(io, is_bad(it), LOSS_TIMEOUT) || !matches!(it, Error::Unavailable(_));
+    let as_loss = |error| if is_bad(&error) { Error::NotFound(error.to_string()) } else { error };
+    io.retry_unless(is_final, || store.get(path)).await.map_err(as_loss)
 }
 
 pub(super) fn check_same(found: Fingerprint, pinned: Fingerprint, cause: &str) -> Result<(), Error> {

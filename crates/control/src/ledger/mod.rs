@@ -69,6 +69,10 @@ pub struct JobRecord {
     pub stage: Stage,
     /// Whether the job was open when the store was adopted, or in doubt when it was migrated, and has not been resumed or cancelled since.
     pub is_held: bool,
+    /// Whether the job is older than the store's adoption, so that the original has it too.
+    pub is_copied: bool,
+    /// The fingerprints that its input had before each move or restore of the store.
+    former_inputs: Vec<Fingerprint>,
     /// Whether it has been resumed after that, so that another cluster's leader has logged its past.
     pub is_resumed: bool,
     /// This is set if the job has been migrated.
@@ -270,6 +274,8 @@ impl Ledger {
                 if record.stage == Stage::Ended {
                     (record.ended_at_position, record.is_held) = (Some(self.length), false);
                     self.open_jobs.retain(|open| *open != id);
+                } else if record.has_stopped() && std::mem::take(&mut record.is_held) {
+                    self.open_jobs.push(id);
                 }
             }
             Entry::Migrated { id, submitted_at_position, ended_at_position, legacy } => {
@@ -286,6 +292,7 @@ impl Ledger {
             Entry::SilentWorkers(count) => self.silent_workers = count,
             Entry::Relocated { id, to } => self.record_mut(&id).relocate(*to),
             Entry::Adopted { .. } => {
+                self.jobs.values_mut().for_each(|job| job.is_copied = true);
                 for id in std::mem::take(&mut self.open_jobs) {
                     self.record_mut(&id).is_held = true;
                 }
@@ -320,6 +327,8 @@ impl JobRecord {
             number,
             stage: Stage::Active,
             is_held: false,
+            is_copied: false,
+            former_inputs: Vec::new(),
             is_resumed: false,
             legacy: None,
             former_workers: 0,
@@ -368,12 +377,15 @@ impl JobRecord {
     /// Returns the files that the job's answer is for, if the log knows them.
     pub fn input_files(&self) -> Option<Fingerprint> {
         let pinned = if let SubmittedInput::Pinned(it) = &self.input { Some(it.files) } else { None };
-        self.tally.input_by_receipt.or(self.start.as_ref().map(|start| start.input)).or(pinned)
+        let by_receipt = self.tally.input_by_receipt.filter(|it| !self.former_inputs.contains(it));
+        by_receipt.or(self.start.as_ref().map(|start| start.input)).or(pinned)
     }
 
     fn relocate(&mut self, to: Relocation) {
         (self.spec, self.published) = (to.spec, to.published);
         let Some(files) = to.input else { return };
+        self.former_inputs.extend(self.input_files());
+        self.former_inputs.retain(|former| *former != files);
         if let SubmittedInput::Pinned(pinned) = &mut self.input {
             pinned.files = files;
         }

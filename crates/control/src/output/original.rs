@@ -29,10 +29,8 @@ pub(crate) async fn check_stopped(
     output: &Output,
     key: JobKey,
 ) -> Result<(), Error> {
-    let claim = io.persist(|| output.by_name().parent(io).peek(&output.claim(key), MOST_CLAIM_BYTES)).await;
-    let claim = serde_json::from_slice::<Claim>(&claim.unwrap_or_default()).ok();
-    let is_foreign = |it: &Claim| it.store != config.store_url && it.store_id != Some(config.store_id);
-    let Some(Claim { job, store, .. }) = claim.filter(is_foreign) else { return Ok(()) };
+    let claim = read_claim(io, output, key).await.filter(|it| is_foreign(config, it));
+    let Some(Claim { job, store, .. }) = claim else { return Ok(()) };
     let read_beats = || async {
         let beacons = io.persist(|| read_beacons(io, &store)).await.unwrap_or_default();
         let others = beacons.iter().filter(|it| !it.has_left && it.address != config.address);
@@ -50,4 +48,19 @@ pub(crate) async fn check_stopped(
             )));
         }
     }
+}
+
+/// Refuses unless the job has a claim on its output that names this very store.
+pub(crate) async fn check_own(io: &Io, config: &Config, output: &Output, key: JobKey) -> Result<(), Error> {
+    let claim = read_claim(io, output, key).await.filter(|it| !is_foreign(config, it));
+    claim.map(drop).ok_or_else(|| Error::refused(format!("this store has no claim on {}", output.url)))
+}
+
+async fn read_claim(io: &Io, output: &Output, key: JobKey) -> Option<Claim> {
+    let claim = io.persist(|| output.by_name().parent(io).peek(&output.claim(key), MOST_CLAIM_BYTES)).await;
+    serde_json::from_slice(&claim.ok()?).ok()
+}
+
+fn is_foreign(config: &Config, claim: &Claim) -> bool {
+    claim.store != config.store_url && claim.store_id != Some(config.store_id)
 }

@@ -13,7 +13,7 @@ use crate::io::{Io, Pending, Streak};
 pub(super) const MOST_COPIES_AT_ONCE: usize = 256;
 
 /// How long a job waits for a copy that has failed, an upload that is gone, or a part that cannot be read.
-pub(super) const LOSS_TIMEOUT: Duration = Duration::from_secs(20);
+pub(crate) const LOSS_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A mount may show another machine's file, or its whole size, only after a moment.
 pub(super) const LISTING_LAG: Duration = Duration::from_secs(2);

@@ -276,3 +276,16 @@ fn a_job_that_waits_for_a_missing_file_makes_room_for_an_urgent_one_at_once() {
     world.run(TIMEOUT);
     assert_eq!([world.status().state, world.status_of("urgent").state], [Paused, Running]);
 }
+
+#[test]
+fn a_list_of_input_files_on_a_bad_sector_holds_up_no_commit() {
+    let mut world = World::running(2, spec("out", 2));
+    world.storage.meddler = Some(|url, call| {
+        let error = lockstep_protocol::StorageFault::BadSector.told_as("input/output error");
+        let is_read = *call == lockstep_control::io::StoreCall::Get && url.contains("/input-");
+        is_read.then_some(Err(lockstep_store::Error::Unavailable(error)))
+    });
+    world.finish();
+    world.run(90 * SECOND);
+    world.assert_job(lockstep_protocol::JobState::Done, 1, "");
+}

@@ -154,6 +154,23 @@ fn no_job_is_confirmed_behind_a_hole() {
     assert!(log_of(&world) == harmed, "the job was logged");
 }
 
+/// See journal/bugs/job-is-confirmed-behind-a-hole.md.
+#[test]
+#[should_panic(expected = "the job was logged")]
+fn no_job_is_confirmed_behind_a_hole_in_a_long_log() {
+    let mut world = with_finished_job();
+    while length(&world) <= 1000 {
+        let name = format!("job-{}", length(&world));
+        world.submit(&name, spec(&name, 2));
+        world.ask(Request::Cancel(id(&name).into()));
+    }
+    world.storage.objects.remove(&url(1));
+    let harmed = log_of(&world);
+    world.send_submission("later", spec("later", 1));
+    world.run(SECOND);
+    assert!(log_of(&world) == harmed, "the job was logged");
+}
+
 #[test]
 fn a_hole_is_refused_even_without_beacons() {
     let harm = |world: &mut World| {

@@ -69,7 +69,8 @@ impl Loader {
         if missing.is_empty() {
             return Ok(Vec::new());
         }
-        let listing = assignment.retry(Need::Essential, || read_listing(&self.store, &self.job))?;
+        let listing =
+            assignment.retry(Need::Essential, || read_listing(assignment, &self.store, &self.job))?;
         if has_undirected_program(&self.job, self.layout.both_ways) {
             listing.check_fit_for_undirected_program().map_err(failure::of_input)?;
         }

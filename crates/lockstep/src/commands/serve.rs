@@ -8,10 +8,11 @@ use lockstep_protocol::Build;
 use lockstep_store::outputs::check_outside;
 
 use crate::args::{ClusterArgs, CoordinatorArgs, WorkerArgs};
-use crate::display;
 use crate::local::{Alarm, ClusterPlan, LocalCluster};
+use crate::{display, logging};
 
 pub fn coordinator(args: CoordinatorArgs, build: Build) -> Result<()> {
+    logging::outlast_stalled_reader()?;
     Ok(lockstep_node::serve_coordinator(CoordinatorOptions {
         build,
         store_url: args.store.url,

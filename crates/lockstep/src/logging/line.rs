@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::fmt::{Debug, Write as _};
-use std::io::{self, Write as _};
 use std::time::SystemTime;
 
 use lockstep_executor::LogContext;
@@ -10,6 +9,8 @@ use lockstep_store::mask_credentials;
 use serde_json::Value;
 use tracing::Level;
 use tracing::field::{Field, Visit};
+
+use super::outlet::write;
 
 /// Any others follow these, in the order of their names.
 const FIRST_FIELDS: [&str; 4] = ["job", "attempt", "superstep", "worker"];
@@ -71,11 +72,6 @@ impl Line {
             }
         });
     }
-}
-
-/// Other processes may share standard error. A reader that has gone away is no error.
-pub fn write(line: &str) {
-    let _ = io::stderr().write_all(format!("{line}\n").as_bytes());
 }
 
 impl Fields {

@@ -3,6 +3,7 @@
 //! With `LOCKSTEP_LOG_FORMAT=json` each line is an object, and so is whatever else the command has to say there.
 
 mod line;
+mod outlet;
 mod recorder;
 
 use std::sync::LazyLock;
@@ -13,6 +14,7 @@ use tracing_subscriber::filter::{Targets, filter_fn};
 use tracing_subscriber::prelude::*;
 
 use self::line::{Format, Line};
+pub use self::outlet::outlast_stalled_reader;
 use self::recorder::Recorder;
 use crate::driven;
 
@@ -33,7 +35,7 @@ static FORMAT: LazyLock<Format> = LazyLock::new(|| match env::var(FORMAT_VARIABL
     Ok("json") => Format::Json,
     Ok("text" | "") | Err(_) => Format::Text,
     Ok(other) => {
-        line::write(&format!("ignoring {FORMAT_VARIABLE}={other}; try text or json"));
+        outlet::write(&format!("ignoring {FORMAT_VARIABLE}={other}; try text or json"));
         Format::Text
     }
 });
@@ -57,6 +59,6 @@ pub fn start(is_server: bool) {
 pub fn say(level: Level, message: String) {
     match *FORMAT {
         Format::Json if !driven::is_on() => Line::with_message(level, &message).write(Format::Json),
-        _ => line::write(&lockstep_store::mask_credentials(&message)),
+        _ => outlet::write(&lockstep_store::mask_credentials(&message)),
     }
 }

@@ -70,6 +70,8 @@ struct Home<'a> {
     other_urls: Vec<String>,
     /// The URLs that it has now, if only on other machines.
     listed_urls: Vec<String>,
+    /// See [`StoreIdentity::left_at`].
+    left_at: BTreeMap<String, u64>,
     /// The paths of the clients' folders.
     client_folders: BTreeSet<String>,
 }
@@ -80,13 +82,14 @@ impl Home<'_> {
         let identity = StoreIdentity::read(store)?;
         let known = identity.iter().flat_map(|it| it.logged_urls());
         let other_urls = known.filter(|it| *it != url && !cluster::is_same_folder(it, &url)).collect();
-        let listed_urls = identity.map(|it| it.urls).unwrap_or_default();
+        let (listed_urls, left_at) = identity.map(|it| (it.urls, it.left_at)).unwrap_or_default();
         let clients = store.sample_names("clients", usize::MAX)?;
         Ok(Home {
             store,
             url,
             other_urls,
             listed_urls,
+            left_at,
             client_folders: clients.iter().map(|it| format!("clients/{it}")).collect(),
         })
     }
@@ -111,10 +114,13 @@ impl Home<'_> {
         of_client().or_else(|| roots.filter_map(|root| path_within(root, url)).min_by_key(|path| path.len()))
     }
 
-    /// Returns the URL to which a file in the store has moved. Only what has come along is followed.
-    fn new_url(&self, url: &str) -> Option<String> {
+    /// Returns the URL to which a job's file in the store has moved. Only what has come along is followed.
+    fn new_url(&self, job: &JobRecord, url: &str) -> Option<String> {
         let path = self.path_of(url)?;
         let root = &url[..url.len() - path.len()];
+        if self.left_at.get(root.trim_end_matches('/')).is_some_and(|it| job.submitted_at_position >= *it) {
+            return None;
+        }
         let is_in_place = real_url(root).is_ok_and(|it| it == self.url || self.listed_urls.contains(&it))
             || cluster::is_same_folder(root, &self.url);
         let top = path.split('/').next()?;
@@ -129,7 +135,7 @@ impl Home<'_> {
     }
 
     fn find_move(&self, job: &JobRecord, build: Build) -> Result<Option<Move>> {
-        let mut spec = job.spec.relocated(|url| self.new_url(url));
+        let mut spec = job.spec.relocated(|url| self.new_url(job, url));
         let published = self.find_output(job, &spec.output).or(job.published);
         let reads_the_store = job.may_compute() && spec.input.urls().any(|url| self.path_of(url).is_some());
         let found = if reads_the_store { self.find_input(job, &spec.input, build)? } else { None };

@@ -28,6 +28,7 @@ use object_store::{GetOptions, ObjectMeta, ObjectStoreExt};
 use tokio::runtime::Runtime;
 
 use crate::backend::{Backend, Existing, Upload, have_same_bytes};
+use crate::owned::is_stray_among_beacons;
 use crate::url::{Location, Provider, join};
 use crate::{Error, IncompleteUpload, Object, Owned, Result};
 use errors::ignore_absence;
@@ -87,23 +88,15 @@ impl Bucket {
         Ok(Remote { client: self.root.client.clone(), key: key.ok_or_else(refusal)?, url })
     }
 
-    /// The server sends a listing in pages, and no page is asked for once there are `most` objects.
-    fn list_at_most(&self, folder: &str, most: usize) -> Result<Vec<Object>> {
+    /// Returns `most` objects at most, and the paths of the keys on the way that name no object.
+    fn list_at_most(&self, folder: &str, most: usize) -> Result<(Vec<Object>, Vec<String>)> {
         let remote = self.remote(folder)?;
         let key_prefix = key_prefix(&remote);
-        runtime()?.block_on(async {
-            let mut listing = remote.client.api.list(Some(&remote.key));
-            let mut objects = Vec::new();
-            while objects.len() < most
-                && let Some(meta) = remote.ask(errors::LIST, listing.try_next()).await?
-            {
-                // Consoles mark a folder with an empty object of its name, which is not under it.
-                if let Some(rest) = meta.location.as_ref().strip_prefix(&key_prefix) {
-                    objects.push(describe(join(folder, rest), &meta));
-                }
-            }
-            Ok(objects)
-        })
+        let (objects, odd_keys) = runtime()?.block_on(prefix_listing::list(&remote, &key_prefix, most))?;
+        // Consoles mark a folder with an empty object of its name, which is not under it.
+        let path_of = |key: &str| key.strip_prefix(&key_prefix).map(|rest| join(folder, rest));
+        let objects = objects.iter().filter_map(|it| Some(describe(path_of(it.location.as_ref())?, it)));
+        Ok((objects.take(most).collect(), odd_keys.iter().filter_map(|key| path_of(key)).collect()))
     }
 
     /// Aborts the pending uploads whose records are among `objects`.
@@ -117,7 +110,7 @@ impl Bucket {
 
     /// `is_doomed` is given paths that are relative to the folder.
     fn delete_under(&self, folder: &str, is_doomed: impl Fn(&str) -> bool) -> Result<()> {
-        let (remote, mut objects) = (self.remote(folder)?, self.list(folder)?);
+        let (remote, mut objects) = (self.remote(folder)?, self.list_at_most(folder, usize::MAX)?.0);
         objects.retain(|object| is_doomed(object.path[folder.len()..].trim_start_matches('/')));
         self.abort_recorded_uploads(&objects)?;
         let keys = objects.iter().map(|object| Ok(self.remote(&object.path)?.key));
@@ -164,13 +157,22 @@ impl Backend for Bucket {
     }
 
     fn list(&self, folder: &str) -> Result<Vec<Object>> {
-        self.list_at_most(folder, usize::MAX)
+        // An odd key cannot be read, but a folder that has one is not empty.
+        let unreadable = |path| Object { path, bytes: 0, version: String::new(), modified_unix_seconds: 0 };
+        let (objects, odd_paths) = self.list_at_most(folder, usize::MAX)?;
+        Ok(objects
+            .into_iter()
+            .chain(odd_paths.into_iter().filter(|it| !is_stray_among_beacons(it)).map(unreadable))
+            .collect())
     }
 
     fn list_from(&self, prefix: &str, is_wanted: &dyn Fn(&str) -> bool) -> Result<Vec<Object>> {
         let folder = key_prefix(&self.root);
-        let (objects, odd_keys) =
-            runtime()?.block_on(prefix_listing::list(&self.root, &format!("{folder}{prefix}")))?;
+        let (objects, odd_keys) = runtime()?.block_on(prefix_listing::list(
+            &self.root,
+            &format!("{folder}{prefix}"),
+            usize::MAX,
+        ))?;
         if let Some(path) =
             odd_keys.iter().filter_map(|key| key.strip_prefix(&folder)).find(|path| is_wanted(path))
         {
@@ -193,9 +195,9 @@ impl Backend for Bucket {
     }
 
     fn sample_names(&self, folder: &str, most: usize) -> Result<Vec<String>> {
-        let objects = self.list_at_most(folder, most)?;
-        let names =
-            objects.iter().filter_map(|it| it.path[folder.len()..].split('/').find(|name| !name.is_empty()));
+        let (objects, odd_paths) = self.list_at_most(folder, most)?;
+        let paths = objects.iter().map(|it| &it.path).chain(&odd_paths).take(most);
+        let names = paths.filter_map(|path| path[folder.len()..].split('/').find(|name| !name.is_empty()));
         Ok(names.map(str::to_owned).collect())
     }
 

@@ -11,8 +11,13 @@ use super::odd_keys::OddKeys;
 use super::remote::Remote;
 use crate::Error;
 
-/// Returns the objects whose keys begin with `prefix`, and the keys among them that name no object.
-pub(super) async fn list(folder: &Remote, prefix: &str) -> Result<(Vec<ObjectMeta>, Vec<String>), Error> {
+/// Returns the objects whose keys begin with `prefix`, and the keys among them that name no object. No further page is asked
+/// for once there are `most` objects.
+pub(super) async fn list(
+    folder: &Remote,
+    prefix: &str,
+    most: usize,
+) -> Result<(Vec<ObjectMeta>, Vec<String>), Error> {
     let (mut objects, odd_keys, mut options) =
         (Vec::new(), OddKeys::default(), PaginatedListOptions::default());
     options.extensions.insert(odd_keys.clone());
@@ -22,7 +27,7 @@ pub(super) async fn list(folder: &Remote, prefix: &str) -> Result<(Vec<ObjectMet
         let page = folder.ask(errors::LIST, request).await?;
         objects.extend(page.result.objects);
         options.page_token = page.page_token.filter(|token| !token.is_empty());
-        if options.page_token.is_none() {
+        if options.page_token.is_none() || objects.len() >= most {
             return Ok((objects, std::mem::take(&mut odd_keys.0.lock())));
         }
     }

@@ -5,6 +5,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use lockstep_protocol::StorageFault;
+use rustix::io::Errno;
 
 use crate::Error;
 
@@ -17,6 +18,13 @@ pub(super) fn read_error(file: &Path, error: io::Error) -> Error {
         return Error::not_found(&file.to_string_lossy());
     }
     io_error("read", file, error)
+}
+
+/// Like [`read_error`], for the bytes of a file rather than its metadata.
+pub(super) fn content_error(file: &Path, error: io::Error) -> Error {
+    let is_bad = Errno::from_io_error(&error) == Some(Errno::IO);
+    let error = read_error(file, error);
+    if is_bad { Error::Unavailable(StorageFault::BadSector.told_as(error.to_string())) } else { error }
 }
 
 /// Whatever is not known to be permanent may pass: a full disk, a mount that has gone away, a folder

@@ -23,7 +23,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lockstep_protocol::StorageFault;
 use rustix::fs::OFlags;
 use rustix::io::Errno;
 
@@ -98,7 +97,10 @@ impl Folder {
 impl Backend for Folder {
     fn get(&self, path: &str) -> Result<Bytes> {
         let file = self.file(path);
-        fs::read(&file).map(Bytes::from).map_err(|error| read_error(&file, error))
+        let (mut opened, mut content) =
+            (fs::File::open(&file).map_err(|it| read_error(&file, it))?, Vec::new());
+        opened.read_to_end(&mut content).map_err(|error| errors::content_error(&file, error))?;
+        Ok(content.into())
     }
 
     fn head(&self, path: &str) -> Result<Object> {
@@ -131,10 +133,7 @@ impl Backend for Folder {
                 Error::changed(&path.to_string_lossy())
             )));
         }
-        outcome.map_err(|error| match Errno::from_io_error(&error) {
-            Some(Errno::IO) => Error::Unavailable(StorageFault::BadSector.told_as(failed(error).to_string())),
-            _ => failed(error),
-        })
+        outcome.map_err(|error| errors::content_error(&path, error))
     }
 
     fn list(&self, folder: &str) -> Result<Vec<Object>> {

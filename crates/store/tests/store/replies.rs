@@ -330,6 +330,19 @@ fn a_listing_by_prefix_on_azure_has_the_blob_of_that_very_name_and_passes_over_a
 }
 
 #[test]
+fn an_odd_key_shows_in_its_folder_and_holds_up_no_listing_or_deletion() {
+    let endpoint = serve(|request| {
+        assert!(request.starts_with("get"), "{request}");
+        let blob = "<Blob><Name>jobs/a//b</Name></Blob>";
+        ("200 OK".to_owned(), format!("<EnumerationResults><Blobs>{blob}</Blobs></EnumerationResults>"))
+    });
+    let store = azure(&endpoint);
+    assert_eq!(Vec::from_iter(store.list("jobs").unwrap().into_iter().map(|it| it.path)), ["jobs/a//b"]);
+    assert_eq!(store.sample_names("jobs", 1).unwrap(), ["a"]);
+    store.delete_folder("jobs/a").unwrap();
+}
+
+#[test]
 fn a_key_in_the_wrong_variable_is_not_quoted() {
     let key = r#"{"type": "service_account", "private_key": "hunter2"}"#;
     let unseparated = "AccountName=a;BlobEndpoint=http://127.0.0.1:9\nSharedAccessSignature=sig=hunter2";

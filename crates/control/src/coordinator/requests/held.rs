@@ -1,10 +1,11 @@
-//! Requests about a job that an adopted store holds.
+//! Requests about a job that an adopted or migrated store holds.
 //!
-//! Invariant: nothing is done to a held job's output or claim, since the original cluster may still be running the job.
+//! Invariant: nothing is done to a held job's output or claim while another cluster may be running the job.
 
 use std::time::Duration;
 
 use lockstep_protocol::{JobState, JobStatus, Refusal, Reply, Request};
+use lockstep_store::Error;
 
 use super::decision::{SubmissionDecision, Validation};
 use crate::config::Config;
@@ -28,9 +29,14 @@ pub(super) fn rule(
         Request::Cancel(_) => false,
         _ => return None,
     };
+    let may_be_own = !resumes && !record.is_copied;
     let start = || {
         let (config, output, key) = (config.clone(), Output::of(record), record.key);
         Task::start(io, |io| async move {
+            if may_be_own {
+                let outcome = io.within(LOOK_TIMEOUT, original::check_own(&io, &config, &output, key)).await;
+                return outcome.unwrap_or_else(|| Err(Error::unavailable("the output does not answer")));
+            }
             let outcome = match resumes {
                 true => io.within(LOOK_TIMEOUT, original::check_stopped(&io, &config, &output, key)).await,
                 false => io.within(LOOK_TIMEOUT, original::check_unfinished(&io, &output, key)).await,
@@ -44,9 +50,15 @@ pub(super) fn rule(
         (Some(Err(error)), true) => {
             SubmissionDecision::TellIfStillLeading(Reply::Refused(Refusal::Other, error.to_string()))
         }
+        // The leader then removes what the job has left in its output, and ends it.
+        (Some(Ok(())), _) if may_be_own => {
+            let events = vec![JobEvent::Stopping { state: JobState::Cancelled, reason: None }];
+            SubmissionDecision::Log(Entry::Job { id, events, tally: Box::new(record.tally.clone()) })
+        }
+        (Some(Ok(())), true) => SubmissionDecision::Log(Entry::Resumed { id }),
         // A job that the original has finished is then done by its receipt, and its cancellation is refused.
-        (Some(Ok(())), true) | (Some(Err(_)), false) => SubmissionDecision::Log(Entry::Resumed { id }),
-        (Some(Ok(())), false) => {
+        (Some(Err(_)), false) if record.is_copied => SubmissionDecision::Log(Entry::Resumed { id }),
+        (Some(_), false) => {
             let mut tally = Box::new(record.tally.clone());
             let status = &mut tally.status;
             (status.state, status.reason, status.ended_unix_seconds) =

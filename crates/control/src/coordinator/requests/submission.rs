@@ -22,7 +22,9 @@ const VALIDATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// bucket holds no submitter up, because no other files can appear in the bucket's place.
 fn awaits_pin(view: &View, record: &JobRecord) -> bool {
     let is_held_up = || view.jobs.iter().any(|job| *job.id() == record.id && job.is_held_up_here());
-    record.awaits_pin() && !(record.spec.input.urls().all(|url| url.contains("://")) && is_held_up())
+    record.awaits_pin()
+        && !record.is_held
+        && !(record.spec.input.urls().all(|url| url.contains("://")) && is_held_up())
 }
 
 /// Decides on a submission whose id is in the log already. Returns `None` if it is to take that job's place.

@@ -4,6 +4,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::time::Instant;
 
 use lockstep_engine::{Error, Result};
 use lockstep_formats::prepared::{Provenance, StringReader};
@@ -46,13 +47,14 @@ pub struct Input {
 impl Input {
     /// With `both_ways`, each edge comes with a reversed copy.
     pub fn open(
+        assignment: &Assignment,
         store: &Store,
         job: &JobSetup,
         budget: Budget,
         weights: Weights,
         both_ways: bool,
     ) -> Result<Input> {
-        let listing = read_listing(store, job)?;
+        let listing = read_listing(assignment, store, job)?;
         let mut reader = Reader::new(&listing, &job.spec.input, weights).map_err(failure::of_input)?;
         if has_undirected_program(job, both_ways) {
             listing.check_fit_for_undirected_program().map_err(failure::of_input)?;
@@ -260,10 +262,11 @@ pub fn has_undirected_program(job: &JobSetup, both_ways: bool) -> bool {
     both_ways && !job.is_undirected() && job.spec.program.code.is_some()
 }
 
-pub fn read_listing(store: &Store, job: &JobSetup) -> Result<Listing> {
+pub fn read_listing(assignment: &Assignment, store: &Store, job: &JobSetup) -> Result<Listing> {
     let damaged = |why| Error::FailureReason(FailureReason::ListingDamaged(why));
-    let bytes = store.get(&job.listing).map_err(|error| match error {
-        lockstep_store::Error::NotFound(_) => {
+    let judge = |error| assignment.bad_sectors.judge(Instant::now(), &job.listing, error);
+    let bytes = store.get(&job.listing).map_err(judge).map_err(|error| match error {
+        lockstep_store::Error::NotFound(_) | lockstep_store::Error::Corrupt(_) => {
             damaged(format!("the job's list of input files is gone: {error}"))
         }
         _ => failure::of_store(error),

@@ -213,7 +213,8 @@ impl Spools {
 
     pub fn open(&mut self, assignment: &Assignment) -> Result<&Input> {
         if self.input.is_none() {
-            let open = || Input::open(&self.store, &self.job, self.budget, self.weights, self.both_ways);
+            let open =
+                || Input::open(assignment, &self.store, &self.job, self.budget, self.weights, self.both_ways);
             self.input = Some(assignment.retry(Need::Essential, open)?);
         }
         Ok(self.input())

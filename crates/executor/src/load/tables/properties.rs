@@ -77,7 +77,7 @@ impl<'a> PropertyRows<'a> {
         let (Tables { assignment, job, store, .. }, decoders) = (*tables, Decoders::new(*tables.budget));
         let reader = assignment.retry(Need::Essential, || {
             PropertyReader::new(
-                &read_listing(store, job)?,
+                &read_listing(assignment, store, job)?,
                 &job.spec.input,
                 (owner, declared.of(owner)),
                 decoders.room(),

@@ -36,7 +36,8 @@ fn open(
     table: VertexTable,
 ) -> Result<Option<TableReader>> {
     assignment.retry(Need::Essential, || {
-        TableReader::new(&read_listing(store, job)?, &job.spec.input, table).map_err(failure::of_input)
+        TableReader::new(&read_listing(assignment, store, job)?, &job.spec.input, table)
+            .map_err(failure::of_input)
     })
 }
 

@@ -294,6 +294,10 @@ fn a_job_of_the_first_release_fails_if_this_version_would_take_other_columns() {
         let row = ["1", "2", "3", "4"][..header.split(',').count()].join(",");
         fs::write(&input, format!("{header}\n{row}\n").replace(',', "\t")).unwrap();
         File::open(&input).unwrap().set_modified(written).unwrap();
+        // The file counts as part of the recording only if the log has been put in place after it.
+        for entry in fs::read_dir(format!("{}/log", recording.store)).unwrap().map(Result::unwrap) {
+            fs::set_permissions(entry.path(), entry.metadata().unwrap().permissions()).unwrap();
+        }
         fs::remove_dir_all(format!("{}/coordinators", recording.store)).unwrap();
         let migration = Cluster::new(&Site::new(), &recording.store).lockstep("store migrate");
         migration.exited_with(0, &[&format!("job committed {fate}")]);

@@ -1,0 +1,13 @@
+# A coordinator on a new machine accepts a replaced secret that a restore has brought back
+
+**Harm:** a leaked token is valid again. **Status:** open. **Found by:** the review that listed the known bugs.
+
+**How it showed.** A store was backed up, its secret was replaced, and the backup was restored. A coordinator without notes then served with the old secret.
+
+**Cause.** The restored store is byte for byte what it was while that secret was good, and a new machine has no other record.
+
+**Fix.** None. Replacing the secret whenever its file has been copied would also revoke the token at each move and each ordinary restore, and a bucket shows no such trace.
+
+**Test.** `test_a_new_machine_does_not_accept_a_replaced_secret` is expected to fail.
+
+**Cost.** None.

@@ -1,0 +1,45 @@
+"""A cluster whose machine cannot read a file of the store, or has stopped reading a log."""
+
+import os
+import subprocess
+from contextlib import suppress
+from pathlib import Path
+
+from sites import SHORT, Site, do, status, submit
+from sites import site as site
+
+
+def on_a_bad_sector(file: Path) -> str:
+    """Returns the words that go before a command whose reads of this file must fail."""
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-o", "bad_sector.so", Path(__file__).with_name("bad_sector.c")],
+        check=True,
+    )
+    return f"env LD_PRELOAD={os.path.abspath('bad_sector.so')} BAD_FILE={file.resolve()}"
+
+
+def test_a_listing_on_a_bad_sector_is_replaced_by_its_copy(site: Site) -> None:
+    faulty = on_a_bad_sector(Path("bad"))
+    site.start("coordinator --store store --failure-timeout 2s", faulty)
+    submit(SHORT)
+    (listing,) = (it for it in Path("store/jobs").rglob("input-*") if "-copy" not in it.name)
+    os.link(listing, "bad")
+    site.start("worker --store store --threads 1", faulty)
+    do("lockstep wait ranks --store store")
+    assert status("ranks")["attempt"] > 1
+
+
+def test_a_leader_whose_log_nobody_reads_runs_its_jobs(site: Site) -> None:
+    reader, writer = os.pipe()
+    site.callback(os.close, reader)
+    site.callback(os.close, writer)
+    os.set_blocking(writer, False)
+    with suppress(BlockingIOError):
+        while True:
+            os.write(writer, bytes(4096))
+    os.set_blocking(writer, True)
+    leader = subprocess.Popen(["lockstep", "coordinator", "--store=store"], stderr=writer)
+    site.callback(site.enter_context(leader).kill)
+    site.work()
+    submit(SHORT)
+    do("lockstep wait ranks --store store")
