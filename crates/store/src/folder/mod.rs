@@ -1,7 +1,7 @@
 //! A store in a folder, on a local disk or a shared mount.
 //!
 //! An object is written under a hidden name, synced, and renamed into place; then the directories that
-//! lead to it are synced. Symbolic links are followed, and names are used as they are.
+//! lead to it are synced. Symbolic links are [followed](symlinks), and names are used as they are.
 
 mod anchor;
 mod directories;
@@ -11,14 +11,16 @@ mod listing;
 pub(crate) mod output;
 mod owner;
 mod removal;
+mod rights;
 mod root;
+mod symlinks;
 mod trust;
 mod upload;
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -96,11 +98,9 @@ impl Folder {
 
 impl Backend for Folder {
     fn get(&self, path: &str) -> Result<Bytes> {
-        let file = self.file(path);
-        let (mut opened, mut content) =
-            (fs::File::open(&file).map_err(|it| read_error(&file, it))?, Vec::new());
-        opened.read_to_end(&mut content).map_err(|error| errors::content_error(&file, error))?;
-        Ok(content.into())
+        let (file, mut content) = (self.file(path), Vec::new());
+        let read = symlinks::open(&file, OFlags::empty())?.read_to_end(&mut content);
+        read.map(|_| content.into()).map_err(|error| errors::content_error(&file, error))
     }
 
     fn head(&self, path: &str) -> Result<Object> {
@@ -115,15 +115,14 @@ impl Backend for Folder {
     fn peek(&self, path: &str, most_bytes: u64) -> Result<Bytes> {
         self.head(path)?;
         let (file, mut start) = (self.file(path), Vec::new());
-        let opened = open_without_waiting(&file);
-        let read = opened.and_then(|it| it.take(most_bytes).read_to_end(&mut start));
+        let read = open_without_waiting(&file)?.take(most_bytes).read_to_end(&mut start);
         read.map(|_| start.into()).map_err(|error| read_error(&file, error))
     }
 
     fn read_range(&self, object: &Object, range: Range<u64>, into: &mut Vec<u8>) -> Result<()> {
         let path = self.file(&object.path);
         let failed = |error| read_error(&path, error);
-        let file = open_without_waiting(&path).map_err(failed)?;
+        let file = open_without_waiting(&path)?;
         let outcome = append_range(&file, range, into);
         // Looking afterwards also catches a change in the middle of the read.
         let found = version(&file.metadata().map_err(failed)?);
@@ -148,6 +147,8 @@ impl Backend for Folder {
 
     fn list_from(&self, prefix: &str, is_wanted: &dyn Fn(&str) -> bool) -> Result<Vec<Object>> {
         let objects = listing::list(&self.url, "", is_wanted)?;
+        let wanted = objects.iter().filter(|it| is_wanted(&it.path)).map(|it| self.file(&it.path));
+        symlinks::check_folders(Path::new(&self.url), wanted)?;
         Ok(objects.into_iter().filter(|object| object.path.starts_with(prefix)).collect())
     }
 
@@ -241,9 +242,7 @@ impl Backend for Folder {
     fn links(&self, path: &str) -> Result<Option<Links>> {
         let file = self.file(path);
         // Only opening a file makes an NFS client ask the server.
-        let metadata = open_without_waiting(&file)
-            .and_then(|it| it.metadata())
-            .map_err(|error| read_error(&file, error))?;
+        let metadata = open_without_waiting(&file)?.metadata().map_err(|error| read_error(&file, error))?;
         Ok(Some(Links { count: metadata.nlink(), changed: (metadata.ctime(), metadata.ctime_nsec()) }))
     }
 
@@ -272,8 +271,8 @@ impl Backend for Folder {
 }
 
 /// The name may have become a pipe's since it was listed, and opening that would wait for a writer.
-fn open_without_waiting(file: &Path) -> io::Result<File> {
-    File::options().read(true).custom_flags(OFlags::NONBLOCK.bits() as i32).open(file)
+fn open_without_waiting(file: &Path) -> Result<File> {
+    symlinks::open(file, OFlags::NONBLOCK)
 }
 
 /// Reads straight into the vector's spare capacity, which the caller has reserved.

@@ -21,4 +21,5 @@ mod folders;
 mod outputs;
 mod replies;
 mod staging;
+mod symlinks;
 mod urls;

@@ -1,0 +1,102 @@
+//! Another user's link leads only to what that user may read. Only root can give a link away, so others test nothing here.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{PermissionsExt, lchown, symlink};
+use std::path::PathBuf;
+
+use lockstep_store::{Result, Store};
+
+use crate::fixtures::assert_fails;
+
+const NOBODY: u32 = 65534;
+
+struct Disk(tempfile::TempDir);
+
+impl Disk {
+    fn new() -> Option<Disk> {
+        let disk = Disk(tempfile::tempdir().unwrap());
+        for (file, mode) in [
+            ("input/plain", 0o600),
+            ("open/public", 0o644),
+            ("home/private", 0o600),
+            ("home/of-group", 0o640),
+            ("closed/public", 0o644),
+            ("theirs/private", 0o600),
+        ] {
+            let path = disk.path(file);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(&path, "1 2\n").unwrap();
+            fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
+            let mode = if file.starts_with("closed") { 0o700 } else { 0o755 };
+            fs::set_permissions(path.parent().unwrap(), Permissions::from_mode(mode)).unwrap();
+        }
+        lchown(disk.path("theirs/private"), Some(NOBODY), None).ok().map(|()| disk)
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn link(&self, name: &str, target: &str, owner: u32) {
+        fs::remove_file(self.path(name)).ok();
+        symlink(target, self.path(name)).unwrap();
+        lchown(self.path(name), Some(owner), None).unwrap();
+    }
+
+    fn store(&self, folder: &str) -> Store {
+        Store::open(self.path(folder).to_str().unwrap()).unwrap()
+    }
+
+    fn count_read(&self, folder: &str) -> Result<usize> {
+        let store = self.store(folder);
+        let files = store.list_from("", &|_| true)?;
+        files.iter().try_for_each(|file| store.read_range(file, 0..4, &mut Vec::new()))?;
+        Ok(files.len())
+    }
+}
+
+#[test]
+fn a_link_leads_only_to_what_its_owner_may_read() {
+    let Some(disk) = Disk::new() else { return };
+    disk.link("own", "home/private", 0);
+    for target in
+        ["../home/private", "../home/of-group", "../closed/public", "../closed", "../home/", "../own"]
+    {
+        disk.link("input/link", target, NOBODY);
+        assert_fails!(disk.count_read("input"), Refused, "belongs to another user");
+        disk.link("input/link", target, 0);
+        assert!(disk.count_read("input").unwrap() > 1, "{target}");
+    }
+    for target in ["../open/public", "../open", "../theirs/private", "../theirs"] {
+        disk.link("input/link", target, NOBODY);
+        assert_eq!(disk.count_read("input"), Ok(2), "{target}");
+    }
+}
+
+#[test]
+fn a_link_that_comes_after_the_listing_is_refused_by_every_kind_of_read() {
+    let Some(disk) = Disk::new() else { return };
+    disk.link("input/plain", "../home/private", NOBODY);
+    let store = disk.store("input");
+    assert_fails!(store.get("plain"), Refused, "another user");
+    assert_fails!(store.peek("plain", 4), Refused, "another user");
+}
+
+#[test]
+fn private_files_are_read_under_a_disk_that_another_user_has_linked() {
+    let Some(disk) = Disk::new() else { return };
+    disk.link("data", ".", NOBODY);
+    assert_eq!(disk.count_read("data/closed"), Ok(1));
+    assert_eq!(disk.count_read("data/home"), Ok(2));
+    disk.link("data", "closed", NOBODY);
+    assert_fails!(disk.count_read("data"), Refused, "another user");
+}
+
+/// This is an open bug: journal/bugs/a-link-lends-the-clusters-rights.md.
+#[test]
+#[should_panic(expected = "no refusal is seen")]
+fn a_folder_that_becomes_another_users_link_after_the_listing_is_refused() {
+    let disk = Disk::new().expect("no refusal is seen without root");
+    disk.link("input/day", "../closed", NOBODY);
+    assert!(disk.store("input").get("day/public").is_err(), "no refusal is seen");
+}
