@@ -17,8 +17,8 @@ thread_local! {
     static CREDIT: Cell<usize> = const { Cell::new(CREDIT_BYTES) };
 }
 
-/// Call this before a value or a message takes so many `bytes` more on the heap. If the program declares its
-/// [growth](crate::Program::growth) and the worker has no room, the superstep ends here, and the job says what memory it needs.
+/// Call this before a value or a message takes so many `bytes` more on the heap. If the worker has no room, the superstep ends
+/// here, and the job says what memory it needs, by the program's [growth](crate::Program::growth).
 pub fn reserve_memory(bytes: usize) {
     CREDIT.set(CREDIT.get().checked_sub(bytes).unwrap_or_else(|| {
         let guard = GUARD.read().unwrap_or_else(PoisonError::into_inner);

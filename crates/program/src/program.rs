@@ -147,8 +147,8 @@ pub trait Program: Sized + Send + Sync + 'static {
     }
 
     /// If values grow, returns what those of a worker's `vertices` may own on the heap by the end, for a refusal's advice. They
-    /// now own `held_bytes`. Unless it returns 0, the worker watches the superstep that starts with this aggregate: it answers
-    /// [`reserve_memory`](crate::reserve_memory), and afterwards makes room to save the values.
+    /// now own `held_bytes`. Unless it returns 0, the worker measures the values after the superstep that starts with
+    /// this aggregate, and makes room to save them. They ask for their own with [`reserve_memory`](crate::reserve_memory).
     fn growth(&self, _aggregated: &Aggregate<Self>, _vertices: u64, _held_bytes: u64) -> Option<u64> {
         None
     }

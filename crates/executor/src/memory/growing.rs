@@ -18,6 +18,8 @@ const CHANGE_SHARE: u64 = 32;
 const ADVISED_COPIES: u64 = 2;
 /// Values that own less than this count among the fixed buffers of the process.
 const LEAST_COUNTED_BYTES: u64 = MIB;
+/// One part in this many of the limit is never granted, since the engine's own buffers go on filling during a superstep.
+const SPARE_SHARE: u64 = 32;
 
 /// It serves one attempt.
 #[derive(Default)]
@@ -43,11 +45,9 @@ impl GrowingValues {
         if may_grow && self.unpaged_bytes == 0 {
             self.measure(budget, computation);
         }
-        let mut step = || computation.step(&assignment.mesh, &|| assignment.vote());
-        if !may_grow {
-            return step();
-        }
+        let step = || computation.step(&assignment.mesh, &|| assignment.vote());
         let lacking = match guarded(*budget, self.saving_bytes, step) {
+            Ok(step) if !may_grow => return step,
             Ok(step) => {
                 let step = step?;
                 let Err(lacking) = self.admit(budget, assignment, computation) else { return Ok(step) };
@@ -59,7 +59,8 @@ impl GrowingValues {
                 budget.need_to_hold(assignment, all_bytes)
             }
         };
-        let final_bytes = computation.growth(self.held_bytes).unwrap_or(0).max(self.held_bytes);
+        let final_bytes =
+            may_grow.then(|| computation.growth(self.held_bytes)).flatten().unwrap_or(0).max(self.held_bytes);
         let enough = budget.enough_for_grown_values(assignment, ADVISED_COPIES * final_bytes);
         Err(refuse(assignment, lacking.in_doubt_up_to(enough)))
     }
@@ -96,6 +97,7 @@ impl GrowingValues {
 /// Lets the program reserve all but `spare_bytes` of the free memory during `work`. If it wants more, the work is cut short, and
 /// the error is what the process would have had to hold.
 fn guarded<T>(budget: Budget, spare_bytes: u64, work: impl FnOnce() -> T) -> Result<T, u64> {
+    let spare_bytes = spare_bytes.max(budget.limit_bytes / SPARE_SHARE);
     let refused = Arc::new(OnceLock::new());
     let noted = refused.clone();
     set_memory_guard(Some(Box::new(move |bytes| {

@@ -9,9 +9,9 @@ use lockstep_program::{
     Parameters, Program, Rows, Vertex, VertexId, Weights, record,
 };
 
+use super::earlier::Earlier;
 use super::horizon::Targets;
 use super::query::Query;
-use super::rare_list::RareList;
 
 pub struct EachSource(Query);
 
@@ -19,8 +19,8 @@ record! {
     /// A distance from the source of a round. Rounds count from 1.
     #[derive(Clone, Copy, Default)]
     pub struct Found {
-        distance: f64,
-        round: u32,
+        pub distance: f64,
+        pub round: u32,
     }
 }
 
@@ -45,7 +45,7 @@ record! {
         /// These two are of the last round that has reached the vertex. As a [`Found`] they would be padded.
         distance: f64,
         round: u32,
-        earlier: RareList<Found>,
+        earlier: Earlier,
         is_target: bool,
         is_waiting: bool,
     }
@@ -170,8 +170,7 @@ impl Program for EachSource {
     fn growth(&self, aggregated: &Aggregate<Self>, vertices: u64, held_bytes: u64) -> Option<u64> {
         let (targets, (.., all_sources), sources) = aggregated;
         let writers = if self.0.has_targets { vertices.min(targets.listed()) } else { vertices };
-        let (first_bytes, most_bytes) =
-            (RareList::<Found>::most_bytes(1), RareList::<Found>::most_bytes(*all_sources));
+        let (first_bytes, most_bytes) = (Earlier::bytes_for(1), Earlier::bytes_for(*all_sources));
         // A distance goes to the heap only when a later search comes by.
         let Some(search_bytes) = held_bytes.checked_div(sources.len().saturating_sub(1) as u64) else {
             return Some(0);
@@ -187,21 +186,20 @@ impl Program for EachSource {
     fn most_rows(&self, value: &Distances, (.., sources): &Aggregate<Self>) -> usize {
         match self.0.writes(value.is_target, f64::INFINITY) {
             true => sources.len(),
-            false => value.earlier.items().len() + 1,
+            false => value.earlier.newest_first().count() + 1,
         }
     }
 
     /// Nothing tells beforehand how far searches with a limit reach.
     fn growth_by_seeds(&self) -> Option<(u64, u64)> {
-        let named_bytes = RareList::<Found>::most_bytes(1 + self.0.named_sources().len() as u64);
+        let named_bytes = Earlier::bytes_for(1) + Earlier::bytes_for(self.0.named_sources().len() as u64);
         self.0.max_distance.is_infinite().then_some((named_bytes, size_of::<Found>() as u64))
     }
 
     fn rows(&self, values: &[Distances], (_, _, sources): &Aggregate<Self>) -> Rows {
         let mut rows = Vec::new();
         for (vertex, value) in values.iter().enumerate().filter(|(_, it)| self.0.writes(it.is_target, 0.0)) {
-            let all =
-                value.earlier.items().iter().copied().chain([value.latest()]).filter(|found| found.round > 0);
+            let all = value.earlier.newest_first().chain([value.latest()]).filter(|found| found.round > 0);
             let start = rows.len();
             if self.0.writes(value.is_target, f64::INFINITY) {
                 rows.extend(sources.iter().map(|&source| (vertex, source, f64::INFINITY)));

@@ -68,6 +68,11 @@ impl Front {
     }
 
     #[inline]
+    fn has_dropped(&self) -> bool {
+        self.dropped_distance < f64::INFINITY
+    }
+
+    #[inline]
     fn is_single(&self) -> bool {
         self.rivals.items().is_empty() && !self.has_dropped()
     }
@@ -130,11 +135,6 @@ impl Label for Front {
     #[inline]
     fn is_news(&self, _: &Front) -> bool {
         true
-    }
-
-    #[inline]
-    fn has_dropped(&self) -> bool {
-        self.dropped_distance < f64::INFINITY
     }
 
     #[inline]

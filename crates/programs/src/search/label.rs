@@ -31,12 +31,6 @@ pub trait Label: Datum + Best {
         unreachable!("this label has no single route")
     }
 
-    /// Whether it stands for paths that it does not hold.
-    #[inline]
-    fn has_dropped(&self) -> bool {
-        false
-    }
-
     /// Forgets all but the distance, unless the label is of this `round` already.
     #[inline]
     fn enter(&mut self, _round: &Round) {}

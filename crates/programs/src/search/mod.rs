@@ -3,6 +3,7 @@
 //! They are programs of their own, so that the plain ones pay for none of this. The option `hops` makes them `bfs`.
 
 mod each_source;
+mod earlier;
 mod front;
 mod horizon;
 mod label;

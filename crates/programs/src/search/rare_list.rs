@@ -10,7 +10,7 @@ const GROWTH_SHARE: u64 = 8;
 const BOX_BYTES: usize = 48;
 
 /// It is encoded as a vector is.
-#[derive(Clone, Default)]
+#[derive(Default)]
 #[expect(clippy::box_collection, reason = "the box is what makes it small")]
 pub struct RareList<T>(Option<Box<Vec<T>>>);
 
@@ -34,6 +34,13 @@ impl<T: Datum> RareList<T> {
 
     pub fn items(&self) -> &Vec<T> {
         self.0.as_deref().unwrap_or(const { &Vec::new() })
+    }
+}
+
+impl<T: Datum> Clone for RareList<T> {
+    #[inline]
+    fn clone(&self) -> Self {
+        RareList(self.0.as_ref().inspect(|_| reserve_memory(self.heap_bytes())).cloned())
     }
 }
 

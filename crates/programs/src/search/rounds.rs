@@ -22,8 +22,6 @@ record! {
         pub bound: u64,
         /// Whether the round has come to rest, so that the vertices in doubt may draw their conclusions.
         pub is_over: bool,
-        /// Whether any vertex has ever had more paths than it keeps.
-        pub is_crowded: bool,
         /// These are the sources on either side of the bound.
         pub last_within: u64,
         pub first_beyond: u64,
@@ -68,7 +66,7 @@ impl Round {
             return true;
         }
         if self.is_over && least < most {
-            *self = Round { number: self.number + 1, is_crowded: true, ..Round::identity() };
+            *self = Round { number: self.number + 1, ..Round::identity() };
             self.bound = if self.is_wide() { most } else { least.midpoint(most) };
         } else {
             self.is_over = true;
@@ -89,12 +87,10 @@ impl Fold for Round {
     fn fold(into: &mut Round, item: Round) {
         into.last_within = into.last_within.max(item.last_within);
         into.first_beyond = into.first_beyond.min(item.first_beyond);
-        into.is_crowded |= item.is_crowded;
         into.doubt = into.doubt.max(item.doubt);
     }
 
     fn carry(earlier: &Round, into: &mut Round) {
         (into.number, into.bound, into.is_over) = (earlier.number, earlier.bound, earlier.is_over);
-        into.is_crowded |= earlier.is_crowded;
     }
 }

@@ -103,14 +103,6 @@ impl<L: Label, N: Nearest<L>> Search<L, N> {
         if round == 0 {
             vertex.aggregate((Targets::identity(), f64::INFINITY, Round::identity(), label.distance()));
         }
-        if label.has_dropped() {
-            vertex.aggregate((
-                Targets::identity(),
-                f64::INFINITY,
-                Round { is_crowded: true, ..Round::identity() },
-                0.0,
-            ));
-        }
         if label.is_news(&vertex.value.label) {
             let leaving = self.leaving(vertex, label.clone());
             vertex.send_to_neighbours(self.query.hop().into_iter().fold(leaving, L::along));
@@ -208,9 +200,9 @@ impl<L: Label, N: Nearest<L>> Program for Search<L, N> {
         !label.improves_on(&place.label) || label.distance() > self.query.max_distance
     }
 
-    /// Few vertices have rivals until some have too many. Then any value may, and any message that waits.
+    /// Once the distances are known, any value may have rivals, and so may any message that waits.
     fn growth(&self, (_, _, round, _): &Aggregate<Self>, vertices: u64, _held_bytes: u64) -> Option<u64> {
-        L::HAS_RIVALS.then(|| 2 * vertices * Front::most_heap_bytes(round) * u64::from(round.is_crowded))
+        L::HAS_RIVALS.then(|| 2 * vertices * Front::most_heap_bytes(round) * u64::from(round.number > 0))
     }
 
     fn rows(&self, places: &[Place<L, N>], &(_, stop_distance, ..): &Aggregate<Self>) -> Rows {

@@ -16,6 +16,16 @@ fn ending(cluster: &Cluster, job: &str) -> JobStatus {
     cluster.await_status(&cluster.submit(job), |status| status.state.has_ended())
 }
 
+/// Waits until the `small` workers refuse the job, and has it finish on one that has the advised memory.
+fn follow_advice(cluster: &mut Cluster, job: &str, small: Limits) {
+    let refusal =
+        cluster.await_status(job, |it| it.reason.as_ref().is_some_and(|why| why.contains("--memory ")));
+    small.assert_kept(&refusal);
+    let limits = Limits::advised_by(&refusal);
+    limits.add_worker(cluster, 0);
+    limits.assert_kept(&cluster.await_done(job));
+}
+
 #[test]
 fn the_advice_allows_for_the_threads_that_more_memory_brings() {
     let (site, job) = (Site::new(), "harmonic --registers 1024 --input generated:web?scale=13");
@@ -153,12 +163,7 @@ fn the_rows_of_each_source_stay_within_the_limit_and_the_job_resumes_on_the_advi
     let question = "bfs --each-source --undirected --seeds seeds --input edges.tsv --output out";
     let mut cluster = small.start(&site, "store", 1);
     let job = cluster.submit(&format!("{question} --checkpoint-every 40"));
-    let refusal =
-        cluster.await_status(&job, |it| it.reason.as_ref().is_some_and(|why| why.contains("--memory ")));
-    small.assert_kept(&refusal);
-    let limits = Limits::advised_by(&refusal);
-    limits.add_worker(&mut cluster, 0);
-    limits.assert_kept(&cluster.await_done(&job));
+    follow_advice(&mut cluster, &job, small);
     site.lockstep(&format!("verify {question}")).succeeded();
 }
 
@@ -208,10 +213,33 @@ fn rows_that_outgrow_the_limit_within_one_superstep_are_refused_before_they_pass
     let question = "bfs --each-source --max-distance 9000 --seeds seeds --input edges.tsv --output out";
     let mut cluster = small.start(&site, "store", 1);
     let job = cluster.submit(question);
-    let refusal =
-        cluster.await_status(&job, |it| it.reason.as_ref().is_some_and(|why| why.contains("--memory ")));
-    small.assert_kept(&refusal);
-    let limits = Limits::advised_by(&refusal);
-    limits.add_worker(&mut cluster, 0);
-    limits.assert_kept(&cluster.await_done(&job));
+    follow_advice(&mut cluster, &job, small);
+}
+
+#[test]
+fn four_tied_paths_at_every_vertex_are_refused_within_the_limit_and_fit_the_advised_one() {
+    let (site, small) = (Site::new(), memory(380));
+    // Four sources lead to the hub 4, the smallest by the longest edge. The heavy edge makes all their paths tie.
+    let leaves = lines(2_000_000, |nth| format!("4 {} 1", nth + 6));
+    site.write("edges", format!("0 4 4\n1 4 3\n2 4 2\n3 4 1\n6 5 1e19\n{leaves}"));
+    site.write("seeds", lines(4, |id| id.to_string()));
+    let mut cluster = small.start(&site, "store", 1);
+    let job = cluster.submit("sssp --nearest --seeds seeds --input edges --output out");
+    follow_advice(&mut cluster, &job, small);
+}
+
+#[test]
+fn searches_that_only_just_fit_finish_after_a_recovery() {
+    let site = Site::new();
+    site.write("edges.tsv", graphs::random(200_000, 800_000).tsv());
+    site.write("seeds", lines(40, |id| id.to_string()));
+    // These workers take the job only part of the way.
+    let mut cluster = Cluster::new(&site, "store").with_processes(2, "--threads 2 --memory 165MiB");
+    let question = "bfs --each-source --max-distance 99 --seeds seeds --input edges.tsv --output out";
+    let job = cluster.submit(&format!("{question} --checkpoint-every 60 --workers 2 --min-workers 2"));
+    cluster.await_status(&job, |it| it.reason.as_ref().is_some_and(|why| why.contains("--memory ")));
+    for name in ["w0", "w1"] {
+        cluster.add_worker(name, "--threads 2 --memory 200MiB");
+    }
+    memory(200).assert_kept(&cluster.await_done(&job));
 }
