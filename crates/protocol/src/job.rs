@@ -163,6 +163,9 @@ pub enum CodeKind {
     Library,
 }
 
+/// An input that begins so names a text file, each of whose lines is the URL of one file of edges.
+pub const LIST_SCHEME: &str = "list:";
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct InputSpec {
     /// A file, folder or glob of edges.

@@ -26,6 +26,8 @@ pub enum StorageFault {
     TooLarge,
     /// What has answered is not the bucket's server.
     WrongServer,
+    /// The server will never complete this upload, so it must be begun again.
+    SpoiltUpload,
 }
 
 /// A message, and the fault that it tells of.

@@ -372,6 +372,7 @@ impl Job {
         let fails = events.iter().any(|it| matches!(it, JobEvent::Stopping { reason: Some(_), .. }));
         if self.preparation.as_mut().is_some_and(Preparation::has_trouble_with_input)
             || self.attempt.iter().chain(&self.committed_attempt).any(status::audience::has_quoting_failure)
+            || status::audience::may_name_listed_files(record)
             || (fails && self.precommit.is_some())
         {
             self.meter.restrict_reasons();

@@ -6,13 +6,11 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use lockstep_protocol::InputSpec;
+pub use lockstep_protocol::LIST_SCHEME;
 use lockstep_store::{Object, absolute_url, split_url};
 
 use super::find::{self, FileSet};
 use crate::{Error, Result};
-
-/// An input that begins so names a text file, each of whose lines is the URL of one file of edges.
-pub const LIST_SCHEME: &str = "list:";
 
 /// A listing must fit in one message, in which each file takes more room than in a list.
 const MOST_LIST_BYTES: u64 = 256 << 20;

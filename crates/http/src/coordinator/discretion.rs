@@ -3,24 +3,72 @@
 //! A job reads whatever its input's folder holds or links to, with the rights of the cluster's user. Other users of
 //! the machine may be able to put a link there, and can read the API on loopback.
 //!
-//! A status and a history are built field by field, so a new field does not compile until somebody has decided on it.
+//! Every reply is built field by field, down to the structs within it, so a new field does not compile until somebody has decided on it.
 
 use lockstep_protocol::{
-    Audience, ChosenColumn, HistoryEvent, JobError, JobHistory, JobStatus, MissingIds, Reading, Reply, Span,
+    Audience, BarrierStatus, ChosenColumn, ClusterStatus, HistoryEvent, JobError, JobHistory, JobStatus,
+    MemberHistory, MemberStatus, MissingIds, OlderJobs, Phases, Reading, Refusal, Reply, Saving, Seconds,
+    Span, Usage, WorkerBuild, WorkerStatus,
 };
 
 const WITHHELD: &str =
     "the reason may quote the job's files; see `lockstep status`, or give the token at /login";
 
-pub(super) fn without_content(mut reply: Reply) -> Reply {
-    let withhold = |status: &mut JobStatus| *status = public_status(std::mem::take(status));
-    match &mut reply {
-        Reply::Job { status, .. } => withhold(status),
-        Reply::Cluster { status, .. } => status.jobs.iter_mut().for_each(withhold),
-        Reply::History { history, .. } => **history = public_history(std::mem::take(history)),
-        _ => {}
+/// Names every field of a struct, and so declares all of them public.
+macro_rules! all_public {
+    ($value:expr => $kind:ident { $($field:ident),* $(,)? }) => {{
+        let value = $value;
+        $kind { $($field: value.$field),* }
+    }};
+}
+
+pub(super) fn without_content(reply: Reply) -> Reply {
+    match reply {
+        Reply::Job { status, in_doubt } => Reply::Job { status: Box::new(public_status(*status)), in_doubt },
+        Reply::Cluster { status, in_doubt } => Reply::Cluster { status: public_cluster(status), in_doubt },
+        Reply::History { history, in_doubt } => {
+            Reply::History { history: Box::new(public_history(*history)), in_doubt }
+        }
+        // A question is refused only for the store's trouble.
+        Reply::NotLeader | Reply::NoSuchJob | Reply::Refused(..) => reply,
+        _ => Reply::Refused(Refusal::Other, WITHHELD.to_owned()),
     }
-    reply
+}
+
+fn public_cluster(cluster: ClusterStatus) -> ClusterStatus {
+    let worker = |it: WorkerStatus| all_public!(it => WorkerStatus { name, address, machine, threads, memory_bytes, build, job });
+    let refused = |it: WorkerBuild| all_public!(it => WorkerBuild { name, build });
+    ClusterStatus {
+        build: cluster.build,
+        workers: cluster.workers.into_iter().map(worker).collect(),
+        refused_workers: cluster.refused_workers.into_iter().map(refused).collect(),
+        workers_before_migration: cluster.workers_before_migration,
+        jobs: cluster.jobs.into_iter().map(public_status).collect(),
+        older_jobs: all_public!(cluster.older_jobs => OlderJobs { done, failed, cancelled, last_failure_unix_seconds }),
+        peak_store_transfers: cluster.peak_store_transfers,
+        coordinator: all_public!(cluster.coordinator => Usage { cpu_seconds, peak_memory_bytes }),
+    }
+}
+
+fn public_member(member: MemberStatus) -> MemberStatus {
+    all_public!(member => MemberStatus {
+        name, machine, vertices, edges, network_bytes, network_bytes_between_machines, peak_memory_bytes, links,
+        supersteps, superstep_seconds, computing_seconds, disk_seconds, scratch_bytes, peak_scratch_bytes,
+    })
+}
+
+fn public_saving(saving: Saving, audience: Audience) -> Saving {
+    Saving {
+        obstacle: saving.obstacle.map(|reason| public_reason(reason, audience)),
+        survives: saving.survives,
+        graph_bytes: saving.graph_bytes,
+        checkpoints: saving.checkpoints,
+        checkpoint_bytes: saving.checkpoint_bytes,
+        checkpoint_seconds: saving.checkpoint_seconds,
+        newest_at_seconds: saving.newest_at_seconds,
+        peak_bytes_per_second: saving.peak_bytes_per_second,
+        peak_writers: saving.peak_writers,
+    }
 }
 
 fn public_reason(reason: String, audience: Audience) -> String {
@@ -75,11 +123,15 @@ fn public_status(status: JobStatus) -> JobStatus {
         bottleneck: status.bottleneck,
         exchange: status.exchange,
         exchange_rows: status.exchange_rows,
-        seconds: status.seconds,
-        phases: status.phases,
-        saving: status.saving,
-        workers: status.workers,
+        seconds: all_public!(status.seconds => Seconds { total, load, queued, compute, recovery, write }),
+        phases: all_public!(status.phases => Phases {
+            link, read_saved, read, survey, regions, shuffle, build, plan, restore, supersteps, final_checkpoint,
+            stage_parts, publish,
+        }),
+        saving: public_saving(status.saving, status.reason_audience),
+        workers: status.workers.into_iter().map(public_member).collect(),
         build: status.build,
+        // A checkup reads no file of a user.
         checkup: status.checkup,
     }
 }
@@ -89,22 +141,54 @@ fn public_history(history: JobHistory) -> JobHistory {
     let aggregators = |all| if history.aggregator_audience == Audience::Anyone { all } else { Vec::new() };
     JobHistory {
         engine: history.engine,
-        barrier: history.barrier,
-        first_error: history.first_error.map(|error| JobError { message: public(error.message), ..error }),
+        barrier: history.barrier.map(|it| all_public!(it => BarrierStatus { waiting_for, seconds })),
+        first_error: history.first_error.map(|error| JobError {
+            message: public(error.message),
+            at_seconds: error.at_seconds,
+            superstep: error.superstep,
+        }),
         reason_audience: history.reason_audience,
         aggregator_audience: history.aggregator_audience,
         aggregator_names: aggregators(history.aggregator_names),
         supersteps: history
             .supersteps
             .into_iter()
-            .map(|span| Span { aggregators: aggregators(span.aggregators), ..span })
+            .map(|span| Span {
+                aggregators: aggregators(span.aggregators),
+                attempt: span.attempt,
+                first: span.first,
+                count: span.count,
+                computing_seconds: span.computing_seconds,
+                network_seconds: span.network_seconds,
+                waiting_seconds: span.waiting_seconds,
+                slowest_computing_seconds: span.slowest_computing_seconds,
+                active_vertices: span.active_vertices,
+                messages: span.messages,
+                network_bytes: span.network_bytes,
+            })
             .collect(),
         events: history
             .events
             .into_iter()
-            .map(|event| HistoryEvent { reason: event.reason.map(public), ..event })
+            .map(|event| HistoryEvent {
+                reason: event.reason.map(public),
+                kind: event.kind,
+                at_seconds: event.at_seconds,
+                attempt: event.attempt,
+                superstep: event.superstep,
+                state: event.state,
+                to_superstep: event.to_superstep,
+                lost: event.lost,
+            })
             .collect(),
         events_dropped: history.events_dropped,
-        workers: history.workers,
+        workers: history.workers.into_iter().map(public_member_history).collect(),
     }
+}
+
+fn public_member_history(member: MemberHistory) -> MemberHistory {
+    all_public!(member => MemberHistory {
+        name, is_lost, vertices, edges, network_bytes, computing_seconds, network_seconds, waiting_seconds,
+        memory_bytes, peak_memory_bytes, memory_limit_bytes,
+    })
 }

@@ -17,6 +17,9 @@ use crate::choice::ChosenProgram;
 
 /// How `lockstep.compile` exits when it has said what is wrong with the program.
 const REFUSED: i32 = 2;
+/// These scripts tell why a compilation has failed. They exit with 1 for "no".
+const IS_RECENT: &str = "import sys; sys.exit(sys.version_info < (3, 11))";
+const HAS_COMPILER: &str = "import sys, importlib.util as it; sys.exit(not it.find_spec('lockstep.compile'))";
 
 pub fn is_file(program: &str) -> bool {
     program.ends_with(".py") || program.ends_with(".so")
@@ -60,15 +63,19 @@ fn compile(source: &Path, library: &Path) -> Result<(), String> {
     let said = String::from_utf8_lossy(&output.stderr);
     match output.status.code() {
         Some(0) => Ok(()),
-        _ if said.starts_with("Unknown option: -P") => {
+        _ if denies(&python, &["-c", IS_RECENT]) => {
             Err(format!("{} is older than Python 3.11; {advice}", python.display()))
         }
         Some(REFUSED) => Err(said.trim_end().into()),
-        _ if said.contains("No module named") && said.contains("lockstep.compile") => {
+        _ if denies(&python, &["-P", "-c", HAS_COMPILER]) => {
             Err(format!("{} has no lockstep package to compile with; {advice}", python.display()))
         }
         _ => Err(format!("compiling {} failed ({}):\n{}", source.display(), output.status, said.trim_end())),
     }
+}
+
+fn denies(python: &Path, question: &[&str]) -> bool {
+    Command::new(python).args(question).output().is_ok_and(|it| it.status.code() == Some(1))
 }
 
 /// pip installs this binary beside the Python of its environment, which need not be the one on the path.

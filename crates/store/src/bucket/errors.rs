@@ -10,7 +10,10 @@ use object_store::client::{HttpError, HttpErrorKind};
 use object_store::{Error as Cause, RetryError};
 
 use super::middleware::NoCredentials;
+use super::rejection::Rejection;
 use crate::{Error, Result, mask_credentials};
+
+type AnyError = dyn std::error::Error + 'static;
 
 pub(super) const LIST: &str = "list";
 pub(super) const READ: &str = "read";
@@ -18,8 +21,7 @@ pub(super) const WRITE: &str = "write";
 
 /// Codes whose status misleads: a 409 that wrote nothing, a 403 for a wrong clock, and a 400 for a request that
 /// was cut short, damaged or throttled, or for an upload that must be begun again.
-const PASSING: [&str; 17] = [
-    "ConditionalRequestConflict",
+const PASSING: [&str; 15] = [
     "OperationAborted",
     "RequestTimeTooSkewed",
     "BadDigest",
@@ -28,7 +30,6 @@ const PASSING: [&str; 17] = [
     "IDPCommunicationError",
     "InvalidBlockList",
     "InvalidDigest",
-    "InvalidPart",
     "KMS.ThrottlingException",
     "MalformedXML",
     "Md5Mismatch",
@@ -59,17 +60,8 @@ const UNAUTHORISED: [&str; 11] = [
 const ARCHIVED: [&str; 3] = ["InvalidObjectState", "BlobArchived", "BlobBeingRehydrated"];
 const REJECTED_STATUSES: [u16; 5] = [405, 411, 413, 414, 501];
 
-/// The library gives these no type or status. Each ends its message.
-const LASTING: [&str; 2] = ["incorrectly configured region", "non-partial response when range requested"];
-
-/// How the TLS library begins its complaint about a server that speaks plain HTTP, or whose certificate is not trusted or
-/// is another host's. One that has expired may be renewed, or be judged by a wrong clock.
-const WRONG_SERVER: [&str; 4] = [
-    "received corrupt message of type InvalidContentType",
-    "invalid peer certificate: UnknownIssuer",
-    "invalid peer certificate: Other",
-    "invalid peer certificate: certificate not valid for name",
-];
+/// After these replies, S3 requires the object to be uploaded again.
+const SPOILT: [&str; 3] = ["InvalidPart", "InvalidPartOrder", "ConditionalRequestConflict"];
 
 /// `has_fixed_token` says that the session token is from the environment, and so is never renewed.
 pub(super) fn sort(action: &str, url: &str, cause: Cause, has_fixed_token: bool) -> Error {
@@ -82,14 +74,18 @@ pub(super) fn sort(action: &str, url: &str, cause: Cause, has_fixed_token: bool)
     let reply = find::<RetryError>(&cause);
     let (status, body) =
         (reply.and_then(RetryError::status).map(u16::from), reply.and_then(RetryError::body));
-    // A deletion of several keys reports each failure inside a reply that succeeds.
-    let code_of_one_key = || detail.strip_suffix(')')?.rsplit_once("(code: ").map(|(_, code)| code);
-    let code = if reply.is_some() { body.and_then(code_in) } else { code_of_one_key() };
+    let code = match find(&cause) {
+        Some(Rejection::OfDeletion { code, .. }) => Some(code.as_str()),
+        Some(_) => return Error::refused(message),
+        None => body.and_then(code_in),
+    };
     let is_one_of = |codes: &[&str]| code.is_some_and(|code| codes.contains(&code));
     let failure = find::<HttpError>(&cause).map(HttpError::kind);
     let is_unsendable = failure == Some(HttpErrorKind::InvalidRequest);
     let is_wrong_server =
-        failure == Some(HttpErrorKind::Connect) && WRONG_SERVER.iter().any(|start| origin.starts_with(start));
+        failure == Some(HttpErrorKind::Connect) && tls_error(&cause).is_some_and(is_of_wrong_server);
+    // S3 redirects without a location if the region is wrong. The library gives every other reply's status.
+    let is_bare_redirect = reply.is_some() && status.is_none() && failure.is_none();
     match cause {
         _ if find::<NoCredentials>(&cause).is_some() => denied(),
         _ if is_unsendable => Error::refused(format!("{message}; check the endpoint in the environment")),
@@ -103,6 +99,7 @@ pub(super) fn sort(action: &str, url: &str, cause: Cause, has_fixed_token: bool)
         _ if is_one_of(&FULL) => Error::Unavailable(
             StorageFault::NoSpace.told_as(format!("{message}; the bucket has no space left")),
         ),
+        _ if is_one_of(&SPOILT) => Error::Unavailable(StorageFault::SpoiltUpload.told_as(message)),
         _ if is_one_of(&PASSING) => Error::unavailable(message),
         _ if is_one_of(&EXPIRED) && has_fixed_token => denied(),
         _ if is_one_of(&EXPIRED) => Error::unavailable(message),
@@ -127,13 +124,9 @@ pub(super) fn sort(action: &str, url: &str, cause: Cause, has_fixed_token: bool)
         }
         _ if status == Some(403) => Error::refused(message),
         // A proxy may answer a request that was cut short with a 400 of its own, which has no code.
-        _ if status == Some(400) && (code.is_some() || is_about_head_or_https(reply)) => {
-            Error::refused(message)
-        }
+        _ if status == Some(400) && code.is_some() => Error::refused(message),
         _ if status.is_some_and(|status| REJECTED_STATUSES.contains(&status)) => Error::refused(message),
-        Cause::Generic { .. } if !LASTING.iter().any(|end| detail.ends_with(end)) => {
-            Error::unavailable(message)
-        }
+        Cause::Generic { .. } if !is_bare_redirect => Error::unavailable(message),
         _ => Error::refused(message),
     }
 }
@@ -142,21 +135,34 @@ fn find<T: std::error::Error + 'static>(cause: &Cause) -> Option<&T> {
     causes(cause).find_map(|it| it.downcast_ref())
 }
 
-fn causes(cause: &Cause) -> impl Iterator<Item = &(dyn std::error::Error + 'static)> {
-    successors(Some(cause as &dyn std::error::Error), |error| error.source())
+/// An I/O error's own `source` skips the error that it wraps.
+fn causes(cause: &AnyError) -> impl Iterator<Item = &AnyError> {
+    successors(Some(cause), |error| match error.downcast_ref().and_then(std::io::Error::get_ref) {
+        Some(wrapped) => Some(wrapped as &AnyError),
+        None => error.source(),
+    })
+}
+
+pub(super) fn tls_error(cause: &AnyError) -> Option<&rustls::Error> {
+    causes(cause).find_map(|it| it.downcast_ref())
+}
+
+/// Returns whether the server speaks plain HTTP, or has a certificate that is not trusted or is another host's. One that
+/// has expired may be renewed, or be judged by a wrong clock.
+fn is_of_wrong_server(error: &rustls::Error) -> bool {
+    use rustls::CertificateError::{NotValidForName, NotValidForNameContext, Other, UnknownIssuer};
+    matches!(
+        error,
+        rustls::Error::InvalidMessage(rustls::InvalidMessage::InvalidContentType)
+            | rustls::Error::InvalidCertificate(
+                UnknownIssuer | Other(_) | NotValidForName | NotValidForNameContext { .. }
+            )
+    )
 }
 
 /// All three providers give it in XML, where a name that the reply quotes cannot hold a tag.
-fn code_in(body: &str) -> Option<&str> {
+pub(super) fn code_in(body: &str) -> Option<&str> {
     Some(body.split_once("<Code>")?.1.split_once("</Code>")?.0.trim())
-}
-
-/// The reply to a HEAD has no code, so its caller must ask again with a GET. A server that wants HTTPS says so in words.
-fn is_about_head_or_https(reply: Option<&RetryError>) -> bool {
-    reply.is_some_and(|reply| {
-        reply.to_string().starts_with("Error performing HEAD")
-            || reply.body().is_some_and(|it| it.contains("HTTPS"))
-    })
 }
 
 pub(super) fn ignore_absence(outcome: Result<()>) -> Result<()> {

@@ -19,6 +19,7 @@ use object_store::{ClientOptions, HeaderValue};
 use parking_lot::Mutex;
 
 use super::odd_keys::OddKeys;
+use super::rejection::{Rejection, lacks_tls};
 use super::rewrites::{Deletion, PageRequest};
 use crate::url::Provider;
 
@@ -167,16 +168,30 @@ impl RetryingService {
                     format!("this machine's clock is {minutes} minutes off, and the server says {said}");
                 return Err(HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(why)));
             }
+            if let Some(rejection) = Rejection::by_status(&request, &reply) {
+                return Err(rejection.into());
+            }
+            let is_bare = !REPLY_IDS.iter().any(|id| reply.headers().contains_key(*id));
             let mut is_busy = BUSY_STATUSES.contains(&reply.status().as_u16());
-            let is_bare_404 =
-                reply.status() == 404 && !REPLY_IDS.iter().any(|id| reply.headers().contains_key(*id));
-            if is_bare_404 || is_batch_of_deletions(&request) {
+            let [is_bare_400, is_bare_404] = [400, 404].map(|status| is_bare && reply.status() == status);
+            let is_batch = is_batch_of_deletions(&request);
+            if is_bare_400 || is_bare_404 || is_batch {
                 let (head, body) = reply.into_parts();
                 let body = body.bytes().await?;
                 let says = |part: &&str| String::from_utf8_lossy(&body).contains(part);
                 is_busy |= BUSY_PARTS.iter().any(says);
                 if is_bare_404 && !says(&"<Code>") {
                     self.middleware.doubtful_absences.fetch_add(1, Ordering::Relaxed);
+                }
+                if is_bare_400 && !says(&"<Code>") && lacks_tls(&self.http, &request).await {
+                    return Err(Rejection::OfPlainHttp.into());
+                }
+                if is_batch
+                    && !is_busy
+                    && head.status.is_success()
+                    && let Some(rejection) = Rejection::in_batch(&String::from_utf8_lossy(&body))
+                {
+                    return Err(rejection.into());
                 }
                 reply = HttpResponse::from_parts(head, body.into());
             }

@@ -11,6 +11,7 @@ mod middleware;
 mod odd_keys;
 mod pending;
 mod prefix_listing;
+mod rejection;
 mod remote;
 mod rewrites;
 mod runtime;

@@ -45,8 +45,6 @@ const RECORDS: &str = "lockstep-uploads";
 /// only if that is still the answer, and the object is still absent, after each of these pauses.
 const PAUSES_BEFORE_LOSS: [Duration; 3] =
     [Duration::from_millis(100), Duration::from_secs(1), Duration::from_secs(3)];
-/// After these replies, S3 requires the object to be uploaded again.
-const UNUSABLE: [&str; 2] = ["InvalidPart", "ConditionalRequestConflict"];
 
 /// The ids of the witnesses that this process has begun, by those of their uploads, so that all tries share one.
 static WITNESSES: Mutex<BTreeMap<String, String>> = Mutex::new(BTreeMap::new());
@@ -269,7 +267,7 @@ async fn complete(witness: &Witness<'_>, source: &Remote) -> Result<()> {
 }
 
 fn is_unusable(error: &Error) -> bool {
-    matches!(error, Error::NotFound(_)) || UNUSABLE.iter().any(|code| error.to_string().contains(code))
+    matches!(error, Error::NotFound(_)) || error.fault() == lockstep_protocol::StorageFault::SpoiltUpload
 }
 
 /// Makes sure that the upload whose record is at `place` can never be completed from now on.

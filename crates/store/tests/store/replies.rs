@@ -356,3 +356,25 @@ fn a_key_in_the_wrong_variable_is_not_quoted() {
         assert!(!why.contains("hunter2"), "{why}");
     }
 }
+
+#[test]
+fn a_bare_400_is_a_refusal_only_from_a_port_that_speaks_tls_whatever_its_words() {
+    const HANDSHAKE: u8 = 22;
+    const ALERT: &[u8] = &[21, 3, 3, 0, 2, 2, 40];
+    let read = |speaks_tls: bool, words: &'static str| {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        let reply = format!("HTTP/1.1 400 Bad\r\nConnection: close\r\nContent-Length: 5\r\n\r\n{words}");
+        thread::spawn(move || {
+            for mut socket in listener.incoming().flatten() {
+                let mut request = [0; 1 << 14];
+                let is_handshake =
+                    socket.read(&mut request).is_ok_and(|bytes| bytes > 0) && request[0] == HANDSHAKE;
+                socket.write_all(if speaks_tls && is_handshake { ALERT } else { reply.as_bytes() }).ok();
+            }
+        });
+        s3(&endpoint, &[])?.get("edges")
+    };
+    assert_fails!(read(true, "sorry"), Refused, "speaks HTTPS");
+    assert_fails!(read(false, "HTTPS"), Unavailable, "400");
+}

@@ -1,6 +1,6 @@
 //! Who may look, and who may cancel.
 
-use lockstep_protocol::JobState;
+use lockstep_protocol::{Audience, JobState};
 
 use super::{Caller, start_endless, token_of};
 use crate::support::{Cluster, Site};
@@ -161,4 +161,14 @@ fn a_marker_in_any_cell_of_any_table_reaches_no_reader_without_the_token() {
             assert!(!body.contains(MARKER), "{question}, at {path}: {body}");
         }
     }
+}
+
+#[test]
+fn the_reasons_of_a_job_with_a_list_need_the_token_although_nothing_has_failed() {
+    let site = Site::new();
+    site.write("edges.csv", "src,dst\n1,2\n");
+    site.write("files.txt", "edges.csv\n");
+    let cluster = Cluster::start(&site, 1);
+    let status = cluster.await_done(&cluster.submit("wcc --input list:files.txt --output out"));
+    assert_eq!(status.reason_audience, Audience::TokenHolders);
 }
