@@ -8,7 +8,7 @@ use std::iter::successors;
 
 use lockstep_program::{Datum, reserve_memory};
 
-use super::each_source::Found;
+use super::found::Found;
 
 const BLOCK_ITEMS: usize = 4;
 /// The allocator adds a word.

@@ -4,6 +4,7 @@
 
 mod each_source;
 mod earlier;
+mod found;
 mod front;
 mod horizon;
 mod label;

@@ -3,17 +3,14 @@
 //! An error is judged by its reply's status and code, and never by its text, which holds names that users chose.
 //! Whatever is not known to be permanent counts as an outage.
 
-use std::iter::successors;
-
 use lockstep_protocol::StorageFault;
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::{Error as Cause, RetryError};
 
+use super::causes::{causes, code_in, is_of_wrong_server, tls_error};
 use super::middleware::NoCredentials;
 use super::rejection::Rejection;
 use crate::{Error, Result, mask_credentials};
-
-type AnyError = dyn std::error::Error + 'static;
 
 pub(super) const LIST: &str = "list";
 pub(super) const READ: &str = "read";
@@ -75,7 +72,7 @@ pub(super) fn sort(action: &str, url: &str, cause: Cause, has_fixed_token: bool)
     let (status, body) =
         (reply.and_then(RetryError::status).map(u16::from), reply.and_then(RetryError::body));
     let code = match find(&cause) {
-        Some(Rejection::OfDeletion { code, .. }) => Some(code.as_str()),
+        Some(Rejection::Deletion { code, .. }) => Some(code.as_str()),
         Some(_) => return Error::refused(message),
         None => body.and_then(code_in),
     };
@@ -133,36 +130,6 @@ pub(super) fn sort(action: &str, url: &str, cause: Cause, has_fixed_token: bool)
 
 fn find<T: std::error::Error + 'static>(cause: &Cause) -> Option<&T> {
     causes(cause).find_map(|it| it.downcast_ref())
-}
-
-/// An I/O error's own `source` skips the error that it wraps.
-fn causes(cause: &AnyError) -> impl Iterator<Item = &AnyError> {
-    successors(Some(cause), |error| match error.downcast_ref().and_then(std::io::Error::get_ref) {
-        Some(wrapped) => Some(wrapped as &AnyError),
-        None => error.source(),
-    })
-}
-
-pub(super) fn tls_error(cause: &AnyError) -> Option<&rustls::Error> {
-    causes(cause).find_map(|it| it.downcast_ref())
-}
-
-/// Returns whether the server speaks plain HTTP, or has a certificate that is not trusted or is another host's. One that
-/// has expired may be renewed, or be judged by a wrong clock.
-fn is_of_wrong_server(error: &rustls::Error) -> bool {
-    use rustls::CertificateError::{NotValidForName, NotValidForNameContext, Other, UnknownIssuer};
-    matches!(
-        error,
-        rustls::Error::InvalidMessage(rustls::InvalidMessage::InvalidContentType)
-            | rustls::Error::InvalidCertificate(
-                UnknownIssuer | Other(_) | NotValidForName | NotValidForNameContext { .. }
-            )
-    )
-}
-
-/// All three providers give it in XML, where a name that the reply quotes cannot hold a tag.
-pub(super) fn code_in(body: &str) -> Option<&str> {
-    Some(body.split_once("<Code>")?.1.split_once("</Code>")?.0.trim())
 }
 
 pub(super) fn ignore_absence(outcome: Result<()>) -> Result<()> {

@@ -184,7 +184,7 @@ impl RetryingService {
                     self.middleware.doubtful_absences.fetch_add(1, Ordering::Relaxed);
                 }
                 if is_bare_400 && !says(&"<Code>") && lacks_tls(&self.http, &request).await {
-                    return Err(Rejection::OfPlainHttp.into());
+                    return Err(Rejection::PlainHttp.into());
                 }
                 if is_batch
                     && !is_busy

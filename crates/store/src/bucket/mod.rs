@@ -4,6 +4,7 @@
 //! folders never has its threads. Every wait is bounded, as [`remote`] describes.
 
 mod azure;
+mod causes;
 mod client;
 mod erasure;
 mod errors;

@@ -6,7 +6,7 @@ use object_store::client::{
     HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse,
 };
 
-use super::errors::{code_in, tls_error};
+use super::causes::{code_in, tls_error};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -14,14 +14,14 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) enum Rejection {
     /// The reply to a HEAD has no code, so its caller must ask again with a GET.
     #[error("the server says 400 Bad Request")]
-    OfHead,
+    Head,
     #[error("the server gave a non-partial response to a request for a range")]
-    OfRange,
+    Range,
     #[error("the server speaks HTTPS, and says 400 Bad Request to plain HTTP")]
-    OfPlainHttp,
+    PlainHttp,
     /// A batch of deletions reports each failure inside a reply that succeeds.
     #[error("the server says {reply}")]
-    OfDeletion { code: String, reply: String },
+    Deletion { code: String, reply: String },
 }
 
 impl From<Rejection> for HttpError {
@@ -33,8 +33,8 @@ impl From<Rejection> for HttpError {
 impl Rejection {
     pub fn by_status(request: &HttpRequest, reply: &HttpResponse) -> Option<Rejection> {
         match reply.status().as_u16() {
-            200 if request.headers().contains_key("range") => Some(Rejection::OfRange),
-            400 if request.method() == "HEAD" => Some(Rejection::OfHead),
+            200 if request.headers().contains_key("range") => Some(Rejection::Range),
+            400 if request.method() == "HEAD" => Some(Rejection::Head),
             _ => None,
         }
     }
@@ -51,7 +51,7 @@ impl Rejection {
                 .find(|(code, _)| *code != "NoSuchKey"),
         }?;
         let reply = Vec::from_iter(reply.split_whitespace()).join(" ");
-        Some(Rejection::OfDeletion { code: code.to_owned(), reply })
+        Some(Rejection::Deletion { code: code.to_owned(), reply })
     }
 }
 
