@@ -5,10 +5,6 @@ Each was traced through the code and the records that the repository has. None w
 **A job made room for one that the checker did not find ahead of it** ([the record](checking-0.2.md) is lost). `scheduler::schedule` sorts the jobs once, and takes victims only from those after the claimant.
 Nothing else gives that reason, and the simulator's `--priorities` checks the order under faults. The audit's checker reports the same words for a job that is missing from its record, which is the likeliest explanation.
 
-**A worker went for an input file that probably none could read** ([the run](lean.md)). The leader's own try looks at the files' metadata, which the store still served after it had lost their bytes.
-The member does not say which range it waits for, so the leader cannot repeat that read, and another worker is the only second opinion. At most three go before the file is blamed, and each returns once its absence has cost a relapse.
-This remains a case in which a sound worker leaves for a time.
-
 **Starved workers go at load averages over 500, and the first pause of over a second costs a rollback.** A process that neither the leader nor any peer hears cannot be told from a frozen one until it speaks again.
 So noticing a freeze within a second and sparing a pause of that length exclude each other. The wait grows with the share at stake and with the pauses that have been seen, and operators can raise it.
 

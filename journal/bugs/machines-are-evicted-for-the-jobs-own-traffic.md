@@ -1,6 +1,6 @@
 # Sound machines were evicted because the job had filled their links
 
-**Harm:** broken promise. **Status:** open for needless trials. **Found by:** a tester of wide clusters.
+**Harm:** broken promise. **Status:** fixed. **Found by:** a tester of wide clusters.
 
 **How it showed.** With equal links and no fault, the machines that held permits to upload were evicted as "slow or lossy". On very narrow links, so were
 those with a little more to send than the median one.
@@ -17,7 +17,8 @@ No further trial begins at that pace for 120 failure timeouts or more. The worke
 
 **Test.** `sound_workers.rs` among the control crate's machines, whose model of the network now has queues, bursts and uploads. `--full-links` gives the simulator's links queues, which messages, uploads and fragments share,
 and demands that 16, 100 and 1,000 machines all stay. The planted bug `own-traffic-is-evidence` shows that it evicts sound machines without the fix, in 4 seeds of 10.
-With the fix, 2 of 40 still move a sound machine, so `no_sound_machine_is_even_put_on_trial_for_the_jobs_own_files` is expected to fail.
+At first 7 of 200 seeds still moved a sound machine. The leader began to count a member's files only at the end of its first window, and so missed an upload that had begun in that one.
+It now counts from the member's first report. None of 800 seeds on 16 machines moves one, nor any of 20 on 100. `no_sound_machine_is_even_put_on_trial_for_the_jobs_own_files` has two of the seven.
 
 **What failed.** Slow hosts at first left one at a time too. Three stragglers among 100 then took over 20 s and three moves instead of one. Their time for a unit of work is their own, so they leave together, and are on trial together.
 

@@ -155,8 +155,10 @@ fn call_store(store: &Store, path: &str, call: StoreCall, on_progress: &dyn Fn()
         StoreCall::Head => return store.head(path).map(|object| Answer::Objects(vec![object])),
         StoreCall::Peek { most_bytes } => return store.peek(path, most_bytes).map(Answer::Bytes),
         StoreCall::Checksum => {
-            return store.checksum_in_pieces(&store.head(path)?, on_progress).map(Answer::Checksum);
+            let object = store.head(path)?;
+            return store.checksum_in_pieces(&object, 0..object.bytes, on_progress).map(Answer::Checksum);
         }
+        StoreCall::TryRange(bytes) => _ = store.checksum_in_pieces(&store.head(path)?, bytes, on_progress)?,
         StoreCall::SampleNames { most } => return store.sample_names(path, most).map(Answer::Names),
         StoreCall::List => return store.list(path).map(Answer::Objects),
         StoreCall::VerifyBundle(label) => {

@@ -1,5 +1,6 @@
 //! From an executor to the coordinator, by way of its worker.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -48,6 +49,8 @@ pub struct Progress {
     pub graph_missed_by: Option<Rank>,
     /// Set while a call to a folder has not returned for several failure timeouts.
     pub unanswered: Option<String>,
+    /// While this member waits for storage or has a call unanswered, these are some of the reads that it has not been served.
+    pub unserved_reads: Vec<FileRange>,
     /// For how long the store has not answered even a small read, while this member had work with storage.
     pub store_silence: Duration,
     /// Set when this member has given the attempt up. It then waits for the next.
@@ -65,6 +68,14 @@ pub struct Progress {
     /// The neighbours that this member has no link to yet, or that have let a ping fall overdue. It is `None` if this
     /// member cannot tell, because it misses most of its neighbours or does not attend to its links.
     pub silent_peers: Option<Vec<Rank>>,
+}
+
+/// Some of the bytes of one file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FileRange {
+    pub store_url: String,
+    pub path: String,
+    pub bytes: Range<u64>,
 }
 
 /// What one member has durably written to the staging folder.

@@ -405,7 +405,6 @@ fn links_that_the_job_has_filled_cost_none_of_a_thousand_machines() {
 }
 
 #[test]
-#[should_panic(expected = "costs too many attempts")]
 fn no_sound_machine_is_even_put_on_trial_for_the_jobs_own_files() {
     check_full_links(10..50, 16);
 }

@@ -36,6 +36,7 @@ mod owned;
 mod pace;
 mod store;
 mod threads;
+pub mod unserved;
 mod url;
 mod writer;
 

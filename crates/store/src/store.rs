@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use lockstep_protocol::FileRange;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::backend::{Backend, Existing};
@@ -14,6 +15,7 @@ use crate::bucket::Bucket;
 use crate::calls::{self, Call};
 use crate::folder::{Anchor, Anchored, Folder};
 use crate::object::{IncompleteUpload, Links, Object};
+use crate::unserved::UNSERVED_READS;
 use crate::url::{Location, join};
 use crate::{Error, Owned, Result, Writer};
 
@@ -173,21 +175,25 @@ impl Store {
         }
         let length_before = into.len();
         into.reserve((range.end - range.start) as usize);
-        self.call().read_range(object, range, into).inspect_err(|_| into.truncate(length_before))
+        let wanted =
+            FileRange { store_url: self.url.to_string(), path: path.to_owned(), bytes: range.clone() };
+        UNSERVED_READS
+            .watch(wanted, || self.call().read_range(object, range, into))
+            .inspect_err(|_| into.truncate(length_before))
     }
 
     /// Reads that very version of the object, in little memory, and gives the XXH3 of its content.
     pub fn checksum(&self, object: &Object) -> Result<u64> {
-        self.checksum_in_pieces(object, &|| ())
+        self.checksum_in_pieces(object, 0..object.bytes, &|| ())
     }
 
-    /// Does the same, and calls `on_piece` whenever some of the object has come.
-    pub fn checksum_in_pieces(&self, object: &Object, on_piece: &dyn Fn()) -> Result<u64> {
+    /// Does the same for a range, and calls `on_piece` whenever some of that has come.
+    pub fn checksum_in_pieces(&self, object: &Object, range: Range<u64>, on_piece: &dyn Fn()) -> Result<u64> {
         let piece_bytes = if self.is_local() { 256 << 10 } else { 8 << 20 };
         let (mut hasher, mut piece) = (Xxh3Default::new(), Vec::new());
-        for start in (0..object.bytes).step_by(piece_bytes) {
+        for start in range.clone().step_by(piece_bytes) {
             piece.clear();
-            self.read_range(object, start..object.bytes.min(start + piece_bytes as u64), &mut piece)?;
+            self.read_range(object, start..range.end.min(start + piece_bytes as u64), &mut piece)?;
             hasher.update(&piece);
             on_piece();
         }

@@ -3,6 +3,8 @@
 //! Several operations may be in flight, and they may take effect in any order. A driver answers each
 //! exactly once, however late. [`Answer::Advancing`] does not count as that.
 
+use std::ops::Range;
+
 use lockstep_protocol::{InputSpec, PinnedInput};
 use lockstep_store::{Bytes, Error, IncompleteUpload, Links, Object, Owned};
 use serde::{Deserialize, Serialize};
@@ -52,6 +54,8 @@ pub enum StoreCall {
         most: usize,
     },
     Checksum,
+    /// Reads these bytes of the object, and discards them.
+    TryRange(Range<u64>),
     /// Calls [`lockstep_store::bundle::BundleReader::verify_all`].
     /// It holds the label that the bundle is sealed with.
     VerifyBundle(String),

@@ -1,5 +1,7 @@
 //! A store as a task sees it. Each call starts one operation at once.
 
+use std::ops::Range;
+
 use lockstep_store::{Bytes, IncompleteUpload, Links, Object, Owned, Result};
 
 use super::{Answer, Io, Operation, Pending, Proof, StoreCall};
@@ -50,6 +52,10 @@ impl Remote {
 
     pub fn checksum(&self, path: &str) -> impl Future<Output = Result<u64>> + use<> {
         expect!(self.start(path, StoreCall::Checksum), Answer::Checksum(checksum) => checksum)
+    }
+
+    pub fn try_range(&self, path: &str, bytes: Range<u64>) -> impl Future<Output = Result<()>> + use<> {
+        expect!(self.start(path, StoreCall::TryRange(bytes)), Answer::Done => ())
     }
 
     pub fn list(&self, folder: &str) -> impl Future<Output = Result<Vec<Object>>> + use<> {

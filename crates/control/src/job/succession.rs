@@ -46,6 +46,9 @@ const STUCK_TIMEOUTS: u32 = 24;
 /// A job that has stalled leaves the workers that it has released to the other jobs for this long.
 const STALLED_BACKOFF_TIMEOUTS: u32 = 2;
 
+/// One that keeps losing members waits longer, since the other jobs can use those only once they have restarted.
+const LONGEST_BACKOFF_TIMEOUTS: u32 = 120;
+
 /// A job whose attempt is over.
 pub(super) struct Interrupted<'a> {
     pub record: &'a JobRecord,
@@ -175,7 +178,7 @@ impl Succession {
             _ if matches!(context.queue_position.release, Preemption::For(_)) => {
                 return Next::Pause(Cause::Preempted);
             }
-            _ if job.monitor.has_stalled() && self.must_back_off(&placer) => {
+            _ if self.must_back_off(job.monitor, &placer) => {
                 return Next::Pause(Cause::Stalled);
             }
             PlacementOutcome::Pause(need) => return Next::Pause(Cause::Shortage(need)),
@@ -222,14 +225,27 @@ impl Succession {
         Next::Begin(assignment, resume_from.map(|name| name.id()))
     }
 
-    /// Whether a job that has stalled must leave its workers to others for now.
-    fn must_back_off(&self, placer: &Placer) -> bool {
+    /// Whether the job gets nowhere, and must leave its workers to others for now.
+    fn must_back_off(&self, monitor: &Monitor, placer: &Placer) -> bool {
         let Placer { record, context, .. } = *placer;
-        let backoff = STALLED_BACKOFF_TIMEOUTS * context.config.failure_timeout;
         context.queue_position.release == Preemption::IfStuck
-            && !placer.can_spare(&[])
-            && (!record.members().is_empty()
-                || self.kept_workers_at.is_some_and(|at| !context.io.has_reached(at + backoff)))
+            && (monitor.keeps_losing_members() || (monitor.has_stalled() && !placer.can_spare(&[])))
+            && (!record.members().is_empty() || !self.has_backed_off(monitor, context))
+    }
+
+    fn has_backed_off(&self, monitor: &Monitor, context: &Context) -> bool {
+        let timeout = context.config.failure_timeout;
+        let backoff = match monitor.keeps_losing_members() {
+            true => self.stalled_for().clamp(STUCK_TIMEOUTS * timeout, LONGEST_BACKOFF_TIMEOUTS * timeout),
+            false => STALLED_BACKOFF_TIMEOUTS * timeout,
+        };
+        self.kept_workers_at.is_none_or(|at| context.io.has_reached(at + backoff))
+    }
+
+    /// Returns the time from the job's first pause to the end of its latest try.
+    fn stalled_for(&self) -> Duration {
+        let span = self.first_pause.zip(self.kept_workers_at);
+        span.map_or(Duration::ZERO, |(first, last)| last.max(first.since) - first.since)
     }
 
     /// Logs the pause, and in a later step yields the workers if the job was preempted, has stalled, or is stuck while others wait.
@@ -247,11 +263,18 @@ impl Succession {
         let is_overdue = self.is_overdue(context);
         // A stalled job would probably waste the workers of a running one, but only another try can show that.
         // The time between tries doubles, so that the running job gets on however long it takes to load.
-        let stalled_for = self.kept_workers_at.map_or(Duration::ZERO, |at| at.max(first.since) - first.since);
-        let may_preempt = !job.monitor.has_stalled()
-            || self.replacement.have_lasted(context.io, stalled_for.max(STUCK_TIMEOUTS * timeout));
+        let may_preempt = match job.monitor.keeps_losing_members() {
+            true => self.has_backed_off(job.monitor, context),
+            false => {
+                !job.monitor.has_stalled()
+                    || self
+                        .replacement
+                        .have_lasted(context.io, self.stalled_for().max(STUCK_TIMEOUTS * timeout))
+            }
+        };
         let demand = Demand::Workers { may_preempt, is_overdue };
         let is_stuck = is_overdue && context.io.has_reached(first.since + STUCK_TIMEOUTS * timeout);
+        let has_stalled = matches!(cause, Cause::Stalled);
         let (need, yields, demand) = match (cause, context.queue_position.behind.filter(|_| !has_workers)) {
             (Cause::Shortage(_), Some(earlier)) => (format!("waiting behind job {earlier}"), false, demand),
             (Cause::Shortage(need), None) => {
@@ -268,8 +291,9 @@ impl Succession {
 
         if record.paused_for().is_none() {
             // If no member hears the order to halt, a leader that reaches them can carry the attempt on.
+            // A job that has stalled gives that up, since its backoff begins only once it has yielded.
             let is_heard = attempt.ranks().any(|rank| !attempt.is_lost(rank, membership));
-            return (is_heard.then_some(JobEvent::Paused(reason)), demand);
+            return ((is_heard || has_stalled).then_some(JobEvent::Paused(reason)), demand);
         }
         attempt.dismiss_leavers(membership);
         ((yields && has_workers).then_some(JobEvent::Yielded), demand)

@@ -102,6 +102,21 @@ fn what_looks_like_a_bug_fails_a_short_job_at_once_and_a_long_one_when_it_recurs
 }
 
 #[test]
+fn a_second_try_earns_a_third_only_by_passing_the_superstep_that_failed() {
+    for (superstep, state, attempt) in [(20, Failed, 2), (21, Running, 3)] {
+        let mut world = World::on_machines(3, 3, JobSpec { min_workers: Some(1), ..spec("out", 3) });
+        world.run(100 * SECOND);
+        for (saved, failed) in [(7, 20), (15, superstep)] {
+            world.checkpoint(saved);
+            world.advance_to(failed);
+            world.complain(world.owner_of_last_partition(), FailureReason::Fatal("it raised".into()));
+            world.run(SECOND);
+        }
+        world.assert_job(state, attempt, "");
+    }
+}
+
+#[test]
 fn a_member_that_now_and_then_overlooks_other_files_on_its_disk_fails_no_job() {
     let mut world = World::running(1, spec("out", 1));
     world.checkpoint(7);

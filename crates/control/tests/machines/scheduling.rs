@@ -167,7 +167,7 @@ fn members_of(world: &World, name: &str) -> Vec<usize> {
 }
 
 #[test]
-fn an_urgent_job_pauses_a_lesser_one_after_any_number_of_losses() {
+fn an_urgent_job_pauses_a_lesser_one_after_loss_upon_loss() {
     let mut world = World::running(8, job("out", 2, 1));
     (0..6).for_each(|index| submit(&mut world, &format!("lesser-{index}"), 1, 0));
     for attempt in 2..=7 {
@@ -229,4 +229,66 @@ fn a_short_handed_job_pauses_as_few_lesser_ones_as_make_it_whole() {
     }
     assert_eq!(states(&mut world, ["job", "middle", "least"]), [Running, Running, Paused]);
     assert_eq!(members_of(&world, "job"), [0, 3]);
+}
+
+/// Kills a member of "job" whenever it has one, until "next" runs. Each worker takes so many failure timeouts to restart.
+fn kill_members_until_the_next_job_runs(world: &mut World, restart_timeouts: u32) {
+    for _ in 0..40 {
+        let victim = members_of(world, "job").pop();
+        victim.iter().for_each(|&worker| world.kill_worker(worker));
+        world.run(restart_timeouts * TIMEOUT);
+        victim.iter().for_each(|_| world.add_worker());
+        world.run(2 * TIMEOUT);
+        if world.status_of("next").state == Running {
+            return;
+        }
+    }
+    panic!("the next job never starts: {:?}", world.status());
+}
+
+#[test]
+fn a_job_whose_workers_keep_dying_lets_the_next_job_pass_and_is_tried_again() {
+    for (workers, min_workers, restart_timeouts, priority) in
+        [(1, 1, 0, 0), (1, 1, 40, 0), (3, 3, 6, 1), (16, 1, 0, 0), (3, 1, 6, 1)]
+    {
+        let deadly = JobSpec { min_workers: Some(min_workers), ..job("out", workers, priority) };
+        let mut world = World::running(workers as usize, deadly);
+        world.checkpoint(7);
+        submit(&mut world, "next", workers, 0);
+        kill_members_until_the_next_job_runs(&mut world, restart_timeouts);
+        let attempt = world.status().attempt.0;
+        world.assert_job(Paused, attempt, "was lost");
+        world.run(125 * TIMEOUT);
+        assert_eq!(states(&mut world, ["job", "next"]), [Running, Paused]);
+        assert_eq!((members_of(&world, "job").len(), world.status().superstep), (workers as usize, 7));
+    }
+}
+
+#[test]
+fn losses_cost_a_job_no_turn_if_it_advances_between_them() {
+    let mut world = World::running(1, job("out", 1, 0));
+    submit(&mut world, "next", 1, 0);
+    for worker in 0..30 {
+        world.checkpoint(1 + worker as u64);
+        world.kill_worker(worker);
+        world.add_worker();
+        world.run(2 * TIMEOUT);
+        assert_eq!(states(&mut world, ["job", "next"]), [Running, Queued]);
+    }
+}
+
+#[test]
+fn a_job_that_has_stalled_and_then_lost_all_its_members_does_not_wait_for_one_that_cannot_start() {
+    let mut world = World::running(2, job("out", 1, 0));
+    submit(&mut world, "next", 2, 0);
+    world.kill_worker(1);
+    for _ in 0..3 {
+        world.kill_executor(0);
+        world.run(10 * TIMEOUT);
+    }
+    world.assert_job(Running, 4, "");
+    world.kill_worker(0);
+    world.add_worker();
+    world.run(10 * TIMEOUT);
+    assert_eq!(states(&mut world, ["job", "next"]), [Running, Queued]);
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use lockstep_protocol::FileRange;
 use lockstep_protocol::JobState::Running;
 
 use crate::world::*;
@@ -142,4 +143,22 @@ fn a_machine_whose_link_also_carries_the_traffic_between_its_own_workers_stays()
         }
         assert_eq!(job.run(1), None, "a sound machine is left");
     }
+}
+
+/// The storage still gives the file's size and version.
+#[test]
+fn a_worker_that_waits_for_a_file_stays_until_the_leader_can_read_the_same_bytes() {
+    let mut world = World::with_workers(8);
+    world.begins_by_loading = true;
+    world.submit("job", spec("out", 8));
+    world.hanging_prefix = Some("/edges");
+    let progress = &mut world.executor(3).progress;
+    progress.unanswered = Some("/edges does not answer".into());
+    progress.unserved_reads =
+        vec![FileRange { store_url: "/edges".into(), path: "7.tsv".into(), bytes: 0..9 }];
+    world.run(65 * TIMEOUT);
+    assert_eq!((world.plan().members, world.status().attempt.0), (8, 1));
+    world.answer_late();
+    world.run(13 * TIMEOUT);
+    assert_eq!((world.plan().members, world.executors.contains_key(&3)), (7, false));
 }

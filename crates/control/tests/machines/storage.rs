@@ -144,6 +144,7 @@ impl Storage {
             StoreCall::Head => {
                 return content.map(|_| Answer::Objects(vec![self.describe(&url, path.to_owned())]));
             }
+            StoreCall::TryRange(_) => return content.map(|_| Answer::Done),
             StoreCall::Checksum => return content.map(|it| Answer::Checksum(xxh3_64(&it))),
             StoreCall::VerifyBundle(_) if content.clone()? == "damaged" => return Err(Error::Corrupt(url)),
             StoreCall::VerifyBundle(_) => {}

@@ -18,6 +18,7 @@ use lockstep_protocol::{
 use lockstep_security::Identity;
 use lockstep_store::calls::FOLDER_CALLS;
 use lockstep_store::start_thread;
+use lockstep_store::unserved::UNSERVED_READS;
 use parking_lot::{Condvar, Mutex};
 use rustix::event::{PollFd, PollFlags, poll};
 
@@ -280,6 +281,9 @@ impl ControlChannel {
                 progress.silent_peers = current.silent_peers();
             }
             progress.unanswered = folders.look(Instant::now()).map(|url| format!("{url} does not answer"));
+            if progress.waiting_for.is_some() || progress.unanswered.is_some() {
+                progress.unserved_reads = UNSERVED_READS.sample(Instant::now());
+            }
             let unfit = |folder| FailureReason::Unfit(format!("its scratch folder {folder} does not answer"));
             let last_words = last_words.or(scratch.look(Instant::now()).map(unfit));
             // Breakdowns would count against the job, once for each machine that is fixed.

@@ -115,6 +115,7 @@ impl Request {
                     | StoreCall::Origin
                     | StoreCall::Links
                     | StoreCall::Checksum
+                    | StoreCall::TryRange(_)
                     | StoreCall::SampleNames { .. }
                     | StoreCall::List
                     | StoreCall::ListUploads,
@@ -221,6 +222,7 @@ impl Request {
                     modified_unix_seconds: written_at.as_secs(),
                 }]));
             }
+            StoreCall::TryRange(_) => return through_link().map(|_| Answer::Done),
             StoreCall::Checksum => return through_link().map(|it| Answer::Checksum(xxh3_64(&it.bytes))),
             StoreCall::VerifyBundle(_) => unreachable!("no simulated executor names a corrupt bundle"),
             StoreCall::Label => {

@@ -49,6 +49,9 @@ const SUSPICION_TIMEOUTS: u32 = 3;
 /// A job has stalled once its members' own failures have ended so many attempts without progress.
 const STALLING_ATTEMPTS: u32 = 3;
 
+/// Most losses are none of a job's doing. But one that has lost members in so many attempts without progress may be what kills them.
+const DEADLY_ATTEMPTS: u32 = 12;
+
 /// Bad memory can look like a bug of the program or a malformed line. A job that has worked this long tries once more.
 const SECONDS_WORTH_A_SECOND_TRY: f64 = 60.0;
 
@@ -60,10 +63,12 @@ pub(super) struct Diagnosis {
     verdict: Option<Health>,
     /// The furthest superstep, and that of the furthest checkpoint, in any attempt.
     frontier: (Option<u64>, Option<u64>),
+    /// The attempt in which the program or the input was first seen to go wrong, and the superstep, until the job has passed that.
+    first_fatal: Option<(Attempt, Option<u64>)>,
     /// This and the next five are since the job last advanced.
     failed_attempts: u32,
+    attempts_with_losses: u32,
     has_failed_to_rebuild: bool,
-    first_fatal: Option<Attempt>,
     input_faults: InputFaults,
     links: BrokenLinks,
     /// Members compute on until an upload is refused, so refusals count from the last checkpoint in the store instead.
@@ -223,6 +228,7 @@ impl Diagnosis {
             self.computed_at_refusal = computed;
         }
         self.failed_attempts += u32::from(evidence.own_failure.is_some());
+        self.attempts_with_losses += u32::from(evidence.has_sudden_losses());
         // A breakdown may take the members' note of a failed rebuild with it, and must not count twice for that.
         self.has_failed_to_rebuild &= !evidence.failures.contains_key(&Kind::Breakdown);
         // The next attempt avoids what a rebuild has failed on, so that is a breakdown only if it recurs.
@@ -256,6 +262,10 @@ impl Diagnosis {
         self.failed_attempts >= STALLING_ATTEMPTS
     }
 
+    pub fn keeps_losing_members(&self) -> bool {
+        self.attempts_with_losses >= DEADLY_ATTEMPTS
+    }
+
     /// Ends an attempt that has no symptom.
     pub fn end_attempt(&mut self, reason: String) {
         self.verdict = Some(Health::Over(reason));
@@ -265,7 +275,7 @@ impl Diagnosis {
         let (seconds, now) = (tally.status.seconds, attempt.plan().attempt);
         seconds.load + seconds.compute >= SECONDS_WORTH_A_SECOND_TRY
             && (tally.has_local_checkpoints || !record.checkpoints.is_empty())
-            && *self.first_fatal.get_or_insert(now) == now
+            && self.first_fatal.get_or_insert((now, self.frontier.0)).0 == now
     }
 
     /// A member's view of the store may be out of date, so the coordinator looks for the files that members miss. This gives
@@ -332,6 +342,7 @@ impl Diagnosis {
         let reached = attempt.furthest().map(|progress| progress.superstep);
         let saved = record.newest_checkpoint().map(|id| id.superstep);
         let frontier = (reached.max(self.frontier.0), saved.max(self.frontier.1));
+        self.first_fatal.take_if(|(_, superstep)| reached > *superstep);
         // A few more supersteps prove nothing, since it may be the saving of them that is refused.
         let has_passed =
             frontier != self.frontier && computed >= self.computed_at_refusal + LEAST_REFUSAL_SECONDS;
@@ -339,8 +350,8 @@ impl Diagnosis {
             self.blames.remove(&Kind::Refusal);
         }
         if std::mem::replace(&mut self.frontier, frontier) != frontier {
-            (self.failed_attempts, self.has_failed_to_rebuild, self.first_fatal, self.links, self.misreads) =
-                Default::default();
+            (self.failed_attempts, self.attempts_with_losses) = (0, 0);
+            (self.has_failed_to_rebuild, self.links, self.misreads) = Default::default();
             self.blames.retain(|&kind, _| kind == Kind::Refusal);
         }
     }

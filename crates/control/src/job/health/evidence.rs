@@ -149,10 +149,15 @@ impl Evidence {
         }
     }
 
+    /// Whether a member has gone without notice.
+    pub fn has_sudden_losses(&self) -> bool {
+        self.lost.len() > self.leaving
+    }
+
     /// The most telling thing that is wrong, if anything is.
     pub fn symptom(&self, attempt: &LiveAttempt) -> Option<String> {
-        let are_leaving = self.leaving == self.lost.len();
-        let verbs = if are_leaving { ["is leaving", "are leaving"] } else { ["was lost", "were lost"] };
+        let verbs =
+            if self.has_sudden_losses() { ["was lost", "were lost"] } else { ["is leaving", "are leaving"] };
         let loss = describe_workers(self.lost.iter().map(|&rank| attempt.worker(rank)), verbs);
         let link = |&(reporter, named): &Complaint| {
             format!("worker {} cannot reach worker {}", attempt.name(reporter), attempt.name(named))

@@ -134,6 +134,11 @@ impl Monitor {
         self.diagnosis.has_stalled()
     }
 
+    /// Whether attempt after attempt has ended without progress, for the loss of members.
+    pub fn keeps_losing_members(&self) -> bool {
+        self.diagnosis.keeps_losing_members()
+    }
+
     /// Whether a file of the checkpoint that the attempt was to restore is taken to be missing or corrupt.
     pub fn is_checkpoint_damaged(&self, attempt: &LiveAttempt) -> bool {
         self.diagnosis.is_checkpoint_damaged(attempt)

@@ -1,9 +1,9 @@
 //! Finds members that cannot reach the job's files, or whose calls do not return, when the fault is their own.
 //!
 //! That others do not complain proves nothing, as they may have finished before an outage began. So the
-//! coordinator tries the same storage itself, and blames only those that still wait long after it got through.
+//! coordinator tries the same storage and the same reads itself, and blames only those that still wait long after it got through.
 
-use lockstep_protocol::{Phase, Rank, StorageFault, Why};
+use lockstep_protocol::{FileRange, Phase, Rank, StorageFault, Why};
 use lockstep_store::Error;
 
 use super::blame::{Blame, Kind};
@@ -73,7 +73,7 @@ impl UnreachableFiles {
             return None;
         }
         let inquiry = self.inquiry.get_or_insert_with(|| StorageProbe {
-            trial: try_storage(placer),
+            trial: try_storage(placer, &waiting),
             suspects: waiting,
             got_through_at: None,
         });
@@ -108,14 +108,23 @@ fn obstacle(attempt: &LiveAttempt, rank: Rank) -> Option<&str> {
     essential.or(progress.unanswered.as_deref()).or(saving)
 }
 
-/// Ends once the coordinator has reached what the members need in their present phase.
-fn try_storage(Placer { record, attempt, context, .. }: &Placer) -> Task<Result<(), Error>> {
-    let (io, config) = (context.io, context.config);
-    if attempt.furthest_phase() == Phase::Loading {
-        return Task::start(io, |io| input::Original::of(config, record).check_unchanged(io));
-    }
-    let tenure = Tenure::of(config, record);
-    Task::start(io, |io| async move {
+/// Ends once the coordinator has reached what the members need in their present phase, and what the `suspects` wait to read.
+fn try_storage(
+    Placer { record, attempt, context, .. }: &Placer,
+    suspects: &[Rank],
+) -> Task<Result<(), Error>> {
+    let reports = suspects.iter().filter_map(|&rank| attempt.progress(rank));
+    let reads = Vec::from_iter(reports.flat_map(|it| it.unserved_reads.clone()));
+    let (input, tenure) = (input::Original::of(context.config, record), Tenure::of(context.config, record));
+    let is_loading = attempt.furthest_phase() == Phase::Loading;
+    Task::start(context.io, |io| async move {
+        for FileRange { store_url, path, bytes } in reads {
+            let store = io.store(&store_url);
+            let _only_an_outage_excuses = io.persist(|| store.try_range(&path, bytes.clone())).await;
+        }
+        if is_loading {
+            return input.check_unchanged(io).await;
+        }
         commit::stage_marker(&io, &tenure, None).await?;
         commit::check_still_free(io, tenure).await.map(drop)
     })

@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use lockstep_protocol::{Attempt, JobState};
+use lockstep_protocol::{Attempt, JobState, JobStatus};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
 use crate::support::Storage::{Bucket, Folder};
@@ -42,6 +42,35 @@ fn a_partial_partition_that_never_heals_costs_one_worker() {
         job.until(|status| status.attempt > before.attempt);
         assert_eq!(job.finish().workers.len(), 3);
     });
+}
+
+/// Cuts the `near` workers of seven off from the `far` ones for good. Worker `n` is on machine `n % machines`.
+fn finish_through_a_cut(machines: usize, near: &[&str], far: &[&str]) -> JobStatus {
+    let mut rig = NetworkRig::start(Folder, 0);
+    (0..7).for_each(|n| rig.launch_with(&format!("w{n}"), &format!("--machine m{}", n % machines)));
+    rig.await_workers(7);
+    let mut job = rig.submit("job", CHECKSUM, [2, 7], &format!("{OFTEN} --exchange direct"));
+    job.advance_past_checkpoint(10);
+    for (a, b) in near.iter().flat_map(|a| far.iter().map(move |b| (a, b))) {
+        rig.network().block(a, b);
+        rig.network().block(b, a);
+    }
+    let report = job.finish();
+    let has_lost_others =
+        report.workers.len() + near.len() != 7 || report.workers.iter().any(|it| near.contains(&&*it.name));
+    assert!(!has_lost_others, "{report:?}");
+    report
+}
+
+#[test]
+fn a_lasting_partition_costs_only_its_smaller_side_and_three_rollbacks_at_most() {
+    let report = finish_through_a_cut(7, &["w0", "w5"], &["w1", "w2", "w3", "w4", "w6"]);
+    assert!(report.attempt <= Attempt(4), "{report:?}");
+}
+
+#[test]
+fn a_worker_that_cannot_reach_a_smaller_machine_goes_alone() {
+    finish_through_a_cut(3, &["w0"], &["w1", "w4"]);
 }
 
 #[test]

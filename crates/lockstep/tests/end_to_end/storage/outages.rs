@@ -220,6 +220,24 @@ fn a_job_goes_on_without_a_worker_that_alone_cannot_reach_its_input_or_output() 
 }
 
 #[test]
+fn the_leader_tries_the_very_read_that_a_worker_waits_for_before_it_blames_that_worker() {
+    let reads_input = |request: &str| request.starts_with("GET") && request.contains(INPUT);
+    in_each([BUCKET], |rig| {
+        let tap = Tap::new(rig.storage);
+        [&tap, &rig.coordinator_tap].iter().for_each(|it| it.proxy().hold_requests(reads_input));
+        rig.start("--failure-timeout 5s", 2);
+        rig.add_worker_through(&tap, "reader");
+        rig.cluster.await_workers(3);
+        let job = rig.submit("--workers 3");
+        job.until_reason(JobState::Paused, "worker reader is waiting");
+        job.until(|_| rig.coordinator_tap.proxy().requests().iter().any(|it| reads_input(it)));
+        [&tap, &rig.coordinator_tap].iter().for_each(|it| it.heal());
+        let report = rig.finish(&job);
+        assert_eq!((report.attempt.0, report.workers.len()), (1, 3));
+    });
+}
+
+#[test]
 fn a_job_goes_on_without_a_worker_whose_mount_or_scratch_disk_hangs() {
     in_each_case([INPUT, "/input/", STAGING, "/hung-scratch"].map(|files| (FOLDER, files)), |rig, files| {
         let tap = Tap::new(rig.storage);

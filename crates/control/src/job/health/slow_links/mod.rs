@@ -12,7 +12,7 @@ mod own_traffic;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lockstep_protocol::{LinkUse, Rank, Transit, Work};
+use lockstep_protocol::{LinkUse, Progress, Rank, Transit, Work};
 
 use self::inquiry::{Circumstances, Finding, Inquiry};
 use self::observations::{Flow, Machine, Observations, Path};
@@ -41,7 +41,7 @@ pub(super) struct SlowLinks {
     blocked: (Tick, f64),
     /// The counters of each link when the window began, by the member that reports them and its peer.
     counters: BTreeMap<(Rank, Rank), LinkUse>,
-    /// When the window began, the bytes of files that each member had sent and read, and of its messages within its machine.
+    /// Each member's [`file_bytes`] when the window began, or in its first report if that came later.
     file_bytes: BTreeMap<Rank, [u64; 3]>,
     busiest: Option<Path>,
     inquiry: Inquiry,
@@ -63,6 +63,12 @@ impl SlowLinks {
         let (looked_at, blocked_seconds) = self.blocked;
         let share = blocked as f64 / attempt.members().len() as f64;
         self.blocked = (now, blocked_seconds + (now - looked_at).as_secs_f64() * share);
+        // What a member moves before the end of its first window counts too.
+        if self.file_bytes.len() < attempt.members().len() {
+            for (rank, work) in attempt.reports() {
+                self.file_bytes.entry(rank).or_insert_with(|| file_bytes(&work.progress));
+            }
+        }
         let length = self.window_began.map(|began| now - began);
         if length.is_some_and(|length| length < WINDOW.max(2 * report_gap(attempt.members().len() as u32))) {
             return;
@@ -172,9 +178,7 @@ impl SlowLinks {
             hosts.entry(machine).or_default().insert(address.rsplit_once(':').map_or(address, |it| it.0));
         }
         for (rank, Work { progress, .. }) in attempt.reports() {
-            let own = &progress.own;
-            let within = own.network_bytes.saturating_sub(own.network_bytes_between_machines);
-            let counts = [progress.background_bytes, own.input_bytes_read, within];
+            let counts = file_bytes(progress);
             let before = self.file_bytes.insert(rank, counts).unwrap_or(counts);
             let [sent, read, within] = [0, 1, 2].map(|way| counts[way].saturating_sub(before[way]) as f64);
             let machine = attempt.machines()[rank.index()];
@@ -229,6 +233,12 @@ impl SlowLinks {
         }
         observations
     }
+}
+
+/// Returns the bytes of files that a member has sent and read, and of its messages within its machine.
+fn file_bytes(Progress { own, background_bytes, .. }: &Progress) -> [u64; 3] {
+    let within = own.network_bytes.saturating_sub(own.network_bytes_between_machines);
+    [*background_bytes, own.input_bytes_read, within]
 }
 
 /// What a member on the machine `observer` has measured on one link in one window, to the peer and from it.
