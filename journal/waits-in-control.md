@@ -34,4 +34,4 @@ retried for ever unless the job advances or the cause is a true outage. Whatever
 | `doctor` | Everything, on a thread of its own | Its time limit |
 
 Two things remain that a wait cannot end. A call to a dead mount never returns, so a client can only say so. And a job whose workers keep dying whole cannot be
-told from one on failing machines, so it is retried as they come back.
+told from one on failing machines, so it is retried as they come back, though it [lets other jobs pass](bugs/two-faults-are-laid-at-the-wrong-door.md).

@@ -8,6 +8,6 @@
 
 **Fix.** A complaining member's other silent peers count as broken links too, if they also complain. The leader then sees the whole cut at once.
 
-**Test.** `the_smaller_side_of_a_partition_goes_at_once_although_each_member_names_only_one_peer`. On real processes, `a_lasting_partition_costs_only_its_smaller_side_and_three_rollbacks_at_most`.
+**Test.** `the_smaller_side_of_a_partition_goes_at_once_although_each_member_names_only_one_peer`. On real processes, `a_lasting_partition_costs_only_its_smaller_side`.
 
 **Cost.** None. A job with a checkpoint on its workers still tries twice more before it gives up several machines, since the partition may pass. So a lasting one costs three rollbacks.

@@ -224,6 +224,18 @@ pub struct Seconds {
     pub write: f64,
 }
 
+impl Seconds {
+    /// Returns the part of `load` in which the job had its workers.
+    pub fn loading(&self) -> f64 {
+        (self.load - self.queued).max(0.0)
+    }
+
+    /// Returns the time that starting over would cost.
+    pub fn work(&self) -> f64 {
+        self.loading() + self.compute
+    }
+}
+
 /// What the job has asked of the store, over all attempts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Saving {

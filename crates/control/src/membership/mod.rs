@@ -10,6 +10,7 @@
 //! A job may give a silent member up before the failure timeout. That worker keeps its connection, and is lost only
 //! until it speaks again.
 
+mod arrivals;
 mod builds;
 mod directives;
 mod disks;
@@ -25,6 +26,8 @@ use lockstep_protocol::{
 };
 use rustc_hash::FxHashMap;
 
+use self::arrivals::Arrivals;
+pub(crate) use self::arrivals::WAVE_GAP;
 use self::disks::Disks;
 use self::machines::Machines;
 use self::register::Register;
@@ -36,12 +39,6 @@ use crate::periods::{
 };
 use crate::time::WAKE_INTERVAL;
 use crate::{ConnectionId, Tick};
-
-/// Arrivals no further apart than this are one wave.
-pub(crate) const WAVE_GAP: Duration = Duration::from_secs(5);
-
-/// A wave that lasts this long without making the cluster larger is a worker that keeps restarting.
-const LONGEST_WAVE: Duration = Duration::from_secs(60);
 
 /// A worker that has failed to follow this coordinator may have been cut off just then, so it counts again after this long.
 const ALOOF_TIMEOUTS: u32 = 64;
@@ -87,8 +84,7 @@ pub(crate) struct Membership {
     dead: BTreeMap<Incarnation, Tick>,
     /// Until then, going by the last of them to arrive, those that are expected may still be coming in.
     returns_end: Tick,
-    last_arrival: Tick,
-    wave_began: Tick,
+    arrivals: Arrivals,
     most_workers: u32,
     /// The workers that speak another protocol, by name, with their build and the time of their last call.
     refused: BTreeMap<String, (Build, Tick)>,
@@ -158,8 +154,7 @@ impl Membership {
             expected: BTreeMap::new(),
             dead: BTreeMap::new(),
             returns_end: io.now(),
-            last_arrival: io.now(),
-            wave_began: io.now(),
+            arrivals: Arrivals::new(io.now()),
             most_workers: 0,
             refused: BTreeMap::new(),
             machines: Machines::default(),
@@ -172,7 +167,7 @@ impl Membership {
     pub fn lead(&mut self, ledger: &Ledger, most_workers: u32) {
         self.stand_by();
         (self.term, self.predecessors) = (Some(ledger.term()), ledger.predecessors.clone());
-        (self.last_arrival, self.wave_began) = (self.io.now(), self.io.now());
+        self.arrivals = Arrivals::new(self.io.now());
         let hearers = self.contacts.values().filter(|contact| contact.report.hears_you);
         (self.aloof, self.took_lead_at) = (hearers.map(|it| it.worker.incarnation).collect(), self.io.now());
         self.most_workers = self.most_workers.max(most_workers);
@@ -276,10 +271,7 @@ impl Membership {
             if self.expected.extract_if(.., |_, absentee| absentee.name == *name).count() > 0 {
                 self.returns_end = self.io.now() + 2 * beat_interval(self.failure_timeout);
             }
-            if self.io.now() - self.last_arrival > WAVE_GAP {
-                self.wave_began = self.io.now();
-            }
-            self.last_arrival = self.io.now();
+            self.arrivals.note(now);
             self.io.step_shortly();
         }
         let executor_silence = work.as_ref().map_or(Duration::ZERO, |work| work.executor_silence);
@@ -381,7 +373,8 @@ impl Membership {
         let workers = self.contacts.values().filter(|contact| contact.has_joined).count() as u32;
         self.register.step(self.io.now(), workers);
         if workers > self.most_workers {
-            (self.most_workers, self.wave_began) = (workers, self.io.now());
+            self.most_workers = workers;
+            self.arrivals.note_growth(self.io.now());
         }
     }
 
@@ -485,7 +478,7 @@ impl Membership {
 
     /// Whether no worker has arrived for `gap`, other than one that keeps restarting.
     pub fn arrivals_have_stopped(&self, gap: Duration) -> bool {
-        self.io.has_reached((self.last_arrival + gap).min(self.wave_began + LONGEST_WAVE))
+        self.io.has_reached(self.arrivals.wave_ends(gap))
     }
 
     pub fn has_left_job(&self, worker: Incarnation, job: JobKey) -> bool {

@@ -53,6 +53,23 @@ fn a_worker_that_the_job_can_spare_leaves_by_a_move_even_if_nothing_is_ever_save
 }
 
 #[test]
+fn all_members_leave_by_one_move_if_there_are_spares_for_them() {
+    for (members, checkpoint_every) in [(1, Some(0)), (1, None), (3, Some(0)), (3, None)] {
+        let mut world =
+            World::running(2 * members, JobSpec { checkpoint_every, ..spec("out", members as u32) });
+        world.advance_to(150);
+        (0..members).for_each(|worker| world.give_notice(worker));
+        world.run(2 * SECOND);
+        assert!(world.executors.keys().copied().eq(members..2 * members));
+        let status = world.status();
+        assert_eq!(
+            (status.attempt.0, status.moves, status.superstep, status.supersteps_redone),
+            (1, 1, 150, 0)
+        );
+    }
+}
+
+#[test]
 fn a_worker_whose_notice_comes_during_a_stop_or_a_move_also_hands_over() {
     let mut world = World::running(6, spec("out", 6));
     (world.ignores_stops, world.begins_by_loading) = (true, true);

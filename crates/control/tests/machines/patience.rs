@@ -102,6 +102,19 @@ fn what_looks_like_a_bug_fails_a_short_job_at_once_and_a_long_one_when_it_recurs
 }
 
 #[test]
+fn time_in_the_queue_is_no_work_that_would_earn_a_second_try() {
+    let mut world = World::with_workers(0);
+    world.submit("job", spec("out", 1));
+    world.run(100 * SECOND);
+    world.add_worker();
+    world.run(5 * SECOND);
+    world.checkpoint(7);
+    world.complain(0, FailureReason::Fatal("it raised".into()));
+    world.run(SECOND);
+    world.assert_job(Failed, 1, "it raised");
+}
+
+#[test]
 fn a_second_try_earns_a_third_only_by_passing_the_superstep_that_failed() {
     for (superstep, state, attempt) in [(20, Failed, 2), (21, Running, 3)] {
         let mut world = World::on_machines(3, 3, JobSpec { min_workers: Some(1), ..spec("out", 3) });

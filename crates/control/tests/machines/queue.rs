@@ -67,6 +67,22 @@ fn a_younger_paused_job_yields_before_the_store_has_its_checkpoint_and_loses_not
 }
 
 #[test]
+fn a_worker_that_keeps_restarting_does_not_keep_two_jobs_paused() {
+    for period in [2, 6, 9, 11].map(|seconds| seconds * SECOND) {
+        let mut world = World::running(8, all_of("out", 4));
+        world.submit("younger", all_of("younger", 4));
+        [0, 1, 4, 5].into_iter().for_each(|worker| world.kill_worker(worker));
+        for restart in 0..(100 / period.as_secs()) as usize {
+            world.add_worker();
+            world.run(MOMENT);
+            world.kill_worker(8 + restart);
+            world.run(period);
+        }
+        assert_eq!(states(&mut world, ["job", "younger"]), [Running, Paused], "{period:?}");
+    }
+}
+
+#[test]
 fn a_new_leader_carries_the_upload_of_a_paused_job_on_after_an_outage_of_the_store() {
     let mut world = rivals(3);
     world.run(20 * TIMEOUT);

@@ -87,7 +87,7 @@ impl Blockers {
     /// Returns those that have missed every checkpoint for as long as replacing them would take, each with the reason.
     /// One that has gone on missing them after twice that time stays, since the rollback would by now throw much work away.
     pub fn worth_replacing(&self, status: &JobStatus, context: &Context) -> Vec<(Rank, String)> {
-        let loading = Duration::from_secs_f64((status.seconds.load - status.seconds.queued).max(0.0));
+        let loading = Duration::from_secs_f64(status.seconds.loading());
         let cost = loading.max(LEAST_TIMEOUTS * context.config.failure_timeout);
         let least = cost.saturating_mul(2u32.saturating_pow(self.blocked_attempts));
         let is_due =

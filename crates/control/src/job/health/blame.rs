@@ -274,8 +274,8 @@ impl Blame {
     fn has_waited(&mut self, record: &JobRecord, tally: &Tally) -> bool {
         let seconds = tally.status.seconds;
         let timeout = match (record.newest_checkpoint(), tally.has_local_checkpoints) {
-            (Some(_), _) => (seconds.load + seconds.compute).max(LEAST_REFUSAL_SECONDS),
-            (None, true) => seconds.load + seconds.compute,
+            (Some(_), _) => seconds.work().max(LEAST_REFUSAL_SECONDS),
+            (None, true) => seconds.work(),
             (None, false) => 0.0,
         };
         seconds.recovery >= *self.gives_up_at.get_or_insert(seconds.recovery + timeout)

@@ -273,7 +273,7 @@ impl Diagnosis {
 
     fn deserves_second_try(&mut self, record: &JobRecord, attempt: &LiveAttempt, tally: &Tally) -> bool {
         let (seconds, now) = (tally.status.seconds, attempt.plan().attempt);
-        seconds.load + seconds.compute >= SECONDS_WORTH_A_SECOND_TRY
+        seconds.work() >= SECONDS_WORTH_A_SECOND_TRY
             && (tally.has_local_checkpoints || !record.checkpoints.is_empty())
             && self.first_fatal.get_or_insert((now, self.frontier.0)).0 == now
     }

@@ -94,7 +94,7 @@ fn goal(placer: &Placer, leavers: &[Rank], pace: &Pace, longest_wait: Duration) 
     };
     if !is_barrier_near {
         None
-    } else if placer.can_move_without(leavers) {
+    } else if placer.can_spare(leavers) {
         Some(Goal::Move)
     } else {
         (record.spec.checkpoint_every != Some(0) && !attempt.has_stopped()).then_some(Goal::Checkpoint)

@@ -209,7 +209,7 @@ impl Monitor {
             reason: one.reason,
         };
         let departure = self.handover.departure(placer).into_iter().chain(evicted).reduce(join);
-        departure.filter(|departure| placer.can_move_without(&departure.leavers))
+        departure.filter(|departure| placer.can_spare(&departure.leavers))
     }
 
     /// Evicts members of an attempt that is sound, if the job is better off without them and can go on at once.

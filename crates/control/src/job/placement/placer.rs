@@ -47,11 +47,6 @@ impl<'a> Placer<'a> {
         self.worker_set_without(ranks).is_some()
     }
 
-    /// Whether those members could also leave by a move, for which some other member must take their partitions.
-    pub fn can_move_without(&self, ranks: &[Rank]) -> bool {
-        ranks.len() < self.attempt.members().len() && self.can_spare(ranks)
-    }
-
     /// Returns the assignment of a move without those members.
     pub fn assignment_without(&self, ranks: &[Rank]) -> Option<Assignment> {
         Some(self.assignment(&self.worker_set_without(ranks)?))

@@ -222,7 +222,7 @@ pub(in crate::job) fn stake(
 ) -> Duration {
     let status = meter.counters();
     let supersteps = status.superstep.saturating_sub(stored.unwrap_or(0));
-    let loading = Duration::from_secs_f64(if stored.is_none() { status.seconds.load } else { 0.0 });
+    let loading = Duration::from_secs_f64(if stored.is_none() { status.seconds.loading() } else { 0.0 });
     // A new leader has timed no superstep, but the members or the log may tell how long one takes.
     let logged = &record.tally.status;
     let logged_supersteps = logged.superstep + logged.supersteps_redone;

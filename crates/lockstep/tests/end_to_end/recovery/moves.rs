@@ -57,6 +57,21 @@ fn finish(rig: &NetworkRig, job: &mut Job) -> JobStatus {
 }
 
 #[test]
+fn members_that_all_get_sigterm_move_to_spares_and_no_superstep_is_redone() {
+    let cases = [(PAGERANK, 3, ""), (SSSP, 2, NEVER_SAVED), (CHECKSUM, 2, OFTEN)];
+    side_by_side(cases, |(program, members, saving)| {
+        let mut rig = NetworkRig::start(Folder, 2 * members);
+        let mut job = rig.submit("job", program, [members as u32; 2], saving);
+        let before = job.advance_by(256, |status| status.superstep >= 3);
+        let leavers = names(&before);
+        give_notice(&rig, &job, &leavers);
+        let report = finish(&rig, &mut job);
+        leavers.iter().for_each(|name| _ = rig.await_exit(name).succeeded());
+        assert_only_moved(&report);
+    });
+}
+
+#[test]
 fn a_worker_that_gets_sigterm_hands_its_partitions_over_and_no_superstep_is_redone() {
     let cases = [
         (CHECKSUM, 3, NEVER_SAVED),
