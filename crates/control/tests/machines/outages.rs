@@ -130,6 +130,25 @@ fn links_that_all_break_together_are_tried_again_before_evictions_cost_the_check
 }
 
 #[test]
+fn a_lasting_partition_costs_three_rollbacks_although_its_last_complaints_come_apart() {
+    let mut world = World::on_machines(7, 7, spec("out", 7));
+    world.checkpoint_on_peers(50);
+    let (cut_off, others) = ([0, 5], [1, 2, 3, 4, 6]);
+    for complainers in [&[0, 1, 2, 3, 4, 5, 6][..], &[0, 1, 2, 3, 4, 5, 6], &[0, 5]] {
+        let (missed, first_other) = (cut_off.map(|it| world.executor(it).rank), world.executor(1).rank);
+        others.iter().for_each(|&it| world.executor(it).progress.silent_peers = Some(missed.to_vec()));
+        world.run(TIMEOUT);
+        for worker in complainers {
+            let named = if cut_off.contains(worker) { first_other } else { missed[0] };
+            world.complain(*worker, FailureReason::Unreachable(named));
+        }
+        world.run(2 * SECOND);
+    }
+    world.assert_job(Running, 4, "");
+    assert_eq!(Vec::from_iter(world.executors.keys().copied()), others);
+}
+
+#[test]
 fn a_link_that_stays_cut_during_a_recovery_costs_one_of_its_ends_at_once() {
     let mut world = with_copies(10, 6);
     world.begins_by_loading = true;

@@ -153,7 +153,7 @@ impl Diagnosis {
         mistaken.extend(misreaders);
         let what = "is unfit: it cannot read the job's list of input files, which is sound in the store";
         mistaken.extend(lack_listing.into_iter().map(|rank| (rank, what.to_owned())));
-        let mut evidence = Evidence::gather(attempt, handover, context.membership);
+        let mut evidence = Evidence::gather(attempt, handover, &self.links, context.membership);
         evidence.own_failure = mistaken
             .first()
             .map(|(rank, what)| format!("worker {} {what}", attempt.name(*rank)))

@@ -6,7 +6,7 @@ use lockstep_protocol::{FailureReason, InputFault, Phase, Rank};
 
 use super::blame::Kind;
 use super::handover::Handover;
-use super::links::Complaint;
+use super::links::{BrokenLinks, Complaint};
 use super::verdict::{Eviction, describe_workers};
 use crate::job::attempt::LiveAttempt;
 use crate::membership::{Liveness, Membership};
@@ -33,7 +33,12 @@ pub(super) struct Evidence {
 }
 
 impl Evidence {
-    pub fn gather(attempt: &LiveAttempt, handover: Handover, membership: &Membership) -> Evidence {
+    pub fn gather(
+        attempt: &LiveAttempt,
+        handover: Handover,
+        earlier: &BrokenLinks,
+        membership: &Membership,
+    ) -> Evidence {
         let mut evidence = Evidence::default();
         for (rank, failure) in attempt.failures().filter(|(rank, _)| !attempt.is_lost(*rank, membership)) {
             evidence.add_failure(attempt, rank, failure);
@@ -45,6 +50,18 @@ impl Evidence {
                 attempt.progress(reporter).and_then(|it| it.silent_peers.as_ref()).into_iter().flatten();
             let others = silent.filter(|&peer| *peer != named && complainers.contains(peer));
             evidence.links.extend(others.map(|&peer| (reporter, peer)));
+        }
+        // Complaints come apart in time. So a member that is missed need not complain if its links have broken before.
+        if !complainers.is_empty() {
+            let (suspects, mut links) =
+                (earlier.members(attempt), BTreeSet::from_iter(evidence.links.clone()));
+            for (reporter, work) in attempt.reports() {
+                for &peer in work.progress.silent_peers.iter().flatten() {
+                    if suspects.contains(&peer) && links.insert((reporter, peer)) {
+                        evidence.links.push((reporter, peer));
+                    }
+                }
+            }
         }
         let why = "what it saves does not reach the store, so it may see an old copy of that";
         for rank in attempt.savers_elsewhere() {

@@ -52,6 +52,11 @@ impl BrokenLinks {
         self.broken.extend(complaints.iter().map(|&link| ends(attempt, link)));
     }
 
+    /// Returns the members that have been at an end of one of these links.
+    pub fn members(&self, attempt: &LiveAttempt) -> BTreeSet<Rank> {
+        self.broken.iter().flatten().filter_map(|&worker| attempt.rank_of(worker)).collect()
+    }
+
     /// Whether the same members should try again, even if their links have had their chance. That is so if the links broke
     /// in an outage that most members shared, or if they would cost the job workers on several machines at once.
     pub fn are_excused(
