@@ -13,4 +13,7 @@ and as many to win it back. The job's 54 were split by a recovery, and its last 
 
 **Machines that die milliseconds apart cost two attempts.** The leader cannot know that a second loss is coming. Both attempts resume from the same checkpoint, and a longer wait would delay every single loss.
 
+**A third transfer was counted under a bound of two** ([the runs](runs-under-faults.md)). A lost worker's permit goes to another, and nobody can stop the transfer of one that then wakes.
+Keeping that permit would let one frozen worker stop all saving. The guarantees state the exception, and no upload begins until the count is back within the bound.
+
 **The bound on the store's traffic leaves out input and output.** The guarantees say so. Permits for those would be a new feature, and would make every load and every write slower.

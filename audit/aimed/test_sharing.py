@@ -17,17 +17,7 @@ def raises(vertex: Vertex[int, int], messages):
 """
 
 
-class BrokenPromise(Exception):
-    """Only this is expected, so that a mistake in setting a case up still fails its test."""
-
-
-def known(page: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(strict=True, raises=BrokenPromise, reason=f"journal/bugs/{page}.md")
-
-
-@pytest.mark.parametrize(
-    "keeps_restarting", [False, pytest.param(True, marks=known("restarting-worker-keeps-two-jobs-paused"))]
-)
+@pytest.mark.parametrize("keeps_restarting", [False, True])
 def test_p41_the_younger_of_two_paused_jobs_gives_its_workers_up(keeps_restarting: bool) -> None:
     with Rig() as rig:
         rig.form(8)
@@ -38,8 +28,7 @@ def test_p41_the_younger_of_two_paused_jobs_gives_its_workers_up(keeps_restartin
         assert all(rig.until(job, lambda it: it["state"] == "paused")["state"] == "paused" for job in jobs)
         deadline = time.monotonic() + PATIENCE_SECONDS
         while (older := rig.until(jobs[0], lambda _: True))["state"] != "running":
-            if time.monotonic() > deadline:
-                raise BrokenPromise(older["reason"])
+            assert time.monotonic() <= deadline, older["reason"]
             if keeps_restarting:
                 rig.add_worker("faulty")
                 rig.await_workers(["faulty"])
@@ -47,7 +36,7 @@ def test_p41_the_younger_of_two_paused_jobs_gives_its_workers_up(keeps_restartin
             time.sleep(RESTART_SECONDS)
 
 
-@pytest.mark.parametrize("queued_seconds", [0, pytest.param(61, marks=known("queued-time-counts-as-work"))])
+@pytest.mark.parametrize("queued_seconds", [0, 61])
 def test_p101_a_program_that_soon_raises_gets_no_second_attempt(rig: Rig, queued_seconds: int) -> None:
     Path("raises.py").write_text(RAISING_PROGRAM)
     first = rig.submit(ENDLESS)
@@ -56,5 +45,4 @@ def test_p101_a_program_that_soon_raises_gets_no_second_attempt(rig: Rig, queued
     succeed(f"cancel {first} --store {rig.store}")
     status = rig.until(second)
     assert status["state"] == "failed" and "AssertionError" in status["reason"]
-    if status["attempt"] > 1:
-        raise BrokenPromise(status["seconds"])
+    assert status["attempt"] == 1, status["seconds"]
