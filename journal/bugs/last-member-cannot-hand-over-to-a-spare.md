@@ -11,4 +11,6 @@ With checkpoints no superstep is lost, but `attempt` rises, although the guarant
 
 **Test.** `test_the_only_member_of_a_job_without_checkpoints_hands_its_work_to_a_spare`, `members_that_all_get_sigterm_move_to_spares_and_no_superstep_is_redone` and `all_members_leave_by_one_move_if_there_are_spares_for_them`.
 
+**A changed check.** The simulator let no move load partitions, and seed 136 of `--priorities` failed for that. It now allows it if no member stays. Such a departure loaded them before too, but was no move then.
+
 **Cost.** No member stays to keep the partitions, so the spares read them from the store or the input. A job that saves nothing needs a notice that outlasts this.

@@ -1,4 +1,5 @@
-//! A move follows a stop of all members, runs no superstep again, and needs neither the store nor the input.
+//! A move follows a stop of all members, and runs no superstep again. If any member stays to take the leavers' partitions, it
+//! needs neither the store nor the input.
 
 use lockstep_protocol::{Attempt, CheckpointId, JobKey};
 
@@ -87,7 +88,12 @@ pub fn loading(executor: &Process, key: JobKey, attempt: Attempt) {
     }
     let jobs = executor.world.checks.jobs.borrow();
     let job = jobs.values().find(|job| job.key == key).expect("its attempt is in the log");
-    if is_unharmed_move(&executor.world, job, attempt.0 as usize - 1) {
+    let index = attempt.0 as usize - 1;
+    let anyone_stays = || {
+        let mut before = job.attempts[index - 1].assignment.members.iter();
+        before.any(|member| job.attempts[index].has_member(member.worker.incarnation))
+    };
+    if is_unharmed_move(&executor.world, job, index) && anyone_stays() {
         judge(
             &executor.world,
             Err(format!("{} loads partitions that a move should have brought", executor.name)),
