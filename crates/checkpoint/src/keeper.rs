@@ -96,6 +96,8 @@ pub struct Keeper {
     upload: Option<(TransferId, Upload)>,
     protection_tries: BTreeMap<(SegmentName, ErasureCode), (Protect, Try)>,
     upload_try: Option<(SegmentName, Try)>,
+    /// The transfers that have been given up, and have yet to be cancelled.
+    given_up: Vec<TransferId>,
     last_id: TransferId,
     has_news: bool,
 }
@@ -129,6 +131,7 @@ impl Keeper {
             Event::KeptVolatile(name, segment_bytes) => self.gain(name, segment_bytes, Persistence::InMemory),
             Event::Unreadable(name) => {
                 self.files.entry(name).and_modify(|(_, condition)| *condition = Condition::Unreadable);
+                self.fail_transfers(now, name.segment);
             }
             Event::Missed(checkpoint) => drop(self.missed.insert(checkpoint)),
             Event::Lost(name) => drop(self.files.remove(&name)),
@@ -156,6 +159,17 @@ impl Keeper {
         }
     }
 
+    /// A transfer that hangs in a read never ends, and stays ordered for as long as other workers could give its segment.
+    fn fail_transfers(&mut self, now: Duration, segment: SegmentName) {
+        let protection = self.protection.as_ref().map(|(id, order)| (*id, order.segment));
+        let upload = self.upload.as_ref().map(|(id, order)| (*id, order.segment));
+        for (id, _) in [protection, upload].into_iter().flatten().filter(|&(_, it)| it == segment) {
+            self.given_up.push(id);
+            let failure = TransferFailure::Unavailable(format!("its disk does not give segment {segment}"));
+            self.handle(now, Event::Ended(id, Err(failure)));
+        }
+    }
+
     fn gain(&mut self, name: FileName, segment_bytes: u64, persistence: Persistence) {
         self.files.insert(name, (segment_bytes, Condition::Readable(persistence)));
         self.files_gained += 1;
@@ -177,7 +191,7 @@ impl Keeper {
 
     /// Returns what is to be done now. Call it after events and orders, and several times a second.
     pub fn step(&mut self, now: Duration) -> Vec<Action> {
-        let mut actions = Vec::new();
+        let mut actions = Vec::from_iter(self.given_up.drain(..).map(Action::Cancel));
         self.has_news |= self.refusal.take_if(|(_, until)| now >= *until).is_some();
         for checkpoint in [&mut self.orders.release, &mut self.orders.shed].map(std::mem::take).concat() {
             self.release(checkpoint, &mut actions);

@@ -109,3 +109,19 @@ fn a_worker_that_has_refused_a_file_is_tried_again_in_time() {
     keeper.step(LATER);
     assert_eq!(keeper.report().cannot_keep, None);
 }
+
+#[test]
+fn transfers_that_hang_on_a_file_fail_and_are_tried_again_from_other_sources() {
+    let mut keeper = keeper_of(&[5]);
+    let mut orders = FileOrders { upload: upload(5).upload, ..protect(5, &[1]) };
+    let [Action::Protect(first, _), Action::Upload(second, _)] = obey(&mut keeper, orders.clone())[..] else {
+        panic!()
+    };
+    keeper.handle(START, Event::Unreadable(segment(5).into()));
+    assert_eq!(keeper.step(START), [first, second].map(Action::Cancel));
+    assert_eq!((keeper.report().failures.len(), keeper.report().upload), (2, None));
+    orders.protect[0].sources.holders.push("worker 2".into());
+    orders.upload.as_mut().unwrap().sources = orders.protect[0].sources.clone();
+    keeper.obey(orders);
+    assert!(matches!(keeper.step(LATER)[..], [Action::Protect(..), Action::Upload(..)]));
+}
