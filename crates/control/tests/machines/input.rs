@@ -259,6 +259,18 @@ fn members_vouch_for_an_input_that_the_only_coordinator_cannot_reach_before_the_
 }
 
 #[test]
+fn members_that_regain_the_input_end_the_wait_of_a_coordinator_that_cannot_reach_it() {
+    let mut world = World::on_machines(3, 3, spec("out", 3));
+    (world.storage.input_has_changed, world.stale_inputs) = (true, vec![0]);
+    world.finish();
+    world.run(20 * TIMEOUT);
+    assert_eq!(world.status().state, Paused);
+    world.see_listed_input = vec![0, 1, 2];
+    world.run(7 * TIMEOUT);
+    world.assert_job(Done, 1, "");
+}
+
+#[test]
 fn an_idle_machine_vouches_for_the_input_of_a_job_that_runs_on_one_other() {
     let mut world = World::on_machines(3, 3, spec("out", 1));
     let idle = (0..3).filter(|worker| !world.executors.contains_key(worker)).collect();

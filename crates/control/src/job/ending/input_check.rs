@@ -2,7 +2,7 @@
 //!
 //! The coordinator looks first. Its machine may have lost the input's disk and show an old copy, or none at all. So if it finds
 //! a fault or cannot look, it asks workers on a few machines, members first. The job goes on if one of them finds the input as it was listed,
-//! unless two find it changed.
+//! unless two find it changed. While nobody can tell, they are asked again and again.
 
 use std::collections::BTreeSet;
 
@@ -76,10 +76,18 @@ impl InputCheck {
         });
         let views =
             Vec::from_iter(self.checkers.iter().filter_map(|&it| membership.input_view(it, &self.question)));
-        let is_over = views.len() == self.checkers.len()
-            || io.has_reached(asked_at + config.failure_timeout * CHECKER_TIMEOUTS);
+        let is_late = io.has_reached(asked_at + config.failure_timeout * CHECKER_TIMEOUTS);
+        let is_over = views.len() == self.checkers.len() || is_late;
         let changed = views.iter().filter(|it| **it == InputView::Changed).count();
         let is_refuted = changed < 2 && views.contains(&InputView::AsListed);
-        if is_refuted { Some(Ok(())) } else { fault }.filter(|_| is_over)
+        let verdict = if is_refuted { Some(Ok(())) } else { fault };
+        // A new question would break off a look that is merely slow.
+        let is_looking =
+            |it| self.checkers.contains(&it) && membership.input_view(it, &self.question).is_none();
+        if verdict.is_none() && is_late && !membership.joined_for(record).any(|it| is_looking(it.incarnation))
+        {
+            self.asked_at = None;
+        }
+        verdict.filter(|_| is_over)
     }
 }

@@ -446,19 +446,20 @@ fn a_stale_mount_or_a_deleted_input_just_before_the_commit_fails_no_job() {
 
 #[test]
 fn a_job_that_has_its_answer_waits_while_its_leader_may_not_look_at_the_input() {
-    in_each_case([true, false].map(|case| (FOLDER, case)), |rig, members_may_look| {
+    let cases = ["members keep the right", "members regain it", "the leader regains it"];
+    in_each_case(cases.map(|case| (FOLDER, case)), |rig, case| {
         rig.start("", 2);
         let job = rig.submit("");
         job.until_state(JobState::Running);
         rig.coordinator_tap.deny_looks(INPUT);
         // Members that may look vouch for the input, which ends the wait too soon for it to be seen.
-        if !members_may_look {
+        if case != "members keep the right" {
             rig.worker_tap.deny_looks(INPUT);
             rig.release_brake();
             job.until_reason(JobState::Paused, "Permission denied");
             rig.worker_tap.await_struck(INPUT);
             assert!(job.output.now().is_empty());
-            rig.coordinator_tap.heal();
+            if case == "members regain it" { &rig.worker_tap } else { &rig.coordinator_tap }.heal();
         }
         rig.finish(&job);
         rig.coordinator_tap.await_struck(INPUT);
