@@ -13,6 +13,7 @@ mod history;
 mod hung_calls;
 mod input;
 mod known_issues;
+mod known_issues_of_time;
 mod last_copies;
 mod leadership;
 mod log_faults;
