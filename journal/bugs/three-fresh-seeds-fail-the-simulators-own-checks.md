@@ -17,3 +17,5 @@ control connections reports as often as real executors, and deals no faults of l
 deals more kinds of fault.
 
 **Cost.** None.
+
+**Since then.** That suite [deals faults of links again](four-checks-could-not-fail.md).

@@ -473,6 +473,19 @@ fn speeds_that_swing_widely_on_a_saturated_machine_move_nothing() {
 }
 
 #[test]
+fn moves_at_one_barrier_are_not_taken_for_attempts_that_die_without_progress() {
+    let mut world = World::running(8, JobSpec { checkpoint_every: Some(10_000), ..spec("out", 8) });
+    world.advance_to(5);
+    for worker in 4..8 {
+        world.give_notice(worker);
+        world.run(SECOND);
+        assert!(world.executor(0).orders.longest_interval.is_none());
+    }
+    let status = world.status();
+    assert_eq!((status.attempt.0, status.moves, status.superstep), (1, 4, 5));
+}
+
+#[test]
 fn moves_do_not_hurry_checkpoints_as_failures_would() {
     let mut job = ComputingJob::new(8, JobSpec { checkpoint_every: Some(10_000), ..spec("out", 8) });
     for worker in 4..8 {

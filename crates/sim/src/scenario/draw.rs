@@ -317,8 +317,6 @@ impl Scenario {
             if scenario.theme == Theme::Calm {
                 // A job must outlast the failure timeout for a stall to matter.
                 scenario.jobs.iter_mut().for_each(|job| job.superstep_time = scenario.failure_timeout / 2);
-                // A member whose links all stall together with its control connection is rightly given up.
-                scenario.links.are_faulty = false;
                 return Scenario { has_bad_control_connections: true, ..scenario };
             }
         }

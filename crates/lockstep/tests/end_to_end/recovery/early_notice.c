@@ -1,5 +1,5 @@
 // Sends a process SIGTERM while it installs its handler: just before the system call if NOTICE is "before", and
-// otherwise just after it.
+// just after it if that is "after". With "open", the signal comes as the process opens its first file.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -8,12 +8,22 @@
 #include <string.h>
 #include <unistd.h>
 
+static void give_notice_if(const char *moment) {
+    static _Atomic int notices;
+    if (!strcmp(getenv("NOTICE"), moment) && !notices++) kill(getpid(), SIGTERM);
+}
+
+int open64(const char *path, int flags, mode_t mode) {
+    __typeof__(&open64) real = dlsym(RTLD_NEXT, "open64");
+    give_notice_if("open");
+    return real(path, flags, mode);
+}
+
 int sigaction(int number, const struct sigaction *action, struct sigaction *old) {
     __typeof__(&sigaction) real = dlsym(RTLD_NEXT, "sigaction");
     if (number != SIGTERM || !action) return real(number, action, old);
-    int is_before = !strcmp(getenv("NOTICE"), "before");
-    if (is_before) kill(getpid(), SIGTERM);
+    give_notice_if("before");
     int result = real(number, action, old);
-    if (!is_before) kill(getpid(), SIGTERM);
+    give_notice_if("after");
     return result;
 }

@@ -188,10 +188,12 @@ fn a_process_that_is_given_notice_before_it_has_read_its_options_exits_with_succ
     }
 }
 
+/// The audit blocks the signal until a process unblocks it, so only this test would notice a handler that comes late.
 #[test]
 fn a_process_that_is_given_notice_while_it_installs_its_handler_exits_with_success() {
     let shim = build_shim("recovery/early_notice.c");
-    let cases = ["before", "after"].into_iter().flat_map(|when| [("coordinator", when), ("worker", when)]);
+    let cases =
+        ["before", "after", "open"].into_iter().flat_map(|when| [("coordinator", when), ("worker", when)]);
     side_by_side(cases, |(command, when)| {
         let site = Site::new();
         let mut command = site.command(&format!("{command} --store store"));
