@@ -18,4 +18,4 @@ deals more kinds of fault.
 
 **Cost.** None.
 
-**Since then.** That suite [deals faults of links again](four-checks-could-not-fail.md).
+**Since then.** That suite [deals faults of links again](five-checks-could-not-fail.md).

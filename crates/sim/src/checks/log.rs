@@ -7,6 +7,7 @@ use lockstep_control::ledger::{Assignment, Entry, JobEvent, MemberRecord, Start}
 use lockstep_control::log;
 use lockstep_protocol::{Attempt, Checkpoint, CheckpointId, JobKey, JobSpec, PartitionId, SavedFile};
 
+use super::prepared::uses_prepared;
 use super::{Verdict, ending, judge, moves, output, scheduling, segments, wide};
 use crate::coverage::Seen;
 use crate::facts::{AttemptFacts, JobFacts};
@@ -328,10 +329,6 @@ fn check_succession(world: &World, job: &JobFacts, assignment: &Assignment) -> V
         world.see(Seen::SpareTookOver);
     }
     Ok(())
-}
-
-fn uses_prepared(world: &World, job: &JobFacts) -> bool {
-    job.start.as_ref().is_some_and(|start| world.scenario.jobs[job.index].uses_prepared(start.partitions))
 }
 
 fn check_checkpoint(world: &World, job: &JobFacts, checkpoint: &Checkpoint) -> Verdict {

@@ -34,6 +34,7 @@ mod members;
 mod moves;
 mod output;
 mod permits;
+mod prepared;
 mod reach;
 mod replies;
 mod restore;

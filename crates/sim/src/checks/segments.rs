@@ -279,6 +279,7 @@ pub fn directing(world: &World, coordinator: &Process, message: &FromCoordinator
     let mut jobs = world.checks.jobs.borrow_mut();
     for job in jobs.values_mut().filter(|job| job.is_active() && leads) {
         let orders = job_directive.filter(|it| it.job == job.key).map(|job_directive| job_directive.orders);
+        judge(world, orders.map_or(Ok(()), |it| super::prepared::check_prepared_graph(world, job, &it)));
         if let Some(safe) = orders.and_then(|it| it.safe).filter(|&it| job.descends_from(it))
             && job.segments.safe.is_none_or(|(before, _)| safe > before)
         {
