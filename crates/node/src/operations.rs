@@ -167,7 +167,7 @@ fn call_store(store: &Store, path: &str, call: StoreCall, on_progress: &dyn Fn()
         StoreCall::Put(content) => store.put(path, content)?,
         StoreCall::Create(content) => store.create(path, content)?,
         StoreCall::CreatePrivate(content) => store.create_private(path, content)?,
-        StoreCall::Publish { to } => store.publish(path, &to)?,
+        StoreCall::Publish { to } => return store.publish(path, &to).map(Answer::Links),
         StoreCall::Unpublish { eraser } => store.unpublish(&eraser, path)?,
         StoreCall::PutLabelled(label) => store.put_labelled(path, &label)?,
         StoreCall::Label => return store.label(path).map(Answer::Bytes),

@@ -60,7 +60,7 @@ pub(crate) trait Backend: Any + Send + Sync {
     fn stage(&self, folder: &str, name: &str, _destination: &Location) -> Result<(String, Box<dyn Upload>)> {
         Ok((join(folder, name), self.upload(&join(folder, name))?))
     }
-    fn publish(&self, from: &str, to: &str) -> Result<()>;
+    fn publish(&self, from: &str, to: &str) -> Result<Option<Links>>;
     fn unpublish(&self, eraser: &str, path: &str) -> Result<()>;
     fn put_labelled(&self, path: &str, label: &str) -> Result<()>;
     fn label(&self, path: &str) -> Result<Bytes>;

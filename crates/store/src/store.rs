@@ -277,7 +277,9 @@ impl Store {
     /// An upload can be completed only once. If it was aborted, or `to` has been deleted since, the answer is
     /// [`Error::Corrupt`]. So it is if a copy has failed. While a server denies knowing an upload that it still lists, as
     /// it does during an earlier completion, the answer is [`Error::Changed`].
-    pub fn publish(&self, from: &str, to: &str) -> Result<()> {
+    ///
+    /// A disk gives the file's [links](Store::links) as they were directly after that step, since a rename changes their time.
+    pub fn publish(&self, from: &str, to: &str) -> Result<Option<Links>> {
         self.call().publish(self.checked(from)?, self.checked(to)?)
     }
 

@@ -4,9 +4,8 @@
 //! adds files, and takes parts or the marker away. It puts no other content under a part's name, and it leaves the staging folder
 //! alone. A part that is missing under the marker counts as taken only on evidence, since it may have gone just before.
 //!
-//! Invariant: no verdict removes a part, since a reader may have seen the marker and be halfway through the answer.
-
-use std::cmp::Ordering;
+//! Invariant: no verdict removes a part, since a reader may have seen the marker and be halfway through the answer. For the same
+//! reason a missing part is written again only if no marker can have stood over it.
 
 use lockstep_protocol::Part;
 use lockstep_store::outputs::SUCCESS;
@@ -20,27 +19,58 @@ use super::{lost_commit, published_name, receipt};
 use crate::io::Io;
 use crate::ledger::{Commit, Fingerprint, JobEvent};
 
+/// What a leader knows of the tries to create a commit's marker.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Creation {
+    Untried,
+    /// A try has failed and may still have taken effect, or an earlier leader may have made one.
+    InDoubt,
+    /// The storage has confirmed the last try. A disk has also said when that was.
+    Confirmed(Option<Links>),
+}
+
+impl Creation {
+    pub(super) fn is_confirmed(self) -> bool {
+        matches!(self, Creation::Confirmed(_))
+    }
+}
+
 /// Returns `Published` if readers' work explains the listing, and otherwise `Spoilt`. Returns nothing if the output is as it
-/// was verified, or if it has had no marker of this commit. `is_created` says that the storage has confirmed one to this leader.
+/// was verified, or if it has had no marker of this commit.
 pub(super) async fn judge(
     io: &Io,
     tenure: &Tenure,
     commit: &Commit,
     verified: Fingerprint,
     listing: &Listing,
-    is_created: bool,
+    creation: Creation,
 ) -> Result<Option<JobEvent>, Error> {
+    let is_created = creation.is_confirmed();
+    let spoilt = |why: Error| Ok(Some(JobEvent::Spoilt(lockstep_protocol::abridged(why.to_string()))));
     let (output, publication) = (&tenure.output, Publication::new(io, tenure, commit, Escape::default()));
     let Some(marker) = listing.get(&output.path_of(SUCCESS)) else {
         let is_untouched = publication.is_all_of(listing, verified);
         // With no sign of a reader, the storage may have lost the marker, and another is just as true.
         let has_sign = !is_untouched || (is_created && was_linked_last(io, tenure, commit).await?);
-        let is_taken = has_sign && was_marker_taken(io, tenure, commit, listing, is_created).await?;
-        let version = commit.marker_version.clone().unwrap_or_default();
-        let marker = Object { path: SUCCESS.to_owned(), bytes: 0, version, modified_unix_seconds: 0 };
-        return Ok(is_taken.then(|| published(verified, &marker)));
+        if has_sign && was_marker_taken(io, tenure, commit, listing, is_created).await? {
+            let version = commit.marker_version.clone().unwrap_or_default();
+            let marker = Object { path: SUCCESS.to_owned(), bytes: 0, version, modified_unix_seconds: 0 };
+            return Ok(Some(published(verified, &marker)));
+        }
+        let mut paths = commit.parts.iter().map(|part| output.path_of(published_name(&part.path)));
+        if let Some(path) = paths.find(|path| !listing.contains_key(path))
+            && creation == Creation::InDoubt
+            && may_have_appeared(io, tenure, commit).await?
+        {
+            return spoilt(Error::refused(format!(
+                "{} is missing, and is not written again since a reader may have taken it together with {SUCCESS}; unless \
+                 one has, empty {} and run again",
+                output.url_of(&path),
+                output.url
+            )));
+        }
+        return Ok(None);
     };
-    let spoilt = |why: Error| Ok(Some(JobEvent::Spoilt(lockstep_protocol::abridged(why.to_string()))));
     if publication.fingerprint(listing) == verified {
         return match publication.own_files(listing.clone()).await {
             Err(Setback::Failure(further_part)) => spoilt(further_part),
@@ -63,7 +93,7 @@ pub(super) async fn judge(
         return Ok(None);
     }
     for part in missing {
-        if !was_taken(io, tenure, commit, listing, part).await? {
+        if !was_taken(io, tenure, commit, listing, part, creation).await? {
             let url = output.url_of(&output.path_of(published_name(&part.path)));
             return spoilt(output.incomplete(&Error::NotFound(format!("{url} is missing"))));
         }
@@ -74,7 +104,9 @@ pub(super) async fn judge(
 /// Whether a disk shows that the marker has been linked after the first part.
 async fn was_linked_last(io: &Io, tenure: &Tenure, commit: &Commit) -> Result<bool, Error> {
     let Some(part) = commit.parts.first() else { return Ok(false) };
-    Ok(compare_to_marker(io, tenure, commit, part).await?.is_some_and(Ordering::is_le))
+    Ok(links_with_markers(io, tenure, commit, part)
+        .await?
+        .is_some_and(|(part, marker)| part.changed <= marker.changed))
 }
 
 /// Whether this commit's marker has appeared, and somebody has moved or removed it since.
@@ -102,14 +134,38 @@ async fn was_marker_taken(
 /// compared with that of the commit's copy, which is never published.
 async fn has_a_further_name(io: &Io, tenure: &Tenure, commit: &Commit) -> Result<bool, Error> {
     let Some(marker) = links(io, tenure, &commit.marker).await? else { return Ok(false) };
+    Ok(links_of_copies(io, tenure)
+        .await?
+        .iter()
+        .map(|it| it.count)
+        .max()
+        .is_some_and(|most| marker.count > most))
+}
+
+/// Whether nothing shows that the marker has never been in the output. A leader that has turned away from it has deleted its
+/// source. On a disk, a marker that was never linked has not changed since the commit's copy was staged.
+async fn may_have_appeared(io: &Io, tenure: &Tenure, commit: &Commit) -> Result<bool, Error> {
+    let Tenure { output, key, .. } = tenure;
+    let source = format!("{}/{}", output.staging(*key), commit.marker);
+    let look = || async {
+        Ok(match links(io, tenure, &commit.marker).await? {
+            Some(marker) => links_of_copies(io, tenure).await?.iter().all(|it| it.changed < marker.changed),
+            None => unless_vanished(output.parent(io).head(&source).await)?.is_some(),
+        })
+    };
+    outlast(io, output, look).await
+}
+
+/// Returns the links of the staged copies of the job's commits.
+async fn links_of_copies(io: &Io, tenure: &Tenure) -> Result<Vec<Links>, Error> {
     let staged = tenure.output.parent(io).list(&tenure.output.staging(tenure.key)).await?;
-    let mut most = None;
+    let mut all = Vec::new();
     for name in
         staged.iter().map(|it| published_name(&it.path)).filter(|it| it.starts_with(lost_commit::PREFIX))
     {
-        most = most.max(links(io, tenure, name).await?.map(|it| it.count));
+        all.extend(links(io, tenure, name).await?);
     }
-    Ok(most.is_some_and(|count| marker.count > count))
+    Ok(all)
 }
 
 /// Whether a missing part was still in the output when the marker appeared. A disk has the times of both changes, on the staged
@@ -120,10 +176,14 @@ async fn was_taken(
     commit: &Commit,
     listing: &Listing,
     part: &Part,
+    creation: Creation,
 ) -> Result<bool, Error> {
     let output = &tenure.output;
     if output.is_on_a_disk() {
-        return Ok(compare_to_marker(io, tenure, commit, part).await?.is_some_and(Ordering::is_ge));
+        // A reader that renames the marker changes its time.
+        let at_first = if let Creation::Confirmed(links) = creation { links } else { None };
+        let links = links_with_markers(io, tenure, commit, part).await?;
+        return Ok(links.is_some_and(|(part, marker)| part.changed >= at_first.unwrap_or(marker).changed));
     }
     let look = || async {
         let is_a_part = |file: &Object| {
@@ -139,17 +199,17 @@ async fn was_taken(
     outlast(io, output, look).await
 }
 
-/// Compares the times at which the links of a part and of the marker last changed, if both are still staged. A leader that has
+/// Returns the links of a part and those of the marker, if both are still staged. A leader that has
 /// found a part lost before the marker has deleted the marker's source.
-async fn compare_to_marker(
+async fn links_with_markers(
     io: &Io,
     tenure: &Tenure,
     commit: &Commit,
     part: &Part,
-) -> Result<Option<Ordering>, Error> {
+) -> Result<Option<(Links, Links)>, Error> {
     let look =
         || async { Ok(links(io, tenure, &part.path).await?.zip(links(io, tenure, &commit.marker).await?)) };
-    Ok(outlast(io, &tenure.output, look).await?.map(|(part, marker)| part.changed.cmp(&marker.changed)))
+    outlast(io, &tenure.output, look).await
 }
 
 /// Returns nothing in a bucket, or if the staged file of this name is gone.

@@ -8,14 +8,14 @@
 //! fences every try that is in doubt, and then sees that the output is not whole.
 
 use lockstep_store::outputs::SUCCESS;
-use lockstep_store::{Error, Object};
+use lockstep_store::{Error, Links, Object};
 
-use super::aftermath;
+use super::aftermath::{self, Creation};
 use super::proof::by_path;
 use super::publication::{Escape, Publication, Setback, published};
 use super::retry::{LISTING_LAG, outlast};
 use super::tenure::Tenure;
-use crate::io::{Io, Streak};
+use crate::io::{Answer, Io, Streak};
 use crate::ledger::{Commit, Fingerprint, JobEvent};
 
 pub(crate) struct Marker<'a> {
@@ -32,12 +32,13 @@ impl<'a> Marker<'a> {
 
     /// Returns `Published` or `Spoilt`, or `Verified` if the parts are intact but no longer have the versions in the log.
     /// After a setback the caller must [fence](Marker::fence) the marker.
-    pub async fn create(&self) -> Result<JobEvent, Setback> {
+    pub async fn create(&self, mut creation: Creation) -> Result<JobEvent, Setback> {
         let (io, output) = (self.io, &self.tenure.output);
         let publication = Publication::new(io, self.tenure, self.commit, Escape::default());
-        let (mut retries, mut failures, mut is_created) = (io.retries(), Streak::default(), false);
+        let (mut retries, mut failures) = (io.retries(), Streak::default());
         let missing = || Error::unavailable(format!("{}/{SUCCESS} is missing", output.url));
         loop {
+            let is_created = creation.is_confirmed();
             let listing = publication.list(&output.name).await?;
             let marker = listing.get(&output.path_of(SUCCESS)).cloned();
             if let Some(marker) = &marker
@@ -47,7 +48,7 @@ impl<'a> Marker<'a> {
                 return Ok(published(self.verified, marker));
             }
             let verdict =
-                aftermath::judge(io, self.tenure, self.commit, self.verified, &listing, is_created).await?;
+                aftermath::judge(io, self.tenure, self.commit, self.verified, &listing, creation).await?;
             let is_whole = marker.is_some() && publication.fingerprint(&listing) == self.verified;
             // An empty file may be the marker, under any name.
             let may_be_taken = !is_whole && (is_created || listing.values().any(|it| it.bytes == 0));
@@ -78,10 +79,10 @@ impl<'a> Marker<'a> {
                 return Ok(published(self.verified, marker));
             }
             let outcome = self.publish().await;
-            let was_created = std::mem::replace(&mut is_created, outcome.is_ok());
+            creation = outcome.clone().map_or(Creation::InDoubt, Creation::Confirmed);
             let error = match outcome {
-                Ok(()) if !was_created => continue,
-                Ok(()) => missing(),
+                Ok(_) if !is_created => continue,
+                Ok(_) => missing(),
                 Err(Error::NotFound(_)) if self.has_lost_source(&publication).await? => {
                     return Err(self.loss());
                 }
@@ -122,9 +123,10 @@ impl<'a> Marker<'a> {
         format!("{}/{}", self.tenure.output.staging(self.tenure.key), self.commit.marker)
     }
 
-    async fn publish(&self) -> Result<(), Error> {
+    async fn publish(&self) -> Result<Option<Links>, Error> {
         let output = &self.tenure.output;
-        output.parent(self.io).publish(&self.source(), output.path_of(SUCCESS)).await.map(drop)
+        let answer = output.parent(self.io).publish(&self.source(), output.path_of(SUCCESS)).await?;
+        Ok(if let Answer::Links(links) = answer { links } else { None })
     }
 
     /// Whether the job has been done in entries that the log has lost. Its output may then have been changed by its owner.

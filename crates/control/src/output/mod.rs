@@ -29,7 +29,7 @@
 //! | `original` | Whether the cluster that an adopted store was copied from still runs a job, or has finished it |
 //! | `proof`, `provenance`, `retry`, `patience` | Whether a file is a certain part or of a certain commit, and how long errors are borne |
 
-mod aftermath;
+pub(crate) mod aftermath;
 pub(crate) mod claim;
 pub(crate) mod commit;
 mod eraser;

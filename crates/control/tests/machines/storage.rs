@@ -176,14 +176,7 @@ impl Storage {
                 let origin = |content: Bytes| self.sources.get(&url).map(|source| origin(source, &content));
                 return content.map(origin).map(Answer::Origin);
             }
-            StoreCall::Links => {
-                let count = 1 + self.linked().filter(|source| **source == url).count() as u64;
-                // A marker is staged first, then the parts are linked, and then the marker is.
-                let changed =
-                    (if self.linked_at_marker.contains(&url) { 2 } else { url.contains("/part-").into() }, 0);
-                return content
-                    .map(|_| Answer::Links(url.starts_with('/').then_some(Links { count, changed })));
-            }
+            StoreCall::Links => return content.map(|_| self.links(&url)),
             StoreCall::Unpublish { eraser } => {
                 self.objects.get(&format!("{root}/{eraser}")).ok_or(Error::NotFound(eraser))?;
                 self.objects.remove(&url);
@@ -205,10 +198,10 @@ impl Storage {
                     self.published.extend(Some(to.clone()).filter(|to| !to.contains("/staging-")));
                     self.sources.insert(to.clone(), url.clone());
                     if to.ends_with("/_SUCCESS") {
-                        self.linked_at_marker = self.linked().cloned().chain([url]).collect();
+                        self.linked_at_marker = self.linked().cloned().chain([url.clone()]).collect();
                     }
                 }
-                return self.create(to, content?);
+                return self.create(to, content?).map(|_| self.links(&url));
             }
             StoreCall::ListUploads if self.refuses_to_list_uploads => {
                 return Err(Error::Refused("denied".into()));
@@ -245,6 +238,14 @@ impl Storage {
         if to.ends_with("/_SUCCESS") {
             self.linked_at_marker = self.linked().cloned().collect();
         }
+    }
+
+    fn links(&self, url: &str) -> Answer {
+        let count = 1 + self.linked().filter(|source| *source == url).count() as u64;
+        // A marker is staged first, then the parts are linked, and then the marker is.
+        let changed =
+            (if self.linked_at_marker.contains(url) { 2 } else { url.contains("/part-").into() }, 0);
+        Answer::Links(url.starts_with('/').then_some(Links { count, changed }))
     }
 
     /// Returns the source of each published file that exists.

@@ -219,10 +219,10 @@ impl Backend for Bucket {
         }
     }
 
-    fn publish(&self, from: &str, to: &str) -> Result<()> {
+    fn publish(&self, from: &str, to: &str) -> Result<Option<crate::Links>> {
         let (source, target) = (self.remote(from)?, self.remote(to)?);
         if let Some(s3) = source.client.s3.as_ref().filter(|_| pending::is_record(from)) {
-            return runtime()?.block_on(pending::publish(s3, &source, &target));
+            return runtime()?.block_on(pending::publish(s3, &source, &target)).map(|()| None);
         }
         let unfinished = || Error::unavailable(format!("the server has not finished copying {}", target.url));
         // This gives whether the target is now a copy of the source, or `None` if the server cannot say.
@@ -263,8 +263,8 @@ impl Backend for Bucket {
             }
         };
         match runtime()?.block_on(copy)? {
-            Some(true) => Ok(()),
-            None if have_same_bytes(self, [from, to])? => Ok(()),
+            Some(true) => Ok(None),
+            None if have_same_bytes(self, [from, to])? => Ok(None),
             _ => Err(Error::already_exists(&target.url)),
         }
     }

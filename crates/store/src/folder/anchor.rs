@@ -230,7 +230,7 @@ impl Backend for Anchored {
         Ok(Box::new(AnchoredUpload { upload, root, folder: self.clone() }))
     }
 
-    fn publish(&self, from: &str, to: &str) -> Result<()> {
+    fn publish(&self, from: &str, to: &str) -> Result<Option<Links>> {
         self.confirmed(|it| it.publish(from, to))
     }
 

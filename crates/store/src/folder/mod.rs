@@ -195,11 +195,12 @@ impl Backend for Folder {
         Ok(Box::new(self.start_upload(path)?))
     }
 
-    fn publish(&self, from: &str, to: &str) -> Result<()> {
+    fn publish(&self, from: &str, to: &str) -> Result<Option<Links>> {
         self.head(from)?;
         let (source, file) = (self.file(from), self.file(to));
         let mut directories = self.directories_above(&file);
         let linked = directories.make_for(|| fs::hard_link(&source, &file));
+        let links = self.links(from).ok().flatten();
         // A stranger may have made the folder since it was checked, and could then swap what is in it.
         if output::is_planted(directories.parent(), source.parent().unwrap_or(&source))? {
             return Err(Error::AlreadyExists(format!("{} lies in another user's folder", file.display())));
@@ -213,7 +214,8 @@ impl Backend for Folder {
             Err(Error::AlreadyExists(_)) if self.is_link_to(from, to)? => {}
             outcome => outcome?,
         }
-        label::pass_on(&source, &file).map_err(|error| io_error("label", &file, error))
+        label::pass_on(&source, &file).map_err(|error| io_error("label", &file, error))?;
+        Ok(links)
     }
 
     fn unpublish(&self, eraser: &str, path: &str) -> Result<()> {

@@ -131,7 +131,8 @@ fn an_upload_has_a_witness_while_its_completion_is_on_its_way_and_none_afterward
 
 #[test]
 fn a_completion_that_another_leader_overtakes_succeeds_too() {
-    let (outcome, store) = publish_with_a_pause(|store, staged| store.publish(staged, "out/part").unwrap());
+    let (outcome, store) =
+        publish_with_a_pause(|store, staged| _ = store.publish(staged, "out/part").unwrap());
     outcome.unwrap();
     assert_eq!(store.get("out/part").unwrap(), "part");
 }

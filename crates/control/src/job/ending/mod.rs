@@ -27,6 +27,7 @@ use crate::Tick;
 use crate::io::{Io, Task};
 use crate::job::context::Context;
 use crate::ledger::{JobEvent, JobRecord, Remains, Stage};
+use crate::output::aftermath::Creation;
 use crate::output::marker::Marker;
 use crate::output::patience::Patience;
 use crate::output::publication::{Escape, Publication, Setback};
@@ -110,13 +111,16 @@ impl Ending {
                 self.publication = None;
             }
             let may_replace_marker = self.markers.len() < MOST_COMMITS as usize;
-            self.publication.take_if(|(stage, _)| *stage != record.stage);
+            let creation = match self.publication.take_if(|(stage, _)| *stage != record.stage) {
+                Some((Stage::Committed, _)) => Creation::Untried,
+                _ => Creation::InDoubt,
+            };
             let (_, publication) = self.publication.get_or_insert_with(|| {
                 self.patience = Patience::new(!self.gives_up);
                 let tenure = Tenure::of(context.config, record).with_patience(&self.patience);
                 (
                     record.stage.clone(),
-                    start_publishing(io, tenure, record, self.escape.clone(), may_replace_marker),
+                    start_publishing(io, tenure, record, self.escape.clone(), creation, may_replace_marker),
                 )
             });
             let result = publication.poll().cloned();
@@ -162,6 +166,7 @@ fn start_publishing(
     tenure: Tenure,
     record: &JobRecord,
     escape: Escape,
+    creation: Creation,
     may_replace_marker: bool,
 ) -> Task<Result<JobEvent, Error>> {
     let (commit, stage) = (record.commit.clone().expect("the job is committed"), record.stage.clone());
@@ -189,7 +194,7 @@ fn start_publishing(
             }
             Stage::Verified(parts) => {
                 let marker = Marker::new(&io, &tenure, &commit, parts);
-                let setback = match marker.create().await {
+                let setback = match marker.create(creation).await {
                     Ok(event) => return Ok(event),
                     Err(setback) => setback,
                 };

@@ -128,7 +128,7 @@ fn a_job_that_settles_on_a_renumbered_prepared_graph_loses_a_worker() {
 #[test]
 fn a_prepared_graph_that_is_replaced_under_a_job_fails_it_and_one_that_is_away_pauses_it() {
     let move_file = |folder: &lockstep_store::Store, from: &str, to: &str| {
-        folder.publish(from, to).and_then(|()| folder.delete(from)).unwrap()
+        folder.publish(from, to).and_then(|_| folder.delete(from)).unwrap()
     };
     let cases = [(Folder, false, true), (Bucket, true, true), (Folder, true, false)];
     side_by_side(cases, |(storage, is_replaced, loses_a_worker)| {

@@ -134,7 +134,7 @@ fn a_rebuild_from_an_input_that_has_gone_pauses_the_job_until_it_is_back() {
     in_each([FOLDER, BUCKET], |rig| {
         let (job, _) = start_and_freeze(rig);
         damage(rig, "graph", Damage::Truncated);
-        rig.volume.publish(INPUT, "aside").and_then(|()| rig.volume.delete(INPUT)).unwrap();
+        rig.volume.publish(INPUT, "aside").and_then(|_| rig.volume.delete(INPUT)).unwrap();
         let before = lose(rig, &job, Loss::TwoWorkersAndAllDisks);
         job.statuses
             .until(|it| it.state == JobState::Paused && it.reason.as_ref().unwrap().contains("vanished"));
