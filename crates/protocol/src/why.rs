@@ -28,6 +28,8 @@ pub enum StorageFault {
     WrongServer,
     /// The server will never complete this upload, so it must be begun again.
     SpoiltUpload,
+    /// A server has said that it has made a copy, but has none. It has given up, or somebody has taken the copy at once.
+    MissingCopy,
 }
 
 /// A message, and the fault that it tells of.

@@ -95,8 +95,9 @@ impl Retention {
     pub fn clean_up_after(&mut self, config: &Config, job: &JobRecord) {
         let (folder, output) =
             ((job.folder(), files_of(job)), Some(Output::of(job)).filter(|_| !job.is_unsettled));
+        let token = (!job.may_go_on_elsewhere()).then_some(job.submission);
         let clean_up =
-            |io| clean_up(io, config.clone(), folder, output, job.key, job.submission).in_current_span();
+            |io| clean_up(io, config.clone(), folder, output, job.key, token).in_current_span();
         self.cleanups.push(Task::start(&self.io, clean_up));
     }
 
@@ -253,13 +254,13 @@ async fn clean_up(
     folder: OwnFolder,
     output: Option<Output>,
     key: JobKey,
-    submission: SubmissionKey,
+    token: Option<SubmissionKey>,
 ) {
     delete_own(&io, &config.store_url, &folder).await;
     io.sleep(config.failure_timeout).await;
     delete_own(&io, &config.store_url, &folder).await;
     if let Some(output) = output {
-        claim::release(&io, &output, key, Some(submission)).await.ok();
+        claim::release(&io, &output, key, token).await.ok();
     }
 }
 

@@ -449,6 +449,11 @@ impl JobRecord {
         matches!(self.stage, Stage::Active | Stage::Committed | Stage::Verified(_) | Stage::Retracting(_))
     }
 
+    /// Whether the cluster that this store was copied from may go on with the job, although it has stopped here.
+    pub fn may_go_on_elsewhere(&self) -> bool {
+        self.is_resumed && self.has_stopped()
+    }
+
     /// For a job that is stopping or has been published, and has yet to end.
     pub fn remains(&self) -> Remains {
         Remains {
@@ -459,6 +464,7 @@ impl JobRecord {
             state: if let Stage::Stopping { state, .. } = self.stage { state } else { JobState::Done },
             // The members of a committed attempt have finished writing.
             may_have_zombies: self.shown_attempt(self.last_attempt).0 > u32::from(self.commit.is_some()),
+            may_go_on_elsewhere: self.may_go_on_elsewhere(),
             leaves_parts: self.spoilt_by.is_some(),
             commit: self.commit.clone(),
             replaced_markers: self.replaced_markers.clone(),

@@ -17,6 +17,8 @@ pub struct Remains {
     pub state: JobState,
     /// Whether a worker may not have heard that its attempt is over.
     pub may_have_zombies: bool,
+    /// See [`super::JobRecord::may_go_on_elsewhere`].
+    pub may_go_on_elsewhere: bool,
     /// Whether the parts stay although the job fails, since a reader may have seen a marker over them.
     pub leaves_parts: bool,
     /// The last commit, unless that has been taken back.

@@ -110,10 +110,15 @@ fn announced_length(beacons: &[Beacon]) -> u64 {
 }
 
 pub(crate) async fn read_beacons(io: &Io, store_url: &str) -> Result<Vec<Beacon>, Error> {
+    Ok(read_beacon_files(io, store_url).await?.iter().filter_map(|bytes| Beacon::decode(bytes)).collect())
+}
+
+/// Returns the bytes of each beacon, even of one that another release has written.
+pub(crate) async fn read_beacon_files(io: &Io, store_url: &str) -> Result<Vec<Bytes>, Error> {
     let objects = io.store(store_url).list(Beacon::FOLDER).await?;
     let mut beacons = Vec::new();
     for get in Vec::from_iter(objects.iter().map(|object| find(io, store_url, &object.path))) {
-        beacons.extend(get.await?.and_then(|bytes| Beacon::decode(&bytes)));
+        beacons.extend(get.await?);
     }
     Ok(beacons)
 }

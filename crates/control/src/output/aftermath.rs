@@ -5,9 +5,9 @@
 //! alone. A part that is missing under the marker counts as taken only on evidence, since it may have gone just before.
 //!
 //! Invariant: no verdict removes a part, since a reader may have seen the marker and be halfway through the answer. For the same
-//! reason a missing part is written again only if no marker can have stood over it.
+//! reason a missing part is written again only if nothing points to a reader.
 
-use lockstep_protocol::Part;
+use lockstep_protocol::{Part, StorageFault};
 use lockstep_store::outputs::SUCCESS;
 use lockstep_store::{Error, Links, Object};
 
@@ -25,11 +25,21 @@ pub(crate) enum Creation {
     Untried,
     /// A try has failed and may still have taken effect, or an earlier leader may have made one.
     InDoubt,
+    /// A bucket has reported the last try as a success, but had no marker a moment later.
+    Reported,
     /// The storage has confirmed the last try. A disk has also said when that was.
     Confirmed(Option<Links>),
 }
 
 impl Creation {
+    pub(super) fn after(outcome: &Result<Option<Links>, Error>) -> Creation {
+        match outcome {
+            Ok(links) => Creation::Confirmed(*links),
+            Err(error) if error.fault() == StorageFault::MissingCopy => Creation::Reported,
+            Err(_) => Creation::InDoubt,
+        }
+    }
+
     pub(super) fn is_confirmed(self) -> bool {
         matches!(self, Creation::Confirmed(_))
     }
@@ -57,15 +67,15 @@ pub(super) async fn judge(
             let marker = Object { path: SUCCESS.to_owned(), bytes: 0, version, modified_unix_seconds: 0 };
             return Ok(Some(published(verified, &marker)));
         }
-        let mut paths = commit.parts.iter().map(|part| output.path_of(published_name(&part.path)));
-        if let Some(path) = paths.find(|path| !listing.contains_key(path))
-            && creation == Creation::InDoubt
-            && may_have_appeared(io, tenure, commit).await?
+        let paths = commit.parts.iter().map(|part| output.path_of(published_name(&part.path)));
+        let missing = Vec::from_iter(paths.filter(|path| !listing.contains_key(path)));
+        if let Some(path) = missing.first()
+            && points_to_a_reader(io, tenure, commit, creation, missing.len() == commit.parts.len()).await?
         {
             return spoilt(Error::refused(format!(
                 "{} is missing, and is not written again since a reader may have taken it together with {SUCCESS}; unless \
                  one has, empty {} and run again",
-                output.url_of(&path),
+                output.url_of(path),
                 output.url
             )));
         }
@@ -142,15 +152,19 @@ async fn has_a_further_name(io: &Io, tenure: &Tenure, commit: &Commit) -> Result
         .is_some_and(|most| marker.count > most))
 }
 
-/// Whether nothing shows that the marker has never been in the output. A leader that has turned away from it has deleted its
-/// source. On a disk, a marker that was never linked has not changed since the commit's copy was staged.
-async fn may_have_appeared(io: &Io, tenure: &Tenure, commit: &Commit) -> Result<bool, Error> {
+/// Whether there is a sign, short of proof, that missing parts have gone together with a marker. On a disk, a marker that was
+/// never linked has not changed since the commit's copy was staged. A leader that has found a part lost has deleted the
+/// marker's source.
+async fn points_to_a_reader(io: &Io, tenure: &Tenure, commit: &Commit, creation: Creation, are_all_gone: bool) -> Result<bool, Error> {
+    if !matches!(creation, Creation::InDoubt | Creation::Reported) {
+        return Ok(false);
+    }
     let Tenure { output, key, .. } = tenure;
     let source = format!("{}/{}", output.staging(*key), commit.marker);
     let look = || async {
         Ok(match links(io, tenure, &commit.marker).await? {
             Some(marker) => links_of_copies(io, tenure).await?.iter().all(|it| it.changed < marker.changed),
-            None => unless_vanished(output.parent(io).head(&source).await)?.is_some(),
+            None => (are_all_gone || creation == Creation::Reported) && unless_vanished(output.parent(io).head(&source).await)?.is_some(),
         })
     };
     outlast(io, output, look).await

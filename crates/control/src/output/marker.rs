@@ -79,7 +79,7 @@ impl<'a> Marker<'a> {
                 return Ok(published(self.verified, marker));
             }
             let outcome = self.publish().await;
-            creation = outcome.clone().map_or(Creation::InDoubt, Creation::Confirmed);
+            creation = Creation::after(&outcome);
             let error = match outcome {
                 Ok(_) if !is_created => continue,
                 Ok(_) => missing(),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::JobKey;
+use lockstep_protocol::{Beacon, JobKey};
 use lockstep_store::Error;
 use lockstep_store::outputs::MOST_CLAIM_BYTES;
 
@@ -10,14 +10,15 @@ use super::rivals::Claim;
 use super::{Output, receipt};
 use crate::config::Config;
 use crate::io::Io;
-use crate::log::read_beacons;
+use crate::log::read_beacon_files;
 
 const BEACON_RECHECK: Duration = Duration::from_millis(250);
 
-/// Refuses if the original has finished the job, and has released its output.
+/// Refuses if the original has finished the job: its marker is there, and the output is released or whole.
 pub(crate) async fn check_unfinished(io: &Io, output: &Output, key: JobKey) -> Result<(), Error> {
+    let is_whole = async || matches!(receipt::find(io, output, key, None, false, &Default::default()).await, Ok(Some((_, Some(_)))));
     let is_finished =
-        receipt::is_left_by(io, output, key).await && output.is_released_by(io, key).await == Ok(true);
+        receipt::is_left_by(io, output, key).await && (output.is_released_by(io, key).await == Ok(true) || is_whole().await);
     if is_finished { Err(output.holds_a_result()) } else { Ok(()) }
 }
 
@@ -32,9 +33,9 @@ pub(crate) async fn check_stopped(
     let claim = read_claim(io, output, key).await.filter(|it| is_foreign(config, it));
     let Some(Claim { job, store, .. }) = claim else { return Ok(()) };
     let read_beats = || async {
-        let beacons = io.persist(|| read_beacons(io, &store)).await.unwrap_or_default();
-        let others = beacons.iter().filter(|it| !it.has_left && it.address != config.address);
-        Vec::from_iter(others.map(|it| it.beat))
+        let mut files = io.persist(|| read_beacon_files(io, &store)).await.unwrap_or_default();
+        files.retain(|file| Beacon::decode(file).is_none_or(|it| !it.has_left && it.address != config.address));
+        files
     };
     let first = read_beats().await;
     if first.is_empty() {

@@ -33,7 +33,7 @@ pub(crate) struct Claim {
     pub store_id: Option<StoreId>,
     /// The process that runs a cluster which does not outlive it.
     pub lasts_as_long_as: Option<ProcessName>,
-    /// It names the job's token, which goes with a stale claim.
+    /// It names the job's token, which goes with a stale claim. An adopted copy names none, since the original may need it.
     pub submission: Option<SubmissionKey>,
 }
 
@@ -44,7 +44,7 @@ impl Claim {
             store: config.store_url.clone(),
             store_id: Some(config.store_id),
             lasts_as_long_as: config.ephemeral.clone(),
-            submission: Some(record.submission),
+            submission: (!record.is_resumed).then_some(record.submission),
         }
     }
 

@@ -5,6 +5,9 @@
 //! finish them ends as *unsettled*, and leaders then [pursue] them until the job expires. So does one whose bucket may
 //! still get a late copy or a zombie's write, since nothing bounds the time of those.
 //!
+//! A job that stops in an adopted copy of a store leaves its token, by which the original can claim the folder again. Whatever
+//! is staged after that may be the original's.
+//!
 //! Invariant: a file is removed only if the eraser was staged first, no other job had a claim after that, and the file was
 //! then proven to be this job's. A job that claims the folder later deletes that staging before it publishes anything.
 
@@ -51,7 +54,8 @@ impl Settlement {
 
     /// Whether files may yet appear in the output or beside it. A bucket takes the writes of a worker that was left behind.
     pub fn expects_more(&self) -> bool {
-        self.expects_late_files() || (self.remains.may_have_zombies && !self.output.is_on_a_disk())
+        let Remains { may_have_zombies, may_go_on_elsewhere, .. } = self.remains;
+        self.expects_late_files() || (may_have_zombies && !may_go_on_elsewhere && !self.output.is_on_a_disk())
     }
 
     /// Tries ever more rarely, until nothing is left and nothing can come. A new leader takes all unsettled jobs up at once,
@@ -68,7 +72,8 @@ impl Settlement {
     }
 
     pub async fn release(&self) -> Result<(), Error> {
-        release(&self.io, &self.output, self.remains.key, Some(self.remains.submission)).await
+        let Remains { key, submission, may_go_on_elsewhere, .. } = self.remains;
+        release(&self.io, &self.output, key, (!may_go_on_elsewhere).then_some(submission)).await
     }
 
     /// Fences the job's commits, and removes their files that must not stay, until a listing shows none. Returns the files

@@ -2,8 +2,10 @@
 
 use lockstep_control::io::{Operation, Proof, StoreCall};
 use lockstep_protocol::JobState::{Done, Failed};
+use lockstep_protocol::StorageFault;
+use lockstep_store::Error;
 
-use crate::output::{assert_done_and_changed_since, just_marked, staged, verified};
+use crate::output::{assert_done_and_changed_since, is_copy_to, just_marked, staged, verified};
 use crate::world::*;
 
 /// Lets the frozen leader or a new one end the job, and returns the files that readers saw before that.
@@ -127,23 +129,66 @@ fn a_backup_by_hard_links_does_not_pass_for_a_reader_that_has_taken_the_marker()
     assert!(world.storage.objects.contains_key("/data/out/_SUCCESS"));
 }
 
-/// See journal/bugs/reader-that-empties-a-bucket-at-the-marker.md.
 #[test]
-#[should_panic(expected = "a file was published twice")]
-fn a_new_leader_does_not_publish_again_what_a_reader_has_moved_out_of_a_bucket() {
-    let mut world = just_marked("s3://data/out");
-    world.storage.delete_under("s3://data/out");
-    end(&mut world, "s3://data", true);
+fn a_new_leader_does_not_publish_again_what_a_reader_has_taken_without_a_trace() {
+    for root in ["s3://data", "/data"] {
+        let mut world = just_marked(&format!("{root}/out"));
+        world.storage.delete_under(&format!("{root}/out"));
+        assert_eq!(end(&mut world, root, true), world.storage.under(root));
+    }
+}
+
+#[test]
+fn a_reader_that_takes_the_marker_before_a_bucket_has_confirmed_it_can_still_get_the_other_parts() {
+    let mut world = verified("s3://data/out");
+    world.storage.meddler = Some(|url, call| {
+        let error = Error::Unavailable(StorageFault::MissingCopy.told_as("the copy is not there"));
+        is_copy_to(url, call, "/out/_SUCCESS").then_some(Err(error))
+    });
+    world.run(TIMEOUT);
+    world.storage.objects.remove("s3://data/out/part-00000.tsv");
+    world.storage.meddler = None;
+    world.run(8 * TIMEOUT);
+    assert_eq!(world.storage.under("s3://data"), ["out/part-00001.tsv"]);
+}
+
+fn take_a_part_while_holding_the_marker(is_taken_over: bool) {
+    let mut world = just_marked("/data/out");
+    world.storage.rename("/data/out/_SUCCESS", "/data/out/_BUSY");
+    world.storage.objects.remove("/data/out/part-00000.tsv");
+    world.storage.rename("/data/out/_BUSY", "/data/out/_SUCCESS");
+    end(&mut world, "/data", is_taken_over);
+    world.assert_job(Done, 1, "");
+}
+
+#[test]
+fn a_reader_may_take_a_part_while_it_holds_the_marker() {
+    take_a_part_while_holding_the_marker(false);
 }
 
 /// See journal/bugs/reader-that-acts-between-two-looks-loses-the-answer.md.
 #[test]
 #[should_panic(expected = "part-00000.tsv is missing")]
-fn a_reader_may_take_a_part_while_it_holds_the_marker() {
-    let mut world = just_marked("/data/out");
-    world.storage.rename("/data/out/_SUCCESS", "/data/out/_BUSY");
-    world.storage.objects.remove("/data/out/part-00000.tsv");
-    world.storage.rename("/data/out/_BUSY", "/data/out/_SUCCESS");
-    end(&mut world, "/data", false);
+fn a_reader_may_take_a_part_while_it_holds_the_marker_of_a_leader_that_dies() {
+    take_a_part_while_holding_the_marker(true);
+}
+
+/// See journal/bugs/reader-that-empties-a-bucket-at-the-marker.md.
+#[test]
+#[should_panic(expected = "part-00000.tsv is missing")]
+fn a_reader_may_take_a_part_out_of_a_bucket_as_soon_as_the_marker_appears() {
+    let mut world = just_marked("s3://data/out");
+    world.storage.objects.remove("s3://data/out/part-00000.tsv");
+    end(&mut world, "s3://data", false);
     world.assert_job(Done, 1, "");
+}
+
+/// See journal/bugs/reader-that-empties-a-bucket-at-the-marker.md.
+#[test]
+#[should_panic(expected = "a file was published twice")]
+fn a_new_leader_does_not_publish_again_while_a_reader_is_halfway_through_a_bucket() {
+    let mut world = just_marked("s3://data/out");
+    world.storage.objects.remove("s3://data/out/_SUCCESS");
+    world.storage.objects.remove("s3://data/out/part-00000.tsv");
+    end(&mut world, "s3://data", true);
 }

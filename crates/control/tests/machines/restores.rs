@@ -4,9 +4,12 @@ use lockstep_control::io::StoreCall;
 use lockstep_control::ledger::Entry;
 use lockstep_control::{log, sealed};
 use lockstep_protocol::JobState::{Done, Failed, Paused, Queued, Running};
-use lockstep_protocol::{Finding, JobStatus, LogEnd, Reply, Request, StoreId, SubmissionKey, Submitter};
+use lockstep_protocol::{
+    Finding, JobSpec, JobStatus, LogEnd, Reply, Request, StoreId, SubmissionKey, Submitter,
+};
 use lockstep_store::{Error, Object};
 
+use crate::output::just_marked;
 use crate::world::*;
 
 fn restart_coordinator(world: &mut World) {
@@ -605,6 +608,53 @@ fn a_cluster_on_a_copy_does_not_break_the_claim_of_a_live_job_that_it_has_cancel
     assert_refused(world.reply(connection).unwrap(), "is an adopted copy");
     assert_eq!(world.storage.under("/data"), before);
     assert_done_after_the_drill(world, drill);
+}
+
+#[test]
+fn a_job_that_is_resumed_and_cancelled_in_a_copy_goes_on_in_the_stopped_original() {
+    for root in ["/data", "s3://data"] {
+        let mut world = World::running(2, JobSpec { output: format!("{root}/out"), ..spec("out", 2) });
+        world.kill_coordinator(0);
+        let drill = start_a_drill(&mut world);
+        for request in [Request::Resume(id("job").into()), Request::Cancel(id("job").into())] {
+            world.send(drill, request);
+            world.run(8 * TIMEOUT);
+        }
+        assert_eq!(world.storage.under(root), [""; 0], "the copy has not released its claim");
+        world.add_coordinator();
+        world.run(8 * TIMEOUT);
+        for _ in 0..100 {
+            assert!(world.storage.under(root).iter().any(|it| it.contains("/claim-")), "{root} has no claim");
+            world.run(SECOND / 2);
+        }
+        assert_done_after_the_drill(world, drill);
+    }
+}
+
+#[test]
+fn a_job_is_not_resumed_in_a_copy_while_a_cluster_of_an_earlier_release_runs_it() {
+    let mut world = World::running(2, spec("out", 2));
+    world.kill_coordinator(0);
+    world.storage.delete_under("/store/coordinators");
+    let drill = start_a_drill(&mut world);
+    world.storage.objects.insert("/store/coordinators/1".into(), "an old beat".into());
+    let connection = world.send(drill, Request::Resume(id("job").into()));
+    world.run(SECOND);
+    world.storage.objects.insert("/store/coordinators/1".into(), "the next one".into());
+    world.run(8 * SECOND);
+    assert_refused(world.reply(connection).unwrap(), "is still running job");
+}
+
+#[test]
+fn a_copy_does_not_cancel_a_job_whose_original_has_died_just_after_its_marker() {
+    for output in ["/data/out", "s3://data/out"] {
+        let mut world = just_marked(output);
+        world.kill_coordinator(0);
+        let drill = start_a_drill(&mut world);
+        world.send(drill, Request::Cancel(id("job").into()));
+        world.run(4 * TIMEOUT);
+        assert_eq!(world.status().state, Done);
+    }
 }
 
 #[test]

@@ -24,6 +24,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use lockstep_protocol::StorageFault;
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStoreExt};
@@ -32,7 +33,7 @@ use tokio::runtime::Runtime;
 use crate::backend::{Backend, Existing, Upload, have_same_bytes};
 use crate::owned::is_stray_among_beacons;
 use crate::url::{Location, Provider, join};
-use crate::{Error, IncompleteUpload, Object, Owned, Result};
+use crate::{Error, IncompleteUpload, Links, Object, Owned, Result};
 use errors::ignore_absence;
 use pending::PendingUpload;
 pub(crate) use pending::is_record;
@@ -219,7 +220,7 @@ impl Backend for Bucket {
         }
     }
 
-    fn publish(&self, from: &str, to: &str) -> Result<Option<crate::Links>> {
+    fn publish(&self, from: &str, to: &str) -> Result<Option<Links>> {
         let (source, target) = (self.remote(from)?, self.remote(to)?);
         if let Some(s3) = source.client.s3.as_ref().filter(|_| pending::is_record(from)) {
             return runtime()?.block_on(pending::publish(s3, &source, &target)).map(|()| None);
@@ -242,7 +243,10 @@ impl Backend for Bucket {
                         Err(error) => return Err(error),
                         // S3 may say 200 and then give up, and Azure may only have begun.
                         Ok(()) => match target.head().await {
-                            Err(Error::NotFound(_)) => return Err(unfinished()),
+                            Err(Error::NotFound(_)) => {
+                                let why = StorageFault::MissingCopy.told_as(unfinished().to_string());
+                                return Err(Error::Unavailable(why));
+                            }
                             found => found?,
                         },
                     }

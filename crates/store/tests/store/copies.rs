@@ -84,6 +84,8 @@ fn a_copy_counts_only_once_the_server_has_made_all_of_it() {
         Unavailable,
         "not finished copying"
     );
+    let error = copying("s3://bucket", absent()).publish("source", "target").unwrap_err();
+    assert_eq!(error.fault(), lockstep_protocol::StorageFault::MissingCopy);
 }
 
 #[test]
