@@ -28,10 +28,11 @@ Demanding exactly the verified parts [punished readers](bugs/readers-file-delete
 | Harm, and no marker | It fences the marker, and retracts or fails. A marker that lands after that is false, and goes with the parts |
 | No marker, although one has appeared, and some other change | Done. A reader has taken it |
 | Its marker, and a part is missing that went after it, or that is in a bucket's folder under another name | Done. A reader has taken it |
+| No marker, a part is missing, and [something points to a reader](bugs/reader-that-empties-a-bucket-at-the-marker.md) | The job fails |
 | Its marker, and any other part is missing | The job fails |
 | A marker, and other content under a part's name, or a further part beside all of its own | The job fails |
 
-In the last two rows, before and after cannot always be told apart. We chose the outcomes that delete no sound part, since a reader may have seen the marker: such a failure removes the marker alone, and nothing is written again.
+In the last three rows, before and after cannot always be told apart. We chose the outcomes that delete no sound part, since a reader may have seen the marker: such a failure removes the marker alone, and nothing is written again.
 
 At first every missing part counted as taken, which called a job done whose part was deleted just before the marker. Now a reader that takes a part out of a bucket's folder before the leader's next listing fails the job instead. That loses nothing, and confirms nothing false.
 

@@ -8,6 +8,11 @@ Another kept renaming `_SUCCESS` to `_BUSY` and back, and two jobs of 50 failed 
 **Cause.** `aftermath::judge` gives no verdict if the marker has come or gone since the listing. `Marker::create` then treats the output as one that has never had a marker, although the storage has confirmed one.
 In the last case the rename has changed the marker's time, so the part seems to have gone first.
 
-**Fix.** The output is listed again, and judged anew if its names have changed. That mends the first case. A leader whose marker has been confirmed now undoes nothing on a listing that lacks it, which mends the second. The last remains, and loses nothing: the disk shows the same as if the part had gone before the marker.
+**Fix.** The output is listed again, and judged anew if its names have changed. That mends the first case. A leader whose marker has been confirmed now undoes nothing on a listing that lacks it, which mends the second.
+The call that links the marker now returns the time of that link, and a missing part is compared with that, which mends the last.
 
-**Test.** `audit/aimed/test_readers.py` has the first two cases. `a_reader_may_take_a_part_while_it_holds_the_marker` is expected to fail.
+**What is left.** That time is lost if the leader dies before it has logged the job's end, and is too late if it stalls between the link and its next calls while the reader does all three steps. The job then fails, and keeps its parts.
+The disk shows the same as if the part had gone before the marker and a reader had only renamed that. Moving the marker out of a folder of its own would leave the time on that folder, but NFS has no rename that refuses to replace a file.
+
+**Test.** `audit/aimed/test_readers.py` has the first two cases. `a_reader_may_take_a_part_while_it_holds_the_marker` has the last.
+`a_reader_may_take_a_part_while_it_holds_the_marker_of_a_leader_that_dies` is expected to fail.

@@ -7,10 +7,11 @@
 **Cause.** `entry_for` in `crates/control/src/coordinator/requests/held.rs` never looks for the receipt. `ReceiptCheck` in `crates/control/src/job/ending/receipt_check.rs` holds back a failure until it has looked, but not a cancellation.
 
 **Fix.** The cancellation of a held or an inherited job waits for a look at its receipt. That wait ends after 45 s, because a deleted folder looks like a missing disk, and such a job must be cancelled too.
-So a finished job is still cancelled if its output stays out of reach for longer after a restore.
+A held job counts as finished if its marker stands over the whole output, even if the original died before it released its claim.
+A finished job is still cancelled if its output stays out of reach for longer after a restore.
 That remainder is a choice between two promises. A restored log is a valid earlier log, so until the disk returns, its leader sees exactly what it would see of an unfinished job whose disk is gone for good. That job must be cancelled, and an ending is final.
 
-**Test.** `test_an_adopted_copy_does_not_cancel_a_job_that_has_published_its_marker` and `test_a_restored_store_does_not_cancel_a_finished_job_whose_disk_is_away` pass.
+**Test.** `test_an_adopted_copy_does_not_cancel_a_job_that_has_published_its_marker` and `test_a_restored_store_does_not_cancel_a_finished_job_whose_disk_is_away` pass, as does `a_copy_does_not_cancel_a_job_whose_original_has_died_just_after_its_marker`.
 `a_restored_job_that_had_finished_is_not_cancelled_while_its_disk_is_away_for_long` is expected to fail.
 
 **Cost.** A leader that has never reached a job's output takes that long to cancel it.

@@ -96,8 +96,7 @@ impl Retention {
         let (folder, output) =
             ((job.folder(), files_of(job)), Some(Output::of(job)).filter(|_| !job.is_unsettled));
         let token = (!job.may_go_on_elsewhere()).then_some(job.submission);
-        let clean_up =
-            |io| clean_up(io, config.clone(), folder, output, job.key, token).in_current_span();
+        let clean_up = |io| clean_up(io, config.clone(), folder, output, job.key, token).in_current_span();
         self.cleanups.push(Task::start(&self.io, clean_up));
     }
 

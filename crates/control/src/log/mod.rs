@@ -25,7 +25,7 @@ use lockstep_protocol::LogEnd;
 use lockstep_store::{Bytes, Error};
 
 use self::integrity::Versions;
-pub(crate) use self::integrity::read_beacon_files, read_beacons;
+pub(crate) use self::integrity::{read_beacon_files, read_beacons};
 pub(crate) use self::layout::FOLDER;
 use self::layout::MOST_READS_AT_ONCE;
 pub use self::layout::path;

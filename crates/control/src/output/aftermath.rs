@@ -155,7 +155,13 @@ async fn has_a_further_name(io: &Io, tenure: &Tenure, commit: &Commit) -> Result
 /// Whether there is a sign, short of proof, that missing parts have gone together with a marker. On a disk, a marker that was
 /// never linked has not changed since the commit's copy was staged. A leader that has found a part lost has deleted the
 /// marker's source.
-async fn points_to_a_reader(io: &Io, tenure: &Tenure, commit: &Commit, creation: Creation, are_all_gone: bool) -> Result<bool, Error> {
+async fn points_to_a_reader(
+    io: &Io,
+    tenure: &Tenure,
+    commit: &Commit,
+    creation: Creation,
+    are_all_gone: bool,
+) -> Result<bool, Error> {
     if !matches!(creation, Creation::InDoubt | Creation::Reported) {
         return Ok(false);
     }
@@ -164,7 +170,10 @@ async fn points_to_a_reader(io: &Io, tenure: &Tenure, commit: &Commit, creation:
     let look = || async {
         Ok(match links(io, tenure, &commit.marker).await? {
             Some(marker) => links_of_copies(io, tenure).await?.iter().all(|it| it.changed < marker.changed),
-            None => (are_all_gone || creation == Creation::Reported) && unless_vanished(output.parent(io).head(&source).await)?.is_some(),
+            None => {
+                (are_all_gone || creation == Creation::Reported)
+                    && unless_vanished(output.parent(io).head(&source).await)?.is_some()
+            }
         })
     };
     outlast(io, output, look).await

@@ -16,9 +16,14 @@ const BEACON_RECHECK: Duration = Duration::from_millis(250);
 
 /// Refuses if the original has finished the job: its marker is there, and the output is released or whole.
 pub(crate) async fn check_unfinished(io: &Io, output: &Output, key: JobKey) -> Result<(), Error> {
-    let is_whole = async || matches!(receipt::find(io, output, key, None, false, &Default::default()).await, Ok(Some((_, Some(_)))));
-    let is_finished =
-        receipt::is_left_by(io, output, key).await && (output.is_released_by(io, key).await == Ok(true) || is_whole().await);
+    let is_whole = async || {
+        matches!(
+            receipt::find(io, output, key, None, false, &Default::default()).await,
+            Ok(Some((_, Some(_))))
+        )
+    };
+    let is_finished = receipt::is_left_by(io, output, key).await
+        && (output.is_released_by(io, key).await == Ok(true) || is_whole().await);
     if is_finished { Err(output.holds_a_result()) } else { Ok(()) }
 }
 
@@ -34,7 +39,9 @@ pub(crate) async fn check_stopped(
     let Some(Claim { job, store, .. }) = claim else { return Ok(()) };
     let read_beats = || async {
         let mut files = io.persist(|| read_beacon_files(io, &store)).await.unwrap_or_default();
-        files.retain(|file| Beacon::decode(file).is_none_or(|it| !it.has_left && it.address != config.address));
+        files.retain(|file| {
+            Beacon::decode(file).is_none_or(|it| !it.has_left && it.address != config.address)
+        });
         files
     };
     let first = read_beats().await;
