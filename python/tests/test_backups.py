@@ -216,6 +216,22 @@ def test_an_adopted_copy_does_not_cancel_a_job_that_has_published_its_marker(sit
     assert status("ranks", "backup")["state"] != "cancelled", os.listdir("disk/ranks")
 
 
+def test_a_job_that_is_resumed_and_cancelled_in_a_copy_goes_on_in_the_stopped_original(site: Site) -> None:
+    leader = site.lead()
+    submit(SHORT)
+    stop(leader)
+    do("cp -a store backup")
+    do("lockstep store adopt --store backup")
+    os.rename("store", "out-of-sight")
+    site.lead("backup")
+    do("lockstep resume ranks --store backup")
+    do("lockstep cancel ranks --store backup")
+    os.rename("out-of-sight", "store")
+    site.lead()
+    site.work()
+    do("lockstep wait ranks --store store")
+
+
 def test_a_restored_store_does_not_cancel_a_finished_job_whose_disk_is_away(site: Site) -> None:
     leader = finish_after_a_backup(site)
     os.rename("disk", "away")

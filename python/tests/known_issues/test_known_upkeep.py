@@ -38,20 +38,6 @@ def demand(holds: object, evidence: object) -> None:
         raise BrokenPromise(evidence)
 
 
-@known("copy-can-still-fail-the-live-job")
-def test_a_job_that_is_resumed_and_cancelled_in_a_copy_goes_on_in_the_stopped_original(site: Site) -> None:
-    leader = site.lead()
-    submit(SHORT)
-    stop(leader)
-    do("cp -a store backup")
-    do("lockstep store adopt --store backup")
-    os.rename("store", "out-of-sight")
-    site.lead("backup")
-    do("lockstep resume ranks --store backup")
-    do("lockstep cancel ranks --store backup")
-    demand(os.listdir("disk"), "the original's job has lost its token and its claim")
-
-
 @known("inputs-in-a-store-are-followed-to-the-wrong-place")
 def test_a_job_without_a_listing_outlives_a_restore_that_rounds_its_inputs_time(site: Site) -> None:
     leader = site.lead()

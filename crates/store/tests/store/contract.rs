@@ -92,7 +92,7 @@ fn one_of_32_racing_publishes_wins(store: &Store) {
     for racer in 0..32 {
         store.put(&format!("staged/{racer}"), racer.to_string().into()).unwrap();
     }
-    assert_one_winner(store, |racer, path| store.publish(&format!("staged/{racer}"), path));
+    assert_one_winner(store, |racer, path| store.publish(&format!("staged/{racer}"), path).map(drop));
 }
 
 fn the_atomicity_check_passes_and_leaves_nothing(store: &Store) {

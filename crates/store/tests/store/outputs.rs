@@ -67,7 +67,7 @@ fn without_its_token_every_call_to_a_folder_is_an_outage_that_names_the_token() 
         let parent = open(path).with_tokens(vec!["token".into(), "claims/claim".into()]);
         let calls = [
             parent.put("claims/claim", "".into()),
-            parent.publish("staged", "out/part"),
+            parent.publish("staged", "out/part").map(drop),
             parent.list("out").map(drop),
             parent.head("staged").map(drop),
             parent.check_output("out"),
@@ -111,7 +111,7 @@ fn under_a_mount_that_keeps_coming_and_going_no_call_acts_on_the_bare_point() {
             let name = successes + outages;
             let calls = [
                 parent.put(&format!("claims/{name}"), "".into()),
-                parent.publish("staged", &format!("out/{name}")),
+                parent.publish("staged", &format!("out/{name}")).map(drop),
                 parent.head("token").map(drop),
             ];
             for outcome in calls {
@@ -222,7 +222,7 @@ fn each_look_at_an_outputs_folder_counts_as_a_call() {
 #[test]
 fn a_disk_tells_whether_a_part_went_before_the_marker_came() {
     let (root, store) = folder();
-    let publish = |name: &str| store.publish(name, &format!("out/{name}")).unwrap();
+    let publish = |name: &str| _ = store.publish(name, &format!("out/{name}")).unwrap();
     let links = |name| store.links(name).unwrap().unwrap();
     for name in ["early", "late", "marker"] {
         store.put(name, "".into()).unwrap();

@@ -76,7 +76,7 @@ fn publish_with_a_pause(meanwhile: impl FnOnce(&Store, &str)) -> (Result<()>, St
     let staged = stage(&direct, "staging", "out/part", b"part");
     proxy.hold_requests(is_completion);
     let outcome = thread::scope(|scope| {
-        let zombie = scope.spawn(|| store.publish(&staged, "out/part"));
+        let zombie = scope.spawn(|| store.publish(&staged, "out/part").map(drop));
         while !proxy.requests().iter().any(|line| is_completion(line)) {
             assert!(!zombie.is_finished(), "the completion was never sent");
             thread::sleep(Duration::from_millis(1));
