@@ -16,7 +16,7 @@ An original that is stopped or out of sight at that moment cannot be told from o
 If both then commit, the one that loses the first part publishes the other's commit, and both are done: `a_job_and_its_resumed_copy_that_publish_at_once_are_both_done_with_the_parts_of_one`.
 
 A resumed job that was cancelled or failed in the copy took the token that it shared with the original, whose job then waited until it was submitted again. In a bucket the copy also kept deleting the claim and the staging, in case a zombie wrote there.
-The copy now releases its claim at the job's end and then keeps away, and it leaves the token, by which the original claims the folder again. `a_job_that_is_resumed_and_cancelled_in_a_copy_goes_on_in_the_stopped_original` shows that, as does its namesake in `python/tests`.
+The copy now releases its claim at the job's end and then keeps away, and it leaves the token, by which the original claims the folder again once it comes to write. `a_job_that_is_resumed_and_cancelled_in_a_copy_goes_on_in_the_stopped_original` shows that, as does its namesake in `python/tests`.
 
 The beacons of `cfb7f4f` and `2fdcd74` could not be decoded, so those clusters always seemed stopped. Any change of a beacon's bytes now counts: `a_job_is_not_resumed_in_a_copy_while_a_cluster_of_an_earlier_release_runs_it`.
 

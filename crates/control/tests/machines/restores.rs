@@ -623,6 +623,8 @@ fn a_job_that_is_resumed_and_cancelled_in_a_copy_goes_on_in_the_stopped_original
         assert_eq!(world.storage.under(root), [""; 0], "the copy has not released its claim");
         world.add_coordinator();
         world.run(8 * TIMEOUT);
+        world.write_part(0);
+        world.run(2 * TIMEOUT);
         for _ in 0..100 {
             assert!(world.storage.under(root).iter().any(|it| it.contains("/claim-")), "{root} has no claim");
             world.run(SECOND / 2);
@@ -636,6 +638,8 @@ fn a_job_is_not_resumed_in_a_copy_while_a_cluster_of_an_earlier_release_runs_it(
     let mut world = World::running(2, spec("out", 2));
     world.kill_coordinator(0);
     world.storage.delete_under("/store/coordinators");
+    let (_, claim) = world.storage.objects.iter_mut().find(|(url, _)| url.contains("/claim-")).unwrap();
+    *claim = r#"{"job": "job", "store": "/store"}"#.into();
     let drill = start_a_drill(&mut world);
     world.storage.objects.insert("/store/coordinators/1".into(), "an old beat".into());
     let connection = world.send(drill, Request::Resume(id("job").into()));

@@ -38,6 +38,8 @@ pub struct Storage {
     pub sources: BTreeMap<String, String>,
     /// The staged files that had a name in an output when the last marker appeared.
     linked_at_marker: BTreeSet<String>,
+    /// The staged marker that has been given its name back since.
+    renamed_marker: Option<String>,
     /// By the URL that each was written to.
     labels: BTreeMap<String, String>,
     /// The outputs' disk has gone, if the test also takes its objects away.
@@ -236,7 +238,7 @@ impl Storage {
         self.objects.insert(to.to_owned(), content);
         self.sources.extend(self.sources.get(from).cloned().map(|source| (to.to_owned(), source)));
         if to.ends_with("/_SUCCESS") {
-            self.linked_at_marker = self.linked().cloned().collect();
+            self.renamed_marker = self.sources.get(to).cloned();
         }
     }
 
@@ -245,6 +247,7 @@ impl Storage {
         // A marker is staged first, then the parts are linked, and then the marker is.
         let changed =
             (if self.linked_at_marker.contains(url) { 2 } else { url.contains("/part-").into() }, 0);
+        let changed = if self.renamed_marker.as_deref() == Some(url) { (3, 0) } else { changed };
         Answer::Links(url.starts_with('/').then_some(Links { count, changed }))
     }
 
