@@ -6,22 +6,30 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Open
 
-- [A few tied paths at every vertex take `--nearest` past its memory limit](a-few-tied-paths-pass-the-memory-limit.md)
-- [Searches that only just fit can lack memory after a recovery](searches-that-just-fit-pause-after-a-recovery.md)
-- [A list of vertices, or a weight in the path, goes unnoticed under some names](some-names-of-vertices-and-weights-go-unnoticed.md)
-- [A reader that renames `_SUCCESS` between two looks of the leader loses the answer, or gets it twice](reader-that-acts-between-two-looks-loses-the-answer.md)
+- [A reader that renames `_SUCCESS` between two looks of the leader can fail the job](reader-that-acts-between-two-looks-loses-the-answer.md)
 - [An input in the store is not followed when it moves, or is followed to a path that the workers lack](inputs-in-a-store-are-followed-to-the-wrong-place.md)
-- [A sound machine is left, a second stalled connection costs a rollback, and redone supersteps go uncounted](three-open-bugs-of-the-leader.md)
+- [Three bugs of the leader](three-open-bugs-of-the-leader.md)
 - [Damage to a file without checksums gives another graph](damage-without-a-checksum-gives-another-graph.md)
 - [An incomplete input gives a finished job](incomplete-input-gives-a-done-job.md)
 - [A header of numbers, an index or a narrow matrix is read as edges](input-with-a-second-reading-is-another-graph.md)
-- [Sound machines were evicted because the job had filled their links](machines-are-evicted-for-the-jobs-own-traffic.md)
-- [A migrated backup published a job that the live cluster had cancelled](migrated-backup-runs-a-cancelled-job.md)
 - [A restored store cancels a job whose output has `_SUCCESS`](restored-store-cancels-a-finished-job.md)
 - [A leader confirmed a job behind a hole in the log](job-is-confirmed-behind-a-hole.md)
-- [A cluster on a copy of the store can still make the live job fail](copy-can-still-fail-the-live-job.md)
 - [A reader that empties a bucket's folder at the marker can get the answer twice, or fail the job](reader-that-empties-a-bucket-at-the-marker.md)
-- [A job that kills its workers holds up the queue, and an unreadable file costs sound workers](two-faults-are-laid-at-the-wrong-door.md)
+- [A backup from before a move passes for its store](a-backup-from-before-a-move-passes-for-its-store.md)
+- [A link in an input lends its maker the rights of the cluster](a-link-lends-the-clusters-rights.md)
+- [A crash that is its machine's fault fails a job in its first minute](a-machines-crash-fails-a-young-job.md)
+- [A migration passes an input that an older file has replaced](a-migration-passes-an-input-with-an-older-time.md)
+- [Beside a standby, a committed job that its storage refuses cannot be cancelled after 15 minutes](a-standby-delays-the-cancelling-of-a-refused-commit.md)
+- [Edges that are added in one partition take a worker past its memory limit](added-edges-pass-the-memory-limit.md)
+- [An upgrade fails an open job whose input is away for a moment, or has gained a file](an-upgrade-fails-a-job-whose-input-is-away.md)
+- [A job waits without end if the store's disk cannot read its code](bad-sector-under-a-jobs-code-or-listing.md)
+- [The collections of one call of a Python program can pass the memory limit](collections-of-one-call-pass-the-memory-limit.md)
+- [A job waited for ever if the folder above its output was deleted, or had been made in a bare mount point](deleted-parent-folder-pauses-the-job.md)
+- [A job that an early release finished after a backup fails or is cancelled in that backup](finished-job-of-an-early-release-has-no-receipt.md)
+- [A held job of an earlier release hangs its submitter, or is cancelled with its parts in place](held-jobs-of-earlier-releases.md)
+- [A launcher can found a second store on a node that lacks the disk](launcher-founds-a-second-store.md)
+- [A coordinator on a new machine accepts a replaced secret that a restore has brought back](new-machine-accepts-a-replaced-secret.md)
+- [An upgrade starts a job over, and two kinds of notice cost a rollback](some-planned-departures-cost-work.md)
 
 ## Late recovery
 
@@ -104,6 +112,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A Python client that was suspended for days lost its result](suspended-client-lost-its-result.md)
 - [A reader that acts on `_SUCCESS` can make a job delete its answer](readers-file-deletes-a-marked-output.md)
 - [A reader that took `_SUCCESS` away lost the answer, or got it twice](reader-that-takes-the-marker-loses-the-answer.md)
+- [A job that is submitted after a move or an adoption is moved too](later-jobs-are-moved-with-the-store.md)
 
 ## Wrong answers
 
@@ -275,6 +284,14 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [The weights in a Series of seeds became ids if its ids were 0, 1, 2 and so on](weights-of-the-first-ids-in-a-series-become-ids.md)
 - [A list of vertices with a long name is read as edges](a-list-of-vertices-with-a-long-name-is-read-as-edges.md)
 - [Timestamps of Hive and Impala lose their nanoseconds](int96-times-lose-their-nanoseconds.md)
+- [A Delta commit that was cut between two lines lost rows in silence](a-delta-commit-that-is-cut-between-lines-loses-rows.md)
+- [A generated graph ignored `--columns`](a-generated-graph-ignores-the-choice-of-columns.md)
+- [The advised `--quotes` made two vertices of an id that Spark had escaped](advised-quotes-split-an-id-of-sparks.md)
+- [A catalog's plan lost a scan's filter, and a converted Delta table had other units of time](connectors-differ-from-their-specifications.md)
+- [Frames in chunks were read as a graph of their columns' names](frames-in-chunks-become-their-column-names.md)
+- [The words of libraries and servers decided what an error meant](others-words-decided-what-an-error-meant.md)
+- [Times in a list and a sparse matrix's integers were rounded on their way to a program](properties-are-rounded-on-their-way-to-arrow.md)
+- [A list of vertices, or a weight in the path, goes unnoticed under some names](some-names-of-vertices-and-weights-go-unnoticed.md)
 
 ## Starting over
 
@@ -434,6 +451,10 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [One machine's old input failed a job that ran only there, if `/etc/fstab` did not list the disk](one-machines-unlisted-old-input-fails-a-job.md)
 - [One worker that misread the store had sound checkpoints discarded](one-misreading-worker-discards-checkpoints.md)
 - [A passing error on all stored checkpoints discards the newest](passing-error-on-all-checkpoints-discards-the-newest.md)
+- [One disk whose syncs failed ended all protection in silence](a-disk-whose-syncs-fail-ends-protection.md)
+- [A former member that reached nobody ended all protection in silence](a-former-member-that-is-cut-off-ends-protection.md)
+- [A job whose members all get SIGTERM does not move to the spares](last-member-cannot-hand-over-to-a-spare.md)
+- [Sound workers were evicted for a source that could not send, and the job started over](readers-are-evicted-for-a-source-that-cannot-send.md)
 
 ## Security
 
@@ -455,6 +476,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [Other users can read the findings of a private output](receipt-beside-a-private-output-is-public.md)
 - [Skipped seeds were shown to readers without the token](skipped-seeds-are-shown-without-the-token.md)
 - [The public status named a file of a list](public-status-names-a-listed-file.md)
+- [A worker that waited for a listed file named it to readers without the token](a-waiting-worker-names-a-listed-file.md)
 
 ## Hangs
 
@@ -499,7 +521,6 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A job whose output had no hard links, or could not be written, could neither end nor be cancelled](committed-job-can-never-end.md)
 - [Workers behind long queues called each other unreachable](congested-network-unreachable.md)
 - [Each record whose length was damaged stalled its link eight times as long as the one before](damaged-lengths-stall-a-link-ever-longer.md)
-- [A job waited for ever if the folder above its output was deleted, or had been made in a bare mount point](deleted-parent-folder-pauses-the-job.md)
 - [A store that could not list a job's folder held up its checkpoints and recoveries](failing-listing-holds-up-checkpoints.md)
 - [A short DIMACS or Matrix Market file that declared huge sizes hung its job](file-that-declares-too-much-hangs-the-load.md)
 - [A link that could not be made was waited for without end while another one flapped](flapping-link-hides-missing-link.md)
@@ -552,6 +573,9 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [Reading a part back could hold a job for ever, or pass for a hung disk](reading-a-part-back-can-hold-a-job-for-ever.md)
 - [A store and its files are known by absolute paths](store-is-known-by-its-paths.md)
 - [One unreadable file in the store holds a job up without end](unreadable-file-in-the-store-holds-a-job.md)
+- [A worker that keeps restarting leaves two jobs paused for ever](restarting-worker-keeps-two-jobs-paused.md)
+- [A coordinator stood still while nobody read its standard error](stalled-reader-of-the-log-stops-the-leader.md)
+- [Workers that regained the right to read the input did not end a job's wait](workers-are-asked-about-the-input-only-once.md)
 
 ## Memory
 
@@ -575,6 +599,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A user's binary, and checkpoints that a disk had refused, were outside the executor's budget](files-in-memory-pass-the-memory-limit.md)
 - [The rows of `--each-source` took a worker beyond `--memory`](memory-that-is-not-foreseen.md)
 - [Labels for a prepared graph of strings take a worker past its memory limit](labels-on-prepared-strings-pass-the-memory-limit.md)
+- [A few tied paths at every vertex take `--nearest` past its memory limit](a-few-tied-paths-pass-the-memory-limit.md)
 
 ## Other broken promises
 
@@ -703,7 +728,6 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [`store adopt` misses a live coordinator with a long failure timeout](adopt-misses-a-live-coordinator.md)
 - [An alias retires the cluster's own URL, so a restore there is refused](an-alias-retires-the-clusters-own-url.md)
 - [An uncompiled run refuses 2.0 as the initial value of an int](an-uncompiled-run-refuses-a-whole-float-as-initial-value.md)
-- [An upgrade fails an open job whose input is away for a moment, or has gained a file](an-upgrade-fails-a-job-whose-input-is-away.md)
 - [The doctor and the readiness probe pass a cluster that is not well](checks-pass-a-cluster-that-is-not-well.md)
 - [Decisions went by the words of a message](decisions-go-by-the-words-of-a-message.md)
 - [A Delta table is refused for a partition that can hold no weight](delta-partitions-that-hold-no-weight-are-refused.md)
@@ -747,6 +771,21 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A job that cannot save keeps an urgent one from starting](job-that-cannot-save-starves-an-urgent-one.md)
 - [Searches were charged for lists that no vertex had](searches-are-charged-for-every-vertex.md)
 - [Sound folders are refused for the names of their files and partitions](sound-folders-are-refused-for-their-names.md)
+- [Each new leader began the wait for a checkpoint again](a-new-leader-begins-the-waits-again.md)
+- [A program that raised in a long job was tried three times or more](a-newer-checkpoint-earns-a-third-try.md)
+- [In an adopted copy, a job that is done by its receipt is called out of date](a-receipt-names-the-input-of-the-original.md)
+- [An alias keeps the URL of a bucket that has been deleted](an-alias-keeps-the-url-of-a-deleted-bucket.md)
+- [A cluster on a copy of the store can still make the live job fail](copy-can-still-fail-the-live-job.md)
+- [Five checks would have passed over a fault](five-checks-could-not-fail.md)
+- [A graph from Java's WebGraph was refused for the spelling of its flags](javas-flags-of-a-webgraph-are-refused.md)
+- [Sound machines were evicted because the job had filled their links](machines-are-evicted-for-the-jobs-own-traffic.md)
+- [A migrated backup published a job that the live cluster had cancelled](migrated-backup-runs-a-cancelled-job.md)
+- [One odd key failed every listing of its folder in a bucket](odd-key-fails-a-buckets-listing.md)
+- [Time in the queue counts as work that is at stake](queued-time-counts-as-work.md)
+- [Searches that only just fit can lack memory after a recovery](searches-that-just-fit-pause-after-a-recovery.md)
+- [The manual's backup can be open to all, or miss that the log has grown](the-manuals-backup-is-open-or-does-not-fit.md)
+- [The retention never removes tables of seeds and targets](the-retention-leaves-seeds-and-targets.md)
+- [A job that killed its workers held up the queue, and an unreadable file cost sound workers](two-faults-are-laid-at-the-wrong-door.md)
 
 ## Tests
 
@@ -785,3 +824,4 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [The simulator excused workers with notice that a paused job let go unsaved](simulator-excused-unsaved-leavers.md)
 - [One reported retraction excused any run of changes to an output in the audit](audit-excuses-many-losses-by-one-retraction.md)
 - [The audit passed promises that it had not tested, and crashed on a job without a report](audit-passes-what-it-has-not-tested.md)
+- [Most spools stayed on a disk that another writer had filled](spools-stay-on-a-full-disk.md)

@@ -12,3 +12,5 @@ It keeps to the limit if those vertices are far apart. A hub that added as many 
 **Test.** `test_p62_added_edges_stay_within_the_memory_limit`, which is expected to fail for neighbouring vertices.
 
 **Cost.** None.
+
+**An attempt.** Reserving 24 bytes for each changed edge of the largest partitions, at the start of `rewrite`, kept the peak at 87 MiB under a limit of 128. That needs every superstep to be guarded, and the refusal then panicked in a call that has since been removed. It has not been tried again.
