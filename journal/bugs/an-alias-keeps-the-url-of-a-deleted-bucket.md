@@ -6,7 +6,7 @@
 
 **Cause.** `vacated_urls` in `crates/node/src/identity.rs` counts only a missing identity, and a missing bucket is another error.
 
-**Fix.** A bucket's refusal retires its URL too, if no coordinator is running.
+**Fix.** A reply that the bucket does not exist retires its URL too, if no coordinator is running. At first [any refusal did](a-denied-bucket-is-retired.md).
 
 **Test.** `test_a_store_that_has_left_a_deleted_bucket_retires_its_url`.
 

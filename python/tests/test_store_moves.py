@@ -1,8 +1,11 @@
 """Copying, moving and sharing a store."""
 
+import json
 import os
 import subprocess
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
+from threading import Thread
 
 import pytest
 from sites import SHORT, Site, attempt, back_up, backup_script, do, status, stop, submit
@@ -164,6 +167,54 @@ def test_a_job_that_is_submitted_after_a_move_keeps_its_output(site: Site, copy:
     site.lead()
     output = status("ranks")["output"]
     assert output == os.path.realpath("data/ranks/tuesday"), output
+
+
+def test_a_job_that_was_submitted_by_a_former_url_moves_with_its_store(site: Site) -> None:
+    stop(site.lead())
+    os.rename("store", "second")
+    do("lockstep store alias --store second")
+    os.rename("second", "store")
+    leader = site.lead()
+    os.mkdir("store/data")
+    Path("store/data/links.tsv").write_text("1 2\n")
+    job = "wcc --input store/data/links.tsv --output store/data/labels"
+    do(f"lockstep submit {job} --job-id labels --store store")
+    stop(leader)
+    os.rename("store", "third")
+    do("lockstep store alias --store third")
+    leader = site.lead("third")
+    assert status("labels", "third")["output"] == os.path.realpath("third/data/labels")
+    do(f"lockstep submit {SHORT} --output store/data/later --job-id later --store third")
+    stop(leader)
+    site.lead("third")
+    assert status("later", "third")["output"] == os.path.realpath("store/data/later")
+    site.work(store="third")
+    assert_labels("third")
+
+
+@pytest.mark.parametrize(("number", "code"), [(403, "AccessDenied"), (404, "NoSuchBucket")])
+def test_an_alias_retires_a_deleted_bucket_but_none_that_it_may_not_read(
+    site: Site, monkeypatch: pytest.MonkeyPatch, number: int, code: str
+) -> None:
+    class Refusal(BaseHTTPRequestHandler):
+        error_message_format = f"<Error><Code>{code}</Code></Error>"
+
+        def do_GET(self) -> None:
+            self.send_error(number)
+
+    server = site.enter_context(HTTPServer(("127.0.0.1", 0), Refusal))
+    Thread(target=server.serve_forever).start()
+    site.callback(server.shutdown)
+    for name in [it for it in os.environ if it.startswith("AWS_")]:
+        monkeypatch.delenv(name)
+    monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{server.server_port}")
+    for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_REGION":
+        monkeypatch.setenv(name, "any")
+    stop(site.lead())
+    identity, bucket = Path("store/identity"), "s3://first/store"
+    identity.write_text(json.dumps(json.loads(identity.read_text()) | {"urls": [bucket]}))
+    do("lockstep store alias --store store")
+    assert json.loads(identity.read_text())["former_urls"] == ([bucket] if number == 404 else [])
 
 
 def test_a_backup_from_before_a_move_is_refused_at_the_former_path(site: Site) -> None:

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use lockstep_control::log;
 use lockstep_control::sealed::{self, FORMAT, OLDEST_READ_FORMAT};
-use lockstep_protocol::StoreId;
+use lockstep_protocol::{StorageFault, StoreId};
 use lockstep_store::cluster::is_same_folder;
 use lockstep_store::{Error, Result, Store, real_url};
 use serde::{Deserialize, Serialize};
@@ -128,16 +128,20 @@ impl StoreIdentity {
         Ok(StoreIdentity::read(place)?.is_some_and(|found| found.id == self.id))
     }
 
-    /// Returns the listed URLs at which this machine sees that the store is not. A bucket that has been deleted only refuses.
+    /// Returns the listed URLs at which this machine sees that the store is not. A place that it may not read is not among them.
     pub fn vacated_urls(&self) -> Vec<String> {
         let is_vacated = |url: &&String| match Store::open(url).and_then(|place| self.is_at(&place)) {
-            Err(Error::Refused(_)) => url.contains("://"),
+            Err(Error::Refused(why)) => why.fault == StorageFault::NoBucket,
             is_there => is_there == Ok(false),
         };
         self.urls.iter().filter(is_vacated).cloned().collect()
     }
 
     pub fn retire(&mut self, urls: Vec<String>, log_length: u64) {
+        // The store may have been served by a former URL until now.
+        for url in &self.former_urls {
+            self.left_at.entry(url.clone()).or_insert(log_length);
+        }
         self.left_at.extend(urls.iter().map(|url| (url.clone(), log_length)));
         self.urls.retain(|url| !urls.contains(url));
         self.former_urls.extend(urls);
@@ -221,6 +225,12 @@ pub(crate) fn establish(store: &Store) -> Result<StoreId> {
             Err(error) => return Err(error),
         }
     }
+}
+
+/// Notes that the store has not left the URL by which it is served, so that the jobs which name it follow the next move.
+pub(crate) fn note_return(store: &Store) -> Result<()> {
+    let Some(mut identity) = StoreIdentity::read(store)? else { return Ok(()) };
+    identity.left_at.remove(&real_url(store.url())?).map_or(Ok(()), |_| identity.write(store))
 }
 
 /// Returns an error of this `kind` for a folder in which no coordinator has founded a store. It may be the mount point of a missing disk.

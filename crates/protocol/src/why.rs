@@ -30,6 +30,8 @@ pub enum StorageFault {
     SpoiltUpload,
     /// A server has said that it has made a copy, but has none. It has given up, or somebody has taken the copy at once.
     MissingCopy,
+    /// The server has said that the bucket does not exist.
+    NoBucket,
 }
 
 /// A message, and the fault that it tells of.

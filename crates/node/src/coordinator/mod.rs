@@ -80,6 +80,7 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     await_store(|| in_use.check_atomic_create())?;
     let store_id = await_store(|| identity::establish(&in_use))?;
     await_store(|| witness::check_log_is_whole(&in_use))?;
+    await_store(|| identity::note_return(&in_use))?;
     await_store(|| relocation::follow_files(&in_use, options.build))?;
     if !options.ephemeral {
         await_store(|| known_stores::remember(&in_use))?;

@@ -100,9 +100,10 @@ pub(super) fn sort(action: &str, url: &str, cause: Cause, has_fixed_token: bool)
         _ if is_one_of(&PASSING) => Error::unavailable(message),
         _ if is_one_of(&EXPIRED) && has_fixed_token => denied(),
         _ if is_one_of(&EXPIRED) => Error::unavailable(message),
-        _ if is_one_of(&NO_BUCKET) => {
-            Error::refused(format!("cannot {action} {url}: its bucket does not exist; create it first"))
-        }
+        _ if is_one_of(&NO_BUCKET) => Error::Refused(
+            StorageFault::NoBucket
+                .told_as(format!("cannot {action} {url}: its bucket does not exist; create it first")),
+        ),
         // A missing folder has an empty listing and takes writes, so this reply is a proxy's or another service's.
         _ if status == Some(404) && code.is_none() && [LIST, WRITE].contains(&action) => {
             Error::wrong_server(&message, "check the endpoint in the environment, and that the bucket exists")
