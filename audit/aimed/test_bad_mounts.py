@@ -11,10 +11,9 @@ pytestmark = pytest.mark.skipif(not shutil.which("strace"), reason="strace plays
 
 # A member that waits for storage is given up after twelve failure timeouts.
 PATIENCE_SECONDS = 75
-BESIDE_THE_LEADER = pytest.mark.xfail(strict=True, reason="a-bad-mount-beside-the-leader-holds-a-job")
 
 
-@pytest.mark.parametrize("victims", ["w0", pytest.param("w0 c0", marks=BESIDE_THE_LEADER)])
+@pytest.mark.parametrize("victims", ["w0", "w0 c0"])
 def test_a_job_goes_on_without_the_one_machine_that_cannot_read_its_input(victims: str) -> None:
     edges = Path(write("edges.tsv", as_text((n, n + 1) for n in range(3000)))).resolve()
     faulty = f"-f --seccomp-bpf -o /dev/null -P {edges} -e trace=pread64 -e inject=pread64:error=EIO"

@@ -6,12 +6,8 @@ import pytest
 from rig import BINARY, Rig, command, eventually
 from samples import as_text, write
 
-IN_INPUT = pytest.mark.xfail(strict=True, reason="a-run-takes-its-checkpoints-for-input")
 
-
-@pytest.mark.parametrize(
-    "scratch", ["tmp", *(pytest.param(it, marks=IN_INPUT) for it in ("data", "data/tmp"))]
-)
+@pytest.mark.parametrize("scratch", ["tmp", "data", "data/tmp"])
 def test_the_same_command_resumes_a_run_wherever_its_scratch_lies(scratch: str) -> None:
     write("data/edges.tsv", as_text((n, n + 1) for n in range(3000)))
     words = (

@@ -5,6 +5,9 @@ use std::os::unix::fs::MetadataExt;
 
 use crate::{Result, Store};
 
+/// A worker keeps its checkpoints in a folder of its scratch whose name starts so.
+pub const STATE_PREFIX: &str = "lockstep-state-";
+
 /// The first entry of the log, and the secret. Either may be lost or replaced while the other stays.
 const MARKS: [&str; 2] = ["log/000000000000", "secret"];
 

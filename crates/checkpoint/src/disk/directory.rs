@@ -54,7 +54,7 @@ impl Location {
     /// Also finds the directories that were made while the store went by this URL.
     pub fn with_alias(mut self, store_url: &str) -> Location {
         let hash = xxh3_64(format!("{store_url}\0{:?}", self.worker_name).as_bytes());
-        self.prefixes.push(format!("lockstep-state-{hash:016x}-"));
+        self.prefixes.push(format!("{}{hash:016x}-", lockstep_store::cluster::STATE_PREFIX));
         self
     }
 

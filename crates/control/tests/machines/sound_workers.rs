@@ -146,8 +146,7 @@ fn a_machine_whose_link_also_carries_the_traffic_between_its_own_workers_stays()
 }
 
 /// The storage still gives the file's size and version.
-#[test]
-fn a_worker_that_waits_for_a_file_stays_until_the_leader_can_read_the_same_bytes() {
+fn world_whose_leader_and_one_member_cannot_read_a_file() -> World {
     let mut world = World::with_workers(8);
     world.begins_by_loading = true;
     world.submit("job", spec("out", 8));
@@ -158,6 +157,22 @@ fn a_worker_that_waits_for_a_file_stays_until_the_leader_can_read_the_same_bytes
         vec![FileRange { store_url: "/edges".into(), path: "7.tsv".into(), bytes: 0..9 }];
     world.run(65 * TIMEOUT);
     assert_eq!((world.plan().members, world.status().attempt.0), (8, 1));
+    world
+}
+
+#[test]
+fn a_spare_tries_a_file_that_neither_a_member_nor_the_leader_can_read() {
+    let mut world = world_whose_leader_and_one_member_cannot_read_a_file();
+    // The leader's read stays unanswered, but it can list the input.
+    world.hanging_prefix = None;
+    let spare = world.add_worker_with(|_| {});
+    world.run(14 * TIMEOUT);
+    assert_eq!([spare, 3].map(|it| world.executors.contains_key(&it)), [true, false]);
+}
+
+#[test]
+fn a_worker_that_waits_for_a_file_stays_until_the_leader_can_read_the_same_bytes() {
+    let mut world = world_whose_leader_and_one_member_cannot_read_a_file();
     world.answer_late();
     world.run(13 * TIMEOUT);
     assert_eq!((world.plan().members, world.executors.contains_key(&3)), (7, false));

@@ -96,11 +96,23 @@ fn by_characters(regex: &str) -> String {
 }
 
 /// Names that start with `_` or `.` are markers, checksums and unfinished files, unless the pattern
-/// itself starts that name so.
+/// itself starts that name so. Nor are a worker's checkpoints input, if its scratch lies in the folder.
 pub(super) fn is_visible(path: &str, pattern: &str) -> bool {
     let mut pattern = pattern.split('/');
     path.split('/').all(|name| {
         let wanted = pattern.next().unwrap_or("");
         ['_', '.'].iter().all(|&mark| !name.starts_with(mark) || wanted.starts_with(mark))
+            && !name.starts_with(lockstep_store::cluster::STATE_PREFIX)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_workers_checkpoints_are_no_input() {
+        assert!(is_visible("tmp/lockstep-edges/0.tsv", ""));
+        assert!(!is_visible("tmp/lockstep-state-0123456789abcdef-0123456789abcdef/0.kept", ""));
+    }
 }

@@ -17,9 +17,10 @@ use crate::choice::ChosenProgram;
 
 /// How `lockstep.compile` exits when it has said what is wrong with the program.
 const REFUSED: i32 = 2;
-/// These scripts tell why a compilation has failed. They exit with 1 for "no".
-const IS_RECENT: &str = "import sys; sys.exit(sys.version_info < (3, 11))";
-const HAS_COMPILER: &str = "import sys, importlib.util as it; sys.exit(not it.find_spec('lockstep.compile'))";
+/// These scripts tell why a compilation has failed. They exit with this for "no", since any exception gives 1.
+const DENIED: i32 = 3;
+const IS_RECENT: &str = "import sys; sys.exit(3 * (sys.version_info < (3, 11)))";
+const HAS_COMPILER: &str = "import sys, importlib.util as it; sys.exit(3 * (not it.find_spec('lockstep')))";
 
 pub fn is_file(program: &str) -> bool {
     program.ends_with(".py") || program.ends_with(".so")
@@ -75,7 +76,7 @@ fn compile(source: &Path, library: &Path) -> Result<(), String> {
 }
 
 fn denies(python: &Path, question: &[&str]) -> bool {
-    Command::new(python).args(question).output().is_ok_and(|it| it.status.code() == Some(1))
+    Command::new(python).args(question).output().is_ok_and(|it| it.status.code() == Some(DENIED))
 }
 
 /// pip installs this binary beside the Python of its environment, which need not be the one on the path.

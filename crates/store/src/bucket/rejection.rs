@@ -55,18 +55,21 @@ impl Rejection {
     }
 }
 
-/// Returns whether a `request` went in plain HTTP to a port that answers in TLS.
+/// Returns whether a `request` went in plain HTTP to a port that answers only in TLS.
 pub(super) async fn lacks_tls(http: &HttpClient, request: &HttpRequest) -> bool {
     let uri = request.uri();
     let (Some("http"), Some(host)) = (uri.scheme_str(), uri.host()) else { return false };
-    let Ok(secure) = format!("https://{host}:{}/", uri.port_u16().unwrap_or(80)).parse() else {
-        return false;
+    let try_in = |scheme: &'static str| async move {
+        let mut trial = HttpRequest::new(HttpRequestBody::empty());
+        *trial.uri_mut() = format!("{scheme}://{host}:{}/", uri.port_u16().unwrap_or(80)).parse().ok()?;
+        tokio::time::timeout(HANDSHAKE_TIMEOUT, http.execute(trial)).await.ok()
     };
-    let mut trial = HttpRequest::new(HttpRequestBody::empty());
-    *trial.uri_mut() = secure;
-    match tokio::time::timeout(HANDSHAKE_TIMEOUT, http.execute(trial)).await {
-        Ok(Ok(_)) => true,
-        Ok(Err(error)) => tls_error(&error).is_some_and(|it| !matches!(it, rustls::Error::InvalidMessage(_))),
-        Err(_) => false,
-    }
+    let speaks_tls = match try_in("https").await {
+        Some(Ok(_)) => true,
+        Some(Err(error)) => {
+            tls_error(&error).is_some_and(|it| !matches!(it, rustls::Error::InvalidMessage(_)))
+        }
+        None => false,
+    };
+    speaks_tls && try_in("http").await.and_then(Result::ok).is_some_and(|reply| reply.status() == 400)
 }

@@ -40,20 +40,28 @@ pub(super) fn open(path: &Path, flags: OFlags) -> Result<File> {
     Ok(file)
 }
 
-/// Checks the links to folders through which a listing of `root` has found these `files`.
+/// Checks the links to folders through which a listing of `root` has found those of these `paths` that are wanted.
 ///
 /// A link that the walk has met answers for all files behind it. One in the path that the user gave answers only for the
 /// folder that it leads to, since users keep private files under a shared disk that somebody else has linked.
-pub(super) fn check_folders(root: &Path, files: impl Iterator<Item = PathBuf>) -> Result<()> {
+pub(super) fn check_folders<'a>(
+    root: &Path,
+    paths: impl Iterator<Item = &'a str>,
+    is_wanted: &dyn Fn(&str) -> bool,
+) -> Result<()> {
     let root = PathBuf::from_iter(root.components());
     for (folder, links) in root.ancestors().filter_map(|it| follow(it, OFlags::PATH).ok()) {
         links.iter().try_for_each(|link| link.check(&folder))?;
     }
     let mut links_at = BTreeMap::new();
-    for file in files {
+    for path in paths {
+        let file = root.join(path);
         for folder in file.ancestors().skip(1).take_while(|it| *it != root) {
             let find = || follow(folder, OFlags::PATH).map_or_else(|_| Vec::new(), |(_, links)| links);
-            for link in links_at.entry(folder.to_owned()).or_insert_with(find) {
+            // Matching a glob is slow, and other users' links are rare.
+            for link in
+                links_at.entry(folder.to_owned()).or_insert_with(find).iter().filter(|_| is_wanted(path))
+            {
                 open_with(&file, OFlags::PATH).map_or(Ok(()), |file| link.check(&file))?;
             }
         }

@@ -36,6 +36,7 @@ struct StorageProbe {
     /// The members that have waited ever since the probe began.
     suspects: Vec<Rank>,
     trial: Task<Result<(), Error>>,
+    repeats_reads: bool,
     got_through_at: Option<Tick>,
 }
 
@@ -72,8 +73,13 @@ impl UnreachableFiles {
             self.inquiry = None;
             return None;
         }
+        // The leader may share a bad mount with the suspects. So its own reads do not excuse them if spares can try instead.
+        let spares = placer.newcomers(waiting.len(), &|it| !placer.exclusions.is_excluded(it));
+        let repeats_reads = spares.len() < waiting.len();
+        self.inquiry.take_if(|it| it.got_through_at.is_none() && it.repeats_reads && !repeats_reads);
         let inquiry = self.inquiry.get_or_insert_with(|| StorageProbe {
-            trial: try_storage(placer, &waiting),
+            trial: try_storage(placer, if repeats_reads { &waiting } else { &[] }),
+            repeats_reads,
             suspects: waiting,
             got_through_at: None,
         });

@@ -279,6 +279,9 @@ fn a_program_that_cannot_run_is_refused_before_any_store_is_touched() {
     let mut without_package = submit("wrong.py");
     without_package.env("LOCKSTEP_PYTHON", lockstep_testkit::python()).env_remove("PYTHONPATH");
     Process::spawn(without_package).finish().exited_with(2, &["no lockstep package", "LOCKSTEP_PYTHON"]);
+    let mut broken = submit("wrong.py");
+    broken.env("LOCKSTEP_PYTHON", lockstep_testkit::python()).env("PYTHONHOME", site.path("gone"));
+    Process::spawn(broken).finish().exited_with(2, &["compiling", "PYTHONHOME"]);
     assert!(!site.path("store").exists());
 }
 
