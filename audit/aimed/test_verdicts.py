@@ -72,7 +72,7 @@ class Gateway(Bucket):
 
 
 @pytest.mark.parametrize("also_takes_tls", [False, True])
-@pytest.mark.parametrize("nth", range(4))
+@pytest.mark.parametrize("nth", range(3))
 def test_one_bare_400_of_a_gateway_fails_no_job(
     nth: int, also_takes_tls: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:

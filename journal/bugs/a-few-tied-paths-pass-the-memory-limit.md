@@ -12,3 +12,5 @@ A thirty-second of the limit is left for the engine's own buffers.
 **Test.** `four_tied_paths_at_every_vertex_are_refused_within_the_limit_and_fit_the_advised_one`.
 
 **Cost.** The second phase of `--nearest` reads the process's size in every superstep.
+
+A tester measured a further cost. With two to four ties at every vertex, a job that had fitted in 178 MiB is now refused below 238 to 262 MiB.

@@ -23,7 +23,7 @@ fn site_that_refuses(rule: &str, mut env: Vec<(String, String)>) -> Site {
 #[test]
 fn a_run_ends_rightly_or_says_why_not_whichever_thread_does_not_start() {
     let threads =
-        [("run", 6), ("sweep", 2), ("coordinator", 5), ("inspect", 2), ("worker", 4), ("execute", 5)];
+        [("run", 6), ("sweep", 2), ("coordinator", 6), ("inspect", 2), ("worker", 4), ("execute", 5)];
     let first = threads.into_iter().flat_map(|(command, count)| (1..=count).map(move |nth| (command, nth)));
     side_by_side(first.chain([("coordinator", 30)]), |(command, nth)| {
         let site = site_that_refuses(&format!("{command} thread {nth}"), Vec::new());
@@ -38,7 +38,7 @@ fn a_run_ends_rightly_or_says_why_not_whichever_thread_does_not_start() {
 
 #[test]
 fn a_process_whose_first_request_to_a_bucket_finds_no_thread_goes_on_to_use_the_bucket() {
-    let site = site_that_refuses("coordinator thread 3", S3Server::shared().env());
+    let site = site_that_refuses("coordinator thread 4", S3Server::shared().env());
     let coordinator = site.spawn(&format!("coordinator --store {}", S3Server::shared().new_bucket_url()));
     coordinator.await_log("leading in term 1");
     assert!(site.path("refused").exists());
