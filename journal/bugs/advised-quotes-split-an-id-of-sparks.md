@@ -6,7 +6,7 @@
 
 **Cause.** Text with tabs needs `--quotes` for any quoted id, and the option also turned off [the refusal of Spark's doubled backslashes](sparks-escaped-backslash-stays-doubled.md).
 
-**Fix.** It does so only with commas or semicolons, where it has no other purpose.
+**Fix.** It does so only with commas or semicolons, where it has no other purpose. Other delimiters, such as `|`, need it as tabs do.
 
 **Test.** `test_the_quotes_that_tabs_need_do_not_vouch_for_sparks_backslashes`.
 

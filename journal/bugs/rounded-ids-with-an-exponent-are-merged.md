@@ -8,11 +8,11 @@ in place of four, and neither was in the graph. With `%g`, 1000001 and 1000002 b
 **Cause.** `id_with_exponent` takes any id of at most five digits for R's, if it is shorter than the whole number. That holds for every long id in such a format, even for `4.4000e+11`,
 whose trailing zeros R never writes.
 
-**Fix.** R's form has no final zero, so a short id with one is refused. A format such as `%.2g` gives an exponent to every id from some length on, and R only to round ones. So a short id needs a plain id of its length somewhere in its file.
-The first fix took any plain id among the first rows for that sign, and so still merged 12000001 and 12000002 beside the id 5.
+**Fix.** R's form has no final zero, so a short id with one is refused. A format such as `%.2g` gives an exponent to every id from some length on, and R only to round ones. So a short id needs a plain id of its length somewhere in its column.
+The first fix took any plain id among the first rows for that sign, and so still merged 12000001 and 12000002 beside the id 5. The second took one of either column, although pandas rounds only columns of floats. That is now enough only for a single digit, as in `1e+06`.
 
 A power of ten needs one digit less, and an id below a million needs no particular length, because R's files of the ids up to 100000 or 1000000 must be read. A rounded file that has nothing but such ids is R's, byte for byte.
 
-**Test.** `test_ids_that_their_writer_has_rounded_are_refused`, `test_rounded_ids_are_refused_whatever_stands_beside_them` and `a_short_id_needs_a_plain_one_of_its_length_anywhere_in_its_file`.
+**Test.** `test_plain_sources_do_not_vouch_for_rounded_targets`, `test_ids_that_their_writer_has_rounded_are_refused`, `test_rounded_ids_are_refused_whatever_stands_beside_them` and `a_short_id_needs_a_plain_one_of_its_length_anywhere_in_its_file`.
 
-**Cost.** A file of R's whose longest ids are all round is refused. A split that holds a short id reads its file from the top until it finds a plain one.
+**Cost.** A file of R's is refused if the longest ids of a column are all round. A split that holds a short id reads again from its own start, and then from the top, until it finds a plain one.

@@ -1,17 +1,19 @@
 # A list of vertices, or a weight in the path, goes unnoticed under some names
 
-**Harm:** wrong answer. **Status:** fixed. **Found by:** a tester of the last fixes.
+**Harm:** wrong answer. **Status:** open. **Found by:** a tester of the last fixes.
 
 **How it showed.** Without a header, `--input ny_road_nodes.csv` was read as edges beside `--input ny_road_edge_list.csv` or `ny_road_edges_1.csv`.
 Edges in folders such as `travel_time_minute=5` or `duration_minute=5` all weighed 1, although `travel_time=5` is refused.
 
 **Cause.** Both checks let a name pass unless they recognised the mistake in it. A file had to match its counterpart word for word, and a key had to have a listed word for a measure. So each word that the lists lacked gave a wrong answer.
 
-**Fix.** The burden of proof is reversed. A name that speaks of vertices raises a doubt whatever its other words are, and only a header of edges settles it.
-A key with several numbers may be the weight unless it is known to divide rows, so a word that the lists lack costs a refusal.
-The first version of this rule looked only at a path's last telling name, and a tester found that `node_0.csv` then hid its folder `nodes/`. Now the whole path counts.
+**Fix.** These cases are refused. A file lists vertices if the head of its name says so, or if its path goes on with vertices where another goes on with edges. A unit that follows a word for a span is that of a measure.
+A measure under another word, such as `layover_minute=5` or `batch_size=5`, is still lost, since nothing but the meaning of its words tells it from `pickup_minute=5` or `time_slot=5`.
 Vertices whose name says nothing of them are [a valid list of edges](input-with-a-second-reading-is-another-graph.md).
 
-**Test.** `test_a_list_of_vertices_is_refused_beside_the_edges_of_its_name`, `test_a_measure_in_whole_numbers_may_be_the_weight`, `test_a_header_with_an_id_does_not_make_edges_of_vertices` and `test_a_unit_below_its_own_year_is_no_weight`.
+Commit `e0e9e337` reversed the burden of proof, and a tester showed that to be worse. It refused `iso_week=5` and `node1/edges.csv`. It also read `NodeList.csv` as edges, and `nodes.csv` beside `roads_between_nodes.csv`, where every file was in doubt.
+So the earlier rules are back, and each new sign is judged on its own. Keys such as `weekday`, `category` and `store_id`, which release `eff07101` read, are read again.
 
-**Cost.** Edges in a file such as `roads_to_new_nodes.csv` need a header, or `--columns` with `position:`, beside other inputs. A job that uses weights needs `--columns` on files without any in folders such as `trip_hour=5`.
+**Test.** `test_a_list_of_vertices_is_refused_beside_the_edges_of_its_name`, `test_edges_without_a_header_may_be_named_after_nodes`, `test_a_measure_in_whole_numbers_may_be_the_weight` and `test_a_key_that_divides_flights_or_prices_is_no_weight`. `test_a_weight_in_the_path_is_not_lost_for_its_unit` is expected to fail.
+
+**Cost.** Beside other inputs, edges in a file such as `all_new_nodes.csv` need a header, or `--columns` with `position:`.

@@ -2,7 +2,7 @@
 
 import re
 import sys
-from collections.abc import Iterator, Mapping, Sequence, Set
+from collections.abc import Iterator, Mapping, Sequence, Set, ValuesView
 from datetime import datetime, timedelta
 from numbers import Number, Real
 from typing import Any
@@ -75,7 +75,9 @@ def property_column(values: Any) -> pa.Array | pa.ChunkedArray:
 
 
 def _is_untyped(values: Any) -> bool:
-    return isinstance(values, Sequence) or str(getattr(values, "dtype", None)).lower() == "object"
+    return (
+        isinstance(values, Sequence | ValuesView) or str(getattr(values, "dtype", None)).lower() == "object"
+    )
 
 
 def _check_padding(values: Any) -> None:

@@ -4,16 +4,14 @@ A commit that ends between two lines is valid, so the library reads it, and give
 """
 
 import json
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
 from .errors import UsageError
 
-FILE_COUNTS = (
-    *("num_added_files", "num_removed_files"),
-    *("num_target_files_added", "num_target_files_removed"),
-    *("numFilesAdded", "numFilesRemoved"),
-)
+ADDED = "num_added_files", "num_target_files_added", "numFilesAdded", "numRestoredFile"
+REMOVED = "num_removed_files", "num_target_files_removed", "numFilesRemoved", "numRemovedFile"
 """deltalake begins a commit with these metrics, and then has a line for each file that they count."""
 
 
@@ -36,14 +34,16 @@ def _flaw(commit: Path) -> str | None:
         if not (first := lines.readline()):
             return "is empty"
         metrics = _as_object(first).get("commitInfo", {}).get("operationMetrics") or {}
-        stated = sum(count for name in FILE_COUNTS if isinstance(count := metrics.get(name), int))
-        return (
-            "names fewer files than it counts" if stated and sum(map(_names_a_file, lines)) < stated else None
+        added, removed = (
+            sum(count for name in names if isinstance(count := metrics.get(name), int))
+            for names in (ADDED, REMOVED)
         )
-
-
-def _names_a_file(line: bytes) -> bool:
-    return any(map(_as_object(line).get, ("add", "remove", "cdc")))
+        if not added + removed:
+            return None
+        found = Counter(action for line in lines for action in _as_object(line))
+    # Only some operations count the files of a change feed among those that they add.
+    is_whole = found["add"] + found["cdc"] >= added and found["remove"] >= removed
+    return None if is_whole else "names fewer files than it counts"
 
 
 def _as_object(text: bytes) -> dict[str, Any]:

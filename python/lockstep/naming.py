@@ -17,8 +17,8 @@ class Naming(NamedTuple):
 
     meanings: list[str | None]
     """For each name that is well known: "source", "target", "weight", "id" or "value"."""
-    hold_vertices: list[bool]
-    """Whether each name says that its column holds ids, as `user` and `account_id` do."""
+    hold_vertices: list[bool | None]
+    """For each name that says so, whether it is that of ids, as `account_id`, or of amounts, as `clicks`."""
     edges: Verdict
     weighted_edges: Verdict
     vertices: Verdict

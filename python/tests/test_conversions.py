@@ -85,6 +85,14 @@ def test_rounded_ids_are_refused_whatever_stands_beside_them(
     assert outcome(lockstep.wcc, file) == REFUSED
 
 
+def test_plain_sources_do_not_vouch_for_rounded_targets(tmp_path: Path) -> None:
+    calls = pandas.DataFrame({"src": [4155550101, 4155550103], "dst": [4155550102, 4155550104]})
+    calls.to_csv(file := tmp_path / "calls.csv", index=False, float_format="%.4g")
+    assert len(outcome(lockstep.wcc, file)) == 4
+    calls.astype({"dst": float}).to_csv(file, index=False, float_format="%.4g")
+    assert outcome(lockstep.wcc, file) == REFUSED
+
+
 def test_a_lone_seed_may_have_the_exponent_that_only_r_writes(tmp_path: Path) -> None:
     edges, seeds = [(100_000, 1_000_000)], tmp_path / "seeds.csv"
     seeds.write_text('"id"\n1e+05\n')
@@ -209,7 +217,8 @@ def test_times_in_a_list_are_not_cut_to_a_guessed_unit(times: list[Any]) -> None
     ends, exact = {"src": [1, 1], "dst": [2, 2]}, [pandas.Timestamp(5, unit="us"), datetime(1970, 1, 1)]
     assert outcome(lockstep.run, count_visits, ends | {"at": exact, "unused": times}) == {1: 1, 2: 0}
     graph = networkx.MultiDiGraph((1, 2, {"at": at}) for at in times)
-    for edges in ends | {"at": times}, pandas.DataFrame(ends | {"at": times}, dtype=object), graph:
+    view = ends | {"at": dict(enumerate(times)).values()}
+    for edges in ends | {"at": times}, view, pandas.DataFrame(ends | {"at": times}, dtype=object), graph:
         with pytest.raises(lockstep.UsageError, match="would change"):
             lockstep.run(count_visits, edges, workers=1)
 

@@ -55,7 +55,12 @@ def partitioned(folder: Path, key: str, values: list[float]) -> Path:
 
 
 @pytest.mark.parametrize(
-    "key", ["flight_year", "trip_month", "trip_type", "event_hour", "price_group", "type_of_cost"]
+    "key",
+    [
+        *("flight_year", "trip_month", "trip_type", "trip_hour", "price_group", "type_of_cost"),
+        *("ts_hour", "created_at_month", "utc_hour", "iso_week", "fiscal_quarter", "time", "time_slot"),
+        *("weekday", "fold", "product_category", "store_id", "state"),
+    ],
 )
 def test_a_key_that_divides_flights_or_prices_is_no_weight(tmp_path: Path, key: str) -> None:
     assert distances_unless_refused(partitioned(tmp_path, key, [1, 2])) == {1: 0, 2: 1, 3: 2}
@@ -75,13 +80,12 @@ def test_a_timestamp_with_a_fraction_is_no_weight(tmp_path: Path) -> None:
         "length_of_run",
         "travel_time_minute",
         "duration_minute",
-        "flight_hour",
-        "trip_hour",
         "delay_day",
         "lead_time",
-        "time",
-        "batch_size",
-        "p_value",
+        "cost_by_category",
+        "fold_change",
+        "wait_period",
+        "mpg_city",
         "gap_mm",
     ],
 )
@@ -101,6 +105,9 @@ def test_a_measure_in_whole_numbers_may_be_the_weight(tmp_path: Path, key: str) 
         "edges/0.csv nodes/0.csv",
         "edges/node1/0.csv nodes/node1/0.csv",
         "roads.csv link_nodes.csv",
+        "roads_between_nodes.csv nodes.csv",
+        "er_1000_nodes.e er_1000_nodes.v",
+        "RoadList.csv NodeList.csv",
         "datagen-7_5-fb.e datagen-7_5-fb.v",
     ],
 )
@@ -111,22 +118,43 @@ def test_a_list_of_vertices_is_refused_beside_the_edges_of_its_name(tmp_path: Pa
     edges.write_text("1,2,5\n")
     vertices.write_text("1,40,73\n2,41,74\n")
     assert distances_unless_refused(edges) == {1: 0, 2: 5}
-    with pytest.raises(lockstep.JobError, match="seems to list vertices"):
-        lockstep.wcc([edges, vertices], workers=1)
+    for both in [edges, vertices], tmp_path:
+        with pytest.raises(lockstep.JobError, match="seems to list vertices"):
+            lockstep.wcc(both, workers=1)
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        "node1/edges.csv edges/edges.csv",
+        "edges-node1.csv late_edges/edges-node2.csv",
+        "edge1/0.csv node1/0.csv",
+        "roads.csv roads_to_new_nodes.csv",
+        "edges.csv random_10k_nodes.csv",
+    ],
+)
+def test_edges_without_a_header_may_be_named_after_nodes(tmp_path: Path, names: str) -> None:
+    files = [tmp_path / name for name in names.split()]
+    for source, file in enumerate(files, 1):
+        file.parent.mkdir(exist_ok=True)
+        file.write_text(f"{source},{source + 1},5\n")
+    assert distances_unless_refused(files) == {1: 0, 2: 5, 3: 10}
 
 
 def test_a_header_with_an_id_does_not_make_edges_of_vertices(tmp_path: Path) -> None:
     (tmp_path / "roads.csv").write_text("from,to\n1,2\n")
     (tmp_path / "nodes.csv").write_text("from,to\n1,3\n")
     assert distances_unless_refused(tmp_path) == {1: 0, 2: 1, 3: 1}
-    (tmp_path / "nodes.csv").write_text("id,from,to\n1,1999,2004\n")
-    assert distances_unless_refused(tmp_path) is None
+    for name in "id", "person":
+        (tmp_path / "nodes.csv").write_text(f"{name},from,to\n1,1999,2004\n")
+        with pytest.raises(lockstep.JobError, match="seems to list vertices"):
+            lockstep.wcc(tmp_path, workers=1)
 
 
 def test_a_unit_below_its_own_year_is_no_weight(tmp_path: Path) -> None:
     partitioned(tmp_path / "sales/sale_year=2024", "sale_month", [1, 2])
     assert distances_unless_refused(tmp_path / "sales") == {1: 0, 2: 1, 3: 2}
-    partitioned(tmp_path / "loans/sale_year=2024", "term_month", [1, 2])
+    partitioned(tmp_path / "loans/sale_year=2024", "duration_month", [1, 2])
     assert distances_unless_refused(tmp_path / "loans") is None
 
 

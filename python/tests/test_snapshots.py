@@ -392,6 +392,22 @@ def test_a_delta_commit_with_fewer_files_than_were_counted_is_refused(
         components(tmp_path)
 
 
+@pytest.mark.parametrize("operation", ["update", "restore"])
+def test_a_commit_that_is_cut_before_its_removals_is_refused(tmp_path: Path, operation: str) -> None:
+    feed = {"delta.enableChangeDataFeed": "true"}
+    deltalake.write_deltalake(tmp_path, pa.table({"src": [1], "dst": [2]}), configuration=feed)
+    deltalake.write_deltalake(tmp_path, pa.table({"src": [2], "dst": [3]}), mode="append")
+    if operation == "update":
+        deltalake.DeltaTable(tmp_path).update({"dst": "1"}, predicate="src = 2")
+    else:
+        deltalake.DeltaTable(tmp_path).restore(0)
+    assert components(tmp_path) == {1: 1, 2: 1}
+    file = tmp_path / f"_delta_log/{2:020}.json"
+    file.write_text(file.read_text().partition('{"remove"')[0])
+    with pytest.raises(lockstep.UsageError, match="damaged"):
+        components(tmp_path)
+
+
 def test_no_operation_of_deltalakes_leaves_a_commit_that_seems_cut(tmp_path: Path) -> None:
     feed = {"delta.enableChangeDataFeed": "true"}
     for mode in "append", "overwrite", "append":

@@ -18,6 +18,10 @@ pub(super) const WEIGHTS: [&[&str]; 2] =
 pub(super) const IDS: [&[&str]; 2] = [&["id", "vertexid", "nodeid"], &["vertex", "node"]];
 pub(super) const VALUES: [&[&str]; 2] = [&["value"], &["rank", "pagerank", "score"]];
 
+const AMOUNTS: [&str; 8] = ["count", "total", "amount", "degree", "clicks", "visits", "views", "paid"];
+const PREPOSITIONS: [&str; 12] =
+    ["of", "per", "by", "to", "from", "in", "at", "on", "for", "with", "between", "among"];
+
 /// These label an edge, so nobody means them as weights.
 const EDGE_LABELS: [&str; 3] = ["id", "edgeid", "index"];
 
@@ -26,18 +30,29 @@ const NUMBERING_PREFIXES: [&str; 7] = ["", "f", "col", "column", "c", "v", "x"];
 
 /// Returns the words of `event_day`, `eventDay` or `EVENT-DAY-2`, in lower case.
 pub(crate) fn words(name: &str) -> Vec<String> {
-    static CAPITALISED: LazyLock<Regex> = LazyLock::new(|| Regex::new("[A-Z][a-z]{2}").expect("it is valid"));
-    static WORD: LazyLock<Regex> = LazyLock::new(|| Regex::new("[A-Z]+[a-z]*|[a-z]+").expect("it is valid"));
-    WORD.find_iter(&CAPITALISED.replace_all(name, " $0")).map(|it| it.as_str().to_ascii_lowercase()).collect()
+    static WORD: LazyLock<Regex> = LazyLock::new(|| Regex::new("[A-Z]?[a-z]+|[A-Z]+").expect("it is valid"));
+    WORD.find_iter(name).map(|it| it.as_str().to_ascii_lowercase()).collect()
 }
 
-/// Whether a column of this name holds vertices, as `user`, `seeds` and `account_id` do, and `user_count` does not.
-pub(crate) fn holds_vertices(name: &str) -> bool {
-    let is_for_a_vertex =
-        |word: &str| word == "seed" || !word.is_empty() && without_vertex_words(word).is_empty();
-    // Other plurals, such as `pages`, may be counts.
-    let last = words(name).pop().unwrap_or_default();
-    is_source(name) || is_target(name) || is_for_a_vertex(&last) || ["ids", "seeds"].contains(&&*last)
+/// Returns the word that says what a name stands for: `visits` in both `page_visits` and `visits_per_page`.
+pub(crate) fn head(words: &[String]) -> Option<&str> {
+    words.iter().map(String::as_str).take_while(|word| !PREPOSITIONS.contains(word)).last()
+}
+
+/// Whether a column of this name holds vertices, as `user` and `account_id` do, or amounts, as `user_count` does. Most names
+/// do not say.
+pub(crate) fn holds_vertices(name: &str) -> Option<bool> {
+    let (words, whole) = (words(name), normalised(name));
+    let is_an_amount = is_weight(name)
+        || is_value(name)
+        || words.iter().skip(1).any(|word| word == "per")
+        || head(&words).is_some_and(|word| AMOUNTS.contains(&word));
+    let is_for_vertices = is_source(name)
+        || is_target(name)
+        || whole.ends_with("id")
+        || VERTEX_WORDS.contains(&&*whole)
+        || ["ids", "seed", "seeds"].contains(&&*whole);
+    (is_an_amount || is_for_vertices).then_some(!is_an_amount)
 }
 
 fn normalised(name: &str) -> String {

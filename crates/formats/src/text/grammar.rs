@@ -15,13 +15,14 @@ pub(super) struct Grammar {
     pub(super) dialect: Dialect,
     pub(super) columns: Columns,
     pub(super) weights: Weights,
-    /// The largest magnitude so far of an id that leaves out digits, as `1.2e+07` does.
-    pub(super) largest_short_id: Cell<Option<u128>>,
+    /// The largest magnitudes so far of ids that leave out digits: of a source and of a target such as `1.2e+07`, and of any id
+    /// with one digit, such as `1e+06`.
+    pub(super) largest_short_ids: [Cell<Option<u128>>; 3],
     /// How many fields a row may have. With any other number, its columns may have shifted.
     pub(super) widths: RangeInclusive<usize>,
     /// The names of the columns, from a header or a comment.
     pub(super) header: Option<Vec<String>>,
-    table: Table,
+    pub(super) table: Table,
     /// How many fields the first line has.
     first_width: usize,
     /// How many fields a row has if it lacks none. The first may lack one itself.
@@ -79,7 +80,7 @@ impl Grammar {
             dialect,
             columns,
             weights,
-            largest_short_id: Cell::default(),
+            largest_short_ids: Default::default(),
             widths,
             header,
             table,
@@ -102,15 +103,17 @@ impl Grammar {
     /// `line` comes without its newline.
     pub(super) fn parse_line(&self, line: &[u8], rows: &mut Rows) -> Result<(), LineProblem> {
         let Some([source, target, weight]) = self.fields_with_numbers(line)? else { return Ok(()) };
-        let id = |field: Option<Field>| field.map_or(Ok(0), |field| self.numeric_id(field.text));
-        rows.push_numbers(id(source)?, id(target)?, self.weight(weight)?);
+        let id = |end, field: Option<Field>| field.map_or(Ok(0), |field| self.numeric_id(end, field.text));
+        rows.push_numbers(id(0, source)?, id(1, target)?, self.weight(weight)?);
         Ok(())
     }
 
-    pub(super) fn numeric_id(&self, cell: &[u8]) -> Result<i128, LineProblem> {
+    /// The `end` is 1 for a target, and 0 for any other id.
+    pub(super) fn numeric_id(&self, end: usize, cell: &[u8]) -> Result<i128, LineProblem> {
         let id = parse_id(cell)?;
         if is_short(cell) {
-            self.largest_short_id.update(|it| it.max(Some(id.unsigned_abs())));
+            let kind = if cell.contains(&b'.') { end } else { 2 };
+            self.largest_short_ids[kind].update(|it| it.max(Some(id.unsigned_abs())));
         }
         Ok(id)
     }

@@ -99,11 +99,14 @@ impl<'a> Text<'a> {
             read(&grammar, &mut lines, range.end)?;
             drop(lines);
             // The check may take the whole file, so it is left to whoever reads all rows.
-            let Some(short) = grammar.largest_short_id.get().filter(|_| !self.file.is_glance) else {
+            if self.file.is_glance {
                 return Ok(());
-            };
-            let from_the_top = self.lines_from_top(Vec::new(), self.file.object.bytes)?;
-            short_ids::check(short, from_the_top, &self.file.url, self.request)
+            }
+            short_ids::check(&grammar, &self.file.url, range.start, |start| {
+                let mut lines = self.lines_from_top(Vec::new(), self.file.object.bytes)?;
+                top::read(&mut lines, u64::MAX, &self.file.url, self.request)?;
+                skip_to(&mut lines, self.file, &(start..self.file.object.bytes)).map(|()| lines)
+            })
         };
         read_all().map_err(|stop| self.advise(stop))
     }

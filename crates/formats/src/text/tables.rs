@@ -28,7 +28,7 @@ impl Text<'_> {
     /// Reads the id and any number of each row that belongs to `range`.
     pub(crate) fn read_table(&self, first_bytes: Vec<u8>, range: Range<u64>, take: TakeRow) -> Result<()> {
         self.for_each_row(first_bytes, range, |grammar, line, [id, value, _]| {
-            let id = grammar.id(id.expect("each row has one"), line, self.strings)?;
+            let id = grammar.id(0, id.expect("each row has one"), line, self.strings)?;
             let number =
                 |it: Field| parse_value(it.text).ok_or_else(|| LineProblem::NotAValue(excerpt(it.text)));
             Ok(take(id, value.map(number).transpose()?))
@@ -53,8 +53,8 @@ impl Text<'_> {
                     .map_err(LineProblem::Columns)?;
             }
             row.clear();
-            for id in [source, target].into_iter().flatten() {
-                row.push(grammar.id(id, line, self.strings)? as u64);
+            for (end, id) in [source, target].into_iter().flatten().enumerate() {
+                row.push(grammar.id(end, id, line, self.strings)? as u64);
             }
             let (line, mut cells) = (checked_line(line)?, Vec::new());
             grammar.dialect_of_row(line)?.split(line, |_, cell| cells.push(cell.text))?;
@@ -95,10 +95,16 @@ impl Text<'_> {
 }
 
 impl Grammar {
-    fn id(&self, field: Field<'_>, line: &[u8], strings: Option<NumberOf<'_>>) -> Result<i128, LineProblem> {
+    fn id(
+        &self,
+        end: usize,
+        field: Field<'_>,
+        line: &[u8],
+        strings: Option<NumberOf<'_>>,
+    ) -> Result<i128, LineProblem> {
         match strings {
             Some(number_of) => self.string_id(field, line, number_of).map(i128::from),
-            None => self.numeric_id(field.text),
+            None => self.numeric_id(end, field.text),
         }
     }
 

@@ -48,18 +48,19 @@ fn an_id_with_an_exponent_is_read_unless_it_may_be_rounded() {
 #[test]
 fn a_short_id_needs_a_plain_one_of_its_length_anywhere_in_its_file() {
     let (folder, filler) = (Folder::new(), "7,8,123456789\n".repeat(2000));
-    for (short, id, too_short, long_enough) in [
-        ("1.2e+07", 12_000_000, "9999999", "10000001"),
-        ("1e+06", 1_000_000, "99999", "999999"),
-        ("1e+06", 1_000_000, "9.999990e+05", "-999999"),
+    for (short, id, no_evidence, evidence) in [
+        ("1.2e+07", 12_000_000, "7,9999999", "7,10000001"),
+        ("1.2e+07", 12_000_000, "10000001,7", "7,10000001"),
+        ("1e+06", 1_000_000, "99999,7", "999999,7"),
+        ("1e+06", 1_000_000, "9.999990e+05,7", "-999999,7"),
     ] {
         for splits in [1, 5] {
             let beside = |plain: &str| {
-                let text = format!("src,dst,weight\n{filler}9,{short},1\n{filler}{plain},7,1");
+                let text = format!("src,dst,weight\n{filler}9,{short},1\n{filler}{plain},1");
                 read(&folder.write("edges.csv", text), Weights::Any, splits)
             };
-            assert!(beside(long_enough).unwrap().edges.contains(&(9, id, 1.0)));
-            assert_bad_input(beside(too_short), &["may have been rounded"]);
+            assert!(beside(evidence).unwrap().edges.contains(&(9, id, 1.0)));
+            assert_bad_input(beside(no_evidence), &["may have been rounded"]);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What the key of a Hive-style partition, such as `day=5/`, may stand for.
 //!
-//! The lists here only excuse keys. A word that they lack can cost a refusal, but never a column.
+//! A key with several numbers may be a column of the graph, unless its words say that it only divides the rows.
 
 use std::borrow::Cow;
 use std::sync::LazyLock;
@@ -9,20 +9,30 @@ use percent_encoding::percent_decode_str;
 use regex::Regex;
 
 use super::paths::split_path;
-use crate::reader::names::words;
+use crate::reader::names::{head, words};
 
-/// A key that ends in one of these says when or in which share its rows were written, or what kind they are of.
-const LABELS: &str = "date datetime timestamp dt ds ts yyyy dd hh part partition bucket shard chunk batch split hash mod run \
-                      version snapshot region country tenant type kind group";
-/// These may follow the word that decides, as in `shard_id`.
-const SUFFIXES: &str = "id no nr num number key code index idx col utc";
-/// These may name a moment, as in `event_day`, or be the unit of a measure, as in `delay_day`.
-const UNITS: &str = "year quarter month week day hour hr minute mm p";
-/// Beside these, a unit names a moment.
-const OCCASIONS: &str = "event created updated start end order log load ingest ingestion pickup departure arrival \
-                         part partition snapshot date";
-/// These last for hours or days, so only a longer unit beside them names a moment.
-const JOURNEYS: &str = "trip flight";
+/// A key with one of these words says when or in which share its rows were written, or what kind they are of.
+const DIVIDING_WORDS: &str = "year month week day hour minute quarter date time timestamp dt ds ts hr yyyy mm dd hh part \
+                              partition p bucket shard chunk batch split hash mod run version snapshot region country \
+                              tenant type kind group";
+/// These say so too, but only as a key's head: `fold_change` and `period_ms` are measures.
+const DIVIDING_HEADS: &str = "datetime yr qtr mon wk weekday dow doy dayofweek dayofmonth dayofyear weekofyear period epoch \
+                              season semester fold slice worker";
+/// A key with one of these as its head is no weight, although it may be an id or a vertex's label.
+const CATEGORY_HEADS: &str =
+    "id code key idx category class label status segment cluster community cohort tier layer";
+/// The same holds for these, but only alone, as `mpg_city` shows.
+const CATEGORIES: &str =
+    "state city county district zone zip site store department channel market org company mode relation";
+
+/// These make a measure of a dividing word before them, as in `run_length`, but not of one after them, as in `price_group`.
+const QUANTITY_WORDS: &str = "length cost price weight distance duration";
+/// Beside one of these, `time` is a duration.
+const DURATION_WORDS: &str =
+    "travel trip transit drive driving walk walking flight wait waiting response elapsed total mean avg lead";
+/// A unit that follows a duration, or one of the spans, is that of a measure, as in `delay_day`.
+const UNITS: &str = "month week day hour hr minute mm";
+const SPANS: &str = "length distance duration delay gap";
 
 /// It finds a month, a day or an hour in digits, as `202401` or `2024013123`.
 static DATE: LazyLock<Regex> = LazyLock::new(|| {
@@ -39,15 +49,23 @@ pub(super) fn keys_in(path: &str) -> impl Iterator<Item = Pair<'_>> {
     pairs.map(|(key, value)| [key, value].map(|it| percent_decode_str(it).decode_utf8_lossy()))
 }
 
-/// Returns the keys of a path that could be ids, since they have no word for a time or a share.
+/// Returns the keys of a path that could be ids. A time is none, even if it is a measure.
 pub(super) fn possible_ids(path: &str) -> Vec<Pair<'_>> {
-    let is_known = |word: &String| [LABELS, UNITS, "time"].iter().any(|list| is_in(list, word));
-    undated(path).filter(|[key, _]| !words(key).iter().any(is_known)).collect()
+    let mut keys = possible_values(path);
+    keys.retain(|[key, _]| !words(key).iter().any(|word| is_in(UNITS, word) || word == "time"));
+    keys
 }
 
-/// Returns the keys of a path that could be weights or values, which are all that do not surely just divide the rows.
-pub(super) fn possible_measures(path: &str) -> Vec<Pair<'_>> {
-    undated(path).filter(|[key, value]| value.parse().is_ok_and(|value| !divides(key, value, path))).collect()
+/// Returns the keys of a path that could be the values of vertices.
+pub(super) fn possible_values(path: &str) -> Vec<Pair<'_>> {
+    undated(path).filter(|[key, value]| value.parse().is_ok_and(|value| !divides(key, value))).collect()
+}
+
+/// Returns the keys of a path that could be the weights of edges.
+pub(super) fn possible_weights(path: &str) -> Vec<Pair<'_>> {
+    let mut keys = possible_values(path);
+    keys.retain(|[key, value]| !(value.parse::<i128>().is_ok() && is_a_category(key)));
+    keys
 }
 
 fn undated(path: &str) -> impl Iterator<Item = Pair<'_>> {
@@ -56,33 +74,29 @@ fn undated(path: &str) -> impl Iterator<Item = Pair<'_>> {
     keys_in(path).filter(move |[key, value]| !(DATE.is_match(value) || has_a_year && is_in("y m d h", key)))
 }
 
-fn divides(key: &str, value: f64, path: &str) -> bool {
-    let mut words = words(key);
-    while words.pop_if(|word| is_in(SUFFIXES, word)).is_some() {}
-    let Some([before @ .., head]) = words.split(|word| word == "of").next() else { return false };
-    // A billion or more are the seconds since 1970, and `2024.01` is a month.
-    let is_a_moment = value >= 1e9 || is_a_year(value) && is_in("year quarter month date dt", head);
-    let is_a_fraction = value.fract() != 0.0 && !is_a_moment && !is_in("version snapshot", head);
-    if is_a_fraction || words.iter().any(|word| is_in("per by", word)) {
-        return false;
-    }
-    let names_an_occasion = |word: &String| {
-        [UNITS, OCCASIONS, "of the"].iter().any(|list| is_in(list, word))
-            || is_in(JOURNEYS, word) && is_in("year quarter month", head)
-    };
-    is_in(LABELS, head)
-        || head == "time" && is_a_moment
-        || is_in(UNITS, head)
-            && (is_a_moment || words.iter().all(names_an_occasion) || has_a_date_of(before, path))
+/// Whether a folder's name only divides the rows. Of the known words in its `key`, the last one before any `of` decides.
+fn divides(key: &str, value: f64) -> bool {
+    let words = words(key);
+    let has = |list: &str| words.iter().any(|word| is_in(list, word));
+    let is_a_duration = |word: &str| word == "time" && has(DURATION_WORDS);
+    let is_known = |word: &&String| is_in(DIVIDING_WORDS, word) || is_in(QUANTITY_WORDS, word);
+    let known = words.split(|word| word == "of").find_map(|words| words.iter().rfind(is_known));
+    // `2024.01` is a month, and a billion or more are the seconds since 1970.
+    let is_a_fraction = value.fract() != 0.0 && !is_a_year(value) && value < 1e9;
+    let has_a_unit =
+        |[span, unit]: &[String; 2]| (is_in(SPANS, span) || is_a_duration(span)) && is_in(UNITS, unit);
+    let is_a_measure =
+        has("per") || is_a_fraction && !has("version snapshot") || words.last_chunk().is_some_and(has_a_unit);
+    let has_a_dividing_head = head(&words).is_some_and(|word| is_in(DIVIDING_HEADS, word))
+        && ![QUANTITY_WORDS, DURATION_WORDS, SPANS].into_iter().any(has);
+    !is_a_measure
+        && (has_a_dividing_head
+            || known.is_some_and(|word| is_in(DIVIDING_WORDS, word) && !is_a_duration(word)))
 }
 
-/// Whether the path dates this `occasion`, as `sale_year=2024/` does for `sale_month=1/`.
-fn has_a_date_of(occasion: &[String], path: &str) -> bool {
-    !occasion.is_empty()
-        && keys_in(path).any(|[key, value]| match words(&key).strip_prefix(occasion) {
-            Some([unit]) => is_in("date dt", unit) || unit == "year" && value.parse().is_ok_and(is_a_year),
-            _ => false,
-        })
+fn is_a_category(key: &str) -> bool {
+    is_in(CATEGORIES, &key.to_ascii_lowercase())
+        || head(&words(key)).is_some_and(|word| is_in(CATEGORY_HEADS, word))
 }
 
 fn is_a_year(value: f64) -> bool {

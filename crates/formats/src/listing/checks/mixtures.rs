@@ -132,7 +132,7 @@ fn marked_copy<'a>(set: &FileSet, files: &[&'a Object]) -> Result<Option<(&'a Ob
 }
 
 /// Returns the path without the endings that a backup, compression or another format would add or change.
-fn stem(path: &str) -> &str {
+pub(super) fn stem(path: &str) -> &str {
     fn strip<'a>(path: &'a str, endings: &[&str]) -> &'a str {
         endings.iter().find_map(|ending| path.strip_suffix(ending)).unwrap_or(path)
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use lockstep_protocol::{Ids, InputSpec, VertexTable};
 
-use super::keys::{Pair, keys_in, possible_ids, possible_measures};
+use super::keys::{Pair, keys_in, possible_ids, possible_values, possible_weights};
 use super::role::Role;
 use crate::file::{GLANCE_BYTES, InputFile};
 use crate::listing::find::FileSet;
@@ -63,7 +63,7 @@ pub(in crate::listing) fn check_edges(set: &FileSet, schema: &Schema, ids: Ids) 
     if let Some(key) = schema.file_without_names().and_then(|_| unknown_column(set, schema, possible_ids)) {
         return could_be_an_end(&key);
     }
-    let key = unknown_column(set, schema, possible_measures);
+    let key = unknown_column(set, schema, possible_weights);
     Ok(key.map(|key| only_in_the_path(set, &key, "the weight", "--columns SOURCE,TARGET")))
 }
 
@@ -83,7 +83,7 @@ pub(in crate::listing) fn check_values(set: &FileSet, schema: &Schema, table: Ve
     // A folder above the table counts only if another column would take the place of its key.
     let path = if name.is_some() { &chosen[0].file } else { &set.files[0].path };
     let well_known = keys_in(path).find(|[key, _]| is_value(key)).map(|[key, _]| key.into_owned());
-    let key = well_known.or_else(|| unknown_column(set, schema, possible_measures));
+    let key = well_known.or_else(|| unknown_column(set, schema, possible_values));
     key.map_or(Ok(()), |key| {
         Err(Error::BadInput(only_in_the_path(set, &key, "what the job needs of each id", option)))
     })
