@@ -26,10 +26,13 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [The collections of one call of a Python program can pass the memory limit](collections-of-one-call-pass-the-memory-limit.md)
 - [A job waited for ever if the folder above its output was deleted, or had been made in a bare mount point](deleted-parent-folder-pauses-the-job.md)
 - [A job that an early release finished after a backup fails or is cancelled in that backup](finished-job-of-an-early-release-has-no-receipt.md)
-- [A held job of an earlier release hangs its submitter, or is cancelled with its parts in place](held-jobs-of-earlier-releases.md)
 - [A launcher can found a second store on a node that lacks the disk](launcher-founds-a-second-store.md)
 - [A coordinator on a new machine accepts a replaced secret that a restore has brought back](new-machine-accepts-a-replaced-secret.md)
 - [An upgrade starts a job over, and two kinds of notice cost a rollback](some-planned-departures-cost-work.md)
+- [A job that cannot be paused passes an urgent one](a-job-that-cannot-be-paused-passes-an-urgent-one.md)
+- [A job that was resumed in a copy can be cancelled there after the original has finished it](a-resumed-copy-cancels-a-finished-job.md)
+- [A list of vertices, or a weight in the path, goes unnoticed under some names](some-names-of-vertices-and-weights-go-unnoticed.md)
+- [The weights in a Series of seeds became ids if its ids were 0, 1, 2 and so on](weights-of-the-first-ids-in-a-series-become-ids.md)
 
 ## Late recovery
 
@@ -281,7 +284,6 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [The string id "inf" in an aggregator becomes a float in Python](string-id-inf-in-an-aggregator-becomes-a-float.md)
 - [A symmetric matrix that stores both triangles is doubled](symmetric-matrix-with-both-triangles-is-doubled.md)
 - [A Delta column that was widened from dates to times was read in days](widened-dates-of-a-delta-table-are-read-as-days.md)
-- [The weights in a Series of seeds became ids if its ids were 0, 1, 2 and so on](weights-of-the-first-ids-in-a-series-become-ids.md)
 - [A list of vertices with a long name is read as edges](a-list-of-vertices-with-a-long-name-is-read-as-edges.md)
 - [Timestamps of Hive and Impala lose their nanoseconds](int96-times-lose-their-nanoseconds.md)
 - [A Delta commit that was cut between two lines lost rows in silence](a-delta-commit-that-is-cut-between-lines-loses-rows.md)
@@ -291,7 +293,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [Frames in chunks were read as a graph of their columns' names](frames-in-chunks-become-their-column-names.md)
 - [The words of libraries and servers decided what an error meant](others-words-decided-what-an-error-meant.md)
 - [Times in a list and a sparse matrix's integers were rounded on their way to a program](properties-are-rounded-on-their-way-to-arrow.md)
-- [A list of vertices, or a weight in the path, goes unnoticed under some names](some-names-of-vertices-and-weights-go-unnoticed.md)
+- [Three new checks gave a false reason, failed a job or took too long](three-checks-judged-too-soon-or-too-slowly.md)
 
 ## Starting over
 
@@ -455,6 +457,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A former member that reached nobody ended all protection in silence](a-former-member-that-is-cut-off-ends-protection.md)
 - [A job whose members all get SIGTERM does not move to the spares](last-member-cannot-hand-over-to-a-spare.md)
 - [Sound workers were evicted for a source that could not send, and the job started over](readers-are-evicted-for-a-source-that-cannot-send.md)
+- [A run takes its own checkpoints for input](a-run-takes-its-checkpoints-for-input.md)
 
 ## Security
 
@@ -576,6 +579,8 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A worker that keeps restarting leaves two jobs paused for ever](restarting-worker-keeps-two-jobs-paused.md)
 - [A coordinator stood still while nobody read its standard error](stalled-reader-of-the-log-stops-the-leader.md)
 - [Workers that regained the right to read the input did not end a job's wait](workers-are-asked-about-the-input-only-once.md)
+- [A bad mount on the leader's machine holds a job](a-bad-mount-beside-the-leader-holds-a-job.md)
+- [Jobs that were submitted by a former URL do not follow the store's next move](jobs-by-a-former-url-are-left-behind.md)
 
 ## Memory
 
@@ -786,6 +791,8 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [The manual's backup can be open to all, or miss that the log has grown](the-manuals-backup-is-open-or-does-not-fit.md)
 - [The retention never removes tables of seeds and targets](the-retention-leaves-seeds-and-targets.md)
 - [A job that killed its workers held up the queue, and an unreadable file cost sound workers](two-faults-are-laid-at-the-wrong-door.md)
+- [An alias takes a bucket that it may not read for a deleted one](a-denied-bucket-is-retired.md)
+- [A held job of an earlier release hangs its submitter, or is cancelled with its parts in place](held-jobs-of-earlier-releases.md)
 
 ## Tests
 

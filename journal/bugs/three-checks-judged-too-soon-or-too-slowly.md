@@ -2,7 +2,7 @@
 
 **Harm:** a wrong remedy, a failed job and lost time. **Status:** fixed. **Found by:** a tester of the fixes to leaks.
 
-**How it showed.** A Python whose NumPy was broken was said to lack the package, and one that could not start was called too old. One bare 400 from a gateway whose port takes both TLS and plain HTTP failed the job. A glob beside 30,000 other files took several times as long.
+**How it showed.** A Python whose NumPy was broken was said to lack the package, and one that could not start was called too old. One bare 400 from a gateway whose port takes both TLS and plain HTTP failed the job. A glob beside 200,000 other files took 27 s of processor time instead of 2, and beside 1.2 million it failed.
 
 **Cause.** Exit code 1 stood for "no", although any exception gives it. A port that spoke TLS was taken to speak nothing else. The check of links matched every listed file against the glob.
 
