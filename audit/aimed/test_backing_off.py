@@ -1,11 +1,18 @@
 """A job that lets others go first because its workers keep dying."""
 
+from functools import partial
+from typing import Any
+
 import pytest
 from rig import Rig
 
 ENDLESS = "checksum --input generated:chain?length=3000 --iterations 100000000 --workers 1"
 # The first backoff lasts 24 failure timeouts.
 PATIENCE_SECONDS = 40
+
+
+def runs_after(attempt: int, status: dict[str, Any]) -> bool:
+    return bool(status["state"] == "running" and status["attempt"] > attempt)
 
 
 @pytest.mark.xfail(strict=True, reason="a-job-that-cannot-be-paused-passes-an-urgent-one")
@@ -16,7 +23,7 @@ def test_an_urgent_job_is_tried_again_although_a_lesser_one_takes_no_checkpoints
         rig.until(job, lambda it: it["seconds"]["compute"] > 4)
         rig.submit(f"{ENDLESS} --checkpoint-every 0")
         for losses in range(12):
-            last = rig.until(job, lambda it, n=losses: it["state"] == "running" and it["attempt"] > n)
+            last = rig.until(job, partial(runs_after, losses))
             rig.kill("w0")
             rig.add_worker("w0")
         deadline = last["seconds"]["total"] + PATIENCE_SECONDS
