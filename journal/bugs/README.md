@@ -458,6 +458,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A job whose members all get SIGTERM does not move to the spares](last-member-cannot-hand-over-to-a-spare.md)
 - [Sound workers were evicted for a source that could not send, and the job started over](readers-are-evicted-for-a-source-that-cannot-send.md)
 - [A run takes its own checkpoints for input](a-run-takes-its-checkpoints-for-input.md)
+- [The repair of an unreadable segment was given up each time, which ended all protection](the-repair-of-an-unreadable-segment-is-given-up.md)
 
 ## Security
 

@@ -130,8 +130,11 @@ impl Keeper {
             Event::Syncing(name, segment_bytes) => self.gain(name, segment_bytes, Persistence::Syncing),
             Event::KeptVolatile(name, segment_bytes) => self.gain(name, segment_bytes, Persistence::InMemory),
             Event::Unreadable(name) => {
-                self.files.entry(name).and_modify(|(_, condition)| *condition = Condition::Unreadable);
-                self.fail_transfers(now, name.segment);
+                let mark = |(_, it): &mut (_, Condition)| std::mem::replace(it, Condition::Unreadable);
+                // A transfer that began after the first such news reads from elsewhere, and may be the file's repair.
+                if self.files.get_mut(&name).map(mark) != Some(Condition::Unreadable) {
+                    self.fail_transfers(now, name.segment);
+                }
             }
             Event::Missed(checkpoint) => drop(self.missed.insert(checkpoint)),
             Event::Lost(name) => drop(self.files.remove(&name)),
