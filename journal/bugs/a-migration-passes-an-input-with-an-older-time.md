@@ -6,10 +6,15 @@
 
 **Cause.** `identify` in `crates/migrate/src/old_input.rs` goes only by modification times, which `mv`, `cp -p` and `rsync -a` keep. The change times of the file and its folder would show the replacement.
 
-**Fix.** The change times of the input's files, links and folders must be no later than the job's start. Otherwise an open job is held, and a finished one no longer passes for up to date.
+**Fix.** `crates/migrate/src/traces.rs` vouches for an input only if its files and all folders in it have change times from before the job's start, and no link or folder on the way to it can have been exchanged.
+A bucket's folder shows nothing of a file that has left it, so only a single object passes there. Otherwise an open job is held, and a finished one no longer passes for up to date.
+The first fix let changes from before a restore of the store pass, and looked neither at a glob's folders nor above the input.
 
-**Test.** `test_a_migration_does_not_vouch_for_an_input_that_an_older_file_has_replaced`.
+**Test.** `test_a_migration_does_not_vouch_for_an_input_that_an_older_file_has_replaced`, `a_job_of_the_first_release_whose_input_has_been_restored_is_held_and_runs_once_it_is_resumed`, and the tests of `traces`.
 
-**Cost.** A change of rights, or a hidden file in the folder, raises the same doubt.
+**Cost.** A restore of the input, a change of rights, or a hidden file in its folder raises the same doubt. Each started job of that release must then be resumed by hand.
+An unpacked recording is such a restore, so the tests that need an untouched input hide its change times.
 
-**What is left.** A restore renews every change time, so changes from before the store's own restore do not count. Counting them would hold every job of a restored machine. `test_a_migration_misses_no_input_that_was_replaced_before_a_restore` is expected to fail. By the code, a file that has left a glob or a bucket's folder goes unnoticed too, as does the exchange of a folder above the input. That release recorded nothing about a job's files.
+**What is left.** Another disk can be mounted in the place of the input's, with files that are older by all of their times. A folder above the input can also be exchanged, and the store or the output moved into the new one.
+That release recorded nothing about a job's files, so the migration then sees just what it would see if the job had read those. Doubting every input would close this, and would also refuse every repeated submission that the manual promises to accept.
+`test_a_migration_misses_no_input_whose_disk_has_been_exchanged` is expected to fail.

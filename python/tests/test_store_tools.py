@@ -53,6 +53,12 @@ def unpack(name: str, folder: Path = RELEASES) -> str:
     return f"{root}/store"
 
 
+def migrate_in_place(store: str) -> None:
+    """Migrates a recording as the machine that made it would have, where no file has a new change time."""
+    do(f"cc -shared -fPIC -o in_place.so {RELEASES.parent}/end_to_end/upgrades/in_place.c")
+    do(f"env LD_PRELOAD=./in_place.so lockstep store migrate --store {store}")
+
+
 def happens_within(seconds: float, condition: Callable[[], object]) -> bool:
     deadline = time.monotonic() + seconds
     wait_until(lambda: condition() or time.monotonic() > deadline)
@@ -104,14 +110,14 @@ def test_a_store_that_has_claimed_outputs_by_two_paths_is_migrated(
 def test_a_prepare_of_the_first_release_can_be_repeated_after_the_migration(isolated: Site) -> None:
     store = unpack("cfb7f4f-defaults", HERE / "recordings")
     root = Path(store).parent
-    do(f"lockstep store migrate --store {store}")
+    migrate_in_place(store)
     isolated.lead(store)
     do(f"lockstep prepare --input {root}/links.tsv --output {root}/graph --job-id graph --store {store}")
 
 
 def test_a_migrated_job_gets_all_of_its_workers_back_from_a_slow_rollout(isolated: Site) -> None:
     store = unpack("cfb7f4f-defaults", HERE / "recordings")
-    do(f"lockstep store migrate --store {store}")
+    migrate_in_place(store)
     isolated.lead(store)
     isolated.work("a", store)
     happens_within(50, lambda: status("endless", store)["state"] == "running")
@@ -317,13 +323,19 @@ def test_a_migration_does_not_vouch_for_a_part_that_was_cut_after_its_jobs_end(i
     assert attempt(f"lockstep wait done --store {store}").returncode == 1
 
 
-def test_a_migration_does_not_vouch_for_an_input_that_an_older_file_has_replaced(isolated: Site) -> None:
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_migration_does_not_vouch_for_an_input_that_an_older_file_has_replaced(
+    isolated: Site, is_restored: bool
+) -> None:
     store = unpack("cfb7f4f-defaults", HERE / "recordings")
     root = Path(store).parent
     written = (root / "links.tsv").stat().st_mtime - 3600
     Path("other.tsv").write_text("7\t8\n")
     os.utime("other.tsv", (written, written))
     os.rename("other.tsv", root / "links.tsv")
+    if is_restored:
+        os.rename(store, "backup")
+        do(f"cp -a backup {store}")
     do(f"lockstep store migrate --store {store}")
     isolated.lead(store)
     job = f"--input {root}/links.tsv --output {root}/graph --job-id graph"

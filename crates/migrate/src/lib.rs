@@ -19,7 +19,7 @@
 //! |---|---|
 //! | `format_0`, `decode` | The old encodings |
 //! | `old_log` | What an old log adds up to |
-//! | `old_input` | Whether an old job's input is unchanged, and still means the same |
+//! | `old_input`, `traces` | Whether an old job's input is unchanged, and still means the same |
 //! | `old_output` | What an old job's output and claim show |
 //! | `convert` | Each job's fate, and its entries in the present format |
 //! | `old_files` | Histories, programs and checkpoints in the store |
@@ -33,6 +33,7 @@ mod old_files;
 mod old_input;
 mod old_log;
 mod old_output;
+mod traces;
 
 use lockstep_control::ledger::Entry;
 use lockstep_control::log;

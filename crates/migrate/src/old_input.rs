@@ -3,18 +3,16 @@
 //! Format 0 has no record of a job's files, and format 1 has their names, sizes and times. This version's fingerprint has more
 //! than that, so it is taken here, but only of files that the old evidence shows to be unchanged.
 
-use std::collections::BTreeSet;
-use std::fs::{self, Metadata};
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::fs;
 use std::time::UNIX_EPOCH;
 
 use lockstep_control::fingerprint;
-use lockstep_formats::{Listing, find_files, with_strict_versions};
+use lockstep_formats::{Listing, find_files, urls_of, with_strict_versions};
 use lockstep_protocol::{ChosenColumn, ColumnRole, Fingerprint, InputSpec, JobSpec};
 use lockstep_store::Object;
 
 use crate::old_log::OldJob;
+use crate::traces::Traces;
 
 /// Format 0 took the ends of an edge by these names, and otherwise by position.
 const KNOWN_ENDS: [(&str, &str); 3] = [("src", "dst"), ("source", "target"), ("from", "to")];
@@ -23,7 +21,7 @@ const KNOWN_ENDS: [(&str, &str); 3] = [("src", "dst"), ("source", "target"), ("f
 pub(crate) enum Objection {
     /// It would answer another question.
     Certain(String),
-    /// This machine does not see the input.
+    /// This machine does not see the input, or cannot tell whether it has changed.
     Doubt(String),
 }
 
@@ -40,26 +38,30 @@ pub(crate) fn identify(job: &OldJob) -> Result<Option<Fingerprint>, Objection> {
         Some(read) => fingerprint::of(&files) == read,
         None => files.iter().all(|file| modified_unix_seconds(file) <= started),
     };
-    match is_unchanged {
-        true if job.input.is_none() && !have_stayed(job, &files, started) => {
-            Err(doubt("a file of it has been moved, removed or touched since the job started".to_owned()))
-        }
-        true => Ok(Some(fingerprint::of(&with_strict_versions(files)))),
-        false => Err(Objection::Certain("its input has changed since it started".to_owned())),
+    if !is_unchanged {
+        return Err(Objection::Certain("its input has changed since it started".to_owned()));
     }
+    if job.input.is_none() {
+        check_same_files(job, &files, started).map_err(doubt)?;
+    }
+    Ok(Some(fingerprint::of(&with_strict_versions(files))))
 }
 
-/// Whether a disk shows that no file has come or gone since the job `started`. One that is moved into place keeps its older
-/// time of modification, but not its change time. Nor does one that is restored, so a change before the store's own restore is no sign.
-fn have_stayed(job: &OldJob, files: &[Object], started: f64) -> bool {
-    let changed = |it: Metadata| it.ctime() as f64 + it.ctime_nsec() as f64 / 1e9;
-    let since = fs::metadata(&job.entry_url).map_or(started, |entry| changed(entry).max(started));
-    let is_in_input = |folder: &&Path| job.spec.input.urls().any(|url| folder.starts_with(url));
-    let paths = files.iter().map(|file| Path::new(&file.path));
-    let folders =
-        BTreeSet::from_iter(paths.clone().flat_map(|it| it.ancestors().skip(1).take_while(is_in_input)));
-    let states = paths.chain(folders).flat_map(|path| [fs::metadata(path), fs::symlink_metadata(path)]);
-    states.flatten().all(|it| changed(it) <= since)
+/// Files that are older than the job may still have taken the place of its own, or be only some of them.
+fn check_same_files(job: &OldJob, files: &[Object], started: f64) -> Result<(), String> {
+    let traces = Traces::since(started, [&job.store_url, &job.spec.output]);
+    let paths = || files.iter().map(|file| file.path.as_str());
+    for url in urls_of(&job.spec.input) {
+        if url.starts_with('/') {
+            if let Some(place) = traces.find(&url, paths().filter(|path| path.starts_with('/'))) {
+                let place = place.display();
+                return Err(format!("{place} has been moved, restored or touched since the job started"));
+            }
+        } else if !paths().any(|path| path == url) {
+            return Err(format!("a bucket does not show whether a file has left {url}"));
+        }
+    }
+    Ok(())
 }
 
 /// A listing has whole seconds, which is all that a bucket keeps.

@@ -46,8 +46,7 @@ pub(crate) struct OldJob {
     /// How many attempts it has begun, with those that moves began.
     pub attempts: u64,
     pub submitted_at_position: u64,
-    /// The URL of the log's object at that position.
-    pub entry_url: String,
+    pub store_url: String,
     pub ended_at_position: Option<u64>,
     pub started_unix_seconds: Option<f64>,
     /// The files that the job has read. Format 0 has no fingerprints, and format 1 took those of inputs in another way.
@@ -170,7 +169,7 @@ impl OldLog {
                 let applied = body.entries.into_iter().try_for_each(|entry| old.apply(entry, format));
                 applied.map_err(|why| fault(&unknown(&why)))?;
                 for job in &mut old.jobs[earlier_jobs..] {
-                    job.entry_url = format!("{}/{}", store.url(), log::path(position));
+                    job.store_url = store.url().to_owned();
                 }
                 last_format = format;
                 old.end = LogEnd { length: position + 1, checksum: sealed::checksum_of(&object) };
@@ -208,7 +207,7 @@ impl OldLog {
                     status: JobStatus { submitted_unix_seconds: unix_seconds, ..JobStatus::default() },
                     stage: Stage::Active,
                     submitted_at_position: self.end.length,
-                    entry_url: String::new(),
+                    store_url: String::new(),
                     ended_at_position: None,
                     started_unix_seconds: None,
                     input: None,

@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use super::{MIGRATED_RELEASES, unpack};
 use crate::support::scripts::shell;
-use crate::support::{Cluster, Site, Storage, side_by_side};
+use crate::support::{Cluster, Outcome, Process, Site, Storage, side_by_side};
 
 const ENDED_JOBS: [&str; 4] = ["done", "done-python", "failed", "cancelled"];
 
@@ -35,6 +35,15 @@ impl Recording {
         fs::remove_dir_all(&self.root).ok();
         fs::create_dir(&self.root).unwrap();
         unpack(self.release, Path::new(&self.root));
+    }
+
+    /// Migrates the store as the machine that made it would have. Unpacking has renewed the change times of its inputs.
+    fn migrate_in_place(&self, site: &Site) -> Outcome {
+        site.write("in_place.c", include_str!("in_place.c"));
+        shell(site, "cc -shared -fPIC -o in_place.so in_place.c").finish().succeeded();
+        let mut command = site.command(&format!("store migrate --store {}", self.store));
+        command.env("LD_PRELOAD", site.path("in_place.so"));
+        Process::spawn(command).finish()
     }
 
     /// Returns the size of each file, by its path. It leaves out the unfinished files of a writer that was killed.
@@ -120,7 +129,7 @@ fn a_store_of_any_release_keeps_its_ended_jobs_and_finishes_its_open_ones() {
         assert_eq!(recording.files(&site), before);
 
         let notes = ["job running runs again", "job committed runs again", "job queued stays queued"];
-        cluster.lockstep("store migrate").exited_with(0, &notes);
+        recording.migrate_in_place(&site).exited_with(0, &notes);
         cluster.lockstep("store migrate").exited_with(0, &["is up to date"]);
         let cluster = cluster.with_processes(3, "--threads 1");
 
@@ -248,7 +257,7 @@ fn a_queued_job_that_had_not_yet_claimed_its_output_is_held_and_runs_once_it_is_
         let site = Site::new();
         let cluster = Cluster::new(&site, &recording.store);
         fs::remove_dir_all(format!("{}/.queued.lockstep", recording.root)).unwrap();
-        cluster.lockstep("store migrate").exited_with(0, &["job queued is held", "no claim"]);
+        recording.migrate_in_place(&site).exited_with(0, &["job queued is held", "no claim"]);
         let cluster = cluster.with_processes(3, "--threads 1");
         cluster.lockstep("cancel running");
         cluster.await_done("committed");
@@ -268,7 +277,7 @@ fn no_job_answers_for_an_input_that_has_changed_before_or_after_the_migration() 
             let cluster = Cluster::new(&site, &recording.store);
             let change = || fs::write(format!("{}/small.tsv", recording.root), "1 2\n").unwrap();
             changes_first.then(change);
-            cluster.lockstep("store migrate").succeeded();
+            recording.migrate_in_place(&site).succeeded();
             (!changes_first).then(change);
             let cluster = cluster.with_processes(3, "--threads 1");
             cluster.lockstep("wait running").exited_with(1, &["changed"]);
@@ -277,6 +286,20 @@ fn no_job_answers_for_an_input_that_has_changed_before_or_after_the_migration() 
             cluster.lockstep(&recording.repeated_submission()).exited_with(1, &["input"]);
         }
     });
+}
+
+#[test]
+fn a_job_of_the_first_release_whose_input_has_been_restored_is_held_and_runs_once_it_is_resumed() {
+    let (recording, site) = (Recording::of("cfb7f4f"), Site::new());
+    let cluster = Cluster::new(&site, &recording.store);
+    let notes = ["job committed is held", "small.tsv has been moved, restored or touched"];
+    cluster.lockstep("store migrate").exited_with(0, &notes);
+    let cluster = cluster.with_processes(3, "--threads 1");
+    cluster.lockstep(&recording.repeated_submission()).exited_with(1, &["no record of the job's files"]);
+    cluster.await_done("done");
+    cluster.lockstep("resume committed").succeeded();
+    cluster.await_done("committed");
+    recording.verify(&site, "committed", "sssp --source 1");
 }
 
 #[test]
@@ -294,13 +317,8 @@ fn a_job_of_the_first_release_fails_if_this_version_would_take_other_columns() {
         let row = ["1", "2", "3", "4"][..header.split(',').count()].join(",");
         fs::write(&input, format!("{header}\n{row}\n").replace(',', "\t")).unwrap();
         File::open(&input).unwrap().set_modified(written).unwrap();
-        // The file counts as part of the recording only if the log has been put in place after it.
-        for entry in fs::read_dir(format!("{}/log", recording.store)).unwrap().map(Result::unwrap) {
-            fs::set_permissions(entry.path(), entry.metadata().unwrap().permissions()).unwrap();
-        }
         fs::remove_dir_all(format!("{}/coordinators", recording.store)).unwrap();
-        let migration = Cluster::new(&Site::new(), &recording.store).lockstep("store migrate");
-        migration.exited_with(0, &[&format!("job committed {fate}")]);
+        recording.migrate_in_place(&Site::new()).exited_with(0, &[&format!("job committed {fate}")]);
     }
 }
 
