@@ -8,20 +8,11 @@ from contextlib import ExitStack
 import pytest
 
 
-class BrokenPromise(Exception):
-    """Only this is expected, so that a mistake in setting the case up still fails its test."""
-
-
-KNOWN = pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="journal/bugs/a-resumed-copy-cancels-a-finished-job.md"
-)
-
-
 def do(line: str) -> bytes:
     return subprocess.check_output(line.split(), timeout=60)
 
 
-@pytest.mark.parametrize("resumes", [False, pytest.param(True, marks=KNOWN)])
+@pytest.mark.parametrize("resumes", [False, True])
 def test_a_job_that_the_original_has_finished_is_done_although_it_is_cancelled(resumes: bool) -> None:
     def start(words: str) -> subprocess.Popen[bytes]:
         process = stack.enter_context(subprocess.Popen(["lockstep", *words.split()]))
@@ -45,5 +36,4 @@ def test_a_job_that_the_original_has_finished_is_done_although_it_is_cancelled(r
         subprocess.run(["lockstep", "cancel", "job", "--store=copy"], timeout=60)
         subprocess.run(["lockstep", "wait", "job", "--store=copy"], timeout=60)
         state = json.loads(do("lockstep status job --json --store copy"))["state"]
-    if state != "done":
-        raise BrokenPromise(state)
+    assert state == "done"

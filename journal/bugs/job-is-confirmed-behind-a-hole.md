@@ -10,4 +10,8 @@
 
 **Test.** `no_job_is_confirmed_behind_a_hole` passes, and `no_job_is_confirmed_behind_a_hole_in_a_long_log` is expected to fail.
 
-**Cost.** A submission waits for one listing of the log, beside the look at its output. Without the bound, the leader had 103 MiB after 1,759 small jobs, against 39 MiB after the 2,912 that `eff07101` took in the same 70 s. So a longer log has only its regular scrubs. A second copy of each entry would serve at any length.
+**Cost.** A submission waits for one listing of the log, beside the look at its output. Without the bound, the leader had 103 MiB after 1,759 small jobs, against 39 MiB after the 2,912 that `eff07101` took in the same 70 s. So a longer log has only its regular scrubs.
+
+**What is left.** The scrub without a bound was the attempt for a long log, and `dfcf1eb8` took it back. Beside its cost in memory, it stops all submissions once a listing outlasts the 30 s for which a client waits, since each new request needs a new scrub.
+It would also protect little: an entry that goes just after the scrub leaves the same log, with the job behind the hole. In both cases the job is back once that entry is.
+Only a second copy of each entry would serve at any length, and that is a new format of the store.

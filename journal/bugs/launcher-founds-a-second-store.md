@@ -12,4 +12,8 @@
 
 **Cost.** None.
 
-**What is left.** The launchers take no option for a first start. If the launcher's own machine lacks the disk, and neither `/etc/fstab` nor a note names it, nothing tells that from a first start. `test_a_later_batch_job_founds_no_store_in_a_bare_mount_point` is expected to fail.
+**What is left.** If the launcher's own machine lacks the disk, and neither `/etc/fstab` nor a note names it, the launcher and its coordinators see exactly what they see at a first start.
+Every coordinator leaves such a note if it can, so this takes a user whose home on that machine has never seen the store served.
+Only the user can tell the two cases apart. `coordinator` demands `--create-store` for that reason, but the manual promises that a launcher's first start takes no option, and batch jobs that may run together each need a new store.
+An empty folder on the root file system is no sign either, since a first start in a temporary folder has one too.
+`test_a_later_batch_job_founds_no_store_in_a_bare_mount_point` is expected to fail.

@@ -6,7 +6,8 @@
 
 **Cause.** The restored store is byte for byte what it was while that secret was good, and a new machine has no other record.
 
-**Fix.** None. Replacing the secret whenever its file has been copied would also revoke the token at each move and each ordinary restore, and a bucket shows no such trace.
+**Fix.** None is possible without a record outside the store. Take two clusters that are alike up to their backups, of which only one then replaces its secret. After the restore, their new machines see the same bytes, and one must keep the secret that the other must refuse.
+Replacing it wherever a note is missing would revoke the token at each start of a container. Doing so whenever its file has been copied would revoke it at each move and each ordinary restore, and a bucket shows no such trace.
 
 **Test.** `test_a_new_machine_does_not_accept_a_replaced_secret` is expected to fail.
 

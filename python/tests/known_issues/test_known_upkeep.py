@@ -18,7 +18,7 @@ from sites import (
 from sites import site as site
 from support import wait_until
 from test_machine_faults import on_a_bad_sector
-from test_store_tools import happens_within, unpack
+from test_store_tools import happens_within, migrate_in_place, unpack
 from test_store_tools import isolated as isolated
 
 import lockstep
@@ -75,6 +75,24 @@ def test_a_new_machine_does_not_accept_a_replaced_secret(site: Site, monkeypatch
     demand(do("lockstep token --store store") != leaked, "the leaked token is valid again")
 
 
+@known("lost-end-of-the-log-without-beacons")
+def test_a_queued_job_does_not_vanish_unnoticed_with_its_entry_its_history_and_the_beacons(
+    site: Site,
+) -> None:
+    leader = site.lead()
+    earlier = set(Path("store/log").iterdir())
+    submit(SHORT)
+    stop(leader)
+    for entry in set(Path("store/log").iterdir()) - earlier:
+        entry.unlink()
+    do("rm -rf store/coordinators store/history")
+    successor = site.start("coordinator --store store")
+    wait_until(
+        lambda: successor.poll() is not None or attempt("lockstep status --store store").returncode == 0
+    )
+    demand(successor.poll() == 1, "the shorter log is served")
+
+
 @known("bad-sector-under-a-jobs-code-or-listing")
 def test_a_job_whose_code_nobody_can_read_fails(site: Site) -> None:
     @lockstep.program()
@@ -104,14 +122,13 @@ def test_a_job_whose_listing_has_no_names_ignores_an_added_file(site: Site) -> N
 
 
 @known("a-migration-passes-an-input-with-an-older-time")
-def test_a_migration_misses_no_input_that_was_replaced_before_a_restore(isolated: Site) -> None:
+def test_a_migration_misses_no_input_whose_disk_has_been_exchanged(isolated: Site) -> None:
+    """The other disk's file is older than the job by all of its times."""
     store = unpack("cfb7f4f-defaults", Path(__file__).resolve().parents[1] / "recordings")
     root = Path(store).parent
     (root / "links.tsv").write_text("7\t8\n")
     os.utime(root / "links.tsv", (0, 0))
-    os.rename(store, "backup")
-    do(f"cp -a backup {store}")
-    do(f"lockstep store migrate --store {store}")
+    migrate_in_place(store)
     isolated.lead(store)
     job = f"--input {root}/links.tsv --output {root}/graph --job-id graph"
     demand(

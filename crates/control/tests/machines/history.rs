@@ -158,6 +158,13 @@ fn a_damaged_history_costs_only_what_the_log_and_the_members_cannot_tell_again()
 }
 
 #[test]
+fn a_queued_job_leaves_a_trace_outside_the_log_as_it_is_confirmed() {
+    let mut world = World::with_workers(0);
+    assert_eq!(world.submit("job", spec("out", 1)), Reply::Submitted);
+    assert_eq!(world.storage.under("/store/history/job").len(), 1);
+}
+
+#[test]
 fn a_job_ends_and_is_tidied_up_while_the_store_hangs_on_its_history() {
     let mut world = World::with_workers(2);
     world.hanging_prefix = Some("history/job");

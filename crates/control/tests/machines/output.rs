@@ -1600,7 +1600,7 @@ pub fn just_marked(output: &str) -> World {
 }
 
 /// Returns such a job in whose output another program has replaced a part.
-fn marked_over_a_replaced_part(output: &str) -> World {
+pub fn marked_over_a_replaced_part(output: &str) -> World {
     let mut world = just_marked(output);
     let part = format!("{output}/part-00001.tsv");
     world.storage.sources.remove(&part);

@@ -556,11 +556,15 @@ fn log_adoption(world: &mut World, store: &str) {
 
 /// Starts a cluster of two workers on an adopted copy of the store's log, and returns its coordinator.
 fn start_a_drill(world: &mut World) -> usize {
+    start_a_copy(world, 2)
+}
+
+fn start_a_copy(world: &mut World, workers: usize) -> usize {
     let log = world.storage.objects.clone().into_iter().filter(|(url, _)| url.starts_with("/store/log"));
     world.storage.objects.extend(log.map(|(url, it)| (url.replace("/store", "/backup"), it)));
     log_adoption(world, "/backup");
     let drill = world.add_coordinator_with(|config| config.store_url = "/backup".into());
-    (0..2).for_each(|_| _ = world.add_worker_with(|config| config.store_url = "/backup".into()));
+    (0..workers).for_each(|_| _ = world.add_worker_with(|config| config.store_url = "/backup".into()));
     world.run(8 * TIMEOUT);
     drill
 }
@@ -658,6 +662,25 @@ fn a_copy_does_not_cancel_a_job_whose_original_has_died_just_after_its_marker() 
         world.send(drill, Request::Cancel(id("job").into()));
         world.run(4 * TIMEOUT);
         assert_eq!(world.status().state, Done);
+    }
+}
+
+#[test]
+fn a_job_that_is_resumed_in_a_copy_is_not_cancelled_there_once_the_original_has_finished_it() {
+    for root in ["/data", "s3://data"] {
+        let mut world = World::running(2, JobSpec { output: format!("{root}/out"), ..spec("out", 2) });
+        world.kill_coordinator(0);
+        let drill = start_a_copy(&mut world, 0);
+        world.send(drill, Request::Resume(id("job").into()));
+        world.run(8 * TIMEOUT);
+        let original = world.add_coordinator();
+        world.run(8 * TIMEOUT);
+        world.finish();
+        world.assert_job(Done, 1, "");
+        world.kill_coordinator(original);
+        world.send(drill, Request::Cancel(id("job").into()));
+        world.run(4 * TIMEOUT);
+        assert_eq!(world.status().state, Done, "{root}");
     }
 }
 

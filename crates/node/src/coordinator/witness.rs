@@ -5,13 +5,13 @@
 
 use lockstep_control::ledger::{Entry, Ledger};
 use lockstep_control::log;
-use lockstep_protocol::{Beacon, JobId};
+use lockstep_protocol::{Beacon, JobId, JobRef};
 use lockstep_store::{Error, Owned, Result, Store};
 
 use crate::identity::has_log;
 use crate::operations::Operations;
 
-/// Refuses a store without a leader's beacon, if a job has run there that the log lacks.
+/// Refuses a store without a leader's beacon, if a job has left files there and the log lacks it.
 pub(super) fn check_log_is_whole(store: &Store) -> Result<()> {
     if has_leaders_beacon(store)? || !has_log(store)? {
         return Ok(());
@@ -29,7 +29,7 @@ pub(super) fn check_log_is_whole(store: &Store) -> Result<()> {
         return Err(Error::Corrupt(fault));
     }
     let ledger = log::find_ledger(store.url(), perform)?;
-    match traces.iter().find(|(job, _)| !ledger.jobs.contains_key(job)) {
+    match traces.iter().find(|(job, _)| ledger.find(job).is_none()) {
         Some((job, path)) if ledger.length > 0 && !is_accepted(store, &ledger)? => {
             let url = store.url();
             let what = format!(
@@ -55,15 +55,16 @@ fn has_leaders_beacon(store: &Store) -> Result<bool> {
     Ok(false)
 }
 
-/// Returns the job that has written this file while it ran. What a submitter writes shows nothing, as its job may have been refused.
-fn author(path: &str) -> Option<JobId> {
+/// Returns the logged job for which the cluster has written this file. What a submitter writes shows nothing, as its job may have been refused.
+/// A retry's folders have its key, which tells it from the job that had the id before.
+fn author(path: &str) -> Option<JobRef> {
     let (kind, rest) = path.split_once('/')?;
     let (folder, file) = rest.split_once('/')?;
     let owned = match kind {
         JobId::HISTORY_FOLDER => Owned::History,
         _ => Owned::Job { key: u64::from_str_radix(file.rsplit_once('.')?.1, 16).ok()? },
     };
-    owned.has_file(file).then(|| JobId::of_folder(folder))
+    owned.has_file(file).then(|| JobRef::parse(folder))
 }
 
 /// Whether an operator has taken the log as it is, by a command that also deletes the beacons.

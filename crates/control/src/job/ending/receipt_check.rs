@@ -139,10 +139,12 @@ impl Search {
     }
 
     /// Such a job finds its folder taken, or its input gone. So its failure waits for a search that begins after it,
-    /// since an earlier one may have been refused, or have looked into a bare mount point.
+    /// since an earlier one may have been refused, or have looked into a bare mount point. So does its cancellation in a copy,
+    /// since the original may finish it at any time.
     fn overrule(&mut self, io: &Io, record: &JobRecord, events: &mut Vec<JobEvent>, meter: &mut Meter) {
         let (stops, fails) = (matches!(events[..], [.., JobEvent::Stopping { .. }]), ends_in_failure(events));
-        if fails && self.stopping_since.is_none() && !matches!(self.search.poll(), Some(Some(_))) {
+        let looks_again = fails || stops && record.is_copied;
+        if looks_again && self.stopping_since.is_none() && !matches!(self.search.poll(), Some(Some(_))) {
             *self = Search::start(io, record, Suspicion::LostEntries);
         }
         // A checkup has a time limit to keep.

@@ -1,6 +1,6 @@
 //! A job's history, as its leader keeps it: what members report, and what the log and the status went through.
 //!
-//! Nothing here decides anything, and nothing waits for it. It is saved every few seconds and as the job begins
+//! Nothing here decides anything, and nothing waits for it. It is saved at the submission, every few seconds and as the job begins
 //! to end, alongside whatever else the leader does. A new leader goes on from what its predecessors saved.
 
 mod archive;
@@ -86,7 +86,8 @@ impl HistoryRecorder {
             noted_checkpoint: None,
             saving: None,
             saved_checksum: None,
-            next_save: io.now() + SAVE_INTERVAL,
+            // The first copy also bears witness to the job, should the log lose its entry.
+            next_save: io.now() + SAVE_INTERVAL * u32::from(is_inherited),
             ending_since: None,
             has_news: false,
         };

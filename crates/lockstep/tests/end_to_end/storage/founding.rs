@@ -27,6 +27,15 @@ fn a_store_is_founded_in_a_folder_only_by_a_coordinator_that_is_asked_to() {
     cluster.check("wcc --input generated:web?scale=6", "");
 }
 
+/// Kills the leader, and deletes the beacons and all but the `earlier` entries of the log.
+fn lose_all_but(site: &Site, cluster: &mut Cluster, earlier: &[String]) {
+    cluster.kill("c0", Target::Parent);
+    fs::remove_dir_all(site.path("store/coordinators")).unwrap();
+    for entry in site.names_in("store/log").iter().filter(|entry| !earlier.contains(entry)) {
+        fs::remove_file(site.path(&format!("store/log/{entry}"))).unwrap();
+    }
+}
+
 #[test]
 fn a_log_that_has_lost_a_job_together_with_the_beacons_is_refused_until_it_is_adopted() {
     let site = Site::new();
@@ -36,16 +45,29 @@ fn a_log_that_has_lost_a_job_together_with_the_beacons_is_refused_until_it_is_ad
     eventually(|| {
         site.names_in("store/history/night").pop().filter(|it| it.starts_with('0')).ok_or("no history".into())
     });
-    cluster.kill("c0", Target::Parent);
-    fs::remove_dir_all(site.path("store/coordinators")).unwrap();
-    for entry in site.names_in("store/log").iter().filter(|entry| !earlier.contains(entry)) {
-        fs::remove_file(site.path(&format!("store/log/{entry}"))).unwrap();
-    }
+    lose_all_but(&site, &mut cluster, &earlier);
 
     cluster.lockstep("coordinator").exited_with(1, &["the log lacks job night", "store adopt"]);
     cluster.lockstep("store adopt").succeeded();
     cluster.add_coordinator("");
     cluster.lockstep("status").succeeded();
+}
+
+#[test]
+fn a_log_that_has_lost_a_queued_retry_together_with_the_beacons_is_refused() {
+    let site = Site::new();
+    let mut cluster = Cluster::new(&site, "store").with_processes(0, "");
+    let job = "wcc --input generated:chain?length=9 --output out --job-id night --retry";
+    cluster.submit(job);
+    cluster.lockstep("cancel night").succeeded();
+    let earlier = site.names_in("store/log");
+    cluster.submit(job);
+    eventually(|| {
+        let histories = site.store("store").list("history").map_err(|it| it.to_string())?;
+        histories.into_iter().find(|it| it.path.contains('@')).ok_or("no history".into())
+    });
+    lose_all_but(&site, &mut cluster, &earlier);
+    cluster.lockstep("coordinator").exited_with(1, &["the log lacks job night@", "store adopt"]);
 }
 
 #[test]
