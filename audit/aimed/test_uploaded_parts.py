@@ -1,0 +1,199 @@
+"""Readers, moves and restores of outputs on a real S3 server, where parts are uploads."""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+import sys
+from collections.abc import Callable, Iterator
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import pytest
+from client import in_background
+from rig import Rig, command, eventually, succeed
+from storage import request
+from test_readers import LOCK, MARKER, PART, await_file
+
+WEED = Path(sys.executable).with_name("weed")
+FIRST_PORT = 20000 + int.from_bytes(os.urandom(2)) % 2000 * 4
+PORTS = {name: FIRST_PORT + n for n, name in enumerate(["master", "volume", "filer", "s3"])}
+SERVER = f"127.0.0.1:{PORTS['s3']}"
+SMALL = "wcc --input generated:chain?length=500"
+
+
+class BrokenPromise(Exception):
+    """Only this is expected, so that a mistake in setting a case up still fails its test."""
+
+
+def known(page: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(strict=True, raises=BrokenPromise, reason=f"journal/bugs/{page}.md")
+
+
+def demand(holds: object, evidence: object) -> None:
+    if not holds:
+        raise BrokenPromise(evidence)
+
+
+DELETED = known("a-reader-that-replaces-the-marker-loses-all-parts")
+WORKERS = pytest.mark.parametrize(
+    "workers", [1, pytest.param(2, marks=known("uploaded-parts-have-no-checksum"))]
+)
+
+
+class Proxy(ThreadingHTTPServer):
+    """It lets a reader act between the creation of a marker and the reply to that."""
+
+    request_queue_size = 256
+
+    def __init__(self) -> None:
+        super().__init__(("127.0.0.1", 0), Forwarder)
+        self.readers: list[Callable[[], object]] = []
+
+
+class Forwarder(BaseHTTPRequestHandler):
+    server: Proxy
+
+    def forward(self) -> None:
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        connection = HTTPConnection(SERVER)
+        connection.request(self.command, self.path, body, dict(self.headers))
+        reply = connection.getresponse()
+        content = reply.read()
+        connection.close()
+        if self.command == "PUT" and self.path.endswith("/ranks/_SUCCESS") and self.server.readers:
+            self.server.readers.pop()()
+        self.send_response_only(reply.status)
+        for name, value in reply.getheaders():
+            if name not in ("Connection", "Transfer-Encoding"):
+                self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(content)
+
+    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = forward
+
+    def log_message(self, format: str, *args: object) -> None:
+        """Keeps requests out of a case's output."""
+
+
+@pytest.fixture
+def s3(monkeypatch: pytest.MonkeyPatch) -> Iterator[Proxy]:
+    if not WEED.exists():
+        pytest.skip("SeaweedFS plays the bucket")
+    user = {"name": "audit", "credentials": [{"accessKey": "audit", "secretKey": "audit"}]}
+    identities = [it | {"actions": ["Admin"]} for it in (user, {"name": "anonymous"})]
+    Path("identities.json").write_text(json.dumps({"identities": identities}))
+    words = "server -dir=. -ip=127.0.0.1 -s3 -s3.config=identities.json -master.telemetry=false"
+    words += " -master.peers=none -filer.localSocket=filer.sock -s3.localSocket=s3.sock -volume.max=100"
+    words += " -master.volumeSizeLimitMB=64" + "".join(f" -{name}.port={it}" for name, it in PORTS.items())
+    with subprocess.Popen([WEED, *words.split()], stderr=subprocess.DEVNULL) as weed, Proxy() as proxy:
+        in_background(proxy.serve_forever)
+        try:
+            eventually(lambda: request(SERVER, "PUT", "/audit") and put("ready", b"yes"))
+            monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{proxy.server_port}")
+            for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_REGION":
+                monkeypatch.setenv(name, "audit")
+            yield proxy
+        finally:
+            proxy.shutdown()
+            weed.kill()
+            for name, port in PORTS.items():
+                Path(f"/tmp/seaweedfs-{name}-grpc-{port + 10000}.sock").unlink(missing_ok=True)
+
+
+def put(key: str, content: bytes) -> bool:
+    return bool(request(SERVER, "PUT", f"/audit/{key}", content)[0] == 200)
+
+
+def take(key: str) -> bytes:
+    content: bytes = request(SERVER, "GET", f"/audit/{key}")[1]
+    request(SERVER, "DELETE", f"/audit/{key}")
+    return content
+
+
+def keys(prefix: str) -> list[str]:
+    return re.findall("<Key>(.*?)</Key>", request(SERVER, "GET", f"/audit?prefix={prefix}")[1].decode())
+
+
+def move(old: str, new: str) -> None:
+    for key in keys(old):
+        assert put(new + key.removeprefix(old), take(key))
+
+
+def finish(rig: Rig, job: str, words: str, output: str) -> str:
+    """Returns the state in which the job has ended."""
+    succeed(f"submit {words} --output {output} --output-format tsv --job-id {job} --store {rig.store}")
+    return str(rig.until(job)["state"])
+
+
+@DELETED
+def test_p29_a_reader_that_replaces_the_marker_in_a_bucket_keeps_the_parts(s3: Proxy) -> None:
+    s3.readers.append(lambda: (take("ranks/_SUCCESS"), put("ranks/_BUSY", b"")))
+    with Rig() as rig:
+        state = finish(rig.form(2), "ranks", SMALL, "s3://audit/ranks")
+    demand(len(keys("ranks/part")) == 2, f"the job is {state}, and its folder holds {keys('ranks/')}")
+
+
+@DELETED
+@pytest.mark.skipif(not shutil.which("strace"), reason="strace plays the slow disk")
+def test_p29_a_reader_that_replaces_the_marker_of_a_leader_that_dies_keeps_the_parts() -> None:
+    with Rig() as rig:
+        await_file(rig, MARKER)
+        rig.kill("c0")
+        MARKER.unlink()
+        LOCK.touch()
+        rig.add_coordinator()
+        status = rig.until("job1")
+        demand(PART.exists(), status["reason"])
+
+
+@WORKERS
+def test_p5_a_reader_may_rename_the_parts_within_a_buckets_folder(s3: Proxy, workers: int) -> None:
+    s3.readers.append(lambda: move("ranks/part", "ranks/loaded/part"))
+    with Rig() as rig:
+        state = finish(rig.form(workers), "ranks", SMALL, "s3://audit/ranks")
+    demand(state == "done", state)
+
+
+@WORKERS
+def test_p31_a_move_does_not_vouch_for_another_jobs_output(s3: Proxy, workers: int) -> None:
+    with Rig("s3://audit/old") as rig:
+        rig.form(workers)
+        for hub, job in enumerate(["monday", "tuesday"]):
+            move("old/ranks/", "archive/")
+            Path(f"{job}.tsv").write_text("0 0\n1 1\n" + "".join(f"{hub} {it}\n" for it in range(10, 99)))
+            assert finish(rig, job, f"wcc --input {job}.tsv", "s3://audit/old/ranks") == "done"
+        assert command("wait monday --store s3://audit/old").returncode == 1
+    move("old/", "new/")
+    succeed("store alias --store s3://audit/new")
+    with Rig("s3://audit/new") as rig:
+        rig.form(0)
+        demand(command("wait monday --store s3://audit/new").returncode == 1, "it passes for Monday's")
+
+
+@WORKERS
+def test_p305_an_output_in_a_store_outlasts_a_restore_of_its_bucket(s3: Proxy, workers: int) -> None:
+    with Rig("s3://audit/store") as rig:
+        assert finish(rig.form(workers), "ranks", SMALL, "s3://audit/store/ranks") == "done"
+    move("store/", "backup/")
+    move("backup/", "store/")
+    with Rig("s3://audit/store") as rig:
+        rig.form(0)
+        demand((reply := command("wait ranks --store s3://audit/store")).returncode == 0, reply.stderr)
+
+
+@known("a-move-leaves-claims-and-some-files-behind")
+def test_p435_an_input_moves_with_its_store_from_a_disk_to_a_bucket(s3: Proxy) -> None:
+    with Rig() as rig:
+        rig.form(0)
+        Path("store/links.tsv").write_text("1 2\n")
+        job = rig.submit("wcc --input store/links.tsv")
+    for file in Path("store").rglob("*"):
+        assert file.is_dir() or put(str(file), file.read_bytes())
+    shutil.rmtree("store")
+    succeed("store alias --store s3://audit/store")
+    with Rig("s3://audit/store") as rig:
+        status = rig.form(1).until(job, lambda it: "vanished" in (it["reason"] or ""))
+    demand(status["state"] == "done", status["reason"])
