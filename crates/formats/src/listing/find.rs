@@ -1,5 +1,6 @@
 //! The files that a URL stands for: one file, all under a folder, or all that match a glob.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -10,7 +11,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::glob::{GLOB_CHARACTERS, Glob, is_visible};
-use super::table_kinds::may_be_a_log;
+use super::table_kinds::tables_logged_at;
 use crate::file::InputFile;
 use crate::file::encoding::Encoding;
 use crate::output::marker::MARKER;
@@ -19,6 +20,8 @@ use crate::{Error, Result, Room};
 const LOOKS_AT_ONCE: usize = 32;
 
 const LOOP_TIMEOUT: Duration = Duration::from_secs(30);
+
+type PathTest<'a> = dyn Fn(&str) -> bool + 'a;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct FileSet {
@@ -45,9 +48,10 @@ impl FileSet {
             other => other.map_err(|error| Error::from_store(url, error)),
         };
         // A real name wins over a pattern, so that `edges[2024]` needs no escaping.
-        let all = list(url, &|path| is_visible(path, ""));
+        let is_read = |path: &str| is_visible(path, "");
+        let all = list(url, &is_read, &is_read);
         let all = if file.is_ok() { all? } else { unless_refused(all)? };
-        let files: Vec<Object> = all.iter().filter(|file| is_visible(&file.path, "")).cloned().collect();
+        let files: Vec<Object> = all.iter().filter(|file| is_read(&file.path)).cloned().collect();
         match (file, files.is_empty()) {
             (_, false) => Ok((set(url, files).without_other_objects(&all)?, all)),
             (Ok(Some(file)), _) if all.is_empty() => Ok((file, Vec::new())),
@@ -244,18 +248,34 @@ pub(crate) fn open(url: &str) -> Result<Store> {
     Store::open(url).map_err(|error| Error::from_store(url, error))
 }
 
-/// What cannot be described, such as a broken link, is an error only if it `may_be_read`, or may be a table's log.
-fn list(url: &str, may_be_read: &dyn Fn(&str) -> bool) -> Result<Vec<Object>> {
+/// What cannot be described, such as a broken link, is an error only if it `may_be_read`, or may be the log of a table in
+/// which some file `is_read`.
+fn list(url: &str, may_be_read: &PathTest<'_>, is_read: &PathTest<'_>) -> Result<Vec<Object>> {
     let store = open(url)?;
-    let is_wanted = |path: &str| may_be_read(path) || may_be_a_log(path);
-    store.list_from("", &is_wanted).map_err(|error| Error::from_store(url, error))
+    let list =
+        |is_wanted: &PathTest<'_>| store.list_from("", is_wanted).map_err(|it| Error::from_store(url, it));
+    // The store asks only about the paths that it would refuse. Which logs matter is known only after the walk.
+    let tables = RefCell::new(BTreeSet::new());
+    let all = list(&|path| {
+        tables.borrow_mut().extend(tables_logged_at(path).map(str::to_owned));
+        may_be_read(path)
+    })?;
+    let mut tables = tables.into_inner();
+    tables.retain(|table| {
+        let from_table = all[all.partition_point(|file| file.path < *table)..].iter();
+        from_table.take_while(|file| file.path.starts_with(table)).any(|file| is_read(&file.path))
+    });
+    if tables.is_empty() {
+        return Ok(all);
+    }
+    list(&|path| may_be_read(path) || tables_logged_at(path).any(|table| tables.contains(table)))
 }
 
 /// Lists what a glob may match, and the hidden markers beside that, by which a folder is known to be whole.
 fn list_for(root: &str, glob: &Glob) -> Result<Vec<Object>> {
     let store = open(root)?;
     if store.is_local() {
-        return list(root, &|path| glob.could_match_at_or_under(path));
+        return list(root, &|path| glob.could_match_at_or_under(path), &|path| glob.matches(path));
     }
     let list_from = |prefix| {
         store.list_from(prefix, &|path| glob.matches(path)).map_err(|it| Error::from_store(root, it))

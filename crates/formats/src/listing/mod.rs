@@ -8,6 +8,7 @@ pub(crate) mod find;
 pub(crate) mod glob;
 mod list;
 mod look;
+mod path_names;
 pub(crate) mod preview;
 pub(crate) mod reach;
 pub(crate) mod several;

@@ -1,5 +1,7 @@
 //! The kinds of table in which a log says which files are current, and where each keeps that log.
 
+use super::path_names::{names_in, split_path};
+
 pub(super) struct TableKind {
     pub(super) name: &'static str,
     /// The folder at the table's top that holds the log.
@@ -8,6 +10,12 @@ pub(super) struct TableKind {
     pub(super) log_file: Option<fn(&str) -> bool>,
     /// How the user can get the current rows.
     pub(super) remedy: &'static str,
+}
+
+impl TableKind {
+    pub(super) fn is_log_file(&self, name: &str) -> bool {
+        self.log_file.is_none_or(|passes| passes(name))
+    }
 }
 
 pub(super) const KINDS: [TableKind; 4] = [
@@ -50,6 +58,11 @@ fn is_iceberg_metadata(name: &str) -> bool {
     is_version && name.contains(".metadata.json")
 }
 
-pub(super) fn may_be_a_log(path: &str) -> bool {
-    path.split('/').any(|name| KINDS.iter().any(|kind| kind.log_folder == name))
+/// Gives each folder that is a table if `path` is what its name suggests: a log's folder, or a file in one.
+pub(super) fn tables_logged_at(path: &str) -> impl Iterator<Item = &str> {
+    let (parent, last) = split_path(path);
+    names_in(path).filter_map(move |(table, name)| {
+        let kind = KINDS.iter().find(|kind| kind.log_folder == name)?;
+        (table == parent || kind.is_log_file(last)).then_some(table)
+    })
 }

@@ -3,7 +3,8 @@
 use std::ffi::OsStr;
 use std::ops::ControlFlow;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{PermissionsExt, lchown, symlink};
+use std::path::PathBuf;
 use std::process::Command;
 use std::{fs, thread};
 
@@ -246,6 +247,44 @@ fn a_name_that_cannot_be_followed_matters_only_if_it_would_be_read() {
         symlink("gone", path(&format!("data/{name}"))).unwrap();
         assert_bad_input(Listing::list(&folder.input("data/e*.csv")), &[name]);
         fs::remove_file(path(&format!("data/{name}"))).unwrap();
+    }
+}
+
+#[test]
+fn a_log_that_cannot_be_followed_matters_only_if_its_table_has_a_file_that_is_read() {
+    for log in ["_delta_log", "metadata", "metadata/v1.metadata.json"] {
+        let folder = Folder::new();
+        for file in ["data/edges.csv", "data/day/edges.csv", "data/other/0.txt", "data/other-day/edges.csv"] {
+            folder.write(file, format!("1 {}\n", file.len()));
+        }
+        let link = PathBuf::from(folder.input(&format!("data/other/{log}")).edges);
+        fs::create_dir_all(link.parent().unwrap()).unwrap();
+        symlink("gone", link).unwrap();
+        assert_eq!(edges(&folder.input("data/*.csv")).len(), 1);
+        assert_eq!(edges(&folder.input("data/*day/*.csv")).len(), 2);
+        assert_bad_input(Listing::list(&folder.input("data/*/0.txt")), &[log]);
+    }
+}
+
+#[test]
+fn another_users_link_to_a_private_table_matters_only_if_a_file_behind_it_is_read() {
+    const NOBODY: u32 = 65534;
+    let folder = Folder::new();
+    let path = |name: &str| folder.input(name).edges;
+    for file in ["data/edges.csv", "data/day/edges.csv", "private/0.txt", "private/_delta_log/0.json"] {
+        folder.write(file, "1 2\n");
+    }
+    fs::set_permissions(path("private"), fs::Permissions::from_mode(0o700)).unwrap();
+    symlink("../private", path("data/other")).unwrap();
+    // Only root can give a link away.
+    if lchown(path("data/other"), Some(NOBODY), None).is_err() {
+        return;
+    }
+    for glob in ["data/*.csv", "data/*/*.csv"] {
+        assert_eq!(edges(&folder.input(glob)).len(), 1);
+    }
+    for input in ["data", "data/*/*.txt"] {
+        assert_bad_input(Listing::list(&folder.input(input)), &["belongs to another user"]);
     }
 }
 

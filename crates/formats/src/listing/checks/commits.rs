@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use lockstep_store::{Object, Store, split_url};
 use serde::Deserialize;
 
-use super::paths::{find, has_file_under, names_in, split_path};
+use super::paths::{find, has_file_under};
 use crate::listing::find::{FileSet, open};
+use crate::listing::path_names::{names_in, split_path};
 use crate::{Error, Result};
 
 pub(super) fn check(set: &FileSet, all: &[Object]) -> Result<()> {

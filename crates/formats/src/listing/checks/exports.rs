@@ -2,8 +2,9 @@
 
 use lockstep_store::Object;
 
-use super::paths::{find, has_file_under, split_path};
+use super::paths::{find, has_file_under};
 use crate::listing::find::{FileSet, open};
+use crate::listing::path_names::split_path;
 use crate::output::marker::{MARKER, Marker};
 use crate::{Error, Result};
 

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use percent_encoding::percent_decode_str;
 use regex::Regex;
 
-use super::paths::split_path;
+use crate::listing::path_names::split_path;
 use crate::reader::names::{head, words};
 
 /// A key with one of these words says when or in which share its rows were written, or what kind they are of.

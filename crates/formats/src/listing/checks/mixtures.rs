@@ -9,11 +9,11 @@ use std::sync::LazyLock;
 use lockstep_store::{Object, absolute_url};
 use regex::Regex;
 
-use super::paths::split_path;
 use super::role::Role;
 use crate::file::GLANCE_BYTES;
 use crate::file::encoding::Encoding;
 use crate::listing::find::FileSet;
+use crate::listing::path_names::split_path;
 use crate::{Error, Result};
 
 pub(super) const ADVICE: &str = "move it elsewhere, or select the other files with a glob";

@@ -11,9 +11,10 @@ use regex::Regex;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
-use super::paths::{find, split_path};
+use super::paths::find;
 use crate::file::InputFile;
 use crate::listing::find::{FileSet, open};
+use crate::listing::path_names::split_path;
 use crate::reader::names::is_named_as_a_part;
 use crate::reader::opened::Opened;
 use crate::{Error, Result};

@@ -9,8 +9,9 @@ use std::{fs, thread};
 
 use lockstep_store::{Object, absolute_url, split_url};
 
-use super::paths::{has_file_under, names_in, split_path};
+use super::paths::has_file_under;
 use crate::listing::find::{self, FileSet};
+use crate::listing::path_names::{names_in, split_path};
 use crate::listing::table_kinds::{KINDS, TableKind};
 use crate::{Error, Result};
 
@@ -19,10 +20,6 @@ use crate::{Error, Result};
 const SAMPLED_NAMES: usize = 100;
 
 impl TableKind {
-    fn is_log_file(&self, name: &str) -> bool {
-        self.log_file.is_none_or(|passes| passes(name))
-    }
-
     fn refuse(&self, set: &FileSet, table: &str) -> Error {
         let (url, table) = (set.url.trim_end_matches('/'), table.trim_end_matches('/'));
         let subject =

@@ -12,9 +12,9 @@ use regex::Regex;
 
 use super::mixtures::{ADVICE, stem};
 use super::parts::write_of;
-use super::paths::split_path;
 use crate::file::encoding::Encoding;
 use crate::listing::find::FileSet;
+use crate::listing::path_names::split_path;
 use crate::listing::variants::named_schema;
 use crate::reader::columns::{Request, Table};
 use crate::reader::names;
