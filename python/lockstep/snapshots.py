@@ -12,7 +12,7 @@ from functools import partial
 from itertools import compress
 from pathlib import Path
 from typing import Any, NamedTuple
-from urllib.parse import unquote, urlsplit
+from urllib.parse import quote, unquote, urlsplit
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -124,10 +124,17 @@ def _of_delta(table: Any, columns: Columns, needs: Needs) -> Snapshot:
         if name in (*schema.names, *needs.properties(EDGES)):
             raise _refuse_delta(f"partitions by {name}, which is a column of the graph")
     _check_commits(table)
-    actions = pa.table(table.get_add_actions())
-    paths = actions["path"].to_pylist() if actions.num_rows else []
+    paths = _paths_in_log(table)
     _check_delta_times(table, paths, [*schema.names, *needs.properties(EDGES)])
     return Snapshot([_delta_url(table.table_uri, path) for path in paths], schema)
+
+
+def _paths_in_log(table: Any) -> list[str]:
+    """Gives them with their escapes, which deltalake decodes before version 1.2."""
+    actions = pa.table(table.get_add_actions())
+    paths: list[str] = actions["path"].to_pylist() if actions.num_rows else []
+    are_decoded = sys.modules["deltalake"].__version__.startswith(("1.0.", "1.1."))
+    return [quote(path, safe="/:@=") for path in paths] if are_decoded else paths
 
 
 def _check_delta_times(table: Any, paths: list[str], names: list[str]) -> None:
@@ -188,8 +195,8 @@ def _delta_url(root: str, path: str) -> str:
 
 
 def _as_uri(root: str) -> str:
-    """Up to version 1.2, deltalake gives a table on a disk by its path."""
-    return Path(root).as_uri() if root.startswith("/") else root
+    """Up to version 1.2, deltalake leaves the scheme out of the URI of a table on a disk."""
+    return f"file://{root}" if root.startswith("/") else root
 
 
 def _of_iceberg(scan: Any, columns: Columns, needs: Needs) -> Snapshot:

@@ -8,6 +8,7 @@ from datetime import date, datetime
 from pathlib import Path
 from typing import Any, NamedTuple
 from unittest import mock
+from urllib.parse import quote, unquote
 
 import deltalake
 import networkx
@@ -181,6 +182,26 @@ def test_a_delta_table_may_give_its_place_as_a_path(tmp_path: Path, monkeypatch:
     monkeypatch.setattr(deltalake.DeltaTable, "table_uri", f"{tmp_path}/")
     labels = outcome(lockstep.wcc, tmp_path)
     assert labels == {1: 1, 2: 1}
+
+
+def test_a_delta_tables_place_has_escapes_even_as_a_path(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    deltalake.write_deltalake(folder := tmp_path / "web réseau", pa.table({"src": [1], "dst": [2]}))
+    assert outcome(lockstep.wcc, folder) == {1: 1, 2: 1}
+    monkeypatch.setattr(deltalake.DeltaTable, "table_uri", quote(f"{folder}/"))
+    assert outcome(lockstep.wcc, folder) == {1: 1, 2: 1}
+
+
+def test_deltalake_may_have_decoded_its_paths(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    rows = pa.table({"src": [1, 2, 3], "dst": [2, 3, 4], "label": ["a b", "a%20b", "é:#?/"]})
+    deltalake.write_deltalake(tmp_path, rows, partition_by=["label"])
+    assert outcome(lockstep.wcc, tmp_path) == {1: 1, 2: 1, 3: 1, 4: 1}
+    paths = pa.table(deltalake.DeltaTable(tmp_path).get_add_actions())["path"].to_pylist()
+    as_in_version_11 = pa.table({"path": [unquote(path) for path in paths]})
+    monkeypatch.setattr(deltalake, "__version__", "1.1.4")
+    monkeypatch.setattr(deltalake.DeltaTable, "get_add_actions", lambda _: as_in_version_11)
+    assert outcome(lockstep.wcc, tmp_path) == {1: 1, 2: 1, 3: 1, 4: 1}
 
 
 def test_pyiceberg_may_parse_a_location_alone(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
