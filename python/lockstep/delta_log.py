@@ -10,7 +10,8 @@ from typing import Any
 
 from .errors import UsageError
 
-ADDED = "num_added_files", "num_target_files_added", "numFilesAdded", "numRestoredFile"
+ADDED_BY_MERGE = "num_target_files_added"
+ADDED = "num_added_files", ADDED_BY_MERGE, "numFilesAdded", "numRestoredFile"
 REMOVED = "num_removed_files", "num_target_files_removed", "numFilesRemoved", "numRemovedFile"
 """deltalake begins a commit with these metrics, and then has a line for each file that they count."""
 
@@ -41,8 +42,10 @@ def _flaw(commit: Path) -> str | None:
         if not added + removed:
             return None
         found = Counter(action for line in lines for action in _as_object(line))
-    # Only some operations count the files of a change feed among those that they add.
-    is_whole = found["add"] + found["cdc"] >= added and found["remove"] >= removed
+    # Only some operations count the files of a change feed among those that they add. A merge also counts
+    # the lines that change the schema.
+    counted = ["add", "cdc", *(["metaData", "protocol"] if ADDED_BY_MERGE in metrics else [])]
+    is_whole = sum(found[action] for action in counted) >= added and found["remove"] >= removed
     return None if is_whole else "names fewer files than it counts"
 
 

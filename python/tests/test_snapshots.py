@@ -417,3 +417,19 @@ def test_no_operation_of_deltalakes_leaves_a_commit_that_seems_cut(tmp_path: Pat
     table.merge(ROWS, "s.src = t.src", source_alias="s", target_alias="t").when_matched_update_all().execute()
     table.delete("src = 2")
     assert components(tmp_path) == WITHOUT_THE_SECOND
+
+
+@pytest.mark.parametrize("kind", [pa.int64(), pa.timestamp("us")])
+def test_a_merge_that_adds_a_column_seems_damaged_only_if_it_lacks_a_file(
+    tmp_path: Path, kind: pa.DataType
+) -> None:
+    deltalake.write_deltalake(tmp_path, pa.table({"src": [1], "dst": [2]}))
+    # A time without a zone also changes the protocol.
+    rows = pa.table({"src": [2], "dst": [3], "seen": pa.array([5], kind)})
+    merge = deltalake.DeltaTable(tmp_path).merge(rows, "s.src = t.src", "s", "t", merge_schema=True)
+    merge.when_not_matched_insert_all().execute()
+    assert components(tmp_path) == {1: 1, 2: 1, 3: 1}
+    file = tmp_path / f"_delta_log/{1:020}.json"
+    file.write_text("".join(it for it in file.read_text().splitlines(True) if not it.startswith('{"add"')))
+    with pytest.raises(lockstep.UsageError, match="damaged"):
+        components(tmp_path)
