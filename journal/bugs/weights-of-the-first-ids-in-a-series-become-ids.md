@@ -11,6 +11,9 @@ Before `9897723f` such a Series was refused, unless it had a name.
 Distinct weights under another name, such as `likes`, still become ids, since pandas builds one and the same object from `{0: 3, 1: 1}` and from a frame's column `[3, 1]`.
 Commit `e0e9e337` judged by the name's last word alone. A tester found that it refused `frame["account"]` and took `visits_per_page` for ids, so that is undone.
 
+No rule about the data can do better. `Series({0: 3, 1: 1}, name="likes")` and `DataFrame({"likes": [3, 1]})["likes"]` pickle to the same bytes, so whatever reads or refuses one does so to the other.
+Nor does the graph decide: where its ids are 0, 1, 2 and so on, both the index and the values are vertices. What is left is to refuse every frame's column of integers whose name is not known for an id's, and such a column is the ordinary way to give seeds.
+
 **Test.** Cases of `test_seeds_that_could_be_ids_or_weights_are_refused`. `test_distinct_weights_in_a_named_series_are_no_ids` is expected to fail.
 
 **Cost.** Ids that repeat under a name such as `account` need `to_list()`.

@@ -134,3 +134,10 @@ fn a_header_of_numbers_above_small_ids_is_noticed() {
 fn a_bit_that_turns_one_digit_into_another_is_noticed() {
     assert_noticed("src,dst\n1,3\n", &[(1, 2, 1.0)]);
 }
+
+#[test]
+#[should_panic(expected = "read as another graph")]
+fn an_id_that_is_rounded_to_a_round_one_beside_its_neighbours_is_noticed() {
+    // C's `%g` writes both 1000000 and 1000001 so.
+    assert_noticed("src,dst\n999999,1e+06\n", &[(999_999, 1_000_001, 1.0)]);
+}
