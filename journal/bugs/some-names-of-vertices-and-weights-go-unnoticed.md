@@ -17,6 +17,6 @@ So the earlier rules are back, and each new sign is judged on its own. Keys such
 No rule about the data can do better. pyarrow writes the same bytes below `layover_minute=5` and `pickup_minute=5`, with the same values in the folders' names. To refuse every numeric key would refuse `day=1/`, which the manual of `eff07101` promises to read.
 Likewise `1,40,73` above `2,41,74` is both two vertices with their coordinates and two weighted edges. That no first id repeats is no sign, since that holds for every list of parents or of nearest neighbours.
 
-**Test.** `test_a_list_of_vertices_is_refused_beside_the_edges_of_its_name`, `test_edges_without_a_header_may_be_named_after_nodes`, `test_a_measure_in_whole_numbers_may_be_the_weight` and `test_a_key_that_divides_flights_or_prices_is_no_weight`. `test_a_weight_in_the_path_is_not_lost_for_its_unit` is expected to fail.
+**Test.** `test_a_list_of_vertices_is_refused_beside_the_edges_of_its_name`, `test_edges_without_a_header_may_be_named_after_nodes`, `test_a_measure_in_whole_numbers_may_be_the_weight` and `test_a_key_that_divides_flights_or_prices_is_no_weight`. `test_a_weight_in_the_path_is_not_lost_for_its_unit` and `test_a_list_of_vertices_is_not_read_as_edges_for_its_name` are expected to fail.
 
 **Cost.** Beside other inputs, edges in a file such as `all_new_nodes.csv` need a header, or `--columns` with `position:`.

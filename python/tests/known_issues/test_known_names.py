@@ -31,6 +31,18 @@ def test_a_weight_in_the_path_is_not_lost_for_its_unit(tmp_path: Path, measure: 
     demand((found := distances(measure)) in (None, {1: 0, 2: 5, 3: 12}), found)
 
 
+@known("some-names-of-vertices-and-weights-go-unnoticed")
+def test_a_list_of_vertices_is_not_read_as_edges_for_its_name(tmp_path: Path) -> None:
+    def distances(name: str) -> Any:
+        (folder := tmp_path / name).mkdir()
+        (folder / "roads.csv").write_text("1,2,5\n")
+        (folder / f"{name}.csv").write_text("1,40,73\n2,41,74\n")
+        return answer_unless_refused(lockstep.sssp, folder, 1)
+
+    assert distances("nodes") is None
+    demand((found := distances("node")) in (None, {1: 0, 2: 5}), found)
+
+
 @known("weights-of-the-first-ids-in-a-series-become-ids")
 @pytest.mark.parametrize("unknown", ["likes", 0])
 def test_distinct_weights_in_a_named_series_are_no_ids(unknown: str | int) -> None:
