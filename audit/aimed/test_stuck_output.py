@@ -1,0 +1,28 @@
+"""A job that has its answer, but cannot write it."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from rig import Rig, succeed, system
+
+# A committed job yields after one minute, and one that lacks workers after two.
+PATIENCE_SECONDS = 150
+KNOWN = pytest.mark.xfail(strict=True, reason="a-job-that-cannot-write-holds-up-the-queue")
+
+
+@pytest.mark.parametrize("fault", ["none", *(pytest.param(it, marks=KNOWN) for it in ["deleted", "full"])])
+def test_p41_a_job_that_waits_for_its_output_lets_the_next_have_its_workers(rig: Rig, fault: str) -> None:
+    Path("monday").mkdir()
+    if fault == "full":
+        system("mount -t tmpfs -o size=200k small monday")
+        rig.callback(system, "umount --lazy monday")
+    words = "checksum --input generated:web?scale=16 --iterations 1500 --job-id first --output monday/out"
+    succeed(f"submit {words} --store {rig.store}")
+    rig.until("first", lambda it: it["state"] == "running")
+    if fault == "deleted":
+        shutil.rmtree("monday")
+    rig.until("first", lambda it: it["state"] == "paused")
+    job = rig.submit("wcc --input generated:chain?length=100 --priority 9")
+    status = rig.until(job, lambda it: it["seconds"]["total"] > PATIENCE_SECONDS)
+    assert status["state"] == "done", status["reason"]

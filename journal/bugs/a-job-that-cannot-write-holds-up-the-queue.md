@@ -1,0 +1,15 @@
+# A job that cannot write its output holds up the whole queue
+
+**Harm:** hang. **Status:** open. **Found by:** a tester of the core.
+
+**How it showed.** A restore brought back a job that had finished, and that job waited for its token. It kept its workers, and the jobs behind it stayed queued until the check ended.
+The same happens if the folder above a running job's output is deleted, or if the output's disk is full. A job with a higher priority and a sound output was still queued after four minutes.
+
+**Cause.** `Job::step_attempt` ends an attempt for another job only while it loads or has stopped at a barrier. Past its last superstep it is left to finish, however long its members wait for storage.
+A job that is held up after its commit yields its workers after a minute, but nothing does that before the commit.
+
+**Fix.** None yet.
+
+**Test.** Two cases of `test_p41_a_job_that_waits_for_its_output_lets_the_next_have_its_workers` are expected to fail.
+
+**Cost.** None so far.
