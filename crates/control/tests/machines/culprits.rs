@@ -189,6 +189,61 @@ fn a_program_that_crashes_wherever_its_vertex_is_fails_its_job_in_three_attempts
 }
 
 #[test]
+fn a_crash_is_forgotten_only_once_the_job_has_passed_its_superstep() {
+    type Meanwhile = fn(&mut World);
+    let cases: [(Meanwhile, _); 3] = [
+        (World::open_store, Failed),
+        (|world| world.checkpoint(8), Failed),
+        (|world| world.advance_to(10), Paused),
+    ];
+    for (meanwhile, state) in cases {
+        let mut world = World::on_machines(2, 2, spec("out", 1));
+        world.checkpoint_on_peers(7);
+        world.advance_to(9);
+        world.complain(0, crash());
+        world.run(MOMENT);
+        world.assert_job(Running, 2, "");
+        meanwhile(&mut world);
+        world.run(2 * SECOND);
+        assert_eq!(world.status().checkpoint_superstep.is_some(), state == Failed);
+        world.complain(1, crash());
+        world.run(2 * TIMEOUT);
+        world.assert_job(state, 2, "an illegal instruction");
+    }
+}
+
+#[test]
+fn a_checkpoint_that_reaches_the_store_after_a_breakdown_does_not_excuse_it() {
+    let mut world = World::running(3, spec("out", 2));
+    world.checkpoint_on_peers(7);
+    world.kill_executor(1);
+    world.run(MOMENT);
+    world.open_store();
+    world.run(2 * SECOND);
+    assert_eq!(world.status().checkpoint_superstep, Some(7));
+    world.kill_executor(1);
+    world.run(MOMENT);
+    assert_eq!(world.member_names(), ["w0", "w2"]);
+}
+
+#[test]
+fn a_superstep_that_is_reported_after_a_breakdown_does_not_excuse_it() {
+    let mut world = World::running(3, spec("out", 2));
+    world.checkpoint(7);
+    // The members stay in their attempt for as long as the log does not take the next one.
+    world.hanging_prefix = Some("log");
+    world.kill_executor(1);
+    world.run(MOMENT);
+    world.advance_to(8);
+    world.answer_late();
+    world.run(MOMENT);
+    world.assert_job(Running, 2, "");
+    world.kill_executor(1);
+    world.run(MOMENT);
+    assert_eq!(world.member_names(), ["w0", "w2"]);
+}
+
+#[test]
 fn a_program_that_always_crashes_fails_its_job_although_no_other_machine_has_room_for_its_partitions() {
     for large in [1, 3] {
         let mut world = World::with_workers(0);

@@ -65,7 +65,8 @@ pub(super) struct Diagnosis {
     frontier: (Option<u64>, Option<u64>),
     /// The attempt in which the program or the input was first seen to go wrong, and the superstep, until the job has passed that.
     first_fatal: Option<(Attempt, Option<u64>)>,
-    /// This and the next five are since the job last advanced.
+    /// This and the next six are since the job last advanced.
+    first_failed: Option<Attempt>,
     failed_attempts: u32,
     attempts_with_losses: u32,
     has_failed_to_rebuild: bool,
@@ -227,6 +228,7 @@ impl Diagnosis {
         if evidence.failures.contains_key(&Kind::Refusal) {
             self.computed_at_refusal = computed;
         }
+        self.first_failed.get_or_insert(attempt.plan().attempt);
         self.failed_attempts += u32::from(evidence.own_failure.is_some());
         self.attempts_with_losses += u32::from(evidence.has_sudden_losses());
         // A breakdown may take the members' note of a failed rebuild with it, and must not count twice for that.
@@ -340,8 +342,8 @@ impl Diagnosis {
 
     fn note_progress(&mut self, record: &JobRecord, attempt: &LiveAttempt, computed: f64) {
         let reached = attempt.furthest().map(|progress| progress.superstep);
-        let saved = record.newest_checkpoint().map(|id| id.superstep);
-        let frontier = (reached.max(self.frontier.0), saved.max(self.frontier.1));
+        let saved = record.newest_checkpoint();
+        let frontier = (reached.max(self.frontier.0), saved.map(|id| id.superstep).max(self.frontier.1));
         self.first_fatal.take_if(|(_, superstep)| reached > *superstep);
         // A few more supersteps prove nothing, since it may be the saving of them that is refused.
         let has_passed =
@@ -349,10 +351,16 @@ impl Diagnosis {
         if has_passed || frontier.1 != self.frontier.1 {
             self.blames.remove(&Kind::Refusal);
         }
-        if std::mem::replace(&mut self.frontier, frontier) != frontier {
-            (self.failed_attempts, self.attempts_with_losses) = (0, 0);
+        // A report or an upload may end after its attempt has failed, but the work came before that failure.
+        let follows_failure = |doer: Attempt| Some(doer) > self.first_failed;
+        let has_computed = frontier.0 != self.frontier.0 && follows_failure(attempt.plan().attempt);
+        let has_saved = frontier.1 != self.frontier.1 && saved.is_some_and(|id| follows_failure(id.attempt));
+        self.frontier = frontier;
+        if has_computed || has_saved {
+            (self.first_failed, self.failed_attempts, self.attempts_with_losses) = Default::default();
             (self.has_failed_to_rebuild, self.links, self.misreads) = Default::default();
-            self.blames.retain(|&kind, _| kind == Kind::Refusal);
+            // A program may save a checkpoint on its way back to the superstep in which it crashes.
+            self.blames.retain(|&kind, _| kind == Kind::Refusal || (kind == Kind::Crash && !has_computed));
         }
     }
 
