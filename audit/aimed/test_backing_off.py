@@ -3,7 +3,6 @@
 from functools import partial
 from typing import Any
 
-import pytest
 from rig import Rig
 
 ENDLESS = "checksum --input generated:chain?length=3000 --iterations 100000000 --workers 1"
@@ -15,7 +14,6 @@ def runs_after(attempt: int, status: dict[str, Any]) -> bool:
     return bool(status["state"] == "running" and status["attempt"] > attempt)
 
 
-@pytest.mark.xfail(strict=True, reason="a-job-that-cannot-be-paused-passes-an-urgent-one")
 def test_an_urgent_job_is_tried_again_although_a_lesser_one_takes_no_checkpoints() -> None:
     with Rig() as rig:
         rig.add_coordinator("--failure-timeout 1s")

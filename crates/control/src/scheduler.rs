@@ -9,6 +9,7 @@
 //! | Could not run on the whole cluster | Are not held up |
 //! | Could run with the free workers and those that it may take back | Release what it needs, and do not start |
 //! | Needs workers that it may not take back | Start only if it may take theirs back later |
+//! | Lets others go first for a time | Start only if they can be paused |
 //!
 //! A job that runs short-handed has the first claim on the workers that it lacks, against jobs with less priority.
 //!
@@ -37,6 +38,8 @@ pub(crate) enum Demand {
         /// Whether it has been paused for so long that its lost workers would have restarted by now.
         is_overdue: bool,
     },
+    /// It lets others go first for a time, and will then want its workers back.
+    Later,
     /// It runs on fewer workers than it asked for.
     MoreWorkers {
         missing: usize,
@@ -84,6 +87,8 @@ pub(crate) struct QueuePosition<'a> {
     pub is_blocked: bool,
     /// Whether this job must give up the workers that it has.
     pub release: Preemption<'a>,
+    /// Whether another job lacks workers, and could start if this one let others go first.
+    pub has_taker: bool,
 }
 
 /// Whether a job is to give its workers up.
@@ -105,6 +110,8 @@ pub(crate) fn schedule<'a: 'f, 'f>(jobs: &[OpenJob<'a, 'f>], workers: &[PoolWork
     let mut releases = Vec::from_iter((0..jobs.len()).map(|job| pool.default_release(job)));
     // Each earlier job that waits for workers, and whether it allows backfill.
     let mut waiting: Vec<(&OpenJob, bool)> = Vec::new();
+    // The first earlier job that lets others go first.
+    let mut lender: Option<&OpenJob> = None;
     let mut grants = Vec::new();
     for (position, &job) in order.iter().enumerate() {
         let record = jobs[job].record;
@@ -112,8 +119,14 @@ pub(crate) fn schedule<'a: 'f, 'f>(jobs: &[OpenJob<'a, 'f>], workers: &[PoolWork
         let blocker = waiting
             .iter()
             .find(|(earlier, allows_backfill)| !allows_backfill || !earlier.may_preempt(record, u64::MAX));
-        let behind = blocker.or(waiting.first()).map(|(earlier, _)| &earlier.record.id);
-        let queue_position = QueuePosition { behind, is_blocked: blocker.is_some(), release: releases[job] };
+        let blocker = blocker.map(|it| it.0).or(lender.filter(|_| jobs[job].would_keep_workers()));
+        let behind = blocker.or(waiting.first().map(|it| it.0)).map(|earlier| &earlier.record.id);
+        let has_taker = order.iter().enumerate().any(|(other_position, &other)| {
+            let may_pass = other_position < position || !jobs[other].would_keep_workers();
+            other != job && jobs[other].wants_workers() && may_pass
+        });
+        let queue_position =
+            QueuePosition { behind, is_blocked: blocker.is_some(), release: releases[job], has_taker };
         grants.push(Grant { job, offer: pool.offer(job, queue_position.is_blocked), queue_position });
 
         let may_claim = !queue_position.is_blocked && !matches!(queue_position.release, Preemption::For(_));
@@ -130,13 +143,24 @@ pub(crate) fn schedule<'a: 'f, 'f>(jobs: &[OpenJob<'a, 'f>], workers: &[PoolWork
                 let victims = pool.reserve(job, missing, &order[position + 1..]);
                 victims.into_iter().for_each(|victim| releases[victim] = Preemption::For(&record.id));
             }
-            Demand::Workers { .. } | Demand::MoreWorkers { .. } | Demand::Nothing => {}
+            Demand::Later if pool.fits_with(job, &order) => lender = lender.or(Some(&jobs[job])),
+            Demand::Workers { .. } | Demand::MoreWorkers { .. } | Demand::Later | Demand::Nothing => {}
         }
     }
     grants
 }
 
 impl OpenJob<'_, '_> {
+    /// A checkup does not count, since it can borrow workers.
+    fn wants_workers(&self) -> bool {
+        self.lacks_workers && self.record.spec.checkup.is_none()
+    }
+
+    /// Whether it can neither be paused nor is sure to end soon, as a checkup is.
+    fn would_keep_workers(&self) -> bool {
+        !self.record.spec.saves_anything() && self.record.spec.checkup.is_none()
+    }
+
     /// Whether this job may pause a `later` one that has been running since this position of the log. Among equals, that is
     /// only so if the later one has passed this one while it waited.
     fn may_preempt(&self, later: &JobRecord, running_since: u64) -> bool {
@@ -200,7 +224,7 @@ impl<'p, 'a: 'f, 'f> Pool<'p, 'a, 'f> {
 
     fn default_release(&self, job: usize) -> Preemption<'a> {
         let mut others = self.jobs.iter().enumerate().filter(|&(other, _)| other != job);
-        match others.any(|(_, other)| other.lacks_workers && other.record.spec.checkup.is_none()) {
+        match others.any(|(_, other)| other.wants_workers()) {
             true => Preemption::IfStuck,
             false => Preemption::No,
         }

@@ -28,7 +28,7 @@ use super::placement::{self, PlacementOutcome, Placer, Replacement};
 use super::status::Meter;
 use crate::Tick;
 use crate::ledger::{Assignment, JobEvent, JobRecord};
-use crate::scheduler::{Demand, Preemption};
+use crate::scheduler::{Demand, Preemption, QueuePosition};
 
 /// Yielding costs a job the graph that its members hold in memory, so restarting workers get this long to return.
 const YIELD_AFTER_TIMEOUTS: u32 = 4;
@@ -228,9 +228,12 @@ impl Succession {
     /// Whether the job gets nowhere, and must leave its workers to others for now.
     fn must_back_off(&self, monitor: &Monitor, placer: &Placer) -> bool {
         let Placer { record, context, .. } = *placer;
-        context.queue_position.release == Preemption::IfStuck
-            && (monitor.keeps_losing_members() || (monitor.has_stalled() && !placer.can_spare(&[])))
-            && (!record.members().is_empty() || !self.has_backed_off(monitor, context))
+        let QueuePosition { release, has_taker, .. } = context.queue_position;
+        let is_in_the_way = match monitor.keeps_losing_members() {
+            true => has_taker,
+            false => release == Preemption::IfStuck && monitor.has_stalled() && !placer.can_spare(&[]),
+        };
+        is_in_the_way && (!record.members().is_empty() || !self.has_backed_off(monitor, context))
     }
 
     fn has_backed_off(&self, monitor: &Monitor, context: &Context) -> bool {
@@ -284,7 +287,8 @@ impl Succession {
             (Cause::Stalled, _) => (
                 "the job lets younger ones go first, and will then be tried again".to_owned(),
                 true,
-                Demand::Nothing,
+                // Losses may be none of the job's doing, so it keeps its claim on the workers.
+                if job.monitor.keeps_losing_members() { Demand::Later } else { Demand::Nothing },
             ),
         };
         meter.show(JobState::Paused, Some(format!("{reason}; {need}")));

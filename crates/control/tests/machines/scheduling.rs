@@ -265,6 +265,24 @@ fn a_job_whose_workers_keep_dying_lets_the_next_job_pass_and_is_tried_again() {
 }
 
 #[test]
+fn a_job_whose_workers_keep_dying_lets_only_jobs_pass_that_it_can_pause_again() {
+    for priority in [0, 1] {
+        let mut world = World::running(1, job("out", 1, priority));
+        world.submit("unsaved", JobSpec { checkpoint_every: Some(0), ..job("unsaved", 1, 0) });
+        for worker in 0..14 {
+            world.kill_worker(worker);
+            world.add_worker();
+            world.run(2 * TIMEOUT);
+            assert_eq!(states(&mut world, ["job", "unsaved"]), [Running, Queued]);
+        }
+        submit(&mut world, "next", 1, 0);
+        kill_members_until_the_next_job_runs(&mut world, 0);
+        finish(&mut world, "next");
+        assert_eq!(states(&mut world, ["job", "unsaved"]), [Running, Queued]);
+    }
+}
+
+#[test]
 fn losses_cost_a_job_no_turn_if_it_advances_between_them() {
     let mut world = World::running(1, job("out", 1, 0));
     submit(&mut world, "next", 1, 0);
