@@ -5,8 +5,12 @@ import subprocess
 from contextlib import suppress
 from pathlib import Path
 
-from sites import SHORT, Site, do, status, submit
+from sites import CHAIN, SHORT, Site, attempt, do, status, submit
 from sites import site as site
+from support import wait_until
+
+import lockstep
+from lockstep import Messages, Vertex
 
 
 def on_a_bad_sector(file: Path) -> str:
@@ -27,6 +31,35 @@ def test_a_listing_on_a_bad_sector_is_replaced_by_its_copy(site: Site) -> None:
     site.start("worker --store store --threads 1", faulty)
     do("lockstep wait ranks --store store")
     assert status("ranks")["attempt"] > 1
+
+
+def submit_code_on_a_bad_sector() -> None:
+    @lockstep.program()
+    def halt(v: Vertex[int, int], messages: Messages[int]) -> None:
+        v.vote_to_halt()
+
+    halt.compile("halt.so")
+    submit(f"halt.so --input {CHAIN}")
+    (code,) = Path("store/jobs").rglob("code/*")
+    os.link(code, "bad")
+
+
+def test_a_job_whose_code_nobody_can_read_fails(site: Site) -> None:
+    faulty = on_a_bad_sector(Path("bad"))
+    site.start("coordinator --store store --failure-timeout 1s", faulty)
+    submit_code_on_a_bad_sector()
+    site.start("worker --store store --threads 1", faulty)
+    assert "cannot fetch the program's code" in attempt("lockstep wait ranks --store store").stderr
+    assert status("ranks")["state"] == "failed"
+
+
+def test_a_worker_that_alone_cannot_read_a_jobs_code_is_replaced(site: Site) -> None:
+    site.lead(options="--failure-timeout 1s")
+    submit_code_on_a_bad_sector()
+    site.start("worker --store store --threads 1", on_a_bad_sector(Path("bad")))
+    wait_until(lambda: "code, which is in the store" in (status("ranks")["reason"] or ""))
+    site.work()
+    do("lockstep wait ranks --store store")
 
 
 def test_a_leader_whose_log_nobody_reads_runs_its_jobs(site: Site) -> None:

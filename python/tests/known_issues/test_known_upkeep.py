@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pytest
 from sites import (
-    CHAIN,
     SHORT,
     Site,
     attempt,
@@ -17,12 +16,8 @@ from sites import (
 )
 from sites import site as site
 from support import wait_until
-from test_machine_faults import on_a_bad_sector
-from test_store_tools import happens_within, migrate_in_place, unpack
 from test_store_tools import isolated as isolated
-
-import lockstep
-from lockstep import Messages, Vertex
+from test_store_tools import migrate_in_place, unpack
 
 
 class BrokenPromise(Exception):
@@ -91,20 +86,6 @@ def test_a_queued_job_does_not_vanish_unnoticed_with_its_entry_its_history_and_t
         lambda: successor.poll() is not None or attempt("lockstep status --store store").returncode == 0
     )
     demand(successor.poll() == 1, "the shorter log is served")
-
-
-@known("bad-sector-under-a-jobs-code-or-listing")
-def test_a_job_whose_code_nobody_can_read_fails(site: Site) -> None:
-    @lockstep.program()
-    def halt(v: Vertex[int, int], messages: Messages[int]) -> None:
-        v.vote_to_halt()
-
-    halt.compile("halt.so")
-    site.lead(options="--failure-timeout 1s")
-    submit(f"halt.so --input {CHAIN}")
-    (code,) = Path("store/jobs").rglob("code/*")
-    site.start("worker --store store --threads 1", on_a_bad_sector(code))
-    demand(happens_within(20, lambda: status("ranks")["state"] == "failed"), status("ranks")["reason"])
 
 
 @known("an-upgrade-fails-a-job-whose-input-is-away")

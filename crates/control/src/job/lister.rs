@@ -123,14 +123,23 @@ impl Lister<'_> {
     }
 }
 
-/// Reads one copy of a listing through any outage. A copy that its disk keeps failing to read counts as lost.
+/// Reads one copy of a listing.
 pub(super) async fn read_listing(io: &Io, store_url: &str, path: &str) -> Result<Bytes, Error> {
-    let (store, mut failures) = (io.store(store_url), Streak::default());
+    let store = io.store(store_url);
+    read_or_give_up(io, || store.get(path)).await
+}
+
+/// Repeats a read through any outage. A file that its disk keeps failing to read counts as missing.
+pub(super) async fn read_or_give_up<T, F: Future<Output = Result<T, Error>>>(
+    io: &Io,
+    read: impl FnMut() -> F,
+) -> F::Output {
+    let mut failures = Streak::default();
     let is_bad = |error: &Error| error.fault() == StorageFault::BadSector;
     let is_final =
         |it: &Error| failures.exceeds(io, is_bad(it), LOSS_TIMEOUT) || !matches!(it, Error::Unavailable(_));
     let as_loss = |error| if is_bad(&error) { Error::NotFound(error.to_string()) } else { error };
-    io.retry_unless(is_final, || store.get(path)).await.map_err(as_loss)
+    io.retry_unless(is_final, read).await.map_err(as_loss)
 }
 
 pub(super) fn check_same(found: Fingerprint, pinned: Fingerprint, cause: &str) -> Result<(), Error> {

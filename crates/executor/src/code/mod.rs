@@ -39,7 +39,7 @@ impl CodeFile {
         code: Code,
     ) -> Result<CodeFile> {
         let (store, path) = (open_store(resources)?, lockstep_store::code::path(job_folder, code.hash));
-        let head = || store.head(&path).map_err(|error| failure::of_code(error, path.clone()));
+        let head = || store.head(&path).map_err(|error| failure::of_code(error, &path, &assignment.bad_sectors));
         let bytes = assignment.retry(Need::Essential, head)?.bytes;
         let fetch_to = |file| CodeFile::fetch_to(file, assignment, &store, &path, code, resources.build);
         if code.kind == CodeKind::Executable
@@ -78,7 +78,7 @@ impl CodeFile {
                 {
                     // A repeated submission writes the code again.
                     Err(lockstep_store::Error::Changed(_)) => assignment.check()?,
-                    Err(error) => return Err(failure::of_code(error, path.into())),
+                    Err(error) => return Err(failure::of_code(error, path, &assignment.bad_sectors)),
                     Ok(()) => return written.map_err(unfit),
                 }
             }

@@ -1,7 +1,11 @@
 //! What the errors of the store and of the input mean for an attempt.
 
+use std::time::Instant;
+
 use lockstep_engine::Error;
-use lockstep_protocol::{FailureReason, Footprint, InputFault, Rank, abridged};
+use lockstep_protocol::{FailureReason, Footprint, InputFault, Rank, StorageFault, abridged};
+
+use super::bad_sectors::BadSectors;
 
 pub fn of_store(error: lockstep_store::Error) -> Error {
     match error.after_contact() {
@@ -36,12 +40,15 @@ pub fn of_checkpoint(error: lockstep_store::Error, rank: Rank) -> Error {
     }
 }
 
-/// No attempt can do without the program's code, whose path in the store is given.
-pub fn of_code(error: lockstep_store::Error, path: String) -> Error {
+/// No attempt can do without the program's code, whose path in the store is given. If that is missing or stays
+/// unreadable, the fault may be this machine's, so the leader tries it too.
+pub fn of_code(error: lockstep_store::Error, path: &str, bad_sectors: &BadSectors) -> Error {
     let why = format!("cannot fetch the program's code: {error}; submit the job again");
-    match error {
-        lockstep_store::Error::Refused(_) | lockstep_store::Error::Unavailable(_) => of_store(error),
-        lockstep_store::Error::NotFound(_) => Error::FailureReason(FailureReason::CodeMissing { path, why }),
+    let is_out_of_sight =
+        matches!(error, lockstep_store::Error::NotFound(_)) || error.fault() == StorageFault::BadSector;
+    match bad_sectors.judge(Instant::now(), path, error) {
+        error @ (lockstep_store::Error::Refused(_) | lockstep_store::Error::Unavailable(_)) => of_store(error),
+        _ if is_out_of_sight => Error::FailureReason(FailureReason::CodeMissing { path: path.to_owned(), why }),
         _ => Error::fatal(why),
     }
 }

@@ -23,13 +23,13 @@ use super::silence::Silences;
 use super::slow_links::SlowLinks;
 use super::verdict::{Eviction, Health, Verdict};
 use crate::Tick;
-use crate::io::Task;
+use crate::io::{Io, Task};
 use crate::job::attempt::LiveAttempt;
 use crate::job::checkpoints::{self, Findings};
 use crate::job::context::Context;
 use crate::job::placement::{Crowding, Exclusions, Placer};
 use crate::job::status::Meter;
-use crate::job::{input, preemption};
+use crate::job::{input, lister, preemption};
 use crate::ledger::{JobRecord, Tally};
 use crate::scheduler::Preemption;
 
@@ -305,11 +305,11 @@ impl Diagnosis {
         let graph = || attempt.plan().graph.iter().map(|file| &file.path);
         let search = self.search.get_or_insert_with(|| {
             let code = complaints.iter().find_map(|(_, missed)| match missed {
-                Missed::Code { path, .. } => Some(*path),
+                Missed::Code { path, .. } => Some(String::clone(path)),
                 _ => None,
             });
-            let paths = checkpoint().chain(graph()).chain(code).cloned().collect();
-            Task::start(context.io, |io| checkpoints::look(io, context.config.store_url.clone(), paths))
+            let paths = checkpoint().chain(graph()).cloned().collect();
+            Task::start(context.io, |io| look_for(io, context.config.store_url.clone(), paths, code))
         });
         let obstacle = search.obstacle();
         let Some(findings) = search.poll() else {
@@ -403,6 +403,17 @@ enum Missed<'a> {
     Checkpoint,
     Graph,
     Code { path: &'a String, why: &'a String },
+}
+
+/// Code has only one copy, and a member also misses it if it lies on a bad sector. So that is read, and not just looked for.
+async fn look_for(io: Io, store_url: String, saved: Vec<String>, code: Option<String>) -> Findings {
+    let store = io.store(&store_url);
+    let mut findings = checkpoints::look(io.clone(), store_url, saved).await;
+    if let Some(path) = code {
+        let read = lister::read_or_give_up(&io, || store.checksum(&path)).await;
+        findings.push((path, !matches!(read, Err(Error::NotFound(_)))));
+    }
+    findings
 }
 
 fn explain_failure(kind: Kind, (rank, what): &Eviction, attempts: usize, attempt: &LiveAttempt) -> String {
