@@ -273,8 +273,13 @@ pub(crate) struct Streak(Option<Tick>);
 impl Streak {
     /// Notes whether the condition `holds` now, and returns whether it has done so for longer than `limit`.
     pub fn exceeds(&mut self, io: &Io, holds: bool, limit: Duration) -> bool {
+        self.extend(io, holds).is_some_and(|lasted| lasted > limit)
+    }
+
+    /// Notes whether the condition `holds` now, and if so returns for how long it has.
+    pub fn extend(&mut self, io: &Io, holds: bool) -> Option<Duration> {
         self.0 = self.0.or(Some(io.now())).filter(|_| holds);
-        self.0.is_some_and(|since| io.now() > since + limit)
+        self.0.map(|since| io.now() - since)
     }
 }
 

@@ -227,6 +227,9 @@ pub struct Waited {
     pub holders_ms: u64,
     pub build_ms: u64,
     pub stored_file_ms: u64,
+    /// For how long the storage has refused the attempt's output since its commit.
+    #[serde(default)]
+    pub refusal_ms: u64,
 }
 
 /// A checkpoint that has been protected, and the workers that then had its files. It may have lost some since.

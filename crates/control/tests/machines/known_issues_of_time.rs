@@ -1,11 +1,9 @@
 //! The README's known issues in which a job loses work or waits too long. Each test is expected to fail at its last assertion.
 
 use lockstep_control::GRACE;
-use lockstep_protocol::JobState::{Failed, Running};
-use lockstep_protocol::{Build, Request};
-use lockstep_store::Error;
+use lockstep_protocol::JobState::Running;
+use lockstep_protocol::Build;
 
-use crate::output::{committed, is_copy_to};
 use crate::world::*;
 
 /// Three members and a spare are five supersteps past a checkpoint.
@@ -57,24 +55,4 @@ fn a_job_resumes_from_its_checkpoint_when_all_processes_are_upgraded() {
     world.add_coordinator_with(|config| config.build = build);
     (0..4).for_each(|_| _ = world.add_worker_with(|config| config.build = build));
     assert_eq!(superstep_after_settling(world), 4, "the job starts over");
-}
-
-#[test]
-#[should_panic(expected = "the cancellation is refused by 2 coordinators")]
-fn a_committed_job_that_has_been_refused_for_15_minutes_can_be_cancelled_beside_a_standby() {
-    for coordinators in [1, 2] {
-        let mut world = committed();
-        (1..coordinators).for_each(|_| _ = world.add_coordinator());
-        world.storage.meddler = Some(|url, call| {
-            is_copy_to(url, call, "/out/part-00001").then(|| Err(Error::Refused("denied".into())))
-        });
-        world.run(16 * 60 * SECOND);
-        (0..coordinators).for_each(|it| _ = world.send(it, Request::Cancel(id("job").into())));
-        world.run(30 * SECOND);
-        assert_eq!(
-            world.status().state,
-            Failed,
-            "the cancellation is refused by {coordinators} coordinators"
-        );
-    }
 }

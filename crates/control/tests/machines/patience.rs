@@ -2,8 +2,10 @@
 
 use lockstep_protocol::JobState::{Failed, Paused, Running};
 use lockstep_protocol::{FailureReason, InputFault, JobSpec, Request};
+use lockstep_store::Error;
 
 use crate::culprits::keep_complaining;
+use crate::output::{committed, is_copy_to};
 use crate::world::*;
 
 fn faults_of_others() -> [FailureReason; 4] {
@@ -139,4 +141,21 @@ fn a_member_that_now_and_then_overlooks_other_files_on_its_disk_fails_no_job() {
         keep_complaining(&mut world, &[0], FailureReason::Overflow("amiss".into()), 1);
     }
     assert_eq!(world.status().state, Running);
+}
+
+#[test]
+fn a_committed_job_that_has_been_refused_for_15_minutes_can_be_cancelled_beside_a_standby() {
+    for coordinators in [1, 2, 3] {
+        let mut world = committed();
+        (1..coordinators).for_each(|_| _ = world.add_coordinator());
+        world.storage.meddler = Some(|url, call| {
+            is_copy_to(url, call, "/out/part-00001").then(|| Err(Error::Refused("denied".into())))
+        });
+        world.run(14 * 60 * SECOND);
+        assert_refused(world.ask(Request::Cancel(id("job").into())), "its output is committed");
+        world.run(2 * 60 * SECOND);
+        (0..coordinators).for_each(|it| _ = world.send(it, Request::Cancel(id("job").into())));
+        world.run(30 * SECOND);
+        assert_eq!(world.status().state, Failed, "with {coordinators} coordinators");
+    }
 }

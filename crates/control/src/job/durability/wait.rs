@@ -69,7 +69,7 @@ impl RecoveryWaits {
         ];
         let [holders_ms, build_ms, stored_file_ms] = waits.map(|(it, _)| it.waited.as_millis() as u64);
         let is_due = waits.iter().any(|&(it, logged_ms)| !it.is_logged_as(logged_ms, context));
-        is_due.then_some(Waited { holders_ms, build_ms, stored_file_ms })
+        is_due.then_some(Waited { holders_ms, build_ms, stored_file_ms, ..logged })
     }
 }
 

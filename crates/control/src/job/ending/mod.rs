@@ -26,10 +26,10 @@ use super::status::Meter;
 use crate::Tick;
 use crate::io::{Io, Task};
 use crate::job::context::Context;
-use crate::ledger::{JobEvent, JobRecord, Remains, Stage};
+use crate::ledger::{JobEvent, JobRecord, Remains, Stage, Waited};
 use crate::output::aftermath::Creation;
 use crate::output::marker::Marker;
-use crate::output::patience::Patience;
+use crate::output::patience::{self, Patience};
 use crate::output::publication::{Escape, Publication, Setback};
 use crate::output::receipt::Receipt;
 use crate::output::retraction::{self, RetractionCause};
@@ -46,6 +46,9 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// How long a committed job keeps its workers from other jobs while its output holds it up.
 const YIELD_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Coordinators take turns at a job that is refused, so the log learns in such steps how long that has lasted.
+const LOGGED_REFUSAL_STEP: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Ending {
@@ -72,6 +75,13 @@ impl Ending {
     /// Whether its storage has refused it for so long that a cancellation makes it give up, and fail.
     pub fn is_overdue(&self) -> bool {
         self.publication.is_some() && !self.gives_up && self.patience.is_overdue()
+    }
+
+    /// Returns what is to take the place of the `logged`, if anything.
+    fn news_of_refusals(&self, logged: Waited) -> Option<JobEvent> {
+        let refused_for = self.patience.refused_for()?.min(patience::TIMEOUT + LOGGED_REFUSAL_STEP);
+        let is_due = refused_for.abs_diff(Duration::from_millis(logged.refusal_ms)) >= LOGGED_REFUSAL_STEP;
+        is_due.then_some(JobEvent::Waited(Waited { refusal_ms: refused_for.as_millis() as u64, ..logged }))
     }
 
     /// This is called in every step, since late files come between a retraction and whatever follows it.
@@ -105,6 +115,8 @@ impl Ending {
             if let Some(reason) = &record.spoilt_by {
                 return Some(JobEvent::failure(reason.clone()));
             }
+            let waited = record.attempt.as_ref().map(|it| it.waited).unwrap_or_default();
+            let is_first_try = self.markers.is_empty();
             let marker = &record.commit.as_ref().expect("the job is committed").marker;
             if self.markers.last() != Some(marker) {
                 self.markers.push(marker.clone());
@@ -116,7 +128,10 @@ impl Ending {
                 _ => Creation::InDoubt,
             };
             let (_, publication) = self.publication.get_or_insert_with(|| {
-                self.patience = Patience::new(!self.gives_up);
+                self.patience = match is_first_try && !self.gives_up {
+                    true => Patience::after(Duration::from_millis(waited.refusal_ms)),
+                    false => Patience::new(!self.gives_up),
+                };
                 let tenure = Tenure::of(context.config, record).with_patience(&self.patience);
                 (
                     record.stage.clone(),
@@ -130,7 +145,8 @@ impl Ending {
             let Some(result) = result else {
                 let is_in_the_way =
                     context.queue_position.release != Preemption::No && !record.members().is_empty();
-                return (is_in_the_way && io.has_reached(since + YIELD_TIMEOUT)).then_some(JobEvent::Yielded);
+                let yields = is_in_the_way && io.has_reached(since + YIELD_TIMEOUT);
+                return yields.then_some(JobEvent::Yielded).or_else(|| self.news_of_refusals(waited));
             };
             return Some(result.unwrap_or_else(|error| JobEvent::failure(error.to_string())));
         }
