@@ -49,7 +49,8 @@ impl Patience {
         if !is_refusal {
             self.inherited.take();
         }
-        self.refused_for.set(Some(self.inherited.get() + refusals.extend(io, is_refusal).unwrap_or_default()));
+        self.refused_for
+            .set(Some(self.inherited.get() + refusals.extend(io, is_refusal).unwrap_or_default()));
         self.is_overdue() && !self.is_endless.get()
     }
 }

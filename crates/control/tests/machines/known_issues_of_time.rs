@@ -1,8 +1,8 @@
 //! The README's known issues in which a job loses work or waits too long. Each test is expected to fail at its last assertion.
 
 use lockstep_control::GRACE;
-use lockstep_protocol::JobState::Running;
 use lockstep_protocol::Build;
+use lockstep_protocol::JobState::Running;
 
 use crate::world::*;
 

@@ -39,7 +39,8 @@ impl CodeFile {
         code: Code,
     ) -> Result<CodeFile> {
         let (store, path) = (open_store(resources)?, lockstep_store::code::path(job_folder, code.hash));
-        let head = || store.head(&path).map_err(|error| failure::of_code(error, &path, &assignment.bad_sectors));
+        let head =
+            || store.head(&path).map_err(|error| failure::of_code(error, &path, &assignment.bad_sectors));
         let bytes = assignment.retry(Need::Essential, head)?.bytes;
         let fetch_to = |file| CodeFile::fetch_to(file, assignment, &store, &path, code, resources.build);
         if code.kind == CodeKind::Executable

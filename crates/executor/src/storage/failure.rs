@@ -47,8 +47,12 @@ pub fn of_code(error: lockstep_store::Error, path: &str, bad_sectors: &BadSector
     let is_out_of_sight =
         matches!(error, lockstep_store::Error::NotFound(_)) || error.fault() == StorageFault::BadSector;
     match bad_sectors.judge(Instant::now(), path, error) {
-        error @ (lockstep_store::Error::Refused(_) | lockstep_store::Error::Unavailable(_)) => of_store(error),
-        _ if is_out_of_sight => Error::FailureReason(FailureReason::CodeMissing { path: path.to_owned(), why }),
+        error @ (lockstep_store::Error::Refused(_) | lockstep_store::Error::Unavailable(_)) => {
+            of_store(error)
+        }
+        _ if is_out_of_sight => {
+            Error::FailureReason(FailureReason::CodeMissing { path: path.to_owned(), why })
+        }
         _ => Error::fatal(why),
     }
 }
