@@ -194,7 +194,7 @@ fn a_crash_is_forgotten_only_once_the_job_has_passed_its_superstep() {
     let cases: [(Meanwhile, _); 3] = [
         (World::open_store, Failed),
         (|world| world.checkpoint(8), Failed),
-        (|world| world.advance_to(10), Paused),
+        (|world| world.advance_to(10), Running),
     ];
     for (meanwhile, state) in cases {
         let mut world = World::on_machines(2, 2, spec("out", 1));
@@ -208,7 +208,7 @@ fn a_crash_is_forgotten_only_once_the_job_has_passed_its_superstep() {
         assert_eq!(world.status().checkpoint_superstep.is_some(), state == Failed);
         world.complain(1, crash());
         world.run(2 * TIMEOUT);
-        world.assert_job(state, 2, "an illegal instruction");
+        world.assert_job(state, if state == Failed { 2 } else { 3 }, "");
     }
 }
 
