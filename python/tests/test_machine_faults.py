@@ -1,16 +1,20 @@
 """A cluster whose machine cannot read a file of the store, or has stopped reading a log."""
 
 import os
+import shutil
 import subprocess
 from contextlib import suppress
 from pathlib import Path
 
-from sites import CHAIN, SHORT, Site, attempt, do, status, submit
+import pytest
+from sites import CHAIN, SHORT, Site, attempt, do, status, stop, submit
 from sites import site as site
 from support import wait_until
 
 import lockstep
 from lockstep import Messages, Vertex
+
+needs_strace = pytest.mark.skipif(not shutil.which("strace"), reason="strace plays the faulty disk")
 
 
 def on_a_bad_sector(file: Path) -> str:
@@ -33,7 +37,9 @@ def test_a_listing_on_a_bad_sector_is_replaced_by_its_copy(site: Site) -> None:
     assert status("ranks")["attempt"] > 1
 
 
-def submit_code_on_a_bad_sector() -> None:
+def submit_code_on_a_bad_sector() -> str:
+    """Returns the words that go before a command whose reads of the code must fail."""
+
     @lockstep.program()
     def halt(v: Vertex[int, int], messages: Messages[int]) -> None:
         v.vote_to_halt()
@@ -41,22 +47,25 @@ def submit_code_on_a_bad_sector() -> None:
     halt.compile("halt.so")
     submit(f"halt.so --input {CHAIN}")
     (code,) = Path("store/jobs").rglob("code/*")
-    os.link(code, "bad")
+    fault = f"-P {code.resolve()} -e trace=pread64 -e inject=pread64:error=EIO"
+    return f"strace -f --seccomp-bpf -o /dev/null {fault} setpriv --pdeathsig KILL"
 
 
+@needs_strace
 def test_a_job_whose_code_nobody_can_read_fails(site: Site) -> None:
-    faulty = on_a_bad_sector(Path("bad"))
+    leader = site.lead()
+    faulty = submit_code_on_a_bad_sector()
+    stop(leader)
     site.start("coordinator --store store --failure-timeout 1s", faulty)
-    submit_code_on_a_bad_sector()
     site.start("worker --store store --threads 1", faulty)
     assert "cannot fetch the program's code" in attempt("lockstep wait ranks --store store").stderr
     assert status("ranks")["state"] == "failed"
 
 
+@needs_strace
 def test_a_worker_that_alone_cannot_read_a_jobs_code_is_replaced(site: Site) -> None:
     site.lead(options="--failure-timeout 1s")
-    submit_code_on_a_bad_sector()
-    site.start("worker --store store --threads 1", on_a_bad_sector(Path("bad")))
+    site.start("worker --store store --threads 1", submit_code_on_a_bad_sector())
     wait_until(lambda: "code, which is in the store" in (status("ranks")["reason"] or ""))
     site.work()
     do("lockstep wait ranks --store store")
