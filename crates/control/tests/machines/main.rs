@@ -8,6 +8,7 @@ mod culprits;
 mod endings;
 mod extremes;
 mod former_members;
+mod giving_up;
 mod handover;
 mod history;
 mod hung_calls;

@@ -65,6 +65,15 @@ fn two_slow_machines_leave_one_at_a_time_and_stay_out_although_the_first_move_al
 }
 
 #[test]
+fn two_lossy_machines_go_though_a_superstep_takes_seconds() {
+    let mut job = eight(8);
+    (job.hosts[2], job.hosts[5]) = (LOSSY, LOSSY);
+    (0..2).for_each(|_| assert!(job.run(10).is_some()));
+    assert_eq!(job.run(20), None);
+    assert_eq!(job.machines(), [0, 1, 3, 4, 6, 7]);
+}
+
+#[test]
 fn a_new_leader_knows_that_a_quarter_of_the_machines_have_been_left_out() {
     let mut job = NetworkJob::of(World::on_machines(10, 10, spec("out", 8)), vec![HOST; 10]);
     for machine in [2, 5] {

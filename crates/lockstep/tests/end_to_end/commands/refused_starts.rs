@@ -38,10 +38,17 @@ fn a_run_ends_rightly_or_says_why_not_whichever_thread_does_not_start() {
 
 #[test]
 fn a_process_whose_first_request_to_a_bucket_finds_no_thread_goes_on_to_use_the_bucket() {
-    let site = site_that_refuses("coordinator thread 4", S3Server::shared().env());
-    let coordinator = site.spawn(&format!("coordinator --store {}", S3Server::shared().new_bucket_url()));
-    coordinator.await_log("leading in term 1");
-    assert!(site.path("refused").exists());
+    // A coordinator cannot do without the threads that precede the bucket's, so the test notices if their number changes.
+    const BUCKETS_FIRST: usize = 4;
+    side_by_side([BUCKETS_FIRST - 1, BUCKETS_FIRST], |nth| {
+        let site = site_that_refuses(&format!("coordinator thread {nth}"), S3Server::shared().env());
+        let coordinator = site.spawn(&format!("coordinator --store {}", S3Server::shared().new_bucket_url()));
+        match nth {
+            BUCKETS_FIRST => coordinator.await_log("leading in term 1"),
+            _ => _ = coordinator.finish().exited_with(1, &["cannot start a thread"]),
+        }
+        assert!(site.path("refused").exists());
+    });
 }
 
 #[test]

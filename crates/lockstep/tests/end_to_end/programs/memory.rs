@@ -224,6 +224,8 @@ fn four_tied_paths_at_every_vertex_are_refused_within_the_limit_and_fit_the_advi
     site.write("edges", format!("0 4 4\n1 4 3\n2 4 2\n3 4 1\n6 5 1e19\n{leaves}"));
     site.write("seeds", lines(4, |id| id.to_string()));
     let mut cluster = small.start(&site, "store", 1);
+    site.write("untied", format!("0 4 4\n1 4 3\n2 4 2\n3 4 1\n6 5 1\n{leaves}"));
+    small.assert_kept(&ending(&cluster, "sssp --nearest --seeds seeds --input untied --output untied-out"));
     let job = cluster.submit("sssp --nearest --seeds seeds --input edges --output out");
     follow_advice(&mut cluster, &job, small);
 }
