@@ -9,7 +9,7 @@ It keeps to the limit if those vertices are far apart. A hub that added as many 
 
 **Fix.** None yet.
 
-**Test.** `test_p62_added_edges_stay_within_the_memory_limit`, which is expected to fail for neighbouring vertices.
+**Test.** `test_added_edges_stay_within_the_memory_limit`, which is expected to fail for neighbouring vertices.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** None yet. An attempt had `native/src/arena.rs` reserve each piece beyond a call's first MiB, and guarded every superstep rather than only those of growing values. A call that wanted 800 MB then stopped at 161.3 MiB under a limit of 160, so it was not kept.
 
-**Test.** There is none yet.
+**Test.** `test_the_list_of_one_call_stays_within_the_memory_limit` is expected to fail for a long list.
 
 **Cost.** None.

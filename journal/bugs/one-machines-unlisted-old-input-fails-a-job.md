@@ -10,4 +10,4 @@
 
 **Test.** `an_idle_machine_vouches_for_the_input_of_a_job_that_runs_on_one_other`.
 
-**Cost.** The protocol has changed, and the question waits for the next heartbeat. A cluster of one machine has nobody to ask, and cannot tell an old copy from a changed input.
+**Cost.** The protocol has changed, and the question waits for the next heartbeat. A cluster of one machine has nobody to ask, so [that case is open](an-old-input-fails-a-job-on-the-only-machine.md).

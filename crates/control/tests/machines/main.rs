@@ -15,6 +15,7 @@ mod hung_calls;
 mod input;
 mod known_issues;
 mod known_issues_of_time;
+mod known_issues_of_workers;
 mod last_copies;
 mod leadership;
 mod log_faults;
