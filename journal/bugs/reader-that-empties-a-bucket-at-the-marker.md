@@ -7,7 +7,7 @@
 **Cause.** A bucket keeps no trace of an object that has gone. The store looks at a copy after the server has reported it, and a marker that was gone by then counted as one that had never stood.
 A new leader assumed the same of its predecessor's marker, even on a disk. A leader that has seen its marker cannot know when a part went.
 
-**Fix.** A missing part is not written again if anything points to a reader: the server has reported the marker, all parts have gone while a marker was in doubt, or a disk shows that the marker has been linked.
+**Fix.** A missing part is not written again if anything points to a reader: the server has reported the marker, all parts have gone or a stranger's file has come while a marker was in doubt, or a disk shows that the marker has been linked.
 None of that is proof, so the job fails, and leaves the other parts to the reader. A second copy now takes a fault as well: the leader dies or loses the server's reply at the marker, and its next listing finds the reader halfway.
 
 **What is left.** We tried failing whenever a marker was in doubt. That broke seven tests of the promise that a lost part is written again, in which the marker's copy hangs and a part is lost. The bucket holds the same objects in both cases, so no rule keeps both promises.

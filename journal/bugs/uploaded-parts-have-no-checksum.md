@@ -1,6 +1,6 @@
 # Parts on S3 have no checksum, so a move vouches for another job's output
 
-**Harm:** a wrong answer, and sound outputs that are disowned. **Status:** open. **Found by:** a tester of the operator's tools.
+**Harm:** a wrong answer, and sound outputs that are disowned. **Status:** fixed, but for a sound output that a restore disowns. **Found by:** a tester of the operator's tools.
 
 **How it showed.** All of these take two workers or more, and none shows with one.
 
@@ -10,8 +10,13 @@
 
 **Cause.** `seal` in `crates/executor/src/output.rs` records no checksum for a part that waits as an upload, which all but the first do. So `find_output` in `crates/node/src/coordinator/relocation.rs` accepts any files of the right sizes at a new URL, and none at the old one. `was_taken` in `crates/control/src/output/aftermath.rs` cannot recognise such a part under another name.
 
-**Fix.** None yet.
+**Fix.** The commit has the checksum of each upload too, which its writer had computed anyway. It is used only where a part's version or origin no longer tells, so publishing reads nothing more.
+An output whose commit lacks checksums is recognised only in a client's folder, into which no other job writes.
 
-**Test.** Three cases in `audit/aimed/test_uploaded_parts.py` pass with one worker, and are expected to fail with two.
+**Test.** `an_output_in_a_bucket_is_known_by_its_content_after_its_store_has_moved`, `a_reader_may_rename_a_part_that_was_an_upload`, and two cases in `audit/aimed/test_uploaded_parts.py`.
 
-**Cost.** None.
+**Cost.** The log has a further field. After a move of a store on S3, the first coordinator reads the outputs in it. One that `eff07101` wrote there counts as changed, as it did under that release.
+
+**What is left.** If a bucket's store is restored at its own URL, and holds nothing of Python's, a finished output in it still counts as changed. Its files are untouched, and the same happens to any output outside the store that is copied back.
+A coordinator looks for such outputs only if it knows that the store holds some, and a bucket's top cannot be sampled like a folder's. Looking at every start would read the log twice, and [a slow start has cost work before](a-rollout-outruns-a-long-log.md).
+`test_p305_an_output_in_a_store_outlasts_a_restore_of_its_bucket` is expected to fail with two workers.

@@ -85,7 +85,13 @@ pub fn write(
 /// version is certainly that of what was written.
 pub fn seal(staging: &Store, path: String, bytes: u64, checksum: u64) -> lockstep_store::Result<Part> {
     if outputs::is_upload_record(&path) {
-        return Ok(Part { origin: staging.origin(&path)?, path, bytes, seal: None });
+        return Ok(Part {
+            origin: staging.origin(&path)?,
+            path,
+            bytes,
+            seal: None,
+            upload_checksum: Some(checksum),
+        });
     }
     // The origin comes second, so that it vouches for this version.
     let (part, origin) = (staging.head(&path)?, staging.origin(&path)?);
@@ -97,7 +103,13 @@ pub fn seal(staging: &Store, path: String, bytes: u64, checksum: u64) -> lockste
             staging.url()
         )));
     }
-    Ok(Part { path, bytes, seal: Some(Seal { version: part.version, checksum }), origin })
+    Ok(Part {
+        path,
+        bytes,
+        seal: Some(Seal { version: part.version, checksum }),
+        origin,
+        upload_checksum: None,
+    })
 }
 
 /// Tries `write` until it succeeds, each time in a folder of its own.

@@ -103,6 +103,16 @@ pub struct Part {
     pub seal: Option<Seal>,
     /// What tells its published copy from an equal file of another writer, if the storage keeps such a thing.
     pub origin: Option<String>,
+    /// XXH3 of the content, for a part that has no seal since it cannot be read until it is published.
+    #[serde(default)]
+    pub upload_checksum: Option<u64>,
+}
+
+impl Part {
+    /// Returns XXH3 of its content. Under format 3 of the log, an upload had none.
+    pub fn checksum(&self) -> Option<u64> {
+        self.seal.as_ref().map(|seal| seal.checksum).or(self.upload_checksum)
+    }
 }
 
 /// Tells whether a staged part is still as it was written. Only a part of another version needs to be read for that.

@@ -7,13 +7,13 @@ use super::entry::{Commit, Fingerprint};
 #[derive(Clone, Copy, Debug)]
 pub struct Content {
     pub sizes: Fingerprint,
-    /// A part that was uploaded in pieces has no checksum.
+    /// See [`lockstep_protocol::Part::checksum`].
     pub checksums: Option<Fingerprint>,
 }
 
 impl Content {
     pub(super) fn of_commit(commit: &Commit) -> Content {
-        let checksums = commit.parts.iter().map(|part| Some((&*part.path, part.seal.as_ref()?.checksum)));
+        let checksums = commit.parts.iter().map(|part| Some((&*part.path, part.checksum()?)));
         Content {
             sizes: Content::digest(commit.parts.iter().map(|part| (&*part.path, part.bytes))),
             checksums: Option::<Vec<_>>::from_iter(checksums).map(Content::digest),

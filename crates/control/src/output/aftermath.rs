@@ -62,24 +62,34 @@ pub(super) async fn judge(
         let is_untouched = publication.is_all_of(listing, verified);
         // With no sign of a reader, the storage may have lost the marker, and another is just as true.
         let has_sign = !is_untouched || (is_created && was_linked_last(io, tenure, commit).await?);
-        if has_sign && was_marker_taken(io, tenure, commit, listing, is_created).await? {
+        let intrusion = match publication.own_files(listing.clone()).await {
+            Err(Setback::Failure(intrusion)) => Some(intrusion),
+            _ => None,
+        };
+        // A reader may have put a file of its own in the place of a marker that the server has reported.
+        let is_swapped = creation == Creation::Reported
+            && intrusion.is_some()
+            && publication.fingerprint(listing) == verified;
+        if has_sign && was_marker_taken(io, tenure, commit, listing, is_created || is_swapped).await? {
             let version = commit.marker_version.clone().unwrap_or_default();
             let marker = Object { path: SUCCESS.to_owned(), bytes: 0, version, modified_unix_seconds: 0 };
             return Ok(Some(published(verified, &marker)));
         }
         let paths = commit.parts.iter().map(|part| output.path_of(published_name(&part.path)));
         let missing = Vec::from_iter(paths.filter(|path| !listing.contains_key(path)));
-        if let Some(path) = missing.first()
-            && points_to_a_reader(io, tenure, commit, creation, missing.len() == commit.parts.len()).await?
-        {
-            return spoilt(Error::refused(format!(
+        let taken = missing.first().map(|path| {
+            Error::refused(format!(
                 "{} is missing, and is not written again since a reader may have taken it together with {SUCCESS}; unless \
                  one has, empty {} and run again",
                 output.url_of(path),
                 output.url
-            )));
-        }
-        return Ok(None);
+            ))
+        });
+        let is_telling = intrusion.is_some() || missing.len() == commit.parts.len();
+        return match taken.or(intrusion) {
+            Some(why) if points_to_a_reader(io, tenure, commit, creation, is_telling).await? => spoilt(why),
+            _ => Ok(None),
+        };
     };
     if publication.fingerprint(listing) == verified {
         return match publication.own_files(listing.clone()).await {
@@ -152,15 +162,15 @@ async fn has_a_further_name(io: &Io, tenure: &Tenure, commit: &Commit) -> Result
         .is_some_and(|most| marker.count > most))
 }
 
-/// Whether there is a sign, short of proof, that missing parts have gone together with a marker. On a disk, a marker that was
-/// never linked has not changed since the commit's copy was staged. A leader that has found a part lost has deleted the
-/// marker's source.
+/// Whether there is a sign, short of proof, that the output has had a marker, and has been changed by a reader. On a disk, a marker
+/// that was never linked has not changed since the commit's copy was staged. In a bucket the change itself `is_telling`, unless it
+/// is only the loss of some parts. A leader that has found a part lost has deleted the marker's source.
 async fn points_to_a_reader(
     io: &Io,
     tenure: &Tenure,
     commit: &Commit,
     creation: Creation,
-    are_all_gone: bool,
+    is_telling: bool,
 ) -> Result<bool, Error> {
     if !matches!(creation, Creation::InDoubt | Creation::Reported) {
         return Ok(false);
@@ -171,7 +181,7 @@ async fn points_to_a_reader(
         Ok(match links(io, tenure, &commit.marker).await? {
             Some(marker) => links_of_copies(io, tenure).await?.iter().all(|it| it.changed < marker.changed),
             None => {
-                (are_all_gone || creation == Creation::Reported)
+                (is_telling || creation == Creation::Reported)
                     && unless_vanished(output.parent(io).head(&source).await)?.is_some()
             }
         })
@@ -255,9 +265,10 @@ async fn is_sound(
     let look = || async {
         if !output.is_on_a_disk() && part.origin.is_some() {
             let is_copy = unless_vanished(is_copy_of(io, output, found, part).await)?;
-            if is_copy != Some(false) || part.seal.is_none() {
-                return Ok(is_copy);
-            }
+            return match is_copy {
+                Some(false) => unless_vanished(has_content_of(io, output, found, part).await),
+                is_copy => Ok(is_copy),
+            };
         }
         Ok(is_altered(io, output, found, part.seal.as_ref()).await?.map(|is_altered| !is_altered))
     };

@@ -32,13 +32,13 @@ pub(super) async fn is_altered(
     seal: Option<&Seal>,
 ) -> Result<Option<bool>, Error> {
     let Some(seal) = seal.filter(|seal| seal.version != found.version) else { return Ok(Some(false)) };
-    unless_vanished(has_other_checksum(io, output, found, seal).await)
+    unless_vanished(has_other_checksum(io, output, found, seal.checksum).await)
 }
 
 /// A bad checksum may be the reader's fault, so it counts only if a second reading gives the same. While the readings
 /// differ from each other, this machine cannot judge the file, and that is an outage. A file that its disk keeps failing to
 /// read is as good as damaged.
-async fn has_other_checksum(io: &Io, output: &Output, found: &Object, seal: &Seal) -> Result<bool, Error> {
+async fn has_other_checksum(io: &Io, output: &Output, found: &Object, expected: u64) -> Result<bool, Error> {
     let read = || async {
         match output.parent(io).checksum(&found.path).await {
             Err(Error::Changed(why)) => Err(Error::unavailable(why)),
@@ -47,11 +47,11 @@ async fn has_other_checksum(io: &Io, output: &Output, found: &Object, seal: &Sea
     };
     let judge = || async {
         let first = read().await?;
-        if first == seal.checksum {
+        if first == expected {
             return Ok(false);
         }
         match read().await? {
-            second if second == first || second == seal.checksum => Ok(second == first),
+            second if second == first || second == expected => Ok(second == first),
             _ => {
                 Err(Error::unavailable(format!("{} reads differently each time", output.url_of(&found.path))))
             }
@@ -85,9 +85,10 @@ pub(super) async fn has_content_of(
     found: &Object,
     part: &Part,
 ) -> Result<bool, Error> {
-    let Some(seal) = part.seal.as_ref().filter(|_| found.bytes == part.bytes) else { return Ok(false) };
-    let has_version = !output.is_on_a_disk() && seal.version == found.version;
-    Ok(has_version || !has_other_checksum(io, output, found, seal).await?)
+    let Some(checksum) = part.checksum().filter(|_| found.bytes == part.bytes) else { return Ok(false) };
+    let has_version =
+        !output.is_on_a_disk() && part.seal.as_ref().is_some_and(|it| it.version == found.version);
+    Ok(has_version || !has_other_checksum(io, output, found, checksum).await?)
 }
 
 pub(super) fn altered(output: &Output, found: &Object) -> String {

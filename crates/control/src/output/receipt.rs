@@ -51,8 +51,7 @@ impl Receipt {
     pub fn new(record: &JobRecord, parts: &[Part], status: &JobStatus) -> Receipt {
         let names = || parts.iter().map(|part| published_name(&part.path));
         let origins = digest_if_complete(names().zip(parts.iter().map(|part| part.origin.as_ref())));
-        let checksums =
-            digest_if_complete(names().zip(parts.iter().map(|part| Some(part.seal.as_ref()?.checksum))));
+        let checksums = digest_if_complete(names().zip(parts.iter().map(Part::checksum)));
         let parts = digest_of_files(names().zip(parts.iter().map(|part| part.bytes)));
         let JobStatus { vertices, edges, rows, superstep, messages_sent: messages, .. } = *status;
         let input = Some(record.started().input);

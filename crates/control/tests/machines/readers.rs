@@ -2,10 +2,10 @@
 
 use lockstep_control::io::{Operation, Proof, StoreCall};
 use lockstep_protocol::JobState::{Done, Failed};
-use lockstep_protocol::StorageFault;
+use lockstep_protocol::{JobSpec, StorageFault};
 use lockstep_store::Error;
 
-use crate::output::{assert_done_and_changed_since, is_copy_to, just_marked, staged, verified};
+use crate::output::{assert_done_and_changed_since, hold_if, is_copy_to, just_marked, staged, verified};
 use crate::world::*;
 
 /// Lets the frozen leader or a new one end the job, and returns the files that readers saw before that.
@@ -150,6 +150,58 @@ fn a_reader_that_takes_the_marker_before_a_bucket_has_confirmed_it_can_still_get
     world.storage.meddler = None;
     world.run(8 * TIMEOUT);
     assert_eq!(world.storage.under("s3://data"), ["out/part-00001.tsv"]);
+}
+
+#[test]
+fn a_job_is_done_if_a_reader_swaps_the_marker_for_its_own_file_before_a_bucket_has_confirmed_it() {
+    let mut world = verified("s3://data/out");
+    world.storage.meddler = Some(|url, call| {
+        let error = Error::Unavailable(StorageFault::MissingCopy.told_as("the copy is not there"));
+        is_copy_to(url, call, "/out/_SUCCESS").then_some(Err(error))
+    });
+    world.run(TIMEOUT);
+    world.storage.objects.insert("s3://data/out/_BUSY".into(), "".into());
+    world.run(8 * TIMEOUT);
+    assert_eq!(world.storage.under("s3://data"), ["out/_BUSY", "out/part-00000.tsv", "out/part-00001.tsv"]);
+    world.assert_job(Done, 1, "");
+}
+
+#[test]
+fn a_reader_that_swaps_the_marker_for_its_own_file_keeps_the_parts_under_any_leader() {
+    for root in ["s3://data", "/data"] {
+        for (is_taken_over, is_halfway) in [(false, false), (false, true), (true, false), (true, true)] {
+            let mut world = just_marked(&format!("{root}/out"));
+            world.storage.objects.insert(format!("{root}/out/_BUSY"), "".into());
+            world.storage.rename(&format!("{root}/out/_SUCCESS"), &format!("{root}/taken"));
+            world.storage.objects.remove(&format!("{root}/taken"));
+            if is_halfway {
+                world.storage.objects.remove(&format!("{root}/out/part-00000.tsv"));
+            }
+            assert_eq!(end(&mut world, root, is_taken_over), world.storage.under(root));
+            assert!(is_taken_over || world.status().state == Done);
+        }
+    }
+}
+
+#[test]
+fn a_reader_may_rename_a_part_that_was_an_upload() {
+    let mut world = World::running(2, JobSpec { output: "s3://data/out".into(), ..spec("out", 2) });
+    world.storage.meddler = Some(|url, call| hold_if(is_copy_to(url, call, "/out/_SUCCESS")));
+    (0..2).for_each(|worker| world.write_part(worker));
+    let part = &mut world.executor(1).progress.staged.parts[0];
+    part.upload_checksum = part.seal.take().map(|seal| seal.checksum);
+    world.run(3 * SECOND);
+    world.kill_coordinator(0);
+    world.storage.meddler = None;
+    let (path, call) =
+        (staged(&world, "success-")[10..].into(), StoreCall::Publish { to: "out/_SUCCESS".into() });
+    world
+        .storage
+        .perform(Operation::Store { url: "s3://data".into(), proof: Proof::default(), path, call })
+        .unwrap();
+    world.storage.rename("s3://data/out/part-00001.tsv", "s3://data/out/part-00001.tsv.done");
+    end(&mut world, "s3://data", true);
+    world.assert_job(Done, 1, "");
 }
 
 fn take_a_part_while_holding_the_marker(is_taken_over: bool) {

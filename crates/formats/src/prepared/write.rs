@@ -108,6 +108,7 @@ impl<'a> Draft<'a> {
             bytes,
             seal: Some(Seal { version: String::new(), checksum }),
             origin: None,
+            upload_checksum: None,
         }
     }
 

@@ -296,13 +296,20 @@ impl Executor {
             let call = StoreCall::Put(state.encode().into());
             storage::call(process, &job.staging_url, &name, call).await.map_err(of_store)?;
             let is_upload = process.world.scenario.stores_are_remote && first > 0;
+            let upload_checksum = is_upload.then(|| xxhash_rust::xxh3::xxh3_64(&state.encode()));
             let seal = (!is_upload).then(|| Seal {
                 version: String::new(),
                 checksum: xxhash_rust::xxh3::xxh3_64(&state.encode()),
             });
             let origin = Some(format!("{}/{name}", job.staging_url));
             Ok(Staged {
-                parts: vec![Part { path: name, bytes: state.encode().len() as u64, seal, origin }],
+                parts: vec![Part {
+                    path: name,
+                    bytes: state.encode().len() as u64,
+                    seal,
+                    origin,
+                    upload_checksum,
+                }],
                 partitions: state.partitions(),
                 rows: state.vertices.len() as u64,
                 ..Staged::default()

@@ -243,7 +243,8 @@ impl World {
         let url = format!("{}/{path}", executor.setup.as_ref().expect("it has been set up").staging_url);
         let seal = Seal { version: "only its writer's".into(), checksum: xxh3_64(content.as_bytes()) };
         let origin = Some(crate::storage::origin(&url, content.as_bytes()));
-        let parts = vec![Part { path, bytes: content.len() as u64, seal: Some(seal), origin }];
+        let parts =
+            vec![Part { path, bytes: content.len() as u64, seal: Some(seal), origin, upload_checksum: None }];
         let rows = if executor.rank.0 == 0 { executor.progress.totals.vertices } else { 0 };
         executor.progress.staged =
             Staged { parts, partitions: executor.partitions(), rows, ..Staged::default() };
