@@ -22,24 +22,15 @@ FIRST_PORT = 20000 + int.from_bytes(os.urandom(2)) % 2000 * 4
 PORTS = {name: FIRST_PORT + n for n, name in enumerate(["master", "volume", "filer", "s3"])}
 SERVER = f"127.0.0.1:{PORTS['s3']}"
 SMALL = "wcc --input generated:chain?length=500"
+WORKERS = pytest.mark.parametrize("workers", [1, 2])
 
 
 class BrokenPromise(Exception):
     """Only this is expected, so that a mistake in setting a case up still fails its test."""
 
 
-def known(page: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(strict=True, raises=BrokenPromise, reason=f"journal/bugs/{page}.md")
-
-
-def demand(holds: object, evidence: object) -> None:
-    if not holds:
-        raise BrokenPromise(evidence)
-
-
-DELETED = known("a-reader-that-replaces-the-marker-loses-all-parts")
-WORKERS = pytest.mark.parametrize(
-    "workers", [1, pytest.param(2, marks=known("uploaded-parts-have-no-checksum"))]
+DISOWNED = pytest.mark.xfail(
+    strict=True, raises=BrokenPromise, reason="journal/bugs/uploaded-parts-have-no-checksum.md"
 )
 
 
@@ -128,15 +119,13 @@ def finish(rig: Rig, job: str, words: str, output: str) -> str:
     return str(rig.until(job)["state"])
 
 
-@DELETED
 def test_p29_a_reader_that_replaces_the_marker_in_a_bucket_keeps_the_parts(s3: Proxy) -> None:
     s3.readers.append(lambda: (take("ranks/_SUCCESS"), put("ranks/_BUSY", b"")))
     with Rig() as rig:
         state = finish(rig.form(2), "ranks", SMALL, "s3://audit/ranks")
-    demand(len(keys("ranks/part")) == 2, f"the job is {state}, and its folder holds {keys('ranks/')}")
+    assert len(keys("ranks/part")) == 2, f"the job is {state}, and its folder holds {keys('ranks/')}"
 
 
-@DELETED
 @pytest.mark.skipif(not shutil.which("strace"), reason="strace plays the slow disk")
 def test_p29_a_reader_that_replaces_the_marker_of_a_leader_that_dies_keeps_the_parts() -> None:
     with Rig() as rig:
@@ -146,7 +135,7 @@ def test_p29_a_reader_that_replaces_the_marker_of_a_leader_that_dies_keeps_the_p
         LOCK.touch()
         rig.add_coordinator()
         status = rig.until("job1")
-        demand(PART.exists(), status["reason"])
+        assert PART.exists(), status["reason"]
 
 
 @WORKERS
@@ -154,7 +143,7 @@ def test_p5_a_reader_may_rename_the_parts_within_a_buckets_folder(s3: Proxy, wor
     s3.readers.append(lambda: move("ranks/part", "ranks/loaded/part"))
     with Rig() as rig:
         state = finish(rig.form(workers), "ranks", SMALL, "s3://audit/ranks")
-    demand(state == "done", state)
+    assert state == "done", state
 
 
 @WORKERS
@@ -170,10 +159,10 @@ def test_p31_a_move_does_not_vouch_for_another_jobs_output(s3: Proxy, workers: i
     succeed("store alias --store s3://audit/new")
     with Rig("s3://audit/new") as rig:
         rig.form(0)
-        demand(command("wait monday --store s3://audit/new").returncode == 1, "it passes for Monday's")
+        assert command("wait monday --store s3://audit/new").returncode == 1, "it passes for Monday's"
 
 
-@WORKERS
+@pytest.mark.parametrize("workers", [1, pytest.param(2, marks=DISOWNED)])
 def test_p305_an_output_in_a_store_outlasts_a_restore_of_its_bucket(s3: Proxy, workers: int) -> None:
     with Rig("s3://audit/store") as rig:
         assert finish(rig.form(workers), "ranks", SMALL, "s3://audit/store/ranks") == "done"
@@ -181,10 +170,10 @@ def test_p305_an_output_in_a_store_outlasts_a_restore_of_its_bucket(s3: Proxy, w
     move("backup/", "store/")
     with Rig("s3://audit/store") as rig:
         rig.form(0)
-        demand((reply := command("wait ranks --store s3://audit/store")).returncode == 0, reply.stderr)
+        if (reply := command("wait ranks --store s3://audit/store")).returncode:
+            raise BrokenPromise(reply.stderr)
 
 
-@known("a-move-leaves-claims-and-some-files-behind")
 def test_p435_an_input_moves_with_its_store_from_a_disk_to_a_bucket(s3: Proxy) -> None:
     with Rig() as rig:
         rig.form(0)
@@ -196,4 +185,4 @@ def test_p435_an_input_moves_with_its_store_from_a_disk_to_a_bucket(s3: Proxy) -
     succeed("store alias --store s3://audit/store")
     with Rig("s3://audit/store") as rig:
         status = rig.form(1).until(job, lambda it: "vanished" in (it["reason"] or ""))
-    demand(status["state"] == "done", status["reason"])
+    assert status["state"] == "done", status["reason"]

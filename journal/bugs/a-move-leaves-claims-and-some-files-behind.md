@@ -1,6 +1,6 @@
 # A move leaves the claims and some files of open jobs behind
 
-**Harm:** jobs pause, fail or are done in the wrong place. **Status:** open. **Found by:** a tester of the operator's tools.
+**Harm:** jobs pause, fail or are done in the wrong place. **Status:** fixed. **Found by:** a tester of the operator's tools.
 
 **How it showed.** Each of these followed one move by the manual's steps.
 
@@ -13,8 +13,10 @@
 
 **Cause.** The first function is in `crates/control/src/output/original.rs`, and the others are in `crates/node/src/coordinator/relocation.rs`.
 
-**Fix.** None yet.
+**Fix.** A copy also watches the beacons at the URL that the original had when it was copied. The store's URL as the coordinator was given it counts as one of the store's.
+An output follows its token, and one that has no claim yet follows unless something of it has stayed behind. A small input is recognised by the hashes of its content in the job's fingerprint.
+An input that no fingerprint of its content covers is [still left behind](inputs-in-a-store-are-followed-to-the-wrong-place.md) by a move into a bucket.
 
-**Test.** The last three tests in `python/tests/known_issues/test_known_returns.py` are expected to fail, and so is the last case in `audit/aimed/test_uploaded_parts.py`.
+**Test.** The tests of `python/tests/test_store_returns.py`, the last case in `audit/aimed/test_uploaded_parts.py`, and `a_queued_jobs_input_follows_its_store_from_a_disk_into_a_bucket_unless_it_has_changed`.
 
-**Cost.** None.
+**Cost.** A coordinator reads an open job's small input at its start, if the times of its files in the store have changed.

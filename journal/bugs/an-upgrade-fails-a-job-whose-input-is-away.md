@@ -8,11 +8,12 @@ After a restart without an upgrade, the same jobs waited for their files and wer
 **Cause.** A build cannot use another's listing, so the coordinator lists the input again. It took every error and every difference for a refusal, since the log's fingerprint does not say which files are the job's.
 
 **Fix.** The names are read from the beginning of the earlier listing, which all builds encode alike. Files that have been added are left out, and the job stays queued while any is missing or may not be read.
-If there are no names, it waits while there are fewer files than the fingerprint counts. The new listing must still have that fingerprint.
+If there are no names, it waits while there are fewer files than the fingerprint counts. If there are more, it takes those that have been there longest. The new listing must still have that fingerprint.
 
-**Test.** `a_job_that_the_newest_release_has_queued_waits_for_an_input_that_is_away`, `a_job_whose_listing_is_another_builds_waits_for_files_that_are_away` and `an_input_that_is_listed_again_has_the_files_of_the_earlier_listing_and_no_others`.
+**Test.** `a_job_that_the_newest_release_has_queued_waits_for_an_input_that_is_away`, `a_job_whose_listing_is_another_builds_waits_for_files_that_are_away`, `an_input_that_is_listed_again_has_the_files_of_the_earlier_listing_and_no_others` and `test_a_job_whose_listing_is_gone_reads_its_own_files_or_fails`.
 
-**Cost.** The first four fields of a listing must keep their encoding. The fingerprint stays stricter than a listing, so a job still fails in two cases.
-A large input's fingerprint has each file's change time, which renaming that very file alters. And an added file cannot be told apart without the names, which are not read from a migrated store, or for a prepared graph or one in WebGraph's format.
+**Cost.** The first four fields of a listing must keep their encoding.
 
-**What is left.** In both cases only a sum of hashes is left, which cannot show that the job's own files are unchanged. `test_a_job_whose_listing_has_no_names_ignores_an_added_file` is expected to fail. The case of the renamed file was not run.
+**What is left.** A job without names, as in a migrated store, still fails if a file has been added and one of its own has been touched or restored after that. Only a sum of hashes is left, and trying every subset does not scale.
+A large input's fingerprint also has each file's change time, which renaming that very file alters, and nothing else shows that its content is the same.
+`test_a_job_whose_listing_has_no_names_ignores_an_added_file_that_seems_older` is expected to fail. The case of the renamed file was not run.

@@ -8,8 +8,8 @@ On a disk, a queued job waited for its token, the output of a finished job was c
 
 **Cause.** `find_move` in `crates/node/src/coordinator/relocation.rs` runs at every start, and never asks whether a job is older than the move.
 
-**Fix.** `store alias` and `store adopt` record in the identity how long the log was when the store left each URL. Only jobs that were submitted before that are followed.
+**Fix.** `store adopt` and the first coordinator after a move record in the identity how long the log was when the store left each URL. Only jobs that were submitted before that are followed.
 
 **Test.** `test_a_job_that_is_submitted_after_a_move_keeps_its_output`.
 
-**Cost.** `store alias` reads the log when it retires a URL, and `identity` has a further field.
+**Cost.** That coordinator reads the log once more, and `identity` has a further field.

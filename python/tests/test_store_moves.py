@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
@@ -233,3 +234,27 @@ def test_a_backup_from_before_a_move_is_refused_at_the_former_path(site: Site) -
     site.lead()
     assert "held" in status("ranks")["reason"]
     assert list(Path("disk").glob(".lockstep-token-*"))
+
+
+@pytest.mark.parametrize("change", ["added", "moved in", "replaced"])
+def test_a_job_whose_listing_is_gone_reads_its_own_files_or_fails(site: Site, change: str) -> None:
+    leader = site.lead()
+    os.mkdir("links")
+    Path("older.tsv").write_text("3 4\n")
+    Path("links/b.tsv").write_text("1 2\n")
+    submit("wcc --input links")
+    stop(leader)
+    shutil.rmtree("store/jobs/ranks")
+    if change == "moved in":
+        os.rename("older.tsv", "links/a.tsv")
+    else:
+        Path("links/a.tsv").write_text("3 4\n")
+    if change == "replaced":
+        Path("links/b.tsv").write_text("1 3\n")
+    site.lead()
+    site.work()
+    reply = attempt("lockstep wait ranks --store store")
+    if change == "replaced":
+        assert reply.returncode == 1 and "has changed" in reply.stderr, reply
+    else:
+        assert (reply.returncode, status("ranks")["vertices"]) == (0, 2), reply

@@ -10,6 +10,8 @@ use crate::io::{Io, ProcessName};
 pub struct Config {
     pub store_url: String,
     pub store_id: StoreId,
+    /// The URL of the store of which this one is an adopted copy.
+    pub original_url: Option<String>,
     /// Where workers and clients reach this coordinator.
     pub address: String,
     /// Where it serves HTTP.

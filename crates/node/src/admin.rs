@@ -102,8 +102,7 @@ pub fn alias(store_url: &str) -> Result<Vec<String>> {
     identity.add(&store)?;
     let vacated = identity.vacated_urls();
     if !vacated.is_empty() && is_stopped(&store)? {
-        let ledger = log::find_ledger(store.url(), |batch| Operations::perform_all(&store, batch))?;
-        identity.retire(vacated, ledger.length);
+        identity.retire(vacated);
     }
     if identity != before {
         identity.write(&store)?;

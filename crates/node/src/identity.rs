@@ -34,6 +34,9 @@ pub(crate) struct StoreIdentity {
     /// The log's length when the store was moved or copied away from a URL. A later job that names a path there means that place.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub left_at: BTreeMap<String, u64>,
+    /// How often URLs have been retired. It tells which of two identities is a backup's, if each has left the other's URL.
+    #[serde(default)]
+    pub moves: u64,
 }
 
 impl StoreIdentity {
@@ -46,6 +49,7 @@ impl StoreIdentity {
             former_urls: Vec::new(),
             copied_from: Vec::new(),
             left_at: BTreeMap::new(),
+            moves: 0,
         })
     }
 
@@ -64,9 +68,12 @@ impl StoreIdentity {
 
     /// A backup knows of no move after it was taken. If this user has a note of one, this returns the moved store's identity.
     pub fn up_to_date(&self) -> StoreIdentity {
-        let has_moved_on =
-            |it: &StoreIdentity| it.id == self.id && it.former_urls.iter().any(|url| self.urls.contains(url));
-        let unknown = user_state::moved_to(self.id).into_iter().filter(|it| !self.own_urls().contains(it));
+        let has_moved_on = |it: &StoreIdentity| {
+            it.id == self.id
+                && it.moves > self.moves
+                && it.former_urls.iter().any(|url| self.urls.contains(url))
+        };
+        let unknown = user_state::moved_to(self.id).into_iter().filter(|it| !self.urls.contains(it));
         let mut found = unknown.filter_map(|url| StoreIdentity::read(&Store::open(&url).ok()?).ok()?);
         found.find(has_moved_on).unwrap_or_else(|| self.clone())
     }
@@ -117,6 +124,7 @@ impl StoreIdentity {
     pub fn add(&mut self, store: &Store) -> Result<()> {
         let url = real_url(store.url())?;
         self.former_urls.retain(|former| *former != url);
+        self.left_at.remove(&url);
         if !self.urls.contains(&url) {
             self.urls.push(url);
         }
@@ -137,12 +145,26 @@ impl StoreIdentity {
         self.urls.iter().filter(is_vacated).cloned().collect()
     }
 
-    pub fn retire(&mut self, urls: Vec<String>, log_length: u64) {
-        // The store may have been served by a former URL until now.
-        for url in &self.former_urls {
-            self.left_at.entry(url.clone()).or_insert(log_length);
-        }
-        self.left_at.extend(urls.iter().map(|url| (url.clone(), log_length)));
+    /// Returns the URLs that lead to the store while it is served by `url`, if only on other machines. One that is served by a
+    /// former URL has gone back there.
+    pub fn urls_in_use(&self, url: &str) -> Vec<String> {
+        if self.urls.iter().any(|it| it == url) { self.urls.clone() } else { vec![url.to_owned()] }
+    }
+
+    /// Returns its other URLs that `left_at` lacks.
+    pub fn newly_left(&self, url: &str) -> Vec<String> {
+        let (mut urls, in_use) = (self.own_urls(), self.urls_in_use(url));
+        urls.retain(|it| !in_use.contains(it) && !self.left_at.contains_key(it));
+        urls
+    }
+
+    /// Returns the URL that the original had when this copy was taken, unless the copy has taken its place.
+    pub fn original_url(&self) -> Option<String> {
+        self.copied_from.first().filter(|url| !self.own_urls().contains(url)).cloned()
+    }
+
+    pub fn retire(&mut self, urls: Vec<String>) {
+        self.moves += 1;
         self.urls.retain(|url| !urls.contains(url));
         self.former_urls.extend(urls);
     }
@@ -213,24 +235,18 @@ pub(crate) fn check(store: &Store) -> Result<()> {
     find_fault(store)?.map_or(Ok(()), |why| Err(Error::refused(why)))
 }
 
-/// Gives a new store its identity, and returns the id of any store that passes [`check`].
-pub(crate) fn establish(store: &Store) -> Result<StoreId> {
+/// Gives a new store its identity, and returns that of any store that passes [`check`].
+pub(crate) fn establish(store: &Store) -> Result<StoreIdentity> {
     loop {
         check(store)?;
         if let Some(identity) = StoreIdentity::read(store)? {
-            return check(store).map(|()| identity.id);
+            return check(store).map(|()| identity);
         }
         match store.create(PATH, StoreIdentity::new(store)?.encode().into()) {
             Ok(()) | Err(Error::AlreadyExists(_)) => {}
             Err(error) => return Err(error),
         }
     }
-}
-
-/// Notes that the store has not left the URL by which it is served, so that the jobs which name it follow the next move.
-pub(crate) fn note_return(store: &Store) -> Result<()> {
-    let Some(mut identity) = StoreIdentity::read(store)? else { return Ok(()) };
-    identity.left_at.remove(&real_url(store.url())?).map_or(Ok(()), |_| identity.write(store))
 }
 
 /// Returns an error of this `kind` for a folder in which no coordinator has founded a store. It may be the mount point of a missing disk.

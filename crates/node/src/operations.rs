@@ -134,8 +134,8 @@ impl Operations {
                     on_progress,
                 )
             }
-            Operation::ListInput { input, ignore_fstab, earlier } => {
-                inspector::ask(Question::List { input, ignore_fstab, earlier: earlier.into() })
+            Operation::ListInput { input, ignore_fstab, earlier, files } => {
+                inspector::ask(Question::List { input, ignore_fstab, earlier: earlier.into(), files })
             }
             Operation::FindInput { input, ignore_fstab } => {
                 inspector::ask(Question::Find { input, ignore_fstab })

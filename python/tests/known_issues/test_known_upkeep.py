@@ -1,7 +1,6 @@
 """Open bugs in backing up, restoring and looking after a cluster. Each has a page in journal/bugs."""
 
 import os
-import shutil
 from pathlib import Path
 
 import pytest
@@ -55,7 +54,9 @@ def test_a_backup_at_a_former_path_is_refused_where_the_moved_store_is_out_of_si
     do("lockstep store alias --store store")
     do("cp -a store former")
     os.rename("store", "out-of-sight")
-    demand(attempt("lockstep token --store former").returncode == 1, "the backup passes for the store")
+    demand(
+        attempt("lockstep store migrate --store former").returncode == 1, "the backup passes for the store"
+    )
 
 
 @known("new-machine-accepts-a-replaced-secret")
@@ -89,14 +90,15 @@ def test_a_queued_job_does_not_vanish_unnoticed_with_its_entry_its_history_and_t
 
 
 @known("an-upgrade-fails-a-job-whose-input-is-away")
-def test_a_job_whose_listing_has_no_names_ignores_an_added_file(site: Site) -> None:
+def test_a_job_whose_listing_has_no_names_ignores_an_added_file_that_seems_older(site: Site) -> None:
     leader = site.lead()
     os.mkdir("links")
-    Path("links/a.tsv").write_text("1 2\n")
+    Path("links/b.tsv").write_text("1 2\n")
     submit("wcc --input links")
     stop(leader)
-    shutil.rmtree("store/jobs/ranks")
-    Path("links/b.tsv").write_text("3 4\n")
+    do("rm -r store/jobs/ranks")
+    Path("links/a.tsv").write_text("3 4\n")
+    do("chmod 644 links/b.tsv")
     site.lead()
     site.work()
     demand((reply := attempt("lockstep wait ranks --store store")).returncode == 0, reply.stderr)

@@ -3,6 +3,7 @@
 //! Several operations may be in flight, and they may take effect in any order. A driver answers each
 //! exactly once, however late. [`Answer::Advancing`] does not count as that.
 
+use std::num::NonZeroU32;
 use std::ops::Range;
 
 use lockstep_protocol::{InputSpec, PinnedInput};
@@ -20,8 +21,9 @@ pub enum Operation {
     /// One call to the store at `url`.
     Store { url: String, proof: Proof, path: String, call: StoreCall },
     /// Lists a job's input files. Gives [`Answer::Input`], or [`Answer::Denied`] if this machine does not have them.
-    /// It keeps to the files of the `earlier` listing, unless that is empty or cannot be read.
-    ListInput { input: InputSpec, ignore_fstab: bool, earlier: Bytes },
+    /// It keeps to the files of the `earlier` listing, unless that is empty or cannot be read. If it is empty, and the job is
+    /// known to have a number of `files`, it keeps to that many of the oldest.
+    ListInput { input: InputSpec, ignore_fstab: bool, earlier: Bytes, files: Option<NonZeroU32> },
     /// Gives [`Answer::Objects`]: the files that `ListInput` would give, even if it would refuse them.
     FindInput { input: InputSpec, ignore_fstab: bool },
     /// Refuses if a file in this encoded listing has changed. Gives [`Error::Corrupt`] if the listing is damaged.

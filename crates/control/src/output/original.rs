@@ -38,11 +38,16 @@ pub(crate) async fn check_stopped(
     let claim = read_claim(io, output, key).await.filter(|it| is_foreign(config, it));
     let Some(Claim { job, store, .. }) = claim else { return Ok(()) };
     let read_beats = || async {
-        let mut files = io.persist(|| read_beacon_files(io, &store)).await.unwrap_or_default();
-        files.retain(|file| {
+        let mut beats = Vec::new();
+        // A claim keeps the URL that its store had then, and that may have moved before it was copied.
+        for url in [&store].into_iter().chain(config.original_url.iter().filter(|it| **it != store)) {
+            let files = io.persist(|| read_beacon_files(io, url)).await.unwrap_or_default();
+            beats.extend(files.into_iter().map(|file| (url, file)));
+        }
+        beats.retain(|(_, file)| {
             Beacon::decode(file).is_none_or(|it| !it.has_left && it.address != config.address)
         });
-        files
+        beats
     };
     let first = read_beats().await;
     if first.is_empty() {
@@ -50,7 +55,7 @@ pub(crate) async fn check_stopped(
     }
     loop {
         io.sleep(BEACON_RECHECK).await;
-        if read_beats().await.iter().any(|beat| !first.contains(beat)) {
+        if let Some((store, _)) = read_beats().await.iter().find(|beat| !first.contains(beat)) {
             return Err(Error::refused(format!(
                 "the cluster at {store} is still running job {job}, and has claimed its output; stop that cluster first"
             )));

@@ -52,6 +52,10 @@ impl Earlier {
         Ok(Earlier { urls: Some(urls) })
     }
 
+    pub fn naming(urls: BTreeSet<String>) -> Earlier {
+        Earlier { urls: Some(urls) }
+    }
+
     /// As [`FileSet::find_among`], without the files that the set has gained.
     pub fn find_among(&self, url: &str) -> Result<(FileSet, Vec<Object>)> {
         let (mut set, mut all) = FileSet::find_among(url)?;

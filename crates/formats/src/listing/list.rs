@@ -27,7 +27,15 @@ impl Listing {
 
     /// Does the same, but needs the files of an `earlier` encoded listing, and leaves out those that folders have gained since.
     pub fn list_again(input: &InputSpec, earlier: &[u8]) -> Result<Listing> {
-        let earlier = &Earlier::of(input, earlier)?;
+        Listing::list_within(input, &Earlier::of(input, earlier)?)
+    }
+
+    /// Does the same as [`Listing::list`], but leaves out all files that are not among these `urls`.
+    pub fn list_only(input: &InputSpec, urls: impl IntoIterator<Item = String>) -> Result<Listing> {
+        Listing::list_within(input, &Earlier::naming(urls.into_iter().collect()))
+    }
+
+    fn list_within(input: &InputSpec, earlier: &Earlier) -> Result<Listing> {
         let recipe = Recipe::from_url(&input.edges)?;
         let edges = match recipe.as_ref().map(Recipe::base) {
             _ if several::applies_to(input) => Edges::Files(find_several(input, earlier)?),

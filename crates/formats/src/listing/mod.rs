@@ -31,7 +31,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 pub use self::bare::{find_files, urls_of, with_listed_folders};
 use self::find::FileSet;
 pub use self::split::Split;
-pub use self::stamp::{Stamp, with_strict_versions};
+pub use self::stamp::{Stamp, with_hashed_versions, with_strict_versions};
 use crate::bvgraph::BvGraph;
 use crate::file::InputFile;
 use crate::file::encoding::Encoding;

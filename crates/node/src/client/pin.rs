@@ -48,6 +48,7 @@ impl Pin {
                 input: spec.clone(),
                 ignore_fstab,
                 earlier: Vec::new(),
+                files: None,
             }) {
                 Finding::Listed { listing, pinned } => {
                     let input = SubmittedInput::Pinned(Box::new(PinnedInput { build, ..pinned }));

@@ -69,15 +69,11 @@ impl Alias {
     pub fn of(store: &Store, leader: &Beacon) -> Option<Alias> {
         let store_url = store.url();
         let clusters_url = leader.store_url.clone().filter(|url| url != store_url)?;
-        // The leader may go by an alias itself, and the workers then by the store's first URL.
-        let urls = StoreIdentity::read(store)
-            .ok()
-            .flatten()
-            .map(|it| it.urls)
-            .filter(|it| it.contains(&clusters_url));
-        let clusters_url = urls.map_or(clusters_url, |urls| urls[0].clone());
         let real = real_url(store_url).ok()?;
-        (real_url(&clusters_url).ok()? != real)
+        // The leader may go by an alias itself, and the workers then by the store's first URL.
+        let identity = StoreIdentity::read(store).ok().flatten();
+        let is_first = identity.is_some_and(|it| it.urls.contains(&clusters_url) && it.urls[0] == real);
+        (!is_first && real_url(&clusters_url).ok()? != real)
             .then(|| Alias { own_urls: [real, store_url.to_owned()], clusters_url })
     }
 

@@ -78,13 +78,13 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     let (mut secret, in_use) = set_up_store(&store, options.ignore_fstab)?;
     let operations = Operations::at_home_in(&in_use);
     await_store(|| in_use.check_atomic_create())?;
-    let store_id = await_store(|| identity::establish(&in_use))?;
+    let established = await_store(|| identity::establish(&in_use))?;
     await_store(|| witness::check_log_is_whole(&in_use))?;
-    await_store(|| identity::note_return(&in_use))?;
+    await_store(|| relocation::note_place(&in_use))?;
     await_store(|| relocation::follow_files(&in_use, options.build))?;
     if !options.ephemeral {
         await_store(|| known_stores::remember(&in_use))?;
-        secret = await_store(|| secrets::read_unrevoked(&in_use, store_id))?;
+        secret = await_store(|| secrets::read_unrevoked(&in_use, established.id))?;
     }
     let port = Port::open(&options.listen, options.advertise)?;
     port.raise_priority();
@@ -92,7 +92,8 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     call_first_release(in_use.clone(), port.advertised.clone(), options.failure_timeout)?;
     let config = Config {
         store_url: store.url().to_owned(),
-        store_id,
+        store_id: established.id,
+        original_url: established.original_url(),
         address: port.advertised.clone(),
         url: http_port.url.clone(),
         build: options.build,

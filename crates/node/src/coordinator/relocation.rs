@@ -7,13 +7,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_control::fingerprint;
-use lockstep_control::ledger::{Content, Entry, JobRecord, Relocation};
+use lockstep_control::ledger::{Content, Entry, JobRecord, Ledger, Relocation};
 use lockstep_control::log;
-use lockstep_formats::Listing;
+use lockstep_formats::{Listing, with_hashed_versions};
 use lockstep_protocol::{
     Beacon, Build, Fingerprint, InputSpec, JobId, JobSpec, PinnedInput, SubmittedInput, path_within,
 };
-use lockstep_store::outputs::{SUCCESS, claims_folder};
+use lockstep_store::outputs::{SUCCESS, claims_folder, token};
 use lockstep_store::{Error, Object, Result, Store, cluster, real_url};
 
 use crate::admin;
@@ -28,16 +28,36 @@ const CLIENTS_PREFIX: &str = "clients/lockstep-";
 const OWN_NAMES: [&str; 6] =
     [identity::PATH, "secret", "log", Beacon::FOLDER, JobId::FOLDER, JobId::HISTORY_FOLDER];
 
+/// Brings [`StoreIdentity::left_at`] up to date. A store can return to any URL that it has had, so only a coordinator knows where it is.
+pub(super) fn note_place(store: &Store) -> Result<()> {
+    let url = real_url(store.url())?;
+    let has_left_more = StoreIdentity::read(store)?.is_some_and(|it| !it.newly_left(&url).is_empty());
+    let log_length = match has_left_more && admin::is_stopped(store)? {
+        true => read_ledger(store)?.map(|ledger| ledger.length),
+        false => None,
+    };
+    // Another coordinator may have done the same meanwhile.
+    let Some(before) = StoreIdentity::read(store)? else { return Ok(()) };
+    let mut identity = before.clone();
+    identity.left_at.remove(&url);
+    identity.left_at.extend(before.newly_left(&url).into_iter().filter_map(|it| Some((it, log_length?))));
+    if identity == before { Ok(()) } else { identity.write(store) }
+}
+
+fn read_ledger(store: &Store) -> Result<Option<Ledger>> {
+    match log::find_ledger(store.url(), |batch| Operations::perform_all(store, batch)) {
+        // The coordinator's own check of the log reads it again, and says what is wrong.
+        Err(Error::Corrupt(_)) => Ok(None),
+        ledger => ledger.map(Some),
+    }
+}
+
 pub(super) fn follow_files(store: &Store, build: Build) -> Result<()> {
     let home = Home::of(store)?;
     if !home.may_hold_jobs_files()? {
         return Ok(());
     }
-    let mut ledger = match log::find_ledger(store.url(), |batch| Operations::perform_all(store, batch)) {
-        // The coordinator's own check of the log reads it again, and says what is wrong.
-        Err(Error::Corrupt(_)) => return Ok(()),
-        ledger => ledger?,
-    };
+    let Some(mut ledger) = read_ledger(store)? else { return Ok(()) };
     let mut moves = Vec::new();
     for job in ledger.jobs.values() {
         moves.extend(home.find_move(job, build)?);
@@ -68,7 +88,7 @@ struct Home<'a> {
     url: String,
     /// The URLs that it has had, and that do not lead to it from here.
     other_urls: Vec<String>,
-    /// The URLs that it has now, if only on other machines.
+    /// See [`StoreIdentity::urls_in_use`].
     listed_urls: Vec<String>,
     /// See [`StoreIdentity::left_at`].
     left_at: BTreeMap<String, u64>,
@@ -82,7 +102,8 @@ impl Home<'_> {
         let identity = StoreIdentity::read(store)?;
         let known = identity.iter().flat_map(|it| it.logged_urls());
         let other_urls = known.filter(|it| *it != url && !cluster::is_same_folder(it, &url)).collect();
-        let (listed_urls, left_at) = identity.map(|it| (it.urls, it.left_at)).unwrap_or_default();
+        let (listed_urls, left_at) =
+            identity.map(|it| (it.urls_in_use(&url), it.left_at)).unwrap_or_default();
         let clients = store.sample_names("clients", usize::MAX)?;
         Ok(Home {
             store,
@@ -110,7 +131,7 @@ impl Home<'_> {
             let end = CLIENTS_PREFIX.len() + path[CLIENTS_PREFIX.len()..].find('/')?;
             self.client_folders.contains(&path[..end]).then_some(path)
         };
-        let roots = self.other_urls.iter().chain([&self.url]);
+        let roots = self.other_urls.iter().map(String::as_str).chain([&self.url, self.store.url()]);
         of_client().or_else(|| roots.filter_map(|root| path_within(root, url)).min_by_key(|path| path.len()))
     }
 
@@ -124,13 +145,22 @@ impl Home<'_> {
         let is_in_place = real_url(root).is_ok_and(|it| it == self.url || self.listed_urls.contains(&it))
             || cluster::is_same_folder(root, &self.url);
         let top = path.split('/').next()?;
-        let holds = |folder: &str| self.store.sample_names(folder, 1).is_ok_and(|names| !names.is_empty());
-        let has_come_along = || {
+        let has_traces = |place: &Store| {
+            let holds = |folder: &str| place.sample_names(folder, 1).is_ok_and(|names| !names.is_empty());
             holds(top)
                 || holds(&claims_folder(top))
-                || self.store.head(top).is_ok()
-                || top.contains(['*', '?', '[', '{'])
+                || place.head(top).is_ok()
+                || url == job.spec.output && place.head(&token(job.submission.0)).is_ok()
         };
+        // An output that has yet to be claimed may have left no trace at either place.
+        let is_unclaimed = || {
+            url == job.spec.output
+                && job.may_compute()
+                && job.start.is_none()
+                && !Store::open(root).is_ok_and(|former| has_traces(&former))
+        };
+        let has_come_along =
+            || has_traces(self.store) || top.contains(['*', '?', '[', '{']) || is_unclaimed();
         (!is_in_place && has_come_along()).then(|| format!("{}/{path}", self.url))
     }
 
@@ -171,8 +201,9 @@ impl Home<'_> {
             {
                 return Ok(None);
             }
+            // Sizes do not tell one job's parts from another's, but no other job writes into a client's folder.
             let Some(expected) = content.checksums else {
-                return Ok((url != job.spec.output).then_some(found));
+                return Ok(folder.starts_with(CLIENTS_PREFIX).then_some(found));
             };
             let checksums =
                 Result::<Vec<_>>::from_iter(parts().map(|part| Ok((&*part.path, output.checksum(part)?))))?;
@@ -194,8 +225,12 @@ impl Home<'_> {
             }
             _ => return Ok(None),
         };
-        let question =
-            Question::List { input: input.clone(), ignore_fstab: job.ignore_fstab, earlier: Vec::new() };
+        let question = Question::List {
+            input: input.clone(),
+            ignore_fstab: job.ignore_fstab,
+            earlier: Vec::new(),
+            files: None,
+        };
         let Finding::Listed { listing, pinned } = inspector::examine(&question) else { return Ok(None) };
         if job
             .input_files()
@@ -213,10 +248,24 @@ impl Home<'_> {
         let is_same = Listing::from_bytes(&listing).is_ok_and(|now| match earlier {
             Some(earlier) => {
                 now.has_samples_of(&earlier) && self.lasting_facts(&now) == self.lasting_facts(&earlier)
+                    || job.input_files().is_some_and(|files| self.has_content_of(&now, &earlier, files))
             }
             None => self.lasting_facts(&now).keys().all(|path| path.starts_with(CLIENTS_PREFIX)),
         });
         Ok(is_same.then(|| FoundInput { files: pinned.files, listing: path.cloned().zip(Some(listing)) }))
+    }
+
+    /// Whether the files that are listed `now` are the `earlier` ones by their content, which the fingerprint of a small input on a
+    /// disk covers. A move into a bucket keeps nothing else.
+    fn has_content_of(&self, now: &Listing, earlier: &Listing, fingerprint: Fingerprint) -> bool {
+        let name = |file: &Object| self.path_of(&file.path).map(str::to_owned);
+        let present = BTreeMap::from_iter(now.files().into_iter().map(|file| (name(&file), file)));
+        let hash = |file: &Object| {
+            let path = name(file)?;
+            self.store.checksum(&Object { path, ..present.get(&name(file))?.clone() }).ok()
+        };
+        with_hashed_versions(earlier.files(), hash)
+            .is_some_and(|files| fingerprint::of(&files) == fingerprint)
     }
 
     /// Recognises an input that has only been renamed. That takes no listing, which a job lacks after its end or an upgrade.

@@ -8,9 +8,10 @@ mod living;
 mod report;
 mod watch;
 
-use std::io;
-use std::thread;
+use std::num::NonZeroU32;
+use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
+use std::{fs, io, thread};
 
 pub use self::living::end_inspectors;
 pub(crate) use self::report::Finding;
@@ -18,7 +19,7 @@ use self::report::Report;
 use lockstep_control::io::{Answer, Outcome};
 use lockstep_formats::{Listing, find_files, input_bytes_read, missing_disk_of, with_strict_versions};
 use lockstep_protocol::{InputFault, InputSpec, PinnedInput, abridged, channel};
-use lockstep_store::Error;
+use lockstep_store::{Error, Object};
 use parking_lot::Mutex;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
@@ -45,7 +46,7 @@ struct Outage {
 /// The operations `ListInput`, `FindInput` and `CheckInput`.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Question {
-    List { input: InputSpec, ignore_fstab: bool, earlier: Vec<u8> },
+    List { input: InputSpec, ignore_fstab: bool, earlier: Vec<u8>, files: Option<NonZeroU32> },
     Find { input: InputSpec, ignore_fstab: bool },
     Check { listing: Vec<u8>, ignore_fstab: bool },
 }
@@ -101,7 +102,7 @@ pub(crate) fn examine(question: &Question) -> Finding {
 pub fn inspect() -> io::Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     // If the machine runs out of memory, let it be this process that goes.
-    let _not_allowed = std::fs::write("/proc/self/oom_score_adj", "1000");
+    let _not_allowed = fs::write("/proc/self/oom_score_adj", "1000");
     let (question, timeout): (Question, Duration) = channel::receive(io::stdin())?;
     let tell = |report| channel::send(io::stdout().lock(), &report);
     lockstep_store::start_thread("report", move || {
@@ -137,8 +138,8 @@ pub fn inspect() -> io::Result<()> {
 
 fn answer(question: &Question) -> lockstep_formats::Result<Finding> {
     match question {
-        Question::List { input, ignore_fstab, earlier } => {
-            disks::while_mounted(input, *ignore_fstab, || list(input, earlier))
+        Question::List { input, ignore_fstab, earlier, files } => {
+            disks::while_mounted(input, *ignore_fstab, || list(input, earlier, *files))
         }
         Question::Find { input, ignore_fstab } => disks::while_mounted(input, *ignore_fstab, || {
             find_files(input).map(with_strict_versions).map(Finding::Found)
@@ -157,8 +158,26 @@ fn answer(question: &Question) -> lockstep_formats::Result<Finding> {
     }
 }
 
-fn list(input: &InputSpec, earlier: &[u8]) -> lockstep_formats::Result<Finding> {
-    Listing::list_again(input, earlier).map(|listing| Finding::Listed {
+/// Returns the URLs of the `count` files that have been in the input longest, if it has more. That is a guess at the files of a job
+/// whose listing is gone, which the job's fingerprint must confirm.
+fn oldest_files(input: &InputSpec, count: usize) -> Option<Vec<String>> {
+    let mut files = find_files(input).ok().filter(|files| files.len() > count)?;
+    // A file that is moved into a folder keeps its time of modification.
+    let changed =
+        |file: &Object| fs::symlink_metadata(&file.path).ok().map(|it| (it.ctime(), it.ctime_nsec()));
+    files.sort_by_cached_key(|file| (changed(file), file.modified_unix_seconds));
+    Some(files.into_iter().take(count).map(|file| file.path).collect())
+}
+
+fn list(input: &InputSpec, earlier: &[u8], files: Option<NonZeroU32>) -> lockstep_formats::Result<Finding> {
+    let mut listing = Listing::list_again(input, earlier);
+    if let Some(count) = files.filter(|_| earlier.is_empty()).map(|it| it.get() as usize)
+        && !listing.as_ref().is_ok_and(|it| it.files().len() <= count)
+        && let Some(urls) = oldest_files(input, count)
+    {
+        listing = Listing::list_only(input, urls);
+    }
+    listing.map(|listing| Finding::Listed {
         listing: listing.to_bytes(),
         pinned: PinnedInput {
             files: lockstep_control::fingerprint_of(&with_strict_versions(listing.files())),

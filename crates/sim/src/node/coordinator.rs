@@ -46,6 +46,7 @@ pub fn start(node: &Node, process: &Rc<Process>, address: String) {
         retention: RETENTION,
         ephemeral: None,
         store_id: Default::default(),
+        original_url: None,
         unix_time_at_zero: Default::default(),
     };
     let mut driver = CoordinatorDriver {

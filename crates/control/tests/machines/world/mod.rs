@@ -94,6 +94,7 @@ impl World {
             retention: 30 * DAY,
             ephemeral: None,
             store_id: Default::default(),
+            original_url: None,
             unix_time_at_zero: UNIX_TIME_AT_ZERO,
         };
         adjust(&mut config);

@@ -2,8 +2,9 @@
 
 use std::fs;
 
-use lockstep_protocol::JobState;
+use lockstep_protocol::{JobState, JobStatus};
 
+use crate::support::network_rig::Target;
 use crate::support::scripts::shell;
 use crate::support::{Cluster, ENDLESS, Signal, Site, Storage, graphs, side_by_side};
 
@@ -132,4 +133,62 @@ fn a_store_whose_identity_is_lost_or_damaged_is_used_again_only_after_adoption()
     cluster.lockstep("store migrate").exited_with(1, &["has lost its identity", ADVICE[0]]);
     cluster.lockstep("store adopt").succeeded();
     Cluster::start(&site, 1);
+}
+
+/// Stops the cluster, moves all files of its store, and starts a coordinator on the new one.
+fn move_store(site: &Site, mut cluster: Cluster, url: &str) -> Cluster {
+    cluster.kill("c0", Target::Parent);
+    let (from, to) = (site.store(&cluster.store), site.store(url));
+    drop(cluster);
+    for file in from.list("").unwrap() {
+        if !file.path.starts_with("coordinators/") {
+            to.put(&file.path, from.get(&file.path).unwrap()).unwrap();
+        }
+        from.delete(&file.path).unwrap();
+    }
+    let moved = Cluster::new(site, url);
+    moved.lockstep("store alias").succeeded();
+    moved.with_processes(0, "")
+}
+
+#[test]
+fn an_output_in_a_bucket_is_known_by_its_content_after_its_store_has_moved() {
+    let (site, bucket) = Storage::Bucket.site();
+    let [first, second] = ["first", "second"].map(|name| format!("{}/{name}", bucket.as_ref().unwrap()));
+    let cluster = Cluster::new(&site, &first).with_processes(2, "--threads 1");
+    for job in ["kept", "replaced"] {
+        let input = "generated:chain?length=500";
+        cluster.submit(&format!(
+            "wcc --input {input} --output {first}/{job} --output-format tsv --job-id {job}"
+        ));
+        cluster.await_done(job);
+    }
+    let store = site.store(&first);
+    let upload = store.list("replaced").unwrap().pop().unwrap();
+    assert!(!upload.path.contains("part-00000"), "the job has only one part");
+    store.put(&upload.path, vec![b'7'; upload.bytes as usize].into()).unwrap();
+
+    let moved = move_store(&site, cluster, &second);
+    moved.lockstep("wait kept").succeeded();
+    moved.lockstep("wait replaced").exited_with(1, &["replaced or changed"]);
+}
+
+#[test]
+fn a_queued_jobs_input_follows_its_store_from_a_disk_into_a_bucket_unless_it_has_changed() {
+    let (site, bucket) = Storage::Bucket.site();
+    let cluster = Cluster::new(&site, "store").with_processes(0, "");
+    for job in ["kept", "changed"] {
+        site.write(&format!("store/{job}.tsv"), "1 2\n");
+        cluster.submit(&format!("wcc --input store/{job}.tsv --output {job} --job-id {job}"));
+    }
+    site.write("store/changed.tsv", "1 3\n");
+
+    let mut moved = move_store(&site, cluster, &format!("{}/store", bucket.unwrap()));
+    moved.add_worker("w0", "--threads 1");
+    let outcome = |job| {
+        let is_missed = |it: &JobStatus| it.reason.iter().any(|it| it.contains("has vanished"));
+        moved.await_status(job, |it| it.state.has_ended() || is_missed(it)).state
+    };
+    assert_eq!(outcome("kept"), JobState::Done);
+    assert_ne!(outcome("changed"), JobState::Done);
 }

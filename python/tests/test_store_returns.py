@@ -1,22 +1,20 @@
-"""Open bugs in moving a store away and back. Each has a page in journal/bugs."""
+"""Moving a store away and back, and what must follow it."""
 
 import json
 import os
 import shutil
 from pathlib import Path
 
+import pytest
 from sites import ENDLESS, SHORT, Site, attempt, do, resumed_superstep, status, stop, submit
 from sites import site as site
 from support import wait_until
-from test_known_upkeep import demand, known
-
-RETURNS = known("a-store-that-returns-loses-track-of-its-urls")
-LEFT_BEHIND = known("a-move-leaves-claims-and-some-files-behind")
 
 
-def move(old: str, new: str) -> None:
-    os.rename(old, new)
-    do(f"lockstep store alias --store {new}")
+def move(store: str, to: str, has_alias: bool = True) -> None:
+    os.rename(store, to)
+    if has_alias:
+        do(f"lockstep store alias --store {to}")
 
 
 def found_and_move(site: Site) -> None:
@@ -29,7 +27,6 @@ def write_links(folder: str) -> None:
     Path(folder, "links.tsv").write_text("1 2\n")
 
 
-@RETURNS
 def test_a_backup_is_refused_at_the_path_from_which_its_store_has_returned(site: Site) -> None:
     found_and_move(site)
     do("cp -a store backup")
@@ -37,10 +34,9 @@ def test_a_backup_is_refused_at_the_path_from_which_its_store_has_returned(site:
     os.rename("backup", "store")
     coordinator = site.start("coordinator --store store")
     wait_until(lambda: coordinator.poll() or Path("processes.log").read_text().count("leading in term") > 1)
-    demand(coordinator.poll(), "the backup passes for the store")
+    assert coordinator.poll(), "the backup passes for the store"
 
 
-@RETURNS
 def test_a_later_job_keeps_its_output_after_the_store_has_left_a_path_twice(site: Site) -> None:
     found_and_move(site)
     os.rename("store", "first")
@@ -51,10 +47,10 @@ def test_a_later_job_keeps_its_output_after_the_store_has_left_a_path_twice(site
     do(f"lockstep submit {SHORT} --output first/data/ranks --job-id ranks --store store")
     stop(leader)
     site.lead()
-    demand((output := status("ranks")["output"]) == os.path.realpath("first/data/ranks"), output)
+    output = status("ranks")["output"]
+    assert output == os.path.realpath("first/data/ranks"), output
 
 
-@RETURNS
 def test_a_job_follows_a_store_that_returns_without_an_alias(site: Site) -> None:
     found_and_move(site)
     leader = site.lead()
@@ -62,10 +58,10 @@ def test_a_job_follows_a_store_that_returns_without_an_alias(site: Site) -> None
     stop(leader)
     os.rename("store", "first")
     site.lead("first")
-    demand((output := status("ranks", "first")["output"]) == os.path.realpath("first/data/ranks"), output)
+    output = status("ranks", "first")["output"]
+    assert output == os.path.realpath("first/data/ranks"), output
 
 
-@known("a-client-translates-to-a-url-that-the-store-has-left")
 def test_a_client_with_a_link_uses_a_store_that_the_last_release_has_moved(site: Site) -> None:
     stop(site.lead())
     # That release retired no URL.
@@ -74,10 +70,10 @@ def test_a_client_with_a_link_uses_a_store_that_the_last_release_has_moved(site:
     os.symlink("store", "current")
     site.lead()
     do(f"lockstep submit {SHORT} --output store/data/ranks --job-id ranks --store current")
-    demand((output := status("ranks")["output"]) == os.path.realpath("store/data/ranks"), output)
+    output = status("ranks")["output"]
+    assert output == os.path.realpath("store/data/ranks"), output
 
 
-@LEFT_BEHIND
 def test_a_copy_does_not_resume_a_job_that_its_moved_original_is_running(site: Site) -> None:
     leader = site.lead("first")
     do(f"lockstep submit {ENDLESS} --output disk/ranks --job-id ranks --store first")
@@ -93,10 +89,10 @@ def test_a_copy_does_not_resume_a_job_that_its_moved_original_is_running(site: S
     resumed_superstep()
     do("lockstep store adopt --store copy")
     site.lead("copy")
-    demand((reply := attempt("lockstep resume ranks --store copy")).returncode == 1, reply.stderr)
+    reply = attempt("lockstep resume ranks --store copy")
+    assert reply.returncode == 1, reply.stderr
 
 
-@LEFT_BEHIND
 def test_an_output_that_has_no_claim_yet_moves_with_its_store(site: Site) -> None:
     leader = site.lead("first")
     do(f"lockstep submit {SHORT} --output first/ranks --job-id ranks --store first")
@@ -105,10 +101,10 @@ def test_an_output_that_has_no_claim_yet_moves_with_its_store(site: Site) -> Non
     shutil.rmtree("first/.ranks.lockstep", ignore_errors=True)
     move("first", "store")
     site.lead()
-    demand((output := status("ranks")["output"]) == os.path.realpath("store/ranks"), output)
+    output = status("ranks")["output"]
+    assert output == os.path.realpath("store/ranks"), output
 
 
-@LEFT_BEHIND
 def test_an_input_that_is_named_through_the_stores_link_moves_with_it(site: Site) -> None:
     os.mkdir("first", 0o700)
     os.symlink("first", "store")
@@ -124,4 +120,56 @@ def test_an_input_that_is_named_through_the_stores_link_moves_with_it(site: Site
     do("lockstep store alias --store store")
     site.lead()
     site.work()
-    demand((reply := attempt("lockstep wait ranks --store store")).returncode == 0, reply.stderr)
+    reply = attempt("lockstep wait ranks --store store")
+    assert reply.returncode == 0, reply.stderr
+
+
+def test_a_store_that_has_returned_is_told_from_its_backup_by_old_and_new_notes(site: Site) -> None:
+    stop(site.lead())
+    move("store", "second")
+    stop(site.lead("second"))
+    do("cp -a second backup")
+    do(f"cp -a {os.environ['XDG_STATE_HOME']}/lockstep/moves earlier-notes")
+    move("second", "store")
+    os.rename("backup", "second")
+    reply = attempt("lockstep status --store second")
+    assert reply.returncode == 1 and "store adopt" in reply.stderr, reply
+    # Another user's note still leads to the backup.
+    shutil.copytree("earlier-notes", f"{os.environ['XDG_STATE_HOME']}/lockstep/moves", dirs_exist_ok=True)
+    site.lead()
+
+
+@pytest.mark.parametrize("has_alias", [False, True])
+def test_only_earlier_jobs_follow_a_store_that_moves_back_and_forth(site: Site, has_alias: bool) -> None:
+    stop(site.lead("first"))
+    move("first", "store")
+    leader = site.lead()
+    do(f"lockstep submit {SHORT} --output store/data/ranks --job-id ranks --store store")
+    for source, target, with_alias in ("store", "first", False), ("first", "store", has_alias):
+        stop(leader)
+        move(source, target, with_alias)
+        leader = site.lead(target)
+        do(f"lockstep submit {SHORT} --output {source}/data/later --job-id later-{source} --store {target}")
+        stop(leader)
+        leader = site.lead(target)
+        assert status("ranks", target)["output"] == os.path.realpath(f"{target}/data/ranks")
+        assert status(f"later-{source}", target)["output"] == os.path.realpath(f"{source}/data/later")
+        do(f"lockstep cancel later-{source} --store {target}")
+        shutil.rmtree(source)
+
+
+@pytest.mark.parametrize("is_left_behind", [False, True])
+def test_an_output_without_a_claim_moves_with_its_token(site: Site, is_left_behind: bool) -> None:
+    leader = site.lead()
+    do(f"lockstep submit {SHORT} --output store/ranks --job-id ranks --store store")
+    stop(leader)
+    do("rm -rf store/.ranks.lockstep")
+    move("store", "moved")
+    if is_left_behind:
+        os.mkdir("store")
+        (token,) = Path("moved").glob(".lockstep-token-*")
+        token.rename(Path("store", token.name))
+    site.lead("moved")
+    site.work(store="moved")
+    wait_until(lambda: (it := status("ranks", "moved"))["state"] == "done" or "token" in (it["reason"] or ""))
+    assert Path("store" if is_left_behind else "moved", "ranks/_SUCCESS").exists()
