@@ -6,7 +6,7 @@
 
 **Cause.** The line passed for a header of one column, and those types were not known as numbers.
 
-**Fix.** A part that is only a header agrees with any schema, and both types are read.
+**Fix.** A part that is only a header agrees with any schema [that has names](header-in-a-file-of-its-own-is-ignored.md), and both types are read.
 
 **Test.** `a_part_without_rows_or_without_weights_agrees_with_the_others`.
 

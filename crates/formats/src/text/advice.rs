@@ -41,6 +41,11 @@ pub(super) fn advice(problem: &LineProblem, top: &[u8], url: &str, request: &Req
         UnclearDelimiter(_) | TooManyColumns(..) | FractionalId(_) | NotText => false,
         _ => return String::new(),
     };
+    // A header without rows is refused only for the files beside it.
+    let alone = Request { schema: OnceLock::new(), ..request.clone() };
+    if matches!(top::read(&mut Lines::of(top), u64::MAX, url, &alone), Ok(None)) {
+        return String::new();
+    }
     if let Some(advice) = around_a_link(problem, top, url, request) {
         return advice;
     }

@@ -172,14 +172,16 @@ impl FirstLine<'_> {
         Ok((grammar, false))
     }
 
-    /// Whether the line is surely a header, and no row has been seen below it. Such a part agrees with any schema. pandas
-    /// writes `""` for a frame without columns.
+    /// Whether the line is surely a header, and no row has been seen below it. Such a part agrees with any schema that
+    /// has names. Beside files without them it may be their header, and is checked like any other. pandas writes `""` for a frame
+    /// without columns.
     fn heads_an_empty_table(&self) -> bool {
         let Request { header, table, .. } = *self.request;
         let is_a_header = |names: Vec<String>| {
             let names = borrowed(&names);
             // Among vertices, a lone `node` may be one.
             (table == Table::Edges || !self.request.ids.are_strings() || self.request.gives_names())
+                && self.request.schema.get().is_none_or(|schema| schema.file_without_names().is_none())
                 && could_be_header(self.line)
                 && self.request.is_named_by(&names)
         };

@@ -89,6 +89,34 @@ for name, weights in dict(c=[None], d=[2.5], e=numpy.array([0.5], 'float16')).it
 }
 
 #[test]
+fn parts_are_not_read_against_the_header_beside_them() {
+    for name in ["header.csv", "schema.csv"] {
+        let folder = Folder::new();
+        let beside = |header: &str, row: &str| {
+            folder.write(name, format!("{header}\n"));
+            folder.write("rows.csv", format!("{row}\n"));
+            folder.input("")
+        };
+        assert_eq!(edges(&beside("source,target,weight", "11,12,7")), [(11, 12, 7.0)]);
+        assert_eq!(edges(&beside("\"\"", "11,12")), [(11, 12, 1.0)]);
+        for (header, row) in [
+            ("target,source", "12,11"),
+            ("source,target,timestamp", "11,12,1700000000"),
+            ("year,source,target", "2020,11,12"),
+        ] {
+            let refusal = read(&beside(header, row), Weights::Any, 1).unwrap_err().to_string();
+            assert!(refusal.contains(name) && !refusal.contains("--no-header"), "{refusal}");
+        }
+        assert_bad_input(read(&folder.input(""), Weights::Ignored, 1), &[name, "rows.csv"]);
+        assert_eq!(edges(&with_columns(folder.input(""), &["2", "3"])), [(11, 12, 1.0)]);
+        let other = Folder::new();
+        let input =
+            InputSpec { initial: Some(beside("value,id", "5,11").edges), ..other.write("edges", "5 11\n") };
+        assert_bad_input(table_rows(&input, VertexTable::Initial), &[name, "rows.csv"]);
+    }
+}
+
+#[test]
 fn every_table_is_read_by_its_content_and_not_by_its_name() {
     let folder = Folder::new();
     folder.python("pq.write_table(pa.table({'id': [2], 'value': [0.5]}), '000000_0')");

@@ -141,3 +141,16 @@ fn an_id_that_is_rounded_to_a_round_one_beside_its_neighbours_is_noticed() {
     // C's `%g` writes both 1000000 and 1000001 so.
     assert_noticed("src,dst\n999999,1e+06\n", &[(999_999, 1_000_001, 1.0)]);
 }
+
+#[test]
+#[should_panic(expected = "read as another graph")]
+fn a_part_without_names_is_compared_with_every_header_of_its_table() {
+    let folder = Folder::new();
+    folder.write("tuesday/0.csv", "target,source\n12,11\n");
+    folder.write("tuesday/1.csv", "13,12\n");
+    assert_bad_input(read(&folder.input(""), Weights::Any, 1), &["same header"]);
+    folder.write("monday/0.csv", "source,target\n10,11\n");
+    if let Ok(graph) = read(&folder.input(""), Weights::Any, 1) {
+        assert!(graph.edges.contains(&(12, 13, 1.0)), "it is read as another graph");
+    }
+}
