@@ -124,6 +124,8 @@ def _durations(values: Any, inferred: pa.DataType) -> pa.Array:
             units.add(inferred.unit)
         elif isinstance(value, Number) and value == value:
             raise ValueError(f"a column has both durations and numbers, such as {value!r}; give one kind")
+    # Arrow reads the fields of the base class, which pandas 2 leaves at zero for these units.
+    values = [it.to_pytimedelta() if getattr(it, "unit", None) in ("s", "ms") else it for it in values]
     return pa.array(values, pa.duration(max(units, key=["s", "ms", "us", "ns"].index)), from_pandas=True)
 
 

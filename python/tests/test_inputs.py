@@ -6,6 +6,7 @@ import sqlite3
 from collections import namedtuple
 from datetime import timedelta
 from decimal import Decimal
+from typing import Any
 
 import networkx
 import numpy
@@ -90,6 +91,21 @@ def test_durations_are_the_same_weights_in_a_frame_and_in_its_rows(unit, cluster
     rows = list(frame.itertuples(index=False))
     for edges in frame, rows, frame.to_dict("records"), frame.to_dict("list"), frame.astype(object):
         assert cluster.sssp(edges, 1).to_dict() == {1: 0, 2: 500, 3: 200}
+
+
+@pytest.mark.parametrize("unit", ["s", "ms"])
+def test_a_coarse_duration_may_leave_the_fields_of_its_base_class_at_zero(unit: str, cluster: Any) -> None:
+    class AsInPandas2(timedelta):
+        count: int
+        unit: str
+
+        def to_pytimedelta(self) -> timedelta:
+            return timedelta(milliseconds=self.count * {"s": 1000, "ms": 1}[self.unit])
+
+    weights = [AsInPandas2() for _ in range(3)]
+    for weight, count in zip(weights, [900, 200, 300], strict=True):
+        weight.count, weight.unit = count, unit
+    assert cluster.sssp(ENDS | {"weight": weights}, 1).to_dict() == {1: 0, 2: 500, 3: 200}
 
 
 def test_durations_of_several_units_are_counted_in_the_finest(cluster):
