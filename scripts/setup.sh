@@ -60,6 +60,7 @@ need_test_commands() {
     have python3 || install_system_packages python3
     have curl || install_system_packages curl
     have ss || install_system_packages iproute2
+    have strace || install_system_packages strace
 }
 
 # One test process holds the sockets of many clusters' proxies, which are more than a login's usual 1,024 files.
