@@ -5,8 +5,8 @@
 //! on the worker does not read it either.
 //!
 //! A worker cannot tell a stalled connection from a slow coordinator, which all workers notice together. So each
-//! waits for a random extra time, and has no more than one replacement under way. It gives up one that is not answered, since that
-//! may have stalled too, and then waits for the second however long that takes.
+//! waits for a random extra time, and has no more than two replacements under way. The second is for a first that has stalled too.
+//! The first may only be slow, and the coordinator may have gone over to it, so nothing but an answer on a later connection ends one.
 
 use std::time::Duration;
 
@@ -43,8 +43,8 @@ pub(super) struct CoordinatorContact {
     address: String,
     /// The connection that carries reports. It is `None` from its close until the replacement is answered.
     pub connection: Option<ConnectionId>,
-    replacement: Option<ConnectionId>,
-    is_second_try: bool,
+    /// The first try and the second, until they are answered.
+    replacements: [Option<ConnectionId>; 2],
     dialled_at: Tick,
     /// When the coordinator was last heard or, until it has answered, when it was first dialled.
     pub heard_at: Tick,
@@ -71,8 +71,7 @@ impl CoordinatorContact {
             coordinator,
             address: address.to_owned(),
             connection: Some(dialler.dial(coordinator, address, outbox)),
-            replacement: None,
-            is_second_try: false,
+            replacements: [None; 2],
             dialled_at: io.now(),
             heard_at: io.now(),
             has_answered: false,
@@ -84,7 +83,7 @@ impl CoordinatorContact {
     }
 
     pub fn has(&self, connection: ConnectionId) -> bool {
-        [self.connection, self.replacement].contains(&Some(connection))
+        self.connections().any(|own| own == connection)
     }
 
     pub fn hear(
@@ -94,9 +93,10 @@ impl CoordinatorContact {
         message: &FromCoordinator,
         outbox: &mut Outbox,
     ) {
-        if self.replacement.take_if(|replacement| *replacement == connection).is_some() {
-            outbox.extend(self.connection.replace(connection).map(Action::Close));
-            self.reported = None;
+        while self.replacements.contains(&Some(connection)) {
+            let [first, second] = self.replacements;
+            outbox.extend(self.connection.map(Action::Close));
+            (self.connection, self.replacements, self.reported) = (first, [second, None], None);
         }
         self.heard_at = now;
         self.has_answered = !matches!(message, FromCoordinator::NameTaken);
@@ -109,8 +109,8 @@ impl CoordinatorContact {
         if self.connection.take_if(|own| *own == connection).is_some() {
             return self.has_answered;
         }
-        self.replacement = None;
-        self.connection.is_some()
+        self.replacements = self.replacements.map(|it| it.filter(|own| *own != connection));
+        self.connections().next().is_some()
     }
 
     /// Dials a replacement if the connection has closed, or has stalled in either direction.
@@ -122,27 +122,31 @@ impl CoordinatorContact {
         dialler: &mut Dialler,
         outbox: &mut Outbox,
     ) {
-        if !self.has_answered || (self.replacement.is_some() && self.is_second_try) {
+        let [first, second] = self.replacements;
+        if !self.has_answered || second.is_some() {
             return;
         }
         let delay = heartbeat_interval(failure_timeout, workers).mul_f64(self.delay_share);
         let since = if self.misses_reports { self.dialled_at } else { self.dialled_at.max(self.heard_at) };
         let has_stalled = || io.has_reached(since + stall_time(failure_timeout, workers) + delay);
-        let is_due = match self.replacement {
+        let is_due = match first {
             None => self.connection.is_none() || has_stalled(),
             // This is as late as still leaves the second time to be answered within the failure timeout.
             Some(_) => io.has_reached(since + failure_timeout * 2 / 5),
         };
         if is_due {
-            self.is_second_try = self.replacement.is_some();
-            outbox.extend(self.replacement.map(Action::Close));
             tracing::debug!("replacing the connection to the coordinator at {}", self.address);
-            self.replacement = Some(dialler.dial(self.coordinator, &self.address, outbox));
+            self.replacements[usize::from(first.is_some())] =
+                Some(dialler.dial(self.coordinator, &self.address, outbox));
             self.dialled_at = io.now();
         }
     }
 
     pub fn hang_up(&self, outbox: &mut Outbox) {
-        outbox.extend(self.connection.into_iter().chain(self.replacement).map(Action::Close));
+        outbox.extend(self.connections().map(Action::Close));
+    }
+
+    fn connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.connection.into_iter().chain(self.replacements.into_iter().flatten())
     }
 }

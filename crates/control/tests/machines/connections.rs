@@ -75,3 +75,25 @@ fn a_replacement_connection_that_stalls_before_its_first_answer_costs_no_attempt
     world.run(2 * TIMEOUT);
     assert_eq!(world.status().attempt.0, 1, "a sound worker is lost");
 }
+
+/// A full link delays the answer to the first replacement, and loses the greeting of the second.
+#[test]
+fn a_replacement_connection_that_is_answered_late_costs_no_attempt() {
+    let mut world = World::running(4, spec("out", 4));
+    let before = world.connections;
+    world.delay_directives(1, |world| {
+        let await_dials = |world: &mut World, dials| {
+            while world.connections < before + dials {
+                world.run(SECOND / 20);
+            }
+        };
+        await_dials(world, 1);
+        world.run(SECOND / 10);
+        world.cut_pairs.push((0, 1));
+        await_dials(world, 2);
+        world.run(SECOND / 2);
+        world.cut_pairs.clear();
+    });
+    world.run(2 * TIMEOUT);
+    assert_eq!(world.status().attempt.0, 1, "a sound worker is lost");
+}

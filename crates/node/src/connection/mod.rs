@@ -12,7 +12,6 @@ mod rate_limited_log;
 use std::io::{self, ErrorKind};
 use std::net::{Shutdown, TcpStream, ToSocketAddrs};
 use std::sync::Arc;
-use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use lockstep_protocol::channel;
@@ -77,16 +76,16 @@ pub(crate) fn secure(
     Ok(Handshake::as_client(identity, socket)?.introducing(introduction).complete(timeout)?.stream)
 }
 
-/// Runs a connection to its end: until it breaks, or `outgoing` has lost its sender and been sent.
+/// Runs a connection to its end: until it breaks, or all of `outgoing` has been sent.
 pub(crate) fn serve<In: DeserializeOwned, Out: Serialize + Send + 'static>(
     stream: Stream,
-    outgoing: Receiver<Out>,
+    outgoing: impl IntoIterator<Item = Out> + Send + 'static,
     mut deliver: impl FnMut(In),
 ) -> io::Error {
     let stream = Arc::new(stream);
     let writer = stream.clone();
     let write_all = move || {
-        outgoing.iter().try_for_each(|message| channel::send(&*writer, &message)).ok();
+        outgoing.into_iter().try_for_each(|message| channel::send(&*writer, &message)).ok();
         writer.socket().shutdown(Shutdown::Both).ok();
     };
     if let Err(error) =

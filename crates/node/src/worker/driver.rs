@@ -5,7 +5,7 @@ use std::io;
 use std::net::TcpStream;
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Sender};
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::time::{Duration, Instant};
 
 use lockstep_checkpoint::Service;
@@ -75,8 +75,9 @@ impl WorkerDriver {
         let (tell, keyring, warnings) = (self.teller(), self.keyring.clone(), self.warnings.clone());
         let introduction = self.introduction.clone();
         let converse = move || {
-            let error = match connect(&address, introduction, &keyring, &warnings) {
-                Ok(stream) => {
+            let connected = connect(&address, introduction, &keyring, &warnings);
+            let error = match connected.and_then(|stream| Ok((stream, unless_closed(outgoing)?))) {
+                Ok((stream, outgoing)) => {
                     connection::serve(stream, outgoing, |message| tell(Event::Received(id, message)))
                 }
                 Err(error) => error,
@@ -184,6 +185,19 @@ impl Driver<Worker> for WorkerDriver {
     }
 }
 
+/// Nothing is sent on a connection that was closed before it was made. Its greeting would make the coordinator
+/// hang up on the connection that it was to replace, which may be the only one that works.
+fn unless_closed<Message>(outgoing: Receiver<Message>) -> io::Result<impl Iterator<Item = Message>> {
+    let mut waiting = Vec::new();
+    loop {
+        match outgoing.try_recv() {
+            Ok(message) => waiting.push(message),
+            Err(TryRecvError::Empty) => return Ok(waiting.into_iter().chain(outgoing)),
+            Err(TryRecvError::Disconnected) => return Err(io::ErrorKind::ConnectionAborted.into()),
+        }
+    }
+}
+
 /// A coordinator that is gone is no news, but one that cannot be talked to needs an operator.
 fn connect(
     address: &str,
@@ -203,4 +217,27 @@ fn connect(
             complain(failure);
         }
     })?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_connection_that_is_closed_before_it_is_made_sends_no_greeting() {
+        let (sender, outgoing) = mpsc::channel();
+        sender.send("greeting").unwrap();
+        drop(sender);
+        assert!(unless_closed(outgoing).is_err());
+    }
+
+    #[test]
+    fn one_that_is_closed_later_sends_all_in_order() {
+        let (sender, outgoing) = mpsc::channel();
+        sender.send("greeting").unwrap();
+        let outgoing = unless_closed(outgoing).unwrap();
+        sender.send("report").unwrap();
+        drop(sender);
+        assert_eq!(Vec::from_iter(outgoing), ["greeting", "report"]);
+    }
 }
