@@ -75,3 +75,20 @@ One size does shrink with the width: without spare memory, each of a worker's 10
 
 **Only separate machines can settle the rest.** Run `lockstep doctor` first, and then this version and `8565f6d` in turns on the same machines, at two MTUs, with 24 volumes, and once without checkpoints.
 Keep the status, the leader's log and the kernels' counters of a run that is cut off, too.
+
+## Wide jobs on one machine
+
+`6b5a4210` ran PageRank with 50 updates on `generate web --scale 24`, which has 268 million edges, with `--failure-timeout 30s` and one thread for each worker, on 32 idle cores.
+One machine was killed with its disks at superstep 14, one was frozen at 26, and one was killed at 38. Each width ran once.
+
+| Workers | Named as machines | Rollbacks | Workers dropped | Answer |
+|--:|--:|---|---|---|
+| 100 | 100 | 14 to 9, 26 to 22, and 38 to 22 | Only the three that were hit | Verified |
+| 400 | 20 | 16 to 7, 26 to 18, and 42 to 31 | Only the 60 that were hit | Verified |
+
+No loss went behind the checkpoint that the status showed as protected. A superstep took 0.13 s and 0.24 s, so the longest rollback redid under 3 s of work.
+
+**400 workers as 100 machines did not fit into the host's 32,768 process ids.** A worker has a thread for each peer that sends it a fragment, and all send at once.
+With 256 workers as 64 machines, this version and `eff07101` both used up the ids, with about 105 such threads in each worker. Separate machines do not share that limit.
+
+With links that the job fills, 40 machines had no eviction and no rollback. 128 machines had no eviction, but showed [a rollback for a slow connection to the leader](bugs/a-slow-replacement-loses-a-sound-worker.md).
