@@ -1,7 +1,9 @@
-//! A new leader carries a job's waits on, and does not begin them again.
+//! A job's waits count only the time in which it could have run, and a new leader carries them on.
 
-use lockstep_protocol::Build;
+use std::ops::Range;
+
 use lockstep_protocol::JobState::Running;
+use lockstep_protocol::{Build, FailureReason, JobSpec};
 
 use crate::safeguards::at_work;
 use crate::world::*;
@@ -52,5 +54,66 @@ fn a_wait_that_has_ended_does_not_shorten_the_next_one_under_a_new_leader() {
         change_leaders(&mut world, 4, None);
         holders = holders.map(|worker| world.restart_worker(worker));
         world.assert_resumes_from(10);
+    }
+}
+
+#[test]
+fn time_without_workers_does_not_count_as_a_wait_after_a_checkpoint_could_not_be_read() {
+    let mut world = at_work(World::with_workers(4), 4);
+    world.begins_by_loading = true;
+    world.kill_executor(0);
+    world.run(SECOND);
+    world.complain(0, FailureReason::SegmentUnreadable("timed out".into()));
+    world.run(SECOND);
+    assert_eq!(world.status().attempt.0, 3);
+    (0..4).for_each(|worker| world.kill_worker(worker));
+    world.run(300 * SECOND);
+    world.restart_worker(0);
+    world.run(4 * TIMEOUT);
+    (1..4).for_each(|worker| _ = world.restart_worker(worker));
+    world.assert_resumes_from(10);
+}
+
+/// For so many seconds, the `cut_off` workers reach no other. A member fails if it misses another, or needs their files.
+fn keep_apart(world: &mut World, cut_off: Range<usize>, seconds: u32) {
+    (world.begins_by_loading, world.files.isolated) = (true, cut_off.clone().collect());
+    for _ in 0..seconds / 5 {
+        let attempt = world.plan().attempt;
+        let members = world.executors.iter().filter(|(_, it)| it.progress.attempt == attempt);
+        let members = Vec::from_iter(members.map(|(&worker, it)| (worker, it.rank)));
+        world.run(TIMEOUT);
+        if world.plan().attempt != attempt {
+            continue;
+        }
+        let is_linked = members.iter().all(|(worker, _)| !cut_off.contains(worker));
+        for &(worker, _) in &members {
+            let is_missed =
+                |other| other != worker && (cut_off.contains(&other) || cut_off.contains(&worker));
+            let missed = Vec::from_iter(members.iter().filter(|it| is_missed(it.0)).map(|it| it.1));
+            let needs_files = is_linked && world.resumed_superstep().is_some();
+            let Some(Executor { progress, .. }) = world.executors.get_mut(&worker) else { continue };
+            progress.failure = match missed.first() {
+                Some(&peer) => Some(FailureReason::Unreachable(peer)),
+                None => needs_files.then(|| FailureReason::SegmentUnreadable("timed out".into())),
+            };
+            progress.silent_peers = Some(missed);
+        }
+        world.run(2 * SECOND);
+    }
+}
+
+#[test]
+fn a_job_keeps_its_checkpoint_while_no_workers_reach_each_other_but_not_for_holders_that_stay_cut_off() {
+    for (workers, cut_off, resumed) in [(6, 6, Some(10)), (8, 8, Some(10)), (6, 4, None)] {
+        let mut world = World::with_workers(workers);
+        world.submit("job", JobSpec { min_workers: Some(2), ..spec("out", 4) });
+        world.run(30 * SECOND);
+        world.checkpoint_on_peers(10);
+        keep_apart(&mut world, 0..cut_off, 600);
+        assert_eq!(world.resumed_superstep(), resumed, "{cut_off} of {workers}: {:?}", world.status().reason);
+        if let Some(superstep) = resumed {
+            world.files.isolated.clear();
+            world.assert_resumes_from(superstep);
+        }
     }
 }

@@ -204,9 +204,11 @@ impl Durability {
         if attempt.as_deref().is_some_and(has_recovered) {
             (self.is_rereading, self.waits, self.second_opinion) = Default::default();
         }
-        self.waits.holders.advance(was_waiting || self.is_rereading, context);
+        let is_trying =
+            self.is_rereading && attempt.as_deref().is_some_and(|it| has_enough_workers(record, it, context));
+        self.waits.holders.advance(was_waiting || is_trying, context);
         self.waits.build.advance(std::mem::take(&mut self.awaits_build), context);
-        self.waits.stored_file.advance(self.is_rereading, context);
+        self.waits.stored_file.advance(is_trying, context);
         if !context.io.has_reached(self.next_review) {
             return;
         }
@@ -409,7 +411,10 @@ impl Durability {
         if let Some(name) = attempt.checkpoint_being_restored() {
             let role_of =
                 |it: &WorkerInfo| if exclusions.is_cut_off(it) { Role::Excluded } else { Role::Source };
-            let catalogue = Catalogue::new(record, context.membership, role_of);
+            // Workers that have been cut off are asked only if nobody else has the checkpoint.
+            let catalogue = Some(Catalogue::new(record, context.membership, role_of))
+                .filter(|it| it.is_readable(name) || Some(name) <= it.stored())
+                .unwrap_or_else(|| Catalogue::new(record, context.membership, |_| Role::Source));
             let census = catalogue.census(name);
             // An attempt does not outlast a member, so a segment that a member has needs no other source.
             // But one that has been evicted before may still be unable to send it.
@@ -426,6 +431,13 @@ impl Durability {
             attempt.set_sources(sources);
         }
     }
+}
+
+/// Whether the job has or could take enough workers to run. Those that it has evicted count, since it may have done so for the
+/// very checkpoint that it is waiting for.
+fn has_enough_workers(record: &JobRecord, attempt: &LiveAttempt, context: &Context) -> bool {
+    let members = attempt.ranks().filter(|&rank| !attempt.is_lost(rank, context.membership)).count();
+    members.min(record.members().len()) + context.free.len() >= record.started().min_workers as usize
 }
 
 /// Returns how far an attempt came, by what its members had noted on their disks before they were restarted.

@@ -8,6 +8,8 @@
 //! 3. A newer checkpoint is whole only with workers that are cut off from the members, and these may yet pass their files on.
 //!
 //! A checkpoint that members have failed to read is likewise tried again, since a timeout says nothing of its files.
+//! So is a protected one that needs workers which are cut off, until some members have reached each other. While none do, the job
+//! could not run from an older checkpoint either.
 //!
 //! An attempt is *inherited* if an earlier leader began it. Checkpoints compare by age, and `None` is the job's start.
 
@@ -39,7 +41,12 @@ impl Durability {
             |worker: &WorkerInfo| assignment.members.iter().any(|member| member.worker == *worker);
         let role_of =
             |it: &_| if exclusions.is_cut_off(it) && !is_member(it) { Role::Excluded } else { Role::Source };
-        let catalogue = Catalogue::new(record, context.membership, role_of);
+        let mut catalogue = Catalogue::new(record, context.membership, role_of);
+        let protected = self.safeguards.newest().and_then(|id| record.name_of(id));
+        if has_failed_to_link(attempt) && self.newest_readable(&catalogue, unreadable).max(stored) < protected
+        {
+            catalogue = Catalogue::new(record, context.membership, |_| Role::Source);
+        }
         let best_without = |unreadable| {
             let on_workers = self.newest_readable(&catalogue, unreadable);
             let choice = on_workers.max(stored);
@@ -225,6 +232,13 @@ pub(in crate::job) fn may_gain_checkpoint(
     let may_take_another = !attempt.has_stopped() && attempt.ranks().all(may_write);
     record.spec.checkpoint_every != Some(0)
         && (may_take_another || catalogue.checkpoints().into_iter().any(may_be_completed))
+}
+
+/// Whether the attempt has ended on broken links before its members came to read their checkpoint.
+fn has_failed_to_link(attempt: &LiveAttempt) -> bool {
+    attempt.furthest().is_none()
+        && attempt.failed_readers().next().is_none()
+        && attempt.failures().any(|(_, it)| matches!(it, FailureReason::Unreachable(_)))
 }
 
 /// Whether another leader began the attempt, so that there may be checkpoints which this one has not seen.
