@@ -149,6 +149,24 @@ fn a_lasting_partition_costs_three_rollbacks_although_its_last_complaints_come_a
 }
 
 #[test]
+fn a_link_that_broke_once_does_not_keep_a_job_from_the_only_workers_that_it_can_run_on() {
+    let mut world = World::running(4, JobSpec { min_workers: Some(3), ..spec("out", 4) });
+    let mut links = vec![(1, 0), (2, 0), (3, 0), (1, 2)];
+    for _ in 0..2 {
+        world.run(TIMEOUT);
+        for (worker, peer) in links.clone() {
+            world.executor(worker).progress.silent_peers.get_or_insert_default().push(Rank(peer));
+        }
+        (1..4).for_each(|worker| world.complain(worker, FailureReason::Unreachable(Rank(0))));
+        world.run(3 * TIMEOUT);
+        links.truncate(3);
+    }
+    world.run(4 * TIMEOUT);
+    world.assert_job(Running, 3, "");
+    assert_eq!(Vec::from_iter(world.executors.keys().copied()), [1, 2, 3]);
+}
+
+#[test]
 fn a_link_that_stays_cut_during_a_recovery_costs_one_of_its_ends_at_once() {
     let mut world = with_copies(10, 6);
     world.begins_by_loading = true;

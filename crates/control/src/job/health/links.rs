@@ -33,6 +33,8 @@ pub(super) struct BrokenLinks {
     lasting: BTreeSet<(End, End)>,
     /// The ends of those that retransmissions have shown to be at fault. They go even if fewer other ends would do.
     lossy: BTreeSet<Incarnation>,
+    /// The workers that the latest verdict has evicted, other than with their machines.
+    evicted_workers: Vec<Incarnation>,
     /// The machines that have been evicted whole.
     evicted_machines: BTreeSet<String>,
     /// Whether the job has had to take one of those back. From then on only workers are evicted, which leaves it more.
@@ -120,6 +122,11 @@ impl BrokenLinks {
             let worker = attempt.worker(rank);
             End { worker: worker.incarnation, machine: worker.machine.clone() }
         };
+        // If the job has had to take a worker back, more links could only cost it more. But an earlier one may have healed.
+        let is_member = |worker: Incarnation| attempt.rank_of(worker).is_some();
+        if self.evicted_workers.iter().copied().any(is_member) {
+            self.lasting.retain(|(a, b)| !is_member(a.worker) || !is_member(b.worker));
+        }
         // A member names only the first peer that it misses, so one that hears nobody accuses a sound one.
         // If another observer could confirm a complaint and none does, the one that made it is the suspect.
         // But if only one end is on a machine that its peers have found slow, they have borne the complaint out.
@@ -163,6 +170,7 @@ impl BrokenLinks {
                 exclusions.lift(end.worker, &end.machine);
             }
         }
+        self.evicted_workers.clone_from(&workers);
         [true, false].map(|excludes_machines| {
             let eviction = |rank| match (end(rank), excludes_machines) {
                 (end, true) => is_on_those(&end).then(|| {
