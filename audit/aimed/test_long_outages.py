@@ -10,7 +10,6 @@ from rig import Rig, Status, system
 WORKERS = [f"w{n}" for n in range(6)]
 FIRST_PORT = 7100
 ENDLESS = "checksum --input generated:web?scale=15 --iterations 100000000 --min-workers 2"
-KNOWN = pytest.mark.xfail(strict=True, reason="an-outage-uses-up-the-wait-for-a-checkpoint")
 
 
 def start(rig: Rig, names: list[str]) -> None:
@@ -44,7 +43,7 @@ def assert_keeps_its_work(rig: Rig, before: Status) -> None:
     assert after["supersteps_redone"] < before["peer_checkpoint_superstep"] / 2
 
 
-@pytest.mark.parametrize("seconds", [15, pytest.param(100, marks=KNOWN)])
+@pytest.mark.parametrize("seconds", [15, 100])
 def test_p301_a_job_keeps_its_checkpoint_while_no_worker_reaches_another(seconds: int) -> None:
     with Rig() as rig:
         before = work(rig, workers=4, seconds=10)
@@ -53,7 +52,7 @@ def test_p301_a_job_keeps_its_checkpoint_while_no_worker_reaches_another(seconds
         assert_keeps_its_work(rig, before)
 
 
-@pytest.mark.parametrize("seconds", [1, pytest.param(50, marks=KNOWN)])
+@pytest.mark.parametrize("seconds", [1, 50])
 def test_p181_a_pause_after_a_failed_restore_leaves_the_job_its_wait_for_the_disks(seconds: int) -> None:
     with Rig() as rig:
         before = work(rig, workers=2, seconds=45)

@@ -8,8 +8,9 @@ The same happens if the folder above a running job's output is deleted, or if th
 **Cause.** `Job::step_attempt` ends an attempt for another job only while it loads or has stopped at a barrier. Past its last superstep it is left to finish, however long its members wait for storage.
 A job that is held up after its commit yields its workers after a minute, but nothing does that before the commit.
 
-**Fix.** None yet.
+**Fix.** None yet. Before the commit, the answer is only in the members' memory, so a job that yields must compute again from its last checkpoint. The manual also promises that a job which is writing is never paused.
+A fix needs a rule for how long that work is worth keeping the workers, and a backoff, lest the job take them back at once.
 
-**Test.** Two cases of `test_p41_a_job_that_waits_for_its_output_lets_the_next_have_its_workers` are expected to fail.
+**Test.** `a_job_that_cannot_write_its_output_lets_an_urgent_one_have_its_workers` is expected to fail. On real processes, two cases of `test_p41_a_job_that_waits_for_its_output_lets_the_next_have_its_workers` are expected to fail.
 
 **Cost.** None so far.
