@@ -6,7 +6,7 @@
 use lockstep_store::Object;
 
 use super::fields::Dialect;
-use super::first_row::has_a_label;
+use super::first_row::{has_a_label, has_a_word_above_numbers};
 use super::grammar::checked_line;
 use super::lines::{Lines, Stop};
 use super::stream::Stream;
@@ -84,7 +84,8 @@ fn width_as_output(tops: &[Top], request: &Request) -> Option<usize> {
     let is_a_row = values.iter().any(|cell| cell.split(' ').all(|item| item.parse::<f64>().is_ok()))
         || values.first()? == id
         || has_no_names && request.table == Table::Labels
-        || [has_no_names, other.is_some(), has_a_label(&first, below)].into_iter().filter(|&it| it).count()
-            > 1;
+        || has_a_label(&first, below) && (has_no_names || other.is_some())
+        // Another writer may give a header to its first part alone.
+        || has_no_names && other.is_some() && !has_a_word_above_numbers(&first, &[0], below);
     (is_a_row && tops.iter().flatten().all(|row| row.len() == first.len())).then_some(first.len())
 }

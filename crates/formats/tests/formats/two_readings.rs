@@ -4,7 +4,7 @@
 use lockstep_formats::{Listing, Weights};
 use lockstep_protocol::{Ids, InputSpec};
 
-use crate::support::{Folder, assert_bad_input, edges, read, string_edges, with_columns};
+use crate::support::{Folder, assert_bad_input, edges, read, string_edges, string_vertices, with_columns};
 
 fn warnings(input: &InputSpec) -> String {
     Listing::list(input).unwrap().reading().warnings.concat()
@@ -152,5 +152,32 @@ fn a_part_without_names_is_compared_with_every_header_of_its_table() {
     folder.write("monday/0.csv", "source,target\n10,11\n");
     if let Ok(graph) = read(&folder.input(""), Weights::Any, 1) {
         assert!(graph.edges.contains(&(12, 13, 1.0)), "it is read as another graph");
+    }
+}
+
+/// Reads string vertices from a folder whose files are named as those of a job's output.
+fn vertices_in_parts(parts: &[&str]) -> lockstep_formats::Result<Vec<String>> {
+    let folder = Folder::new();
+    for (number, text) in parts.iter().enumerate() {
+        folder.write(&format!("pages/part-0000{number}.csv"), text);
+    }
+    folder.write("pages/_SUCCESS", "");
+    let vertices = Some(folder.input("pages").edges);
+    string_vertices(InputSpec { vertices, ..folder.write("edges.csv", "src,dst\na,b\n") })
+}
+
+#[test]
+fn a_word_above_numbers_in_the_first_part_is_no_row_of_an_output() {
+    for first in ["url,5\na,1\n", "url,b\na,b\n", "url,x\na,y\n", "url,1\na,y\n"] {
+        assert_eq!(vertices_in_parts(&[first, "b,2\n"]).unwrap(), ["url", "a", "b"]);
+    }
+    assert_bad_input(vertices_in_parts(&["url,clicks\na,1\n", "b,2\n"]), &["could be a header"]);
+}
+
+#[test]
+#[should_panic(expected = "read as another graph")]
+fn a_header_of_years_in_a_folder_like_an_output_is_noticed() {
+    if let Ok(vertices) = vertices_in_parts(&["name,2023,2024\na,1,2\n"]) {
+        assert!(vertices == ["a"], "it is read as another graph");
     }
 }
