@@ -98,7 +98,9 @@ def test_a_job_whose_listing_has_no_names_ignores_an_added_file_that_seems_older
     stop(leader)
     do("rm -r store/jobs/ranks")
     Path("links/a.tsv").write_text("3 4\n")
-    do("chmod 644 links/b.tsv")
+    # The disk's clock is coarse.
+    while os.stat("links/b.tsv").st_ctime_ns <= os.stat("links/a.tsv").st_ctime_ns:
+        os.chmod("links/b.tsv", 0o644)
     site.lead()
     site.work()
     demand((reply := attempt("lockstep wait ranks --store store")).returncode == 0, reply.stderr)
