@@ -4,6 +4,7 @@ import gc
 import re
 import shutil
 import tempfile
+import warnings
 from collections.abc import Iterator
 from pathlib import Path
 from types import SimpleNamespace
@@ -159,3 +160,14 @@ def test_a_frame_keeps_its_properties_and_may_have_types_that_arrow_lacks(
     assert lockstep.wcc(frame).to_dict() == {1: 1, 2: 1}
     lockstep.spark.write(frame, lockstep.inputs.EDGES, ["src", "dst"], f"{tmp_path}/roads", ["lanes"])
     assert spark.read.parquet(f"{tmp_path}/roads").columns == ["src", "dst", "lanes"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an-empty-partition-of-a-frame-is-called-missing"
+)
+def test_a_frame_with_an_empty_partition_gives_no_warning(spark: SparkSession) -> None:
+    edges = spark.range(3, numPartitions=3).where("id != 1").selectExpr("id src", "id + 1 dst")
+    with warnings.catch_warnings(record=True) as caught:
+        warnings.simplefilter("always")
+        lockstep.wcc(edges)
+    assert not [it for it in caught if "has no part number" in str(it.message)]
