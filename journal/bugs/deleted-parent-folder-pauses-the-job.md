@@ -23,4 +23,4 @@ empty. A folder that has only been moved aside, to a place beside it or beside a
 `a_folder_is_out_of_sight_if_it_has_been_moved_aside_or_its_disk_is_gone_but_not_if_it_was_deleted` has become `without_its_token_every_call_to_a_folder_is_an_outage_that_names_the_token`.
 `a_folder_that_was_made_in_a_bare_mount_point_is_not_waited_for_once_the_mount_is_back` has become `under_a_mount_that_keeps_coming_and_going_no_call_acts_on_the_bare_point`.
 
-**What is left.** A deleted folder looks like a disk that is away, so the job waits until it is submitted again. So does a job in a restored store that had been cancelled since the backup, and one whose workers may not enter the folders above its staging, as with a locked mount point. `test_a_job_whose_token_is_gone_for_good_ends_without_help` has the first two cases, and is expected to fail.
+**What is left.** A deleted folder looks like a disk that is away, so the job waits until it is submitted again. So does a job in a restored store that had been cancelled since the backup, and one whose workers may not enter the folders above its staging, as with a locked mount point. `test_a_job_whose_token_is_gone_for_good_ends_without_help` has the first two cases, and `test_a_job_ends_whose_workers_may_not_enter_the_folder_above_its_output` the third. Both are expected to fail.

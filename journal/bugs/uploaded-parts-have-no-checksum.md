@@ -19,4 +19,4 @@ An output whose commit lacks checksums is recognised only in a client's folder, 
 
 **What is left.** If a bucket's store is restored at its own URL, and holds nothing of Python's, a finished output in it still counts as changed. Its files are untouched, and the same happens to any output outside the store that is copied back.
 A coordinator looks for such outputs only if it knows that the store holds some, and a bucket's top cannot be sampled like a folder's. Looking at every start would read the log twice, and [a slow start has cost work before](a-rollout-outruns-a-long-log.md).
-`test_p305_an_output_in_a_store_outlasts_a_restore_of_its_bucket` is expected to fail with two workers.
+`test_p305_an_output_in_a_store_outlasts_a_restore_of_its_bucket` is expected to fail with two workers, and so is `an_output_in_a_store_outlasts_a_restore_of_its_bucket`, which CI runs.
