@@ -13,7 +13,6 @@ NETWORK = "10.77.0"
 WORKERS = [f"w{n}" for n in range(8)]
 # With more than four members, no segment has a partner copy.
 JOB = "checksum --input generated:web?scale=15 --iterations 100000000 --workers 5 --min-workers 2"
-KNOWN = pytest.mark.xfail(strict=True, reason="fragments-on-a-healed-worker-are-counted-but-not-used")
 
 
 def add_machine(rig: Rig, name: str, address: str) -> None:
@@ -49,7 +48,7 @@ def await_run_without(rig: Rig, job: str, name: str) -> Status:
     return rig.until(job, lambda it: it["state"] == "running" and name not in members(it))
 
 
-@pytest.mark.parametrize("was_cut_before", [False, pytest.param(True, marks=KNOWN)])
+@pytest.mark.parametrize("was_cut_before", [False, True])
 def test_p50_two_machines_are_covered_although_a_third_was_once_cut_off(was_cut_before: bool) -> None:
     with Rig() as rig:
         system("ip link add name hub up type bridge")

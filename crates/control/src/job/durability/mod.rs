@@ -409,8 +409,9 @@ impl Durability {
             self.uploader.target().is_some(),
         );
         if let Some(name) = attempt.checkpoint_being_restored() {
-            let role_of =
-                |it: &WorkerInfo| if exclusions.is_cut_off(it) { Role::Excluded } else { Role::Source };
+            let role_of = |it: &WorkerInfo| {
+                if is_out_of_reach(it, record, exclusions, context) { Role::Excluded } else { Role::Source }
+            };
             // Workers that have been cut off are asked only if nobody else has the checkpoint.
             let catalogue = Some(Catalogue::new(record, context.membership, role_of))
                 .filter(|it| it.is_readable(name) || Some(name) <= it.stored())
@@ -431,6 +432,20 @@ impl Durability {
             attempt.set_sources(sources);
         }
     }
+}
+
+/// Whether a worker has been evicted for its links, and has not shown since that they work, by taking a file of a later attempt.
+fn is_out_of_reach(
+    worker: &WorkerInfo,
+    record: &JobRecord,
+    exclusions: &Exclusions,
+    context: &Context,
+) -> bool {
+    exclusions.cut_off_in(worker).is_some_and(|evicted_in| {
+        let own = context.membership.keepers().filter(|(it, ..)| *it == worker);
+        !own.flat_map(|(.., files)| &files.checkpoints)
+            .any(|it| it.name.job == record.key && it.name.attempt > evicted_in)
+    })
 }
 
 /// Whether the job has or could take enough workers to run. Those that it has evicted count, since it may have done so for the

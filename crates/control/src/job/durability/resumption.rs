@@ -19,7 +19,7 @@ use lockstep_protocol::{CheckpointName, FailureReason, Work, WorkerInfo};
 
 use super::catalogue::{Catalogue, Role};
 use super::wait::{Wait, most_unlogged};
-use super::{Durability, Resumption};
+use super::{Durability, Resumption, is_out_of_reach};
 use crate::job::attempt::LiveAttempt;
 use crate::job::context::Context;
 use crate::job::placement::Exclusions;
@@ -39,8 +39,13 @@ impl Durability {
     ) -> Resumption {
         let is_member =
             |worker: &WorkerInfo| assignment.members.iter().any(|member| member.worker == *worker);
-        let role_of =
-            |it: &_| if exclusions.is_cut_off(it) && !is_member(it) { Role::Excluded } else { Role::Source };
+        let role_of = |it: &_| {
+            if is_out_of_reach(it, record, exclusions, context) && !is_member(it) {
+                Role::Excluded
+            } else {
+                Role::Source
+            }
+        };
         let mut catalogue = Catalogue::new(record, context.membership, role_of);
         let protected = self.safeguards.newest().and_then(|id| record.name_of(id));
         if has_failed_to_link(attempt) && self.newest_readable(&catalogue, unreadable).max(stored) < protected

@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lockstep_protocol::{Incarnation, Rank, WorkerInfo};
+use lockstep_protocol::{Attempt, Incarnation, Rank, WorkerInfo};
 
 use crate::Tick;
 use crate::io::Io;
@@ -17,6 +17,8 @@ use crate::job::attempt::LiveAttempt;
 const LONGEST_EXCLUSION_TIMEOUTS: u32 = 8;
 
 pub(crate) struct Exclusion {
+    /// The attempt from which the worker was evicted.
+    attempt: Attempt,
     pub until: Tick,
     pub reason: String,
     pub is_for_links: bool,
@@ -57,7 +59,8 @@ impl Exclusions {
         *evictions += 1;
         let reason = format!("worker {} {why}", worker.name);
         tracing::warn!(event = "evicted", worker = worker.name, "evicted: {reason}");
-        let exclusion = Exclusion { until, reason, is_for_links: false, crowding: None };
+        let exclusion =
+            Exclusion { attempt: attempt.plan().attempt, until, reason, is_for_links: false, crowding: None };
         self.workers.remove(&worker.incarnation);
         match is_of_machine {
             true => self.machines.entry(worker.machine.clone()).insert_entry(exclusion).into_mut(),
@@ -93,8 +96,13 @@ impl Exclusions {
 
     /// Whether the worker is kept out because it cannot reach its peers.
     pub fn is_cut_off(&self, worker: &WorkerInfo) -> bool {
+        self.cut_off_in(worker).is_some()
+    }
+
+    /// Returns the latest attempt in which the worker or its machine was evicted for that.
+    pub fn cut_off_in(&self, worker: &WorkerInfo) -> Option<Attempt> {
         let exclusions = [self.workers.get(&worker.incarnation), self.machines.get(&worker.machine)];
-        exclusions.into_iter().flatten().any(|exclusion| exclusion.is_for_links)
+        exclusions.into_iter().flatten().filter(|it| it.is_for_links).map(|it| it.attempt).max()
     }
 
     /// Whether the worker is not excluded, or its time has expired.
