@@ -1,4 +1,4 @@
-//! A job's waits count only the time in which it could have run, and a new leader carries them on.
+//! A job gives a checkpoint up only after a wait. That counts only time in which it could have run, and a new leader carries it on.
 
 use std::ops::Range;
 
@@ -115,5 +115,41 @@ fn a_job_keeps_its_checkpoint_while_no_workers_reach_each_other_but_not_for_hold
             world.files.isolated.clear();
             world.assert_resumes_from(superstep);
         }
+    }
+}
+
+/// This member and the others miss each other, while all still reach the leader.
+fn cut_off(world: &mut World, worker: usize) {
+    world.files.isolated = [worker].into_iter().collect();
+    let members = Vec::from_iter(world.executors.iter().map(|(&member, it)| (member, it.rank)));
+    for (&member, Executor { progress, .. }) in &mut world.executors {
+        let missed = members.iter().filter(|(peer, _)| (member == worker) != (*peer == worker));
+        let missed = Vec::from_iter(missed.map(|&(_, rank)| rank));
+        (progress.failure, progress.silent_peers) =
+            (Some(FailureReason::Unreachable(missed[0])), Some(missed));
+    }
+}
+
+#[test]
+fn two_machines_are_covered_although_a_third_was_once_cut_off() {
+    for cuts in [0, 1] {
+        let mut world = World::with_workers(8);
+        world.submit("job", JobSpec { min_workers: Some(2), ..spec("out", 5) });
+        world.run(30 * SECOND);
+        world.checkpoint_on_peers(5);
+        world.run(4 * TIMEOUT);
+        (0..cuts).for_each(|_| cut_off(&mut world, 4));
+        world.run(4 * TIMEOUT);
+        assert_eq!(world.executors.contains_key(&4), cuts == 0, "{:?}", world.member_names());
+        world.files.isolated.clear();
+        world.run(120 * SECOND);
+        world.checkpoint_on_peers(10);
+        world.run(4 * TIMEOUT);
+        assert_eq!(world.status().peer_checkpoint_superstep, Some(10));
+        cut_off(&mut world, 0);
+        world.kill_worker(7);
+        world.run(600 * SECOND);
+        assert!(!world.executors.contains_key(&0));
+        assert_eq!(world.resumed_superstep(), Some(10), "the checkpoint is lost after {cuts} earlier cuts");
     }
 }
