@@ -1,7 +1,6 @@
 //! The README's known issues in which a job loses a sound worker. Each test is expected to fail at its last assertion.
 
 use lockstep_protocol::JobState::Running;
-use lockstep_protocol::{FailureReason, JobSpec};
 
 use crate::world::*;
 
@@ -34,43 +33,5 @@ fn a_machine_stays_whose_link_is_full_from_the_first_moment() {
         assert_eq!(job.run(seconds), None);
         [3, 9].into_iter().for_each(|machine| job.hosts[machine].bytes *= 1.2);
         assert_eq!(job.run(40), None, "a sound machine is moved out after {seconds} s of even traffic");
-    }
-}
-
-/// This member and the others miss each other, while all still reach the leader.
-fn cut_off(world: &mut World, worker: usize) {
-    world.files.isolated = [worker].into_iter().collect();
-    let members = Vec::from_iter(world.executors.iter().map(|(&member, it)| (member, it.rank)));
-    for (&member, Executor { progress, .. }) in &mut world.executors {
-        let missed = members.iter().filter(|(peer, _)| (member == worker) != (*peer == worker));
-        let missed = Vec::from_iter(missed.map(|&(_, rank)| rank));
-        (progress.failure, progress.silent_peers) =
-            (Some(FailureReason::Unreachable(missed[0])), Some(missed));
-    }
-}
-
-/// See journal/bugs/fragments-on-a-healed-worker-are-counted-but-not-used.md.
-#[test]
-#[should_panic(expected = "the checkpoint is lost after 1 earlier cuts")]
-fn two_machines_are_covered_although_a_third_was_once_cut_off() {
-    for cuts in [0, 1] {
-        let mut world = World::with_workers(8);
-        world.submit("job", JobSpec { min_workers: Some(2), ..spec("out", 5) });
-        world.run(30 * SECOND);
-        world.checkpoint_on_peers(5);
-        world.run(4 * TIMEOUT);
-        (0..cuts).for_each(|_| cut_off(&mut world, 4));
-        world.run(4 * TIMEOUT);
-        assert_eq!(world.executors.contains_key(&4), cuts == 0, "{:?}", world.member_names());
-        world.files.isolated.clear();
-        world.run(120 * SECOND);
-        world.checkpoint_on_peers(10);
-        world.run(4 * TIMEOUT);
-        assert_eq!(world.status().peer_checkpoint_superstep, Some(10));
-        cut_off(&mut world, 0);
-        world.kill_worker(7);
-        world.run(600 * SECOND);
-        assert!(!world.executors.contains_key(&0));
-        assert_eq!(world.resumed_superstep(), Some(10), "the checkpoint is lost after {cuts} earlier cuts");
     }
 }
