@@ -19,20 +19,28 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A link in an input lends its maker the rights of the cluster](a-link-lends-the-clusters-rights.md)
 - [A crash that is its machine's fault fails a job in its first minute](a-machines-crash-fails-a-young-job.md)
 - [A migration passes an input that an older file has replaced](a-migration-passes-an-input-with-an-older-time.md)
-- [Beside a standby, a committed job that its storage refuses cannot be cancelled after 15 minutes](a-standby-delays-the-cancelling-of-a-refused-commit.md)
 - [Edges that are added in one partition take a worker past its memory limit](added-edges-pass-the-memory-limit.md)
 - [An upgrade fails an open job whose input is away for a moment, or has gained a file](an-upgrade-fails-a-job-whose-input-is-away.md)
-- [A job waits without end if the store's disk cannot read its code](bad-sector-under-a-jobs-code-or-listing.md)
 - [The collections of one call of a Python program can pass the memory limit](collections-of-one-call-pass-the-memory-limit.md)
 - [A job waited for ever if the folder above its output was deleted, or had been made in a bare mount point](deleted-parent-folder-pauses-the-job.md)
 - [A job that an early release finished after a backup fails or is cancelled in that backup](finished-job-of-an-early-release-has-no-receipt.md)
 - [A launcher can found a second store on a node that lacks the disk](launcher-founds-a-second-store.md)
 - [A coordinator on a new machine accepts a replaced secret that a restore has brought back](new-machine-accepts-a-replaced-secret.md)
 - [An upgrade starts a job over, and two kinds of notice cost a rollback](some-planned-departures-cost-work.md)
-- [A job that cannot be paused passes an urgent one](a-job-that-cannot-be-paused-passes-an-urgent-one.md)
-- [A job that was resumed in a copy can be cancelled there after the original has finished it](a-resumed-copy-cancels-a-finished-job.md)
 - [A list of vertices, or a weight in the path, goes unnoticed under some names](some-names-of-vertices-and-weights-go-unnoticed.md)
 - [The weights in a Series of seeds became ids if its ids were 0, 1, 2 and so on](weights-of-the-first-ids-in-a-series-become-ids.md)
+- [A sound machine is moved out if the job's messages fill its link from the first moment](a-full-link-passes-for-a-slow-one.md)
+- [A table's header passes for the first row of a job's output](a-header-passes-for-the-first-row-of-an-output.md)
+- [A job that cannot write its output holds up the whole queue](a-job-that-cannot-write-holds-up-the-queue.md)
+- [A job that lacks only scratch space is refused late in its load](a-lack-of-scratch-space-is-noticed-late.md)
+- [A lost reply from S3 leaves an incomplete upload](a-lost-reply-leaves-an-incomplete-upload.md)
+- [A worker that gets no processor time for a failure timeout is taken for lost](a-starved-worker-is-taken-for-lost.md)
+- [An empty partition of a PySpark frame is called missing](an-empty-partition-of-a-frame-is-called-missing.md)
+- [An old copy of the input fails a job on a cluster's only machine](an-old-input-fails-a-job-on-the-only-machine.md)
+- [A failed job keeps its `_SUCCESS` while the storage refuses to remove it](failed-job-keeps-a-marker-that-it-may-not-remove.md)
+- [A header in a file of its own is ignored, and the parts beside it are read against it](header-in-a-file-of-its-own-is-ignored.md)
+- [Ids that were rounded to a few digits and an exponent are merged](rounded-ids-with-an-exponent-are-merged.md)
+- [Parts on S3 have no checksum, so a move vouches for another job's output](uploaded-parts-have-no-checksum.md)
 
 ## Late recovery
 
@@ -116,6 +124,9 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A reader that acts on `_SUCCESS` can make a job delete its answer](readers-file-deletes-a-marked-output.md)
 - [A reader that took `_SUCCESS` away lost the answer, or got it twice](reader-that-takes-the-marker-loses-the-answer.md)
 - [A job that is submitted after a move or an adoption is moved too](later-jobs-are-moved-with-the-store.md)
+- [A move leaves the claims and some files of open jobs behind](a-move-leaves-claims-and-some-files-behind.md)
+- [A reader that replaces `_SUCCESS` with a file of its own loses all parts](a-reader-that-replaces-the-marker-loses-all-parts.md)
+- [A store that returns to a former URL loses track of its backups and its jobs](a-store-that-returns-loses-track-of-its-urls.md)
 
 ## Wrong answers
 
@@ -279,7 +290,6 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [PageRank that is run by name follows an undirected self-loop twice](pagerank-by-name-follows-a-self-loop-twice.md)
 - [Parts without a header hide a missing column, or a mix of weights](parts-without-a-header-hide-what-they-mean.md)
 - [A job that is done by its receipt reports no skipped seeds, tolerance or aggregators](receipt-lacks-the-jobs-findings.md)
-- [Ids that were rounded to a few digits and an exponent are merged](rounded-ids-with-an-exponent-are-merged.md)
 - [A backslash that Spark has escaped stays doubled in an id](sparks-escaped-backslash-stays-doubled.md)
 - [The string id "inf" in an aggregator becomes a float in Python](string-id-inf-in-an-aggregator-becomes-a-float.md)
 - [A symmetric matrix that stores both triangles is doubled](symmetric-matrix-with-both-triangles-is-doubled.md)
@@ -294,6 +304,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [The words of libraries and servers decided what an error meant](others-words-decided-what-an-error-meant.md)
 - [Times in a list and a sparse matrix's integers were rounded on their way to a program](properties-are-rounded-on-their-way-to-arrow.md)
 - [Three new checks gave a false reason, failed a job or took too long](three-checks-judged-too-soon-or-too-slowly.md)
+- [Durations of pandas 2 in seconds or milliseconds weigh nothing](coarse-durations-of-pandas-2-weigh-nothing.md)
 
 ## Starting over
 
@@ -459,6 +470,9 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [Sound workers were evicted for a source that could not send, and the job started over](readers-are-evicted-for-a-source-that-cannot-send.md)
 - [A run takes its own checkpoints for input](a-run-takes-its-checkpoints-for-input.md)
 - [The repair of an unreadable segment was given up each time, which ended all protection](the-repair-of-an-unreadable-segment-is-given-up.md)
+- [A client sends its files to a URL that the store has left](a-client-translates-to-a-url-that-the-store-has-left.md)
+- [An outage in which a job could not have run used up its wait for a checkpoint](an-outage-uses-up-the-wait-for-a-checkpoint.md)
+- [Fragments on a worker whose link has healed were counted, but not used](fragments-on-a-healed-worker-are-counted-but-not-used.md)
 
 ## Security
 
@@ -582,6 +596,8 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [Workers that regained the right to read the input did not end a job's wait](workers-are-asked-about-the-input-only-once.md)
 - [A bad mount on the leader's machine holds a job](a-bad-mount-beside-the-leader-holds-a-job.md)
 - [Jobs that were submitted by a former URL do not follow the store's next move](jobs-by-a-former-url-are-left-behind.md)
+- [A link that broke once kept a job from the only workers that it could run on](a-link-that-broke-once-is-held-against-a-worker-for-ever.md)
+- [A job waited without end if the store's disk could not read its code](bad-sector-under-a-jobs-code-or-listing.md)
 
 ## Memory
 
@@ -794,6 +810,14 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A job that killed its workers held up the queue, and an unreadable file cost sound workers](two-faults-are-laid-at-the-wrong-door.md)
 - [An alias takes a bucket that it may not read for a deleted one](a-denied-bucket-is-retired.md)
 - [A held job of an earlier release hangs its submitter, or is cancelled with its parts in place](held-jobs-of-earlier-releases.md)
+- [A glob was refused for a table that it does not read](a-glob-is-refused-for-a-table-that-it-does-not-read.md)
+- [A job that cannot be paused passes an urgent one](a-job-that-cannot-be-paused-passes-an-urgent-one.md)
+- [A checkpoint from before a crash made the job forget that crash](a-late-checkpoint-excuses-a-crash.md)
+- [A Delta merge that added a column passed for damage](a-merge-that-adds-a-column-passes-for-damage.md)
+- [A job that was resumed in a copy can be cancelled there after the original has finished it](a-resumed-copy-cancels-a-finished-job.md)
+- [A worker on a full link gave up the connection that the leader had just gone over to](a-slow-replacement-loses-a-sound-worker.md)
+- [Beside a standby, a committed job that its storage refused could not be cancelled after 15 minutes](a-standby-delays-the-cancelling-of-a-refused-commit.md)
+- [With an older deltalake, a table failed if its paths needed escapes](escapes-in-the-paths-of-an-older-deltalake.md)
 
 ## Tests
 

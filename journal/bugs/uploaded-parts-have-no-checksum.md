@@ -1,6 +1,6 @@
 # Parts on S3 have no checksum, so a move vouches for another job's output
 
-**Harm:** a wrong answer, and sound outputs that are disowned. **Status:** fixed, but for a sound output that a restore disowns. **Found by:** a tester of the operator's tools.
+**Harm:** a wrong answer, and sound outputs that are disowned. **Status:** open. **Found by:** a tester of the operator's tools.
 
 **How it showed.** All of these take two workers or more, and none shows with one.
 
