@@ -1,0 +1,15 @@
+# The first row of an output passes for a header
+
+**Harm:** lost data. **Status:** open. **Found by:** a tester of the fixes to inputs.
+
+**How it showed.** `wcc` ran on 40 string ids with two workers, and wrote CSV. Its first part began with `node,ah`, and the vertex `ah` was in the second part.
+The next `wcc` took that output as `--initial`, lacked the vertex `node`, and gave no warning. Release `eff07101` has the same bug.
+
+**Cause.** This is what remains of [an earlier bug](own-output-was-guessed-at.md). If the first row has a well-known name, `width_as_output` in `crates/formats/src/text/written.rs` knows an output only by a label that occurs again in the first part.
+Otherwise each part is guessed at by itself. The first then has a header, and the others are read by position.
+
+**Fix.** None yet.
+
+**Test.** `test_an_output_keeps_its_first_row_if_that_rows_label_is_in_another_part` is expected to fail.
+
+**Cost.** None.
