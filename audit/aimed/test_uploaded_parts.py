@@ -42,6 +42,9 @@ class Proxy(ThreadingHTTPServer):
     def __init__(self) -> None:
         super().__init__(("127.0.0.1", 0), Forwarder)
         self.readers: list[Callable[[], object]] = []
+        # Each of these acts in place of a marker's copy, which the server reports and then gives up.
+        self.intruders: list[Callable[[], object]] = []
+        self.part_readings = 0
 
 
 class Forwarder(BaseHTTPRequestHandler):
@@ -49,6 +52,12 @@ class Forwarder(BaseHTTPRequestHandler):
 
     def forward(self) -> None:
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        if self.command == "PUT" and self.path.endswith("/ranks/_SUCCESS") and self.server.intruders:
+            self.server.intruders.pop()()
+            self.send_response_only(200)
+            self.end_headers()
+            return
+        self.server.part_readings += self.command == "GET" and "/ranks/part" in self.path
         connection = HTTPConnection(SERVER)
         connection.request(self.command, self.path, body, dict(self.headers))
         reply = connection.getresponse()
@@ -186,3 +195,45 @@ def test_p435_an_input_moves_with_its_store_from_a_disk_to_a_bucket(s3: Proxy) -
     with Rig("s3://audit/store") as rig:
         status = rig.form(1).until(job, lambda it: "vanished" in (it["reason"] or ""))
     assert status["state"] == "done", status["reason"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=BrokenPromise, reason="journal/bugs/a-further-part-passes-for-a-readers-file.md"
+)
+def test_p29_a_job_is_not_done_beside_another_programs_part(s3: Proxy) -> None:
+    s3.intruders.append(lambda: put("ranks/part-99999.tsv", b"7\t7\n"))
+    with Rig() as rig:
+        if finish(rig.form(2), "ranks", SMALL, "s3://audit/ranks") == "done":
+            raise BrokenPromise(keys("ranks/"))
+
+
+def test_p5_a_marker_whose_copy_the_server_gives_up_is_copied_again(s3: Proxy) -> None:
+    s3.intruders.append(lambda: None)
+    with Rig() as rig:
+        assert finish(rig.form(2), "ranks", SMALL, "s3://audit/ranks") == "done"
+    assert keys("ranks/_SUCCESS") and not s3.intruders
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromise,
+    reason="journal/bugs/every-start-reads-an-output-for-each-earlier-job.md",
+)
+def test_a_coordinators_start_reads_no_part_twice(s3: Proxy) -> None:
+    with Rig("s3://audit/old") as rig:
+        rig.form(0)
+    move("old/", "new/")
+    succeed("store alias --store s3://audit/new")
+    with Rig("s3://audit/new") as rig:
+        rig.form(2)
+        for night in range(4):
+            move("new/ranks/", "archive/")
+            Path("links.tsv").write_text("".join(f"{hub} {hub}\n" for hub in range(4)))
+            with open("links.tsv", "a") as links:
+                links.writelines(f"{night} {it}\n" for it in range(10, 99))
+            assert finish(rig, f"night{night}", "wcc --input links.tsv", "s3://audit/new/ranks") == "done"
+    s3.part_readings = 0
+    with Rig("s3://audit/new") as rig:
+        rig.form(0)
+    if s3.part_readings > len(keys("new/ranks/part")):
+        raise BrokenPromise(s3.part_readings)
