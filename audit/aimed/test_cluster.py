@@ -54,9 +54,10 @@ def test_p49_the_documented_fields_are_served_and_logged() -> None:
             reply, names = rig.client.http(HTTP_ADDRESS, f"/api/{route}")[1], documented(section, 1)
             assert reply and names
             assert [it for it in names if not has_field(reply, it.replace("[]", "").split("."))] == []
-        metrics = "".join(rig.client.http(it, "/metrics")[1] for it in [HTTP_ADDRESS, "127.0.0.1:7090"])
-        assert [it for it in documented("Metrics", 2) if f"\n{it.partition('{')[0]}" not in metrics] == []
         eventually(lambda: rig.client.http("127.0.0.1:7081", "/healthz/ready")[0] == 200)
+        leader_standby_and_worker = [HTTP_ADDRESS, "127.0.0.1:7081", "127.0.0.1:7090"]
+        metrics = "".join(rig.client.http(it, "/metrics")[1] for it in leader_standby_and_worker)
+        assert [it for it in documented("Metrics", 2) if f"\n{it.partition('{')[0]}" not in metrics] == []
         assert {rig.client.http("127.0.0.1:7081", it)[0] for it in ["/healthz/leader", "/api/cluster"]} == {
             503
         }

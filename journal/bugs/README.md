@@ -41,6 +41,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A header in a file of its own is ignored, and the parts beside it are read against it](header-in-a-file-of-its-own-is-ignored.md)
 - [Ids that were rounded to a few digits and an exponent are merged](rounded-ids-with-an-exponent-are-merged.md)
 - [Parts on S3 have no checksum, so a move vouches for another job's output](uploaded-parts-have-no-checksum.md)
+- [The loss of the log's end went unnoticed if the beacons were lost too](lost-end-of-the-log-without-beacons.md)
 
 ## Late recovery
 
@@ -112,7 +113,6 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A drill on an adopted copy took a live job's output](drill-breaks-a-live-jobs-claim.md)
 - [A job was done as soon as its marker existed, whatever had become of its parts](job-is-done-over-a-lost-or-replaced-part.md)
 - [A marker or a part that a bucket finished late stayed in a cancelled job's output](late-files-stay-in-a-cancelled-jobs-output.md)
-- [The loss of the log's end went unnoticed if the beacons were lost too](lost-end-of-the-log-without-beacons.md)
 - [A migration deleted files outside the store, through a link](migration-deletes-through-a-link.md)
 - [A migration deleted a user's files in a job's folder](migration-deletes-users-files.md)
 - [A running cluster worked in an old copy of its store or of an output's folder](old-copy-under-a-mount-point-is-used.md)

@@ -1,6 +1,6 @@
 # The loss of the log's end went unnoticed if the beacons were lost too
 
-**Harm:** lost data. **Status:** fixed if the job has left any file; open otherwise. **Found by:** a tester of the core.
+**Harm:** lost data. **Status:** open if the job has left no file, and otherwise fixed. **Found by:** a tester of the core.
 
 **How it showed.** While no coordinator ran, the last entries and `coordinators/` were deleted. The next coordinator started, and a confirmed job was unknown.
 
