@@ -108,6 +108,16 @@ def test_a_coarse_duration_may_leave_the_fields_of_its_base_class_at_zero(unit: 
     assert cluster.sssp(ENDS | {"weight": weights}, 1).to_dict() == {1: 0, 2: 500, 3: 200}
 
 
+@pytest.mark.parametrize("unit", ["s", "ns"])
+@pytest.mark.parametrize("are_objects", [False, True])
+def test_durations_are_the_same_weights_as_categories(unit: str, are_objects: bool, cluster: Any) -> None:
+    categories = pandas.to_timedelta([900, 200, 300], unit).as_unit(unit)
+    weights = pandas.Categorical.from_codes(
+        [0, 1, 2], categories.astype(object) if are_objects else categories
+    )
+    assert cluster.sssp(ENDS | {"weight": pandas.Series(weights)}, 1).to_dict() == {1: 0, 2: 500, 3: 200}
+
+
 def test_durations_of_several_units_are_counted_in_the_finest(cluster):
     weights = [timedelta(seconds=1), pandas.Timedelta(200, "ns"), pandas.Timedelta(3, "us")]
     assert cluster.sssp(ENDS | {"weight": weights}, 1).to_dict() == {1: 0, 2: 3200, 3: 200}
