@@ -1,6 +1,6 @@
 # A store that returns to a former URL loses track of its backups and its jobs
 
-**Harm:** a backup passes for its store, and a job is done in the wrong place. **Status:** fixed. **Found by:** a tester of the operator's tools.
+**Harm:** a backup passes for its store, and a job is done in the wrong place. **Status:** fixed, but for a return without an alias. **Found by:** a tester of the operator's tools.
 
 **How it showed.** A store was moved from A to B, and then back.
 
@@ -11,8 +11,11 @@
 **Cause.** `up_to_date` in `crates/node/src/identity.rs` skips a noted URL that the backup has among its former ones. A return without an alias leaves B listed, so nothing is followed from there. `note_return` forgets when the store left A, and the next alias records that only if it retires a URL, which it then does not.
 
 **Fix.** The identity counts its moves, so of two that have each left the other's URL, the backup is the one with fewer.
-Only a coordinator's start now records when the store left a URL, whatever command came before. A store that is served by a former URL has left all others.
+Only a coordinator's start now records when the store left a URL, whatever command came before.
 
 **Test.** The tests of `python/tests/test_store_returns.py`.
 
 **Cost.** `identity` has a further field. The first start after a move watches the beacons for 2.5 s more.
+
+**What is left.** Jobs follow a return only once `store alias` has been run, as the manual asks. We tried taking a coordinator at a former URL for a return. A tester then showed that it may be on another machine, whose mount a move has retired: it rewrote every job's paths to that mount.
+Neither coordinator sees the listed URL, so nothing tells them apart, and that was undone. `test_a_job_follows_a_store_that_returns_without_an_alias` is expected to fail.

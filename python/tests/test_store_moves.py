@@ -258,3 +258,20 @@ def test_a_job_whose_listing_is_gone_reads_its_own_files_or_fails(site: Site, ch
         assert reply.returncode == 1 and "has changed" in reply.stderr, reply
     else:
         assert (reply.returncode, status("ranks")["vertices"]) == (0, 2), reply
+
+
+def test_a_job_whose_listing_is_gone_fails_if_its_newest_file_has_changed(site: Site) -> None:
+    leader = site.lead()
+    os.mkdir("links")
+    Path("links/a.tsv").write_text("1 2\n")
+    Path("ids.tsv").write_text("1\n2\n")
+    submit("wcc --input links --vertices ids.tsv")
+    stop(leader)
+    shutil.rmtree("store/jobs/ranks")
+    Path("links/b.tsv").write_text("3 4\n")
+    while os.stat("ids.tsv").st_ctime_ns <= os.stat("links/b.tsv").st_ctime_ns:
+        Path("ids.tsv").write_text("1\n2\n3\n4\n")
+    site.lead()
+    site.work()
+    reply = attempt("lockstep wait ranks --store store")
+    assert reply.returncode == 1 and "has changed" in reply.stderr, reply

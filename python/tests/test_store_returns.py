@@ -11,10 +11,9 @@ from sites import site as site
 from support import wait_until
 
 
-def move(store: str, to: str, has_alias: bool = True) -> None:
+def move(store: str, to: str) -> None:
     os.rename(store, to)
-    if has_alias:
-        do(f"lockstep store alias --store {to}")
+    do(f"lockstep store alias --store {to}")
 
 
 def found_and_move(site: Site) -> None:
@@ -51,15 +50,19 @@ def test_a_later_job_keeps_its_output_after_the_store_has_left_a_path_twice(site
     assert output == os.path.realpath("first/data/ranks"), output
 
 
-def test_a_job_follows_a_store_that_returns_without_an_alias(site: Site) -> None:
+def test_a_coordinator_at_a_retired_path_leaves_the_jobs_at_the_listed_one(site: Site) -> None:
+    """The retired path may be another machine's mount, where the listed one is out of sight."""
     found_and_move(site)
     leader = site.lead()
     do(f"lockstep submit {SHORT} --output store/data/ranks --job-id ranks --store store")
     stop(leader)
     os.rename("store", "first")
+    leader = site.lead("first")
+    assert status("ranks", "first")["output"] == os.path.realpath("store/data/ranks")
+    stop(leader)
+    do("lockstep store alias --store first")
     site.lead("first")
-    output = status("ranks", "first")["output"]
-    assert output == os.path.realpath("first/data/ranks"), output
+    assert status("ranks", "first")["output"] == os.path.realpath("first/data/ranks")
 
 
 def test_a_client_with_a_link_uses_a_store_that_the_last_release_has_moved(site: Site) -> None:
@@ -139,15 +142,14 @@ def test_a_store_that_has_returned_is_told_from_its_backup_by_old_and_new_notes(
     site.lead()
 
 
-@pytest.mark.parametrize("has_alias", [False, True])
-def test_only_earlier_jobs_follow_a_store_that_moves_back_and_forth(site: Site, has_alias: bool) -> None:
+def test_only_earlier_jobs_follow_a_store_that_moves_back_and_forth(site: Site) -> None:
     stop(site.lead("first"))
     move("first", "store")
     leader = site.lead()
     do(f"lockstep submit {SHORT} --output store/data/ranks --job-id ranks --store store")
-    for source, target, with_alias in ("store", "first", False), ("first", "store", has_alias):
+    for source, target in ("store", "first"), ("first", "store"):
         stop(leader)
-        move(source, target, with_alias)
+        move(source, target)
         leader = site.lead(target)
         do(f"lockstep submit {SHORT} --output {source}/data/later --job-id later-{source} --store {target}")
         stop(leader)

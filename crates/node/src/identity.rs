@@ -145,17 +145,9 @@ impl StoreIdentity {
         self.urls.iter().filter(is_vacated).cloned().collect()
     }
 
-    /// Returns the URLs that lead to the store while it is served by `url`, if only on other machines. One that is served by a
-    /// former URL has gone back there.
-    pub fn urls_in_use(&self, url: &str) -> Vec<String> {
-        if self.urls.iter().any(|it| it == url) { self.urls.clone() } else { vec![url.to_owned()] }
-    }
-
-    /// Returns its other URLs that `left_at` lacks.
+    /// Returns the former URLs that `left_at` lacks, but for the one by which the store is served.
     pub fn newly_left(&self, url: &str) -> Vec<String> {
-        let (mut urls, in_use) = (self.own_urls(), self.urls_in_use(url));
-        urls.retain(|it| !in_use.contains(it) && !self.left_at.contains_key(it));
-        urls
+        self.former_urls.iter().filter(|it| *it != url && !self.left_at.contains_key(*it)).cloned().collect()
     }
 
     /// Returns the URL that the original had when this copy was taken, unless the copy has taken its place.

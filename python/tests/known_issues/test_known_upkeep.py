@@ -138,3 +138,16 @@ def test_a_job_whose_token_is_gone_for_good_ends_without_help(site: Site, is_res
         lambda: (it := status("ranks"))["ended_unix_seconds"] or "make the empty file" in (it["reason"] or "")
     )
     demand((job := status("ranks"))["ended_unix_seconds"], job["reason"])
+
+
+@known("a-store-that-returns-loses-track-of-its-urls")
+def test_a_job_follows_a_store_that_returns_without_an_alias(site: Site) -> None:
+    stop(site.lead("first"))
+    os.rename("first", "store")
+    do("lockstep store alias --store store")
+    leader = site.lead()
+    do(f"lockstep submit {SHORT} --output store/data/ranks --job-id ranks --store store")
+    stop(leader)
+    os.rename("store", "first")
+    site.lead("first")
+    demand((output := status("ranks", "first")["output"]) == os.path.realpath("first/data/ranks"), output)

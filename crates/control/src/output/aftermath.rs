@@ -66,13 +66,15 @@ pub(super) async fn judge(
             Err(Setback::Failure(intrusion)) => Some(intrusion),
             _ => None,
         };
-        // A reader may have put a file of its own in the place of a marker that the server has reported.
+        let version = commit.marker_version.clone().unwrap_or_default();
+        let marker = Object { path: SUCCESS.to_owned(), bytes: 0, version, modified_unix_seconds: 0 };
+        let with_marker = listing.clone().into_iter().chain([(output.path_of(SUCCESS), marker.clone())]);
+        // A reader may have put a file of its own in the place of a marker that the server has reported, but no further part.
         let is_swapped = creation == Creation::Reported
             && intrusion.is_some()
-            && publication.fingerprint(listing) == verified;
+            && publication.fingerprint(listing) == verified
+            && publication.own_files(with_marker.collect()).await.is_ok();
         if has_sign && was_marker_taken(io, tenure, commit, listing, is_created || is_swapped).await? {
-            let version = commit.marker_version.clone().unwrap_or_default();
-            let marker = Object { path: SUCCESS.to_owned(), bytes: 0, version, modified_unix_seconds: 0 };
             return Ok(Some(published(verified, &marker)));
         }
         let paths = commit.parts.iter().map(|part| output.path_of(published_name(&part.path)));

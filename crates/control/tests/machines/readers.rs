@@ -154,16 +154,18 @@ fn a_reader_that_takes_the_marker_before_a_bucket_has_confirmed_it_can_still_get
 
 #[test]
 fn a_job_is_done_if_a_reader_swaps_the_marker_for_its_own_file_before_a_bucket_has_confirmed_it() {
-    let mut world = verified("s3://data/out");
-    world.storage.meddler = Some(|url, call| {
-        let error = Error::Unavailable(StorageFault::MissingCopy.told_as("the copy is not there"));
-        is_copy_to(url, call, "/out/_SUCCESS").then_some(Err(error))
-    });
-    world.run(TIMEOUT);
-    world.storage.objects.insert("s3://data/out/_BUSY".into(), "".into());
-    world.run(8 * TIMEOUT);
-    assert_eq!(world.storage.under("s3://data"), ["out/_BUSY", "out/part-00000.tsv", "out/part-00001.tsv"]);
-    world.assert_job(Done, 1, "");
+    for (name, state) in [("_BUSY", Done), ("part-99999.tsv", Failed)] {
+        let mut world = verified("s3://data/out");
+        world.storage.meddler = Some(|url, call| {
+            let error = Error::Unavailable(StorageFault::MissingCopy.told_as("the copy is not there"));
+            is_copy_to(url, call, "/out/_SUCCESS").then_some(Err(error))
+        });
+        world.run(TIMEOUT);
+        world.storage.objects.insert(format!("s3://data/out/{name}"), "".into());
+        let files = world.storage.under("s3://data/out");
+        world.run(8 * TIMEOUT);
+        assert_eq!((world.status().state, world.storage.under("s3://data/out")), (state, files));
+    }
 }
 
 #[test]

@@ -88,7 +88,7 @@ struct Home<'a> {
     url: String,
     /// The URLs that it has had, and that do not lead to it from here.
     other_urls: Vec<String>,
-    /// See [`StoreIdentity::urls_in_use`].
+    /// The URLs that it has now, if only on other machines.
     listed_urls: Vec<String>,
     /// See [`StoreIdentity::left_at`].
     left_at: BTreeMap<String, u64>,
@@ -102,8 +102,7 @@ impl Home<'_> {
         let identity = StoreIdentity::read(store)?;
         let known = identity.iter().flat_map(|it| it.logged_urls());
         let other_urls = known.filter(|it| *it != url && !cluster::is_same_folder(it, &url)).collect();
-        let (listed_urls, left_at) =
-            identity.map(|it| (it.urls_in_use(&url), it.left_at)).unwrap_or_default();
+        let (listed_urls, left_at) = identity.map(|it| (it.urls, it.left_at)).unwrap_or_default();
         let clients = store.sample_names("clients", usize::MAX)?;
         Ok(Home {
             store,

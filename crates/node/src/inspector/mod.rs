@@ -174,8 +174,10 @@ fn list(input: &InputSpec, earlier: &[u8], files: Option<NonZeroU32>) -> lockste
     if let Some(count) = files.filter(|_| earlier.is_empty()).map(|it| it.get() as usize)
         && !listing.as_ref().is_ok_and(|it| it.files().len() <= count)
         && let Some(urls) = oldest_files(input, count)
+        && let Ok(guess) = Listing::list_only(input, urls)
+        && guess.files().len() == count
     {
-        listing = Listing::list_only(input, urls);
+        listing = Ok(guess);
     }
     listing.map(|listing| Finding::Listed {
         listing: listing.to_bytes(),
