@@ -197,14 +197,10 @@ def test_p435_an_input_moves_with_its_store_from_a_disk_to_a_bucket(s3: Proxy) -
     assert status["state"] == "done", status["reason"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="journal/bugs/a-further-part-passes-for-a-readers-file.md"
-)
 def test_p29_a_job_is_not_done_beside_another_programs_part(s3: Proxy) -> None:
     s3.intruders.append(lambda: put("ranks/part-99999.tsv", b"7\t7\n"))
     with Rig() as rig:
-        if finish(rig.form(2), "ranks", SMALL, "s3://audit/ranks") == "done":
-            raise BrokenPromise(keys("ranks/"))
+        assert finish(rig.form(2), "ranks", SMALL, "s3://audit/ranks") != "done", keys("ranks/")
 
 
 def test_p5_a_marker_whose_copy_the_server_gives_up_is_copied_again(s3: Proxy) -> None:
@@ -214,11 +210,6 @@ def test_p5_a_marker_whose_copy_the_server_gives_up_is_copied_again(s3: Proxy) -
     assert keys("ranks/_SUCCESS") and not s3.intruders
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromise,
-    reason="journal/bugs/every-start-reads-an-output-for-each-earlier-job.md",
-)
 def test_a_coordinators_start_reads_no_part_twice(s3: Proxy) -> None:
     with Rig("s3://audit/old") as rig:
         rig.form(0)
@@ -235,5 +226,4 @@ def test_a_coordinators_start_reads_no_part_twice(s3: Proxy) -> None:
     s3.part_readings = 0
     with Rig("s3://audit/new") as rig:
         rig.form(0)
-    if s3.part_readings > len(keys("new/ranks/part")):
-        raise BrokenPromise(s3.part_readings)
+    assert s3.part_readings <= len(keys("new/ranks/part"))

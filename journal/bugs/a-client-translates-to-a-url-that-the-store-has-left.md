@@ -6,7 +6,7 @@
 
 **Cause.** That release retired no URL, so the old one is still the store's first. `Alias::of` in `crates/node/src/client/places.rs` translates to the first URL whenever the client and the leader spell the store differently.
 
-**Fix.** A client translates only to the leader's URL, since the leader must reach the files. It does not translate if it has that URL or the store's first one itself.
+**Fix.** In a store that an earlier release has founded, a client translates to the leader's URL, unless it has the first one itself. Doing so in every store [broke another case](a-client-sends-files-to-the-leaders-alias.md).
 
 **Test.** `test_a_client_with_a_link_uses_a_store_that_the_last_release_has_moved`.
 

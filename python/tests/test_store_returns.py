@@ -69,7 +69,7 @@ def test_a_client_with_a_link_uses_a_store_that_the_last_release_has_moved(site:
     stop(site.lead())
     # That release retired no URL.
     identity, urls = Path("store/identity"), [os.path.realpath(it) for it in ("first", "store")]
-    identity.write_text(json.dumps(json.loads(identity.read_text()) | {"urls": urls}))
+    identity.write_text(json.dumps(json.loads(identity.read_text()) | {"format": 3, "urls": urls}))
     os.symlink("store", "current")
     site.lead()
     do(f"lockstep submit {SHORT} --output store/data/ranks --job-id ranks --store current")

@@ -3,6 +3,7 @@
 //! A claim lies beside the output's name, so every job must use the folder's real name. Fixing that name
 //! now also keeps the output in one place if a link is pointed elsewhere while the job runs.
 
+use lockstep_control::sealed::FORMAT;
 use lockstep_protocol::{Beacon, JobId, JobSpec, SubmittedInput, path_within};
 use lockstep_store::outputs::{check_not_mounted_on, is_claims_folder};
 use lockstep_store::{Owned, Store, real_url};
@@ -70,10 +71,13 @@ impl Alias {
         let store_url = store.url();
         let clusters_url = leader.store_url.clone().filter(|url| url != store_url)?;
         let real = real_url(store_url).ok()?;
-        // The leader may go by an alias itself, and the workers then by the store's first URL.
+        // The leader may go by an alias itself, and the workers then by the store's first URL. An earlier release retired no URL,
+        // so its store may have left that one.
         let identity = StoreIdentity::read(store).ok().flatten();
-        let is_first = identity.is_some_and(|it| it.urls.contains(&clusters_url) && it.urls[0] == real);
-        (!is_first && real_url(&clusters_url).ok()? != real)
+        let clusters_url = identity
+            .filter(|it| it.urls.contains(&clusters_url) && (it.format == FORMAT || it.urls[0] == real))
+            .map_or(clusters_url, |it| it.urls[0].clone());
+        (real_url(&clusters_url).ok()? != real)
             .then(|| Alias { own_urls: [real, store_url.to_owned()], clusters_url })
     }
 

@@ -58,9 +58,13 @@ pub(super) fn follow_files(store: &Store, build: Build) -> Result<()> {
         return Ok(());
     }
     let Some(mut ledger) = read_ledger(store)? else { return Ok(()) };
+    let mut finished = Vec::from_iter(ledger.jobs.values().filter(|job| job.published.is_some()));
+    finished.sort_by_key(|job| job.number);
+    let last_writers = BTreeMap::from_iter(finished.into_iter().map(|job| (&job.spec.output, &job.id)));
     let mut moves = Vec::new();
     for job in ledger.jobs.values() {
-        moves.extend(home.find_move(job, build)?);
+        let is_last_writer = last_writers.get(&job.spec.output) == Some(&&job.id);
+        moves.extend(home.find_move(job, is_last_writer, build)?);
     }
     if moves.is_empty() || !admin::is_stopped(store)? {
         return Ok(());
@@ -163,9 +167,11 @@ impl Home<'_> {
         (!is_in_place && has_come_along()).then(|| format!("{}/{path}", self.url))
     }
 
-    fn find_move(&self, job: &JobRecord, build: Build) -> Result<Option<Move>> {
+    /// An output is looked for only on behalf of the last job that has finished in its folder, since that may mean reading all of it.
+    fn find_move(&self, job: &JobRecord, is_last_writer: bool, build: Build) -> Result<Option<Move>> {
         let mut spec = job.spec.relocated(|url| self.new_url(job, url));
-        let published = self.find_output(job, &spec.output).or(job.published);
+        let published =
+            is_last_writer.then(|| self.find_output(job, &spec.output)).flatten().or(job.published);
         let reads_the_store = job.may_compute() && spec.input.urls().any(|url| self.path_of(url).is_some());
         let found = if reads_the_store { self.find_input(job, &spec.input, build)? } else { None };
         let found = found.or_else(|| self.find_renamed_input(job, &spec.input));

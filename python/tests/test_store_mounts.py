@@ -1,21 +1,13 @@
-"""Open bugs in finding a job's files again. Each has a page in journal/bugs."""
+"""Finding a job's files in a store that machines mount at different paths, or without its listing."""
 
 import os
 import shutil
 from pathlib import Path
 
 import pytest
-from sites import SHORT, Process, Site, attempt, do, status, stop, submit
+from sites import SHORT, Process, Site, do, status, stop, submit
 from sites import site as site
 from support import wait_until
-
-
-class BrokenPromise(Exception):
-    """Only this is expected, so that a mistake in setting a case up still fails its test."""
-
-
-def known(page: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(strict=True, raises=BrokenPromise, reason=f"journal/bugs/{page}.md")
 
 
 def elsewhere(store: str, path: str = "mounted", sees_server: bool = False) -> str:
@@ -34,9 +26,7 @@ def shut_down(leader: Process, store: str) -> None:
     shutil.rmtree(f"{store}/coordinators")
 
 
-@pytest.mark.parametrize(
-    "store", ["server/first", pytest.param("server/second", marks=known("another-mount-passes-for-a-return"))]
-)
+@pytest.mark.parametrize("store", ["server/first", "server/second"])
 def test_a_coordinator_on_another_mount_leaves_the_jobs_files_where_they_are(site: Site, store: str) -> None:
     do("mkdir server mounted")
     leader = site.lead("server/first")
@@ -56,13 +46,10 @@ def test_a_coordinator_on_another_mount_leaves_the_jobs_files_where_they_are(sit
     site.start(f"coordinator --store {store}")
     wait_until(lambda: "standing by" in Path("processes.log").read_text())
     stop(other)
-    if (reply := attempt(f"lockstep wait ranks --store {store}")).returncode:
-        raise BrokenPromise(reply.stderr)
+    do(f"lockstep wait ranks --store {store}")
 
 
-@pytest.mark.parametrize(
-    "has_gained", [False, pytest.param(True, marks=known("a-guess-at-a-jobs-files-hides-their-change"))]
-)
+@pytest.mark.parametrize("has_gained", [False, True])
 def test_a_job_without_a_listing_fails_if_its_initial_values_are_new(site: Site, has_gained: bool) -> None:
     leader = site.lead()
     os.mkdir("links")
@@ -79,13 +66,13 @@ def test_a_job_without_a_listing_fails_if_its_initial_values_are_new(site: Site,
     site.lead()
     site.work()
     wait_until(lambda: (it := status("ranks"))["state"] == "failed" or "no files" in (it["reason"] or ""))
-    if (job := status("ranks"))["state"] != "failed":
-        raise BrokenPromise(job["reason"])
+    job = status("ranks")
+    assert job["state"] == "failed", job["reason"]
 
 
 @pytest.mark.parametrize(
     "leaders_url",
-    ["server/first", pytest.param("mounted", marks=known("a-client-sends-files-to-the-leaders-alias"))],
+    ["server/first", "mounted"],
 )
 def test_a_client_on_a_third_path_names_files_as_the_workers_see_them(site: Site, leaders_url: str) -> None:
     do("mkdir server mounted third")
@@ -97,5 +84,4 @@ def test_a_client_on_a_third_path_names_files_as_the_workers_see_them(site: Site
     site.start(f"coordinator --store {leaders_url}", elsewhere("server/first", sees_server=True))
     do(f"{third} lockstep submit {SHORT} --output third/data/ranks --job-id ranks --store third")
     output = status("ranks", "server/first")["output"]
-    if output != os.path.realpath("server/first/data/ranks"):
-        raise BrokenPromise(output)
+    assert output == os.path.realpath("server/first/data/ranks")
