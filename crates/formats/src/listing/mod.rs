@@ -20,6 +20,7 @@ mod warnings;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub(crate) use self::checks::parts::matches_receipt;
 use self::preview::Look;
 use lockstep_generate::{Graph, GraphSpec, Lift};
 use lockstep_protocol::{PreparedGraph, Reading, VertexTable};

@@ -148,6 +148,11 @@ impl Request {
         self.schema.get().and_then(|schema| Some((schema.written_with?, schema.width)))
     }
 
+    /// Returns the table's first file with rows and its number of columns, if it does not name them.
+    pub(crate) fn file_without_names(&self) -> Option<(&str, usize)> {
+        self.schema.get().and_then(|schema| Some((schema.file_without_names()?, schema.width)))
+    }
+
     /// The user's columns, from 0, if all of them are given as positions.
     pub(crate) fn positions(&self) -> Option<Vec<usize>> {
         let position = |word: &String| without(AS_POSITION, word).parse::<usize>().ok()?.checked_sub(1);

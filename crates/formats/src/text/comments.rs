@@ -37,6 +37,10 @@ impl Comments {
         self.named.is_none() && self.others.is_empty()
     }
 
+    pub(super) fn last(&self) -> Option<&[u8]> {
+        self.others.back().or(self.named.as_ref().map(|(line, _)| line)).map(Vec::as_slice)
+    }
+
     /// Returns the names of the columns, if a comment has the wanted names and a word for each of `width` columns.
     pub(super) fn header(&self, width: usize) -> Option<&[String]> {
         self.named.as_ref().map(|(_, names)| &names[..]).filter(|names| names.len() == width)

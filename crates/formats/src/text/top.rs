@@ -50,7 +50,8 @@ pub(super) fn read(
             // Where a file has nothing but comments, these could still be its rows.
             let could_be_a_row = |line: &[u8]| FirstLine { line, below: b"", url, request }.has_string_ids();
             let at_the_top = |problem| Stop::Line { offset: 0, problem };
-            return comments.check_none(could_be_a_row).map(|()| None).map_err(at_the_top);
+            comments.check_none(could_be_a_row).map_err(at_the_top)?;
+            return check_against_other_files(&comments, url, request).map(|()| None).map_err(at_the_top);
         };
         if offset >= end {
             return Ok(None);
@@ -78,6 +79,22 @@ pub(super) fn read(
         }
         lines.skip_line()?;
     }
+}
+
+/// The `comments` of a file without rows may be the header of files that have none, so they must fit those files' rows.
+fn check_against_other_files(comments: &Comments, url: &str, request: &Request) -> Result<(), LineProblem> {
+    let (Some((file, width)), Some(line)) = (request.file_without_names(), comments.last()) else {
+        return Ok(());
+    };
+    let dialect = FirstLine { line, below: b"", url, request }.dialect_of(line);
+    comments.check_columns(request, dialect, width).map_err(|_| {
+        LineProblem::Columns(format!(
+            "these comments may or may not name the columns of {file}; pass {} with positions from 1",
+            request.table.option()
+        ))
+    })?;
+    let check = |names| request.by_name(url, &borrowed(names)).map(drop).map_err(LineProblem::Columns);
+    comments.header(width).map_or(Ok(()), check)
 }
 
 fn below_first(text: &[u8]) -> &[u8] {
@@ -181,7 +198,7 @@ impl FirstLine<'_> {
             let names = borrowed(&names);
             // Among vertices, a lone `node` may be one.
             (table == Table::Edges || !self.request.ids.are_strings() || self.request.gives_names())
-                && self.request.schema.get().is_none_or(|schema| schema.file_without_names().is_none())
+                && self.request.file_without_names().is_none()
                 && could_be_header(self.line)
                 && self.request.is_named_by(&names)
         };
@@ -595,6 +612,6 @@ impl FirstLine<'_> {
     }
 }
 
-fn borrowed(names: &[String]) -> Vec<&str> {
+pub(super) fn borrowed(names: &[String]) -> Vec<&str> {
     names.iter().map(String::as_str).collect()
 }

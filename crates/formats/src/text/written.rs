@@ -2,17 +2,22 @@
 //!
 //! Such a part has no header and no comments, its name gives its delimiter, and it is quoted as in RFC 4180. With string ids
 //! one part cannot show that, since any of its rows may look like a header. So the verdict is made once for the whole table.
+//! A job's receipt settles it. A copy may lack that, and is judged by its first rows.
 
 use lockstep_store::Object;
 
-use super::fields::Dialect;
+use super::fields::{Dialect, is_null};
 use super::first_row::{has_a_label, has_a_word_above_numbers};
 use super::grammar::checked_line;
 use super::lines::{Lines, Stop};
+use super::problem::excerpt;
 use super::stream::Stream;
+use super::top::borrowed;
 use crate::file::GLANCE_BYTES;
 use crate::listing::find::FileSet;
+use crate::listing::matches_receipt;
 use crate::reader::columns::{Request, Table};
+use crate::reader::names::is_well_known;
 use crate::reader::schema::Schema;
 use crate::{Error, Result};
 
@@ -45,7 +50,24 @@ pub(crate) fn schema_of_output(set: &FileSet, request: &Request) -> Result<Optio
     for file in files {
         tops.push(first_rows(set, file, delimiter)?);
     }
-    Ok(width_as_output(&tops, request).and_then(|width| request.schema_of_output(&url, width, delimiter)))
+    let Some(first) =
+        tops[0].first().filter(|first| tops.iter().flatten().all(|row| row.len() == first.len()))
+    else {
+        return Ok(None);
+    };
+    match judge(&tops, request) {
+        Verdict::Output => {}
+        _ if matches_receipt(set, folder)? => {}
+        Verdict::Other => return Ok(None),
+        Verdict::Unclear => {
+            return Err(Error::BadInput(format!(
+                "in {folder}, {:?} could be a header or the first row of a job's output; {}, with that header in every part",
+                excerpt(first.join(&char::from(delimiter).to_string()).as_bytes()),
+                request.table.header_advice()
+            )));
+        }
+    }
+    Ok(request.schema_of_output(&url, first.len(), delimiter))
 }
 
 /// Returns the folder, the extension and the delimiter of a file that is named as a job names its parts of text.
@@ -71,21 +93,52 @@ fn first_rows(set: &FileSet, file: &Object, delimiter: u8) -> Result<Top> {
     Ok(rows.map_while(|line| Dialect::of_output(delimiter).names(checked_line(line).ok()?).ok()).collect())
 }
 
-/// Returns the number of columns, unless the files may have headers. Other writers give their files such names too.
-fn width_as_output(tops: &[Top], request: &Request) -> Option<usize> {
-    let (first, below) = tops[0].split_first()?;
-    let other = match tops.get(1) {
-        Some(top) => Some(top.first().filter(|other| *other != first)?),
-        None => None,
+/// What the first rows show. Other writers give their files such names too.
+enum Verdict {
+    Output,
+    /// The files may have headers, so each is read as any other file is.
+    Other,
+    /// The first file would lose its first line as a header, although that may be a row.
+    Unclear,
+}
+
+/// The first of the `tops` has a row, and all rows are of one width.
+fn judge(tops: &[Top], request: &Request) -> Verdict {
+    let (first, below) = (&tops[0][0], &tops[0][1..]);
+    let other = match tops.get(1).map(|top| top.first().filter(|other| *other != first)) {
+        Some(None) => return Verdict::Other,
+        other => other.flatten().map(|other| borrowed(other)),
     };
-    let first = Vec::from_iter(first.iter().map(String::as_str));
-    let [id, values @ ..] = &first[..] else { return None };
+    let first = borrowed(first);
+    let [id, label, ..] = first[..] else { return Verdict::Other };
+    let (values, rest) = (&first[1..], Vec::from_iter(tops.iter().flatten().skip(1).cloned()));
     let has_no_names = !request.is_named_by(&first);
-    let is_a_row = values.iter().any(|cell| cell.split(' ').all(|item| item.parse::<f64>().is_ok()))
-        || values.first()? == id
+    // Another writer may give a header to its first part alone.
+    let heads_numbers = heads_numbers(&first, below) || heads_numbers(&first, &rest);
+    if values.iter().any(|cell| cell.split(' ').all(|item| item.parse::<f64>().is_ok()))
+        || label == id
         || has_no_names && request.table == Table::Labels
         || has_a_label(&first, below) && (has_no_names || other.is_some())
-        // Another writer may give a header to its first part alone.
-        || has_no_names && other.is_some() && !has_a_word_above_numbers(&first, &[0], below);
-    (is_a_row && tops.iter().flatten().all(|row| row.len() == first.len())).then_some(first.len())
+        || has_no_names && other.is_some() && !heads_numbers
+    {
+        return Verdict::Output;
+    }
+    // A vertex may be called `node`, and its label may be in any part.
+    let may_be_a_vertex = other.is_some_and(|other| !request.is_named_by(&other))
+        && !heads_numbers
+        && !id.starts_with(['#', '%'])
+        && !values.iter().any(|cell| is_well_known(cell));
+    match may_be_a_vertex {
+        true if rest.iter().any(|row| row[..2] == [label, label]) => Verdict::Output,
+        true if !request.insists_on_positions() => Verdict::Unclear,
+        _ => Verdict::Other,
+    }
+}
+
+/// Whether one of the values in the `first` line is a word above numbers, among which there may be gaps.
+fn heads_numbers(first: &[&str], below: &[Vec<String>]) -> bool {
+    (1..first.len()).any(|at| {
+        let cells = below.iter().map(|row| &row[at]).filter(|cell| !cell.is_empty() && !is_null(cell));
+        has_a_word_above_numbers(&[first[at]], &[], &Vec::from_iter(cells.map(|cell| vec![cell.clone()])))
+    })
 }

@@ -90,10 +90,10 @@ for name, weights in dict(c=[None], d=[2.5], e=numpy.array([0.5], 'float16')).it
 
 #[test]
 fn parts_are_not_read_against_the_header_beside_them() {
-    for name in ["header.csv", "schema.csv"] {
+    for (name, mark) in [("header.csv", ""), ("schema.csv", ""), ("header.csv", "# "), ("schema.csv", "#")] {
         let folder = Folder::new();
         let beside = |header: &str, row: &str| {
-            folder.write(name, format!("{header}\n"));
+            folder.write(name, format!("{mark}{header}\n"));
             folder.write("rows.csv", format!("{row}\n"));
             folder.input("")
         };

@@ -3,8 +3,12 @@
 
 use lockstep_formats::{Listing, Weights};
 use lockstep_protocol::{Ids, InputSpec};
+use lockstep_store::Store;
+use lockstep_store::outputs::digest_of_files;
 
-use crate::support::{Folder, assert_bad_input, edges, read, string_edges, string_vertices, with_columns};
+use crate::support::{
+    Folder, assert_bad_input, edges, read, spelled, string_edges, string_vertices, with_columns,
+};
 
 fn warnings(input: &InputSpec) -> String {
     Listing::list(input).unwrap().reading().warnings.concat()
@@ -171,7 +175,27 @@ fn a_word_above_numbers_in_the_first_part_is_no_row_of_an_output() {
     for first in ["url,5\na,1\n", "url,b\na,b\n", "url,x\na,y\n", "url,1\na,y\n"] {
         assert_eq!(vertices_in_parts(&[first, "b,2\n"]).unwrap(), ["url", "a", "b"]);
     }
-    assert_bad_input(vertices_in_parts(&["url,clicks\na,1\n", "b,2\n"]), &["could be a header"]);
+    for rows in ["a,1\n", "", "a,1\nc,\n", "a,NA\n"] {
+        assert_bad_input(
+            vertices_in_parts(&[&format!("url,clicks\n{rows}"), "b,2\n"]),
+            &["could be a header"],
+        );
+    }
+}
+
+#[test]
+fn a_copied_output_does_not_lose_a_first_row_that_has_a_well_known_name() {
+    assert_eq!(vertices_in_parts(&["node,b\na,a\n", "b,b\n"]).unwrap(), ["node", "a", "b"]);
+    assert_bad_input(vertices_in_parts(&["node,c\na,a\n", "b,b\n", "c,c\n"]), &["node,c", "position:1"]);
+    for (header, again) in [("id,value\n", ""), ("id,c\n", "id,c\n")] {
+        let folder = Folder::new();
+        folder.write("out/part-00000.csv", format!("{header}v1,v1\n"));
+        folder.write("out/part-00001.csv", format!("{again}v2,v1\n"));
+        folder.write("out/_SUCCESS", "");
+        let labels = Some(folder.input("out").edges);
+        let input = InputSpec { labels, ids: Ids::String, ..folder.write("edges.csv", "src,dst\n") };
+        assert_eq!(spelled(&input).unwrap().0, ["v1|v1|1", "v2|v1|1"]);
+    }
 }
 
 #[test]
@@ -179,5 +203,30 @@ fn a_word_above_numbers_in_the_first_part_is_no_row_of_an_output() {
 fn a_header_of_years_in_a_folder_like_an_output_is_noticed() {
     if let Ok(vertices) = vertices_in_parts(&["name,2023,2024\na,1,2\n"]) {
         assert!(vertices == ["a"], "it is read as another graph");
+    }
+}
+
+#[test]
+fn a_receipt_shows_that_a_first_line_is_a_row() {
+    let (folder, name, rows) = (Folder::new(), "part-00000.csv", "node,c\nv1,v2\n");
+    folder.write(&format!("out/{name}"), rows);
+    let receipt = format!(r#"[0,{{"parts":{}}}]"#, digest_of_files([(name, rows.len())].into_iter()));
+    Store::open(&folder.input("out").edges).unwrap().put_labelled("_SUCCESS", &receipt).unwrap();
+    let vertices_at = |url: &str| {
+        let vertices = Some(folder.input(url).edges);
+        string_vertices(InputSpec { vertices, ..folder.write("edges.csv", "src,dst\na,b\n") }).unwrap()
+    };
+    for url in ["out", "out/part-*", "out/part-00000.csv"] {
+        assert_eq!(vertices_at(url), ["node", "v1"]);
+    }
+    folder.write(&format!("out/{name}"), format!("id,value\n{rows}"));
+    assert_eq!(vertices_at("out/part-*"), ["node", "v1"]);
+}
+
+#[test]
+#[should_panic(expected = "read as another graph")]
+fn the_first_row_of_a_copied_output_of_one_part_is_kept() {
+    if let Ok(vertices) = vertices_in_parts(&["node,c\nv1,v2\n"]) {
+        assert!(vertices == ["node", "v1"], "it is read as another graph");
     }
 }

@@ -164,12 +164,30 @@ fn is_cut_short(set: &FileSet, file: &Object, crc: &Object) -> Result<bool> {
     Ok(recorded == [CRC_HEADER, &sum.sum().to_be_bytes()].concat())
 }
 
-/// A job labels its `_SUCCESS` with a receipt, which has a digest of the names and sizes of its parts.
-fn differs_from_receipt(set: &FileSet, all: &[Object]) -> Result<bool> {
+/// A job labels its `_SUCCESS` with a receipt, which has a digest of the names and sizes of its parts. A copy may lack it.
+fn digest_in_receipt(set: &FileSet, folder: &str) -> Result<Option<u64>> {
     #[derive(Deserialize)]
     struct Receipt {
         parts: u64,
     }
+    let label = unless_unreadable(set, open(folder)?.label(SUCCESS))?.unwrap_or_default();
+    Ok(serde_json::from_slice(&label).ok().map(|(IgnoredAny, Receipt { parts })| parts))
+}
+
+fn digest(set: &FileSet) -> u64 {
+    digest_of_files(set.files.iter().map(|file| (file.path.as_str(), file.bytes)))
+}
+
+/// Whether a receipt shows that the `folder`, which holds the files of the `set`, is as a job has written it.
+pub(crate) fn matches_receipt(set: &FileSet, folder: &str) -> Result<bool> {
+    let Some(recorded) = digest_in_receipt(set, folder)? else { return Ok(false) };
+    match FileSet::find(folder) {
+        Err(outage @ Error::Unavailable(_)) => Err(outage),
+        whole => Ok(whole.is_ok_and(|whole| digest(&whole) == recorded)),
+    }
+}
+
+fn differs_from_receipt(set: &FileSet, all: &[Object]) -> Result<bool> {
     let is_own = |file: &Object| {
         is_named_as_a_part(&format!("/{}", file.path))
             && file
@@ -180,7 +198,5 @@ fn differs_from_receipt(set: &FileSet, all: &[Object]) -> Result<bool> {
     if find(all, SUCCESS).is_none() || !set.files.iter().all(is_own) {
         return Ok(false);
     }
-    let label = unless_unreadable(set, open(&set.root)?.label(SUCCESS))?.unwrap_or_default();
-    let found = digest_of_files(set.files.iter().map(|file| (file.path.as_str(), file.bytes)));
-    Ok(serde_json::from_slice(&label).is_ok_and(|(IgnoredAny, Receipt { parts })| parts != found))
+    Ok(digest_in_receipt(set, &set.root)?.is_some_and(|recorded| recorded != digest(set)))
 }

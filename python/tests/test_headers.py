@@ -1,10 +1,9 @@
-"""Open bugs in telling a header from a row. Each test first runs without its trigger."""
+"""Telling a header from a row. Each test first runs without its trigger."""
 
 from pathlib import Path
 from typing import Any
 
 import pytest
-from test_known_upkeep import demand, known
 
 import lockstep
 
@@ -25,16 +24,14 @@ def components_unless_refused(edges: Any, **options: Any) -> Any:
         return None
 
 
-@known("a-comment-in-a-file-of-its-own-is-ignored")
 def test_parts_are_not_read_against_the_commented_header_beside_them(tmp_path: Path) -> None:
     header, row = "# weight,source,target\n", "5,11,12\n"
     right = components_unless_refused(folder_of(tmp_path / "whole", header + row))
     assert right == {11: 11, 12: 11}
     found = components_unless_refused(folder_of(tmp_path / "apart", header, row))
-    demand(found in (None, right), found)
+    assert found in (None, right), found
 
 
-@known("a-header-above-a-gap-passes-for-a-row")
 @pytest.mark.parametrize("rows", ["", "x,1\nz,\n"], ids=["no rows", "a gap"])
 def test_a_header_in_the_first_part_is_no_vertex(tmp_path: Path, rows: str) -> None:
     def has_the_header(name: str, rows: str) -> bool:
@@ -42,10 +39,9 @@ def test_a_header_in_the_first_part_is_no_vertex(tmp_path: Path, rows: str) -> N
         return "url" in (components_unless_refused([("a", "b")], vertices=vertices) or ())
 
     assert not has_the_header("numbers", "x,1\nz,3\n")
-    demand(not has_the_header("others", rows), "the header has become a vertex")
+    assert not has_the_header("others", rows), "the header has become a vertex"
 
 
-@known("the-first-row-of-an-output-passes-for-a-header")
 def test_an_output_keeps_its_first_row_if_that_rows_label_is_in_another_part(tmp_path: Path) -> None:
     def label_of(vertex: str) -> Any:
         # These rows are from an output of `wcc`, whose order depends on the workers.
@@ -53,4 +49,4 @@ def test_an_output_keeps_its_first_row_if_that_rows_label_is_in_another_part(tmp
         return lockstep.wcc([("q", "q")], initial=labels, workers=1).to_dict().get(vertex)
 
     assert label_of("nods") == "ah"
-    demand(label_of("node") == "ah", "the vertex is gone")
+    assert label_of("node") == "ah", "the vertex is gone"
