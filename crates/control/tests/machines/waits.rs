@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use lockstep_protocol::JobState::Running;
-use lockstep_protocol::{Build, FailureReason, JobSpec};
+use lockstep_protocol::JobState::{Paused, Running};
+use lockstep_protocol::{Build, FailureReason, Footprint, JobSpec};
 
 use crate::safeguards::at_work;
 use crate::world::*;
@@ -69,6 +69,27 @@ fn time_without_workers_does_not_count_as_a_wait_after_a_checkpoint_could_not_be
     (0..4).for_each(|worker| world.kill_worker(worker));
     world.run(300 * SECOND);
     world.restart_worker(0);
+    world.run(4 * TIMEOUT);
+    (1..4).for_each(|worker| _ = world.restart_worker(worker));
+    world.assert_resumes_from(10);
+}
+
+#[test]
+fn time_with_only_a_worker_that_is_too_small_does_not_count_either() {
+    let mut world = at_work(World::with_workers(4), 4);
+    world.executor(0).progress.own.footprint = Some(Footprint::in_memory(30 << 20, 1));
+    world.run(SECOND);
+    world.begins_by_loading = true;
+    world.kill_executor(0);
+    world.run(SECOND);
+    world.complain(0, FailureReason::SegmentUnreadable("timed out".into()));
+    world.run(SECOND);
+    (0..4).for_each(|worker| world.kill_worker(worker));
+    world.add_worker_with(|config| config.memory_bytes = 20 << 20);
+    world.run(300 * SECOND);
+    assert_eq!(world.status().state, Paused);
+    world.restart_worker(0);
+    world.add_worker();
     world.run(4 * TIMEOUT);
     (1..4).for_each(|worker| _ = world.restart_worker(worker));
     world.assert_resumes_from(10);

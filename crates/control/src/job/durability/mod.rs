@@ -54,7 +54,7 @@ use self::safeguards::Safeguards;
 use self::second_opinion::SecondOpinion;
 use self::upload::Uploader;
 use self::wait::{RecoveryWaits, Wait};
-use super::placement::Exclusions;
+use super::placement::{Exclusions, Placer};
 use super::status::Meter;
 use crate::Tick;
 use crate::io::Io;
@@ -204,8 +204,13 @@ impl Durability {
         if attempt.as_deref().is_some_and(has_recovered) {
             (self.is_rereading, self.waits, self.second_opinion) = Default::default();
         }
-        let is_trying =
-            self.is_rereading && attempt.as_deref().is_some_and(|it| has_enough_workers(record, it, context));
+        // Evicted workers count, since the job may have evicted them for the very checkpoint that it is waiting for.
+        let could_run = |attempt: &LiveAttempt| {
+            meter.state().0 != JobState::Paused
+                || Placer { record, attempt, exclusions, footprint: meter.footprint(), context }
+                    .fits_with_the_excluded()
+        };
+        let is_trying = self.is_rereading && attempt.as_deref().is_some_and(could_run);
         self.waits.holders.advance(was_waiting || is_trying, context);
         self.waits.build.advance(std::mem::take(&mut self.awaits_build), context);
         self.waits.stored_file.advance(is_trying, context);
@@ -446,13 +451,6 @@ fn is_out_of_reach(
         !own.flat_map(|(.., files)| &files.checkpoints)
             .any(|it| it.name.job == record.key && it.name.attempt > evicted_in)
     })
-}
-
-/// Whether the job has or could take enough workers to run. Those that it has evicted count, since it may have done so for the
-/// very checkpoint that it is waiting for.
-fn has_enough_workers(record: &JobRecord, attempt: &LiveAttempt, context: &Context) -> bool {
-    let members = attempt.ranks().filter(|&rank| !attempt.is_lost(rank, context.membership)).count();
-    members.min(record.members().len()) + context.free.len() >= record.started().min_workers as usize
 }
 
 /// Returns how far an attempt came, by what its members had noted on their disks before they were restarted.

@@ -89,6 +89,11 @@ impl<'a> Placer<'a> {
         self.worker_set(|worker| !is_unwanted(worker) && self.exclusions.on(worker).is_none()).is_ok()
     }
 
+    /// Whether a next attempt could begin now if no worker were excluded.
+    pub fn fits_with_the_excluded(&self) -> bool {
+        self.worker_set(|_| true).is_ok()
+    }
+
     /// Whether the job has all the workers that it asked for at hand, counting those that it has excluded for a full disk.
     pub fn could_be_whole(&self) -> bool {
         let may_do = |it: &WorkerInfo| {
