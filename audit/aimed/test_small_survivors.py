@@ -6,10 +6,8 @@ import pytest
 from rig import Rig
 from test_long_outages import WORKERS, assert_keeps_its_work, closed_to_peers, start, work
 
-KNOWN = pytest.mark.xfail(strict=True, reason="a-pause-for-memory-uses-up-the-wait-for-a-checkpoint")
 
-
-@pytest.mark.parametrize("small_workers", [0, pytest.param(2, marks=KNOWN)])
+@pytest.mark.parametrize("small_workers", [0, 2])
 def test_p181_a_pause_for_memory_leaves_the_job_its_wait_for_the_disks(small_workers: int) -> None:
     with Rig() as rig:
         before = work(rig, workers=2, seconds=45)

@@ -42,6 +42,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [Ids that were rounded to a few digits and an exponent are merged](rounded-ids-with-an-exponent-are-merged.md)
 - [Parts on S3 have no checksum, so a move vouches for another job's output](uploaded-parts-have-no-checksum.md)
 - [The loss of the log's end went unnoticed if the beacons were lost too](lost-end-of-the-log-without-beacons.md)
+- [The first row of an output passes for a header](the-first-row-of-an-output-passes-for-a-header.md)
 
 ## Late recovery
 
@@ -305,6 +306,8 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [Times in a list and a sparse matrix's integers were rounded on their way to a program](properties-are-rounded-on-their-way-to-arrow.md)
 - [Three new checks gave a false reason, failed a job or took too long](three-checks-judged-too-soon-or-too-slowly.md)
 - [Durations of pandas 2 in seconds or milliseconds weigh nothing](coarse-durations-of-pandas-2-weigh-nothing.md)
+- [A commented header in a file of its own is ignored](a-comment-in-a-file-of-its-own-is-ignored.md)
+- [A header above a gap, or above no rows, passes for a row](a-header-above-a-gap-passes-for-a-row.md)
 
 ## Starting over
 
@@ -473,6 +476,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A client sends its files to a URL that the store has left](a-client-translates-to-a-url-that-the-store-has-left.md)
 - [An outage in which a job could not have run used up its wait for a checkpoint](an-outage-uses-up-the-wait-for-a-checkpoint.md)
 - [Fragments on a worker whose link has healed were counted, but not used](fragments-on-a-healed-worker-are-counted-but-not-used.md)
+- [A pause for memory used up the wait for a checkpoint](a-pause-for-memory-uses-up-the-wait-for-a-checkpoint.md)
 
 ## Security
 
@@ -598,6 +602,8 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [Jobs that were submitted by a former URL do not follow the store's next move](jobs-by-a-former-url-are-left-behind.md)
 - [A link that broke once kept a job from the only workers that it could run on](a-link-that-broke-once-is-held-against-a-worker-for-ever.md)
 - [A job waited without end if the store's disk could not read its code](bad-sector-under-a-jobs-code-or-listing.md)
+- [A guess at a job's files hides their change, and the job waits without end](a-guess-at-a-jobs-files-hides-their-change.md)
+- [A coordinator on another machine's mount takes the store for one that has returned](another-mount-passes-for-a-return.md)
 
 ## Memory
 
@@ -818,6 +824,9 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A worker on a full link gave up the connection that the leader had just gone over to](a-slow-replacement-loses-a-sound-worker.md)
 - [Beside a standby, a committed job that its storage refused could not be cancelled after 15 minutes](a-standby-delays-the-cancelling-of-a-refused-commit.md)
 - [With an older deltalake, a table failed if its paths needed escapes](escapes-in-the-paths-of-an-older-deltalake.md)
+- [A client names its files by the leader's alias, which the workers do not see](a-client-sends-files-to-the-leaders-alias.md)
+- [Another program's part passes for a reader's file, and the job is done without a marker](a-further-part-passes-for-a-readers-file.md)
+- [Every start of a coordinator reads an output once for each earlier job in its folder](every-start-reads-an-output-for-each-earlier-job.md)
 
 ## Tests
 

@@ -1,12 +1,15 @@
-# A pause for memory uses up the wait for a checkpoint
+# A pause for memory used up the wait for a checkpoint
 
-**Harm:** starting over. **Status:** open. **Found by:** a tester of recovery.
+**Harm:** starting over. **Status:** fixed. **Found by:** a tester of recovery.
 
 **How it showed.** A restore failed once, and then the job's workers were down for longer than it had worked. Two workers that were too small for its graph were up meanwhile, so it was paused for lack of memory.
 The others returned with their disks in two waves, 8 s apart, and the first two started from superstep 0 at once. Without the small workers, the job waited for the second wave and kept its work.
 The guarantees say that time in which a job could not have run does not count.
 
-**Cause.** The fix of [an earlier bug](an-outage-uses-up-the-wait-for-a-checkpoint.md) counts the time after a failed restore while `has_enough_workers` in `crates/control/src/job/durability/mod.rs` holds.
-That only compares a number of workers with `--min-workers`, and does not ask whether they could hold the graph.
+**Cause.** The fix of [an earlier bug](an-outage-uses-up-the-wait-for-a-checkpoint.md) counted the time after a failed restore whenever the job had `--min-workers`, whether or not they could hold the graph.
 
-**Test.** `audit/aimed/test_small_survivors.py` is expected to fail with the small workers, and passes without them.
+**Fix.** The time of a pause counts only if the placement finds a set of workers for the job, among which may be those that it has evicted.
+
+**Test.** `time_with_only_a_worker_that_is_too_small_does_not_count_either`, and `audit/aimed/test_small_survivors.py`.
+
+**Cost.** None.

@@ -14,3 +14,4 @@ The job fails if that keeps failing for 20 s. Otherwise the worker is replaced.
 For the program, `test_a_job_whose_code_nobody_can_read_fails` and `test_a_worker_that_alone_cannot_read_a_jobs_code_is_replaced`.
 
 **Cost.** The leader reads a program once whenever a worker misses it. For as long as the leader's cache hides the damage, the job keeps trying other workers.
+A tester showed that errors on that one file which pass after a minute now fail a job that has to load its program just then, where it used to wait. Errors on all of the store's files are still waited out.
