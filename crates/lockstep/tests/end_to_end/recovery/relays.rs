@@ -155,13 +155,19 @@ fn no_worker_has_more_connections_than_four_times_the_root_of_their_number() {
     let assert_few_connections = |cluster: &Cluster| {
         let workers = cluster.workers.len();
         cluster.await_status(&job, |it| it.state == JobState::Running && it.workers.len() == workers);
-        let (sockets, processes) = (established_sockets(), site.processes());
-        for (name, worker) in &cluster.workers {
-            let family = processes.iter().filter(|it| getpgid(Some(it.pid)) == Ok(worker.pid()));
-            let files = family.flat_map(|it| open_files(it.pid));
-            let count = BTreeSet::from_iter(files.filter(|file| sockets.contains(file))).len();
-            assert!((workers.isqrt()..=4 * workers.isqrt()).contains(&count), "{name} has {count}");
-        }
+        // A connection that is replaced after the table was read is missed, so such a worker is counted again.
+        let mut uncounted = Vec::from_iter(&cluster.workers);
+        eventually(|| {
+            let (sockets, processes) = (established_sockets(), site.processes());
+            uncounted.retain(|(name, worker)| {
+                let family = processes.iter().filter(|it| getpgid(Some(it.pid)) == Ok(worker.pid()));
+                let files = family.flat_map(|it| open_files(it.pid));
+                let count = BTreeSet::from_iter(files.filter(|file| sockets.contains(file))).len();
+                assert!(count <= 4 * workers.isqrt(), "{name} has {count}");
+                count < workers.isqrt()
+            });
+            uncounted.first().map_or(Ok(()), |(name, _)| Err(format!("{name} has too few connections")))
+        });
     };
     assert_few_connections(&cluster);
     // The links of an attempt that has ended must not linger.
