@@ -5,16 +5,12 @@ import time
 
 import pytest
 from rig import BINARY, Rig, succeed
-from test_uploaded_parts import SMALL, BrokenPromise, keys, move
+from test_uploaded_parts import SMALL, keys, move
 from test_uploaded_parts import s3 as s3
-
-FOLLOWS_THE_OLD_BEACON = pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="journal/bugs/a-client-follows-the-beacon-from-before-a-move.md"
-)
 
 
 @pytest.mark.usefixtures("s3")
-@pytest.mark.parametrize("is_early", [False, pytest.param(True, marks=FOLLOWS_THE_OLD_BEACON)])
+@pytest.mark.parametrize("is_early", [False, True])
 def test_p435_an_early_clients_output_lies_in_the_moved_store(is_early: bool) -> None:
     with Rig("s3://audit/old") as rig:
         rig.form(0)
@@ -30,5 +26,4 @@ def test_p435_an_early_clients_output_lies_in_the_moved_store(is_early: bool) ->
                 rig.form(1)
         assert client.returncode == 0
         succeed("wait ranks --store s3://audit/new")
-    if not keys("new/data/ranks/_SUCCESS"):
-        raise BrokenPromise(keys("old/"))
+    assert keys("new/data/ranks/_SUCCESS"), keys("old/")

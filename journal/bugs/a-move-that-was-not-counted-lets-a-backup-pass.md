@@ -7,8 +7,8 @@ It is refused before `09bf4d9a`, and if a later build has made the move. No rele
 
 **Cause.** `up_to_date` in `crates/node/src/identity.rs` demands that the moved store counts more moves than the backup. An identity without that field counts none, even if it has former URLs.
 
-**Fix.** None yet.
+**Fix.** An identity that has neither a count nor a former URL has never moved, so it is the older one whatever the other counts. A backup that was taken between two uncounted moves still passes.
 
-**Test.** `test_a_backup_is_refused_at_the_path_that_its_store_has_left` is expected to fail.
+**Test.** `test_a_backup_is_refused_at_the_path_that_its_store_has_left` shows the case that is fixed.
 
-**Cost.** None so far.
+**Cost.** None.

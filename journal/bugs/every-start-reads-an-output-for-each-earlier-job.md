@@ -7,8 +7,8 @@ Every later start of a coordinator then read the whole output seven times before
 
 **Cause.** `find_output` in `crates/node/src/coordinator/relocation.rs` takes checksums for every finished job whose folder has files of the right sizes and other versions. Nothing records that they did not match.
 
-**Fix.** Only the last job that has finished in a folder is compared with its files.
+**Fix.** A folder is read at most once, and not at all if it is just as one of its jobs has left it. Comparing it only with its last job [broke another case](an-output-that-was-put-back-is-not-recognised.md).
 
 **Test.** `test_a_coordinators_start_reads_no_part_twice` in `audit/aimed/test_uploaded_parts.py`.
 
-**Cost.** An earlier job's output that was put back there counts as changed after a move. An output that another program has replaced with files of the same sizes is still read once at each start.
+**Cost.** An output that another program has replaced with files of the same sizes is still read once at each start.

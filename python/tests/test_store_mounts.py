@@ -1,5 +1,6 @@
-"""Finding a job's files in a store that machines mount at different paths, or without its listing."""
+"""Finding a job's files in a store that is moved or mounted at different paths, or without its listing."""
 
+import json
 import os
 import shutil
 from pathlib import Path
@@ -85,3 +86,62 @@ def test_a_client_on_a_third_path_names_files_as_the_workers_see_them(site: Site
     do(f"{third} lockstep submit {SHORT} --output third/data/ranks --job-id ranks --store third")
     output = status("ranks", "server/first")["output"]
     assert output == os.path.realpath("server/first/data/ranks")
+
+
+def move(store: str, to: str) -> None:
+    os.rename(store, to)
+    do(f"lockstep store alias --store {to}")
+
+
+@pytest.mark.parametrize("is_early", [False, True])
+def test_a_client_that_waits_for_the_first_leader_after_a_move_keeps_its_paths(
+    site: Site, is_early: bool
+) -> None:
+    stop(site.lead("first"))
+    move("first", "store")
+    if not is_early:
+        site.lead()
+    client = site.start(f"submit {SHORT} --output store/data/ranks --job-id ranks --store store")
+    if is_early:
+        # A client leaves its token once it has read a beacon.
+        wait_until(lambda: list(Path("store").rglob(".lockstep-token-*")))
+        site.lead()
+    assert client.wait(60) == 0
+    assert status("ranks")["output"] == os.path.realpath("store/data/ranks")
+
+
+@pytest.mark.parametrize("is_uncounted", [False, True])
+def test_a_backup_is_refused_at_the_path_that_its_store_has_left(site: Site, is_uncounted: bool) -> None:
+    shut_down(site.lead("first"), "first")
+    do("cp -a first backup")
+    move("first", "store")
+    if is_uncounted:
+        # The builds before that field retired URLs too.
+        identity = json.loads(Path("store/identity").read_text())
+        del identity["moves"]
+        Path("store/identity").write_text(json.dumps(identity))
+    os.rename("backup", "first")
+    coordinator = site.start("coordinator --store first")
+    wait_until(lambda: coordinator.poll() or Path("processes.log").read_text().count("leading in term") > 1)
+    assert coordinator.poll(), "the backup passes for the store"
+
+
+@pytest.mark.parametrize("has_successor", [False, True])
+def test_an_output_that_was_put_back_survives_a_restore(site: Site, has_successor: bool) -> None:
+    leader = site.lead()
+    site.work()
+    do(f"lockstep submit {SHORT} --output store/data/ranks --job-id monday --store store")
+    do("lockstep wait monday --store store")
+    os.rename("store/data/ranks", "store/data/previous")
+    if has_successor:
+        do(f"lockstep submit {SHORT} --output store/data/ranks --job-id tuesday --store store")
+        do("lockstep wait tuesday --store store")
+        shutil.rmtree("store/data/ranks")
+    os.rename("store/data/previous", "store/data/ranks")
+    do("lockstep wait monday --store store")
+    shut_down(leader, "store")
+    do("cp -r store/data copy")
+    shutil.rmtree("store/data")
+    os.rename("copy", "store/data")
+    site.lead()
+    do("lockstep wait monday --store store")

@@ -68,9 +68,10 @@ impl StoreIdentity {
 
     /// A backup knows of no move after it was taken. If this user has a note of one, this returns the moved store's identity.
     pub fn up_to_date(&self) -> StoreIdentity {
+        let has_never_moved = self.moves == 0 && self.former_urls.is_empty();
         let has_moved_on = |it: &StoreIdentity| {
             it.id == self.id
-                && it.moves > self.moves
+                && (has_never_moved || it.moves > self.moves)
                 && it.former_urls.iter().any(|url| self.urls.contains(url))
         };
         let unknown = user_state::moved_to(self.id).into_iter().filter(|it| !self.urls.contains(it));

@@ -2,14 +2,12 @@
 
 import json
 import os
-import shutil
 from pathlib import Path
 
 import pytest
-from sites import SHORT, Site, attempt, do, status, stop
+from sites import SHORT, Site, do, status
 from sites import site as site
-from support import wait_until
-from test_store_mounts import elsewhere, shut_down
+from test_store_mounts import elsewhere, move, shut_down
 
 
 class BrokenPromise(Exception):
@@ -22,34 +20,12 @@ def without_and_with(page: str) -> list[object]:
     return [False, pytest.param(True, marks=known)]
 
 
-def move(store: str, to: str) -> None:
-    os.rename(store, to)
-    do(f"lockstep store alias --store {to}")
-
-
 def demand_output_in(store: str) -> None:
     if (output := status("ranks", store)["output"]) != os.path.realpath(f"{store}/data/ranks"):
         raise BrokenPromise(output)
 
 
-@pytest.mark.parametrize("is_early", without_and_with("a-client-follows-the-beacon-from-before-a-move"))
-def test_a_client_that_waits_for_the_first_leader_after_a_move_keeps_its_paths(
-    site: Site, is_early: bool
-) -> None:
-    stop(site.lead("first"))
-    move("first", "store")
-    if not is_early:
-        site.lead()
-    client = site.start(f"submit {SHORT} --output store/data/ranks --job-id ranks --store store")
-    if is_early:
-        # A client leaves its token once it has read a beacon.
-        wait_until(lambda: list(Path("store").rglob(".lockstep-token-*")))
-        site.lead()
-    assert client.wait(60) == 0
-    demand_output_in("store")
-
-
-@pytest.mark.parametrize("is_moved", without_and_with("a-client-follows-the-beacon-from-before-a-move"))
+@pytest.mark.parametrize("is_moved", without_and_with("a-client-follows-a-leader-to-a-retired-url"))
 def test_a_client_at_the_first_url_keeps_its_paths_under_a_leader_on_another_mount(
     site: Site, is_moved: bool
 ) -> None:
@@ -97,42 +73,3 @@ def test_a_client_on_a_third_path_names_files_by_the_first_url(site: Site, is_ea
     site.start("coordinator --store mounted", elsewhere("server/first", sees_server=True))
     do(f"{third} lockstep submit {SHORT} --output third/data/ranks --job-id ranks --store third")
     demand_output_in("server/first")
-
-
-@pytest.mark.parametrize("is_uncounted", without_and_with("a-move-that-was-not-counted-lets-a-backup-pass"))
-def test_a_backup_is_refused_at_the_path_that_its_store_has_left(site: Site, is_uncounted: bool) -> None:
-    shut_down(site.lead("first"), "first")
-    do("cp -a first backup")
-    move("first", "store")
-    if is_uncounted:
-        # The builds before that field retired URLs too.
-        identity = json.loads(Path("store/identity").read_text())
-        del identity["moves"]
-        Path("store/identity").write_text(json.dumps(identity))
-    os.rename("backup", "first")
-    coordinator = site.start("coordinator --store first")
-    wait_until(lambda: coordinator.poll() or Path("processes.log").read_text().count("leading in term") > 1)
-    if not coordinator.poll():
-        raise BrokenPromise("the backup passes for the store")
-
-
-@pytest.mark.parametrize("has_successor", without_and_with("an-output-that-was-put-back-is-not-recognised"))
-def test_an_output_that_was_put_back_survives_a_restore(site: Site, has_successor: bool) -> None:
-    leader = site.lead()
-    site.work()
-    do(f"lockstep submit {SHORT} --output store/data/ranks --job-id monday --store store")
-    do("lockstep wait monday --store store")
-    os.rename("store/data/ranks", "store/data/previous")
-    if has_successor:
-        do(f"lockstep submit {SHORT} --output store/data/ranks --job-id tuesday --store store")
-        do("lockstep wait tuesday --store store")
-        shutil.rmtree("store/data/ranks")
-    os.rename("store/data/previous", "store/data/ranks")
-    do("lockstep wait monday --store store")
-    shut_down(leader, "store")
-    do("cp -r store/data copy")
-    shutil.rmtree("store/data")
-    os.rename("copy", "store/data")
-    site.lead()
-    if (reply := attempt("lockstep wait monday --store store")).returncode:
-        raise BrokenPromise(reply.stderr)

@@ -295,7 +295,7 @@ impl Client {
         mut request: Request,
         timeout: Option<Duration>,
     ) -> Result<Reply, Error> {
-        let (mut began, mut prepare) = (Instant::now(), Some(prepare));
+        let (mut began, mut prepare, mut is_translated) = (Instant::now(), Some(prepare), false);
         let mut trouble = "none has announced itself there".to_owned();
         let (mut has_looked, mut next_complaint) = (false, FIRST_COMPLAINT);
         let (mut log_check, mut refused_since) = (LogCheck::new(), None);
@@ -307,16 +307,20 @@ impl Client {
                 if let Some(prepare) = prepare.take() {
                     let preparing = Instant::now();
                     prepare(self.finder.store(), &mut request)?;
-                    if let Request::Submit(_, spec, _, input) = &mut request
-                        && let Some(alias) = self.alias()
-                    {
-                        alias.translate(spec, input);
-                    }
                     began += preparing.elapsed();
+                }
+                let is_confirmed = self.finder.is_confirmed_for(&request);
+                // Only a living leader's beacon says where the store is. Every repetition must ask for the same job.
+                if is_confirmed
+                    && !std::mem::replace(&mut is_translated, true)
+                    && let Request::Submit(_, spec, _, input) = &mut request
+                    && let Some(alias) = self.alias()
+                {
+                    alias.translate(spec, input);
                 }
                 let reply_timeout = (began.elapsed() / 2).clamp(FIRST_REPLY_TIMEOUT, LONGEST_REPLY_TIMEOUT);
                 let beat = Request::Beat(leader.beat);
-                let asked = if self.finder.is_confirmed_for(&request) { &request } else { &beat };
+                let asked = if is_confirmed { &request } else { &beat };
                 match self.exchange(&leader, asked, reply_timeout) {
                     Ok(Reply::Beat { is_current }) => {
                         self.finder.heed(is_current);

@@ -58,13 +58,13 @@ pub(super) fn follow_files(store: &Store, build: Build) -> Result<()> {
         return Ok(());
     }
     let Some(mut ledger) = read_ledger(store)? else { return Ok(()) };
-    let mut finished = Vec::from_iter(ledger.jobs.values().filter(|job| job.published.is_some()));
-    finished.sort_by_key(|job| job.number);
-    let last_writers = BTreeMap::from_iter(finished.into_iter().map(|job| (&job.spec.output, &job.id)));
+    let mut outputs = BTreeMap::<&str, Output>::new();
+    for job in ledger.jobs.values() {
+        outputs.entry(&job.spec.output).or_default().published.extend(job.published);
+    }
     let mut moves = Vec::new();
     for job in ledger.jobs.values() {
-        let is_last_writer = last_writers.get(&job.spec.output) == Some(&&job.id);
-        moves.extend(home.find_move(job, is_last_writer, build)?);
+        moves.extend(home.find_move(job, outputs.entry(&job.spec.output).or_default(), build)?);
     }
     if moves.is_empty() || !admin::is_stopped(store)? {
         return Ok(());
@@ -84,6 +84,15 @@ struct Move {
     entry: Entry,
     /// The path and the new content of the job's listing.
     listing: Option<(String, Vec<u8>)>,
+}
+
+/// What is known of a folder to which jobs write. It is read at most once, and only if it is not just as a job has left it.
+#[derive(Default)]
+struct Output {
+    /// The files that each of its jobs has left.
+    published: Vec<Fingerprint>,
+    /// The files that were read, and the digest of their checksums.
+    read: Option<(Fingerprint, Fingerprint)>,
 }
 
 /// The store as it lies now.
@@ -167,11 +176,9 @@ impl Home<'_> {
         (!is_in_place && has_come_along()).then(|| format!("{}/{path}", self.url))
     }
 
-    /// An output is looked for only on behalf of the last job that has finished in its folder, since that may mean reading all of it.
-    fn find_move(&self, job: &JobRecord, is_last_writer: bool, build: Build) -> Result<Option<Move>> {
+    fn find_move(&self, job: &JobRecord, output: &mut Output, build: Build) -> Result<Option<Move>> {
         let mut spec = job.spec.relocated(|url| self.new_url(job, url));
-        let published =
-            is_last_writer.then(|| self.find_output(job, &spec.output)).flatten().or(job.published);
+        let published = self.find_output(job, &spec.output, output).or(job.published);
         let reads_the_store = job.may_compute() && spec.input.urls().any(|url| self.path_of(url).is_some());
         let found = if reads_the_store { self.find_input(job, &spec.input, build)? } else { None };
         let found = found.or_else(|| self.find_renamed_input(job, &spec.input));
@@ -188,20 +195,21 @@ impl Home<'_> {
     }
 
     /// Returns the new fingerprint of a finished output in the store, if it still holds what the job has committed.
-    fn find_output(&self, job: &JobRecord, url: &str) -> Option<Fingerprint> {
+    fn find_output(&self, job: &JobRecord, url: &str, known: &mut Output) -> Option<Fingerprint> {
         let (folder, content) = (self.path_of(url)?, job.content?);
         let is_gone = folder.starts_with(CLIENTS_PREFIX)
             && !self.client_folders.iter().any(|it| folder.starts_with(it));
         if is_gone || job.spec.checkup.is_some() {
             return None;
         }
-        let look = || {
+        let mut look = || {
             let output = Store::open(url)?;
             let mut files = output.list("")?;
             files.retain(|file| fingerprint::is_of_output(&file.path));
             let (found, parts) =
                 (fingerprint::of(&files), || files.iter().filter(|file| file.path != SUCCESS));
-            if job.published.is_none_or(|published| published == found || published.files != found.files)
+            if known.published.contains(&found)
+                || job.published.is_none_or(|published| published.files != found.files)
                 || Content::digest(parts().map(|part| (&*part.path, part.bytes))) != content.sizes
             {
                 return Ok(None);
@@ -210,9 +218,11 @@ impl Home<'_> {
             let Some(expected) = content.checksums else {
                 return Ok(folder.starts_with(CLIENTS_PREFIX).then_some(found));
             };
-            let checksums =
-                Result::<Vec<_>>::from_iter(parts().map(|part| Ok((&*part.path, output.checksum(part)?))))?;
-            Ok((Content::digest(checksums) == expected).then_some(found))
+            if known.read.is_none_or(|(files, _)| files != found) {
+                let checksums = parts().map(|part| Ok((&*part.path, output.checksum(part)?)));
+                known.read = Some((found, Content::digest(Result::<Vec<_>>::from_iter(checksums)?)));
+            }
+            Ok((known.read == Some((found, expected))).then_some(found))
         };
         // One output that cannot be read must not keep the cluster from starting.
         look().unwrap_or_else(|error: Error| {
