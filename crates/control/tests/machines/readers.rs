@@ -162,9 +162,11 @@ fn a_job_is_done_if_a_reader_swaps_the_marker_for_its_own_file_before_a_bucket_h
         });
         world.run(TIMEOUT);
         world.storage.objects.insert(format!("s3://data/out/{name}"), "".into());
-        let files = world.storage.under("s3://data/out");
         world.run(8 * TIMEOUT);
-        assert_eq!((world.status().state, world.storage.under("s3://data/out")), (state, files));
+        let mut files = [name, "part-00000.tsv", "part-00001.tsv"].map(|it| format!("out/{it}"));
+        files.sort();
+        assert_eq!(world.storage.under("s3://data"), files);
+        world.assert_job(state, 1, if state == Done { "" } else { name });
     }
 }
 
