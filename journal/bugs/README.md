@@ -866,3 +866,5 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [One reported retraction excused any run of changes to an output in the audit](audit-excuses-many-losses-by-one-retraction.md)
 - [The audit passed promises that it had not tested, and crashed on a job without a report](audit-passes-what-it-has-not-tested.md)
 - [Most spools stayed on a disk that another writer had filled](spools-stay-on-a-full-disk.md)
+- [A test's count of connections missed those that were being replaced](a-count-of-connections-misses-those-that-are-replaced.md)
+- [A test took a job's first checkpoint for proof that it was running](a-test-takes-a-first-checkpoint-for-a-running-job.md)

@@ -10,6 +10,7 @@ mod standby;
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
 
+use lockstep_protocol::JobState;
 use serde_json::Value;
 
 use crate::support::{Cluster, ENDLESS, Process, eventually, graphs};
@@ -87,5 +88,5 @@ fn word_after(phrase: &str, text: &str) -> Option<String> {
 fn start_endless(cluster: &Cluster, options: &str) {
     cluster.site.write("edges.tsv", graphs::random(100, 400).tsv());
     cluster.submit(&format!("{ENDLESS} --input edges.tsv --output endless --job-id endless {options}"));
-    cluster.await_status("endless", |status| status.superstep > 0);
+    cluster.await_status("endless", |status| status.state == JobState::Running && status.superstep > 0);
 }
