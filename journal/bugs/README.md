@@ -43,6 +43,10 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [Parts on S3 have no checksum, so a move vouches for another job's output](uploaded-parts-have-no-checksum.md)
 - [The loss of the log's end went unnoticed if the beacons were lost too](lost-end-of-the-log-without-beacons.md)
 - [The first row of an output passes for a header](the-first-row-of-an-output-passes-for-a-header.md)
+- [A client names its files by the leader's mount, which a move has retired](a-client-follows-a-leader-to-a-retired-url.md)
+- [A client translates to a store's former place if the user may not read that](a-client-translates-to-a-place-that-is-locked.md)
+- [A backup passes for a store that was moved before moves were counted](a-move-that-was-not-counted-lets-a-backup-pass.md)
+- [A client on a third mount of an earlier release's store names its files by the leader's alias](a-third-mount-of-an-earlier-releases-store.md)
 
 ## Late recovery
 
@@ -128,6 +132,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A move leaves the claims and some files of open jobs behind](a-move-leaves-claims-and-some-files-behind.md)
 - [A reader that replaces `_SUCCESS` with a file of its own loses all parts](a-reader-that-replaces-the-marker-loses-all-parts.md)
 - [A store that returns to a former URL loses track of its backups and its jobs](a-store-that-returns-loses-track-of-its-urls.md)
+- [A client names its files by the beacon of a leader from before a move](a-client-follows-the-beacon-from-before-a-move.md)
 
 ## Wrong answers
 
@@ -604,6 +609,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A job waited without end if the store's disk could not read its code](bad-sector-under-a-jobs-code-or-listing.md)
 - [A guess at a job's files hides their change, and the job waits without end](a-guess-at-a-jobs-files-hides-their-change.md)
 - [A coordinator on another machine's mount takes the store for one that has returned](another-mount-passes-for-a-return.md)
+- [An output that was put back after a later job counts as changed after a restore](an-output-that-was-put-back-is-not-recognised.md)
 
 ## Memory
 
