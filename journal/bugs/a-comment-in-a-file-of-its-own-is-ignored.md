@@ -11,4 +11,4 @@ With a row below the comment, the folder is refused. Release `eff07101` has the 
 
 **Test.** `test_parts_are_not_read_against_the_commented_header_beside_them` and `parts_are_not_read_against_the_header_beside_them`.
 
-**Cost.** None.
+**Cost.** A file that holds only a comment like a header, such as `# user id`, is refused beside files without a header that do not fit it.

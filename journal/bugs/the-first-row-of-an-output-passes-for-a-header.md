@@ -8,7 +8,7 @@ The next `wcc` took that output as `--initial`, lacked the vertex `node`, and ga
 **Cause.** This is what remains of [an earlier bug](own-output-was-guessed-at.md). If the first row has a well-known name, `width_as_output` in `crates/formats/src/text/written.rs` knows an output only by a label that occurs again in the first part.
 Otherwise each part is guessed at by itself. The first then has a header, and the others are read by position.
 
-**Fix.** An output that matches its job's receipt is read as it was written, whatever its first rows are. That holds for a glob or one part of it too.
+**Fix.** An output that matches its job's receipt is read as it was written, whatever its first rows are. That holds for a glob or one part of it too, and whatever other files lie beside the parts.
 A copy may lack the receipt. It is known by a label that labels itself in the next part. Otherwise it is refused if only its first part begins with a well-known name.
 
 Some copies remain, whose first lines are byte for byte those of an ordinary table with a header: a single part that begins with `node,ah` and does not show `ah` again, a first row such as `id,value`, and two parts that both begin with such a vertex.

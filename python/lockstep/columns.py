@@ -148,8 +148,9 @@ def _pandas_column(values: Any, is_weight: bool) -> pa.Array | pa.ChunkedArray:
         array = column(list(values), is_weight=is_weight)
     else:
         array = pa.array(_with_plain_floats(values, is_weight), from_pandas=True)
-    if values.dtype == "category" and pa.types.is_duration(array.type.value_type):
-        return _pandas_column(values.astype(values.dtype.categories.dtype), is_weight)
+    has_objects_as_categories = values.dtype == "category" and values.dtype.categories.dtype == object
+    if has_objects_as_categories and pa.types.is_duration(array.type.value_type):
+        return _pandas_column(sys.modules["pandas"].Series(values).astype(object), is_weight)
     if is_object and pa.types.is_duration(array.type):
         array = _durations(values, array.type)
     if is_object:

@@ -115,7 +115,17 @@ def test_durations_are_the_same_weights_as_categories(unit: str, are_objects: bo
     weights = pandas.Categorical.from_codes(
         [0, 1, 2], categories.astype(object) if are_objects else categories
     )
-    assert cluster.sssp(ENDS | {"weight": pandas.Series(weights)}, 1).to_dict() == {1: 0, 2: 500, 3: 200}
+    for given in weights, pandas.Series(weights):
+        assert cluster.sssp(ENDS | {"weight": given}, 1).to_dict() == {1: 0, 2: 500, 3: 200}
+
+
+@pytest.mark.parametrize("name", ["weight", "unused"])
+def test_arrows_durations_may_be_categories(name: str, cluster: Any) -> None:
+    lengths, kind = [900, 200, 300], pa.duration("s")
+    durations = pandas.Series(pa.array(lengths, kind), dtype=pandas.ArrowDtype(kind))
+    edges = pandas.DataFrame(ENDS | {"weight": lengths, name: durations})
+    for given in edges, edges.astype({name: "category"}):
+        assert cluster.sssp(given, 1).to_dict() == {1: 0, 2: 500, 3: 200}
 
 
 def test_durations_of_several_units_are_counted_in_the_finest(cluster):

@@ -219,6 +219,8 @@ fn a_receipt_shows_that_a_first_line_is_a_row() {
     for url in ["out", "out/part-*", "out/part-00000.csv"] {
         assert_eq!(vertices_at(url), ["node", "v1"]);
     }
+    folder.write("out/notes.txt", "Monday's run\n");
+    assert_eq!(vertices_at("out/part-*"), ["node", "v1"]);
     folder.write(&format!("out/{name}"), format!("id,value\n{rows}"));
     assert_eq!(vertices_at("out/part-*"), ["node", "v1"]);
 }

@@ -178,23 +178,25 @@ fn digest(set: &FileSet) -> u64 {
     digest_of_files(set.files.iter().map(|file| (file.path.as_str(), file.bytes)))
 }
 
-/// Whether a receipt shows that the `folder`, which holds the files of the `set`, is as a job has written it.
+/// Whether a receipt shows that the parts in the `folder`, which holds the files of the `set`, are as a job has written them.
 pub(crate) fn matches_receipt(set: &FileSet, folder: &str) -> Result<bool> {
     let Some(recorded) = digest_in_receipt(set, folder)? else { return Ok(false) };
     match FileSet::find(folder) {
         Err(outage @ Error::Unavailable(_)) => Err(outage),
-        whole => Ok(whole.is_ok_and(|whole| digest(&whole) == recorded)),
+        whole => Ok(whole.is_ok_and(|mut whole| {
+            whole.files.retain(is_own);
+            digest(&whole) == recorded
+        })),
     }
 }
 
+/// Whether the file is named as a job names its parts.
+fn is_own(file: &Object) -> bool {
+    is_named_as_a_part(&format!("/{}", file.path))
+        && file.path.split_once('.').is_some_and(|(_, ending)| ["parquet", "tsv", "csv"].contains(&ending))
+}
+
 fn differs_from_receipt(set: &FileSet, all: &[Object]) -> Result<bool> {
-    let is_own = |file: &Object| {
-        is_named_as_a_part(&format!("/{}", file.path))
-            && file
-                .path
-                .split_once('.')
-                .is_some_and(|(_, ending)| ["parquet", "tsv", "csv"].contains(&ending))
-    };
     if find(all, SUCCESS).is_none() || !set.files.iter().all(is_own) {
         return Ok(false);
     }
