@@ -47,6 +47,9 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A client translates to a store's former place if the user may not read that](a-client-translates-to-a-place-that-is-locked.md)
 - [A backup passes for a store that was moved before moves were counted](a-move-that-was-not-counted-lets-a-backup-pass.md)
 - [A client on a third mount of an earlier release's store names its files by the leader's alias](a-third-mount-of-an-earlier-releases-store.md)
+- [A client on the leader's mount keeps its paths, so they depend on who leads](a-client-on-the-leaders-mount-keeps-its-paths.md)
+- [After a restore, one job's output can pass for another's](a-restore-makes-two-outputs-look-alike.md)
+- [A client on another mount takes an unchanged input for changed](an-input-on-another-mount-passes-for-changed.md)
 
 ## Late recovery
 
