@@ -50,6 +50,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A client on the leader's mount keeps its paths, so they depend on who leads](a-client-on-the-leaders-mount-keeps-its-paths.md)
 - [After a restore, one job's output can pass for another's](a-restore-makes-two-outputs-look-alike.md)
 - [A client on another mount takes an unchanged input for changed](an-input-on-another-mount-passes-for-changed.md)
+- [A worker that is too small for a job keeps it trying a checkpoint](a-small-worker-vouches-for-a-checkpoint.md)
 
 ## Late recovery
 
