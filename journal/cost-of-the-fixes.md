@@ -96,6 +96,16 @@ Every answer of the first three rows was verified. The benchmark's own time limi
 The medians are 2 to 3% higher, and all ranges overlap. That includes checkpoints that are [always encrypted](bugs/checkpoints-within-a-machine-are-clear.md), the reading back of parts, hashes of the input, and checks for overflow in the crates that decide.
 None of those was timed by itself.
 
+The last fixes were timed in the same way, with 100 updates on that cluster and the machine killed at superstep 50. These are all three runs of each commit, in seconds, and every answer was verified.
+
+| | `eff07101` | `6722671a` |
+|---|--:|--:|
+| No fault | 6.86, 6.41, 6.52 | 6.38, 6.48, 6.38 |
+| A machine lost | 7.47, 7.49, 7.21 | 7.28, 7.21, 7.30 |
+| Supersteps redone after that loss | 3, 8, 4 | 4, 2, 3 |
+
+The ranges overlap, so these runs show no cost.
+
 The supersteps that a loss costs depend on where it falls between two checkpoints, so two runs say little. The distance from the current superstep to the protected one was therefore sampled through whole jobs:
 200 updates on `generated:web?scale=22` and eight machines, four times for each commit, side by side on a busy machine. Its mean was 8.2 to 9.3 supersteps at `eff07101`, and 7.1 to 8.5 at `a23bfc9c`. The greatest was 22 and 20.
 Both took a checkpoint about every 16 supersteps, and protected it within two. So protection lags no more than it did.
