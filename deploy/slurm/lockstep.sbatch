@@ -175,7 +175,8 @@ cancel_or_requeue() {
     fi
 }
 
-trap 'trap "" TERM; kill 0' EXIT
+# A watcher's srun can miss the end of its step, and would wait half a minute for that. Slurm ends the step in any case.
+trap 'trap "" TERM; kill 0; pkill -KILL --pgroup 0 --full "^srun --job-name=watcher "' EXIT
 trap 'trap "" TERM; cancel_or_requeue; exit 1' TERM
 mapfile -t nodes < <(sinfo --Node --nodes="$SLURM_JOB_NODELIST" --partition="$SLURM_JOB_PARTITION" \
     --noheader --format='%N %o')

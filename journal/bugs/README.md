@@ -879,3 +879,4 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [Most spools stayed on a disk that another writer had filled](spools-stay-on-a-full-disk.md)
 - [A test's count of connections missed those that were being replaced](a-count-of-connections-misses-those-that-are-replaced.md)
 - [A test took a job's first checkpoint for proof that it was running](a-test-takes-a-first-checkpoint-for-a-running-job.md)
+- [A watcher's `srun` outlived its batch job](a-watchers-srun-outlives-its-batch-job.md)
