@@ -8,10 +8,12 @@ mod stores;
 use std::path::Path;
 use std::process::Command;
 
-const RELEASES: [&str; 4] = ["cfb7f4f", "2fdcd74", "8565f6d", "eff07101"];
+const RELEASES: [&str; 5] = ["cfb7f4f", "2fdcd74", "8565f6d", "eff07101", "923f5424"];
 
-/// The stores of later releases are read as they are.
 const MIGRATED_RELEASES: [&str; 3] = ["cfb7f4f", "2fdcd74", "8565f6d"];
+
+/// The stores of these are read as they are.
+const RECENT_RELEASES: [&str; 2] = ["eff07101", "923f5424"];
 
 /// Keeps the files' times, by which a job knows its input and output.
 fn unpack(release: &str, folder: &Path) {

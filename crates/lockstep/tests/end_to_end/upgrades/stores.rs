@@ -7,7 +7,7 @@ use std::path::Path;
 use lockstep_protocol::{EventKind, JobState};
 use serde_json::Value;
 
-use super::{MIGRATED_RELEASES, unpack};
+use super::{MIGRATED_RELEASES, RECENT_RELEASES, unpack};
 use crate::support::scripts::shell;
 use crate::support::{Cluster, Outcome, Process, Site, Storage, side_by_side};
 
@@ -146,17 +146,19 @@ fn a_store_of_any_release_keeps_its_ended_jobs_and_finishes_its_open_ones() {
 }
 
 #[test]
-fn a_store_of_the_newest_release_is_served_as_it_is() {
-    let recording = Recording::of("eff07101");
-    let site = Site::new();
-    let (cluster, before) = (Cluster::new(&site, &recording.store), recording.files(&site));
-    cluster.lockstep("store migrate").exited_with(0, &["is up to date"]);
-    assert_eq!(recording.files(&site), before);
-    recording.assert_whole(&site, &cluster.with_processes(3, "--threads 1"));
+fn a_store_of_a_recent_release_is_served_as_it_is() {
+    side_by_side(RECENT_RELEASES, |release| {
+        let recording = Recording::of(release);
+        let site = Site::new();
+        let (cluster, before) = (Cluster::new(&site, &recording.store), recording.files(&site));
+        cluster.lockstep("store migrate").exited_with(0, &["is up to date"]);
+        assert_eq!(recording.files(&site), before);
+        recording.assert_whole(&site, &cluster.with_processes(3, "--threads 1"));
+    });
 }
 
 #[test]
-fn a_job_that_the_newest_release_has_queued_waits_for_an_input_that_is_away() {
+fn a_job_that_a_recent_release_has_queued_waits_for_an_input_that_is_away() {
     let (recording, site) = (Recording::of("eff07101"), Site::new());
     let rename = |from: &str, to: &str| {
         for input in ["small", "small.tsv"].map(|name| format!("{}/{name}", recording.root)) {
