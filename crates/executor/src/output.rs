@@ -25,8 +25,7 @@ const BATCH_ID_BYTES: usize = 1 << 20;
 
 /// Opens the job's staging folder. No call works on a machine that lacks the output's disk.
 pub fn open_staging(job: &JobSetup) -> Result<Store> {
-    let staging = outputs::open(&job.staging_url).map_err(failure::of_store)?;
-    Ok(if job.ignore_fstab { staging } else { staging.heeding_fstab() })
+    Store::at(&job.staging).map_err(failure::of_store)
 }
 
 /// Returns once all parts are durable.

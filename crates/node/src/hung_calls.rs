@@ -129,8 +129,7 @@ mod tests {
         look(&[(2, &point), (3, other)]);
 
         let (url, (sender, outcomes)) = (link.to_str().unwrap().to_owned(), mpsc::channel());
-        let get =
-            Operation::Store { url, proof: Default::default(), path: "file".into(), call: StoreCall::Get };
+        let get = Operation::Store { place: url.into(), path: "file".into(), call: StoreCall::Get };
         Operations::default().start(get, move |outcome| drop(sender.send(outcome)));
         // Opening the other end returns once a call has begun.
         let _writer = fs::File::options().write(true).open(point.join("file")).unwrap();

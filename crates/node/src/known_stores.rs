@@ -9,10 +9,10 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use lockstep_store::fstab::{self, MissingDisks, Reach as _};
 use lockstep_store::{Error, Result, Store, real_url};
 use serde::{Deserialize, Serialize};
 
-use crate::fstab::Fstab;
 use crate::identity::{self, StoreIdentity};
 use crate::mounts::{self, Reach};
 use crate::user_state::{note_of_move, open_state};
@@ -56,12 +56,9 @@ impl Location {
 }
 
 /// Returns an outage if the store needs a disk that is away: one that `/etc/fstab` lists, or one on which it was last served.
-/// With `ignore_fstab`, this process never asks that table again.
-pub fn check_store_mounted(url: &str, ignore_fstab: bool) -> Result<()> {
-    if ignore_fstab {
-        lockstep_store::fstab::ignore();
-    } else {
-        Fstab::of_this_machine().check_store(url).map_err(Error::unavailable)?;
+pub fn check_store_mounted(url: &str) -> Result<()> {
+    if !fstab::is_ignored() {
+        MissingDisks::of_this_machine().check("store", &Reach::of_folder(url)).map_err(Error::unavailable)?;
     }
     let Some(notes) = open_notes(url) else { return Ok(()) };
     let now = Location::of(url)?;

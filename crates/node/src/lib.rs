@@ -11,7 +11,7 @@
 //! | `event_loop` | The loop between a machine and its driver |
 //! | `connection`, `http` | The process's two ports |
 //! | `operations`, `host`, `notice` | Stores, what Linux tells, and SIGTERM |
-//! | `mounts`, `fstab`, `hung_calls` | What is mounted, refusing a path whose listed disk is missing, and giving up on a mount that does not answer |
+//! | `mounts`, `hung_calls` | What is mounted, refusing a path whose listed disk is missing, and giving up on a mount that does not answer |
 //! | `inspector` | The child process that lists a job's input and decodes its files |
 //! | `own_program` | Starting children that run the same code as their parent |
 
@@ -21,7 +21,6 @@ mod connection;
 mod coordinator;
 mod error;
 mod event_loop;
-mod fstab;
 mod host;
 mod http;
 mod hung_calls;

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
 use lockstep_security::Secret;
 use lockstep_store::bundle::BundleReader;
-use lockstep_store::{Error, Store, calls, cluster, outputs, start_thread};
+use lockstep_store::{Error, Store, calls, cluster, start_thread};
 use parking_lot::Mutex;
 
 use crate::inspector::{self, Question};
@@ -36,8 +36,8 @@ pub(crate) fn await_store<T>(call: impl Fn() -> Result<T, Error>) -> Result<T, E
 /// Makes a cluster's store and its secret if they do not exist, and refuses them if a stranger may have done so.
 /// It waits for the store's disk, if that is known to be away.
 /// With the secret it gives the store [for use](cluster::in_use).
-pub(crate) fn set_up_store(store: &Store, ignore_fstab: bool) -> Result<(Secret, Store), Error> {
-    await_store(|| try_to_set_up(store, || check_store_mounted(store.url(), ignore_fstab)))
+pub(crate) fn set_up_store(store: &Store) -> Result<(Secret, Store), Error> {
+    await_store(|| try_to_set_up(store, || check_store_mounted(store.url())))
 }
 
 /// The mount may vanish at any step. So each look that may anchor the store lies between two checks of the mount.
@@ -99,7 +99,7 @@ impl Operations {
         if let Some(store) = self.stores.lock().get(url) {
             return Ok(store.clone());
         }
-        let store = outputs::open(url)?;
+        let store = Store::open(url)?;
         let mut stores = self.stores.lock();
         if stores.len() >= MOST_OPEN_STORES {
             stores.clear();
@@ -125,14 +125,8 @@ impl Operations {
 
     fn perform(&self, operation: Operation, on_progress: &dyn Fn()) -> Outcome {
         match operation {
-            Operation::Store { url, proof, path, call } => {
-                let store = self.store(&url)?.with_tokens(proof.tokens);
-                call_store(
-                    &if proof.heeds_fstab { store.heeding_fstab() } else { store },
-                    &path,
-                    call,
-                    on_progress,
-                )
+            Operation::Store { place, path, call } => {
+                call_store(&self.store(&place.url)?.proving(&place), &path, call, on_progress)
             }
             Operation::ListInput { input, ignore_fstab, earlier, files } => {
                 inspector::ask(Question::List { input, ignore_fstab, earlier: earlier.into(), files })

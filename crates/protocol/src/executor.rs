@@ -54,10 +54,8 @@ pub struct JobSetup {
     pub listing: String,
     /// If the input is one.
     pub prepared: Option<PreparedGraph>,
-    /// The URL of the folder in which parts of the output wait for the commit.
-    pub staging_url: String,
-    /// See [`crate::Submitter::ignore_fstab`].
-    pub ignore_fstab: bool,
+    /// The folder in which parts of the output wait for the commit.
+    pub staging: crate::Place,
     pub partitions: u32,
     /// How long a link may be silent before its peer is reported unreachable.
     pub failure_timeout: Duration,

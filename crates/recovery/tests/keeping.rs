@@ -73,8 +73,7 @@ impl Cluster {
             folder: String::new(),
             listing: String::new(),
             prepared: None,
-            staging_url: String::new(),
-            ignore_fstab: false,
+            staging: Default::default(),
             partitions: 2 * PARTITIONS_A_MEMBER,
             failure_timeout: Duration::from_secs(1),
         });

@@ -9,3 +9,13 @@ pub fn claims_folder(name: &str) -> String {
 pub fn is_claims_folder(name: &str) -> bool {
     name.strip_prefix('.').is_some_and(|name| name.ends_with(".lockstep"))
 }
+
+/// The start of a staging folder's name. The job's key follows it.
+pub const STAGING_PREFIX: &str = "staging-";
+
+/// Whether this is the URL of a job's staging folder.
+pub(crate) fn is_staging(url: &str) -> bool {
+    let mut names = url.rsplit('/');
+    names.next().is_some_and(|it| it.starts_with(STAGING_PREFIX))
+        && names.next().is_some_and(is_claims_folder)
+}

@@ -14,7 +14,7 @@ const MARKS: [&str; 2] = ["log/000000000000", "secret"];
 /// Whoever can change one of these can run code on the workers.
 const TRUSTED: [&str; 5] = ["", "secret", "log", "coordinators", "jobs"];
 
-/// Gives the store for use once a coordinator has set it up. See [`Store::anchored`] and [`Store::heeding_fstab`].
+/// Gives the store for use once a coordinator has set it up. See [`Store::anchored`] and [`Store::at`].
 pub fn in_use(store: &Store) -> Store {
     store.anchored(&MARKS).heeding_fstab()
 }

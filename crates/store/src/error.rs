@@ -56,7 +56,7 @@ impl Error {
         }
     }
 
-    /// Returns whether a call has found a [listed disk](crate::Store::heeding_fstab) missing.
+    /// Returns whether a call has found a [listed disk](crate::Store::at) missing.
     pub fn lacks_disk(&self) -> bool {
         matches!(self, Error::Unavailable(why) if why.fault == StorageFault::NoDisk)
     }
@@ -74,7 +74,7 @@ impl Error {
         )
     }
 
-    /// Returns whether a call has found no [token](crate::Store::with_tokens).
+    /// Returns whether a call has found no [token](crate::Store::at).
     pub fn lacks_token(&self) -> bool {
         matches!(self, Error::Unavailable(why) if why.fault == StorageFault::NoToken)
     }

@@ -8,7 +8,7 @@ use std::iter::successors;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::backend::STAGING_SENTINEL;
-pub use crate::claims::{claims_folder, is_claims_folder};
+pub use crate::claims::{STAGING_PREFIX, claims_folder, is_claims_folder};
 use crate::{Error, Result, Store, calls, real_url, split_url};
 
 /// The empty file that is published last.
@@ -16,9 +16,6 @@ pub const SUCCESS: &str = "_SUCCESS";
 
 /// The start of a claim's name. The job's key follows it.
 pub const CLAIM_PREFIX: &str = "claim-";
-
-/// The start of a staging folder's name. The job's key follows it.
-pub const STAGING_PREFIX: &str = "staging-";
 
 /// The start of a witness's name, which the [tag](crate::IncompleteUpload::tag) of an upload follows. A witness is an
 /// empty upload in the same folder, which shows that a job may be completing that one.
@@ -36,18 +33,9 @@ pub fn digest_of_files<'a>(files: impl Iterator<Item = (&'a str, impl Display)>)
 }
 
 /// Returns the name of the empty file that the submitter of a job leaves in the folder above its output, on a disk.
-/// It tells that folder from any other at the same path: see [`Store::with_tokens`].
+/// It tells that folder from any other at the same path: see [`Store::at`].
 pub fn token(submission: u64) -> String {
     format!(".lockstep-token-{submission:016x}")
-}
-
-/// Opens a store as [`Store::open`] does, and [anchors](Store::anchored) it if it is a job's staging folder. Only the holder
-/// of the job's token makes that folder, so this fences the job's zombies, and a machine that lacks the output's mount.
-pub fn open(url: &str) -> Result<Store> {
-    let names = Vec::from_iter(lineage(url).take(2).map(|(_, name)| name));
-    let is_staging =
-        matches!(&names[..], [name, outer] if name.starts_with(STAGING_PREFIX) && is_claims_folder(outer));
-    Store::open(url).map(|store| if is_staging { store.anchored(&[]) } else { store })
 }
 
 /// Runs `write`, which stages files under `folder`, unless the staging folder has been deleted. A bucket takes any

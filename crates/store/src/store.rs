@@ -13,11 +13,12 @@ use xxhash_rust::xxh3::Xxh3Default;
 use crate::backend::{Backend, Existing};
 use crate::bucket::Bucket;
 use crate::calls::{self, Call};
+use crate::claims::is_staging;
 use crate::folder::{Anchor, Anchored, Folder};
 use crate::object::{IncompleteUpload, Links, Object};
 use crate::unserved::UNSERVED_READS;
 use crate::url::{Location, join};
-use crate::{Error, Owned, Result, Writer};
+use crate::{Error, Owned, Place, Result, Writer};
 
 /// A folder, or a prefix in a bucket. Paths are `/`-separated and relative to it. Clones are cheap.
 ///
@@ -58,17 +59,28 @@ impl Store {
         self.with_anchor(Anchor::of_marks(marks))
     }
 
-    /// Returns the same store for a job that has left a token in it. In a folder, every call then needs a file at one of
-    /// these paths, works in the very directory where it has found that file, and is otherwise [`Error::no_token`].
-    /// It changes nothing for a bucket, or if there are no tokens.
-    pub fn with_tokens(&self, tokens: Vec<String>) -> Store {
-        if tokens.is_empty() { self.clone() } else { self.with_anchor(Anchor::Tokens(tokens)) }
+    /// Opens a place. In a folder, no write then makes the root, and every call checks the place's proof:
+    ///
+    /// - It needs one of the tokens, works in the very directory where it has found that file, and is otherwise [`Error::no_token`].
+    /// - It is [`Error::no_disk`] unless that directory lies on the disk that `/etc/fstab` lists for it. That tells the disk from an
+    ///   old copy under its mount point. Mounts below the root are not checked.
+    /// - It needs the root itself, if that is a job's staging folder. Only the holder of the job's token makes that folder, so this
+    ///   fences the job's zombies, and a machine that lacks the output's mount.
+    pub fn at(place: &Place) -> Result<Store> {
+        Ok(Store::open(&place.url)?.proving(place))
     }
 
-    /// Returns the same store, with its anchor or its tokens. In a folder, every call is then [`Error::no_disk`] unless the
-    /// directory that it works in lies on the disk that `/etc/fstab` lists for it. That tells the disk from an old copy under
-    /// its mount point. No write makes the root, and mounts below the root are not checked.
-    pub fn heeding_fstab(&self) -> Store {
+    /// Like [`Store::at`], for a caller who has opened the place's URL already, and keeps its connections.
+    pub fn proving(&self, place: &Place) -> Store {
+        let store = match &place.tokens[..] {
+            [] if is_staging(&self.url) => self.anchored(&[]),
+            [] => self.clone(),
+            tokens => self.with_anchor(Anchor::Tokens(tokens.to_vec())),
+        };
+        if place.heeds_fstab { store.heeding_fstab() } else { store }
+    }
+
+    pub(crate) fn heeding_fstab(&self) -> Store {
         if !self.is_local() {
             return self.clone();
         }

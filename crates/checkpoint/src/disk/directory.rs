@@ -60,7 +60,9 @@ impl Location {
 
     /// Gives an outage if a scratch folder belongs on a disk that `/etc/fstab` lists, and that is not mounted.
     pub fn check_mounted(scratch: &Path) -> lockstep_store::Result<()> {
-        match Store::open(&scratch.to_string_lossy()).and_then(|it| it.heeding_fstab().check_in_place()) {
+        match Store::at(&lockstep_store::Place::on_its_disk(scratch.to_string_lossy()))
+            .and_then(|it| it.check_in_place())
+        {
             Err(error) if error.lacks_disk() => Err(error),
             _ => Ok(()),
         }

@@ -9,6 +9,7 @@ mod remote;
 mod silence;
 mod task;
 
+use lockstep_protocol::Place;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
@@ -168,12 +169,14 @@ impl Io {
         let id = OperationId(shared.operations_started);
         let written = match &operation {
             Operation::Store {
-                url,
+                place: Place { url, .. },
                 path,
                 call: StoreCall::Put(_) | StoreCall::PutLabelled(_) | StoreCall::MakeStaging { .. },
                 ..
             } => Some((url.clone(), path.clone())),
-            Operation::Store { url, call: StoreCall::Publish { to }, .. } => Some((url.clone(), to.clone())),
+            Operation::Store { place: Place { url, .. }, call: StoreCall::Publish { to }, .. } => {
+                Some((url.clone(), to.clone()))
+            }
             _ => None,
         };
         shared.puts_in_flight.extend(written.map(|place| (id, place)));
@@ -358,8 +361,8 @@ mod tests {
     #[test]
     fn a_folder_is_silent_only_once_a_long_call_has_stopped_advancing() {
         let (io, mut now) = (Io::new(Tick::default(), 0), Tick::default());
-        let (url, path) = ("/data".into(), "part".into());
-        let read = Operation::Store { url, proof: Proof::default(), path, call: StoreCall::Checksum };
+        let (url, path) = ("/data", "part".into());
+        let read = Operation::Store { place: url.into(), path, call: StoreCall::Checksum };
         let mut task = Task::start(&io, |io| async move { io.start(read).await });
         task.poll();
         let (id, _) = io.next_operation().unwrap();

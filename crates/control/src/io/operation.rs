@@ -6,7 +6,7 @@
 use std::num::NonZeroU32;
 use std::ops::Range;
 
-use lockstep_protocol::{InputSpec, PinnedInput};
+use lockstep_protocol::{InputSpec, PinnedInput, Place};
 use lockstep_store::{Bytes, Error, IncompleteUpload, Links, Object, Owned};
 use serde::{Deserialize, Serialize};
 
@@ -18,8 +18,8 @@ pub type Outcome = Result<Answer, Error>;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Operation {
-    /// One call to the store at `url`.
-    Store { url: String, proof: Proof, path: String, call: StoreCall },
+    /// One call to the store at a place.
+    Store { place: Place, path: String, call: StoreCall },
     /// Lists a job's input files. Gives [`Answer::Input`], or [`Answer::Denied`] if this machine does not have them.
     /// It keeps to the files of the `earlier` listing, unless that is empty or cannot be read. If it is empty, and the job is
     /// known to have a number of `files`, it keeps to that many of the oldest.
@@ -32,15 +32,6 @@ pub enum Operation {
     ProbeAddress(String),
     /// Gives [`Answer::Gone`]: whether this process was on this host and has certainly ended.
     ProbeProcess(ProcessName),
-}
-
-/// What must show, in the very call, that a folder is the one that is meant.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Proof {
-    /// The call needs one of these [tokens](lockstep_store::Store::with_tokens), if there are any.
-    pub tokens: Vec<String>,
-    /// Whether it needs [the disk that is listed](lockstep_store::Store::heeding_fstab) for the folder.
-    pub heeds_fstab: bool,
 }
 
 /// The calls of [`lockstep_store::Store`] that have the same names.

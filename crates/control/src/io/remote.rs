@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use lockstep_store::{Bytes, IncompleteUpload, Links, Object, Owned, Result};
+use lockstep_store::{Bytes, IncompleteUpload, Links, Object, Owned, Place, Result};
 
-use super::{Answer, Io, Operation, Pending, Proof, StoreCall};
+use super::{Answer, Io, Operation, Pending, StoreCall};
 
 /// Awaits an operation that has been started, and takes the value out of the one kind of answer that it can have.
 macro_rules! expect {
@@ -21,19 +21,10 @@ macro_rules! expect {
 
 pub(crate) struct Remote {
     io: Io,
-    url: String,
-    proof: Proof,
+    place: Place,
 }
 
 impl Remote {
-    pub(super) fn new(io: Io, url: &str) -> Remote {
-        Remote { io, url: url.to_owned(), proof: Proof::default() }
-    }
-
-    pub fn proved_by(self, proof: Proof) -> Remote {
-        Remote { proof, ..self }
-    }
-
     pub fn get(&self, path: &str) -> impl Future<Output = Result<Bytes>> + use<> {
         self.read(path, StoreCall::Get)
     }
@@ -139,14 +130,13 @@ impl Remote {
     }
 
     fn start(&self, path: &str, call: StoreCall) -> Pending {
-        let (url, proof) = (self.url.clone(), self.proof.clone());
-        self.io.start(Operation::Store { url, proof, path: path.to_owned(), call })
+        self.io.start(Operation::Store { place: self.place.clone(), path: path.to_owned(), call })
     }
 }
 
 impl Io {
-    pub fn store(&self, url: &str) -> Remote {
-        Remote::new(self.clone(), url)
+    pub fn store(&self, place: impl Into<Place>) -> Remote {
+        Remote { io: self.clone(), place: place.into() }
     }
 
     /// Reads a whole bundle. Returns `None` if a minute has not shown whether it is sound.

@@ -2,6 +2,7 @@
 //!
 //! A request to a bucket ends in an error, which the task then shows. A call to a dead mount never ends.
 
+use lockstep_protocol::Place;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -25,7 +26,7 @@ impl Silence {
         id: OperationId,
         operation: &Operation,
     ) {
-        if let Operation::Store { url, .. } = operation
+        if let Operation::Store { place: Place { url, .. }, .. } = operation
             && url.starts_with('/')
         {
             self.review(now, is_pending);

@@ -54,19 +54,18 @@ use std::iter::successors;
 
 use lockstep_protocol::{JobKey, SubmissionKey};
 use lockstep_store::outputs::{self, CLAIM_PREFIX, MOST_NAMES, STAGING_PREFIX, SUCCESS, claims_folder};
-use lockstep_store::{Error, Object, split_url};
+use lockstep_store::{Error, Object, Place, split_url};
 
-use crate::io::{Io, Proof, Remote};
+use crate::io::{Io, Remote};
 use crate::ledger::{JobRecord, Remains};
 
-/// Where an output and its companions lie. Paths are relative to `parent_url`.
+/// Where an output and its companions lie. Paths are relative to `parent`.
 #[derive(Clone)]
 pub(crate) struct Output {
     url: String,
-    parent_url: String,
-    name: String,
     /// It has no tokens in a bucket, or for a look by the name alone.
-    proof: Proof,
+    parent: Place,
+    name: String,
     patience: patience::Patience,
 }
 
@@ -76,13 +75,7 @@ impl Output {
         let (parent_url, name) = split_url(url).ok_or_else(|| {
             format!("the output {url} is a root, but parts are staged beside the output; name a folder in it")
         })?;
-        Ok(Output {
-            url: url.to_owned(),
-            parent_url,
-            name,
-            proof: Proof::default(),
-            patience: Default::default(),
-        })
+        Ok(Output { url: url.to_owned(), parent: parent_url.into(), name, patience: Default::default() })
     }
 
     /// Returns the folder that the job's submitter saw.
@@ -100,19 +93,19 @@ impl Output {
     fn of_job(url: &str, key: JobKey, submission: SubmissionKey, ignore_fstab: bool) -> Output {
         let named = Output::at(url).expect("a submission's output has been checked");
         let mut output = named.submitted_as(submission, ignore_fstab);
-        output.proof.tokens.extend(output.is_on_a_disk().then(|| output.claim(key)));
+        output.parent.tokens.extend(output.is_on_a_disk().then(|| output.claim(key)));
         output
     }
 
     /// Returns the folder beside which this submission has left its token.
     pub fn submitted_as(self, submission: SubmissionKey, ignore_fstab: bool) -> Output {
         let tokens = Vec::from_iter(self.is_on_a_disk().then(|| outputs::token(submission.0)));
-        Output { proof: Proof { tokens, heeds_fstab: !ignore_fstab }, ..self }
+        Output { parent: Place { tokens, heeds_fstab: !ignore_fstab, ..self.parent }, ..self }
     }
 
     /// Returns the same name without the tokens, for calls that must work after those have gone.
     pub fn by_name(&self) -> Output {
-        Output { proof: Proof { tokens: Vec::new(), ..self.proof }, ..self.clone() }
+        Output { parent: self.parent.with_url(&self.parent.url), ..self.clone() }
     }
 
     pub fn is_on_a_disk(&self) -> bool {
@@ -120,17 +113,21 @@ impl Output {
     }
 
     fn parent(&self, io: &Io) -> Remote {
-        io.store(&self.parent_url).proved_by(self.proof.clone())
+        io.store(self.parent.clone())
+    }
+
+    fn staging_store(&self, io: &Io, key: JobKey) -> Remote {
+        io.store(self.staging_place(key))
     }
 
     /// Returns a job's staging folder. Its own name is unique, so it needs no token.
-    fn staging_store(&self, io: &Io, key: JobKey) -> Remote {
-        io.store(&self.staging_url(key)).proved_by(self.by_name().proof)
+    pub fn staging_place(&self, key: JobKey) -> Place {
+        self.parent.with_url(self.staging_url(key))
     }
 
     /// The folders that hold this one, any of which may be another job's output.
     fn outer_folders(&self) -> Vec<Output> {
-        successors(Output::at(&self.parent_url).ok(), |inner| Output::at(&inner.parent_url).ok()).collect()
+        successors(Output::at(&self.parent.url).ok(), |inner| Output::at(&inner.parent.url).ok()).collect()
     }
 
     pub fn staging_url(&self, key: JobKey) -> String {
@@ -138,7 +135,7 @@ impl Output {
     }
 
     fn url_of(&self, path: &str) -> String {
-        format!("{}/{path}", self.parent_url.trim_end_matches('/'))
+        format!("{}/{path}", self.parent.url.trim_end_matches('/'))
     }
 
     /// The path of the file that has this name within the output.

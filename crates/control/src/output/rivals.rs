@@ -198,7 +198,7 @@ pub(crate) async fn release(
     submission: Option<SubmissionKey>,
 ) -> Result<(), Error> {
     let (by_name, staging) = (output.by_name().parent(io), output.staging(key));
-    io.await_puts(&output.parent_url, &output.claims()).await;
+    io.await_puts(&output.parent.url, &output.claims()).await;
     io.await_puts(&output.staging_url(key), "").await;
     let delete_staging = || async {
         match output.parent(io).delete_folder(&staging).await {

@@ -231,7 +231,7 @@ fn late_files_are_removed_while_the_job_waits_and_a_leader_frozen_at_that_harms_
 #[test]
 fn what_a_lost_worker_stages_in_a_bucket_long_after_its_jobs_end_is_removed() {
     let mut world = World::running(3, JobSpec { output: OUTPUT.into(), ..spec("out", 2) });
-    let staging = world.executor(0).setup.as_ref().unwrap().staging_url.clone();
+    let staging = world.executor(0).setup.as_ref().unwrap().staging.url.clone();
     world.kill_worker(0);
     world.run(2 * TIMEOUT);
     world.finish();

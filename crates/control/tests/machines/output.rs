@@ -350,7 +350,7 @@ fn a_claim_is_taken_to_stand_if_its_clusters_store_never_answers() {
 #[test]
 fn a_part_that_lands_just_after_a_cancel_is_deleted_too() {
     let mut world = World::running(1, spec("out", 1));
-    let late_part = format!("{}/1/part-00000.tsv", world.executor(0).setup.as_ref().unwrap().staging_url);
+    let late_part = format!("{}/1/part-00000.tsv", world.executor(0).setup.as_ref().unwrap().staging.url);
     world.ask(Request::Cancel(id("job").into()));
     world.storage.objects.insert(late_part, "late".into());
     world.run(TIMEOUT + MOMENT);
@@ -692,9 +692,9 @@ fn a_job_is_done_although_a_bucket_finishes_copying_its_lost_marker_while_that_i
     world.assert_job(Paused, 1, "the put is held");
     // The server had read the marker before it was lost.
     world.storage.objects.insert(lost.clone(), Default::default());
-    let (url, path) = ("s3://data".into(), lost.replace("s3://data/", ""));
+    let (url, path) = ("s3://data", lost.replace("s3://data/", ""));
     let call = StoreCall::Publish { to: "out/_SUCCESS".into() };
-    world.storage.perform(Operation::Store { url, proof: Default::default(), path, call }).unwrap();
+    world.storage.perform(Operation::Store { place: url.into(), path, call }).unwrap();
     world.storage.objects.remove(&lost);
     world.storage.meddler = None;
     world.run(20 * SECOND);
@@ -834,10 +834,7 @@ fn a_job_whose_leader_has_died_just_after_the_marker_takes_it_back_if_a_part_is_
     world.storage.meddler = None;
     let (path, call) =
         (staged(&world, "success-")[6..].into(), StoreCall::Publish { to: "out/_SUCCESS".into() });
-    world
-        .storage
-        .perform(Operation::Store { url: "/data".into(), proof: Default::default(), path, call })
-        .unwrap();
+    world.storage.perform(Operation::Store { place: "/data".into(), path, call }).unwrap();
     world.storage.objects.insert("/data/out/part-00001.tsv".into(), "jab".into());
 
     world.storage.meddler =
@@ -899,10 +896,7 @@ fn a_retraction_removes_what_a_zombie_has_published_since_it_began() {
         world.assert_job(Paused, 1, "the deletion is held");
         world.storage.objects.insert(second, content);
         let call = StoreCall::Publish { to: format!("out/{name}") };
-        world
-            .storage
-            .perform(Operation::Store { url: "/data".into(), proof: Default::default(), path, call })
-            .unwrap();
+        world.storage.perform(Operation::Store { place: "/data".into(), path, call }).unwrap();
         world.storage.meddler = None;
         world.run(3 * SECOND);
         world.storage.published.clear();
@@ -1015,10 +1009,7 @@ fn a_retraction_spares_an_equal_part_that_another_job_publishes_where_it_has_rem
     let (path, call) =
         (staged(&world, ".latest.lockstep"), StoreCall::Publish { to: "out/part-00000.tsv".into() });
     let path = format!("{}/1/part-00000.tsv", &path[6..path.rfind('/').unwrap()]);
-    world
-        .storage
-        .perform(Operation::Store { url: "/data".into(), proof: Default::default(), path, call })
-        .unwrap();
+    world.storage.perform(Operation::Store { place: "/data".into(), path, call }).unwrap();
     world.storage.meddler = Some(hold_twin);
     world.run(3 * SECOND);
     assert_eq!(world.storage.under("/data/out"), ["part-00000.tsv"]);
@@ -1076,10 +1067,10 @@ fn a_marker_of_a_retracted_commit_that_a_bucket_finishes_late_is_removed_and_mar
         // The server has read the marker, and finishes its copy at this call.
         let land = |world: &mut World| {
             world.storage.objects.insert(marker.clone(), Default::default());
-            let (url, path) = ("s3://data".into(), marker.replace("s3://data/", ""));
+            let (url, path) = ("s3://data", marker.replace("s3://data/", ""));
             let call = StoreCall::Publish { to: "out/_SUCCESS".into() };
             let meddler = world.storage.meddler.take();
-            world.storage.perform(Operation::Store { url, proof: Default::default(), path, call }).unwrap();
+            world.storage.perform(Operation::Store { place: url.into(), path, call }).unwrap();
             world.storage.objects.remove(&marker);
             world.storage.meddler = meddler;
         };
@@ -1151,9 +1142,9 @@ fn a_part_of_a_retracted_commit_that_a_bucket_finishes_late_is_removed_and_fails
         }
         // The server had read the part before it was lost.
         world.storage.objects.insert(part.clone(), content);
-        let (url, path) = ("s3://data".into(), part.replace("s3://data/", ""));
+        let (url, path) = ("s3://data", part.replace("s3://data/", ""));
         let call = StoreCall::Publish { to: "out/part-00001.tsv".into() };
-        world.storage.perform(Operation::Store { url, proof: Default::default(), path, call }).unwrap();
+        world.storage.perform(Operation::Store { place: url.into(), path, call }).unwrap();
         world.storage.objects.remove(&part);
         if !is_committed {
             world.finish();
@@ -1383,15 +1374,7 @@ fn of_two_jobs_one_is_done_although_the_firsts_claim_is_removed_as_it_publishes(
     world.submit("later", spec("out", 1));
     let call = StoreCall::Publish { to: "out/part-00000.tsv".into() };
     world.storage.meddler = None;
-    world
-        .storage
-        .perform(Operation::Store {
-            url: "/data".into(),
-            proof: Default::default(),
-            path: first[6..].into(),
-            call,
-        })
-        .unwrap();
+    world.storage.perform(Operation::Store { place: "/data".into(), path: first[6..].into(), call }).unwrap();
     world.storage.objects.retain(|url, _| !url.contains("/staging-"));
     world.answer_late();
     world.run(2 * TIMEOUT);
@@ -1767,7 +1750,7 @@ fn a_marker_that_a_zombie_has_on_its_way_comes_before_the_job_gives_it_up_or_nev
         world.run(3 * SECOND);
         let was_frozen = world.coordinators[0].is_frozen;
         (world.storage.meddler, world.freeze_after) = (None, None);
-        let copy = Operation::Store { url: "/data".into(), proof: Default::default(), path, call };
+        let copy = Operation::Store { place: "/data".into(), path, call };
         let has_landed = world.storage.perform(copy).is_ok();
         world.wake_coordinator(0);
         world.run(3 * TIMEOUT);

@@ -1,6 +1,6 @@
 //! Files that leave an output just before its marker appears, or just after.
 
-use lockstep_control::io::{Operation, Proof, StoreCall};
+use lockstep_control::io::{Operation, StoreCall};
 use lockstep_protocol::JobState::{Done, Failed};
 use lockstep_protocol::{JobSpec, StorageFault};
 use lockstep_store::Error;
@@ -80,10 +80,7 @@ fn a_part_that_is_deleted_just_before_the_marker_does_not_pass_for_taken() {
             staged(&world, "success-")[root.len() + 1..].into(),
             StoreCall::Publish { to: "out/_SUCCESS".into() },
         );
-        world
-            .storage
-            .perform(Operation::Store { url: root.into(), proof: Proof::default(), path, call })
-            .unwrap();
+        world.storage.perform(Operation::Store { place: root.into(), path, call }).unwrap();
         world.add_coordinator();
         world.run(8 * TIMEOUT);
         world.assert_job(Failed, 1, "part-00001.tsv is missing");
@@ -199,10 +196,7 @@ fn a_reader_may_rename_a_part_that_was_an_upload() {
     world.storage.meddler = None;
     let (path, call) =
         (staged(&world, "success-")[10..].into(), StoreCall::Publish { to: "out/_SUCCESS".into() });
-    world
-        .storage
-        .perform(Operation::Store { url: "s3://data".into(), proof: Proof::default(), path, call })
-        .unwrap();
+    world.storage.perform(Operation::Store { place: "s3://data".into(), path, call }).unwrap();
     world.storage.rename("s3://data/out/part-00001.tsv", "s3://data/out/part-00001.tsv.done");
     end(&mut world, "s3://data", true);
     world.assert_job(Done, 1, "");

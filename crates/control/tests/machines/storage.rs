@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use lockstep_control::io::{Answer, Operation, Outcome, Proof, StoreCall};
-use lockstep_protocol::{InputWeights, Layout, MOST_PARTITIONS, PreparedGraph};
+use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
+use lockstep_protocol::{InputWeights, Layout, MOST_PARTITIONS, Place, PreparedGraph};
 use lockstep_store::{Bytes, Error, IncompleteUpload, Links, Object};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -82,7 +82,7 @@ impl Storage {
     }
 
     pub fn perform(&mut self, operation: Operation) -> Outcome {
-        if let Operation::Store { url, proof: Proof { tokens, .. }, path, call } = &operation
+        if let Operation::Store { place: Place { url, tokens, .. }, path, call } = &operation
             && url.starts_with("/data")
         {
             let is_bare = self.remounts.pop_front() == Some(true) || self.is_unmounted;
@@ -99,10 +99,12 @@ impl Storage {
             }
         }
         match operation {
-            Operation::Store { url, .. } if self.is_down || self.down_url == Some(&url) => {
+            Operation::Store { place: Place { url, .. }, .. }
+                if self.is_down || self.down_url == Some(&url) =>
+            {
                 Err(Error::Unavailable("the store is down".into()))
             }
-            Operation::Store { url, path, call, .. } => self.call(&url, &path, call),
+            Operation::Store { place: Place { url, .. }, path, call, .. } => self.call(&url, &path, call),
             Operation::ListInput { input, .. }
                 if input.edges == "/missing" || std::mem::take(&mut self.hides_input_once) =>
             {

@@ -31,7 +31,7 @@ impl ControlChannel {
         assignment.turn_to(None);
         let failure = match outcome {
             Ok(()) | Err(Error::Interrupted) => return,
-            Err(Error::FailureReason(failure)) if self.ignore_fstab => failure,
+            Err(Error::FailureReason(failure)) if !self.heeds_fstab => failure,
             Err(Error::FailureReason(failure)) => crate::storage::failure::unless_disk_is_missing(failure),
             Err(Error::Unavailable(why)) => FailureReason::Broken(why.into()),
         };

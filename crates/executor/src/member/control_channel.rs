@@ -38,7 +38,7 @@ const FOLDER_CALL_TIMEOUTS: u32 = 3;
 const SCRATCH_CALL_TIMEOUTS: u32 = 12;
 
 pub struct ControlChannel {
-    pub(super) ignore_fstab: bool,
+    pub(super) heeds_fstab: bool,
     /// The state machine is given the time since this moment.
     started: Instant,
     pub state: Mutex<State>,
@@ -117,7 +117,7 @@ impl ControlChannel {
             is_successor: false,
         };
         ControlChannel {
-            ignore_fstab: job.ignore_fstab,
+            heeds_fstab: job.staging.heeds_fstab,
             started: Instant::now(),
             state: Mutex::new(state),
             heard: Condvar::new(),

@@ -18,8 +18,7 @@ pub fn job_on(owners: [Rank; 2]) -> (Arc<ControlChannel>, Arc<AttemptPlan>) {
         folder: String::new(),
         listing: String::new(),
         prepared: None,
-        staging_url: String::new(),
-        ignore_fstab: false,
+        staging: Default::default(),
         partitions: 2,
         failure_timeout: Duration::from_secs(1),
     };

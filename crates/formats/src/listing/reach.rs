@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use lockstep_store::{Store, real_url, split_url};
+use lockstep_store::{Place, Store, real_url, split_url};
 
 use super::find::split_glob;
 use super::glob::{Glob, is_visible};
@@ -73,7 +73,7 @@ pub fn linked_from(url: &str) -> Vec<String> {
 /// Says so if a file belongs on a disk that `/etc/fstab` lists and that is missing. What is at its path is then another file.
 pub fn missing_disk_of(file_url: &str) -> Option<String> {
     let (folder, _) = split_url(&real_url(file_url).ok().filter(|url| url.starts_with('/'))?)?;
-    let error = Store::open(&folder).ok()?.heeding_fstab().check_in_place().err()?;
+    let error = Store::at(&Place::on_its_disk(folder)).ok()?.check_in_place().err()?;
     error.lacks_disk().then(|| error.to_string())
 }
 

@@ -32,14 +32,22 @@ pub struct FstabArg {
     // This lets a machine with a stale line in that table use the folder under it. It is off because a missing disk may
     // uncover an old input, or later hide an output. See journal/pinned-input.md.
     #[arg(long = "ignore-fstab")]
-    pub is_ignored: bool,
+    is_ignored: bool,
 }
 
 impl FstabArg {
+    /// Makes the choice hold for this process, its children and the jobs that it submits.
+    pub fn apply(&self) {
+        if self.is_ignored {
+            lockstep_store::fstab::ignore();
+        }
+    }
+
     /// Returns a submission whose input this command lists.
     pub fn submission(&self, id: Option<JobId>, spec: JobSpec) -> Submission {
+        self.apply();
         let inspector = Some(crate::own_build::of_command());
-        Submission { ignore_fstab: self.is_ignored, inspector, ..Submission::new(id, spec) }
+        Submission { inspector, ..Submission::new(id, spec) }
     }
 }
 

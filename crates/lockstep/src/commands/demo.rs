@@ -25,7 +25,6 @@ pub fn demo() -> Result<()> {
         coordinator_options: Vec::new(),
         only_job: None,
         is_resumable: false,
-        ignore_fstab: false,
         quiet: true,
     })?;
     let input = InputSpec { edges: runner.cluster.temporary_url("links"), ..InputSpec::default() };

@@ -73,7 +73,6 @@ pub fn run_locally(
         coordinator_options,
         only_job,
         is_resumable: resumable.is_some(),
-        ignore_fstab: submission.ignore_fstab,
         quiet: true,
     };
     let status = Runner { is_sized_by_machine, ..Runner::start(plan)? }.run(submission);

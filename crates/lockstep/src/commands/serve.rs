@@ -12,6 +12,7 @@ use crate::local::{Alarm, ClusterPlan, LocalCluster};
 use crate::{display, logging};
 
 pub fn coordinator(args: CoordinatorArgs, build: Build) -> Result<()> {
+    args.fstab.apply();
     logging::outlast_stalled_reader()?;
     Ok(lockstep_node::serve_coordinator(CoordinatorOptions {
         build,
@@ -27,11 +28,11 @@ pub fn coordinator(args: CoordinatorArgs, build: Build) -> Result<()> {
         retention: args.policy.retention,
         creates_store: args.founding.create_store,
         ephemeral: args.ephemeral,
-        ignore_fstab: args.fstab.is_ignored,
     })?)
 }
 
 pub fn worker(args: WorkerArgs, build: Build) -> Result<()> {
+    args.fstab.apply();
     if let Some(scratch) = &args.resources.scratch {
         check_outside("the scratch folder", &scratch.to_string_lossy())?;
     }
@@ -58,12 +59,12 @@ pub fn worker(args: WorkerArgs, build: Build) -> Result<()> {
         tls: args.resources.tls.unwrap_or_default(),
         only_job: args.only_job,
         creates_store: args.founding.create_store,
-        ignore_fstab: args.fstab.is_ignored,
     })?)
 }
 
 pub fn cluster(args: ClusterArgs) -> Result<()> {
-    lockstep_node::check_store_mounted(&args.store.url, args.fstab.is_ignored)?;
+    args.fstab.apply();
+    lockstep_node::check_store_mounted(&args.store.url)?;
     let plan = ClusterPlan {
         store_url: Some(args.store.url),
         workers: args.workers,
@@ -71,7 +72,6 @@ pub fn cluster(args: ClusterArgs) -> Result<()> {
         coordinator_options: args.policy.to_words(),
         only_job: None,
         is_resumable: true,
-        ignore_fstab: args.fstab.is_ignored,
         quiet: false,
     };
     let (sender, alarms) = mpsc::channel();

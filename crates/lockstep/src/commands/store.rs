@@ -10,9 +10,7 @@ use crate::display;
 pub fn store(command: StoreCommand) -> Result<()> {
     let (StoreCommand::Migrate(args) | StoreCommand::Adopt(args) | StoreCommand::Alias(args)) = &command;
     let store = &args.store;
-    if args.fstab.is_ignored {
-        lockstep_store::fstab::ignore();
-    }
+    args.fstab.apply();
     match command {
         StoreCommand::Migrate(_) => match admin::migrate(&store.url)? {
             None => display::note(format_args!("the store {} is up to date", store.url)),

@@ -36,7 +36,6 @@ pub struct ClusterPlan {
     pub only_job: Option<JobId>,
     /// Whether the same command would carry on the work that this cluster leaves.
     pub is_resumable: bool,
-    pub ignore_fstab: bool,
     /// Whether the processes log only what goes wrong.
     pub quiet: bool,
 }
@@ -74,9 +73,6 @@ impl LocalCluster {
         });
         let mut worker_options = share_machine(plan.resources, plan.workers).to_words();
         worker_options.extend(plan.only_job.map(|id| format!("--only-job={id}").into()));
-        for options in [&mut coordinator_options, &mut worker_options] {
-            options.extend(plan.ignore_fstab.then(|| "--ignore-fstab".into()));
-        }
         worker_options.extend(is_ephemeral.then(|| "--ephemeral".into()));
         let lineup = Lineup {
             store_url: store_url.clone(),

@@ -150,8 +150,7 @@ fn leader_and_secret(store: &Store, keyring: &Keyring) -> Result<Sighting, Error
 fn newest_leader(store: &Store) -> Result<Option<Beacon>, Error> {
     let mut beacons = Vec::new();
     let get = |object: &Object| Operation::Store {
-        url: store.url().to_owned(),
-        proof: Default::default(),
+        place: store.url().into(),
         path: object.path.clone(),
         call: StoreCall::Get,
     };

@@ -21,7 +21,7 @@ use lockstep_protocol::{
     JobRef, JobState, JobStatus, Reply, Request, Submitter, ToCoordinator, VERSION, channel,
 };
 use lockstep_security::{Introduction, Stream};
-use lockstep_store::Store;
+use lockstep_store::{Store, fstab};
 use submission::upload_code;
 pub use submission::{Comparison, Submission, Submitted};
 use timeouts::{LONGEST_RETRY_DELAY, SHORTEST_RETRY_DELAY, outlast_outage};
@@ -31,9 +31,8 @@ use self::log_check::LogCheck;
 pub use self::log_check::workers_of_open_job;
 use self::pin::Pin;
 use self::token::Token;
-use crate::fstab::Fstab;
 use crate::slow_calls::{COMPLAINT_INTERVAL, FIRST_COMPLAINT, announcing};
-use crate::{Error, connection, http};
+use crate::{Error, connection, http, mounts};
 
 /// A silent leader may be frozen, and soon replaced, or merely be waiting for a slow store.
 const FIRST_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -74,27 +73,23 @@ impl Client {
 
     /// Returns once the job is in the log. The same id with the same spec gives that job, not a second.
     pub fn submit(&mut self, submission: Submission) -> Result<Submitted, Error> {
-        let Submission { id, mut spec, code, ignore_fstab, inspector, may_retry } = submission;
+        let Submission { id, mut spec, code, inspector, may_retry } = submission;
         let id = id.unwrap_or_else(Submission::new_id);
         id.check().map_err(Error::Refused)?;
         let what = format!("the file systems of the output {}, the input and the store", spec.output);
         spec.output = announcing(what, || {
             let store_url = self.finder.store().url();
-            if ignore_fstab {
-                lockstep_store::fstab::ignore();
-            } else {
-                Fstab::of_this_machine().check_job(store_url, &spec).map_err(Error::Refused)?;
-            }
+            mounts::check_job(store_url, &spec).map_err(Error::Refused)?;
             places::resolve_output(store_url, &spec)
         })?;
         let key = token::draw_key(&spec.output);
-        let submitter = Submitter { key, ignore_fstab, may_retry };
+        let submitter = Submitter { key, ignore_fstab: fstab::is_ignored(), may_retry };
         let folder = submitter.folder(&id);
         let pin = match inspector {
             Some(build) => announcing(format!("the listing of the input {}", spec.input.edges), || {
-                Pin::take((&folder, key), &spec.input, build, ignore_fstab)
+                Pin::take((&folder, key), &spec.input, build)
             })?,
-            None => Pin::left_to_the_coordinator(&spec.input, ignore_fstab),
+            None => Pin::left_to_the_coordinator(&spec.input),
         };
         let (request, mut token) =
             (Request::Submit(id.clone(), Box::new(spec), submitter, Default::default()), None);

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use lockstep_control::fingerprint_of;
 use lockstep_protocol::{Build, Fingerprint, InputSpec, PinnedInput, SubmissionKey, SubmittedInput};
-use lockstep_store::{Bytes, Error, Store, cluster};
+use lockstep_store::{Bytes, Error, Store, cluster, fstab};
 
 use super::submission::Comparison;
 use super::timeouts::CHANGE_TIMEOUT;
@@ -19,34 +19,27 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// What this machine has found, until that is in the store.
 pub(super) struct Pin {
     spec: InputSpec,
-    ignore_fstab: bool,
     input: SubmittedInput,
     /// The encoded listing, and its path in the store.
     listing: Option<(Bytes, String)>,
 }
 
 impl Pin {
-    pub fn left_to_the_coordinator(spec: &InputSpec, ignore_fstab: bool) -> Pin {
+    pub fn left_to_the_coordinator(spec: &InputSpec) -> Pin {
         Pin {
             spec: spec.clone(),
-            ignore_fstab,
-            input: SubmittedInput::Unseen { ignore_fstab },
+            input: SubmittedInput::Unseen { ignore_fstab: fstab::is_ignored() },
             listing: None,
         }
     }
 
     /// Lists the input. It fails only if a disk of this machine is missing or does not answer, since the coordinator's may hold other files.
-    pub fn take(
-        (folder, key): (&str, SubmissionKey),
-        spec: &InputSpec,
-        build: Build,
-        ignore_fstab: bool,
-    ) -> Result<Pin, Error> {
+    pub fn take((folder, key): (&str, SubmissionKey), spec: &InputSpec, build: Build) -> Result<Pin, Error> {
         let (began, mut has_refused, mut has_warned) = (Instant::now(), false, false);
         let (input, listing) = loop {
             match inspector::examine(&Question::List {
                 input: spec.clone(),
-                ignore_fstab,
+                ignore_fstab: fstab::is_ignored(),
                 earlier: Vec::new(),
                 files: None,
             }) {
@@ -56,7 +49,7 @@ impl Pin {
                 }
                 Finding::Denied(why) | Finding::Unavailable(why) if !is_on_a_disk(spec) => {
                     tracing::warn!("this machine cannot list the input, so the coordinator will: {why}");
-                    return Ok(Pin::left_to_the_coordinator(spec, ignore_fstab));
+                    return Ok(Pin::left_to_the_coordinator(spec));
                 }
                 Finding::Unmounted(why) => return Err(Error::refused(why)),
                 Finding::Unavailable(why) if began.elapsed() > CHANGE_TIMEOUT => {
@@ -78,7 +71,7 @@ impl Pin {
             }
             std::thread::sleep(RETRY_DELAY)
         };
-        Ok(Pin { spec: spec.clone(), ignore_fstab, input, listing })
+        Ok(Pin { spec: spec.clone(), input, listing })
     }
 
     /// Compares the input with the `earlier` files of the job that has the id. The leader is asked for its view only if this
@@ -91,7 +84,7 @@ impl Pin {
         if lockstep_formats::urls_of(&self.spec).is_empty() {
             return Comparison::Same;
         }
-        let find = Question::Find { input: self.spec.clone(), ignore_fstab: self.ignore_fstab };
+        let find = Question::Find { input: self.spec.clone(), ignore_fstab: fstab::is_ignored() };
         let found = match &self.input {
             SubmittedInput::Pinned(pinned) => Ok(pinned.files),
             SubmittedInput::Unseen { .. } => ask_leader(),

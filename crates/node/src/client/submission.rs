@@ -13,8 +13,6 @@ pub struct Submission {
     pub spec: JobSpec,
     /// What the spec names by [`code::hash`], if anything. It is in the store before the job is in the log.
     pub code: Option<Bytes>,
-    /// Whether to accept paths on a disk that `/etc/fstab` lists and this machine lacks.
-    pub ignore_fstab: bool,
     /// This program's build, if it has the command `inspect`, with which the client lists the input. Otherwise the
     /// coordinator lists it.
     pub inspector: Option<Build>,
@@ -25,7 +23,7 @@ pub struct Submission {
 impl Submission {
     /// Returns a submission of a built-in program.
     pub fn new(id: Option<JobId>, spec: JobSpec) -> Submission {
-        Submission { id, spec, code: None, ignore_fstab: false, inspector: None, may_retry: false }
+        Submission { id, spec, code: None, inspector: None, may_retry: false }
     }
 
     /// Draws an id for a job that its user has not named.

@@ -12,7 +12,7 @@ use lockstep_protocol::SubmissionKey;
 use lockstep_store::outputs::{
     self, CLAIM_PREFIX, MOST_CLAIM_BYTES, MOST_NAMES, SUCCESS, check_outside, claims_folder,
 };
-use lockstep_store::{Bytes, Error, Store, split_url};
+use lockstep_store::{Bytes, Error, Place, Store, split_url};
 use rustix::fs::Mode;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -54,7 +54,7 @@ impl Token {
         };
         let made = Path::new(&parent).ancestors().take_while(|it| !it.exists()).map(Into::into).collect();
         let token = Token { key, parent: Store::open(&parent)?, output, made };
-        token.parent.heeding_fstab().check_in_place()?;
+        Store::at(&Place::on_its_disk(&parent))?.check_in_place()?;
         // The token itself would be a change to an output that it lay in.
         check_outside("the output's folder", &parent)?;
         // The disk may go while the folder is being made, so the token counts only once it has been found on that disk.
@@ -121,7 +121,10 @@ impl Token {
     }
 
     fn proven_parent(&self) -> Store {
-        self.parent.with_tokens(vec![outputs::token(self.key.0)]).heeding_fstab()
+        self.parent.proving(&Place {
+            tokens: vec![outputs::token(self.key.0)],
+            ..Place::on_its_disk(self.parent.url())
+        })
     }
 
     fn path_of(&self, name: &str) -> PathBuf {

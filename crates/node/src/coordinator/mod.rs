@@ -53,8 +53,6 @@ pub struct CoordinatorOptions {
     pub creates_store: bool,
     /// The cluster ends with this process's parent, so its claims on outputs are void once that is gone.
     pub ephemeral: bool,
-    /// Whether to use the store although `/etc/fstab` lists a disk above it that is not mounted.
-    pub ignore_fstab: bool,
 }
 
 /// Runs a coordinator, as leader or standby, until SIGTERM or for as long as its store is usable.
@@ -64,7 +62,7 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     admin::check_usable(&store)?;
     if !options.creates_store && !options.ephemeral {
         await_store(|| {
-            known_stores::check_store_mounted(store.url(), options.ignore_fstab)?;
+            known_stores::check_store_mounted(store.url())?;
             identity::check_founded(&store, lockstep_store::Error::refused)
         })?;
     }
@@ -75,7 +73,7 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
         }
         _ => Ok(()),
     })?;
-    let (mut secret, in_use) = set_up_store(&store, options.ignore_fstab)?;
+    let (mut secret, in_use) = set_up_store(&store)?;
     let operations = Operations::at_home_in(&in_use);
     await_store(|| in_use.check_atomic_create())?;
     let established = await_store(|| identity::establish(&in_use))?;

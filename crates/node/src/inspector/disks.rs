@@ -6,10 +6,10 @@ use std::path::{Path, PathBuf};
 use lockstep_formats::{Error, Result};
 use lockstep_protocol::InputSpec;
 use lockstep_store::calls;
+use lockstep_store::fstab::{MissingDisks, Reach as _};
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, statx};
 
 use super::report::Finding;
-use crate::fstab::Fstab;
 use crate::mounts::{self, Reach};
 
 /// A disk that was away during `list` would have been left out, or an old copy under it taken in its place.
@@ -29,7 +29,7 @@ pub(super) fn while_mounted(
         points.filter_map(|point| hold_mount(&point)).unzip::<_, _, Vec<_>, Vec<_>>()
     };
     let (_held, before) = hold_mounts();
-    if !ignore_fstab && let Err(why) = Fstab::of_this_machine().check_input(input) {
+    if !ignore_fstab && let Err(why) = mounts::check_input(&MissingDisks::of_this_machine(), input) {
         return Ok(Finding::Unmounted(why));
     }
     let listed = list();

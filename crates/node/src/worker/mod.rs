@@ -62,15 +62,13 @@ pub struct WorkerOptions {
     pub creates_store: bool,
     /// The one job to serve, if not any.
     pub only_job: Option<JobId>,
-    /// Whether to use the store although `/etc/fstab` lists a disk above it that is not mounted.
-    pub ignore_fstab: bool,
 }
 
 /// Runs a worker until SIGTERM, with or without a coordinator. For each job it starts `<this program> execute`.
 pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
     let notice = Notice::listen()?;
     let store = Store::open(&options.store_url)?;
-    await_store(|| crate::check_store_mounted(store.url(), options.ignore_fstab))?;
+    await_store(|| crate::check_store_mounted(store.url()))?;
     crate::admin::check_usable(&store)?;
     // The keyring makes this check too, but only once a coordinator has appeared.
     if store.is_local() && Secret::read(&store).is_ok() {
@@ -116,7 +114,7 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
         if !options.creates_store {
             await_store(|| crate::identity::check_founded(&store, lockstep_store::Error::unavailable))?;
         }
-        let (secret, _) = set_up_store(&store, options.ignore_fstab)?;
+        let (secret, _) = set_up_store(&store)?;
         let probe = move |answer| drop(probes.send(Input::Probe(answer)));
         http_port.serve(&secret, |listener, token| lockstep_http::serve_worker(listener, token, probe))?;
     }

@@ -1,7 +1,7 @@
 //! Counts what a wide cluster asks of the store and the coordinator, and holds each count to its bound.
 
 use lockstep_control::io::{Operation, StoreCall};
-use lockstep_protocol::{Beacon, Directive, FromCoordinator, Report, ToCoordinator, channel};
+use lockstep_protocol::{Beacon, Directive, FromCoordinator, Place, Report, ToCoordinator, channel};
 
 use super::judge;
 use crate::coverage::Seen;
@@ -10,7 +10,7 @@ use crate::scenario::{OUTPUTS, Theme};
 use crate::world::World;
 
 pub fn store_asked(world: &World, operation: &Operation) {
-    let Operation::Store { url, path, call, .. } = operation else { return };
+    let Operation::Store { place: Place { url, .. }, path, call, .. } = operation else { return };
     let (second, attempt) = (world.now().as_secs(), world.times_seen(Seen::Rollback));
     if path.starts_with(Beacon::FOLDER) {
         match call {

@@ -294,14 +294,14 @@ impl Executor {
             let name = format!("{attempt}-{}/part-{first:05}.tsv", tries.get());
             assignment.work_for(self.plan().superstep_time).await?;
             let call = StoreCall::Put(state.encode().into());
-            storage::call(process, &job.staging_url, &name, call).await.map_err(of_store)?;
+            storage::call(process, &job.staging.url, &name, call).await.map_err(of_store)?;
             let is_upload = process.world.scenario.stores_are_remote && first > 0;
             let upload_checksum = is_upload.then(|| xxhash_rust::xxh3::xxh3_64(&state.encode()));
             let seal = (!is_upload).then(|| Seal {
                 version: String::new(),
                 checksum: xxhash_rust::xxh3::xxh3_64(&state.encode()),
             });
-            let origin = Some(format!("{}/{name}", job.staging_url));
+            let origin = Some(format!("{}/{name}", job.staging.url));
             Ok(Staged {
                 parts: vec![Part {
                     path: name,

@@ -4,12 +4,13 @@
 //! its process if it was still there, and outlives that process if it had reached a server. Under an
 //! [`Ailment`] a failed write may have happened, or may yet happen long after.
 
+use lockstep_protocol::Place;
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use lockstep_control::io::{Answer, Operation, Outcome, Proof, StoreCall};
+use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
 use lockstep_store::outputs::WITNESS_PREFIX;
 use lockstep_store::{Bytes, Error, IncompleteUpload, Object};
 use xxhash_rust::xxh3::xxh3_64;
@@ -45,11 +46,7 @@ pub async fn perform(caller: &Rc<Process>, operation: Operation) -> Outcome {
 }
 
 pub async fn call(caller: &Rc<Process>, url: &str, path: &str, call: StoreCall) -> Outcome {
-    perform(
-        caller,
-        Operation::Store { url: url.to_owned(), proof: Default::default(), path: path.to_owned(), call },
-    )
-    .await
+    perform(caller, Operation::Store { place: url.into(), path: path.to_owned(), call }).await
 }
 
 pub async fn get(caller: &Rc<Process>, url: &str, path: &str) -> Result<Bytes, Error> {
@@ -142,7 +139,7 @@ impl Request {
 
     fn ailment(&self) -> Option<Ailment> {
         let url = match &self.operation {
-            Operation::Store { url, .. } => url,
+            Operation::Store { place: Place { url, .. }, .. } => url,
             Operation::ListInput { .. } | Operation::FindInput { .. } | Operation::CheckInput { .. } => {
                 crate::scenario::INPUTS
             }
@@ -165,7 +162,7 @@ impl Request {
     async fn apply(&self) -> Outcome {
         let world = &self.caller.world;
         match &self.operation {
-            Operation::Store { url, proof: Proof { tokens, .. }, path, call } => {
+            Operation::Store { place: Place { url, tokens, .. }, path, call } => {
                 let exists = |path: String| {
                     world.storage.tokens.borrow().contains(&path) || world.storage.get(&path).is_some()
                 };

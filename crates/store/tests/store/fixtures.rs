@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use lockstep_store::{Bytes, Store};
+use lockstep_store::{Bytes, Place, Store};
 use lockstep_testkit::{Proxy, S3Server};
 use tempfile::TempDir;
 
@@ -61,4 +61,9 @@ pub fn names_in(directory: &Path) -> Vec<String> {
     let mut names: Vec<_> = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect();
     names.sort();
     names
+}
+
+/// Returns a proof for [`Store::proving`].
+pub fn with_tokens(tokens: &[&str]) -> Place {
+    Place { tokens: tokens.iter().map(|&it| it.to_owned()).collect(), ..Place::default() }
 }

@@ -7,7 +7,7 @@ use std::process::Command;
 use lockstep_store::Store;
 use tempfile::TempDir;
 
-use crate::fixtures::{MIB, assert_fails, folder, names_in, paths, pattern};
+use crate::fixtures::{MIB, assert_fails, folder, names_in, paths, pattern, with_tokens};
 
 #[test]
 fn publishing_gives_the_time_of_the_link() {
@@ -263,7 +263,7 @@ fn a_disk_that_vanishes_during_a_publication_leaves_nothing_in_its_mount_point()
         fs::write(point.join("results/token"), "").unwrap();
         fs::create_dir(&bare).unwrap();
         let store =
-            Store::open(point.join("results").to_str().unwrap()).unwrap().with_tokens(vec!["token".into()]);
+            Store::open(point.join("results").to_str().unwrap()).unwrap().proving(&with_tokens(&["token"]));
         let start = std::sync::Barrier::new(9);
         std::thread::scope(|scope| {
             for part in 0..8 {

@@ -6,10 +6,10 @@ use std::sync::mpsc;
 use std::thread;
 
 use lockstep_store::Store;
-use lockstep_store::outputs::{self, while_staging_lasts};
+use lockstep_store::outputs::while_staging_lasts;
 use rustix::fs::{CWD, Mode, mkfifoat};
 
-use crate::fixtures::{Proxied, assert_fails, bucket, folder, names_in, paths, proxied_bucket};
+use crate::fixtures::{Proxied, assert_fails, bucket, folder, names_in, paths, proxied_bucket, with_tokens};
 
 const STAGING: &str = ".out.lockstep/staging-1";
 
@@ -64,7 +64,7 @@ fn without_its_token_every_call_to_a_folder_is_an_outage_that_names_the_token() 
     site.put("file", "".into()).unwrap();
     site.put("bare/staged", "".into()).unwrap();
     for path in ["missing", "file", "bare", &"x".repeat(300)] {
-        let parent = open(path).with_tokens(vec!["token".into(), "claims/claim".into()]);
+        let parent = open(path).proving(&with_tokens(&["token", "claims/claim"]));
         let calls = [
             parent.put("claims/claim", "".into()),
             parent.publish("staged", "out/part").map(drop),
@@ -82,7 +82,7 @@ fn without_its_token_every_call_to_a_folder_is_an_outage_that_names_the_token() 
     assert_eq!(names_in(&folder.path().join("bare")), ["staged"]);
 
     site.put("bare/claims/claim", "".into()).unwrap();
-    let parent = open("bare").with_tokens(vec!["token".into(), "claims/claim".into()]);
+    let parent = open("bare").proving(&with_tokens(&["token", "claims/claim"]));
     parent.publish("staged", "out/part").unwrap();
     assert_fails!(parent.head("absent"), NotFound, &format!("{}/bare/absent", site.url()));
 }
@@ -94,7 +94,7 @@ fn under_a_mount_that_keeps_coming_and_going_no_call_acts_on_the_bare_point() {
     for path in ["disk/token", "disk/staged", "bare/staged"] {
         site.put(path, "".into()).unwrap();
     }
-    let parent = Store::open(point.to_str().unwrap()).unwrap().with_tokens(vec!["token".into()]);
+    let parent = Store::open(point.to_str().unwrap()).unwrap().proving(&with_tokens(&["token"]));
     let (mut successes, mut outages) = (0, 0);
     let is_over = std::sync::atomic::AtomicBool::new(false);
     let is_running = |_: &_| !is_over.load(std::sync::atomic::Ordering::Relaxed);
@@ -144,7 +144,7 @@ fn a_peek_neither_waits_for_a_pipe_nor_reads_a_device() {
 
 fn staging_in(parent: &Store) -> Store {
     parent.put(".out.lockstep/claim-1", "".into()).unwrap();
-    let staging = outputs::open(&format!("{}/{STAGING}", parent.url())).unwrap();
+    let staging = Store::at(&format!("{}/{STAGING}", parent.url()).into()).unwrap();
     parent.make_staging(STAGING, "out").unwrap();
     staging
 }
@@ -203,7 +203,7 @@ fn a_link_in_place_of_the_folder_of_claims_is_refused() {
 fn each_look_at_an_outputs_folder_counts_as_a_call() {
     let looks: [fn(&Store) -> bool; 3] = [
         |folder| folder.check_output("out").is_ok(),
-        |folder| folder.with_tokens(vec!["token".into()]).check_in_place().is_ok(),
+        |folder| folder.proving(&with_tokens(&["token"])).check_in_place().is_ok(),
         |folder| folder.make_staging(STAGING, "out").is_ok(),
     ];
     for (nth, look) in looks.into_iter().enumerate() {

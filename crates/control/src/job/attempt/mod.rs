@@ -92,8 +92,7 @@ impl LiveAttempt {
             folder: record.folder(),
             listing: start.listing.clone(),
             prepared: start.prepared,
-            staging_url: Output::of(record).staging_url(record.key),
-            ignore_fstab: record.ignore_fstab,
+            staging: Output::of(record).staging_place(record.key),
             partitions: start.partitions,
             failure_timeout: config.failure_timeout,
         };

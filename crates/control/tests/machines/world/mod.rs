@@ -13,7 +13,7 @@ use lockstep_control::coordinator::{self, Coordinator};
 use lockstep_control::io::{Answer, Operation, OperationId, StoreCall};
 use lockstep_control::worker::{self, Worker};
 use lockstep_control::{ConnectionId, Tick};
-use lockstep_protocol::{Build, FromCoordinator, Phase, Reply, Request, ToCoordinator, ToExecutor};
+use lockstep_protocol::{Build, FromCoordinator, Phase, Place, Reply, Request, ToCoordinator, ToExecutor};
 use lockstep_store::{outputs, split_url};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -297,7 +297,7 @@ impl World {
 
     fn perform_for_coordinator(&mut self, index: usize, id: OperationId, operation: Operation) {
         let outcome = match operation {
-            Operation::Store { ref url, ref path, .. }
+            Operation::Store { place: Place { ref url, .. }, ref path, .. }
                 if self.hanging_prefix.is_some_and(|it| path.starts_with(it) || url == it) =>
             {
                 return self.hanging.push((index, id, operation));
@@ -306,7 +306,7 @@ impl World {
                 Some(worker) => self.workers[index_at(worker)].is_dead,
                 None => self.coordinators[index_at(&address)].is_dead,
             })),
-            Operation::Store { url, .. }
+            Operation::Store { place: Place { url, .. }, .. }
                 if url.starts_with("/data") && self.stale_mounts.contains(&index) =>
             {
                 Err(lockstep_store::Error::Unavailable("stale file handle".into()))
@@ -316,7 +316,7 @@ impl World {
             {
                 Err(lockstep_store::Error::Unavailable("stale file handle".into()))
             }
-            Operation::Store { url, call: StoreCall::Put { .. }, .. }
+            Operation::Store { place: Place { url, .. }, call: StoreCall::Put { .. }, .. }
                 if url.starts_with("/data") && self.read_only_mounts.contains(&index) =>
             {
                 Err(lockstep_store::Error::Refused(

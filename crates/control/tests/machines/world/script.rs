@@ -240,7 +240,7 @@ impl World {
     pub fn write_part_as(&mut self, worker: usize, name: &str, content: String) {
         let executor = self.executor(worker);
         let path = format!("{}/{name}", executor.progress.attempt);
-        let url = format!("{}/{path}", executor.setup.as_ref().expect("it has been set up").staging_url);
+        let url = format!("{}/{path}", executor.setup.as_ref().expect("it has been set up").staging.url);
         let seal = Seal { version: "only its writer's".into(), checksum: xxh3_64(content.as_bytes()) };
         let origin = Some(crate::storage::origin(&url, content.as_bytes()));
         let parts =

@@ -46,10 +46,7 @@ pub(super) fn check(
         return Ok(());
     }
     shared.lock().report.job = Some(id.clone());
-    let submission = Submission {
-        ignore_fstab: args.fstab.is_ignored,
-        ..Submission::new(Some(id.clone()), spec(args, &id, time_left()))
-    };
+    let submission = Submission::new(Some(id.clone()), spec(args, &id, time_left()));
     client.submit(submission).inspect_err(|error| {
         if !matches!(error, lockstep_node::Error::Unconfirmed(_)) {
             shared.lock().report.job = None;

@@ -32,6 +32,7 @@ const STORE_TIMEOUT: Duration = Duration::from_secs(30);
 const LATENCY_REQUESTS: usize = 9;
 
 pub fn doctor(args: DoctorArgs) -> Result<()> {
+    args.fstab.apply();
     let (began, interrupted) = (Instant::now(), catch_signals()?);
     let args = Arc::new(args);
     let reserve = LONGEST_RESERVE.min(args.time_limit / 5);
@@ -74,7 +75,7 @@ pub fn doctor(args: DoctorArgs) -> Result<()> {
 /// An error is one more problem.
 fn examine(args: &DoctorArgs, time_left: impl Fn() -> Duration, shared: &Mutex<Examination>) -> Result<()> {
     let id = JobId(format!("doctor-{:012x}", RandomState::new().hash_one(()) >> 16));
-    let store = try_store(&args.store.url, args.fstab.is_ignored, &id)?;
+    let store = try_store(&args.store.url, &id)?;
     shared.lock().report.store = Some(store);
     cluster::check(args, id, time_left, shared)
 }
@@ -89,10 +90,10 @@ fn catch_signals() -> Result<Arc<AtomicBool>> {
     Ok(interrupted)
 }
 
-fn try_store(url: &str, ignore_fstab: bool, id: &JobId) -> Result<StoreReport> {
+fn try_store(url: &str, id: &JobId) -> Result<StoreReport> {
     let (store, path) = (Store::open(url)?, format!(".{id}"));
     let trial = move || {
-        lockstep_node::check_store_mounted(store.url(), ignore_fstab)?;
+        lockstep_node::check_store_mounted(store.url())?;
         // Root may look after another user's store, but no coordinator starts on one that every user can write to.
         let is_open_to_all = std::fs::metadata(store.url()).is_ok_and(|top| top.mode() & 0o002 != 0);
         if is_open_to_all || !lockstep_node::admin::is_founded(&store)? {

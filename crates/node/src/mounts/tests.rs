@@ -26,24 +26,24 @@ impl Machine {
     }
 
     /// Each of `listed` is a point, with the rest of its line if that is not the usual.
-    fn fstab(&self, listed: &[&str], mounted: &[&str]) -> Fstab {
+    fn fstab(&self, listed: &[&str], mounted: &[&str]) -> MissingDisks {
         let line =
             |it: &&str| format!("nas:/x {}{}\n", self.url(it), if it.contains(' ') { "" } else { " nfs rw" });
         let table =
             format!("# a /b c d\n/dev/a / ext4 rw 0 0\n{}", String::from_iter(listed.iter().map(line)));
         let mounted = mounted.iter().map(|it| self.root.join(it)).chain(["/proc".into()]);
-        Fstab::new(&table, mounted.collect(), |point| real_url(point).ok())
+        MissingDisks::new(&table, mounted.collect(), |point| real_url(point).ok())
     }
 
-    fn check_folder(&self, fstab: &Fstab, name: &str) -> Result<(), String> {
+    fn check_folder(&self, fstab: &MissingDisks, name: &str) -> Result<(), String> {
         fstab.check("store", &Reach::of_folder(&self.url(name)))
     }
 
     /// Checks the name as the edges and as the vertices, which must come out alike.
-    fn check_input(&self, fstab: &Fstab, name: &str) -> Result<(), String> {
+    fn check_input(&self, fstab: &MissingDisks, name: &str) -> Result<(), String> {
         let (edges, vertices) = ("s3://graphs/d*".into(), Some(self.url(name)));
-        let outcome = fstab.check_input(&InputSpec { edges: self.url(name), ..InputSpec::default() });
-        assert_eq!(fstab.check_input(&InputSpec { edges, vertices, ..InputSpec::default() }), outcome);
+        let outcome = check_input(fstab, &InputSpec { edges: self.url(name), ..InputSpec::default() });
+        assert_eq!(check_input(fstab, &InputSpec { edges, vertices, ..InputSpec::default() }), outcome);
         outcome
     }
 }
@@ -98,7 +98,7 @@ fn a_point_whose_links_hang_keeps_no_other_line_from_counting() {
         }
         Some("/results".to_owned())
     };
-    let fstab = Fstab::new("a /hung/link nfs\nb /link nfs", vec!["/".into()], resolve);
+    let fstab = MissingDisks::new("a /hung/link nfs\nb /link nfs", vec!["/".into()], resolve);
     assert!(fstab.check("output", &Reach::of_folder("/results/ranks")).unwrap_err().contains("line 2"));
 }
 
@@ -160,7 +160,7 @@ fn an_old_copy_of_the_input_that_a_missing_mount_uncovers_is_not_read() {
 #[test]
 fn a_temporary_input_is_read_although_the_disk_for_temporary_files_is_missing() {
     let (machine, point) = (Machine::new(&[], &[]), env::temp_dir().canonicalize().unwrap());
-    let fstab = Fstab::new(&format!("tmpfs {} tmpfs", point.display()), vec!["/".into()], |_| None);
+    let fstab = MissingDisks::new(&format!("tmpfs {} tmpfs", point.display()), vec!["/".into()], |_| None);
     machine.check_input(&fstab, "edges.parquet").and(machine.check_folder(&fstab, "store")).unwrap();
 }
 

@@ -1,7 +1,12 @@
 //! The disks that `/etc/fstab` lists for this machine.
 //!
 //! A disk that is away uncovers a folder that looks like any other, and may hold an old copy of every file that could prove
-//! it. So only that table can tell. An [anchored](crate::Store::heeding_fstab) folder asks it in every call.
+//! it. So only that table can tell. A [`Place`](crate::Place) asks it in every call.
+//!
+//! `--ignore-fstab` holds for the process that is given it, which calls [`ignore`] as it starts, and for the job that such a process
+//! submits, whose places carry the choice to other machines.
+
+mod missing;
 
 use std::fs::{self, File};
 use std::os::fd::AsFd;
@@ -13,6 +18,7 @@ use std::{env, io};
 
 use parking_lot::Mutex;
 
+pub use self::missing::{MissingDisks, Reach};
 use crate::mounts::{self, unescape};
 use crate::open_path::OpenPath;
 use crate::{real_url, start_thread};
@@ -39,7 +45,7 @@ pub fn is_ignored() -> bool {
 }
 
 /// Returns the text of the table, which is empty if this machine has none or this user may not read it.
-pub fn read() -> io::Result<String> {
+fn read() -> io::Result<String> {
     use io::ErrorKind::{IsADirectory, NotFound, PermissionDenied};
     match fs::read("/etc/fstab") {
         Err(error) if matches!(error.kind(), NotFound | PermissionDenied | IsADirectory) => Ok(String::new()),
@@ -48,17 +54,17 @@ pub fn read() -> io::Result<String> {
 }
 
 /// A disk that should always be mounted.
-pub struct Line {
+struct Line {
     /// Its place in the table, from 1.
-    pub number: usize,
+    number: usize,
     /// The real path at which it belongs.
-    pub point: PathBuf,
+    point: PathBuf,
     /// cloud-init writes a line for a disk that many kinds of machine never get.
     is_from_cloud_init: bool,
 }
 
 /// Returns the table's disks other than the root. `resolve` follows the links in each point that is not among the `mounted`.
-pub fn lines(table: &str, mounted: &[PathBuf], resolve: fn(&str) -> Option<String>) -> Vec<Line> {
+fn lines(table: &str, mounted: &[PathBuf], resolve: fn(&str) -> Option<String>) -> Vec<Line> {
     let mut lines = Vec::from_iter((1..).zip(table.lines()).filter_map(Line::parse));
     // Each has its own thread, so one that hangs costs no other its turn.
     let (sender, real_paths) = mpsc::channel();
@@ -92,18 +98,18 @@ impl Line {
 
     /// Whether its point is not among the `mounted`. A process in a `chroot` sees no mount at its root, and one without
     /// `/proc` sees none at all.
-    pub fn is_missing(&self, mounted: &[PathBuf]) -> bool {
+    fn is_missing(&self, mounted: &[PathBuf]) -> bool {
         self.point.parent().is_some() && !mounted.is_empty() && !mounted.contains(&self.point)
     }
 
     /// Whether this machine was probably never meant to have the disk.
-    pub fn is_void(&self) -> bool {
+    fn is_void(&self) -> bool {
         self.is_from_cloud_init && fs::read_dir(&self.point).is_ok_and(|mut names| names.next().is_some())
     }
 
     /// Whether a real path lies in the point. Temporary files do not count, if their folder lies in it too. They were written
     /// just now, by this command or by the Python package, so no disk can have others.
-    pub fn covers(&self, path: &Path) -> bool {
+    fn covers(&self, path: &Path) -> bool {
         let is_temporary = || {
             let folder = env::temp_dir().to_str().and_then(|it| real_url(it).ok());
             folder.is_some_and(|it| Path::new(&it).starts_with(&self.point) && path.starts_with(it))
@@ -112,7 +118,7 @@ impl Line {
     }
 
     /// Says that `what` needs this disk, and that it is missing.
-    pub fn complaint(&self, what: &str) -> String {
+    fn complaint(&self, what: &str) -> String {
         let (number, point) = (self.number, self.point.display());
         format!(
             "{what} needs the disk that line {number} of /etc/fstab lists for {point}, and nothing is mounted there"

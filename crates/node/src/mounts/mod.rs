@@ -1,15 +1,35 @@
 //! What is mounted on this machine, and which of its folders a path depends on.
 
+#[cfg(test)]
+mod tests;
+
 use std::cell::OnceCell;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use lockstep_protocol::{InputSpec, JobSpec};
+use lockstep_store::fstab::{self, MissingDisks};
 pub(crate) use lockstep_store::mounts::{mounted, unescape};
 use lockstep_store::{calls, real_url};
 
+/// Refuses a job whose store, output or input needs a disk that `/etc/fstab` lists and that is not mounted.
+pub(crate) fn check_job(store_url: &str, spec: &JobSpec) -> Result<(), String> {
+    if fstab::is_ignored() {
+        return Ok(());
+    }
+    let missing = MissingDisks::of_this_machine();
+    missing.check("store", &Reach::of_folder(store_url))?;
+    missing.check("output", &Reach::of_folder(&spec.output))?;
+    check_input(&missing, &spec.input)
+}
+
+pub(crate) fn check_input(missing: &MissingDisks, input: &InputSpec) -> Result<(), String> {
+    lockstep_formats::urls_of(input).iter().try_for_each(|url| missing.check("input", &Reach::of_input(url)))
+}
+
 /// The places from which a URL takes its files. Links are followed only once somebody asks.
 pub(crate) struct Reach {
-    pub url: String,
+    url: String,
     /// Whether the URL is an input, which also takes the files in the folders below it.
     is_input: bool,
     /// The URL's real path, and those of the links on the way to it.
@@ -27,8 +47,20 @@ impl Reach {
         Reach { is_input: true, ..Reach::of_folder(url) }
     }
 
-    /// Returns the real paths at which the URL's files begin, or through which they are found.
-    pub fn tops(&self) -> impl Iterator<Item = &PathBuf> {
+    fn targets(&self) -> &[PathBuf] {
+        self.targets.get_or_init(|| match self.is_input {
+            true => lockstep_formats::linked_from(&self.url).into_iter().map(PathBuf::from).collect(),
+            false => Vec::new(),
+        })
+    }
+}
+
+impl fstab::Reach for Reach {
+    fn url(&self) -> &str {
+        &self.url
+    }
+
+    fn tops(&self) -> impl Iterator<Item = &PathBuf> {
         let find = || {
             let real = real_url(&self.url).ok().map(PathBuf::from);
             links_on_the_way(self.url.as_ref()).into_iter().chain(real).collect()
@@ -36,18 +68,10 @@ impl Reach {
         self.way.get_or_init(find).iter().chain(self.targets())
     }
 
-    /// Whether the URL could have files in a folder that lies below one of its tops.
-    pub fn enters(&self, folder: &Path) -> bool {
+    fn enters(&self, folder: &Path) -> bool {
         self.is_input
             && (lockstep_formats::reaches_into(&self.url, &folder.to_string_lossy())
                 || self.targets().iter().any(|target| folder.starts_with(target)))
-    }
-
-    fn targets(&self) -> &[PathBuf] {
-        self.targets.get_or_init(|| match self.is_input {
-            true => lockstep_formats::linked_from(&self.url).into_iter().map(PathBuf::from).collect(),
-            false => Vec::new(),
-        })
     }
 }
 
