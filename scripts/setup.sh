@@ -28,6 +28,11 @@ need_debian_packages() {
     done
 }
 
+need_operations_packages() {
+    # shellcheck disable=SC2046 # One word for each package.
+    need_debian_packages $(sed '/^#/d' tests/operations/debian-packages.txt)
+}
+
 # Rust no older than the workspace's rust-version, and the C compiler that some dependencies need.
 need_rust() {
     have cc || install_system_packages build-essential
@@ -68,6 +73,12 @@ need_test_commands() {
 need_open_files() {
     [ "$(ulimit -Sn)" -ge 65536 ] || ulimit -Sn 65536 2>/dev/null || ulimit -Sn "$(ulimit -Hn)"
 }
+
+# One build serves every script that runs the command. With other packages, Cargo would choose other features, build
+# much again, and replace the binary under tests that are running.
+need_test_build() { cargo test --locked --workspace --no-run "$@"; }
+
+is_large_machine() { [ "$(nproc)" -ge 16 ]; }
 
 # Sets $python to one that can make virtual environments.
 need_python() {
