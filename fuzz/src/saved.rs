@@ -164,7 +164,7 @@ pub fn prepared_seeds() -> Seeds {
         .write_manifest(
             graph,
             lockstep_formats::IdsSeen::default().decide().unwrap(),
-            Default::default(),
+            &Default::default(),
             files,
         )
         .unwrap();

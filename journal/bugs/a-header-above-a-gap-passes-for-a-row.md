@@ -10,6 +10,6 @@ The job gained the vertex `url` if that part had no rows, or if one of its count
 **Fix.** The numbers may be in the next part too, and empty cells and words such as `NA` are passed over. The first line is then in doubt, as in any other file.
 A header with no number below it is [another bug](a-header-passes-for-the-first-row-of-an-output.md).
 
-**Test.** `test_a_header_in_the_first_part_is_no_vertex` and `a_word_above_numbers_in_the_first_part_is_no_row_of_an_output`.
+**Test.** `test_a_header_in_the_first_part_is_no_vertex` and `string_ids_in_parts_without_a_receipt_need_their_columns_chosen`.
 
 **Cost.** A copy of an output that lacks the receipt needs `--vertex-column 1` if its first value is a word, and the others in its first parts are numbers.

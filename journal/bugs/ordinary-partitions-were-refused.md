@@ -11,7 +11,7 @@ taken for a spreadsheet's row.
 **Fix.** A key divides rows if its values are dates, or if one of its words says so, also in camel case. A Delta partition of text or times
 is no candidate for the weight. A line of `#` is a row only if another cell holds something.
 
-**Test.** `a_partition_by_time_needs_no_option_however_it_is_spelled`, `test_only_a_partition_of_numbers_could_hold_the_weights` and
+**Test.** `test_only_a_partition_of_numbers_could_hold_the_weights` and
 `a_spreadsheets_error_is_no_comment_in_any_language`.
 
-**Cost.** A column under an unknown name is not noticed in the path if its numbers look like dates.
+**Cost.** The rule for keys lost weights, and [has been withdrawn](some-names-of-vertices-and-weights-go-unnoticed.md).

@@ -6,7 +6,7 @@
 
 **Cause.** Each part's dialect and header were guessed from its own first line, like any file's.
 
-**Fix.** `text/written.rs` decides once for a table whether a job has written it, from the parts' names, the marker and the first lines of up to three parts. Each line is then a row in the writer's dialect. The writer quotes an id that begins with a byte order mark.
+**Fix.** The listing decides once for a table whether a job has written it, [by its receipt](a-header-passes-for-the-first-row-of-an-output.md). Each line is then a row in the writer's dialect. The writer quotes an id that begins with a byte order mark.
 
 **Test.** `a_random_table_is_one_graph_however_it_is_stored_and_so_are_its_outputs` feeds outputs back as every table.
 

@@ -12,6 +12,6 @@
 
 **Fix.** The last known word of a key decides, and a word of travel counts only beside `time`. A gap among Dask's parts is a loss only if the footer names PyArrow; otherwise the job reads the folder and reports the gap. A copy must also have the start and the end of its original.
 
-**Test.** `test_a_key_that_divides_flights_or_prices_is_no_weight`, `test_a_gap_among_dasks_parts_is_a_loss_only_if_pyarrow_wrote_them` and `a_file_managers_copy_is_refused_beside_its_original`.
+**Test.** `test_a_gap_among_dasks_parts_is_a_loss_only_if_pyarrow_wrote_them` and `a_file_managers_copy_is_refused_beside_its_original`.
 
-**Cost.** A few short reads for each suspect.
+**Cost.** A few short reads for each suspect. The rule for keys lost weights, and [has been withdrawn](some-names-of-vertices-and-weights-go-unnoticed.md).

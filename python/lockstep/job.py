@@ -169,10 +169,14 @@ def staged(
                 elif spark.writes(data, url):
                     schema = spark.write(data, role, columns[role], url, needs.properties(role))
                     written[role] = tables.Written(schema)
+                    # The folder is known to be whole, although Spark skips the numbers of empty partitions.
+                    table_names[f"{url}/*"] = f"the table `{name}`"
+                    urls[name] = f"{url}/*"
                 else:
                     table = cast(inputs.Table, data)
                     written[role] = tables.write(table, role, columns[role], url, needs.properties(role))
-                urls[name], table_names[url] = url, f"the table `{name}`"
+                urls.setdefault(name, url)
+                table_names[url] = f"the table `{name}`"
 
         kind = tables.kind_of_ids(written, columns)
         ids = ids or kind

@@ -17,8 +17,8 @@ class Naming(NamedTuple):
 
     meanings: list[str | None]
     """For each name that is well known: "source", "target", "weight", "id" or "value"."""
-    hold_vertices: list[bool | None]
-    """For each name that says so, whether it is that of ids, as `account_id`, or of amounts, as `clicks`."""
+    hold_vertices: list[bool]
+    """For each name, whether it is that of ids, as `account_id` is."""
     edges: Verdict
     weighted_edges: Verdict
     vertices: Verdict

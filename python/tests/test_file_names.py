@@ -54,43 +54,30 @@ def partitioned(folder: Path, key: str, values: list[float]) -> Path:
     return folder
 
 
-@pytest.mark.parametrize(
-    "key",
-    [
-        *("flight_year", "trip_month", "trip_type", "trip_hour", "price_group", "type_of_cost"),
-        *("ts_hour", "created_at_month", "utc_hour", "iso_week", "fiscal_quarter", "time", "time_slot"),
-        *("weekday", "fold", "product_category", "store_id", "state"),
-    ],
-)
-def test_a_key_that_divides_flights_or_prices_is_no_weight(tmp_path: Path, key: str) -> None:
-    assert distances_unless_refused(partitioned(tmp_path, key, [1, 2])) == {1: 0, 2: 1, 3: 2}
+@pytest.mark.parametrize("key", ["day", "store_id", "layover_minute", "batch_size", "p_value", "gap_mm"])
+def test_a_key_with_several_numbers_may_be_the_weight(tmp_path: Path, key: str) -> None:
+    folder = partitioned(tmp_path, key, [5, 7])
+    assert lockstep.bfs(folder, 1, workers=1).to_dict() == {1: 0, 2: 1, 3: 2}
+    with pytest.raises(lockstep.JobError, match=f"{key} only in its folders' names"):
+        lockstep.sssp(folder, 1, workers=1)
+    assert lockstep.sssp(folder, 1, columns=["src", "dst"], workers=1).to_dict() == {1: 0, 2: 1, 3: 2}
 
 
-def test_a_timestamp_with_a_fraction_is_no_weight(tmp_path: Path) -> None:
-    folder = partitioned(tmp_path, "ts", [1700000000.25, 1700000060.5])
-    assert distances_unless_refused(folder) == {1: 0, 2: 1, 3: 2}
-
-
-@pytest.mark.parametrize(
-    "key",
-    [
-        "travel_time_s",
-        "price_per_hour",
-        "run_length",
-        "length_of_run",
-        "travel_time_minute",
-        "duration_minute",
-        "delay_day",
-        "lead_time",
-        "cost_by_category",
-        "fold_change",
-        "wait_period",
-        "mpg_city",
-        "gap_mm",
-    ],
-)
-def test_a_measure_in_whole_numbers_may_be_the_weight(tmp_path: Path, key: str) -> None:
-    assert distances_unless_refused(partitioned(tmp_path, key, [1, 2])) is None
+def test_a_prepared_graph_keeps_the_doubt_about_its_weights(tmp_path: Path) -> None:
+    folder = partitioned(tmp_path / "edges", "day", [1, 2])
+    graph = lockstep.prepare(folder, tmp_path / "graph", workers=1)
+    again = lockstep.prepare(graph, tmp_path / "again", workers=1)
+    assert lockstep.bfs(graph, 1, workers=1).to_dict() == {1: 0, 2: 1, 3: 2}
+    for job in (
+        lambda: lockstep.pagerank(graph, weighted=True, workers=1),
+        lambda: lockstep.sssp(graph, 1, workers=1),
+        lambda: lockstep.wcc(graph, min_weight=0.5, workers=1),
+        lambda: lockstep.sssp(again, 1, workers=1),
+    ):
+        with pytest.raises(lockstep.JobError, match="day only in its folders' names"):
+            job()
+    chosen = lockstep.prepare(folder, tmp_path / "chosen", columns=["src", "dst"], workers=1)
+    assert distances_unless_refused(Path(chosen)) == {1: 0, 2: 1, 3: 2}
 
 
 @pytest.mark.parametrize(
@@ -149,13 +136,6 @@ def test_a_header_with_an_id_does_not_make_edges_of_vertices(tmp_path: Path) -> 
         (tmp_path / "nodes.csv").write_text(f"{name},from,to\n1,1999,2004\n")
         with pytest.raises(lockstep.JobError, match="seems to list vertices"):
             lockstep.wcc(tmp_path, workers=1)
-
-
-def test_a_unit_below_its_own_year_is_no_weight(tmp_path: Path) -> None:
-    partitioned(tmp_path / "sales/sale_year=2024", "sale_month", [1, 2])
-    assert distances_unless_refused(tmp_path / "sales") == {1: 0, 2: 1, 3: 2}
-    partitioned(tmp_path / "loans/sale_year=2024", "duration_month", [1, 2])
-    assert distances_unless_refused(tmp_path / "loans") is None
 
 
 def test_a_gap_among_dasks_parts_is_a_loss_only_if_pyarrow_wrote_them(tmp_path: Path) -> None:

@@ -46,7 +46,11 @@ def test_an_output_keeps_its_first_row_if_that_rows_label_is_in_another_part(tmp
     def label_of(vertex: str) -> Any:
         # These rows are from an output of `wcc`, whose order depends on the workers.
         labels = folder_of(tmp_path / vertex, f"{vertex},ah\naa,aa\nza,za\n", "zm,zm\nah,ah\n")
-        return lockstep.wcc([("q", "q")], initial=labels, workers=1).to_dict().get(vertex)
+        with pytest.raises(lockstep.JobError, match="receipt"):
+            lockstep.wcc([("q", "q")], initial=labels, workers=1)
+        columns = ["position:1", "position:2"]
+        result = lockstep.wcc([("q", "q")], initial=labels, initial_columns=columns, workers=1)
+        return result.to_dict().get(vertex)
 
     assert label_of("nods") == "ah"
     assert label_of("node") == "ah", "the vertex is gone"

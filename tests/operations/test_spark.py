@@ -162,9 +162,6 @@ def test_a_frame_keeps_its_properties_and_may_have_types_that_arrow_lacks(
     assert spark.read.parquet(f"{tmp_path}/roads").columns == ["src", "dst", "lanes"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an-empty-partition-of-a-frame-is-called-missing"
-)
 def test_a_frame_with_an_empty_partition_gives_no_warning(spark: SparkSession) -> None:
     edges = spark.range(3, numPartitions=3).where("id != 1").selectExpr("id src", "id + 1 dst")
     with warnings.catch_warnings(record=True) as caught:

@@ -186,7 +186,7 @@ impl Preparer {
             let survey = draft.write_survey(&survey.to_prepared_bytes()).map_err(failure::of_store)?;
             let survey_part = draft.part_of(&survey);
             let files = files.iter().cloned().chain([survey]).collect();
-            let manifest = draft.write_manifest(graph, ids, provenance, files);
+            let manifest = draft.write_manifest(graph, ids, &provenance, files);
             Ok([self.seal(survey_part)?, self.seal(manifest.map_err(failure::of_store)?)?])
         })
     }

@@ -12,7 +12,7 @@ use crate::reader::names;
 pub struct Naming {
     /// The role for which each name is well known, if any.
     meanings: Vec<Option<&'static str>>,
-    hold_vertices: Vec<Option<bool>>,
+    hold_vertices: Vec<bool>,
     edges: Verdict,
     weighted_edges: Verdict,
     vertices: Verdict,

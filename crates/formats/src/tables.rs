@@ -11,16 +11,17 @@ use lockstep_store::Object;
 
 use crate::file::encoding::Encoding;
 use crate::file::{BUCKET_READ_BYTES, InputFile};
+use crate::listing::decision::{decide, read_top};
 use crate::listing::evidence::Evidence;
 use crate::listing::find::{self, FileSet, Stores};
 use crate::listing::preview::TableLook;
-use crate::listing::variants;
 use crate::reader::batch::NumberOf;
 use crate::reader::columns::{Request, Table};
+use crate::reader::names::is_named_as_a_part;
 use crate::reader::opened::Opened;
 use crate::reader::schema::Schema;
 use crate::recognise::Format;
-use crate::text::{Text, schema_of_output};
+use crate::text::Text;
 use crate::{Error, IdType, Listing, Result, Room, Stamp, Weights, parquet};
 
 const SPLIT_BYTES: u64 = BUCKET_READ_BYTES;
@@ -65,7 +66,8 @@ impl TableLook {
         let Some(set) = listing.tables.get(&table) else { return Ok(None) };
         let look = |has_values| {
             let reader = TableReader::open(set, input, table, &TableLook { has_values, schema: None })?;
-            Ok(TableLook { has_values, schema: reader.schema().map_err(|error| reader.reword(error))? })
+            let schema = decide(set, &reader.request, || reader.first_schema());
+            Ok(TableLook { has_values, schema: schema.map_err(|error| reader.reword(error))? })
         };
         let may_have_weights =
             table == VertexTable::Seeds && input.seeds.as_ref().is_some_and(|it| it.may_have_weights);
@@ -224,20 +226,12 @@ impl TableReader {
     }
 
     /// Reads the top of each file until one shows its columns.
-    fn schema(&self) -> Result<Option<Schema>> {
-        let request = &self.request;
-        if let Some(schema) = schema_of_output(&self.set, request)? {
-            return Ok(Some(schema));
-        }
-        for index in 0..self.set.files.len() {
+    fn first_schema(&self) -> Result<Option<Schema>> {
+        for index in (0..self.set.files.len()).take_while(|_| self.request.schema.get().is_none()) {
             let (file, opened) = self.open_file(index)?;
-            variants::read_top(&file, opened, request)?;
-            if request.schema.get().is_some() {
-                break;
-            }
+            read_top(&file, opened, &self.request)?;
         }
-        let Some(mut schema) = request.schema.get().cloned() else { return Ok(None) };
-        variants::add(&mut schema, &self.set, request).map(|()| Some(schema))
+        Ok(self.request.schema.get().cloned())
     }
 
     fn open_file(&self, index: usize) -> Result<(InputFile, Opened)> {
@@ -256,11 +250,7 @@ impl TableReader {
 
 /// Refuses a folder that a job has not finished writing, which would make many vertices look new.
 pub(crate) fn check_complete(set: &FileSet, table: VertexTable) -> Result<()> {
-    let is_part = |file: &Object| {
-        let number = file.path.strip_prefix("part-").and_then(|rest| rest.split_once('.'));
-        number
-            .is_some_and(|(number, _)| number.len() >= 5 && number.bytes().all(|byte| byte.is_ascii_digit()))
-    };
+    let is_part = |file: &Object| !file.path.contains('/') && is_named_as_a_part(&set.url_of(file));
     if set.root != set.url || !set.files.iter().all(is_part) {
         return Ok(());
     }

@@ -74,6 +74,9 @@ impl Loader {
         if has_undirected_program(&self.job, self.layout.both_ways) {
             listing.check_fit_for_undirected_program().map_err(failure::of_input)?;
         }
+        if self.spools.keep_weights() {
+            listing.check_fit_for_weights().map_err(failure::of_input)?;
+        }
         let folder = listing.prepared_folder().expect("the job's setup follows from its listing");
         let own: Vec<PartitionId> = assignment.partitions().collect();
         let reader = persist(assignment, || PartitionReader::open(folder, &own))?;

@@ -9,52 +9,38 @@ use std::ops::ControlFlow;
 use lockstep_protocol::{FirstEdge, InputSpec, VertexTable};
 
 use super::checks::partitions;
+use super::decision::decide;
 use super::find::FileSet;
 use super::preview::{Look, MOST_SHOWN_CHARACTERS, TableLook};
-use super::{Edges, Listing, variants, warnings};
+use super::{Edges, Listing, warnings};
 use crate::reader::batch::{Batch, Content, Weights};
 use crate::reader::columns::{Request, Table};
 use crate::reader::schema::Schema;
 use crate::tables::columns_of;
-use crate::text::schema_of_output;
 use crate::{Error, Reader, Result, Room};
 
 impl Look {
     pub(super) fn at(listing: &Listing, input: &InputSpec) -> Result<Look> {
         let mut look = Look::default();
-        if matches!(listing.edges, Edges::Files(_)) {
+        let request = |table| Request::new(table, input, Weights::Ignored, None);
+        if let Edges::Files(set) = &listing.edges {
             // The program is not known here. If the weights are at fault, only a program that reads them fails.
-            FirstRows {
-                schema: look.edges,
-                first_edge: look.first_edge,
-                parquet_rows: look.parquet_rows,
-                warnings: look.warnings,
-            } = match first_rows(listing, input, Content::Edges, Weights::Any) {
+            let rows = match first_rows(listing, input, Content::Edges, Weights::Any) {
                 Err(Error::BadInput(_) | Error::Inaccessible { .. }) => {
                     first_rows(listing, input, Content::Edges, Weights::Ignored)?
                 }
                 outcome => outcome?,
             };
+            look.edges = decide(set, &request(Table::Edges), || Ok(rows.schema))?;
+            (look.first_edge, look.parquet_rows, look.warnings) =
+                (rows.first_edge, rows.parquet_rows, rows.warnings);
         }
         let schema_of = |set: &Option<FileSet>, table, content| {
-            let Some(set) = set else { return Ok(None) };
-            match schema_of_output(set, &Request::new(table, input, Weights::Ignored, None))? {
-                None => first_rows(listing, input, content, Weights::Ignored).map(|rows| rows.schema),
-                schema => Ok(schema),
-            }
+            let first = || first_rows(listing, input, content, Weights::Ignored).map(|rows| rows.schema);
+            set.as_ref().map_or(Ok(None), |set| decide(set, &request(table), first))
         };
         look.vertices = schema_of(&listing.vertices, Table::Vertices, Content::Vertices)?;
         look.labels = schema_of(&listing.labels, Table::Labels, Content::Labels)?;
-        for (content, set) in listing.sets() {
-            let (schema, table) = match content {
-                Content::Edges => (&mut look.edges, Table::Edges),
-                Content::Vertices => (&mut look.vertices, Table::Vertices),
-                Content::Labels => continue,
-            };
-            if let Some(schema) = schema {
-                variants::add(schema, set, &Request::new(table, input, Weights::Ignored, None))?;
-            }
-        }
         for table in VertexTable::ALL {
             look.tables.extend(TableLook::at(listing, input, table)?.map(|found| (table, found)));
         }

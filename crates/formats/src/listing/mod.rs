@@ -2,6 +2,7 @@
 
 mod bare;
 mod checks;
+pub(crate) mod decision;
 mod earlier;
 pub(crate) mod evidence;
 pub(crate) mod find;
@@ -15,12 +16,10 @@ pub(crate) mod several;
 mod split;
 mod stamp;
 mod table_kinds;
-pub(crate) mod variants;
 mod warnings;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub(crate) use self::checks::parts::matches_receipt;
 use self::preview::Look;
 use lockstep_generate::{Graph, GraphSpec, Lift};
 use lockstep_protocol::{PreparedGraph, Reading, VertexTable};
@@ -84,6 +83,23 @@ impl Listing {
             ))),
             _ => Ok(()),
         }
+    }
+
+    /// Fails if the weights may be in the names of the input's folders, or of those from which it was prepared.
+    pub fn check_fit_for_weights(&self) -> Result<()> {
+        let Some(why) = self.doubt_about_weights() else { return Ok(()) };
+        Err(Error::BadInput(match self.prepared_files() {
+            Some(folder) => format!(
+                "this job uses weights, and {} was prepared without any. {why} to `lockstep prepare`",
+                folder.set.url
+            ),
+            None => why.clone(),
+        }))
+    }
+
+    pub(crate) fn doubt_about_weights(&self) -> Option<&String> {
+        let recorded = self.prepared_files().map(|folder| &folder.provenance.doubt_about_weights);
+        recorded.unwrap_or(&self.look.doubt_about_weights).as_ref()
     }
 
     /// If the input is one.

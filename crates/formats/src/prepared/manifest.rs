@@ -7,13 +7,15 @@ use crate::IdType;
 use crate::reader::precision::NarrowFloats;
 
 /// What the input of a graph showed, and its edges alone do not.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Provenance {
     /// Whether some edges are the mirror images of a symmetric matrix's entries, which `--undirected` must not double.
     pub(crate) has_mirrored_entries: bool,
     /// Earlier releases did not record this.
     pub(crate) ids: Option<Ids>,
     pub(crate) narrow_floats: NarrowFloats,
+    /// Why a job that uses weights would have refused the input.
+    pub(crate) doubt_about_weights: Option<String>,
 }
 
 impl Provenance {
@@ -23,6 +25,7 @@ impl Provenance {
             has_mirrored_entries: self.has_mirrored_entries || other.has_mirrored_entries,
             ids: self.ids.or(other.ids),
             narrow_floats: self.narrow_floats.merge(other.narrow_floats),
+            doubt_about_weights: self.doubt_about_weights.or(other.doubt_about_weights),
         }
     }
 }

@@ -152,7 +152,7 @@ fn read_manifest(store: &Store, set: &FileSet) -> Result<(u32, Manifest, Provena
     let manifest = manifest.ok().filter(Manifest::is_sound).ok_or_else(|| malformed(url, "its manifest"))?;
     let provenance =
         match bundle.pieces(PROVENANCE_KEY).next().transpose().map_err(|error| failure(url, error))? {
-            Some(bytes) => postcard::from_bytes(&bytes).map_err(|_| malformed(url, "its provenance"))?,
+            Some(bytes) => earlier::provenance(&bytes).map_err(|_| malformed(url, "its provenance"))?,
             None => {
                 Provenance { has_mirrored_entries: manifest.has_mirrored_entries, ..Provenance::default() }
             }

@@ -85,7 +85,7 @@ impl<'a> Draft<'a> {
         self,
         graph: PreparedGraph,
         ids: IdType,
-        provenance: Provenance,
+        provenance: &Provenance,
         files: Vec<File>,
     ) -> Result<Part> {
         let has_mirrored_entries = provenance.has_mirrored_entries;
@@ -93,7 +93,7 @@ impl<'a> Draft<'a> {
         let mut bundle = BundleWriter::create_labelled(self.store, &self.path_of(MANIFEST), MANIFEST)?;
         bundle.append(FORMAT_KEY, &postcard::to_stdvec(&FORMAT).expect("a plain number"))?;
         bundle.append(BODY_KEY, &postcard::to_stdvec(&manifest).expect("a manifest is plain data"))?;
-        bundle.append(PROVENANCE_KEY, &postcard::to_stdvec(&provenance).expect("it is plain data"))?;
+        bundle.append(PROVENANCE_KEY, &postcard::to_stdvec(provenance).expect("it is plain data"))?;
         bundle.finish_with_checksum().map(|(bytes, checksum)| self.part(MANIFEST, bytes, checksum))
     }
 

@@ -93,6 +93,8 @@ pub(crate) struct Request {
     pub(crate) values_are_weights: bool,
     /// The names of the columns that are read as a program's properties.
     pub(crate) properties: Vec<String>,
+    /// If the table is text that a job has written, this is its delimiter.
+    pub(crate) written_with: Option<u8>,
     /// It is that of the input's first file, and all other files must agree with it.
     pub(crate) schema: OnceLock<Schema>,
     /// Where the reader notes the numeric ids that it meets.
@@ -133,24 +135,16 @@ impl Request {
             is_undirected: input.undirected,
             values_are_weights: false,
             properties: Vec::new(),
+            written_with: schema.and_then(|it| it.written_with),
             schema: schema.cloned().map_or_else(OnceLock::new, OnceLock::from),
             id_notes: Arc::default(),
         }
     }
 
-    /// Returns the schema of text that a job has written, unless the user's positions do not fit it.
-    pub(crate) fn schema_of_output(&self, file: &str, width: usize, delimiter: u8) -> Option<Schema> {
-        Some(Schema { written_with: Some(delimiter), ..self.schema_without_names(file, width).ok()? })
-    }
-
-    /// Returns the delimiter and the number of columns, if the table is text that a job has written.
-    pub(crate) fn written_with(&self) -> Option<(u8, usize)> {
-        self.schema.get().and_then(|schema| Some((schema.written_with?, schema.width)))
-    }
-
-    /// Returns the table's first file with rows and its number of columns, if it does not name them.
-    pub(crate) fn file_without_names(&self) -> Option<(&str, usize)> {
-        self.schema.get().and_then(|schema| Some((schema.file_without_names()?, schema.width)))
+    /// Returns the schema of a part of the table that has rows and no header, if there is one.
+    pub(crate) fn unnamed_part(&self) -> Option<&Schema> {
+        let schema = self.schema.get()?;
+        [schema].into_iter().chain(&schema.variants).find(|it| it.file_without_names().is_some())
     }
 
     /// The user's columns, from 0, if all of them are given as positions.
@@ -186,10 +180,6 @@ impl Request {
 
     /// Chooses among the `width` columns of a file that does not name them.
     pub(crate) fn by_position(&self, file: &str, width: usize) -> Result<Columns, String> {
-        self.settle(self.schema_without_names(file, width)?)
-    }
-
-    fn schema_without_names(&self, file: &str, width: usize) -> Result<Schema, String> {
         let positions = match self.positions() {
             Some(positions) => positions,
             None if self.names.is_empty() => self.leading(width)?,
@@ -205,7 +195,8 @@ impl Request {
         if let Some(beyond) = positions.iter().find(|&&at| at >= width).filter(|_| !self.names.is_empty()) {
             return Err(format!("there is no column {}, as this row has {width}; count from 1", beyond + 1));
         }
-        Ok(Schema { file: file.to_owned(), width, positions, ..Schema::default() })
+        let written_with = self.written_with;
+        self.settle(Schema { file: file.to_owned(), width, positions, written_with, ..Schema::default() })
     }
 
     /// Chooses among the columns that a header names.
@@ -227,7 +218,7 @@ impl Request {
         let data: Vec<usize> = (0..present.len()).filter(|&at| !names::is_row_label(present[at])).collect();
         let positions = if !self.names.is_empty() {
             self.as_given(present)?
-        } else if is_output && self.table != Table::Edges && !self.names_a_weight_or_label(present) {
+        } else if is_output && self.starts_from_first_value(present) {
             // A program that has several values names them itself, and the first is the one to start from.
             let is_value = |name: &&str| names::VALUES.iter().any(|words| names::is_among(name, words));
             if let Some(named @ 2..) = present.iter().position(is_value) {
@@ -260,11 +251,14 @@ impl Request {
         })
     }
 
-    /// Whether the table is one of seeds or labels, and a column is named as what the job needs of each id.
-    fn names_a_weight_or_label(&self, present: &[&str]) -> bool {
-        let has = |words| present.iter().any(|name| names::is_among(name, words));
-        self.values_are_weights && has(names::WEIGHTS[0])
-            || (self.values_are_weights || self.table == Table::Labels) && has(names::VALUES[0])
+    /// Whether a job's output with these columns gives its first value, under whatever name.
+    fn starts_from_first_value(&self, present: &[&str]) -> bool {
+        match self.table {
+            Table::Edges => false,
+            Table::Vertices => true,
+            Table::InitialValues => !self.values_are_weights,
+            Table::Labels => !present.iter().any(|name| names::is_among(name, names::VALUES[0])),
+        }
     }
 
     /// For a file with an index that has no name and does more than count the rows from 0. That may hold the ids,
@@ -382,7 +376,19 @@ impl Request {
             },
             Table::InitialValues | Table::Labels => match (data, &best(names::IDS)[..], &best(values)[..]) {
                 (_, &[id], &[value]) => Ok(vec![id, value]),
-                (&[one, _], [_], []) if names::is_row_number(present[one]) => Err(unsettled()),
+                (&[one, other], &[id], [])
+                    if self.values_are_weights && names::is_weight(present[one + other - id]) =>
+                {
+                    Ok(vec![id, one + other - id])
+                }
+                (_, &[id], []) if self.values_are_weights => Err(format!(
+                    "the names of the columns {present:?} do not say which holds the seeds' weights; pass \
+                     --seed-columns {0},WEIGHT to choose one, or --seed-columns {0} if all seeds count alike",
+                    present[id]
+                )),
+                (&[one, other], &[id], []) if names::is_row_number(present[one + other - id]) => {
+                    Err(unsettled())
+                }
                 (&[one, other], &[id], []) => Ok(vec![id, one + other - id]),
                 (&[one, other], [], &[value]) => Ok(vec![one + other - value, value]),
                 // Another tool may have rewritten a job's output.
@@ -402,7 +408,16 @@ impl Request {
         let first = self.schema.get_or_init(|| schema.clone());
         self.check_agreement(&schema, first, 0..used)?;
         for variant in &first.variants {
-            self.check_agreement(&schema, variant, self.table.id_columns()..used)?;
+            // A part without a header may be meant for any of the table's headers, so they must all have its order.
+            let from = if variant.file_without_names().is_some() { 0 } else { self.table.id_columns() };
+            self.check_agreement(&schema, variant, from..used)?;
+        }
+        if self.names.is_empty() && schema.file_without_names().is_some() && self.unnamed_part().is_none() {
+            return Err(format!(
+                "there is no header, unlike in the parts before it; give all files the same header, or pass {} with \
+                 positions from 1",
+                self.table.option()
+            ));
         }
         let positions = &schema.positions;
         if (1..positions.len()).any(|role| positions[..role].contains(&positions[role])) {

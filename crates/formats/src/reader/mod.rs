@@ -52,6 +52,7 @@ pub struct Reader {
     id_notes: Arc<IdNotes>,
     has_mirrored: AtomicBool,
     narrow_floats: Mutex<NarrowFloats>,
+    doubt_about_weights: Option<String>,
     /// Whether the caller adds the reversed copies of a symmetric matrix's entries.
     is_undirected: bool,
     /// Whether the caller will stop after the first batch.
@@ -79,6 +80,14 @@ struct Source {
 
 impl Reader {
     pub fn new(listing: &Listing, input: &InputSpec, weights: Weights) -> Result<Reader> {
+        if weights != Weights::Ignored {
+            listing.check_fit_for_weights()?;
+        }
+        Reader::for_a_copy(listing, input, weights)
+    }
+
+    /// As [`Self::new`], for whoever keeps the [provenance](Self::provenance) with the edges. That has any doubt about the weights.
+    pub fn for_a_copy(listing: &Listing, input: &InputSpec, weights: Weights) -> Result<Reader> {
         let names = &input.columns;
         if !matches!(names.len(), 0 | 2 | 3) {
             return Err(Error::BadInput(format!(
@@ -90,8 +99,8 @@ impl Reader {
             return Err(Error::BadInput(format!("{} has no weights; leave out --min-weight", input.edges)));
         }
         let weights = min_weight.map_or(weights, MinWeight::weights_to_read);
-        if let Some(why) = listing.look.doubt_about_weights.clone().filter(|_| weights != Weights::Ignored) {
-            return Err(Error::BadInput(why));
+        if min_weight.is_some() {
+            listing.check_fit_for_weights()?;
         }
         let source = |set: &FileSet, request| {
             set.open().map(|stores| Source {
@@ -130,6 +139,7 @@ impl Reader {
                 .is_some_and(prepared::Folder::has_mirrored_entries)
                 .into(),
             narrow_floats: Mutex::default(),
+            doubt_about_weights: listing.doubt_about_weights().cloned(),
             is_undirected: input.undirected,
             is_glance: false,
             room: Room::default(),
@@ -170,6 +180,7 @@ impl Reader {
             has_mirrored_entries: self.has_mirrored.load(Ordering::Relaxed),
             ids: Some(self.input.ids),
             narrow_floats: *self.narrow_floats.lock(),
+            doubt_about_weights: self.doubt_about_weights.clone(),
         }
     }
 

@@ -18,7 +18,6 @@ pub(super) const WEIGHTS: [&[&str]; 2] =
 pub(super) const IDS: [&[&str]; 2] = [&["id", "vertexid", "nodeid"], &["vertex", "node"]];
 pub(super) const VALUES: [&[&str]; 2] = [&["value"], &["rank", "pagerank", "score"]];
 
-const AMOUNTS: [&str; 8] = ["count", "total", "amount", "degree", "clicks", "visits", "views", "paid"];
 const PREPOSITIONS: [&str; 12] =
     ["of", "per", "by", "to", "from", "in", "at", "on", "for", "with", "between", "among"];
 
@@ -39,20 +38,13 @@ pub(crate) fn head(words: &[String]) -> Option<&str> {
     words.iter().map(String::as_str).take_while(|word| !PREPOSITIONS.contains(word)).last()
 }
 
-/// Whether a column of this name holds vertices, as `user` and `account_id` do, or amounts, as `user_count` does. Most names
-/// do not say.
-pub(crate) fn holds_vertices(name: &str) -> Option<bool> {
-    let (words, whole) = (words(name), normalised(name));
-    let is_an_amount = is_weight(name)
-        || is_value(name)
-        || words.iter().skip(1).any(|word| word == "per")
-        || head(&words).is_some_and(|word| AMOUNTS.contains(&word));
-    let is_for_vertices = is_source(name)
+/// Whether a column of this name holds vertices, as `user` and `account_id` do. `visits_per_id` does not.
+pub(crate) fn holds_vertices(name: &str) -> bool {
+    let whole = normalised(name);
+    is_source(name)
         || is_target(name)
-        || whole.ends_with("id")
-        || VERTEX_WORDS.contains(&&*whole)
-        || ["ids", "seed", "seeds"].contains(&&*whole);
-    (is_an_amount || is_for_vertices).then_some(!is_an_amount)
+        || matches!(head(&words(name)), Some("id" | "ids" | "uid"))
+        || whole.len() > 1 && matches!(without_vertex_words(&whole), "" | "s" | "seed" | "seeds" | "vertices")
 }
 
 fn normalised(name: &str) -> String {
@@ -119,9 +111,10 @@ fn without_vertex_words(mut name: &str) -> &str {
     name
 }
 
-/// Whether this is what pandas or R calls the row labels that it writes beside the data.
+/// Whether this is what pandas, Dask or R calls the row labels that it writes beside the data.
 pub(crate) fn is_row_label(name: &str) -> bool {
-    name.is_empty() || name.starts_with("__index_level_") || name.starts_with("Unnamed: ")
+    name.is_empty()
+        || ["__index_level_", "Unnamed: ", "__null_dask_index__"].iter().any(|it| name.starts_with(it))
 }
 
 /// Whether this is what pandas or Polars calls the row labels once they are made a column.

@@ -19,12 +19,13 @@ pub(crate) struct Schema {
     /// This is empty if the file does not give its columns types.
     pub(super) units: Vec<Unit>,
     /// How many columns the header or the first row has.
-    pub(super) width: usize,
+    pub(crate) width: usize,
     /// These count from 0, and are in the order of the table's roles.
-    pub(super) positions: Vec<usize>,
+    pub(crate) positions: Vec<usize>,
     /// If the table is text that a job has written, this is its delimiter.
     pub(super) written_with: Option<u8>,
-    /// If this is [vague](Self::is_vague), the numbers of a file must also agree with these, which are other files'.
+    /// A file must also agree with these, which are other files': one that has no header, and those that say more than a
+    /// [vague](Self::is_vague) schema does.
     pub(crate) variants: Vec<Schema>,
 }
 
@@ -63,10 +64,7 @@ impl Schema {
     /// the number that follows the `ids`.
     pub(crate) fn is_vague(&self, ids: usize, do_names_decide: bool) -> bool {
         let is_unnamed = |&at: &usize| self.names.get(at).is_none_or(|name| names::is_numbered(name));
-        self.units.contains(&Unit::Any)
-            || do_names_decide
-                && self.written_with.is_none()
-                && self.positions.get(ids).is_some_and(is_unnamed)
+        self.units.contains(&Unit::Any) || do_names_decide && self.positions.get(ids).is_some_and(is_unnamed)
     }
 
     pub(crate) fn has_the_columns_of(&self, other: &Schema) -> bool {

@@ -90,11 +90,6 @@ pub(super) fn is_among_codes(first: &[&str], below: &[Vec<String>]) -> bool {
     first.len() == 1 && is_code(first[0]) && !below.is_empty() && below.iter().all(|row| is_code(&row[0]))
 }
 
-/// Whether the second field occurs again, as the label of a component does.
-pub(super) fn has_a_label(first: &[&str], below: &[Vec<String>]) -> bool {
-    first.get(1).is_some_and(|label| first[0] == *label || below.iter().flatten().any(|field| field == label))
-}
-
 /// Whether three columns of whole numbers could be pandas' index, a source and a target. Without commas, which
 /// are pandas' default, a weighted path or star is the likelier reading.
 pub(super) fn may_start_with_an_index(first: &[&str], below: &[Vec<String>], has_commas: bool) -> bool {

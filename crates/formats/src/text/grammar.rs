@@ -15,9 +15,8 @@ pub(super) struct Grammar {
     pub(super) dialect: Dialect,
     pub(super) columns: Columns,
     pub(super) weights: Weights,
-    /// The largest magnitudes so far of ids that leave out digits: of a source and of a target such as `1.2e+07`, and of any id
-    /// with one digit, such as `1e+06`.
-    pub(super) largest_short_ids: [Cell<Option<u128>>; 3],
+    /// The largest magnitudes so far of a source and of a target that leave out digits, such as `1.2e+07`.
+    pub(super) largest_short_ids: [Cell<Option<u128>>; 2],
     /// How many fields a row may have. With any other number, its columns may have shifted.
     pub(super) widths: RangeInclusive<usize>,
     /// The names of the columns, from a header or a comment.
@@ -74,7 +73,7 @@ impl Grammar {
             }
             _ => first_width..=first_width,
         };
-        let is_output = request.written_with().is_some();
+        let is_output = request.written_with.is_some();
         let refuses_further_text = has_strings && !is_output && !is_named && request.names.is_empty();
         Grammar {
             dialect,
@@ -112,8 +111,7 @@ impl Grammar {
     pub(super) fn numeric_id(&self, end: usize, cell: &[u8]) -> Result<i128, LineProblem> {
         let id = parse_id(cell)?;
         if is_short(cell) {
-            let kind = if cell.contains(&b'.') { end } else { 2 };
-            self.largest_short_ids[kind].update(|it| it.max(Some(id.unsigned_abs())));
+            self.largest_short_ids[end].update(|it| it.max(Some(id.unsigned_abs())));
         }
         Ok(id)
     }

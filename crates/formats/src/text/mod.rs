@@ -20,7 +20,6 @@ mod strings;
 mod syntax;
 mod tables;
 mod top;
-mod written;
 
 use std::mem::take;
 use std::ops::{ControlFlow, Range};
@@ -30,7 +29,6 @@ pub(crate) use self::lines::BYTE_ORDER_MARK;
 use self::lines::{Lines, Stop, starting_by};
 use self::problem::{BadLine, LineProblem};
 use self::stream::Stream;
-pub(crate) use self::written::schema_of_output;
 use crate::file::InputFile;
 use crate::file::encoding::Encoding;
 use crate::reader::batch::{Content, NumberOf, Rows, Sink};

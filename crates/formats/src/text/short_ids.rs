@@ -10,9 +10,6 @@ use crate::reader::columns::Table;
 
 /// Below this, only `1e+05` to `9e+05` are short, and C's `%g` writes those in digits.
 const LEAST_ROUNDED_BY_DEFAULT: u128 = 1_000_000;
-/// Where a plain id must stand for each kind of short id. pandas rounds only its columns of floats, but an id as round as `1e+06`
-/// may be a hub that has its column to itself.
-const ENDS: [&[usize]; 3] = [&[0], &[1], &[0, 1]];
 
 /// Fails if an id may have been rounded. A sorted file has its long ids together, so the search begins at `start`.
 pub(super) fn check<'a>(
@@ -21,12 +18,12 @@ pub(super) fn check<'a>(
     start: u64,
     lines_from: impl Fn(u64) -> Result<Lines<'a>, Stop>,
 ) -> Result<(), Stop> {
-    for (short, ends) in grammar.largest_short_ids.iter().zip(ENDS) {
+    for (end, short) in grammar.largest_short_ids.iter().enumerate() {
         let Some(short) = short.get() else { continue };
-        let least = match short {
-            // The ids may end at a power of ten, so the one before it sets the length.
-            LEAST_ROUNDED_BY_DEFAULT.. => 10u128.pow((short - 1).ilog10()),
-            _ if grammar.table == Table::Edges => 0,
+        // pandas rounds only its columns of floats, so the other column is no sign for a long id.
+        let (ends, least) = match short {
+            LEAST_ROUNDED_BY_DEFAULT.. => (&[end][..], 10u128.pow(short.ilog10())),
+            _ if grammar.table == Table::Edges => (&[0, 1][..], 0),
             _ => continue,
         };
         let is_found_from = |start| has_a_plain_id(lines_from(start)?, grammar, ends, least);

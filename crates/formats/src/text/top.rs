@@ -15,6 +15,7 @@ use crate::file::encoding::Encoding;
 use crate::file::{GLANCE_BYTES, extension};
 use crate::reader::columns::{Request, Table};
 use crate::reader::names;
+use crate::reader::schema::Schema;
 
 /// How many rows are compared with the first line.
 const MOST_ROWS_BELOW: usize = 1000;
@@ -31,11 +32,12 @@ pub(super) fn read(
     if lines.peek_line()?.starts_with(BYTE_ORDER_MARK) {
         lines.consume(BYTE_ORDER_MARK.len());
     }
-    if let Some((delimiter, width)) = request.written_with() {
-        let columns = request
-            .by_position(url, width)
-            .map_err(|why| Stop::Line { offset: 0, problem: LineProblem::Columns(why) })?;
-        let mut grammar = Grammar::new(request, Dialect::of_output(delimiter), columns, width, None);
+    if let Some(dialect) = request.written_with.map(Dialect::of_output) {
+        let stop = |problem| Stop::Line { offset: 0, problem };
+        let Some((_newline, line)) = lines.peek_line()?.split_last() else { return Ok(None) };
+        let width = dialect.split(line, |_, _| ()).map_err(stop)?;
+        let columns = request.by_position(url, width).map_err(LineProblem::Columns).map_err(stop)?;
+        let mut grammar = Grammar::new(request, dialect, columns, width, None);
         grammar.refuses_padding = false;
         return Ok(Some(grammar));
     }
@@ -83,7 +85,8 @@ pub(super) fn read(
 
 /// The `comments` of a file without rows may be the header of files that have none, so they must fit those files' rows.
 fn check_against_other_files(comments: &Comments, url: &str, request: &Request) -> Result<(), LineProblem> {
-    let (Some((file, width)), Some(line)) = (request.file_without_names(), comments.last()) else {
+    let (Some(&Schema { ref file, width, .. }), Some(line)) = (request.unnamed_part(), comments.last())
+    else {
         return Ok(());
     };
     let dialect = FirstLine { line, below: b"", url, request }.dialect_of(line);
@@ -114,8 +117,6 @@ impl FirstLine<'_> {
     /// Also tells whether the line is a header. `comments` are those above it.
     pub(super) fn grammar(&self, comments: &Comments) -> Result<(Grammar, bool), LineProblem> {
         let (mut grammar, is_header) = self.choose_grammar(comments)?;
-        // Lockstep pads nothing that it writes.
-        grammar.refuses_padding &= !names::is_named_as_a_part(self.url);
         let mut lines = self.below.split(|&byte| byte == b'\n').take(MOST_ROWS_BELOW).chain([self.line]);
         // Between tabs, any quoted id needs `--quotes`, so there it says nothing of backslashes.
         let is_standard = self.request.quotes.is_some() && b",;".contains(&grammar.dialect.delimiter);
@@ -198,7 +199,7 @@ impl FirstLine<'_> {
             let names = borrowed(&names);
             // Among vertices, a lone `node` may be one.
             (table == Table::Edges || !self.request.ids.are_strings() || self.request.gives_names())
-                && self.request.file_without_names().is_none()
+                && self.request.unnamed_part().is_none()
                 && could_be_header(self.line)
                 && self.request.is_named_by(&names)
         };
@@ -444,15 +445,6 @@ impl FirstLine<'_> {
             None if request.table != Table::Edges && request.insists_on_positions() && could_be_a_row => {
                 return Ok(false);
             }
-            // A job writes no header, and its parts may have been compressed since.
-            None if request.table == Table::Labels
-                && could_be_a_row
-                && request.names.is_empty()
-                && names::is_named_as_a_part(self.url)
-                && !is_named =>
-            {
-                return Ok(false);
-            }
             None => {}
         }
         if is_named {
@@ -502,8 +494,8 @@ impl FirstLine<'_> {
             Table::Edges => {
                 "pass --no-header if it is an edge, or else name its columns in --columns SOURCE,TARGET[,WEIGHT]"
             }
-            Table::Labels => request.table.header_advice(),
-            _ => "pass --vertex-column 1 if it is a row, or else --vertex-column NAME",
+            Table::Vertices => "pass --vertex-column 1 if it is a row, or else --vertex-column NAME",
+            Table::InitialValues | Table::Labels => request.table.header_advice(),
         })
     }
 
@@ -520,13 +512,10 @@ impl FirstLine<'_> {
             let is_header = fields.iter().zip(below.first()?).any(is_above_an_id);
             return (!is_header || request.names.is_empty()).then_some(is_header);
         }
-        let is_a_part = request.table != Table::Edges && names::is_named_as_a_part(self.url);
-        if fields.iter().any(|field| field.parse::<f64>().is_ok()) {
-            return is_a_part.then_some(false);
-        }
-        let may_be_a_vertex = request.table == Table::Vertices
-            && (!request.names.is_empty() || first_row::is_among_codes(fields, below))
-            || is_a_part && first_row::has_a_label(fields, below);
+        let may_be_a_vertex = fields.iter().any(|field| field.parse::<f64>().is_ok())
+            || request.table != Table::Edges && names::is_named_as_a_part(self.url)
+            || request.table == Table::Vertices
+                && (!request.names.is_empty() || first_row::is_among_codes(fields, below));
         (!may_be_a_vertex).then_some(true)
     }
 

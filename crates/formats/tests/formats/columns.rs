@@ -185,7 +185,7 @@ fn the_files_of_a_folder_may_differ_in_order_but_not_in_meaning() {
     };
     assert_eq!(two("src,dst\n1,2\n", "DST\tSRC\n4\t3\n"), Ok(vec![(1, 2, 1.0), (3, 4, 1.0)]));
     assert_eq!(two("src,dst\n1,2\n", "3,4\n"), Ok(vec![(1, 2, 1.0), (3, 4, 1.0)]));
-    assert_bad_input(two("dst,src\n2,1\n", "4,3\n"), &["/b, line 1", "/a the source is column 2"]);
+    assert_bad_input(two("dst,src\n2,1\n", "4,3\n"), &["/a, line 1", "/b the source is column 1"]);
     assert_bad_input(two("src,dst,weight\n1,2,5\n", "src,dst\n3,4\n"), &["the same header"]);
 }
 

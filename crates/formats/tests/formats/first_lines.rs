@@ -125,8 +125,12 @@ fn a_first_row_that_resembles_a_header_is_not_dropped() {
     assert_eq!(strings("v.csv", "ID\nIN\n", Some("position:1")).unwrap(), ["ID", "IN"]);
     assert_eq!(strings("v.csv", "ID\nIN\n", Some("ID")).unwrap(), ["IN"]);
     assert_eq!(strings("v.csv", "id\nID\n", None).unwrap(), ["ID"]);
-    assert_eq!(strings("out/part-00000.tsv", "ID\t0.5\nIN\t0.5\n", None).unwrap(), ["ID", "IN"]);
-    assert_bad_input(strings("out/part-00000.tsv", "ID\tDE\nDE\tDE\n", None), &["position:1"]);
+    for (text, ids) in [("ID\t0.5\nIN\t0.5\n", ["ID", "IN"]), ("ID\tDE\nDE\tDE\n", ["ID", "DE"])] {
+        assert_eq!(strings("out/part-00000.tsv", text, Some("position:1")).unwrap(), ids);
+        for column in [None, Some("1")] {
+            assert_bad_input(strings("out/part-00000.tsv", text, column), &["position:1"]);
+        }
+    }
     for text in ["0 1\n2 3\n", "1 0\n0 2\n"] {
         let input = with_columns(folder.write("edges", text), &["0", "1"]);
         assert_bad_input(Listing::list(&input), &["positions from 1"]);

@@ -11,7 +11,9 @@ use std::{fs, thread};
 use lockstep_formats::{Listing, Reader, Weights};
 use lockstep_protocol::{InputSpec, OutputFormat};
 
-use crate::support::{Folder, assert_bad_input, edges, encode, gzip, read_splits, sample_edges};
+use crate::support::{
+    Folder, assert_bad_input, edges, encode, gzip, read_splits, sample_edges, with_columns,
+};
 
 #[test]
 fn files_folders_and_globs_select_visible_files_in_order() {
@@ -44,7 +46,8 @@ fn files_folders_and_globs_select_visible_files_in_order() {
         ("_*.tsv", &[5]),
         ("_temporary", &[6]),
     ] {
-        let found: Vec<u64> = edges(&folder.input(url)).iter().map(|edge| edge.0).collect();
+        let found: Vec<u64> =
+            edges(&with_columns(folder.input(url), &["1", "2"])).iter().map(|edge| edge.0).collect();
         assert_eq!(found, expected, "{url:?}");
     }
 }

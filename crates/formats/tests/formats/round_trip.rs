@@ -97,8 +97,10 @@ fn feed_back(ids: Ids, format: OutputFormat, parts: &[&[[String; 2]]]) {
             let mut writer = PartWriter::new(format, own.kind(), &heads, Vec::new()).unwrap();
             writer.write(own, &columns).unwrap();
             folder.write(&format!("{output}/{}", name(nth)), writer.finish().unwrap());
-            folder.write(&format!("{output}/_SUCCESS"), "");
         }
+    }
+    for output in ["labels", "records"] {
+        folder.write_receipt(output);
     }
     let (bare, url) =
         (InputSpec { ids, ..folder.write("edges.csv", "src,dst\n") }, |name: &str| folder.input(name).edges);
@@ -117,7 +119,12 @@ fn feed_back(ids: Ids, format: OutputFormat, parts: &[&[[String; 2]]]) {
             "{parts:?}"
         );
     }
-    let table = |may_have_weights| Some(IdTable { url: url("records"), columns: vec![], may_have_weights });
+    let table = |may_have_weights| {
+        // Only a choice makes a weight of a column that is named otherwise.
+        let is_chosen = may_have_weights && format == OutputFormat::Parquet;
+        let columns = if is_chosen { vec!["id".into(), "heat".into()] } else { vec![] };
+        Some(IdTable { url: url("records"), columns, may_have_weights })
+    };
     let input =
         InputSpec { initial: Some(url("records")), seeds: table(true), targets: table(false), ..bare };
     for (table, number) in VertexTable::ALL.into_iter().zip([0.25, 0.25, 1.0]) {

@@ -171,9 +171,11 @@ fn a_column_in_the_path_is_refused_where_the_files_leave_its_role_open() {
     let roads = by("km", "src,dst\n1,2\n");
     assert_bad_input(read(&roads, Weights::Any, 1), &["km", "could be the weight"]);
     assert!(read(&roads, Weights::Ignored, 1).is_ok());
-    for input in
-        [with_columns(roads, &["1", "2"]), by("event_day", "17,3\n"), by("lanes", "src,dst,cost\n1,2,3\n")]
-    {
+    for input in [
+        with_columns(roads, &["1", "2"]),
+        by("index", "src,dst\n1,2\n"),
+        by("lanes", "src,dst,cost\n1,2,3\n"),
+    ] {
         assert_eq!(edges(&input).len(), 2);
     }
     let graph = folder.write("edges", "1 2\n");
@@ -193,13 +195,48 @@ fn a_column_in_the_path_is_refused_where_the_files_leave_its_role_open() {
 }
 
 #[test]
-fn a_partition_by_time_needs_no_option_however_it_is_spelled() {
-    for start in ["eventDay=", "yyyymmdd=2024010", "pt=20240", "y=2024/m=1/d=", "y=2024/m="] {
-        let folder = Folder::new();
-        for end in [1, 2] {
-            folder.write(&format!("{start}{end}/data.csv"), "17,3\n");
+fn a_key_with_several_numbers_is_a_column_whatever_its_name() {
+    for start in ["day=", "eventDay=", "yyyymmdd=2024010", "y=2024/m=1/d=", "layover_minute=", "store_id="] {
+        let below = |text: &str| {
+            let folder = Folder::new();
+            for end in [1, 2] {
+                folder.write(&format!("{start}{end}/data.csv"), text);
+            }
+            (folder.input(""), folder)
+        };
+        let (named, _folder) = below("src,dst\n17,3\n");
+        assert_eq!(read(&named, Weights::Ignored, 1).unwrap().edges, [(17, 3, 1.0); 2], "{start}");
+        assert_bad_input(read(&named, Weights::Any, 1), &["could be the weight", "--columns src,dst"]);
+        assert_eq!(edges(&with_columns(named, &["src", "dst"])), [(17, 3, 1.0); 2]);
+        for (row, columns) in [("17,3\n", &["1", "2"][..]), ("17,3,1\n", &["1", "2", "3"])] {
+            let (unnamed, _folder) = below(row);
+            assert_bad_input(Listing::list(&unnamed), &["the source or the target", &columns.join(",")]);
+            assert_eq!(edges(&with_columns(unnamed, columns)), [(17, 3, 1.0); 2]);
         }
-        assert_eq!(edges(&folder.input("")), [(17, 3, 1.0); 2], "{start}");
+    }
+}
+
+#[test]
+fn a_second_column_is_the_weight_of_seeds_only_by_its_name_or_by_choice() {
+    let folder = Folder::new();
+    let weights = |header: &str, columns: &[&str]| {
+        let url = folder.write("seeds.csv", format!("{header}\n1,3\n2,5\n")).edges;
+        let columns = columns.iter().map(|&it| it.to_owned()).collect();
+        let seeds = Some(IdTable { url, columns, may_have_weights: true });
+        let rows = table_rows(&InputSpec { seeds, ..folder.write("edges", "1 2\n") }, VertexTable::Seeds)?;
+        Ok(Vec::from_iter(rows.into_iter().map(|(_, weight)| f64::from(weight))))
+    };
+    for header in ["id,weight", "user,weight", "id,value", "id,cost", "column0,column1"] {
+        assert_eq!(weights(header, &[]), Ok(vec![3.0, 5.0]), "{header}");
+    }
+    for header in ["id,topic", "topic,id", "id,index", "id,topic,year"] {
+        assert_bad_input(weights(header, &[]), &["--seed-columns id,WEIGHT", "--seed-columns id if"]);
+    }
+    assert_eq!(weights("id,topic", &["id", "topic"]), Ok(vec![3.0, 5.0]));
+    for (header, columns) in
+        [("id,topic", &["id"][..]), ("id,__null_dask_index__", &[]), ("id,Unnamed: 1", &[])]
+    {
+        assert_eq!(weights(header, columns), Ok(vec![1.0, 1.0]), "{header}");
     }
 }
 

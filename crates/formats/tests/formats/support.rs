@@ -12,6 +12,8 @@ use lockstep_formats::{
 };
 use lockstep_program::{Number, NumberKind, Property, PropertyOwner};
 use lockstep_protocol::{Ids, InputSpec, OutputFormat, VertexTable};
+use lockstep_store::Store;
+use lockstep_store::outputs::digest_of_files;
 use tempfile::TempDir;
 
 pub type Edge = (u64, u64, f64);
@@ -32,6 +34,14 @@ impl Folder {
         fs::create_dir_all(path.parent().unwrap()).unwrap();
         fs::write(path, content).unwrap();
         self.input(name)
+    }
+
+    /// Marks the files in `output` as a job does with those that it has written.
+    pub fn write_receipt(&self, output: &str) {
+        let store = Store::open(&self.input(output).edges).unwrap();
+        let parts = store.list("").unwrap();
+        let digest = digest_of_files(parts.iter().map(|part| (part.path.as_str(), part.bytes)));
+        store.put_labelled("_SUCCESS", &format!(r#"[0,{{"parts":{digest}}}]"#)).unwrap();
     }
 
     /// Runs `script` in this folder, with `duckdb`, `pl`, `pa` and `pq` imported.

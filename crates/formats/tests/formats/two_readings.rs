@@ -3,12 +3,8 @@
 
 use lockstep_formats::{Listing, Weights};
 use lockstep_protocol::{Ids, InputSpec};
-use lockstep_store::Store;
-use lockstep_store::outputs::digest_of_files;
 
-use crate::support::{
-    Folder, assert_bad_input, edges, read, spelled, string_edges, string_vertices, with_columns,
-};
+use crate::support::{Folder, assert_bad_input, edges, read, string_edges, string_vertices, with_columns};
 
 fn warnings(input: &InputSpec) -> String {
     Listing::list(input).unwrap().reading().warnings.concat()
@@ -112,123 +108,113 @@ fn a_sign_that_a_sound_input_can_have_too_is_reported() {
     assert!(warnings(&folder.input("spark")).contains("unfinished download"));
 }
 
-/// Fails unless the input is refused, is warned of, or has the edges that were `meant`.
-fn assert_noticed(text: &str, meant: &[(u64, u64, f64)]) {
+/// The manual lists these under what Lockstep cannot notice.
+#[test]
+fn a_valid_list_of_edges_is_read_whatever_its_writer_meant() {
     let folder = Folder::new();
-    let input = folder.write("edges.csv", text);
-    if let Ok(graph) = read(&input, Weights::Any, 1) {
-        assert!(graph.edges == meant || !warnings(&input).is_empty(), "it is read as another graph");
+    for (mistake, text, expected) in [
+        ("cut between lines", "src,dst\n1,2\n", &[(1, 2, 1.0)][..]),
+        ("a flipped bit", "src,dst\n1,3\n", &[(1, 3, 1.0)]),
+        ("a header of numbers", "1,2\n2,3\n", &[(1, 2, 1.0), (2, 3, 1.0)]),
+        ("vertices with coordinates", "1,40,73\n2,41,74\n", &[(1, 40, 73.0), (2, 41, 74.0)]),
+    ] {
+        let input = folder.write("node.csv", text);
+        assert_eq!((&edges(&input)[..], &*warnings(&input)), (expected, ""), "{mistake}");
     }
+    assert_eq!(
+        edges(&InputSpec { header: Some(true), ..folder.write("edges", "1,2\n2,3\n") }),
+        [(2, 3, 1.0)]
+    );
 }
 
 #[test]
-#[should_panic(expected = "read as another graph")]
-fn text_that_is_cut_between_two_lines_is_noticed() {
-    assert_noticed("src,dst\n1,2\n", &[(1, 2, 1.0), (2, 3, 1.0)]);
-}
-
-#[test]
-#[should_panic(expected = "read as another graph")]
-fn a_header_of_numbers_above_small_ids_is_noticed() {
-    assert_noticed("1,2\n2,3\n", &[(2, 3, 1.0)]);
-}
-
-#[test]
-#[should_panic(expected = "read as another graph")]
-fn a_bit_that_turns_one_digit_into_another_is_noticed() {
-    assert_noticed("src,dst\n1,3\n", &[(1, 2, 1.0)]);
-}
-
-#[test]
-#[should_panic(expected = "read as another graph")]
-fn an_id_that_is_rounded_to_a_round_one_beside_its_neighbours_is_noticed() {
+fn an_id_that_may_be_rounded_to_a_power_of_ten_is_refused() {
     // C's `%g` writes both 1000000 and 1000001 so.
-    assert_noticed("src,dst\n999999,1e+06\n", &[(999_999, 1_000_001, 1.0)]);
-}
-
-#[test]
-#[should_panic(expected = "read as another graph")]
-fn a_part_without_names_is_compared_with_every_header_of_its_table() {
     let folder = Folder::new();
-    folder.write("tuesday/0.csv", "target,source\n12,11\n");
-    folder.write("tuesday/1.csv", "13,12\n");
-    assert_bad_input(read(&folder.input(""), Weights::Any, 1), &["same header"]);
-    folder.write("monday/0.csv", "source,target\n10,11\n");
-    if let Ok(graph) = read(&folder.input(""), Weights::Any, 1) {
-        assert!(graph.edges.contains(&(12, 13, 1.0)), "it is read as another graph");
-    }
+    let input = folder.write("edges.csv", "src,dst\n999999,1e+06\n7,999999\n");
+    assert_bad_input(read(&input, Weights::Any, 1), &["may have been rounded", "scipen"]);
 }
 
-/// Reads string vertices from a folder whose files are named as those of a job's output.
-fn vertices_in_parts(parts: &[&str]) -> lockstep_formats::Result<Vec<String>> {
+fn edges_in_parts(parts: &[&str]) -> lockstep_formats::Result<usize> {
     let folder = Folder::new();
     for (number, text) in parts.iter().enumerate() {
-        folder.write(&format!("pages/part-0000{number}.csv"), text);
+        folder.write(&format!("part-{number:05}-c000.csv"), text);
     }
-    folder.write("pages/_SUCCESS", "");
-    let vertices = Some(folder.input("pages").edges);
-    string_vertices(InputSpec { vertices, ..folder.write("edges.csv", "src,dst\na,b\n") })
+    let found = read(&folder.input(""), Weights::Any, 3)?.edges;
+    assert!(found.iter().all(|edge| (edge.0, edge.1) == (11, 12)), "{parts:?} gave {found:?}");
+    Ok(found.len())
 }
 
 #[test]
-fn a_word_above_numbers_in_the_first_part_is_no_row_of_an_output() {
-    for first in ["url,5\na,1\n", "url,b\na,b\n", "url,x\na,y\n", "url,1\na,y\n"] {
-        assert_eq!(vertices_in_parts(&[first, "b,2\n"]).unwrap(), ["url", "a", "b"]);
+fn a_part_without_names_is_compared_with_every_header_of_its_table() {
+    let (usual, reversed, bare) = ("source,target\n11,12\n", "target,source\n12,11\n", "11,12\n");
+    for [one, other, last] in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        let in_order = |parts: [&str; 3]| edges_in_parts(&[parts[one], parts[other], parts[last]]);
+        for odd in [reversed, "target,source\n", "year,source,target\n", "# target,source\n"] {
+            assert_bad_input(in_order([usual, odd, bare]), &["--columns"]);
+        }
+        let weighted = ["src,dst,cost\n11,12,1\n", "src,dst,length\n11,12,1\n", "11,12,1\n"];
+        assert_bad_input(in_order(weighted), &["same header"]);
+        assert_eq!(in_order([usual, "src,dst\n11,12\n", bare]), Ok(3));
+        assert_eq!(in_order([usual, reversed, "target,source\n"]), Ok(2));
     }
-    for rows in ["a,1\n", "", "a,1\nc,\n", "a,NA\n"] {
-        assert_bad_input(
-            vertices_in_parts(&[&format!("url,clicks\n{rows}"), "b,2\n"]),
-            &["could be a header"],
+}
+
+#[test]
+fn a_part_that_the_listing_has_not_seen_is_held_to_the_others() {
+    let with = |changes: &[(usize, &'static str)]| {
+        let mut parts = ["source,target\n11,12\n"; 300];
+        changes.iter().for_each(|&(at, text)| parts[at] = text);
+        edges_in_parts(&parts)
+    };
+    let (reversed, bare) = ("target,source\n12,11\n", "11,12\n");
+    assert_eq!(with(&[(100, reversed)]), Ok(300));
+    assert_eq!(with(&[(1, bare), (200, bare)]), Ok(300));
+    assert_bad_input(with(&[(1, bare), (100, reversed)]), &["part-00100", "same header"]);
+    assert_bad_input(with(&[(100, reversed), (200, bare)]), &["part-00200", "no header"]);
+}
+
+#[test]
+fn string_ids_in_parts_without_a_receipt_need_their_columns_chosen() {
+    for (parts, column, expected) in [
+        (&["name,2023,2024\na,1,2\n"][..], "name", &["a"][..]),
+        (&["url,clicks\na,1\n", "url,clicks\nb,2\n"], "url", &["a", "b"]),
+        (&["id,value\nv1,v2\n"], "id", &["v1"]),
+        (&["id,value\nv1,v2\n"], "position:1", &["id", "v1"]),
+        (&["node,c\nv1,v2\n"], "position:1", &["node", "v1"]),
+        (&["node,c\na,a\n", "b,b\n", "c,c\n"], "position:1", &["node", "a", "b", "c"]),
+        (&["url,5\na,1\n", "b,2\n"], "position:1", &["url", "a", "b"]),
+    ] {
+        let folder = Folder::new();
+        for (number, text) in parts.iter().enumerate() {
+            folder.write(&format!("pages/part-0000{number}.csv"), text);
+        }
+        folder.write("pages/_SUCCESS", "");
+        let (url, bare) = (Some(folder.input("pages").edges), folder.write("edges.csv", "src,dst\na,b\n"));
+        let input = InputSpec { vertices: url.clone(), ..bare.clone() };
+        assert_bad_input(string_vertices(input.clone()), &["receipt", "--vertex-column position:1"]);
+        assert_bad_input(string_edges(InputSpec { labels: url, ..bare }), &["receipt", "--initial-columns"]);
+        assert_eq!(
+            string_vertices(InputSpec { vertex_column: Some(column.into()), ..input }).unwrap(),
+            expected
         );
     }
 }
 
 #[test]
-fn a_copied_output_does_not_lose_a_first_row_that_has_a_well_known_name() {
-    assert_eq!(vertices_in_parts(&["node,b\na,a\n", "b,b\n"]).unwrap(), ["node", "a", "b"]);
-    assert_bad_input(vertices_in_parts(&["node,c\na,a\n", "b,b\n", "c,c\n"]), &["node,c", "position:1"]);
-    for (header, again) in [("id,value\n", ""), ("id,c\n", "id,c\n")] {
-        let folder = Folder::new();
-        folder.write("out/part-00000.csv", format!("{header}v1,v1\n"));
-        folder.write("out/part-00001.csv", format!("{again}v2,v1\n"));
-        folder.write("out/_SUCCESS", "");
-        let labels = Some(folder.input("out").edges);
-        let input = InputSpec { labels, ids: Ids::String, ..folder.write("edges.csv", "src,dst\n") };
-        assert_eq!(spelled(&input).unwrap().0, ["v1|v1|1", "v2|v1|1"]);
-    }
-}
-
-#[test]
-#[should_panic(expected = "read as another graph")]
-fn a_header_of_years_in_a_folder_like_an_output_is_noticed() {
-    if let Ok(vertices) = vertices_in_parts(&["name,2023,2024\na,1,2\n"]) {
-        assert!(vertices == ["a"], "it is read as another graph");
-    }
-}
-
-#[test]
 fn a_receipt_shows_that_a_first_line_is_a_row() {
-    let (folder, name, rows) = (Folder::new(), "part-00000.csv", "node,c\nv1,v2\n");
-    folder.write(&format!("out/{name}"), rows);
-    let receipt = format!(r#"[0,{{"parts":{}}}]"#, digest_of_files([(name, rows.len())].into_iter()));
-    Store::open(&folder.input("out").edges).unwrap().put_labelled("_SUCCESS", &receipt).unwrap();
+    let (folder, name, rows) = (Folder::new(), "out/part-00000.csv", "node,c\nv1,v2\n");
+    folder.write(name, rows);
+    folder.write_receipt("out");
     let vertices_at = |url: &str| {
         let vertices = Some(folder.input(url).edges);
-        string_vertices(InputSpec { vertices, ..folder.write("edges.csv", "src,dst\na,b\n") }).unwrap()
+        string_vertices(InputSpec { vertices, ..folder.write("edges.csv", "src,dst\na,b\n") })
     };
-    for url in ["out", "out/part-*", "out/part-00000.csv"] {
-        assert_eq!(vertices_at(url), ["node", "v1"]);
+    for url in ["out", "out/part-*", name] {
+        assert_eq!(vertices_at(url).unwrap(), ["node", "v1"]);
     }
     folder.write("out/notes.txt", "Monday's run\n");
-    assert_eq!(vertices_at("out/part-*"), ["node", "v1"]);
-    folder.write(&format!("out/{name}"), format!("id,value\n{rows}"));
-    assert_eq!(vertices_at("out/part-*"), ["node", "v1"]);
-}
-
-#[test]
-#[should_panic(expected = "read as another graph")]
-fn the_first_row_of_a_copied_output_of_one_part_is_kept() {
-    if let Ok(vertices) = vertices_in_parts(&["node,c\nv1,v2\n"]) {
-        assert!(vertices == ["node", "v1"], "it is read as another graph");
-    }
+    assert_eq!(vertices_at("out/part-*").unwrap(), ["node", "v1"]);
+    folder.write(name, format!("id,value\n{rows}"));
+    assert_bad_input(vertices_at("out/part-*"), &["receipt"]);
 }

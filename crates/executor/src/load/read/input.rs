@@ -55,7 +55,8 @@ impl Input {
         both_ways: bool,
     ) -> Result<Input> {
         let listing = read_listing(assignment, store, job)?;
-        let mut reader = Reader::new(&listing, &job.spec.input, weights).map_err(failure::of_input)?;
+        let open = if job.spec.prepare.is_some() { Reader::for_a_copy } else { Reader::new };
+        let mut reader = open(&listing, &job.spec.input, weights).map_err(failure::of_input)?;
         if has_undirected_program(job, both_ways) {
             listing.check_fit_for_undirected_program().map_err(failure::of_input)?;
             reader = reader.for_undirected_program();

@@ -6,7 +6,6 @@
 
 mod commits;
 mod exports;
-mod keys;
 pub(super) mod mixtures;
 pub(super) mod partitions;
 pub(super) mod parts;

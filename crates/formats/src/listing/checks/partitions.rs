@@ -1,16 +1,19 @@
 //! Hive-style partitions, such as `src=5/`, on a column that the graph needs.
 //!
 //! Spark and Arrow leave a partition's column out of its files, and Lockstep does not read values from paths.
-//! The remaining columns could then pass for the source and the target, or the weights could be lost.
+//! The remaining columns could then pass for the source and the target, or the weights could be lost. So a key that takes
+//! several numbers counts as a column like any other, whatever its name.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use lockstep_protocol::{Ids, InputSpec, VertexTable};
+use percent_encoding::percent_decode_str;
 
-use super::keys::{Pair, keys_in, possible_ids, possible_values, possible_weights};
 use super::role::Role;
 use crate::file::{GLANCE_BYTES, InputFile};
 use crate::listing::find::FileSet;
+use crate::listing::path_names::split_path;
 use crate::reader::columns::{Request, Table};
 use crate::reader::names;
 use crate::reader::opened::Opened;
@@ -21,16 +24,24 @@ use crate::{Error, Result, Weights, recognise};
 const END_WORDS: &str = "follower followee following followed sender receiver recipient caller callee citing cited parent \
                          child payer payee buyer seller referrer referer";
 
-/// Returns a key that may be a column of data: it is among a path's `candidates`, has several numbers, and is not in the `schema`.
-fn unknown_column(set: &FileSet, schema: &Schema, candidates: fn(&str) -> Vec<Pair<'_>>) -> Option<String> {
+/// A key and its value.
+type Pair<'a> = [Cow<'a, str>; 2];
+
+/// Returns those of the folders in a path. Writers escape them as in a URL.
+fn keys_in(path: &str) -> impl Iterator<Item = Pair<'_>> {
+    let pairs = split_path(path).0.split('/').filter_map(|folder| folder.split_once('='));
+    pairs.map(|(key, value)| [key, value].map(|it| percent_decode_str(it).decode_utf8_lossy()))
+}
+
+/// Returns the keys that take several numbers and are not in the `schema`. One may come more than once.
+fn further_columns<'a>(set: &'a FileSet, schema: &'a Schema) -> impl Iterator<Item = String> {
     let mut first_values = BTreeMap::new();
-    let mut all = set.files.iter().flat_map(|file| candidates(&file.path));
-    let [key, _] = all.find(|[key, value]| {
-        value.parse::<f64>().is_ok()
-            && first_values.entry(key.clone()).or_insert_with(|| value.clone()) != value
-            && schema.position_of(key).is_none()
-    })?;
-    Some(key.into_owned())
+    set.files.iter().flat_map(|file| keys_in(&file.path)).filter_map(move |[key, value]| {
+        let is_a_column = value.parse::<f64>().is_ok()
+            && *first_values.entry(key.clone()).or_insert_with(|| value.clone()) != value
+            && schema.position_of(&key).is_none();
+        is_a_column.then(|| key.into_owned())
+    })
 }
 
 fn only_in_the_path(set: &FileSet, key: &str, role: &str, option: &str) -> String {
@@ -44,27 +55,24 @@ fn only_in_the_path(set: &FileSet, key: &str, role: &str, option: &str) -> Strin
 /// Fails if a column in the path could be an end of the edges. If it could be their weight, this returns the refusal for a
 /// job that uses weights.
 pub(in crate::listing) fn check_edges(set: &FileSet, schema: &Schema, ids: Ids) -> Result<Option<String>> {
-    let could_be_an_end = |key: &str| {
-        let option =
-            if schema.describe(Table::Edges.roles()).len() < 3 { "--columns 1,2" } else { "--columns 1,2,3" };
-        Err(Error::BadInput(only_in_the_path(set, key, "the source or the target", option)))
-    };
+    let has_weights = schema.describe(Table::Edges.roles()).len() >= 3;
     let names_an_end = |[key, value]: &Pair<'_>| {
         let key = key.to_ascii_lowercase().replace(['_', '-', ' '], "");
         END_WORDS.split(' ').any(|word| word == key.strip_suffix("id").unwrap_or(&key))
             && (ids.are_strings() || value.parse::<i128>().is_ok())
     };
-    if let Some([key, _]) = schema.file_without_names().and_then(|url| keys_in(url).find(names_an_end)) {
-        return could_be_an_end(&key);
+    let end = schema.file_without_names().and_then(|url| {
+        let named = keys_in(url).find(names_an_end).map(|[key, _]| key.into_owned());
+        named.or_else(|| further_columns(set, schema).next())
+    });
+    if let Some(key) = end {
+        let option = if has_weights { "--columns 1,2,3" } else { "--columns 1,2" };
+        return Err(Error::BadInput(only_in_the_path(set, &key, "the source or the target", option)));
     }
-    if schema.describe(Table::Edges.roles()).len() >= 3 {
-        return Ok(None);
-    }
-    if let Some(key) = schema.file_without_names().and_then(|_| unknown_column(set, schema, possible_ids)) {
-        return could_be_an_end(&key);
-    }
-    let key = unknown_column(set, schema, possible_weights);
-    Ok(key.map(|key| only_in_the_path(set, &key, "the weight", "--columns SOURCE,TARGET")))
+    let weight = further_columns(set, schema).find(|key| !names::is_edge_label(key)).filter(|_| !has_weights);
+    let name = |at: usize| schema.names.get(schema.positions[at]).map_or("", String::as_str);
+    Ok(weight
+        .map(|key| only_in_the_path(set, &key, "the weight", &format!("--columns {},{}", name(0), name(1)))))
 }
 
 /// Fails if a column in the path could hold the weights of seeds, or initial values or labels.
@@ -83,7 +91,7 @@ pub(in crate::listing) fn check_values(set: &FileSet, schema: &Schema, table: Ve
     // A folder above the table counts only if another column would take the place of its key.
     let path = if name.is_some() { &chosen[0].file } else { &set.files[0].path };
     let well_known = keys_in(path).find(|[key, _]| is_value(key)).map(|[key, _]| key.into_owned());
-    let key = well_known.or_else(|| unknown_column(set, schema, possible_values));
+    let key = well_known.or_else(|| further_columns(set, schema).next());
     key.map_or(Ok(()), |key| {
         Err(Error::BadInput(only_in_the_path(set, &key, "what the job needs of each id", option)))
     })

@@ -178,26 +178,31 @@ fn digest(set: &FileSet) -> u64 {
     digest_of_files(set.files.iter().map(|file| (file.path.as_str(), file.bytes)))
 }
 
-/// Whether a receipt shows that the parts in the `folder`, which holds the files of the `set`, are as a job has written them.
-pub(crate) fn matches_receipt(set: &FileSet, folder: &str) -> Result<bool> {
+/// Whether the files of the `set` are parts in one folder, and a receipt shows that those are as a job has written them.
+pub(in crate::listing) fn matches_receipt(set: &FileSet) -> Result<bool> {
+    let urls = Vec::from_iter(set.with_whole_urls().map(|file| file.path));
+    let folder = split_path(&urls[0]).0;
+    if !urls.iter().map(|url| split_path(url)).all(|(own, name)| own == folder && is_own(name)) {
+        return Ok(false);
+    }
     let Some(recorded) = digest_in_receipt(set, folder)? else { return Ok(false) };
     match FileSet::find(folder) {
         Err(outage @ Error::Unavailable(_)) => Err(outage),
         whole => Ok(whole.is_ok_and(|mut whole| {
-            whole.files.retain(is_own);
+            whole.files.retain(|file| is_own(&file.path));
             digest(&whole) == recorded
         })),
     }
 }
 
-/// Whether the file is named as a job names its parts.
-fn is_own(file: &Object) -> bool {
-    is_named_as_a_part(&format!("/{}", file.path))
-        && file.path.split_once('.').is_some_and(|(_, ending)| ["parquet", "tsv", "csv"].contains(&ending))
+/// Whether a job names its parts so.
+fn is_own(name: &str) -> bool {
+    is_named_as_a_part(&format!("/{name}"))
+        && name.split_once('.').is_some_and(|(_, ending)| ["parquet", "tsv", "csv"].contains(&ending))
 }
 
 fn differs_from_receipt(set: &FileSet, all: &[Object]) -> Result<bool> {
-    if find(all, SUCCESS).is_none() || !set.files.iter().all(is_own) {
+    if find(all, SUCCESS).is_none() || !set.files.iter().all(|file| is_own(&file.path)) {
         return Ok(false);
     }
     Ok(digest_in_receipt(set, &set.root)?.is_some_and(|recorded| recorded != digest(set)))

@@ -13,9 +13,9 @@ use regex::Regex;
 use super::mixtures::{ADVICE, stem};
 use super::parts::write_of;
 use crate::file::encoding::Encoding;
+use crate::listing::decision::own_schema;
 use crate::listing::find::FileSet;
 use crate::listing::path_names::split_path;
-use crate::listing::variants::named_schema;
 use crate::reader::columns::{Request, Table};
 use crate::reader::names;
 use crate::{Error, Result, Weights};
@@ -123,7 +123,7 @@ fn has_a_header_of_edges(
     is_strong: bool,
 ) -> Result<bool> {
     let stores = set.open()?;
-    let header = |file| named_schema(stores.file(file), request).map(|it| it.unwrap_or_default().names);
+    let header = |file| own_schema(stores.file(file), request).map(|it| it.unwrap_or_default().names);
     let (own, others) = (header(file)?, header(other)?);
     let names_the_ends = request.is_named_by(&Vec::from_iter(own.iter().map(String::as_str)));
     let further = Vec::from_iter(own.iter().filter(|name| !others.contains(name)));

@@ -24,7 +24,7 @@ fn seeds_are_read_with_or_without_weights_or_refused_with_advice() {
         ("a.txt", "1\n2\n2\n", "", "0.5"),
         ("b.tsv", "1\t3\n2\t1\n3\t0\n", "", "0.75"),
         ("twice.tsv", "1\t3\n2\t1\n1\t3.0\n", "", "0.75"),
-        ("c.csv", "trust,id\n0.75,1\n0.25,2\n", "", "0.75"),
+        ("c.csv", "trust,id\n0.75,1\n0.25,2\n", "--seed-columns id,trust", "0.75"),
         ("d.csv", "id,name\n1,a\n2,b\n", "--seed-columns id", "0.5"),
         ("e.csv", "id,a,b\n1,1,1\n2,1,3\n", "--seed-columns id,b", "0.25"),
         ("f.txt", "1\n77\n-5\n2\n", "--missing-seeds skip", "0.5"),
@@ -41,6 +41,7 @@ fn seeds_are_read_with_or_without_weights_or_refused_with_advice() {
         ("l.csv", "id,name\n1,a\n", "", "--seed-columns"),
         ("m.csv", "id,a,b\n1,1,1\n", "", "--seed-columns"),
         ("n.csv", "id\n", "", "has no rows"),
+        ("o.csv", "trust,id\n0.75,1\n", "", "--seed-columns id,WEIGHT"),
     ] {
         let question = question(name, text, options);
         let outcome = cluster.lockstep(&format!("submit {question} --output out-{name} --job-id job-{name}"));

@@ -1,0 +1,125 @@
+//! Decides how a table is read. That is done once, when it is listed, and gives the table's [`Schema`].
+//!
+//! A worker sees only its own files, and checks each against that schema. So the schema has whatever takes more than one file
+//! to know: whether a job has written the table, whether some part lacks a header, and what its numbers are called.
+
+use std::collections::HashMap;
+use std::sync::OnceLock;
+
+use lockstep_store::Object;
+use rayon::prelude::*;
+
+use super::checks::parts::{matches_receipt, write_of};
+use super::find::{FileSet, at_once};
+use crate::file::InputFile;
+use crate::file::encoding::Encoding;
+use crate::reader::batch::NumberOf;
+use crate::reader::columns::{Request, Table};
+use crate::reader::names::is_named_as_a_part;
+use crate::reader::opened::Opened;
+use crate::reader::schema::Schema;
+use crate::recognise::Format;
+use crate::text::Text;
+use crate::{Error, Result, Room};
+
+/// A few are enough, since a file that agrees with one that is not vague settles all.
+const MOST_VARIANTS: usize = 16;
+/// In a table of more files, the first two parts of each write stand for the rest. The second shows whether the header is repeated.
+const MOST_FILES_ALL_SEEN: usize = 256;
+
+/// Returns the schema of the table, unless it has neither a header nor a row. `first` reads its files until one gives a schema.
+pub(crate) fn decide(
+    set: &FileSet,
+    request: &Request,
+    first: impl FnOnce() -> Result<Option<Schema>>,
+) -> Result<Option<Schema>> {
+    if let Some(schema) = schema_of_output(set, request)? {
+        return Ok(Some(schema));
+    }
+    first()?.map(|schema| with_other_files(schema, set, request)).transpose()
+}
+
+/// A job writes text without a header, and with string ids any of its rows may look like one. Other writers name their files
+/// as a job does, so only the job's receipt tells the two apart.
+fn schema_of_output(set: &FileSet, request: &Request) -> Result<Option<Schema>> {
+    if request.table == Table::Edges || !request.ids.are_strings() || request.gives_names() {
+        return Ok(None);
+    }
+    let is_a_part = |file: &&Object| {
+        file.bytes > 0
+            && is_named_as_a_part(&set.url_of(file))
+            && Encoding::from_name(&file.path) != Encoding::Parquet
+    };
+    let Some(part) = set.files.iter().find(is_a_part) else { return Ok(None) };
+    let file = InputFile { is_glance: true, ..set.open()?.file(part) };
+    if matches_receipt(set)? {
+        let delimiter = if file.url.ends_with(".csv") { b',' } else { b'\t' };
+        let request = Request { written_with: Some(delimiter), ..request.clone() };
+        read_top(&file, Opened::for_request(&request, &file, false)?, &request)?;
+        return Ok(request.schema.into_inner());
+    }
+    if request.names.is_empty() {
+        return Err(Error::BadInput(format!(
+            "{} is named like a job's output, but no job's receipt vouches for it, so its first line could be a header or a \
+             row; {}",
+            file.url,
+            request.table.header_advice()
+        )));
+    }
+    Ok(None)
+}
+
+/// Adds to the `schema` of a table's first file those of others, where two files could agree with it and not with each other.
+fn with_other_files(mut schema: Schema, set: &FileSet, request: &Request) -> Result<Schema> {
+    let do_names_decide = request.names.is_empty();
+    let is_vague =
+        schema.is_vague(request.table.id_columns(), do_names_decide && request.header != Some(false));
+    let seeks_unnamed =
+        do_names_decide && request.header != Some(true) && schema.file_without_names().is_none();
+    let (stores, mut counts) = (set.open()?, HashMap::new());
+    let files = Vec::from_iter(set.files.iter().filter(|file| {
+        let url = set.url_of(file);
+        let may_differ = (is_vague || seeks_unnamed) && Encoding::from_name(&url) != Encoding::Parquet;
+        let count = counts.entry(write_of(&url)).or_insert(0);
+        *count += usize::from(file.bytes > 0);
+        let is_needed =
+            is_vague && *count == 1 || may_differ && (*count <= 2 || set.files.len() <= MOST_FILES_ALL_SEEN);
+        is_needed && file.bytes > 0 && url != schema.file
+    }));
+    let look = |file: &&Object| own_schema(stores.file(file), request).transpose();
+    let found: Result<Vec<_>> = at_once(files.len(), || files.par_iter().filter_map(look).collect())?;
+    for other in found? {
+        let is_new = !schema.variants.iter().any(|it| it.has_the_columns_of(&other));
+        let is_wanted = match other.file_without_names() {
+            Some(_) => seeks_unnamed,
+            None => is_vague && schema.variants.len() < MOST_VARIANTS,
+        };
+        if is_new && is_wanted {
+            schema.variants.push(other);
+        }
+    }
+    Ok(schema)
+}
+
+/// Returns a file's own schema, if the `request` can choose among its columns.
+pub(super) fn own_schema(file: InputFile, request: &Request) -> Result<Option<Schema>> {
+    let file = InputFile { is_glance: true, room: Room::for_a_look(), ..file };
+    let request = Request { schema: OnceLock::new(), ..request.clone() };
+    match Opened::read(&file, false).and_then(|opened| read_top(&file, opened, &request)) {
+        Err(outage @ Error::Unavailable(_)) => Err(outage),
+        // Whoever reads the rows reports a file that cannot be read.
+        _ => Ok(request.schema.into_inner()),
+    }
+}
+
+/// Gives the `request` the schema of the file, if that has a header or a row.
+pub(crate) fn read_top(file: &InputFile, opened: Opened, request: &Request) -> Result<()> {
+    let strings = request.ids.are_strings().then_some::<NumberOf>(&|_| 0);
+    match opened {
+        Opened::Text { format: Format::Declared(_), .. } => Ok(()),
+        Opened::Text { encoding, first_bytes, .. } => {
+            Text { file, encoding, request, strings }.read_top(first_bytes)
+        }
+        Opened::Parquet(footer) => footer.table_columns(&file.url, request, strings).map(drop),
+    }
+}
