@@ -9,9 +9,6 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A reader that renames `_SUCCESS` between two looks of the leader can fail the job](reader-that-acts-between-two-looks-loses-the-answer.md)
 - [An input in the store is not followed when it moves, or is followed to a path that the workers lack](inputs-in-a-store-are-followed-to-the-wrong-place.md)
 - [Three bugs of the leader](three-open-bugs-of-the-leader.md)
-- [Damage to a file without checksums gives another graph](damage-without-a-checksum-gives-another-graph.md)
-- [An incomplete input gives a finished job](incomplete-input-gives-a-done-job.md)
-- [A header of numbers, an index or a narrow matrix is read as edges](input-with-a-second-reading-is-another-graph.md)
 - [A restored store cancels a job whose output has `_SUCCESS`](restored-store-cancels-a-finished-job.md)
 - [A leader confirmed a job behind a hole in the log](job-is-confirmed-behind-a-hole.md)
 - [A reader that empties a bucket's folder at the marker can get the answer twice, or fail the job](reader-that-empties-a-bucket-at-the-marker.md)
@@ -27,22 +24,15 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A launcher can found a second store on a node that lacks the disk](launcher-founds-a-second-store.md)
 - [A coordinator on a new machine accepts a replaced secret that a restore has brought back](new-machine-accepts-a-replaced-secret.md)
 - [An upgrade starts a job over, and two kinds of notice cost a rollback](some-planned-departures-cost-work.md)
-- [A list of vertices, or a weight in the path, goes unnoticed under some names](some-names-of-vertices-and-weights-go-unnoticed.md)
-- [The weights in a Series of seeds became ids if its ids were 0, 1, 2 and so on](weights-of-the-first-ids-in-a-series-become-ids.md)
 - [A sound machine is moved out if the job's messages fill its link from the first moment](a-full-link-passes-for-a-slow-one.md)
-- [A table's header passes for the first row of a job's output](a-header-passes-for-the-first-row-of-an-output.md)
 - [A job that cannot write its output holds up the whole queue](a-job-that-cannot-write-holds-up-the-queue.md)
 - [A job that lacks only scratch space is refused late in its load](a-lack-of-scratch-space-is-noticed-late.md)
 - [A lost reply from S3 leaves an incomplete upload](a-lost-reply-leaves-an-incomplete-upload.md)
 - [A worker that gets no processor time for a failure timeout is taken for lost](a-starved-worker-is-taken-for-lost.md)
-- [An empty partition of a PySpark frame is called missing](an-empty-partition-of-a-frame-is-called-missing.md)
 - [An old copy of the input fails a job on a cluster's only machine](an-old-input-fails-a-job-on-the-only-machine.md)
 - [A failed job keeps its `_SUCCESS` while the storage refuses to remove it](failed-job-keeps-a-marker-that-it-may-not-remove.md)
-- [A header in a file of its own is ignored, and the parts beside it are read against it](header-in-a-file-of-its-own-is-ignored.md)
-- [Ids that were rounded to a few digits and an exponent are merged](rounded-ids-with-an-exponent-are-merged.md)
 - [Parts on S3 have no checksum, so a move vouches for another job's output](uploaded-parts-have-no-checksum.md)
 - [The loss of the log's end went unnoticed if the beacons were lost too](lost-end-of-the-log-without-beacons.md)
-- [The first row of an output passes for a header](the-first-row-of-an-output-passes-for-a-header.md)
 - [A client names its files by the leader's mount, which a move has retired](a-client-follows-a-leader-to-a-retired-url.md)
 - [A client translates to a store's former place if the user may not read that](a-client-translates-to-a-place-that-is-locked.md)
 - [A backup passes for a store that was moved before moves were counted](a-move-that-was-not-counted-lets-a-backup-pass.md)
@@ -52,12 +42,19 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A client on another mount takes an unchanged input for changed](an-input-on-another-mount-passes-for-changed.md)
 - [A worker that is too small for a job keeps it trying a checkpoint](a-small-worker-vouches-for-a-checkpoint.md)
 
+## Documented limits
+
+- [An incomplete input gives a finished job](incomplete-input-gives-a-done-job.md)
+- [Damage to a file without checksums gives another graph](damage-without-a-checksum-gives-another-graph.md)
+- [A header of numbers, an index or a narrow matrix is read as edges](input-with-a-second-reading-is-another-graph.md)
+
 ## Late recovery
 
 - [A silent executor made its machine a suspect](silent-executor-made-its-machine-a-suspect.md)
 
 ## Lost data
 
+- [The first row of an output passes for a header](the-first-row-of-an-output-passes-for-a-header.md)
 - [A coordinator that starts while its store's disk is away uses the folder under it, unless `/etc/fstab` lists the disk](unlisted-disk-of-a-store-is-not-missed.md)
 - [A line of `/etc/fstab` guards nothing if it names its point through a link on an unrelated network mount](fstab-link-on-another-mount-is-overlooked.md)
 - [A line of `/etc/fstab` guarded nothing if it named its mount point through a link, or had no options](fstab-line-through-a-link-is-overlooked.md)
@@ -140,6 +137,12 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Wrong answers
 
+- [Ids that were rounded to a few digits and an exponent are merged](rounded-ids-with-an-exponent-are-merged.md)
+- [A list of vertices, or a weight in the path, goes unnoticed under some names](some-names-of-vertices-and-weights-go-unnoticed.md)
+- [A header in a file of its own is ignored, and the parts beside it are read against it](header-in-a-file-of-its-own-is-ignored.md)
+- [A table's header passes for the first row of a job's output](a-header-passes-for-the-first-row-of-an-output.md)
+- [The weights in a Series of seeds became ids if its ids were 0, 1, 2 and so on](weights-of-the-first-ids-in-a-series-become-ids.md)
+- [Any second column became the weights of seeds](a-second-column-becomes-the-weights-of-seeds.md)
 - [A job reads an old copy of its input under a missing mount that no coordinator has seen](unsighted-mount-uncovers-an-old-input.md)
 - [A job read what a missing mount uncovered, if the mount lay above its whole input or behind a link deep within it](missing-mount-uncovers-an-old-input.md)
 - [A job answered for a part of its graph if one of its input's disks was not mounted](input-on-a-missing-disk-is-left-out.md)
@@ -641,6 +644,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Other broken promises
 
+- [An empty partition of a PySpark frame is called missing](an-empty-partition-of-a-frame-is-called-missing.md)
 - [A glob with a slash and a class between braces is held up by a disk that it cannot reach](intricate-glob-waits-for-an-unrelated-disk.md)
 - [A job failed, and could lose `_SUCCESS`, if a reader had worked in its whole output before it was done](marker-taken-from-a-whole-output.md)
 - [An input that was named through a link was refused although all of its disks were mounted](input-through-a-link-waits-for-a-mounted-disk.md)
