@@ -7,6 +7,8 @@ use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{self, UnixListener};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::sync::OnceLock;
@@ -60,6 +62,7 @@ pub struct S3Server {
     address: SocketAddr,
     folder: TempDir,
     buckets_made: AtomicU32,
+    _ports: UnixListener,
 }
 
 impl S3Server {
@@ -127,7 +130,7 @@ impl S3Server {
         let mut command = Command::new("sh");
         command.args(["-c", WATCHED, "sh"]).arg(std::path::absolute(weed())?);
         command.args(["-logtostderr", "server"]).args(FLAGS);
-        let ports = free_ports(2 * SERVICES.len());
+        let (ports, reservation) = reserve_ports(2 * SERVICES.len());
         for (service, ports) in SERVICES.iter().zip(ports.chunks(2)) {
             command.arg(format!("-{service}.port={}", ports[0]));
             command.arg(format!("-{service}.port.grpc={}", ports[1]));
@@ -140,7 +143,7 @@ impl S3Server {
         command.current_dir(folder.path()).process_group(0);
         let process = command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log).spawn()?;
         let address = (Ipv4Addr::LOCALHOST, ports[0]).into();
-        Ok(S3Server { process, address, folder, buckets_made: AtomicU32::new(0) })
+        Ok(S3Server { process, address, folder, buckets_made: AtomicU32::new(0), _ports: reservation })
     }
 
     fn wait_until_ready(&mut self) -> bool {
@@ -179,7 +182,18 @@ impl Drop for S3Server {
 }
 
 /// Chooses below the range that the kernel hands out, where no outgoing connection will land.
-fn free_ports(count: usize) -> Vec<u16> {
-    let first = 10_000 + (RandomState::new().hash_one(()) % 20_000) as u16;
-    (first..).filter(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok()).take(count).collect()
+///
+/// A server takes seconds to bind its ports. So a socket that is named after their block keeps the servers of other
+/// test processes away, whose answers would pass for its own.
+fn reserve_ports(count: usize) -> (Vec<u16>, UnixListener) {
+    loop {
+        let first = 10_000 + (RandomState::new().hash_one(()) as usize % (20_000 / count)) * count;
+        let ports = Vec::from_iter((first..first + count).map(|port| port as u16));
+        let name = net::SocketAddr::from_abstract_name(format!("lockstep-s3-{first}")).expect("it is short");
+        if let Ok(reservation) = UnixListener::bind_addr(&name)
+            && ports.iter().all(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok())
+        {
+            return (ports, reservation);
+        }
+    }
 }
