@@ -7,6 +7,21 @@ The fleet has [its own page](fleet.md), as do [16 machines](sixteen-machines.md)
 
 The testers, readers and reviewers whom these pages and the audit mention were language models.
 
+## Twelve decisions that explain the design
+
+1. [The store decides.](log-and-leadership.md) A numbered, create-only log orders every decision, so no promise rests on a clock or a lease.
+2. [Control is pure state machines,](state-machines.md) so [a seeded simulator](simulator.md) runs the code that ships.
+3. [Partitions are ranges of ids, and hubs are split,](placement.md) which keeps a crawl's locality and evens out its skew.
+4. [The exchange is planned once,](edge-layout.md) and a superstep then ships bare values.
+5. [The barrier travels with the data,](exchange.md) and no coordinator is on a superstep's path.
+6. [A machine's workers combine their values](machines.md) before those cross the network, [by row and column](relays.md).
+7. [Edges lie on a tape of pages,](tape.md) so one edge loop serves memory and disk.
+8. [The graph is saved once and the state often,](recovery.md) and loading and recovery are one mechanism.
+9. [Checkpoints are coded over other machines,](kept-files.md) and the store is the last resort.
+10. [An output is published by create-only copies,](output-commit.md) so a worker that wakes late can change nothing.
+11. [Each job runs in a child process,](executor-process.md) so a user's program cannot take a worker down.
+12. [A Python function is compiled](python-programs.md) into the same engine that runs the built-in programs.
+
 ## Input and output
 
 - [parsing](parsing.md): One strict parser defines the text format, and vector parsers either take a line or pass it on to that one.
@@ -106,6 +121,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [store-identity](store-identity.md): A store lists its URLs, and a copy is refused until it is adopted, which holds its open jobs.
 - [retries](retries.md): A retry is a new job that takes the id of one that has failed, with a key and a folder of its own.
 - [migrations](migrations.md): An old store is converted by appending one object to its log, and real builds of each release wrote the fixtures.
+- [format-5](format-5.md): The next format of the log only adds, and the ledger's snapshot will lie beside the log.
 - [log-integrity](log-integrity.md): The log is a versioned hash chain in CBOR, which coordinators scrub and which clients read when nobody answers.
 - [pinned-input](pinned-input.md): The submitter lists the input once, and one check without memory refuses a path whose listed disk is missing.
 - [earlier-jobs](earlier-jobs.md): The coordinator compares a finished job's files with fingerprints in the log before any command reports success.
