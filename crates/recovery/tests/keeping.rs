@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{
     Attempt, AttemptPlan, CheckpointName, CoordinatorId, FailureReason, Footprint, InputSpec, JobId, JobKey,
-    JobSetup, JobSpec, Orders, PartitionId, Position, ProgramSpec, Rank, ResumeFrom, SavedFile, Stop,
+    JobSetup, JobSpec, Orders, PartitionId, Position, ProgramSpec, Rank, ResumeFrom, SavedFile, Stop, Totals,
 };
 use lockstep_recovery::inventory::{self, Numbering};
 use lockstep_recovery::{Data, Event, InputCosts, Item, Member, Next, Outcome, Task, Upload};
@@ -528,4 +528,23 @@ fn a_partition_that_has_arrived_is_kept_although_the_transfer_is_interrupted() {
     cluster.tell(0, Event::Adopted { numbering: Some(NUMBERING), partitions: vec![(PartitionId(4), ())] });
     assert!(matches!(cluster.run_until(|_| true), Some(Task::Transfer(_))));
     assert_eq!(cluster.next_inventory().missing, [PartitionId(5)]);
+}
+
+#[test]
+fn the_output_waits_for_the_last_checkpoint_only_if_that_is_quickly_protected() {
+    let writes = |cluster: &mut Cluster| cluster.run_until(|task| matches!(task, Task::Write)).is_some();
+    for (vertices, protection_seconds, waits) in [(10, 0, true), (1 << 23, 1, true), (1 << 23, 15, false)] {
+        let mut cluster = Cluster::start();
+        cluster.begin();
+        cluster.run_until(|task| matches!(task, Task::Restore));
+        let start = Position { totals: Totals { vertices, ..Totals::default() }, ..Position::default() };
+        (0..2).for_each(|rank| cluster.tell(rank, Event::Restored(start)));
+        cluster.order(|orders| orders.protection_time = Some(Duration::from_secs(protection_seconds)));
+        let position = Position { superstep: 1, finished: true, ..start };
+        (0..2).for_each(|rank| cluster.tell(rank, Event::Stepped { position, is_unanimous: false }));
+        assert_eq!(writes(&mut cluster), !waits, "{vertices} vertices, {protection_seconds} s");
+        assert!(cluster.written.is_some(), "the last checkpoint is skipped");
+        cluster.now += Duration::from_secs(1);
+        assert!(!waits || writes(&mut cluster));
+    }
 }

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{CheckpointId, CheckpointName, Orders, SegmentName};
+use lockstep_protocol::{CheckpointName, Orders, SegmentName};
 
 use super::Course;
 use super::stage::{Purpose, Stage};
@@ -16,8 +16,9 @@ use crate::task::Data;
 /// The reports, orders and files of a checkpoint cost about this much, however little the members have to write.
 const LEAST_COST: Duration = Duration::from_millis(8);
 
-/// How long writing waits for the last checkpoint to be safe, however little is at stake.
-const LEAST_TIMEOUT: Duration = Duration::from_secs(1);
+/// The last checkpoint may hold the output up for this long, so that a loss while writing repeats no superstep. One whose
+/// protection takes longer gets no head start, since the parts themselves would be safe sooner.
+const HEAD_START: Duration = Duration::from_secs(1);
 
 impl<D: Data> Course<D> {
     /// Whether this member would take a checkpoint at the next barrier, because one is due or for a move.
@@ -61,7 +62,10 @@ impl<D: Data> Course<D> {
         self.checkpoint_at = now;
         kept.schedule.count_checkpoint(now, outcome.cost);
         if self.position().finished {
-            Stage::AwaitLastCheckpoint { id, deadline: now + self.timeout_for(id, orders, kept) }
+            match kept.schedule.protection_time(orders.protection_time) <= HEAD_START {
+                true => Stage::AwaitLastCheckpoint { id, deadline: now + HEAD_START },
+                false => Stage::Write,
+            }
         } else if let Some(stopping) = outcome.stopping {
             self.stop(now, &stopping, kept)
         } else if !kept.replicas.copies_graph
@@ -74,14 +78,5 @@ impl<D: Data> Course<D> {
         } else {
             Stage::Superstep
         }
-    }
-
-    /// The last checkpoint is worth waiting for only as long as it would save much more, or as a protection usually takes.
-    fn timeout_for(&self, last: CheckpointId, orders: &Orders, kept: &Kept<D>) -> Duration {
-        let timing = &kept.progress.own.timing;
-        let unsafe_supersteps = last.superstep.saturating_sub(orders.safe.map_or(0, |id| id.superstep));
-        let pace_micros = timing.superstep_micros.checked_div(timing.supersteps).unwrap_or(0);
-        let usual = 2 * kept.schedule.protection_time(orders.protection_time);
-        Duration::from_micros(pace_micros.saturating_mul(unsafe_supersteps) / 2).max(usual).max(LEAST_TIMEOUT)
     }
 }

@@ -241,7 +241,7 @@ impl<D: Data> Course<D> {
                 self.stage = match position.finished {
                     false if is_unanimous => Stage::Checkpoint,
                     false => Stage::Superstep,
-                    // The finished computation is saved too, so that a loss while writing costs no superstep.
+                    // The finished computation is saved too, for a loss while writing or an output that is blocked.
                     true if self.job.spec.saves_anything() => {
                         kept.announce();
                         Stage::Checkpoint
