@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::url::{Location, join};
-use crate::{Error, IncompleteUpload, Links, Object, Owned, Result};
+use crate::{Error, IncompleteUpload, Object, Owned, Result};
 
 /// A bucket has no directories, so an empty object of this name stands for a staging folder.
 pub(crate) const STAGING_SENTINEL: &str = "open";
@@ -60,14 +60,11 @@ pub(crate) trait Backend: Any + Send + Sync {
     fn stage(&self, folder: &str, name: &str, _destination: &Location) -> Result<(String, Box<dyn Upload>)> {
         Ok((join(folder, name), self.upload(&join(folder, name))?))
     }
-    fn publish(&self, from: &str, to: &str) -> Result<Option<Links>>;
+    fn publish(&self, from: &str, to: &str) -> Result<Option<String>>;
     fn unpublish(&self, eraser: &str, path: &str) -> Result<()>;
     fn put_labelled(&self, path: &str, label: &str) -> Result<()>;
     fn label(&self, path: &str) -> Result<Bytes>;
     fn origin(&self, path: &str) -> Result<Option<String>>;
-    fn links(&self, _path: &str) -> Result<Option<Links>> {
-        Ok(None)
-    }
     fn list_uploads(&self, _folder: &str) -> Result<Vec<IncompleteUpload>> {
         Ok(Vec::new())
     }

@@ -46,7 +46,7 @@ pub use credentials::mask_credentials;
 pub use error::{Error, Result};
 pub use folder::leads_into_a_loop;
 pub use lockstep_protocol::Place;
-pub use object::{IncompleteUpload, Links, MOST_LABEL_BYTES, Object};
+pub use object::{IncompleteUpload, MOST_LABEL_BYTES, Object};
 pub use owned::Owned;
 pub use pace::Pace;
 pub use store::Store;

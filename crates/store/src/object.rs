@@ -28,12 +28,3 @@ pub struct IncompleteUpload {
     /// Stands for the id in names. If [`Store::stage`](crate::Store::stage) began the upload, this is in the path that it gave.
     pub tag: String,
 }
-
-/// What a disk knows of all the names of one file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Links {
-    /// How many names the file has.
-    pub count: u64,
-    /// When one was last made, moved or removed, in seconds and nanoseconds by the disk's clock.
-    pub changed: (i64, i64),
-}

@@ -15,7 +15,7 @@ use crate::bucket::Bucket;
 use crate::calls::{self, Call};
 use crate::claims::is_staging;
 use crate::folder::{Anchor, Anchored, Folder};
-use crate::object::{IncompleteUpload, Links, Object};
+use crate::object::{IncompleteUpload, Object};
 use crate::unserved::UNSERVED_READS;
 use crate::url::{Location, join};
 use crate::{Error, Owned, Place, Result, Writer};
@@ -290,8 +290,8 @@ impl Store {
     /// [`Error::Corrupt`]. So it is if a copy has failed. While a server denies knowing an upload that it still lists, as
     /// it does during an earlier completion, the answer is [`Error::Changed`].
     ///
-    /// A disk gives the file's [links](Store::links) as they were directly after that step, since a rename changes their time.
-    pub fn publish(&self, from: &str, to: &str) -> Result<Option<Links>> {
+    /// A bucket gives the copy's version if its replies have shown that. An object that is listed with it needs no further proof.
+    pub fn publish(&self, from: &str, to: &str) -> Result<Option<String>> {
         self.call().publish(self.checked(from)?, self.checked(to)?)
     }
 
@@ -323,11 +323,6 @@ impl Store {
     /// time of the write.
     pub fn origin(&self, path: &str) -> Result<Option<String>> {
         self.call().origin(self.checked(path)?)
-    }
-
-    /// Tells what has become of the published names of a staged file. A bucket cannot, since it publishes copies.
-    pub fn links(&self, path: &str) -> Result<Option<Links>> {
-        self.call().links(self.checked(path)?)
     }
 
     /// Lists the uploads whose completion would put an object under a folder, whoever began them and whether or not

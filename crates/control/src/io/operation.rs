@@ -7,7 +7,7 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 
 use lockstep_protocol::{InputSpec, PinnedInput, Place};
-use lockstep_store::{Bytes, Error, IncompleteUpload, Links, Object, Owned};
+use lockstep_store::{Bytes, Error, IncompleteUpload, Object, Owned};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,7 +66,6 @@ pub enum StoreCall {
     PutLabelled(String),
     Label,
     Origin,
-    Links,
     ListUploads,
     AbortUpload {
         id: String,
@@ -90,7 +89,8 @@ pub enum Answer {
     Bytes(Bytes),
     Checksum(u64),
     Origin(Option<String>),
-    Links(Option<Links>),
+    /// What [`lockstep_store::Store::publish`] has given.
+    Version(Option<String>),
     Objects(Vec<Object>),
     Names(Vec<String>),
     Uploads(Vec<IncompleteUpload>),

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use lockstep_store::{Bytes, IncompleteUpload, Links, Object, Owned, Place, Result};
+use lockstep_store::{Bytes, IncompleteUpload, Object, Owned, Place, Result};
 
 use super::{Answer, Io, Operation, Pending, StoreCall};
 
@@ -91,10 +91,6 @@ impl Remote {
 
     pub fn origin(&self, path: &str) -> impl Future<Output = Result<Option<String>>> + use<> {
         expect!(self.start(path, StoreCall::Origin), Answer::Origin(origin) => origin)
-    }
-
-    pub fn links(&self, path: &str) -> impl Future<Output = Result<Option<Links>>> + use<> {
-        expect!(self.start(path, StoreCall::Links), Answer::Links(links) => links)
     }
 
     pub fn list_uploads(&self, folder: &str) -> impl Future<Output = Result<Vec<IncompleteUpload>>> + use<> {

@@ -338,8 +338,7 @@ impl Job {
         let mut events = if record.stage != Stage::Active {
             // A cancellation that has been refused must not take effect later.
             let is_cancelled = std::mem::take(&mut self.is_cancelled);
-            let event = self.ending.step(record, is_cancelled, context, &mut self.meter);
-            Vec::from_iter(event)
+            self.ending.step(record, is_cancelled, context, &mut self.meter)
         } else if self.is_cancelled {
             vec![JobEvent::Stopping { state: JobState::Cancelled, reason: None }]
         } else if self.attempt.is_none() {

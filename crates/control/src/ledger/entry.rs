@@ -158,8 +158,8 @@ pub enum JobEvent {
     /// The job is about to end although files of it may be left in or beside its output, or may still arrive there. Every
     /// leader goes on removing them until the job expires.
     Unsettled,
-    /// A listing has shown `_SUCCESS` over a harmed answer, and the job is about to fail for this reason. It removes its marker
-    /// but leaves its parts, which a reader may have begun to take.
+    /// The job is about to fail for this reason, after `_SUCCESS` may have been tried. It removes its marker but leaves its
+    /// parts, which a reader may be reading.
     Spoilt(String),
     /// The job has waited so long for work that it would otherwise give up. It is logged as the waits grow.
     Waited(Waited),

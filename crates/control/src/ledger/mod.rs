@@ -107,7 +107,7 @@ pub struct JobRecord {
     /// The markers that the present commit has lost.
     pub replaced_markers: Vec<String>,
     pub is_unsettled: bool,
-    /// What has been found wrong with the output under its marker.
+    /// What has been found wrong with the output since its marker may have been tried.
     pub spoilt_by: Option<String>,
     /// Of the output, once it is whole.
     pub published: Option<Fingerprint>,

@@ -1,97 +1,115 @@
 //! Creating `_SUCCESS`, once the log says that the parts are verified.
 //!
 //! Invariant: the marker is tried only directly after a listing has shown exactly the verified parts. No store can make a write
-//! depend on other files, so a part may be harmed just before the marker appears. The job is therefore done only after a further
-//! listing, in which [`aftermath`] finds no change but readers' work.
+//! depend on other files, so a part may be harmed just before the marker appears. The job is therefore done only if a further
+//! listing still has those parts.
+//!
+//! Invariant: once the marker may have been tried, a reader may be at work, so no part is removed or published again. A job whose
+//! parts differ from then on fails, and withdraws only its marker.
 //!
 //! Invariant: the job turns away from its marker only after a definite setback. It first deletes the marker's source, which
 //! fences every try that is in doubt, and then sees that the output is not whole.
 
 use lockstep_store::outputs::SUCCESS;
-use lockstep_store::{Error, Links, Object};
+use lockstep_store::{Error, Object};
 
-use super::aftermath::{self, Creation};
-use super::proof::by_path;
+use super::proof::{Listing, by_path, is_copy_of, unless_vanished};
 use super::publication::{Escape, Publication, Setback, published};
+use super::published_name;
 use super::retry::{LISTING_LAG, outlast};
 use super::tenure::Tenure;
-use crate::io::{Answer, Io, Streak};
+use crate::io::{Io, Streak};
 use crate::ledger::{Commit, Fingerprint, JobEvent};
+
+/// What a leader knows of a commit's marker.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(crate) enum Creation {
+    Untried,
+    /// A try has failed and may still have taken effect, or an earlier leader may have made one.
+    InDoubt,
+    /// A marker has been listed, which may be another program's.
+    Seen,
+    /// The storage has confirmed this leader's try.
+    Confirmed,
+}
 
 pub(crate) struct Marker<'a> {
     io: &'a Io,
     tenure: &'a Tenure,
     commit: &'a Commit,
+    publication: Publication<'a>,
     verified: Fingerprint,
+    creation: Creation,
 }
 
 impl<'a> Marker<'a> {
-    pub fn new(io: &'a Io, tenure: &'a Tenure, commit: &'a Commit, verified: Fingerprint) -> Marker<'a> {
-        Marker { io, tenure, commit, verified }
+    pub fn new(
+        io: &'a Io,
+        tenure: &'a Tenure,
+        commit: &'a Commit,
+        verified: Fingerprint,
+        creation: Creation,
+    ) -> Marker<'a> {
+        let publication = Publication::new(io, tenure, commit, Escape::default());
+        Marker { io, tenure, commit, publication, verified, creation }
     }
 
-    /// Returns `Published` or `Spoilt`, or `Verified` if the parts are intact but no longer have the versions in the log.
+    /// Whether a reader may have seen a marker over these parts, so that they must stay.
+    pub fn may_have_stood(&self) -> bool {
+        self.creation > Creation::Untried
+    }
+
+    /// Returns `Published`, or `Verified` if the parts have been mended before the first try.
     /// After a setback the caller must [fence](Marker::fence) the marker.
-    pub async fn create(&self, mut creation: Creation) -> Result<JobEvent, Setback> {
-        let (io, output) = (self.io, &self.tenure.output);
-        let publication = Publication::new(io, self.tenure, self.commit, Escape::default());
-        let (mut retries, mut failures) = (io.retries(), Streak::default());
-        let missing = || Error::unavailable(format!("{}/{SUCCESS} is missing", output.url));
+    pub async fn create(&mut self) -> Result<JobEvent, Setback> {
+        let (io, tenure @ Tenure { output, .. }) = (self.io, self.tenure);
+        let (mut retries, mut failures, mut has_waited) = (io.retries(), Streak::default(), false);
         loop {
-            let is_created = creation.is_confirmed();
-            let listing = publication.list(&output.name).await?;
+            let listing = self.with_confirmed_marker(self.publication.list(&output.name).await?);
             let marker = listing.get(&output.path_of(SUCCESS)).cloned();
-            if let Some(marker) = &marker
-                && !is_created
-                && self.has_ended_before(marker).await?
+            if let Some(marker) = marker.as_ref().filter(|_| self.creation < Creation::Confirmed) {
+                if self.has_ended_before(marker).await? {
+                    return Ok(published(self.verified, marker));
+                } else if !tenure.is_late(io, &Object { path: SUCCESS.to_owned(), ..marker.clone() }).await? {
+                    self.creation = Creation::Seen;
+                }
+            }
+            if self.may_have_stood() {
+                match self.publication.check_intact(listing, self.verified).await {
+                    Ok(parts) => self.verified = parts,
+                    // A listing may lag. Under a marker there is no time to wait for that, since readers believe it.
+                    Err(_) if marker.is_none() && !std::mem::replace(&mut has_waited, true) => {
+                        io.sleep(LISTING_LAG).await;
+                        continue;
+                    }
+                    Err(setback) => return Err(setback),
+                }
+            } else if self.publication.fingerprint(&self.publication.own_files(listing).await?)
+                != self.verified
             {
-                return Ok(published(self.verified, marker));
-            }
-            let verdict =
-                aftermath::judge(io, self.tenure, self.commit, self.verified, &listing, creation).await?;
-            let is_whole = marker.is_some() && publication.fingerprint(&listing) == self.verified;
-            // An empty file may be the marker, under any name.
-            let may_be_taken = !is_whole && (is_created || listing.values().any(|it| it.bytes == 0));
-            let is_adverse = verdict.as_ref().map_or(may_be_taken, |it| matches!(it, JobEvent::Spoilt(_)));
-            // A verdict rests on several looks, between which a reader may have been at work.
-            if is_adverse && publication.list(&output.name).await?.keys().ne(listing.keys()) {
-                continue;
-            }
-            if let Some(verdict) = verdict {
-                return Ok(verdict);
-            }
-            // The marker is back in its place, so this listing is out of date, and must undo nothing.
-            if is_created && marker.is_none() && !publication.is_all_of(&listing, self.verified) {
-                retries.after(&missing()).await;
-                continue;
-            }
-            if publication.fingerprint(&publication.own_files(listing).await?) != self.verified {
-                match publication.complete().await? {
+                match self.publication.complete().await? {
                     parts if parts == self.verified => continue,
                     parts => return Ok(JobEvent::Verified(parts)),
                 }
             }
             if let Some(marker) = &marker {
                 // Publishing it again makes it durable, if it is ours. Another's is just as true over these parts.
-                if !is_created {
+                if self.creation < Creation::Confirmed {
                     io.persist(|| self.publish()).await.ok();
                 }
                 return Ok(published(self.verified, marker));
             }
-            let outcome = self.publish().await;
-            creation = Creation::after(&outcome);
-            let error = match outcome {
-                Ok(_) if !is_created => continue,
-                Ok(_) => missing(),
-                Err(Error::NotFound(_)) if self.has_lost_source(&publication).await? => {
-                    return Err(self.loss());
+            self.creation = Creation::InDoubt;
+            match self.publish().await {
+                Ok(()) => self.creation = Creation::Confirmed,
+                Err(Error::NotFound(_)) if self.has_lost_source().await? => return Err(self.loss().await?),
+                Err(error) => {
+                    if output.patience.runs_out(io, &mut failures, !matches!(error, Error::Unavailable(_))) {
+                        return Err(output.incomplete(&error).into());
+                    }
+                    retries.after(&error).await;
                 }
-                Err(error) => error,
-            };
-            if output.patience.runs_out(io, &mut failures, !matches!(error, Error::Unavailable(_))) {
-                return Err(output.incomplete(&error).into());
             }
-            retries.after(&error).await;
         }
     }
 
@@ -102,7 +120,7 @@ impl<'a> Marker<'a> {
         // Storage that refuses the deletion refuses the marker too.
         io.persist(|| output.parent(io).delete(&self.source())).await.ok();
         // A bucket's server may still be finishing a copy that it has begun.
-        if !output.is_on_a_disk() {
+        if !output.is_on_a_disk() && self.creation < Creation::Seen {
             io.sleep(LISTING_LAG).await;
         }
         self.find_whole().await
@@ -111,22 +129,34 @@ impl<'a> Marker<'a> {
     /// Returns `Published` if one listing shows a marker over exactly the verified parts.
     pub async fn find_whole(&self) -> Option<JobEvent> {
         let (io, output) = (self.io, &self.tenure.output);
-        let listing =
-            by_path(io.retry_unless(|_| false, || output.parent(io).list(&output.name)).await.ok()?);
+        let listing = io.retry_unless(|_| false, || output.parent(io).list(&output.name)).await.ok()?;
+        let listing = self.with_confirmed_marker(by_path(listing));
         let marker = listing.get(&output.path_of(SUCCESS))?.clone();
-        let publication = Publication::new(io, self.tenure, self.commit, Escape::default());
-        let parts = publication.fingerprint(&publication.own_files(listing).await.ok()?);
-        (parts == self.verified).then(|| published(parts, &marker))
+        Some(published(self.publication.check_intact(listing, self.verified).await.ok()?, &marker))
+    }
+
+    /// A marker that the storage has confirmed counts even if somebody has taken it away since.
+    fn with_confirmed_marker(&self, mut listing: Listing) -> Listing {
+        if self.creation == Creation::Confirmed {
+            let path = self.tenure.output.path_of(SUCCESS);
+            let version = self.commit.marker_version.clone().unwrap_or_default();
+            listing.entry(path.clone()).or_insert(Object {
+                path,
+                bytes: 0,
+                version,
+                modified_unix_seconds: 0,
+            });
+        }
+        listing
     }
 
     fn source(&self) -> String {
         format!("{}/{}", self.tenure.output.staging(self.tenure.key), self.commit.marker)
     }
 
-    async fn publish(&self) -> Result<Option<Links>, Error> {
+    async fn publish(&self) -> Result<(), Error> {
         let output = &self.tenure.output;
-        let answer = output.parent(self.io).publish(&self.source(), output.path_of(SUCCESS)).await?;
-        Ok(if let Answer::Links(links) = answer { links } else { None })
+        output.parent(self.io).publish(&self.source(), output.path_of(SUCCESS)).await.map(drop)
     }
 
     /// Whether the job has been done in entries that the log has lost. Its output may then have been changed by its owner.
@@ -138,17 +168,31 @@ impl<'a> Marker<'a> {
             && self.tenure.owns_marker(io, marker, self.commit).await?)
     }
 
-    async fn has_lost_source(&self, publication: &Publication<'_>) -> Result<bool, Error> {
-        Ok(!publication
-            .list(&self.tenure.output.staging(self.tenure.key))
-            .await?
-            .contains_key(&self.source()))
+    async fn has_lost_source(&self) -> Result<bool, Error> {
+        let staged = self.publication.list(&self.tenure.output.staging(self.tenure.key)).await?;
+        Ok(!staged.contains_key(&self.source()))
     }
 
     /// A new marker may be put over these parts only if something proves whose each of them is.
-    fn loss(&self) -> Setback {
-        let loss = self.tenure.output.removed(&self.source());
-        let is_proven = self.commit.parts.iter().all(|part| part.origin.is_some() || part.seal.is_some());
-        if is_proven { Setback::NoMarker(loss) } else { Setback::Loss(loss) }
+    async fn loss(&self) -> Result<Setback, Error> {
+        let (io, output) = (self.io, &self.tenure.output);
+        let loss = output.removed(&self.source());
+        if self.commit.parts.iter().any(|part| part.origin.is_none() && part.seal.is_none()) {
+            return Ok(Setback::Loss(loss));
+        }
+        let listing = self.publication.list(&output.name).await?;
+        for part in &self.commit.parts {
+            let path = output.path_of(published_name(&part.path));
+            let look = || async {
+                let Some(found) = listing.get(&path) else { return Ok(None) };
+                unless_vanished(is_copy_of(io, output, found, part).await)
+            };
+            match outlast(io, output, look).await? {
+                Some(true) => {}
+                Some(false) => return Err(output.intrusion(&path)),
+                None => return Err(output.taken_early(&path)),
+            }
+        }
+        Ok(Setback::NoMarker(loss))
     }
 }

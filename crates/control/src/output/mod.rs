@@ -21,7 +21,6 @@
 //! | `tenure` | Keeping the claim and the staging folder while the job runs |
 //! | `commit` | Checking the staged files before they are named in the log |
 //! | `publication`, `marker` | Publishing and verifying the parts, and then creating `_SUCCESS` |
-//! | `aftermath` | Telling what readers do under the marker from harm to the answer |
 //! | `retraction`, `late_files` | Emptying the output again if a part is lost before that, and keeping it empty |
 //! | `settlement`, `eraser` | Removing what a job must not leave at its end, however late it comes |
 //! | `receipt`, `lost_commit` | Recognising a job's own files after the store has been restored |
@@ -29,7 +28,6 @@
 //! | `original` | Whether the cluster that an adopted store was copied from still runs a job, or has finished it |
 //! | `proof`, `provenance`, `retry`, `patience` | Whether a file is a certain part or of a certain commit, and how long errors are borne |
 
-pub(crate) mod aftermath;
 pub(crate) mod claim;
 pub(crate) mod commit;
 mod eraser;
@@ -230,6 +228,16 @@ impl Output {
     /// The loss of the staged file at this path.
     fn removed(&self, path: &str) -> Error {
         Error::NotFound(format!("{} was removed before it was published", self.url_of(path)))
+    }
+
+    /// The absence of the part at this path, once the marker may have been tried.
+    fn taken_early(&self, path: &str) -> Error {
+        Error::refused(format!(
+            "{} is missing, and is not written again since a reader may have seen {SUCCESS}; move parts only once the \
+             job is done. Unless a reader has the whole answer, empty {} and run again",
+            self.url_of(path),
+            self.url
+        ))
     }
 
     pub fn incomplete(&self, cause: &Error) -> Error {

@@ -91,6 +91,25 @@ pub(super) async fn has_content_of(
     Ok(has_version || !has_other_checksum(io, output, found, checksum).await?)
 }
 
+/// Whether a published file has a part's content, whoever has put it there. Returns `None` if the file has vanished.
+pub(super) async fn is_as_written(
+    io: &Io,
+    output: &Output,
+    found: &Object,
+    part: &Part,
+) -> Result<Option<bool>, Error> {
+    if found.bytes != part.bytes {
+        return Ok(Some(false));
+    }
+    if output.is_on_a_disk() || part.origin.is_none() {
+        return Ok(is_altered(io, output, found, part.seal.as_ref()).await?.map(|is_altered| !is_altered));
+    }
+    match unless_vanished(is_copy_of(io, output, found, part).await)? {
+        Some(false) => unless_vanished(has_content_of(io, output, found, part).await),
+        is_copy => Ok(is_copy),
+    }
+}
+
 pub(super) fn altered(output: &Output, found: &Object) -> String {
     format!("{} has been altered since it was written", output.url_of(&found.path))
 }

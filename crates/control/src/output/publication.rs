@@ -19,7 +19,8 @@ use lockstep_store::outputs::SUCCESS;
 use lockstep_store::{Error, Object};
 
 use super::proof::{
-    Listing, altered, by_path, has_content_of, is_altered, is_copy_of, unless_vanished, vanished,
+    Listing, altered, by_path, has_content_of, is_altered, is_as_written, is_copy_of, unless_vanished,
+    vanished,
 };
 use super::retry::{LISTING_LAG, LOSS_TIMEOUT, MOST_COPIES_AT_ONCE, TIMEOUT, is_refusal, outlast};
 use super::tenure::Tenure;
@@ -63,15 +64,6 @@ struct Copy<'a> {
     from: String,
     to: String,
     part: &'a Part,
-}
-
-impl Copy<'_> {
-    /// Whether a file is named after this part, or may be the part halfway through a rename that copies or links it first.
-    fn explains(&self, file: &Object) -> bool {
-        let stem = published_name(&self.to).split('.').next().unwrap_or_default();
-        file.path.starts_with(&self.to)
-            || (file.bytes == self.part.bytes && published_name(&file.path).starts_with(stem))
-    }
 }
 
 /// Its steps give up only on proof that these files can never be a whole output, or once the job's patience runs out, since
@@ -138,9 +130,26 @@ impl<'a> Publication<'a> {
         }
     }
 
-    /// Whether the `verified` parts are all that this listing of the output has.
-    pub(super) fn is_all_of(&self, listing: &Listing, verified: Fingerprint) -> bool {
-        listing.len() == self.parts.len() && self.fingerprint(listing) == verified
+    /// Fails unless this listing of the output has all parts as they were written, and no further one. It changes nothing, and
+    /// reads a part only if the listing is not the `verified` one. Returns the parts' present fingerprint.
+    pub(super) async fn check_intact(
+        &self,
+        listing: Listing,
+        verified: Fingerprint,
+    ) -> Result<Fingerprint, Setback> {
+        let (io, output, found) = (self.io, self.output, self.fingerprint(&listing));
+        for Copy { to, part, .. } in self.parts.iter().filter(|_| found != verified) {
+            let is_sound = match listing.get(to) {
+                Some(file) => outlast(io, output, || is_as_written(io, output, file, part)).await?,
+                None => None,
+            };
+            match is_sound {
+                Some(true) => {}
+                Some(false) => return Err(output.intrusion(to).into()),
+                None => return Err(output.taken_early(to).into()),
+            }
+        }
+        self.own_files(listing).await.map(|_| found)
     }
 
     /// Returns the fingerprint of the parts in this listing of the output.
@@ -179,7 +188,7 @@ impl<'a> Publication<'a> {
         // Once there is a marker, a reader may have put any file beside it but a further part, such as a part's checksum.
         let is_harmless = |file: &Object| {
             let inner = &file.path[self.output.name.len()..];
-            let is_about_a_part = || self.parts.iter().any(|copy| copy.explains(file));
+            let is_about_a_part = || self.parts.iter().any(|copy| file.path.starts_with(&copy.to));
             let is_like_a_part =
                 inner.strip_prefix("/part").is_some_and(|it| !it.starts_with(char::is_alphabetic))
                     && inner

@@ -210,16 +210,7 @@ pub(super) async fn is_left_by(io: &Io, output: &Output, key: JobKey) -> bool {
 
 /// Returns the label of the output's marker, if it has one.
 pub(super) async fn read(io: &Io, output: &Output) -> Result<Option<(String, Receipt)>, Error> {
-    read_at(io, output, &output.path_of(SUCCESS)).await
-}
-
-/// Does the same for a marker that may have been renamed to `path`.
-pub(super) async fn read_at(
-    io: &Io,
-    output: &Output,
-    path: &str,
-) -> Result<Option<(String, Receipt)>, Error> {
-    let label = output.parent(io).label(path).await?;
+    let label = output.parent(io).label(&output.path_of(SUCCESS)).await?;
     Ok(serde_json::from_slice(&label).ok())
 }
 

@@ -1,15 +1,12 @@
 //! Whatever arrives late or cannot be removed at once, an output comes to be what its job's end demands.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
-
 use lockstep_control::io::{Answer, StoreCall};
 use lockstep_protocol::JobState::{Cancelled, Done, Failed, Paused};
 use lockstep_protocol::{JobSpec, Request, StorageFault};
 use lockstep_store::Error;
 
 use crate::output::{
-    Meddler, WHOLE_OUTPUT, committed, half_published, hold_if, is_copy_to, staged, verified,
+    Meddler, WHOLE_OUTPUT, committed, half_published, hold_if, is_copy_to, just_published, staged, verified,
 };
 use crate::world::*;
 
@@ -38,46 +35,34 @@ fn replace_leader(world: &mut World) {
 
 #[test]
 fn a_marker_that_comes_at_any_point_after_a_part_was_found_lost_does_not_make_the_job_done() {
-    static IS_LISTED: AtomicBool = AtomicBool::new(false);
     for operations in 0.. {
         let mut world = verified(OUTPUT);
         let land = begin_copy(&world, "success-", "_SUCCESS");
         lose_second_part(&mut world);
-        IS_LISTED.store(false, Relaxed);
-        world.storage.meddler = Some(|url, call| {
-            IS_LISTED.fetch_or(url == OUTPUT && *call == StoreCall::List, Relaxed);
-            None
-        });
         world.freeze_after = Some(operations);
-        world.run(5 * SECOND);
-        if world.storage.under(OUTPUT).is_empty() {
-            return assert!(operations > 10, "the retraction took only {operations} operations");
-        }
-        let has_seen_the_loss = IS_LISTED.load(Relaxed);
+        world.run(8 * SECOND);
+        let was_frozen = world.coordinators[0].is_frozen;
         land(&mut world);
         world.freeze_after = None;
         world.wake_coordinator(0);
         world.run(2 * TIMEOUT);
-        if !has_seen_the_loss {
-            // The leader first sees the loss under the marker, when a reader may be at the other part.
-            world.assert_job(Failed, 1, "part-00001.tsv is missing");
-            assert_eq!(world.storage.under("s3://data"), ["out/part-00000.tsv"]);
-            continue;
+        world.assert_job(Failed, 1, "part-00001.tsv is missing");
+        // A reader may be at the other part.
+        assert_eq!(world.storage.under("s3://data"), ["out/part-00000.tsv"], "after {operations}");
+        if !was_frozen {
+            return assert!(operations > 10, "the failure took only {operations} operations");
         }
-        assert_eq!(world.storage.under(OUTPUT), [""; 0], "after {operations}: {:?}", world.status().reason);
-        world.finish();
-        assert_eq!(world.status().state, Done, "after {operations}: {:?}", world.status().reason);
-        assert_eq!(world.storage.under("s3://data"), WHOLE_OUTPUT);
     }
 }
 
 /// Returns a job without workers whose commit has been retracted, and the copies that the server has yet to finish.
 fn retracted() -> (World, [impl Fn(&mut World); 2]) {
-    let mut world = verified(OUTPUT);
+    let mut world = just_published(OUTPUT, "part-00001.tsv");
     let copies = [("success-", "_SUCCESS"), ("part-00001", "part-00001.tsv")];
     let copies = copies.map(|(source, name)| begin_copy(&world, source, name));
     (0..2).for_each(|worker| world.kill_worker(worker));
     lose_second_part(&mut world);
+    world.wake_coordinator(0);
     world.run(3 * TIMEOUT);
     assert_eq!((world.status().state, world.storage.under(OUTPUT).len()), (Paused, 0));
     (world, copies)

@@ -1,11 +1,8 @@
 //! The README's known issues. Each test asserts the right outcome, and is expected to fail at that assertion.
 
-use lockstep_control::io::StoreCall;
 use lockstep_protocol::FailureReason;
-use lockstep_protocol::JobState::{Failed, Running};
-use lockstep_store::Error;
+use lockstep_protocol::JobState::Running;
 
-use crate::output::marked_over_a_replaced_part;
 use crate::world::*;
 
 #[test]
@@ -33,24 +30,4 @@ fn a_crash_that_is_its_machines_fault_does_not_fail_a_job_in_its_first_minute() 
     world.complain(1, FailureReason::Fatal("it crashed with a segmentation fault".into()));
     world.run(SECOND);
     assert_eq!(world.status().state, Running, "one machine fails the job");
-}
-
-#[test]
-#[should_panic(expected = "a failed job has its marker")]
-fn a_failed_job_has_no_marker_although_its_storage_refuses_to_remove_it() {
-    let mut world = marked_over_a_replaced_part("/data/out");
-    world.storage.meddler = Some(|url, call| {
-        let removes =
-            matches!(call, StoreCall::Delete | StoreCall::DeleteFolder | StoreCall::Unpublish { .. });
-        (removes && url.starts_with("/data")).then(|| Err(Error::refused("denied")))
-    });
-    world.wake_coordinator(0);
-    world.run(60 * SECOND);
-    world.assert_job(Failed, 1, "");
-    let has_marker = |world: &World| world.storage.objects.contains_key("/data/out/_SUCCESS");
-    let has_kept_it = has_marker(&world);
-    world.storage.meddler = None;
-    world.run(60 * SECOND);
-    assert!(!has_marker(&world), "the removal is not tried again");
-    assert!(!has_kept_it, "a failed job has its marker");
 }

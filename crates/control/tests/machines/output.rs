@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use lockstep_control::io::{Answer, Operation, Outcome, ProcessName, StoreCall};
 use lockstep_protocol::JobState::{Cancelled, Done, Failed, Paused, Queued, Running};
-use lockstep_protocol::{CheckupSpec, Finding, JobSpec, Part, Phase, Reply, Request};
+use lockstep_protocol::{CheckupSpec, Finding, JobSpec, Part, Phase, Reply, Request, StorageFault};
 use lockstep_store::Error;
 use lockstep_store::outputs::WITNESS_PREFIX;
 
@@ -1060,11 +1060,9 @@ fn a_retraction_knows_its_parts_on_a_disk_whose_times_differ_between_the_writers
 #[test]
 fn a_marker_of_a_retracted_commit_that_a_bucket_finishes_late_is_removed_and_marks_no_other_parts() {
     for comes_in in ["attempt", "commit", "publication", "takeover"] {
-        let mut world = World::running(2, JobSpec { output: "s3://data/out".into(), ..spec("out", 2) });
-        world.storage.meddler = Some(|url, call| hold_if(is_copy_to(url, call, "/out/_SUCCESS")));
-        world.finish();
+        let mut world = just_published("s3://data/out", "part-00001.tsv");
         let marker = staged(&world, "success-");
-        // The server has read the marker, and finishes its copy at this call.
+        // The server has read the marker for an earlier release, or in entries that the log has lost, and finishes its copy at this call.
         let land = |world: &mut World| {
             world.storage.objects.insert(marker.clone(), Default::default());
             let (url, path) = ("s3://data", marker.replace("s3://data/", ""));
@@ -1105,6 +1103,12 @@ fn a_marker_of_a_retracted_commit_that_a_bucket_finishes_late_is_removed_and_mar
         }
         world.storage.meddler = None;
         world.run(3 * TIMEOUT);
+        if comes_in == "takeover" {
+            // The new commit's own marker may have been tried.
+            world.assert_job(Failed, 2, "written by another job or program");
+            assert_eq!(world.storage.under("s3://data"), WHOLE_OUTPUT[1..]);
+            continue;
+        }
         // Parts that have joined the marker at once make it true.
         if world.status().state != Done {
             assert_eq!(
@@ -1175,7 +1179,7 @@ fn anothers_file_on_a_disk_is_not_removed_for_having_the_size_and_the_time_of_a_
 }
 
 #[test]
-fn a_job_whose_storage_loses_every_marker_fails_in_the_end_and_leaves_nothing() {
+fn a_job_whose_storage_loses_every_marker_fails_in_the_end_and_leaves_only_its_parts() {
     let mut world = half_published();
     for _ in 0..5 {
         world.storage.objects.remove(&staged(&world, "success-"));
@@ -1187,7 +1191,7 @@ fn a_job_whose_storage_loses_every_marker_fails_in_the_end_and_leaves_nothing() 
         world.run(3 * SECOND);
     }
     world.assert_job(Failed, 1, "the output is incomplete");
-    assert_eq!(world.storage.under("/data"), [""; 0]);
+    assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT[1..]);
 }
 
 #[test]
@@ -1408,7 +1412,11 @@ fn a_committed_job_counts_as_cancelled_only_if_nothing_is_published_and_nothing_
 #[test]
 fn a_job_is_done_only_once_its_marker_has_been_seen() {
     let mut world = World::running(2, spec("out", 2));
-    world.storage.meddler = Some(|url, call| is_copy_to(url, call, "_SUCCESS").then_some(Ok(Answer::Done)));
+    // A bucket looks for each copy that its server has reported.
+    world.storage.meddler = Some(|url, call| {
+        let error = Error::Unavailable(StorageFault::MissingCopy.told_as("_SUCCESS is missing"));
+        is_copy_to(url, call, "_SUCCESS").then_some(Err(error))
+    });
     world.finish();
     world.assert_job(Paused, 1, "_SUCCESS is missing");
     world.storage.meddler = None;
@@ -1532,7 +1540,9 @@ fn a_part_that_is_altered_while_the_markers_copy_waits_gets_no_marker() {
     world.run(5 * SECOND);
     world.storage.meddler = None;
     world.run(5 * SECOND);
-    assert_written_again(&mut world);
+    world.assert_job(Failed, 1, "written by another job or program");
+    assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT[1..]);
+    assert_eq!(world.storage.published.len(), 2);
 }
 
 #[test]
@@ -1568,18 +1578,20 @@ fn is_frozen_in_the_markers_copy(world: &World) -> bool {
     matches!(&world.interrupted, Some((_, Operation::Store { call, .. })) if is_marker(call))
 }
 
-/// Returns a job whose leader is frozen just after the marker's copy.
-pub fn just_marked(output: &str) -> World {
+/// Returns a job whose leader is frozen just after it has published the file of this name.
+pub fn just_published(output: &str, name: &str) -> World {
     let freeze = |operations| {
-        let mut world = World::running(2, JobSpec { output: output.into(), ..spec("out", 2) });
-        world.storage.meddler = Some(|url, call| hold_if(is_copy_to(url, call, "/out/_SUCCESS")));
-        world.finish();
+        let mut world = committed_to(output);
         (world.storage.meddler, world.freeze_after) = (None, Some(operations));
         world.run(5 * SECOND);
         world.freeze_after = None;
-        world.storage.objects.contains_key(&format!("{output}/_SUCCESS")).then_some(world)
+        world.storage.objects.contains_key(&format!("{output}/{name}")).then_some(world)
     };
     (0..).find_map(freeze).unwrap()
+}
+
+pub fn just_marked(output: &str) -> World {
+    just_published(output, "_SUCCESS")
 }
 
 /// Returns such a job in whose output another program has replaced a part.
@@ -1854,19 +1866,25 @@ fn a_job_outlasts_an_unmounted_disk_whose_bare_point_may_not_be_entered() {
 fn a_job_waits_for_ever_on_a_machine_that_lacks_its_token_and_writes_nothing_there() {
     type Beginning = fn() -> World;
     let running: Beginning = || World::running(2, spec("out", 2));
-    for begin in [running, committed, half_published, || verified("/data/out")] {
+    let published: Beginning = || just_published("/data/out", "part-00001.tsv");
+    let marker_is_tried: Beginning = || verified("/data/out");
+    for (nth, begin) in [marker_is_tried, running, committed, half_published, published].iter().enumerate() {
         let mut world = begin();
         // The folder above the output is deleted, which looks the same as a disk that is not mounted.
         world.storage.tokens.clear();
         world.storage.meddler = None;
         (0..2).for_each(|worker| world.write_part(worker));
         world.storage.delete_under("/data");
+        world.wake_coordinator(0);
         world.run(LONG_TIME);
         world.assert_job(Paused, 1, "is not the folder that the job was submitted with");
         assert_eq!(world.storage.under("/data"), [""; 0]);
         world.make_missing_token();
         world.run(8 * SECOND);
-        assert_written_again(&mut world);
+        match nth {
+            0 => world.assert_job(Failed, 1, "a reader may have seen _SUCCESS"),
+            _ => assert_written_again(&mut world),
+        }
         assert!(world.storage.tokens.is_empty());
     }
 }
@@ -2165,5 +2183,5 @@ fn a_job_whose_marker_is_refused_waits_and_after_a_quarter_of_an_hour_can_be_mad
     world.send(0, Request::Cancel(id("job").into()));
     world.run(60 * SECOND);
     world.assert_job(Failed, 1, "denied");
-    assert_eq!(world.storage.under("/data"), [""; 0]);
+    assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT[1..]);
 }

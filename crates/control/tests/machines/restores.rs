@@ -3,13 +3,13 @@
 use lockstep_control::io::StoreCall;
 use lockstep_control::ledger::Entry;
 use lockstep_control::{log, sealed};
-use lockstep_protocol::JobState::{Done, Failed, Paused, Queued, Running};
+use lockstep_protocol::JobState::{Cancelled, Done, Failed, Paused, Queued, Running};
 use lockstep_protocol::{
     Finding, JobSpec, JobStatus, LogEnd, Reply, Request, StoreId, SubmissionKey, Submitter,
 };
 use lockstep_store::{Error, Object};
 
-use crate::output::just_marked;
+use crate::output::{WHOLE_OUTPUT, just_marked};
 use crate::world::*;
 
 fn restart_coordinator(world: &mut World) {
@@ -376,15 +376,15 @@ fn a_restored_job_that_had_finished_is_not_cancelled_while_its_disk_is_away_for_
 }
 
 #[test]
-#[should_panic(expected = "a job is cancelled beside its marker")]
-fn a_restored_job_that_had_finished_is_not_cancelled_while_its_disk_is_away_for_long() {
+fn a_restored_job_that_had_finished_keeps_its_output_if_it_is_cancelled_while_its_disk_is_away_for_long() {
     let mut world = restored_after_the_end(false);
     mount_late(&mut world, |world| {
         world.send(1, Request::Cancel(id("job").into()));
         world.run(120 * SECOND);
     });
     world.run(4 * TIMEOUT);
-    assert_eq!(world.status().state, Done, "a job is cancelled beside its marker");
+    assert_eq!(world.status().state, Cancelled);
+    assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
 use lockstep_protocol::{InputWeights, Layout, MOST_PARTITIONS, Place, PreparedGraph};
-use lockstep_store::{Bytes, Error, IncompleteUpload, Links, Object};
+use lockstep_store::{Bytes, Error, IncompleteUpload, Object};
 use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(Default)]
@@ -36,10 +36,6 @@ pub struct Storage {
     pub published: Vec<String>,
     /// Where each of those was last copied from.
     pub sources: BTreeMap<String, String>,
-    /// The staged files that had a name in an output when the last marker appeared.
-    linked_at_marker: BTreeSet<String>,
-    /// The staged marker that has been given its name back since.
-    renamed_marker: Option<String>,
     /// By the URL that each was written to.
     labels: BTreeMap<String, String>,
     /// The outputs' disk has gone, if the test also takes its objects away.
@@ -180,7 +176,6 @@ impl Storage {
                 let origin = |content: Bytes| self.sources.get(&url).map(|source| origin(source, &content));
                 return content.map(origin).map(Answer::Origin);
             }
-            StoreCall::Links => return content.map(|_| self.links(&url)),
             StoreCall::Unpublish { eraser } => {
                 self.objects.get(&format!("{root}/{eraser}")).ok_or(Error::NotFound(eraser))?;
                 self.objects.remove(&url);
@@ -196,16 +191,13 @@ impl Storage {
                 let to = self.real(format!("{root}/{to}"));
                 if content.is_ok() && self.objects.contains_key(&to) && self.sources.get(&to) == Some(&url) {
                     self.unsynced.remove(&to);
-                    return Ok(Answer::Done);
+                    return Ok(self.version_of_copy(&to));
                 }
                 if content.is_ok() && !self.objects.contains_key(&to) {
                     self.published.extend(Some(to.clone()).filter(|to| !to.contains("/staging-")));
                     self.sources.insert(to.clone(), url.clone());
-                    if to.ends_with("/_SUCCESS") {
-                        self.linked_at_marker = self.linked().cloned().chain([url.clone()]).collect();
-                    }
                 }
-                return self.create(to, content?).map(|_| self.links(&url));
+                return self.create(to.clone(), content?).map(|_| self.version_of_copy(&to));
             }
             StoreCall::ListUploads if self.refuses_to_list_uploads => {
                 return Err(Error::Refused("denied".into()));
@@ -239,23 +231,10 @@ impl Storage {
         let content = self.objects.remove(from).unwrap();
         self.objects.insert(to.to_owned(), content);
         self.sources.extend(self.sources.get(from).cloned().map(|source| (to.to_owned(), source)));
-        if to.ends_with("/_SUCCESS") {
-            self.renamed_marker = self.sources.get(to).cloned();
-        }
     }
 
-    fn links(&self, url: &str) -> Answer {
-        let count = 1 + self.linked().filter(|source| *source == url).count() as u64;
-        // A marker is staged first, then the parts are linked, and then the marker is.
-        let changed =
-            (if self.linked_at_marker.contains(url) { 2 } else { url.contains("/part-").into() }, 0);
-        let changed = if self.renamed_marker.as_deref() == Some(url) { (3, 0) } else { changed };
-        Answer::Links(url.starts_with('/').then_some(Links { count, changed }))
-    }
-
-    /// Returns the source of each published file that exists.
-    fn linked(&self) -> impl Iterator<Item = &String> {
-        self.sources.iter().filter(|(url, _)| self.objects.contains_key(*url)).map(|(_, source)| source)
+    fn version_of_copy(&self, url: &str) -> Answer {
+        Answer::Version((!url.starts_with('/')).then(|| self.describe(url, String::new()).version))
     }
 
     fn describe(&self, url: &str, path: String) -> Object {

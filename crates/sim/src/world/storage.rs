@@ -110,7 +110,6 @@ impl Request {
                     | StoreCall::Head
                     | StoreCall::Label
                     | StoreCall::Origin
-                    | StoreCall::Links
                     | StoreCall::Checksum
                     | StoreCall::TryRange(_)
                     | StoreCall::SampleNames { .. }
@@ -227,7 +226,6 @@ impl Request {
                 return Ok(Answer::Bytes(label.unwrap_or_default().into()));
             }
             StoreCall::Origin => return through_link().map(|it| Answer::Origin(it.source)),
-            StoreCall::Links => return Ok(Answer::Links(None)),
             StoreCall::PutLabelled(label) => {
                 storage.labels.borrow_mut().insert(path.to_owned(), label.clone());
                 self.change(path, Some(Bytes::new()), None);
@@ -297,6 +295,9 @@ impl Request {
                         false => self.create(&to, bytes, Some(path))?,
                     }
                 }
+                let version =
+                    storage.objects.borrow().get(&to).map(|it| it.written_at.as_nanos().to_string());
+                return Ok(Answer::Version(version));
             }
             StoreCall::Delete if path.contains("/.lockstep-token-") => {
                 _ = storage.tokens.borrow_mut().remove(path)

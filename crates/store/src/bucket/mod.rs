@@ -33,7 +33,7 @@ use tokio::runtime::Runtime;
 use crate::backend::{Backend, Existing, Upload, have_same_bytes};
 use crate::owned::is_stray_among_beacons;
 use crate::url::{Location, Provider, join};
-use crate::{Error, IncompleteUpload, Links, Object, Owned, Result};
+use crate::{Error, IncompleteUpload, Object, Owned, Result};
 use errors::ignore_absence;
 use pending::PendingUpload;
 pub(crate) use pending::is_record;
@@ -220,13 +220,13 @@ impl Backend for Bucket {
         }
     }
 
-    fn publish(&self, from: &str, to: &str) -> Result<Option<Links>> {
+    fn publish(&self, from: &str, to: &str) -> Result<Option<String>> {
         let (source, target) = (self.remote(from)?, self.remote(to)?);
         if let Some(s3) = source.client.s3.as_ref().filter(|_| pending::is_record(from)) {
-            return runtime()?.block_on(pending::publish(s3, &source, &target)).map(|()| None);
+            return runtime()?.block_on(pending::publish(s3, &source, &target));
         }
         let unfinished = || Error::unavailable(format!("the server has not finished copying {}", target.url));
-        // This gives whether the target is now a copy of the source, or `None` if the server cannot say.
+        // This gives whether the target is now a copy of the source, or `None` if the server cannot say, and its version.
         let copy = async {
             // Looking first guards the target on a server that ignores the condition on a copy.
             let (original, found) = tokio::join!(source.head(), target.head());
@@ -263,12 +263,12 @@ impl Backend for Bucket {
                 _ if is_ours == Some(false) && write_id(&source.head().await?) != write_id(&original) => {
                     Err(Error::unavailable(format!("{} was replaced while it was copied", source.url)))
                 }
-                _ => Ok(is_ours),
+                _ => Ok((is_ours, version(&found.meta))),
             }
         };
         match runtime()?.block_on(copy)? {
-            Some(true) => Ok(None),
-            None if have_same_bytes(self, [from, to])? => Ok(None),
+            (Some(true), version) => Ok(Some(version)),
+            (None, _) if have_same_bytes(self, [from, to])? => Ok(None),
             _ => Err(Error::already_exists(&target.url)),
         }
     }
@@ -338,10 +338,14 @@ fn describe(path: String, meta: &ObjectMeta) -> Object {
     Object { path, bytes: meta.size, version: version(meta), modified_unix_seconds }
 }
 
-/// Some servers quote an ETag in a header but not in a listing.
 fn version(meta: &ObjectMeta) -> String {
     match &meta.e_tag {
-        Some(tag) => format!("{}@{}", meta.size, tag.trim_matches('"')),
+        Some(tag) => tagged_version(meta.size, tag),
         None => format!("{}@{}", meta.size, meta.last_modified.timestamp()),
     }
+}
+
+/// Some servers quote an ETag in a header but not in a listing.
+fn tagged_version(bytes: u64, e_tag: &str) -> String {
+    format!("{bytes}@{}", e_tag.trim_matches('"'))
 }

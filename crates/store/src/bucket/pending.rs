@@ -24,7 +24,7 @@ use async_trait::async_trait;
 use object_store::aws::AmazonS3;
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
-use object_store::{MultipartUpload, ObjectStoreExt, PutPayload, PutResult, UploadPart};
+use object_store::{GetResult, MultipartUpload, ObjectStoreExt, PutPayload, PutResult, UploadPart};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -32,7 +32,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::errors::{WRITE, ignore_absence};
 use super::middleware::completing_only_if_absent;
 use super::remote::{Remote, Work, new_write_id, with_write_id, write_id};
-use super::upload_listing;
+use super::{tagged_version, upload_listing, version};
 use crate::backend::Existing;
 use crate::outputs::WITNESS_PREFIX;
 use crate::url::join;
@@ -77,12 +77,15 @@ impl Record {
         Ok(uploads.iter().any(|upload| upload.upload_id == self.upload_id))
     }
 
-    /// Returns whether the object at `target` is this upload's, or `None` if there is no object.
-    async fn is_published(&self, target: &Remote) -> Result<Option<bool>> {
-        match target.head().await {
-            Err(Error::NotFound(_)) => Ok(None),
-            found => Ok(Some(write_id(&found?) == Some(&self.write_id))),
-        }
+    fn has_become(&self, object: &GetResult) -> bool {
+        write_id(object) == Some(&self.write_id)
+    }
+}
+
+async fn look_at(target: &Remote) -> Result<Option<GetResult>> {
+    match target.head().await {
+        Err(Error::NotFound(_)) => Ok(None),
+        found => found.map(Some),
     }
 }
 
@@ -177,15 +180,16 @@ impl std::fmt::Debug for PendingUpload {
     }
 }
 
-/// Completes the upload whose record is at `source`, unless there is an object at `target`.
-pub(super) async fn publish(s3: &AmazonS3, source: &Remote, target: &Remote) -> Result<()> {
+/// Completes the upload whose record is at `source`, unless there is an object at `target`. Returns the object's version, if
+/// the server has told it.
+pub(super) async fn publish(s3: &AmazonS3, source: &Remote, target: &Remote) -> Result<Option<String>> {
     let record = Record::read(source).await?;
     if record.key != target.key.as_ref() {
         return Err(Error::Corrupt(format!("{} was not staged to become {}", source.url, target.url)));
     }
     let witness = Witness::of(s3, &record, target);
     let outcome = complete(&witness, source).await;
-    if !matches!(outcome, Ok(()) | Err(Error::AlreadyExists(_))) {
+    if !matches!(outcome, Ok(_) | Err(Error::AlreadyExists(_))) {
         return outcome;
     }
     let id = WITNESSES.lock().remove(&record.upload_id);
@@ -234,13 +238,13 @@ impl<'a> Witness<'a> {
     }
 }
 
-async fn complete(witness: &Witness<'_>, source: &Remote) -> Result<()> {
+async fn complete(witness: &Witness<'_>, source: &Remote) -> Result<Option<String>> {
     let (Witness { s3, record, target, .. }, mut pauses) = (witness, PAUSES_BEFORE_LOSS.into_iter());
     loop {
         // Looking first guards the target on a server that ignores the condition.
-        match record.is_published(target).await? {
-            Some(true) => return Ok(()),
-            Some(false) => return Err(Error::already_exists(&target.url)),
+        match look_at(target).await? {
+            Some(found) if record.has_become(&found) => return Ok(Some(version(&found.meta))),
+            Some(_) => return Err(Error::already_exists(&target.url)),
             None => witness.summon(source).await?,
         }
         let parts = record.parts.iter().map(|receipt| PartId { content_id: receipt.clone() }).collect();
@@ -256,7 +260,7 @@ async fn complete(witness: &Witness<'_>, source: &Remote) -> Result<()> {
                 "the upload that {} stands for is gone, and is not at {}",
                 source.url, target.url
             )),
-            outcome => return outcome.map(drop),
+            outcome => return Ok(outcome?.e_tag.map(|it| tagged_version(record.bytes, &it))),
         };
         source.head().await?;
         match pauses.next() {
@@ -279,7 +283,7 @@ pub(super) async fn abort(s3: &AmazonS3, place: &Remote) -> Result<()> {
     let Ok(key) = Path::parse(&record.key) else { return Ok(()) };
     let target = Remote { key, url: format!("the upload of {}", place.url), client: place.client.clone() };
     // A server that crashed while it completed the upload may still know it, and would free the object's data.
-    if record.is_published(&target).await? == Some(true) {
+    if look_at(&target).await?.is_some_and(|found| record.has_become(&found)) {
         return Ok(());
     }
     ignore_absence(target.ask("abort", s3.abort_multipart(&target.key, &record.upload_id)).await)

@@ -24,7 +24,7 @@ use super::{Folder, listing};
 use crate::backend::{Backend, Existing, Upload};
 use crate::open_path::OpenPath;
 use crate::url::{join, split_url};
-use crate::{Error, Links, Object, Owned, Result, fstab, owned};
+use crate::{Error, Object, Owned, Result, fstab, owned};
 
 /// What tells a root from any other directory at its path.
 pub(crate) enum Anchor {
@@ -230,7 +230,7 @@ impl Backend for Anchored {
         Ok(Box::new(AnchoredUpload { upload, root, folder: self.clone() }))
     }
 
-    fn publish(&self, from: &str, to: &str) -> Result<Option<Links>> {
+    fn publish(&self, from: &str, to: &str) -> Result<Option<String>> {
         self.confirmed(|it| it.publish(from, to))
     }
 
@@ -248,10 +248,6 @@ impl Backend for Anchored {
 
     fn origin(&self, path: &str) -> Result<Option<String>> {
         self.read(|it| it.origin(path))
-    }
-
-    fn links(&self, path: &str) -> Result<Option<Links>> {
-        self.read(|it| it.links(path))
     }
 
     fn delete(&self, path: &str) -> Result<()> {

@@ -30,7 +30,7 @@ use rustix::io::Errno;
 
 use crate::backend::{Backend, Existing, Upload, have_same_bytes};
 use crate::url::join;
-use crate::{Error, Links, Object, Owned, Result, owned};
+use crate::{Error, Object, Owned, Result, owned};
 pub(crate) use anchor::{Anchor, Anchored};
 use directories::Directories;
 use errors::{io_error, is_absence, read_error};
@@ -194,12 +194,11 @@ impl Backend for Folder {
         Ok(Box::new(self.start_upload(path)?))
     }
 
-    fn publish(&self, from: &str, to: &str) -> Result<Option<Links>> {
+    fn publish(&self, from: &str, to: &str) -> Result<Option<String>> {
         self.head(from)?;
         let (source, file) = (self.file(from), self.file(to));
         let mut directories = self.directories_above(&file);
         let linked = directories.make_for(|| fs::hard_link(&source, &file));
-        let links = self.links(from).ok().flatten();
         // A stranger may have made the folder since it was checked, and could then swap what is in it.
         if output::is_planted(directories.parent(), source.parent().unwrap_or(&source))? {
             return Err(Error::AlreadyExists(format!("{} lies in another user's folder", file.display())));
@@ -214,7 +213,7 @@ impl Backend for Folder {
             outcome => outcome?,
         }
         label::pass_on(&source, &file).map_err(|error| io_error("label", &file, error))?;
-        Ok(links)
+        Ok(None)
     }
 
     fn unpublish(&self, eraser: &str, path: &str) -> Result<()> {
@@ -238,13 +237,6 @@ impl Backend for Folder {
 
     fn origin(&self, path: &str) -> Result<Option<String>> {
         Ok(Some(self.head(path)?.version))
-    }
-
-    fn links(&self, path: &str) -> Result<Option<Links>> {
-        let file = self.file(path);
-        // Only opening a file makes an NFS client ask the server.
-        let metadata = open_without_waiting(&file)?.metadata().map_err(|error| read_error(&file, error))?;
-        Ok(Some(Links { count: metadata.nlink(), changed: (metadata.ctime(), metadata.ctime_nsec()) }))
     }
 
     fn delete(&self, path: &str) -> Result<()> {

@@ -10,14 +10,6 @@ use tempfile::TempDir;
 use crate::fixtures::{MIB, assert_fails, folder, names_in, paths, pattern, with_tokens};
 
 #[test]
-fn publishing_gives_the_time_of_the_link() {
-    let (_folder, store) = folder();
-    store.put("staged", "x".into()).unwrap();
-    let links = store.publish("staged", "out/part").unwrap().unwrap();
-    assert_eq!((links.count, Some(links)), (2, store.links("out/part").unwrap()));
-}
-
-#[test]
 fn nothing_is_created_before_the_first_write() {
     let (folder, parent) = folder();
     let store = Store::open(&format!("{}/new/store", parent.url())).unwrap();

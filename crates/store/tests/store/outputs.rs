@@ -220,26 +220,6 @@ fn each_look_at_an_outputs_folder_counts_as_a_call() {
 }
 
 #[test]
-fn a_disk_tells_whether_a_part_went_before_the_marker_came() {
-    let (root, store) = folder();
-    let publish = |name: &str| _ = store.publish(name, &format!("out/{name}")).unwrap();
-    let links = |name| store.links(name).unwrap().unwrap();
-    for name in ["early", "late", "marker"] {
-        store.put(name, "".into()).unwrap();
-    }
-    ["early", "late"].into_iter().for_each(publish);
-    fs::remove_file(root.path().join("out/early")).unwrap();
-    // The kernel's clock for files ticks every 10 ms at the slowest.
-    thread::sleep(std::time::Duration::from_millis(50));
-    publish("marker");
-    fs::rename(root.path().join("out/late"), root.path().join("taken")).unwrap();
-    assert!(
-        links("early").changed < links("marker").changed && links("marker").changed <= links("late").changed
-    );
-    assert_eq!(["early", "late", "marker"].map(|name| links(name).count), [1, 2, 2]);
-}
-
-#[test]
 fn an_editors_lock_does_not_fail_the_listing_of_an_output() {
     let (root, store) = folder();
     store.put("out/part", "".into()).unwrap();

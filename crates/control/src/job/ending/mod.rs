@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!                 the next attempt ◀─ Retracted ◀─ empty the output ◀─ Retracting
-//!                                                                        ▲ a part is lost
+//!                                                                        ▲ a part is lost before the marker's first try
 //! check the parts and the input ─▶ Committed ─▶ publish ─▶ Verified ─────┴▶ _SUCCESS ─▶ Published ─┐
 //!                                  Stopping ─▶ executors stop ─────────────────────────────────────┴▶ settle ─▶ Ended
 //! ```
@@ -17,7 +17,7 @@ mod receipt_check;
 
 use std::time::Duration;
 
-use lockstep_protocol::JobState;
+use lockstep_protocol::{JobState, abridged};
 use lockstep_store::Error;
 
 pub(super) use self::precommit::Precommit;
@@ -26,9 +26,8 @@ use super::status::Meter;
 use crate::Tick;
 use crate::io::{Io, Task};
 use crate::job::context::Context;
-use crate::ledger::{JobEvent, JobRecord, Remains, Stage, Waited};
-use crate::output::aftermath::Creation;
-use crate::output::marker::Marker;
+use crate::ledger::{Commit, JobEvent, JobRecord, Remains, Retraction, Stage, Waited};
+use crate::output::marker::{Creation, Marker};
 use crate::output::patience::{self, Patience};
 use crate::output::publication::{Escape, Publication, Setback};
 use crate::output::receipt::Receipt;
@@ -52,8 +51,8 @@ const LOGGED_REFUSAL_STEP: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Ending {
-    /// It gives the next event of a committed job in this stage.
-    publication: Option<(Stage, Task<Result<JobEvent, Error>>)>,
+    /// It gives the next events of a committed job in this stage.
+    publication: Option<(Stage, Task<Vec<JobEvent>>)>,
     /// The markers that this leader has set out to publish.
     markers: Vec<String>,
     committed_since: Option<Tick>,
@@ -100,56 +99,73 @@ impl Ending {
         &mut self,
         record: &JobRecord,
         is_cancelled: bool,
+        context: &Context,
+        meter: &mut Meter,
+    ) -> Vec<JobEvent> {
+        meter.show_ending(record);
+        match record.may_compute() {
+            true => self.step_publication(record, is_cancelled, context, meter),
+            false => Vec::from_iter(self.step_settlement(record, context, meter)),
+        }
+    }
+
+    fn step_publication(
+        &mut self,
+        record: &JobRecord,
+        is_cancelled: bool,
+        context @ &Context { io, .. }: &Context,
+        meter: &mut Meter,
+    ) -> Vec<JobEvent> {
+        if is_cancelled && self.is_stuck() && record.stage == Stage::Committed {
+            return vec![JobEvent::Stopping { state: JobState::Cancelled, reason: None }];
+        }
+        self.gives_up = context.gives_up(record);
+        if self.gives_up || (is_cancelled && self.is_overdue()) {
+            self.patience.end();
+        }
+        if let Some(reason) = &record.spoilt_by {
+            return vec![JobEvent::failure(reason.clone())];
+        }
+        let waited = record.attempt.as_ref().map(|it| it.waited).unwrap_or_default();
+        let is_first_try = self.markers.is_empty();
+        let marker = &record.commit.as_ref().expect("the job is committed").marker;
+        if self.markers.last() != Some(marker) {
+            self.markers.push(marker.clone());
+            self.publication = None;
+        }
+        let may_replace_marker = self.markers.len() < MOST_COMMITS as usize;
+        // A leader logs `Verified` only before its first try of a marker, or together with a new one.
+        let creation = match self.publication.take_if(|(stage, _)| *stage != record.stage) {
+            Some(_) => Creation::Untried,
+            None => Creation::InDoubt,
+        };
+        let (_, publication) = self.publication.get_or_insert_with(|| {
+            self.patience = match is_first_try && !self.gives_up {
+                true => Patience::after(Duration::from_millis(waited.refusal_ms)),
+                false => Patience::new(!self.gives_up),
+            };
+            let tenure = Tenure::of(context.config, record).with_patience(&self.patience);
+            let escape = self.escape.clone();
+            (record.stage.clone(), start_publishing(io, tenure, record, escape, creation, may_replace_marker))
+        });
+        let events = publication.poll().cloned();
+        meter.show(JobState::Writing, None);
+        meter.obstruct(publication.obstacle());
+        let since = *self.committed_since.get_or_insert(io.now());
+        events.unwrap_or_else(|| {
+            let is_in_the_way =
+                context.queue_position.release != Preemption::No && !record.members().is_empty();
+            let yields = is_in_the_way && io.has_reached(since + YIELD_TIMEOUT);
+            Vec::from_iter(yields.then_some(JobEvent::Yielded).or_else(|| self.news_of_refusals(waited)))
+        })
+    }
+
+    fn step_settlement(
+        &mut self,
+        record: &JobRecord,
         context @ &Context { io, .. }: &Context,
         meter: &mut Meter,
     ) -> Option<JobEvent> {
-        meter.show_ending(record);
-        if record.may_compute() {
-            if is_cancelled && self.is_stuck() && record.stage == Stage::Committed {
-                return Some(JobEvent::Stopping { state: JobState::Cancelled, reason: None });
-            }
-            self.gives_up = context.gives_up(record);
-            if self.gives_up || (is_cancelled && self.is_overdue()) {
-                self.patience.end();
-            }
-            if let Some(reason) = &record.spoilt_by {
-                return Some(JobEvent::failure(reason.clone()));
-            }
-            let waited = record.attempt.as_ref().map(|it| it.waited).unwrap_or_default();
-            let is_first_try = self.markers.is_empty();
-            let marker = &record.commit.as_ref().expect("the job is committed").marker;
-            if self.markers.last() != Some(marker) {
-                self.markers.push(marker.clone());
-                self.publication = None;
-            }
-            let may_replace_marker = self.markers.len() < MOST_COMMITS as usize;
-            let creation = match self.publication.take_if(|(stage, _)| *stage != record.stage) {
-                Some((Stage::Committed, _)) => Creation::Untried,
-                _ => Creation::InDoubt,
-            };
-            let (_, publication) = self.publication.get_or_insert_with(|| {
-                self.patience = match is_first_try && !self.gives_up {
-                    true => Patience::after(Duration::from_millis(waited.refusal_ms)),
-                    false => Patience::new(!self.gives_up),
-                };
-                let tenure = Tenure::of(context.config, record).with_patience(&self.patience);
-                (
-                    record.stage.clone(),
-                    start_publishing(io, tenure, record, self.escape.clone(), creation, may_replace_marker),
-                )
-            });
-            let result = publication.poll().cloned();
-            meter.show(JobState::Writing, None);
-            meter.obstruct(publication.obstacle());
-            let since = *self.committed_since.get_or_insert(io.now());
-            let Some(result) = result else {
-                let is_in_the_way =
-                    context.queue_position.release != Preemption::No && !record.members().is_empty();
-                let yields = is_in_the_way && io.has_reached(since + YIELD_TIMEOUT);
-                return yields.then_some(JobEvent::Yielded).or_else(|| self.news_of_refusals(waited));
-            };
-            return Some(result.unwrap_or_else(|error| JobEvent::failure(error.to_string())));
-        }
         self.publication = None;
 
         if record.is_unsettled {
@@ -184,7 +200,7 @@ fn start_publishing(
     escape: Escape,
     creation: Creation,
     may_replace_marker: bool,
-) -> Task<Result<JobEvent, Error>> {
+) -> Task<Vec<JobEvent>> {
     let (commit, stage) = (record.commit.clone().expect("the job is committed"), record.stage.clone());
     let receipt = Receipt::new(record, &commit.parts, &record.tally.status);
     Task::start(io, |io| async move {
@@ -200,32 +216,41 @@ fn start_publishing(
             }
             Setback::Loss(loss) | Setback::NoMarker(loss) => Err(tenure.output.incomplete(&loss)),
         };
-        match stage {
-            Stage::Retracting(retraction) => {
-                if retraction::carry_out(&io, &tenure, &commit, &retraction).await? {
-                    return Ok(JobEvent::Retracted);
-                }
-                let cause = RetractionCause::Unfinished(retraction);
-                retraction::plan(&io, &tenure, &commit, cause).await.map(JobEvent::Retracting)
-            }
+        let failure = |error: Error| JobEvent::failure(error.to_string());
+        let event = match stage {
+            Stage::Retracting(retraction) => retract(&io, &tenure, &commit, retraction).await,
             Stage::Verified(parts) => {
-                let marker = Marker::new(&io, &tenure, &commit, parts);
-                let setback = match marker.create(creation).await {
-                    Ok(event) => return Ok(event),
+                let mut marker = Marker::new(&io, &tenure, &commit, parts, creation);
+                let setback = match marker.create().await {
+                    Ok(event) => return vec![event],
                     Err(setback) => setback,
                 };
                 if let Some(published) = marker.fence().await {
-                    return Ok(published);
+                    return vec![published];
                 }
+                let setback = match setback {
+                    Setback::Loss(loss) if marker.may_have_stood() => tenure.output.incomplete(&loss).into(),
+                    setback => setback,
+                };
                 match overcome(setback).await {
+                    // The parts stay verified, so that the new marker does not lead back to publishing them.
+                    Ok(new_marker @ JobEvent::Committed(_)) => {
+                        return vec![new_marker, JobEvent::Verified(parts)];
+                    }
                     // What has stood in the way may be the marker itself, which a bucket has finished late.
-                    Err(error) => marker.find_whole().await.ok_or(error),
-                    event => event,
+                    Err(error) => match marker.find_whole().await {
+                        None if marker.may_have_stood() => Ok(JobEvent::Spoilt(abridged(error.to_string()))),
+                        published => published.ok_or(error),
+                    },
+                    retracting => retracting,
                 }
             }
             _ => {
-                late_files::fence(&io, &tenure).await?;
-                match Publication::new(&io, &tenure, &commit, escape).complete().await {
+                let publish = async {
+                    late_files::fence(&io, &tenure).await?;
+                    Publication::new(&io, &tenure, &commit, escape).complete().await
+                };
+                match publish.await {
                     Ok(parts) => Ok(JobEvent::Verified(parts)),
                     Err(Setback::Failure(error)) => {
                         commit::find_twins(&io, &tenure, &commit).await.map(JobEvent::Committed).ok_or(error)
@@ -233,8 +258,23 @@ fn start_publishing(
                     Err(setback) => overcome(setback).await,
                 }
             }
-        }
+        };
+        vec![event.unwrap_or_else(failure)]
     })
+}
+
+async fn retract(
+    io: &Io,
+    tenure: &Tenure,
+    commit: &Commit,
+    retraction: Retraction,
+) -> Result<JobEvent, Error> {
+    if retraction::carry_out(io, tenure, commit, &retraction).await? {
+        return Ok(JobEvent::Retracted);
+    }
+    retraction::plan(io, tenure, commit, RetractionCause::Unfinished(retraction))
+        .await
+        .map(JobEvent::Retracting)
 }
 
 /// Returns the next event of a job whose end has been decided `since` that time.

@@ -163,7 +163,9 @@ fn a_job_that_has_lost_its_staging_neither_marks_nor_removes_another_file_of_its
         rig.coordinator_tap.heal();
         let wait = rig.cluster.lockstep(&format!("wait {job}"));
         wait.exited_with(1, &["was written by another job or program"]);
-        assert_eq!(rig.paths_in("results/out"), published[..1]);
+        // The job's own parts stay only if their marker has been tried.
+        let kept = if held == "_SUCCESS" { published.len() } else { 1 };
+        assert_eq!(rig.paths_in("results/out"), published[..kept]);
     });
 }
 
