@@ -50,7 +50,7 @@ def test_p29_a_reader_that_takes_a_part_and_then_the_marker_does_not_get_it_agai
         MARKER.rename("marker")
         status = rig.until(OUTPUT.name)
         assert not PART.exists(), "the part has been published twice"
-        assert status["state"] == "done", status["reason"]
+        assert "move parts only once the job is done" in status["reason"]
 
 
 def test_p29_a_reader_that_takes_the_marker_twice_keeps_the_parts() -> None:

@@ -25,15 +25,6 @@ SMALL = "wcc --input generated:chain?length=500"
 WORKERS = pytest.mark.parametrize("workers", [1, 2])
 
 
-class BrokenPromise(Exception):
-    """Only this is expected, so that a mistake in setting a case up still fails its test."""
-
-
-DISOWNED = pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="journal/bugs/uploaded-parts-have-no-checksum.md"
-)
-
-
 class Proxy(ThreadingHTTPServer):
     """It lets a reader act between the creation of a marker and the reply to that."""
 
@@ -148,11 +139,11 @@ def test_p29_a_reader_that_replaces_the_marker_of_a_leader_that_dies_keeps_the_p
 
 
 @WORKERS
-def test_p5_a_reader_may_rename_the_parts_within_a_buckets_folder(s3: Proxy, workers: int) -> None:
+def test_p5_a_reader_that_renames_the_parts_before_the_job_is_done_keeps_them(s3: Proxy, workers: int) -> None:
     s3.readers.append(lambda: move("ranks/part", "ranks/loaded/part"))
     with Rig() as rig:
         state = finish(rig.form(workers), "ranks", SMALL, "s3://audit/ranks")
-    assert state == "done", state
+    assert (state, len(keys("ranks/loaded/part")), len(keys("ranks/"))) == ("failed", workers, workers)
 
 
 @WORKERS
@@ -171,7 +162,7 @@ def test_p31_a_move_does_not_vouch_for_another_jobs_output(s3: Proxy, workers: i
         assert command("wait monday --store s3://audit/new").returncode == 1, "it passes for Monday's"
 
 
-@pytest.mark.parametrize("workers", [1, pytest.param(2, marks=DISOWNED)])
+@WORKERS
 def test_p305_an_output_in_a_store_outlasts_a_restore_of_its_bucket(s3: Proxy, workers: int) -> None:
     with Rig("s3://audit/store") as rig:
         assert finish(rig.form(workers), "ranks", SMALL, "s3://audit/store/ranks") == "done"
@@ -179,8 +170,7 @@ def test_p305_an_output_in_a_store_outlasts_a_restore_of_its_bucket(s3: Proxy, w
     move("backup/", "store/")
     with Rig("s3://audit/store") as rig:
         rig.form(0)
-        if (reply := command("wait ranks --store s3://audit/store")).returncode:
-            raise BrokenPromise(reply.stderr)
+        succeed("wait ranks --store s3://audit/store")
 
 
 def test_p435_an_input_moves_with_its_store_from_a_disk_to_a_bucket(s3: Proxy) -> None:

@@ -351,6 +351,8 @@ pub enum Refusal {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Finding {
     Unchanged,
+    /// They have the same content, but other versions, of which this is the fingerprint.
+    Copied(crate::Fingerprint),
     /// It holds a sentence that says how they differ.
     Changed(String),
     /// It holds the reason why they could not be listed.

@@ -382,7 +382,11 @@ impl JobRecord {
     }
 
     fn relocate(&mut self, to: Relocation) {
-        (self.spec, self.published) = (to.spec, to.published);
+        self.spec = to.spec;
+        // Earlier releases logged the versions of a restored output, which another job's files may share.
+        if self.content.is_none_or(|it| it.checksums.is_none()) {
+            self.published = to.published;
+        }
         let Some(files) = to.input else { return };
         self.former_inputs.extend(self.input_files());
         self.former_inputs.retain(|former| *former != files);

@@ -24,6 +24,7 @@
 //! | `retraction`, `late_files` | Emptying the output again if a part is lost before that, and keeping it empty |
 //! | `settlement`, `eraser` | Removing what a job must not leave at its end, however late it comes |
 //! | `receipt`, `lost_commit` | Recognising a job's own files after the store has been restored |
+//! | `inspection` | Whether the output of a job that is done still holds its answer |
 //! | `legacy` | Removing what a job had begun to publish under an earlier release |
 //! | `original` | Whether the cluster that an adopted store was copied from still runs a job, or has finished it |
 //! | `proof`, `provenance`, `retry`, `patience` | Whether a file is a certain part or of a certain commit, and how long errors are borne |
@@ -31,6 +32,7 @@
 pub(crate) mod claim;
 pub(crate) mod commit;
 mod eraser;
+pub(crate) mod inspection;
 pub(crate) mod late_files;
 mod legacy;
 mod lost_commit;

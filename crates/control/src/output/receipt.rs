@@ -118,9 +118,19 @@ impl Receipt {
         }
     }
 
+    /// Whether it has more than the parts' names and sizes.
+    pub(super) fn has_proof(&self) -> bool {
+        self.origins.or(self.checksums).is_some()
+    }
+
     /// Whether these parts are still what the job has written. They are read only if their origins are not the same, as after
     /// they have been copied back from a backup.
-    async fn vouches_for(&self, io: &Io, output: &Output, parts: &[&Object]) -> Result<bool, Error> {
+    pub(super) async fn vouches_for(
+        &self,
+        io: &Io,
+        output: &Output,
+        parts: &[&Object],
+    ) -> Result<bool, Error> {
         let (store, names) = (output.parent(io), || parts.iter().map(|part| part.path.as_str()));
         let paths = Vec::from_iter(names().map(|name| output.path_of(name)));
         if digest_of_files(names().zip(parts.iter().map(|part| part.bytes))) != self.parts {

@@ -1,11 +1,16 @@
 //! A job that is submitted again, and what has become of its output.
 
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
 use lockstep_control::ConnectionId;
 use lockstep_control::coordinator::Event;
+use lockstep_control::io::{Answer, StoreCall};
 use lockstep_protocol::JobState::{Cancelled, Done, Running};
 use lockstep_protocol::OptionValue::{Count, Text};
 use lockstep_protocol::{Finding, JobRef, Reply, Request, SubmissionKey, SubmittedInput, Submitter};
 
+use crate::output::hold_if;
 use crate::world::*;
 
 fn check_output(world: &mut World) -> Finding {
@@ -52,6 +57,45 @@ fn an_output_that_cannot_be_listed_is_neither_there_nor_gone() {
     assert_eq!(check_output(&mut world), Finding::Unchanged);
     world.storage.delete_under("/data/out");
     assert_eq!(check_output(&mut world), Finding::Changed("its output /data/out is gone".into()));
+}
+
+/// Returns a job that is done, and whose output is a copy that has lost its receipt and so the marker's version.
+fn with_a_copied_output() -> World {
+    let mut world = World::running(2, spec("out", 2));
+    world.finish();
+    world.storage.sources.clear();
+    world
+}
+
+#[test]
+fn a_copied_output_is_judged_by_its_checksums_each_time() {
+    let mut world = with_a_copied_output();
+    assert!(matches!(check_output(&mut world), Finding::Copied(_)));
+    // The listing stays the same.
+    world.storage.meddler = Some(|url, call| {
+        (*call == StoreCall::Checksum && url.ends_with("part-00001.tsv")).then_some(Ok(Answer::Checksum(7)))
+    });
+    assert!(matches!(check_output(&mut world), Finding::Changed(how) if how.contains("replaced or changed")));
+    world.storage.meddler = None;
+    assert!(matches!(check_output(&mut world), Finding::Copied(_)));
+}
+
+#[test]
+fn the_reading_of_a_copied_output_outlasts_its_request_and_an_outage() {
+    static READS: AtomicU32 = AtomicU32::new(0);
+    let mut world = with_a_copied_output();
+    world.storage.meddler = Some(|url, call| {
+        READS.fetch_add((*call == StoreCall::Checksum && url.ends_with("part-00000.tsv")).into(), Relaxed);
+        hold_if(*call == StoreCall::Checksum && url.ends_with("part-00001.tsv"))
+    });
+    for _ in 0..30 {
+        assert_eq!(check_output(&mut world), Finding::Unknown("held".into()));
+        world.run(SECOND);
+    }
+    world.storage.meddler = None;
+    let findings = [(); 3].map(|()| (world.run(SECOND), check_output(&mut world)).1);
+    assert!(matches!(findings[2], Finding::Copied(_)), "{findings:?}");
+    assert_eq!(READS.load(Relaxed), 1);
 }
 
 #[test]

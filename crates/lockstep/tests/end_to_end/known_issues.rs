@@ -2,7 +2,6 @@
 
 use lockstep_testkit::S3Server;
 
-use crate::support::network_rig::Target;
 use crate::support::storage_rig::Tap;
 use crate::support::{Cluster, Storage};
 
@@ -29,30 +28,5 @@ fn a_lost_reply_to_the_start_of_an_upload_leaves_none_behind() {
             0,
             "an upload is left after {lost} lost replies"
         );
-    }
-}
-
-/// See journal/bugs/uploaded-parts-have-no-checksum.md.
-#[test]
-#[should_panic(expected = "the output of 2 workers is disowned")]
-fn an_output_in_a_store_outlasts_a_restore_of_its_bucket() {
-    for workers in [1, 2] {
-        let (site, bucket) = Storage::Bucket.site();
-        let url = format!("{}/store", bucket.unwrap());
-        let mut cluster = Cluster::new(&site, &url).with_processes(workers, "--threads 1");
-        let job = cluster.submit(&format!("wcc --input generated:chain?length=1000 --output {url}/out"));
-        cluster.await_done(&job);
-        cluster.kill("c0", Target::Parent);
-        drop(cluster);
-        let store = site.store(&url);
-        for file in store.list("").unwrap() {
-            store.put(&file.path, store.get(&file.path).unwrap()).unwrap();
-        }
-        let restored = Cluster::new(&site, &url).with_processes(0, "");
-        let outcome = restored.lockstep(&format!("wait {job}"));
-        if outcome.code != Some(0) {
-            outcome.exited_with(1, &["replaced or changed"]);
-            panic!("the output of {workers} workers is disowned");
-        }
     }
 }

@@ -175,7 +175,12 @@ impl Client {
         let mut status = self.call_about(job, Request::Status, None)?;
         loop {
             if status.state == JobState::Done {
-                status.reason = self.output_fault(job)?;
+                match self.find_output(job)? {
+                    Ok(copy) => {
+                        status.output_digest = copy.map(Fingerprint::to_text).or(status.output_digest)
+                    }
+                    Err(fault) => status.reason = Some(fault),
+                }
             }
             if on_status(&status, self.link(Some(&job.id))).is_break() || status.state.has_ended() {
                 return Ok(status);
@@ -187,17 +192,23 @@ impl Client {
     /// For a job that is done: why its output cannot be relied on, unless it is still as it was published.
     /// The coordinator looks, so this process need not reach the output's storage.
     pub fn output_fault(&mut self, job: &JobRef) -> Result<Option<String>, Error> {
+        Ok(self.find_output(job)?.err())
+    }
+
+    /// Gives the fault of the output, or else its present fingerprint if it is a copy of what was published.
+    fn find_output(&mut self, job: &JobRef) -> Result<Result<Option<Fingerprint>, String>, Error> {
         let mut first_failure = None;
         loop {
             match self.check_output(job)? {
-                Finding::Unchanged => return Ok(None),
-                Finding::Changed(how) => return Ok(Some(format!("{how}; {RUN_ANEW}"))),
+                Finding::Unchanged => return Ok(Ok(None)),
+                Finding::Copied(files) => return Ok(Ok(Some(files))),
+                Finding::Changed(how) => return Ok(Err(format!("{how}; {RUN_ANEW}"))),
                 Finding::Unknown(why) => {
                     if first_failure.is_none() {
                         tracing::warn!("cannot yet check the output of job {}: {why}; trying again", job.id);
                     }
                     if first_failure.get_or_insert_with(Instant::now).elapsed() > CHANGE_TIMEOUT {
-                        return Ok(Some(format!(
+                        return Ok(Err(format!(
                             "the coordinator cannot check that its output is there: {why}"
                         )));
                     }

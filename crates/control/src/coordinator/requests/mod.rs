@@ -24,6 +24,7 @@ use crate::io::{Io, Task};
 use crate::job::history;
 use crate::ledger::{Entry, JobRecord, Ledger, Stage};
 use crate::log::{Log, Ticket};
+use crate::output::inspection::{self, Look, Readings};
 use crate::{ConnectionId, Tick, fingerprint};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
@@ -34,6 +35,7 @@ const PROOF_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) struct Requests {
     io: Io,
     callers: BTreeMap<ConnectionId, Caller>,
+    readings: Readings,
 }
 
 struct Caller {
@@ -44,7 +46,7 @@ struct Caller {
     since: Tick,
     validation: Option<decision::Validation>,
     recalling: Option<Task<Result<JobHistory, Error>>>,
-    checking: Option<Task<Finding>>,
+    checking: Option<Task<Look>>,
     finding_input: Option<Task<Result<Fingerprint, String>>>,
     ticket: Option<Ticket>,
     scrub: Option<Ticket>,
@@ -52,7 +54,7 @@ struct Caller {
 
 impl Requests {
     pub fn new(io: &Io) -> Requests {
-        Requests { io: io.clone(), callers: BTreeMap::new() }
+        Requests { io: io.clone(), callers: BTreeMap::new(), readings: Readings::default() }
     }
 
     pub fn receive(&mut self, connection: ConnectionId, request: Request, needs_proof: bool) {
@@ -96,7 +98,7 @@ impl Requests {
             // No successor could read a job that is logged behind a hole.
             let awaits_scrub =
                 matches!(caller.request, Request::Submit(..)) && !log.has_scrubbed(&mut caller.scrub);
-            let answer = match caller.rule(&self.io, view, log) {
+            let answer = match caller.rule(&self.io, view, log, &mut self.readings) {
                 SubmissionDecision::Log(_) if awaits_scrub => None,
                 SubmissionDecision::Wait => None,
                 SubmissionDecision::Tell(answer) => caller.prove(&self.io, log, answer),
@@ -178,7 +180,7 @@ impl Caller {
         io.has_reached(self.since + PROOF_TIMEOUT).then_some(answer)
     }
 
-    fn rule(&mut self, io: &Io, view: &View, log: &Log) -> SubmissionDecision {
+    fn rule(&mut self, io: &Io, view: &View, log: &Log, readings: &mut Readings) -> SubmissionDecision {
         let ledger = log.ledger();
         let job = match &self.request {
             Request::Submit(id, spec, submitter, input) => {
@@ -221,7 +223,7 @@ impl Caller {
         };
         match self.request {
             Request::History(_) => self.rule_history(io, view, record),
-            Request::CheckOutput(_) => self.rule_check(|| fingerprint::check_output(io, record)),
+            Request::CheckOutput(_) => self.rule_check(io, record, readings),
             Request::FindInput(_) => {
                 let found =
                     self.finding_input.get_or_insert_with(|| fingerprint::find_input(io, record)).poll();
@@ -246,8 +248,16 @@ impl Caller {
     }
 
     /// A deposed leader may not know yet that the job is done, so its failure to check is not final.
-    fn rule_check(&mut self, start: impl FnOnce() -> Task<Finding>) -> SubmissionDecision {
-        match self.checking.get_or_insert_with(start).poll().cloned() {
+    fn rule_check(&mut self, io: &Io, record: &JobRecord, readings: &mut Readings) -> SubmissionDecision {
+        let finding = match self.checking.get_or_insert_with(|| inspection::look(io, record)).poll() {
+            None => None,
+            Some(Look::Settled(finding)) => Some(finding.clone()),
+            Some(Look::Doubtful(files)) => readings.judge(io, record, files),
+        };
+        if let Some(finding) = finding.clone() {
+            self.checking = Some(Task::start(io, |_| async { Look::Settled(finding) }));
+        }
+        match finding {
             None => SubmissionDecision::Wait,
             Some(unknown @ Finding::Unknown(_)) => {
                 SubmissionDecision::TellIfStillLeading(Reply::Checked(unknown))

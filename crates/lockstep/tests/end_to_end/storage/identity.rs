@@ -174,6 +174,24 @@ fn an_output_in_a_bucket_is_known_by_its_content_after_its_store_has_moved() {
 }
 
 #[test]
+fn an_output_in_a_store_outlasts_a_restore_of_its_bucket() {
+    for workers in [1, 2] {
+        let (site, bucket) = Storage::Bucket.site();
+        let url = format!("{}/store", bucket.unwrap());
+        let mut cluster = Cluster::new(&site, &url).with_processes(workers, "--threads 1");
+        let job = cluster.submit(&format!("wcc --input generated:chain?length=1000 --output {url}/out"));
+        cluster.await_done(&job);
+        cluster.kill("c0", Target::Parent);
+        drop(cluster);
+        let store = site.store(&url);
+        for file in store.list("").unwrap() {
+            store.put(&file.path, store.get(&file.path).unwrap()).unwrap();
+        }
+        Cluster::new(&site, &url).with_processes(0, "").lockstep(&format!("wait {job}")).succeeded();
+    }
+}
+
+#[test]
 fn a_queued_jobs_input_follows_its_store_from_a_disk_into_a_bucket_unless_it_has_changed() {
     let (site, bucket) = Storage::Bucket.site();
     let cluster = Cluster::new(&site, "store").with_processes(0, "");

@@ -1,24 +1,17 @@
-"""An open bug in checking an output after a restore. It has a page in journal/bugs."""
+"""Checking an output whose files a restore has given other times."""
 
 import os
 import shutil
 from pathlib import Path
 
+import lockstep
 import pytest
 from sites import Site, attempt, do
 from sites import site as site
 from test_store_mounts import shut_down
 
 
-class BrokenPromise(Exception):
-    """Only this is expected, so that a mistake in setting a case up still fails its test."""
-
-
-PAGE = "journal/bugs/a-restore-makes-two-outputs-look-alike.md"
-KNOWN = pytest.mark.xfail(strict=True, raises=BrokenPromise, reason=PAGE)
-
-
-@pytest.mark.parametrize("option", ["--format=posix", pytest.param("--mtime=2020-01-01", marks=KNOWN)])
+@pytest.mark.parametrize("option", ["--format=posix", "--mtime=2020-01-01"])
 def test_another_jobs_output_is_noticed_after_a_restore(site: Site, option: str) -> None:
     leader = site.lead()
     site.work()
@@ -36,6 +29,16 @@ def test_another_jobs_output_is_noticed_after_a_restore(site: Site, option: str)
     shutil.rmtree("store/data/tuesday")
     os.rename("store/data/monday", "store/data/tuesday")
     reply = attempt("lockstep wait tuesday --store store")
-    if reply.returncode == 0:
-        raise BrokenPromise("Monday's answer passes for Tuesday's")
+    assert reply.returncode == 1, "Monday's answer passes for Tuesday's"
     assert "replaced or changed" in reply.stderr
+
+
+def test_a_result_reads_an_output_that_has_been_copied_back(site: Site) -> None:
+    site.lead()
+    site.work()
+    do("lockstep submit wcc --input generated:chain?length=9 --output out --job-id nine --store store")
+    do("lockstep wait nine --store store")
+    do("cp -r out backup")
+    shutil.rmtree("out")
+    os.rename("backup", "out")
+    assert lockstep.connect("store").job("nine").wait().to_arrow().num_rows == 9
