@@ -139,7 +139,9 @@ def test_p29_a_reader_that_replaces_the_marker_of_a_leader_that_dies_keeps_the_p
 
 
 @WORKERS
-def test_p5_a_reader_that_renames_the_parts_before_the_job_is_done_keeps_them(s3: Proxy, workers: int) -> None:
+def test_p5_a_reader_that_renames_the_parts_before_the_job_is_done_keeps_them(
+    s3: Proxy, workers: int
+) -> None:
     s3.readers.append(lambda: move("ranks/part", "ranks/loaded/part"))
     with Rig() as rig:
         state = finish(rig.form(workers), "ranks", SMALL, "s3://audit/ranks")

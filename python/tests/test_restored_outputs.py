@@ -4,11 +4,12 @@ import os
 import shutil
 from pathlib import Path
 
-import lockstep
 import pytest
 from sites import Site, attempt, do
 from sites import site as site
 from test_store_mounts import shut_down
+
+import lockstep
 
 
 @pytest.mark.parametrize("option", ["--format=posix", "--mtime=2020-01-01"])
@@ -41,4 +42,5 @@ def test_a_result_reads_an_output_that_has_been_copied_back(site: Site) -> None:
     do("cp -r out backup")
     shutil.rmtree("out")
     os.rename("backup", "out")
-    assert lockstep.connect("store").job("nine").wait().to_arrow().num_rows == 9
+    with lockstep.connect("store") as cluster:
+        assert cluster.job("nine").wait().to_arrow().num_rows == 9
