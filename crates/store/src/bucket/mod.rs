@@ -18,6 +18,7 @@ mod rewrites;
 mod runtime;
 mod upload;
 mod upload_listing;
+mod versions;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -43,6 +44,7 @@ use rewrites::copy_status;
 use runtime::{RUNTIME, runtime};
 pub use upload::BUCKET_WRITER_BYTES;
 use upload::BucketUpload;
+use versions::version;
 
 /// A server may delete a request's keys one by one. At SeaweedFS's 15 to 30 ms each, the 1,000 that S3 allows
 /// would outlast the limit on silence. A job is done only once its staging is deleted, so many small batches go at once.
@@ -336,16 +338,4 @@ fn key_prefix(folder: &Remote) -> String {
 fn describe(path: String, meta: &ObjectMeta) -> Object {
     let modified_unix_seconds = meta.last_modified.timestamp().max(0) as u64;
     Object { path, bytes: meta.size, version: version(meta), modified_unix_seconds }
-}
-
-fn version(meta: &ObjectMeta) -> String {
-    match &meta.e_tag {
-        Some(tag) => tagged_version(meta.size, tag),
-        None => format!("{}@{}", meta.size, meta.last_modified.timestamp()),
-    }
-}
-
-/// Some servers quote an ETag in a header but not in a listing.
-fn tagged_version(bytes: u64, e_tag: &str) -> String {
-    format!("{bytes}@{}", e_tag.trim_matches('"'))
 }
