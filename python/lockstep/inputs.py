@@ -17,6 +17,7 @@ import pyarrow.compute as pc
 
 from . import naming
 from .columns import column, property_column
+from .errors import JobError
 from .libraries import is_a
 
 
@@ -182,8 +183,7 @@ def _weights_among(names: list[str], role: Role, columns: Columns) -> Sequence[s
         return names if role == SEEDS else ()
     if columns:
         return columns[2:]
-    weight = naming.of(names).weight
-    return () if weight is None else [names[weight]]
+    return naming.weights_among(names)
 
 
 def _unnamed(values: Sequence[Any], role: Role, columns: Columns) -> pa.Table:
@@ -376,6 +376,13 @@ def _from_mapping(data: Mapping[Any, Any], role: Role, columns: Columns) -> pa.T
             raise ValueError(
                 "its keys could be vertices or the names of columns; for each vertex's neighbours, pass "
                 f"`networkx.DiGraph(it)`, and otherwise choose `columns` from {list(data)!s:.60}"
+            )
+        # A job that ignores direction would take any two names.
+        is_all_text = data and all(any(map(len, _texts(it))) for it in data.values())
+        if is_all_text and isinstance(naming.of(data).edges, str):
+            raise JobError(
+                "the table `edges`: its keys could be vertices or the names of columns; for each vertex's "
+                'neighbours, pass `networkx.DiGraph(it)`, and otherwise `columns="SOURCE,TARGET[,WEIGHT]"`'
             )
     if not all(index.equals(indexes[0]) for index in indexes):
         raise ValueError("its Series have different indexes; pass `pandas.DataFrame(it)` to align them")

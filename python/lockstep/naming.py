@@ -2,7 +2,7 @@
 
 import functools
 import json
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from .errors import Error
@@ -21,6 +21,7 @@ class Naming(NamedTuple):
     """For each name, whether it is that of ids, as `account_id` is."""
     edges: Verdict
     weighted_edges: Verdict
+    undirected_edges: Verdict
     vertices: Verdict
     values: Verdict
 
@@ -33,6 +34,14 @@ class Naming(NamedTuple):
 
 def of(names: Iterable[object]) -> Naming:
     return _ask(json.dumps(list(map(str, names)), ensure_ascii=False).encode(errors="replace"))
+
+
+def weights_among(names: Sequence[str]) -> list[str]:
+    """Gives the column that a job would take for the edges' weights, or else all that have such a name."""
+    known = of(names)
+    if known.weight is not None:
+        return [names[known.weight]]
+    return [name for name, meaning in zip(names, known.meanings, strict=True) if meaning == "weight"]
 
 
 @functools.lru_cache

@@ -64,7 +64,7 @@ def rows_of(
         rows = _open(table, role, columns, properties).read_all()
         check_names(properties, rows.column_names, role)
         if properties and role == EDGES and not columns and {"source", "target"} <= {*rows.column_names}:
-            columns = ["source", "target", *_weights_among(rows.column_names)]
+            columns = ["source", "target", *naming.weights_among(rows.column_names)]
         own = [name for name in rows.column_names if name in role.names or not properties]
         names = columns or role.names[: max(len(own), role.required)]
         if not columns and sorted(own) != sorted(names):
@@ -76,14 +76,6 @@ def rows_of(
             raise ValueError(f"`{role.option}` must stand for ({', '.join(role.names)})")
         fields = zip(*(_cells_of(rows[name]) for name in [*names, *properties]), strict=True)
         return [(*row[: len(names)], row[len(names) :]) for row in fields]
-
-
-def _weights_among(names: Sequence[str]) -> list[str]:
-    """Gives the column that a job would take for the weights, or else all that have such a name."""
-    known = naming.of(names)
-    if known.weight is not None:
-        return [names[known.weight]]
-    return [name for name, meaning in zip(names, known.meanings, strict=True) if meaning == "weight"]
 
 
 def _cells_of(column: pa.ChunkedArray) -> list[Any]:
@@ -123,7 +115,7 @@ def _kind_of_table(schema: pa.Schema, role: Role, columns: Columns) -> str | Non
 def _positions(names: list[str], role: Role) -> list[int]:
     """Gives none if the engine will refuse these names."""
     known = naming.of(names)
-    verdicts = [known.edges] if role == EDGES else [known.vertices, known.values]
+    verdicts = [known.undirected_edges] if role == EDGES else [known.vertices, known.values]
     return next((it for it in verdicts if isinstance(it, list)), [])
 
 

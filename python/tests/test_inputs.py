@@ -226,7 +226,7 @@ def test_a_cursor_with_the_same_name_twice_goes_by_position_only_if_it_has_no_ot
 def test_a_cursor_that_a_refused_call_has_read_is_no_graph_without_edges(cluster):
     cursor = cursor_of("src as follower, dst as followee")
     with pytest.raises(lockstep.JobError, match="columns="):
-        cluster.wcc(cursor, vertices=[1, 2, 3])
+        cluster.pagerank(cursor, vertices=[1, 2, 3])
     with pytest.raises(lockstep.UsageError, match="run the query again"):
         cluster.wcc(cursor, vertices=[1, 2, 3], columns="follower,followee")
 

@@ -99,3 +99,15 @@ def test_binary_ids_come_back_as_their_bytes_and_serve_as_earlier_labels(kind: p
     earlier = lockstep.wcc(pa.table({"src": pa.array([high], kind), "dst": pa.array([middle], kind)}))
     assert earlier.to_dict() == {middle: middle, high: middle}
     assert lockstep.wcc([(high, low)], initial=earlier).to_dict() == dict.fromkeys([low, middle, high], low)
+
+
+def test_two_columns_of_any_names_are_edges_only_where_direction_does_not_matter(tmp_path: Path) -> None:
+    edges = pa.table({"u": ["a", "c"], "v": ["b", "b"]})
+    assert lockstep.wcc(edges, workers=1).to_dict() == {"a": "a", "b": "a", "c": "a"}
+    with pytest.raises(lockstep.JobError, match="keys could be vertices"):
+        lockstep.wcc({"a": ["b", "c"], "b": ["c", "a"]})
+    assert lockstep.wcc({"u": [2], "v": [1]}, workers=1).to_dict() == {1: 1, 2: 1}
+    assert lockstep.bfs(edges, "a", undirected=True, workers=1).to_dict() == {"a": 0, "b": 1, "c": 2}
+    for job in lambda: lockstep.pagerank(edges), lambda: lockstep.prepare(edges, tmp_path / "graph"):
+        with pytest.raises(lockstep.JobError, match="do not say which"):
+            job()

@@ -15,6 +15,7 @@ pub struct Naming {
     hold_vertices: Vec<bool>,
     edges: Verdict,
     weighted_edges: Verdict,
+    undirected_edges: Verdict,
     vertices: Verdict,
     values: Verdict,
 }
@@ -29,17 +30,20 @@ enum Verdict {
 
 impl Naming {
     pub fn of(present: &[&str]) -> Naming {
-        let choose = |table, weights| match Request::new(table, &InputSpec::default(), weights, None)
+        let choose_for = |input: &InputSpec, table, weights| match Request::new(table, input, weights, None)
             .by_name("", present)
         {
             Ok(it) => Verdict::Positions([it.source].into_iter().chain(it.target).chain(it.weight).collect()),
             Err(why) => Verdict::Refusal(why),
         };
+        let choose = |table, weights| choose_for(&InputSpec::default(), table, weights);
+        let undirected = InputSpec { undirected: true, ..InputSpec::default() };
         Naming {
             meanings: present.iter().map(|name| meaning(name)).collect(),
             hold_vertices: present.iter().map(|name| names::holds_vertices(name)).collect(),
             edges: choose(Table::Edges, Weights::Ignored),
             weighted_edges: choose(Table::Edges, Weights::Any),
+            undirected_edges: choose_for(&undirected, Table::Edges, Weights::Ignored),
             vertices: choose(Table::Vertices, Weights::Ignored),
             values: choose(Table::InitialValues, Weights::Ignored),
         }

@@ -89,6 +89,8 @@ pub(crate) struct Request {
     pub(crate) delimiter: Option<Delimiter>,
     pub(crate) quotes: Option<bool>,
     pub(crate) is_undirected: bool,
+    /// Whether the job gives the same answer if every edge is reversed.
+    pub(crate) ignores_direction: bool,
     /// Whether the numbers beside the ids are seeds' weights, and so may be named and typed as weights are.
     pub(crate) values_are_weights: bool,
     /// The names of the columns that are read as a program's properties.
@@ -133,6 +135,7 @@ impl Request {
             delimiter: input.delimiter,
             quotes: input.quotes,
             is_undirected: input.undirected,
+            ignores_direction: input.undirected || input.ignores_direction,
             values_are_weights: false,
             properties: Vec::new(),
             written_with: schema.and_then(|it| it.written_with),
@@ -347,10 +350,17 @@ impl Request {
         };
         match self.table {
             Table::Edges => {
-                let (&[source], &[target]) = (&all(&names::is_source)[..], &all(&names::is_target)[..])
-                else {
-                    return Err(unsettled());
-                };
+                let mut unweighted = all(&|name| !names::is_weight(name) && !names::is_row_number(name));
+                unweighted.retain(|_| self.ignores_direction);
+                let [source, target] =
+                    match (&all(&names::is_source)[..], &all(&names::is_target)[..], &unweighted[..]) {
+                        (&[source], &[target], _) => [source, target],
+                        _ if let Some(ends) = names::paired_ends(present) => ends,
+                        (.., &[one, other]) if !unweighted.iter().any(|&at| names::is_value(present[at])) => {
+                            [one, other]
+                        }
+                        _ => return Err(unsettled()),
+                    };
                 if let [weight] = best(names::WEIGHTS)[..] {
                     return Ok(vec![source, target, weight]);
                 }
@@ -428,10 +438,14 @@ impl Request {
     }
 
     fn check_agreement(&self, schema: &Schema, other: &Schema, roles: Range<usize>) -> Result<(), String> {
+        // A table of something else has two columns as well, so names that are not well known must be the same in all files.
+        let has_own_names = self.table == Table::Edges
+            && self.names.is_empty()
+            && [schema, other].iter().any(|it| it.has_own_names_for_ends());
         // The user's choice holds for all files.
         let agrees = |role| {
             !self.names.is_empty() && schema.positions == other.positions
-                || schema.agrees_with(other, role, role < self.table.id_columns())
+                || schema.agrees_with(other, role, role < self.table.id_columns() && !has_own_names)
         };
         if !roles.clone().all(agrees) {
             let describe = |schema: &Schema| {

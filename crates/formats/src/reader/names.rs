@@ -1,7 +1,7 @@
 //! The column names that settle what a column holds. `docs/input.md` lists them for users.
 //!
 //! Case and punctuation do not count, and words for "vertex" may stand around a word for its role, so
-//! `FromNodeId` and `src_id` are sources. Other words may not: `valid_from` and `src_port` are no vertices.
+//! `FromNodeId` and `src_id` are sources. Other words count only in a [pair](paired_ends), as `src_port` is no vertex beside `dst`.
 
 use std::fmt::Debug;
 use std::sync::LazyLock;
@@ -20,6 +20,10 @@ pub(super) const VALUES: [&[&str]; 2] = [&["value"], &["rank", "pagerank", "scor
 
 const PREPOSITIONS: [&str; 12] =
     ["of", "per", "by", "to", "from", "in", "at", "on", "for", "with", "between", "among"];
+
+/// A pair of these gives a span or says more about the ends, as `valid_from` and `valid_to` do.
+const NO_VERTICES: &str = "valid effective active date datetime time timestamp ts year month week day hour age port \
+                           lat latitude lon lng longitude x y type kind label count degree";
 
 /// These label an edge, so nobody means them as weights.
 const EDGE_LABELS: [&str; 3] = ["id", "edgeid", "index"];
@@ -96,6 +100,40 @@ pub(crate) fn may_name_an_end(cell: &[u8]) -> bool {
     cell.len() <= LONGEST_BYTES
         && cell.last().is_some_and(u8::is_ascii_alphabetic)
         && SOURCE_WORDS.iter().chain(&TARGET_WORDS).chain(&VERTEX_WORDS).any(starts_with)
+}
+
+/// Returns the places of a source and a target whose names differ only in that word, as `from_account` and `to_account` do.
+/// It gives none if other columns could as well be the ends: a second pair, or two unknown names before this one.
+pub(crate) fn paired_ends(names: &[&str]) -> Option<[usize; 2]> {
+    let with = |role_words| {
+        (0..names.len()).flat_map(move |at| subjects(names[at], role_words).map(move |it| (at, it)))
+    };
+    let pairs = with(&SOURCE_WORDS).flat_map(|(source, subject)| {
+        with(&TARGET_WORDS)
+            .filter(move |(_, other)| *other == subject)
+            .map(move |(target, subject)| ([source, target], subject))
+    });
+    let [(ends @ [source, target], ref subject)] = Vec::from_iter(pairs)[..] else { return None };
+    let is_unknown = |name: &&&str| !(is_weight(name) || is_edge_label(name) || is_row_label(name));
+    let says_more = |word: &String| NO_VERTICES.split(' ').any(|it| it == word);
+    let is_the_only_reading = names.iter().filter(is_unknown).count() == 2
+        || names[..source.max(target)].iter().filter(is_unknown).count() <= 2
+            && !says_more(subject)
+            && !words(names[source]).iter().any(says_more);
+    (is_the_only_reading && !names.iter().any(|name| is_source(name) || is_target(name))).then_some(ends)
+}
+
+/// Whether the cells have a word for a source and one for a target, as the names of a pair do.
+pub(crate) fn have_words_for_ends(cells: &[&str]) -> bool {
+    let has = |role_words| cells.iter().any(|cell| subjects(cell, role_words).next().is_some());
+    has(&SOURCE_WORDS) && has(&TARGET_WORDS)
+}
+
+/// Returns what is left of a name without one of the `role_words` at its start or end.
+fn subjects(name: &str, role_words: &'static [&'static str]) -> impl Iterator<Item = String> + use<> {
+    let name = normalised(name);
+    let rests = role_words.iter().flat_map(|word| [name.strip_prefix(word), name.strip_suffix(word)]);
+    Vec::from_iter(rests.flatten().map(String::from)).into_iter()
 }
 
 fn names_an_end(name: &str, role_words: &[&str]) -> bool {

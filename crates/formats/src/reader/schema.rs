@@ -67,6 +67,14 @@ impl Schema {
         self.units.contains(&Unit::Any) || do_names_decide && self.positions.get(ids).is_some_and(is_unnamed)
     }
 
+    /// For edges. It holds unless their ends have well-known names, names that only count, or none.
+    pub(crate) fn has_own_names_for_ends(&self) -> bool {
+        let is = |role: usize, is_end: fn(&str) -> bool| {
+            self.names.get(self.positions[role]).is_none_or(|name| is_end(name) || names::is_numbered(name))
+        };
+        !(is(0, names::is_source) && is(1, names::is_target))
+    }
+
     pub(crate) fn has_the_columns_of(&self, other: &Schema) -> bool {
         (&self.names, &self.units) == (&other.names, &other.units)
     }

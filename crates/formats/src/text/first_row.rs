@@ -8,13 +8,17 @@
 use std::net::IpAddr;
 
 use super::fields::could_be_header;
-use super::numbers::id_with_exponent;
+use super::numbers::{id_with_exponent, id_with_point};
 use crate::reader::names;
 
 const DOMAINS: [&str; 5] = ["com", "org", "net", "edu", "gov"];
 
 pub(super) fn is_integer(field: &str) -> bool {
     field.parse::<i128>().is_ok() || id_with_exponent(field.as_bytes()).is_some()
+}
+
+pub(super) fn is_an_id(field: &str) -> bool {
+    is_integer(field) || id_with_point(field.as_bytes()).is_some()
 }
 
 /// Whether a line of string ids, which has no well-known names, is certainly a row. `columns` would hold its ids.
@@ -93,11 +97,15 @@ pub(super) fn is_among_codes(first: &[&str], below: &[Vec<String>]) -> bool {
 /// Whether three columns of whole numbers could be pandas' index, a source and a target. Without commas, which
 /// are pandas' default, a weighted path or star is the likelier reading.
 pub(super) fn may_start_with_an_index(first: &[&str], below: &[Vec<String>], has_commas: bool) -> bool {
+    // A point in the last column alone shows a weight.
+    let are_ends = |source: &str, target: &str| {
+        is_an_id(source) && (is_integer(target) || !is_integer(source) && is_an_id(target))
+    };
     let is_numbered = |(row, nth): (&Vec<String>, usize)| {
-        row.len() == 3 && row[0] == nth.to_string() && row.iter().all(|field| is_integer(field))
+        row.len() == 3 && row[0] == nth.to_string() && are_ends(&row[1], &row[2])
     };
     let is_constant = |at: usize| below.iter().all(|row| row[at] == first[at]);
-    matches!(first, ["0", source, target] if is_integer(source) && is_integer(target))
+    matches!(first, ["0", source, target] if are_ends(source, target))
         && !below.is_empty()
         && below.iter().zip(1..).all(is_numbered)
         && (has_commas || below.len() > 1 && first[1] != "1" && !is_constant(1) && !is_constant(2))
@@ -140,7 +148,8 @@ pub(super) fn may_have_ids_in_the_second_column(
         && !below.is_empty()
         && below.iter().zip(1..).all(|(row, nth): (_, usize)| row[0] == nth.to_string());
     let has_only_ids = may_list_ids && first.len() > 2 && first.iter().all(|field| is_integer(field));
-    first[..2].iter().all(|field| is_integer(field))
+    is_an_id(first[0])
+        && is_integer(first[1])
         && (delimiter == b',' || delimiter != b' ' && counts_the_rows || has_only_ids)
 }
 

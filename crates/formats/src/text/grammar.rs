@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use super::comments::{check_no_mark, reorders_columns};
 use super::fields::{Dialect, Field, as_text, is_list, is_null};
-use super::numbers::{id_with_exponent, is_short};
+use super::numbers::{id_with_exponent, id_with_point, is_short};
 use super::problem::{BadLine, LineProblem, MAX_LINE_BYTES, excerpt};
 use crate::reader::batch::{Rows, Weights, check_weight};
 use crate::reader::columns::{Columns, Request, Table};
@@ -315,6 +315,7 @@ pub(super) fn parse_id(field: &[u8]) -> Result<i128, LineProblem> {
     let magnitude = digits.iter().try_fold(0, append_digit).filter(|_| !digits.is_empty());
     magnitude
         .and_then(|it| with_sign(digits.len() < field.len(), it))
+        .or_else(|| id_with_point(field))
         .or_else(|| id_with_exponent(field))
         .ok_or_else(|| why_not_an_id(field))
 }

@@ -40,6 +40,19 @@ pub(super) fn id_with_exponent(cell: &[u8]) -> Option<i128> {
     with_exponent(cell, MOST_SHORT_DIGITS)
 }
 
+/// Returns an id such as `12.0`, as pandas writes one that has been a float. `12.000` may be twelve thousand.
+pub(super) fn id_with_point(cell: &[u8]) -> Option<i128> {
+    let (whole, zeros) = str::from_utf8(cell).ok()?.split_once('.')?;
+    let may_be_thousands = zeros.len() == 3 && whole.trim_start_matches('-').len() <= 3;
+    let is_whole = !zeros.is_empty() && zeros.bytes().all(|byte| byte == b'0') && !whole.starts_with('+');
+    whole.parse().ok().filter(|&id| is_whole && !may_be_thousands && fits_a_float(id))
+}
+
+/// Whether no other whole number is rounded to this one as a float.
+fn fits_a_float(id: i128) -> bool {
+    id.unsigned_abs() < 1 << f64::MANTISSA_DIGITS
+}
+
 /// Whether the `cell` of a valid id leaves out some digits, as R's form does.
 pub(super) fn is_short(cell: &[u8]) -> bool {
     cell.contains(&b'e') && with_exponent(cell, 0).is_none()
@@ -54,7 +67,7 @@ fn with_exponent(cell: &[u8], most_short_digits: usize) -> Option<i128> {
     let is_exact = matches!(mantissa.as_bytes(), [b'0'..=b'9'] | [b'0'..=b'9', b'.', ..])
         && (written >= needed
             || written <= most_short_digits && magnitude.len() < needed && !mantissa.ends_with('0'));
-    as_whole(text).filter(|id| is_exact && id.abs() < 1 << f64::MANTISSA_DIGITS)
+    as_whole(text).filter(|&id| is_exact && fits_a_float(id))
 }
 
 /// Returns the whole number that a decimal stands for exactly, if it does.

@@ -22,7 +22,7 @@ pub(super) enum LineProblem {
     List(String),
     #[error("an id is out of range: {0:?}; ids run from -2^63 to 2^64 - 1, so renumber the vertices")]
     IdOutOfRange(String),
-    #[error("{0:?} is not a vertex id; write ids as whole numbers, without a plus, a point or an exponent")]
+    #[error("{0:?} is not a vertex id; write ids as whole numbers in plain digits")]
     FractionalId(String),
     #[error("{0:?} has too few columns; each row needs {1}, and the delimiter of the file's first line")]
     TooFewColumns(String, &'static str),

@@ -3,7 +3,7 @@
 //! Such a format gives an exponent to every number from some length on, and R only to round ones. So a short id counts as exact
 //! only if its column has an equally long id in plain digits. That may be anywhere, so the verdict is the same for any splits.
 
-use super::grammar::Grammar;
+use super::grammar::{Grammar, parse_id};
 use super::lines::{Lines, Stop};
 use crate::Error;
 use crate::reader::columns::Table;
@@ -48,7 +48,7 @@ fn has_a_plain_id(
         let Some((_newline, line)) = lines.peek_line()?.split_last() else { return Ok(false) };
         let fields = grammar.fields_with_numbers(line).map_err(|problem| Stop::Line { offset, problem })?;
         let ids = ends.iter().take(grammar.table.id_columns()).filter_map(|&end| fields?[end]);
-        let plain = ids.filter_map(|id| str::from_utf8(id.text).ok()?.parse().ok());
+        let plain = ids.filter(|id| !id.text.contains(&b'e')).filter_map(|id| parse_id(id.text).ok());
         if plain.map(i128::unsigned_abs).any(|it| it >= least_magnitude) {
             return Ok(true);
         }

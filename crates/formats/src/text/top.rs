@@ -6,7 +6,7 @@ use lockstep_protocol::Delimiter;
 
 use super::comments::{Comments, check_no_mark};
 use super::fields::{Dialect, Field, Quoting, could_be_header, possible_delimiters};
-use super::first_row::{self, is_integer};
+use super::first_row::{self, is_an_id, is_integer};
 use super::grammar::{Grammar, checked_line, is_comment};
 use super::lines::{BYTE_ORDER_MARK, Lines, Stop};
 use super::problem::{LineProblem, excerpt};
@@ -421,8 +421,8 @@ impl FirstLine<'_> {
     ) -> Result<bool, LineProblem> {
         let request = self.request;
         let has_strings = request.ids.are_strings();
-        let could_be_a_row = has_strings
-            || self.id_columns().iter().all(|&at| fields.get(at).is_some_and(|it| is_integer(it)));
+        let could_be_a_row =
+            has_strings || self.id_columns().iter().all(|&at| fields.get(at).is_some_and(|it| is_an_id(it)));
         let (is_named, is_named_in_comment) =
             (request.is_named_by(fields), comments.header(fields.len()).is_some());
         let doubt = |advice: &str| {
@@ -483,6 +483,14 @@ impl FirstLine<'_> {
         if fields.is_empty() || first_row::is_row(fields, &self.id_columns(), below) && !has_a_word() {
             return Ok(false);
         }
+        // `src_a,dst_a` is no header above `src_b,dst_b`.
+        let is_alike = |row: &Vec<String>| names::have_words_for_ends(&borrowed(row));
+        if request.table == Table::Edges
+            && names::paired_ends(fields).is_some()
+            && !below.iter().any(is_alike)
+        {
+            return Ok(true);
+        }
         if self.given_delimiter(self.line).is_none() {
             self.delimiter_of_string_row(self.dialect_of(self.line).delimiter)?;
         }
@@ -508,7 +516,7 @@ impl FirstLine<'_> {
         if !request.ids.are_strings() {
             // In `17,node` the word is a label, unless there are ids below it.
             let is_above_an_id =
-                |(name, cell): (&&str, &String)| names::is_well_known(name) && is_integer(cell);
+                |(name, cell): (&&str, &String)| names::is_well_known(name) && is_an_id(cell);
             let is_header = fields.iter().zip(below.first()?).any(is_above_an_id);
             return (!is_header || request.names.is_empty()).then_some(is_header);
         }

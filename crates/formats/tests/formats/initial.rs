@@ -113,3 +113,15 @@ pq.write_table(pa.table({'id': column('3'), 'value': column('-4')}), 'ranks/c.pa
     );
     assert_eq!(read(&folder, "ranks"), Ok(vec![(1, F64(0.1)), (2, F64(3.0)), (3, I64(-4))]));
 }
+
+#[test]
+fn the_advice_for_an_unclear_first_line_names_the_tables_own_option() {
+    let folder = Folder::new();
+    let initial = Some(folder.write("start.tsv", "host\tpr\nann\t0.5\n").edges);
+    let input = InputSpec {
+        initial,
+        ids: lockstep_protocol::Ids::String,
+        ..folder.write("edges", "src,dst\nann,bo\n")
+    };
+    assert_bad_input(Listing::list(&input), &["--initial-columns position:1,position:2"]);
+}

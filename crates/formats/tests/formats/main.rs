@@ -12,6 +12,7 @@ mod generated;
 mod initial;
 mod listing;
 mod matrix_market;
+mod one_reading;
 mod other_writers;
 mod output;
 mod parquet;

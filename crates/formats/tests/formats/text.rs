@@ -41,7 +41,7 @@ fn a_bad_line_is_named_with_its_file_its_number_and_a_remedy() {
         ("1,000 2,000", "is not a vertex id"),
         ("1 18446744073709551616", "out of range"),
         ("-9223372036854775809 2", "out of range"),
-        ("1.0 2", "whole numbers"),
+        ("1.5 2", "whole numbers"),
         ("1 2e3", "whole numbers"),
         ("1 2 -0.5", "is negative"),
         ("1 2 NaN", "not a number"),

@@ -5,6 +5,7 @@ use lockstep_program::Usage;
 use lockstep_protocol::{Delimiter, IdTable, Ids, InputSpec, ProgramSpec};
 
 use super::{UsageError, values};
+use crate::choice::builtin;
 
 #[derive(Args)]
 #[command(next_help_heading = "Input")]
@@ -109,6 +110,7 @@ impl InputArgs {
             seeds: usage.seeds.then(|| table("seeds", "seed-columns", usage.seed_weights)).transpose()?,
             skips_missing_seeds: self.missing_seeds == Some(MissingSeeds::Skip),
             targets: usage.targets.then(|| table("targets", "target-column", false)).transpose()?,
+            ignores_direction: builtin::ignores_direction(program),
             ..self.to_spec()
         })
     }
@@ -132,6 +134,7 @@ impl InputArgs {
             quotes: (self.quotes || self.no_quotes).then_some(self.quotes),
             header: (self.header || self.no_header).then_some(self.header),
             ids: self.ids,
+            ignores_direction: false,
         }
     }
 }

@@ -139,6 +139,12 @@ fn find(spec: &ProgramSpec) -> Result<Arc<dyn AnyProgram>, String> {
     (Builtin::choose(&mut spec)?.build)(&spec)
 }
 
+/// Whether the program gives the same answer if every edge is reversed.
+pub fn ignores_direction(spec: &ProgramSpec) -> bool {
+    spec.code.is_none()
+        && ["wcc", "scc", "cdlp", "louvain", "lcc", "triangles", "kcore"].contains(&&*spec.name)
+}
+
 /// What a program declares without any options.
 pub fn program_info(name: &str) -> Result<ProgramInfo, String> {
     Ok(Builtin::choose(&mut ProgramSpec::named(name))?.program_info)

@@ -59,10 +59,13 @@ pub(super) fn rule_again(
 
 /// Each release derives the layout of a prepared graph from the user's options in its own way.
 fn asks_for_the_same(record: &JobRecord, spec: &JobSpec) -> bool {
+    let mut spec = spec.clone();
+    // This follows from the program, and earlier releases did not record it.
+    spec.input.ignores_direction = record.spec.input.ignores_direction;
     let directions = |spec: &JobSpec| spec.prepare.map(|layout| layout.both_ways);
-    match record.legacy.is_some() && directions(&record.spec) == directions(spec) {
-        true => record.spec == JobSpec { prepare: record.spec.prepare, ..spec.clone() },
-        false => record.spec == *spec,
+    match record.legacy.is_some() && directions(&record.spec) == directions(&spec) {
+        true => record.spec == JobSpec { prepare: record.spec.prepare, ..spec },
+        false => record.spec == spec,
     }
 }
 

@@ -50,6 +50,7 @@ fn options(spec: &JobSpec) -> BTreeMap<String, Option<OptionValue>> {
                 quotes,
                 header,
                 ids,
+                ignores_direction: _,
             },
         output: _,
         output_format,

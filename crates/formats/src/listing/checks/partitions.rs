@@ -65,7 +65,11 @@ pub(in crate::listing) fn check_edges(set: &FileSet, schema: &Schema, ids: Ids) 
         let named = keys_in(url).find(names_an_end).map(|[key, _]| key.into_owned());
         named.or_else(|| further_columns(set, schema).next())
     });
-    if let Some(key) = end {
+    // The names do not say that these two columns are the ends, so any third could be one.
+    let names = Vec::from_iter(schema.names.iter().map(String::as_str));
+    let are_just_two = schema.has_own_names_for_ends() && names::paired_ends(&names).is_none();
+    let third = keys_in(&schema.file).map(|[key, _]| key.into_owned()).find(|_| are_just_two);
+    if let Some(key) = end.or(third) {
         let option = if has_weights { "--columns 1,2,3" } else { "--columns 1,2" };
         return Err(Error::BadInput(only_in_the_path(set, &key, "the source or the target", option)));
     }

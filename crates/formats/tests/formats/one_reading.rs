@@ -1,0 +1,90 @@
+//! Tables that have only one meaning are read without an option, and their ambiguous neighbours are not.
+
+use lockstep_formats::{Listing, Weights};
+use lockstep_protocol::InputSpec;
+
+use crate::support::{Folder, assert_bad_input, edges, read, string_edges};
+
+/// Reads one row whose cells are their own positions, from 1.
+fn ends(header: &str, ignores_direction: bool) -> lockstep_formats::Result<(u64, u64)> {
+    let row = Vec::from_iter((1..=header.split(',').count()).map(|it| it.to_string())).join(",");
+    let folder = Folder::new();
+    let input = InputSpec { ignores_direction, ..folder.write("edges.csv", format!("{header}\n{row}\n")) };
+    read(&input, Weights::Ignored, 1).map(|graph| (graph.edges[0].0, graph.edges[0].1))
+}
+
+#[test]
+fn two_names_that_differ_only_in_their_end_are_the_ends() {
+    for (header, expected) in [
+        ("from_account,to_account", (1, 2)),
+        ("dst_idx,src_idx", (2, 1)),
+        ("srcaddr,dstaddr,bytes,packets", (1, 2)),
+        ("timestamp,FromStation,ToStation,fare", (2, 3)),
+        ("id,Origin Airport,seats,Destination Airport", (2, 4)),
+        (",host_to,host_from", (3, 2)),
+        ("from_port,to_port", (1, 2)),
+        ("src_port,dst_port,src,dst", (3, 4)),
+    ] {
+        assert_eq!(ends(header, false), Ok(expected), "{header}");
+    }
+    for header in [
+        "from_account,to_bank",
+        "src_ip,src_port,dst_ip,dst_port",
+        "valid_from,valid_to,employee,boss",
+        "employee,from_date,to_date",
+        "payer,payee,from_currency,to_currency",
+        "source,from_account,to_account",
+    ] {
+        assert_bad_input(ends(header, false), &["--columns"]);
+    }
+}
+
+#[test]
+fn a_pair_of_names_is_a_header_above_strings_that_are_unlike_it() {
+    let folder = Folder::new();
+    assert_eq!(string_edges(folder.write("a.csv", "to_host,from_host\nbo,ann\n")).unwrap(), ["ann|bo|1"]);
+    assert_bad_input(string_edges(folder.write("b.csv", "src_a,dst_a\nsrc_b,dst_b\n")), &["--no-header"]);
+    assert_eq!(string_edges(folder.write("c.csv", "src_1,dst_1\nsrc_2,dst_2\n")).unwrap().len(), 2);
+}
+
+#[test]
+fn any_two_columns_are_the_ends_where_direction_does_not_matter() {
+    for (header, expected) in [("u,v", (1, 2)), ("user_id,friend_id", (1, 2)), (",weight,u,v", (3, 4))] {
+        assert_eq!(ends(header, true), Ok(expected), "{header}");
+        assert_bad_input(ends(header, false), &["--columns"]);
+    }
+    for header in ["u,v,w", "id,weight", "id,score", "index,user"] {
+        assert_bad_input(ends(header, true), &["--columns"]);
+    }
+    let folder = Folder::new();
+    let undirected = |name| InputSpec { undirected: true, ..folder.input(name) };
+    folder.write("roads/a.csv", "u,v,length\n1,2,0.5\n");
+    folder.write("roads/b.csv", "u,v,length\n2,3,4\n");
+    assert_eq!(edges(&undirected("roads")), [(1, 2, 0.5), (2, 3, 4.0)]);
+    for (folder_name, first, second) in [("one", "src,dst", "person,age"), ("two", "u,v", "person,age")] {
+        folder.write(&format!("{folder_name}/a.csv"), format!("{first}\n1,2\n"));
+        folder.write(&format!("{folder_name}/b.csv"), format!("{second}\n1,40\n"));
+        assert_bad_input(read(&undirected(folder_name), Weights::Any, 1), &["same header"]);
+    }
+    folder.write("friends/user=7/a.csv", "friend,since\n8,2019\n");
+    assert_bad_input(Listing::list(&undirected("friends")), &["user", "the source or the target"]);
+}
+
+#[test]
+fn a_whole_number_with_a_point_is_an_id_unless_a_float_may_have_rounded_it() {
+    let folder = Folder::new();
+    let to = |id: &str| folder.write("edges.csv", format!("src,dst\n7.0,{id}\n"));
+    for (text, id) in
+        [("12.0", 12), ("12.000000", 12), ("1234.000", 1234), ("9007199254740991.0", (1 << 53) - 1)]
+    {
+        assert_eq!(edges(&to(text)), [(7, id, 1.0)]);
+    }
+    for text in ["9007199254740992.0", "-9007199254740992.0", "12.000", "12.5", "12.", ".0", "+12.0"] {
+        assert_bad_input(read(&to(text), Weights::Any, 1), &[text]);
+    }
+    assert_eq!(edges(&folder.write("bare", "0,1,1.0\n1,2,1.0\n".replace(',', " "))).len(), 2);
+    assert_bad_input(
+        Listing::list(&folder.write("indexed", "0,11.0,12.0\n1,12.0,13.0\n")),
+        &["pandas' index"],
+    );
+}
