@@ -644,6 +644,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Other broken promises
 
+- [Tables with only one reading were refused](tables-with-one-reading-were-refused.md)
 - [An empty partition of a PySpark frame is called missing](an-empty-partition-of-a-frame-is-called-missing.md)
 - [A glob with a slash and a class between braces is held up by a disk that it cannot reach](intricate-glob-waits-for-an-unrelated-disk.md)
 - [A job failed, and could lose `_SUCCESS`, if a reader had worked in its whole output before it was done](marker-taken-from-a-whole-output.md)
