@@ -42,7 +42,7 @@ pub use listing::{
 };
 pub use lockstep_program::Signedness;
 pub use naming::Naming;
-pub use output::export::{Files, Share, export};
+pub use output::export::{Files, RowOrder, Share, export};
 pub use output::export_error::ExportError;
 pub use output::{
     Column, ColumnKind, EdgeWriter, Head, Part, PartWriter, Values, as_list_item, read_part,

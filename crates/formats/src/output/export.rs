@@ -40,12 +40,27 @@ pub struct Files<'a> {
     pub format: OutputFormat,
     /// `None` for all of them.
     pub share: Option<Share>,
-    /// Whether the rows are in random order across all files, as after a repartitioning in Spark.
-    pub is_shuffled: bool,
+    pub order: RowOrder,
     /// Whether some files are many times as large as others.
     pub is_uneven: bool,
     /// The folder for the vertices that are in no edge. The first share writes them all.
     pub vertices_url: Option<&'a str>,
+}
+
+/// The order of the rows, across all files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RowOrder {
+    /// The rows come copy after copy, each in the order of the base.
+    Natural,
+    /// The edges of each source are together, and the sources are in random order, as a crawler fetches pages.
+    Fetch,
+    /// The rows are in random order, as after a repartitioning in Spark.
+    Shuffled,
+}
+
+impl RowOrder {
+    pub const NAMES: [(&str, RowOrder); 3] =
+        [("natural", RowOrder::Natural), ("fetch", RowOrder::Fetch), ("shuffled", RowOrder::Shuffled)];
 }
 
 /// One of some equal runs of the files.
@@ -90,7 +105,8 @@ pub fn export(recipe: &Recipe, folder_url: &str, files: Files<'_>) -> Result<u64
         recipe: recipe.to_string(),
         base_checksum,
         holds_vertices,
-        is_shuffled: files.is_shuffled,
+        is_shuffled: files.order == RowOrder::Shuffled,
+        is_in_fetch_order: files.order == RowOrder::Fetch,
         is_uneven: files.is_uneven,
         files: count,
         format,
@@ -171,8 +187,9 @@ fn write_edges(
     };
     let own = files.share.map_or(0..names.len(), |share| share.of(names.len()));
     let sizes = FileSizes::new(names.len(), files.is_uneven);
-    if files.is_shuffled {
-        return shuffled::for_each_file(recipe, listing, reader, &sizes, own, |file, rows| {
+    if files.order != RowOrder::Natural {
+        let keeps_pages = files.order == RowOrder::Fetch;
+        return shuffled::for_each_file(recipe, listing, reader, &sizes, own, keeps_pages, |file, rows| {
             let mut writer = open(file)?;
             for batch in rows.chunks(BATCH_ROWS) {
                 let (sources, targets): (Vec<_>, Vec<_>) =
@@ -314,6 +331,7 @@ mod tests {
                 base_checksum: None,
                 holds_vertices: false,
                 is_shuffled: false,
+                is_in_fetch_order: false,
                 is_uneven: false,
                 files: 2,
                 format: OutputFormat::Tsv,

@@ -20,6 +20,8 @@ pub(crate) struct Marker {
     pub holds_vertices: bool,
     pub is_shuffled: bool,
     #[serde(default)]
+    pub is_in_fetch_order: bool,
+    #[serde(default)]
     pub is_uneven: bool,
     pub files: u32,
     pub format: OutputFormat,

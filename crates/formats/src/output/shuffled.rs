@@ -3,6 +3,8 @@
 //! With `K` copies and `U` [units](super::file_sizes) there are `K * U` places, and each unit has `K` consecutive ones. A
 //! hash of an edge of the base picks the place of its first copy, and each further copy lies `U` places on. Every edge is
 //! therefore as likely to be in one unit as in another, and one pass over the base finds all the edges of any run of files.
+//!
+//! For fetch order the hash is of the source alone, so the edges of each source stay together.
 
 use std::ops::{ControlFlow, Range};
 
@@ -18,13 +20,15 @@ use crate::{Batch, ExportError, Listing, Reader, Split, generated};
 const PASS_EDGES: u64 = 1 << 26;
 const BASE_SPLITS: usize = 256;
 
-/// Hands `write` the rows of each of the `own` files. Returns the number of rows.
+/// Hands `write` the rows of each of the `own` files, and returns their number. If it `keeps_pages`, it shuffles the
+/// sources, and the edges of each follow each other as in the base.
 pub(super) fn for_each_file(
     recipe: &Recipe,
     listing: &Listing,
     reader: &Reader,
     sizes: &FileSizes,
     own: Range<usize>,
+    keeps_pages: bool,
     write: impl Fn(usize, &[Edge]) -> Result<(), ExportError> + Sync,
 ) -> Result<u64, ExportError> {
     let copies = listing.copies();
@@ -40,14 +44,19 @@ pub(super) fn for_each_file(
         let ends = (first + 2..=own.end).take_while(|&end| sizes.units_of(first..end).len() <= units_at_once);
         let pass = first..ends.last().unwrap_or(first + 1);
         let wanted = sizes.units_of(pass.clone());
-        let distribute = |split| distribute(recipe, reader, split, sizes.units() as u64, wanted.clone());
+        let distribute =
+            |split| distribute(recipe, reader, split, sizes.units() as u64, wanted.clone(), keeps_pages);
         let by_split = base.par_iter().map(distribute).collect::<crate::Result<Vec<_>>>()?;
         let shuffle_and_write = |file: usize| {
             let units = sizes.units_of(file..file + 1);
             let units = units.start - wanted.start..units.end - wanted.start;
             let runs = by_split.iter().flat_map(|by_unit| &by_unit[units.clone()]);
             let mut rows = Vec::from_iter(runs.map(Vec::as_slice)).concat();
-            fastrand::Rng::with_seed(file as u64).shuffle(&mut rows);
+            if keeps_pages {
+                rows.sort_by_key(|edge| (xxh3_64(&edge.source.to_le_bytes()), edge.source));
+            } else {
+                fastrand::Rng::with_seed(file as u64).shuffle(&mut rows);
+            }
             write(file, &rows).map(|()| rows.len() as u64)
         };
         first = pass.end;
@@ -63,13 +72,15 @@ fn distribute(
     split: &Split,
     units: u64,
     wanted: Range<usize>,
+    keeps_pages: bool,
 ) -> crate::Result<Vec<Vec<Edge>>> {
     let (copies, mut by_unit) = (recipe.copies(), vec![Vec::new(); wanted.len()]);
     let places = wanted.start as u64 * copies..wanted.end as u64 * copies;
     let (first_lap, first_offset) = (places.start / units, places.start % units);
     for_each_edge(recipe, reader, split, |edge| {
         // The edge's copies have the places `lap * units + offset`, one in each lap.
-        let draw = xxh3_64((u128::from(edge.source) << 64 | u128::from(edge.target)).to_le_bytes().as_ref());
+        let target = if keeps_pages { 0 } else { edge.target };
+        let draw = xxh3_64((u128::from(edge.source) << 64 | u128::from(target)).to_le_bytes().as_ref());
         let (offset, copy_in_lap_0) = (((draw >> 32) * units) >> 32, (u64::from(draw as u32) * copies) >> 32);
         let mut lap = first_lap + u64::from(offset < first_offset);
         while lap * units + offset < places.end {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use lockstep_formats::RowOrder::{Fetch, Natural, Shuffled};
 use lockstep_formats::{ExportError, Files, Listing, Reader, Share, Weights, export};
 use lockstep_generate::Recipe;
 use lockstep_protocol::{InputSpec, OutputFormat};
@@ -17,7 +18,7 @@ fn recipe(input: &InputSpec) -> Recipe {
 }
 
 fn files(count: u32, format: OutputFormat) -> Files<'static> {
-    Files { count, format, share: None, is_shuffled: false, is_uneven: false, vertices_url: None }
+    Files { count, format, share: None, order: Natural, is_uneven: false, vertices_url: None }
 }
 
 #[test]
@@ -102,7 +103,7 @@ fn shuffled_files_hold_the_same_edges_and_each_has_sources_from_all_over_the_gra
     };
     for (rest, count) in [("road?scale=10&copies=7", 3), ("web?scale=10&copies=3", 10), ("web?scale=10", 4)] {
         let (input, folder) = (generated(rest), Folder::new());
-        let shuffled = Files { is_shuffled: true, ..files(count, OutputFormat::Tsv) };
+        let shuffled = Files { order: Shuffled, ..files(count, OutputFormat::Tsv) };
         let (whole, in_shares) = (folder.input("whole"), folder.input("shares"));
         export(&recipe(&input), &whole.edges, shuffled).unwrap();
         for share in [2, 0, 1].map(|index| Share::new(index, 3)) {
@@ -114,6 +115,22 @@ fn shuffled_files_hold_the_same_edges_and_each_has_sources_from_all_over_the_gra
         let first_rows = &edges(&folder.input("whole/part-00001.tsv"))[..500];
         let sixteenths = first_rows.iter().map(|edge| edge.0 * 16 / recipe(&input).positions());
         assert_eq!(BTreeSet::from_iter(sixteenths).len(), 16, "{rest}");
+    }
+}
+
+#[test]
+fn fetch_order_keeps_the_links_of_each_page_together_and_mixes_the_pages_of_all_copies() {
+    for rest in ["web?scale=10&copies=3", "web?scale=12"] {
+        let (input, folder) = (generated(rest), Folder::new());
+        let (written, fetch) = (folder.input("out"), Files { order: Fetch, ..files(3, OutputFormat::Tsv) });
+        export(&recipe(&input), &written.edges, fetch).unwrap();
+        let rows = edges(&written);
+        let mut pages = Vec::from_iter(rows.chunk_by(|a, b| a.0 == b.0));
+        let sixteenths = pages[..200].iter().map(|links| links[0].0 * 16 / recipe(&input).positions());
+        assert_eq!(BTreeSet::from_iter(sixteenths).len(), 16, "{rest}");
+        pages.sort_by_key(|links| links[0].0);
+        assert!(pages.windows(2).all(|two| two[0][0].0 < two[1][0].0), "{rest}");
+        assert!(pages.concat() == edges(&input), "{rest}");
     }
 }
 
@@ -132,9 +149,9 @@ fn hashed_copies_are_the_same_graph_in_uneven_files_that_any_shares_write_alike(
     assert!(Vec::from_iter(unhashed) == edges(&natural));
     assert_eq!(BTreeSet::from_iter(edges(&input).iter().map(|edge| edge.0 >> 60)).len(), 16);
 
-    for is_shuffled in [false, true] {
+    for order in [Natural, Fetch, Shuffled] {
         let folder = Folder::new();
-        let uneven = Files { is_shuffled, is_uneven: true, ..files(20, OutputFormat::Tsv) };
+        let uneven = Files { order, is_uneven: true, ..files(20, OutputFormat::Tsv) };
         let (whole, in_shares) = (folder.input("whole"), folder.input("shares"));
         export(&recipe(&input), &whole.edges, uneven).unwrap();
         for share in [2, 0, 1].map(|index| Share::new(index, 3)) {
@@ -206,7 +223,7 @@ fn a_share_replaces_no_file_of_another_graph_of_the_vertices_or_of_its_base() {
     let write = |rest: &str, output, files| export(&recipe(&generated(rest)), &url(output), files);
     write("web?scale=4", "out", share).unwrap();
     assert!(matches!(write("web?scale=5", "out", share), Err(ExportError::FolderInUse(_))));
-    let shuffled = Files { is_shuffled: true, ..share };
+    let shuffled = Files { order: Shuffled, ..share };
     assert!(matches!(write("web?scale=4", "out", shuffled), Err(ExportError::FolderInUse(_))));
 
     folder.write("base/part-00000.tsv", "1\t2\n");
@@ -228,12 +245,12 @@ fn the_files_have_the_weights_of_their_base_wherever_those_begin() {
         edges.sort_by_key(|edge| (edge.0, edge.1));
         edges
     };
-    for (format, is_shuffled) in
-        [(OutputFormat::Tsv, false), (OutputFormat::Parquet, false), (OutputFormat::Tsv, true)]
+    for (format, order) in
+        [(OutputFormat::Tsv, Natural), (OutputFormat::Parquet, Natural), (OutputFormat::Tsv, Shuffled)]
     {
-        let written = folder.input(&format!("{format:?}-{is_shuffled}"));
+        let written = folder.input(&format!("{format:?}-{order:?}"));
         for share in [Share::new(0, 2), Share::new(1, 2)] {
-            export(&recipe(&lift), &written.edges, Files { share, is_shuffled, ..files(2, format) }).unwrap();
+            export(&recipe(&lift), &written.edges, Files { share, order, ..files(2, format) }).unwrap();
         }
         assert_eq!(sorted(edges(&written)), sorted(edges(&lift)));
     }
@@ -269,9 +286,9 @@ fn a_base_with_one_weight_that_is_no_number_is_written_without_weights() {
 fn a_negative_id_of_a_base_is_not_written_as_a_large_one() {
     let folder = Folder::new();
     let base = folder.write("base.tsv", "1\t2\n-1\t1\n").edges;
-    for is_shuffled in [false, true] {
-        let written = folder.input(&format!("out-{is_shuffled}"));
-        let files = Files { is_shuffled, ..files(1, OutputFormat::Tsv) };
+    for order in [Natural, Fetch, Shuffled] {
+        let written = folder.input(&format!("out-{order:?}"));
+        let files = Files { order, ..files(1, OutputFormat::Tsv) };
         let outcome =
             export(&recipe(&generated(&format!("files?scale=2&base={base}"))), &written.edges, files);
         assert!(outcome.unwrap_err().to_string().contains("negative"));

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use lockstep_formats::{Share, declared_scale};
+use lockstep_formats::{RowOrder, Share, declared_scale};
 use lockstep_generate::{Base, GraphSpec, Ids, Kind, Recipe, StreetWeights, Streets};
 use lockstep_protocol::OutputFormat;
 
@@ -58,10 +58,14 @@ pub struct GenerateArgs {
     // is whole only once every share has been written. See journal/generated-input.md.
     #[arg(long, value_name = "I/N", value_parser = values::share)]
     pub share: Option<Share>,
-    /// Put the rows in random order across all files, as a repartitioning in Spark leaves them
-    // Turn this on to test the loading of rows in no order; it has no measured gain. It is off because it
-    // only makes the input harder, and its files are about twice as large. See journal/unordered-input.md.
-    #[arg(long)]
+    /// Keep the rows' order; put the pages in random order, each with its links, as a crawler fetches them; or
+    /// put all rows in random order, as a repartitioning in Spark leaves them
+    // Use the other orders to test the loading of real inputs; they have no measured gain. They are off because
+    // they only make the input harder, and shuffled files are about twice as large. See journal/unordered-input.md.
+    #[arg(long, default_value = "natural", value_parser = one_of(RowOrder::NAMES))]
+    pub order: RowOrder,
+    /// The same as --order shuffled
+    #[arg(long, conflicts_with = "order")]
     pub shuffle: bool,
     /// Make the files uneven, the largest with about 16 times the rows of the smallest
     // Turn this on to test how reading is balanced; it has no measured gain. It is off because it only makes

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use indicatif::HumanCount;
-use lockstep_formats::Files;
+use lockstep_formats::{Files, RowOrder};
 use lockstep_generate::{Base, GraphSpec, Kind, Recipe};
 use lockstep_node::Submission;
 use lockstep_protocol::{InputSpec, JobSpec, OutputFormat, ProgramSpec};
@@ -36,7 +36,7 @@ pub fn demo() -> Result<()> {
         count: WORKERS,
         format: OutputFormat::Tsv,
         share: None,
-        is_shuffled: false,
+        order: RowOrder::Natural,
         is_uneven: false,
         vertices_url: None,
     };

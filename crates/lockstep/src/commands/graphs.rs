@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::{Context, Result};
-use lockstep_formats::{Files, Listing};
+use lockstep_formats::{Files, Listing, RowOrder};
 use lockstep_reference::{ShareSummary, combine_shares, verify_by_conditions, verify_share};
 use serde_json::json;
 
@@ -20,7 +20,7 @@ pub fn generate(args: GenerateArgs) -> Result<()> {
         count,
         format: args.format,
         share: args.share,
-        is_shuffled: args.shuffle,
+        order: if args.shuffle { RowOrder::Shuffled } else { args.order },
         is_uneven: args.uneven,
         vertices_url: args.vertices_output.as_deref(),
     };

@@ -27,7 +27,7 @@ impl Case {
             count: 2,
             format: OutputFormat::Tsv,
             share: None,
-            is_shuffled: false,
+            order: lockstep_formats::RowOrder::Natural,
             is_uneven: false,
             vertices_url: None,
         };
