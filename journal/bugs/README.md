@@ -27,7 +27,6 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A sound machine is moved out if the job's messages fill its link from the first moment](a-full-link-passes-for-a-slow-one.md)
 - [A job that cannot write its output holds up the whole queue](a-job-that-cannot-write-holds-up-the-queue.md)
 - [A job that lacks only scratch space is refused late in its load](a-lack-of-scratch-space-is-noticed-late.md)
-- [A lost reply from S3 leaves an incomplete upload](a-lost-reply-leaves-an-incomplete-upload.md)
 - [A worker that gets no processor time for a failure timeout is taken for lost](a-starved-worker-is-taken-for-lost.md)
 - [An old copy of the input fails a job on a cluster's only machine](an-old-input-fails-a-job-on-the-only-machine.md)
 - [A failed job keeps its `_SUCCESS` while the storage refuses to remove it](failed-job-keeps-a-marker-that-it-may-not-remove.md)
@@ -44,6 +43,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Documented limits
 
+- [A lost reply from S3 leaves an incomplete upload](a-lost-reply-leaves-an-incomplete-upload.md)
 - [An incomplete input gives a finished job](incomplete-input-gives-a-done-job.md)
 - [Damage to a file without checksums gives another graph](damage-without-a-checksum-gives-another-graph.md)
 - [A header of numbers, an index or a narrow matrix is read as edges](input-with-a-second-reading-is-another-graph.md)

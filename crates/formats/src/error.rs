@@ -1,6 +1,6 @@
 //! Failures, sorted by whether trying again can help.
 
-use lockstep_protocol::InputFault;
+use lockstep_protocol::{InputFault, Why};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -14,7 +14,7 @@ pub enum Error {
     Inaccessible { url: String, fault: InputFault, why: String },
     /// The storage that holds the input did not answer. Reading again may succeed.
     #[error("{0}")]
-    Unavailable(String),
+    Unavailable(Why),
     /// The reader's [`Room`](crate::Room) has refused a decoder so many `bytes`, with which the process would take `needed_bytes`.
     #[error("{why}")]
     NoRoom { why: String, bytes: u64, needed_bytes: u64 },
@@ -37,7 +37,7 @@ impl Error {
         use lockstep_store::Error::{Changed, NotFound, Refused, Unavailable};
         const ADVICE: &str = "leave the input alone while a job runs, and submit the job again";
         let (fault, why) = match error {
-            Unavailable(why) => return Error::Unavailable(why.into()),
+            Unavailable(why) => return Error::Unavailable(why),
             Changed(how) => {
                 let version = how.rsplit_once("listed: ").map_or(String::new(), |(_, it)| format!(" ({it})"));
                 (InputFault::Changed, format!("{url} has changed since the job listed it{version}; {ADVICE}"))

@@ -22,11 +22,13 @@ const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Opened stores keep their connections. A lasting coordinator meets new output URLs without end.
 const MOST_OPEN_STORES: usize = 64;
 
-/// Outlasts an outage, so that a process may be started during one.
+/// Outlasts an outage, so that a process may be started during one. Credentials that have expired do not come back.
 pub(crate) fn await_store<T>(call: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
     loop {
         match call() {
-            Err(Error::Unavailable(error)) => tracing::warn!("waiting for the store: {error}"),
+            Err(Error::Unavailable(error)) if error.fault != lockstep_protocol::StorageFault::Expired => {
+                tracing::warn!("waiting for the store: {error}")
+            }
             result => return result,
         }
         thread::sleep(STORE_RETRY_DELAY);

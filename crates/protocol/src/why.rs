@@ -32,6 +32,10 @@ pub enum StorageFault {
     MissingCopy,
     /// The server has said that the bucket does not exist.
     NoBucket,
+    /// The provider asks for fewer requests. That shows that this machine reaches it.
+    Throttled,
+    /// This process's credentials have expired, and only a new process can have others.
+    Expired,
 }
 
 /// A message, and the fault that it tells of.

@@ -75,6 +75,9 @@ pub(crate) trait Backend: Any + Send + Sync {
     fn delete_folder(&self, folder: &str) -> Result<()>;
     fn delete_own(&self, folder: &str, owned: Owned) -> Result<()>;
     fn remove_folder_if_empty(&self, folder: &str) -> Result<()>;
+    fn is_throttling(&self) -> bool {
+        false
+    }
     fn background_time(&self) -> Duration {
         Duration::ZERO
     }

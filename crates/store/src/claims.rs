@@ -1,5 +1,8 @@
 //! Where the claims on an output folder lie.
 
+/// The start of a claim's name. The job's key follows it.
+pub const CLAIM_PREFIX: &str = "claim-";
+
 /// The folder beside the output `name` that holds its claims and its staged files.
 pub fn claims_folder(name: &str) -> String {
     format!(".{name}.lockstep")

@@ -8,14 +8,11 @@ use std::iter::successors;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::backend::STAGING_SENTINEL;
-pub use crate::claims::{STAGING_PREFIX, claims_folder, is_claims_folder};
+pub use crate::claims::{CLAIM_PREFIX, STAGING_PREFIX, claims_folder, is_claims_folder};
 use crate::{Error, Result, Store, calls, real_url, split_url};
 
 /// The empty file that is published last.
 pub const SUCCESS: &str = "_SUCCESS";
-
-/// The start of a claim's name. The job's key follows it.
-pub const CLAIM_PREFIX: &str = "claim-";
 
 /// The start of a witness's name, which the [tag](crate::IncompleteUpload::tag) of an upload follows. A witness is an
 /// empty upload in the same folder, which shows that a job may be completing that one.

@@ -141,6 +141,11 @@ impl Store {
         self.backend.background_time()
     }
 
+    /// Whether the bucket's provider has just asked this process for fewer requests.
+    pub fn is_throttling(&self) -> bool {
+        self.backend.is_throttling()
+    }
+
     /// Writes a small object and reads it back, so many times. Returns how long each write and read took.
     pub fn time_small_requests(&self, path: &str, count: usize) -> Result<Vec<(Duration, Duration)>> {
         let write_and_read = |nth: usize| {

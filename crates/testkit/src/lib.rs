@@ -11,6 +11,6 @@ mod tools;
 
 pub use bvgraph::{crawl_edges, write_bvgraph};
 pub use hostile::nested_parquet;
-pub use proxy::{Direction, Proxy};
+pub use proxy::{Direction, Proxy, Stall};
 pub use s3::S3Server;
 pub use tools::{python, weed};

@@ -395,6 +395,13 @@ fn nobody_is_evicted_for_waiting_with_many_others_or_for_room_or_if_the_job_cann
 }
 
 #[test]
+fn a_worker_that_is_throttled_is_waited_for() {
+    let mut world = World::running(3, spec("out", 3));
+    wait_to_write(&mut world, &[1], StorageFault::Throttled.told_as("SlowDown"));
+    world.assert_job(Paused, 1, "SlowDown");
+}
+
+#[test]
 fn the_words_of_a_path_do_not_make_a_lone_outage_pass_for_a_full_disk() {
     let mut world = World::running(3, spec("out", 3));
     wait_to_write(&mut world, &[1], "cannot write /data/no space left/part-00001.tsv: input/output error");

@@ -78,7 +78,7 @@ pub fn of_input(error: lockstep_formats::Error) -> Error {
         lockstep_formats::Error::Inaccessible { url, fault, why } => {
             Error::FailureReason(FailureReason::Unreadable { url, fault, why: abridged(why) })
         }
-        lockstep_formats::Error::Unavailable(why) => Error::Unavailable(why.into()),
+        lockstep_formats::Error::Unavailable(why) => Error::Unavailable(why),
         lockstep_formats::Error::NoRoom { why, needed_bytes, .. } => {
             tracing::warn!("{why}");
             Error::FailureReason(FailureReason::OutOfMemory(Footprint::in_memory(needed_bytes, 1)))

@@ -25,7 +25,10 @@ pub fn start(control_channel: Arc<ControlChannel>, store: Store, job: &JobSetup)
         for tick in fastrand::u64(..2).. {
             thread::sleep(interval);
             let should_probe = control_channel.state.lock().member.handle_store_tick(tick);
-            if should_probe && Arc::strong_count(&absent) <= MOST_PROBES_AT_ONCE {
+            if store.is_throttling() {
+                // That is an answer too, and a probe would only add to the load.
+                control_channel.state.lock().member.handle_store_answer();
+            } else if should_probe && Arc::strong_count(&absent) <= MOST_PROBES_AT_ONCE {
                 let (control_channel, store, absent) =
                     (control_channel.clone(), store.clone(), absent.clone());
                 let _goes_unanswered = thread::Builder::new().spawn(move || {

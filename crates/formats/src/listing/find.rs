@@ -158,7 +158,7 @@ impl FileSet {
 /// Runs parallel `looks` at so many `files`. Each waits for a round trip to a bucket, so more run at once than there are cores.
 pub(super) fn at_once<T: Send>(files: usize, looks: impl FnOnce() -> T + Send) -> Result<T> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(files.clamp(1, LOOKS_AT_ONCE)).build();
-    Ok(pool.map_err(|error| Error::Unavailable(error.to_string()))?.install(looks))
+    Ok(pool.map_err(|error| Error::Unavailable(error.to_string().into()))?.install(looks))
 }
 
 /// The stores that hold the files of one set.

@@ -16,6 +16,7 @@ use lockstep_store::real_url;
 use crate::args::{Choice, PolicyArgs, ResourceArgs, RunArgs, UsageError};
 use crate::commands::job;
 use crate::display::{self, Progress};
+use crate::local::expiry::{self, Expiry};
 use crate::local::{self, Alarm, ClusterPlan, LocalCluster};
 
 /// How long a job is given to acknowledge its cancellation before the cluster is stopped regardless.
@@ -125,6 +126,8 @@ enum Event {
     ClientFailed(anyhow::Error),
     /// The cancellation was refused, since the output is committed.
     TooLate,
+    /// The buckets have been asked again. This has the reason if the credentials have expired.
+    Credentials(Option<String>),
 }
 
 impl From<Alarm> for Event {
@@ -163,6 +166,11 @@ impl Runner {
             false => job::submit_to_follow,
         };
         let sender = self.sender.clone();
+        let report = move |why| sender.send(Event::Credentials(why)).is_ok();
+        if let Err(error) = expiry::watch(&submission.spec, self.cluster.store_url(), report) {
+            return self.after_failure(error.into(), latest);
+        }
+        let sender = self.sender.clone();
         self.in_background(move |client| {
             let job = submit(client, submission)?.job;
             let last = client.wait(&job, |status, link| {
@@ -175,7 +183,7 @@ impl Runner {
             })?;
             Ok(last)
         });
-        let breakdown = match self.follow(&mut latest) {
+        let breakdown = match self.follow(&mut latest, is_resumable) {
             ControlFlow::Continue(()) => return latest,
             ControlFlow::Break(Alarm::Terminated) if is_resumable => {
                 return left_open(latest, "it got SIGTERM");
@@ -220,8 +228,8 @@ impl Runner {
         }
     }
 
-    fn follow(&mut self, latest: &mut JobStatus) -> ControlFlow<Alarm> {
-        let mut progress = Progress::new();
+    fn follow(&mut self, latest: &mut JobStatus, is_resumable: bool) -> ControlFlow<Alarm> {
+        let (mut progress, mut expiry) = (Progress::new(), Expiry::default());
         while !latest.state.has_ended() {
             match self.events.recv().expect("this runner holds a sender") {
                 Event::Alarm(alarm) => return ControlFlow::Break(alarm),
@@ -232,6 +240,12 @@ impl Runner {
                 Event::Status(status) => *latest = *status,
                 Event::PageLink(link) => {
                     progress.show_link(link);
+                    continue;
+                }
+                Event::Credentials(why) => {
+                    if expiry.ends_run(Instant::now(), why.is_some(), latest, is_resumable) {
+                        return ControlFlow::Break(Alarm::Broken(why.unwrap_or_default()));
+                    }
                     continue;
                 }
                 Event::TooLate => continue,
@@ -270,7 +284,7 @@ impl Runner {
                     deadline = None;
                 }
                 Ok(Event::Status(status)) => *latest = *status,
-                Ok(Event::PageLink(_)) => {}
+                Ok(Event::PageLink(_) | Event::Credentials(_)) => {}
                 Ok(Event::Alarm(Alarm::Broken(_))) if self.cluster.has_coordinator() => {}
                 Ok(Event::ClientFailed(_)) if has_asked => {}
                 _ => return,

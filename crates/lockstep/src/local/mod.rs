@@ -5,6 +5,7 @@
 //! this process is killed instead, the kernel kills the children, and the [sweeper](sweeper) removes
 //! the folder.
 
+pub mod expiry;
 mod supervisor;
 mod sweeper;
 

@@ -22,7 +22,6 @@ mod commands;
 mod documents;
 mod http;
 mod inputs;
-mod known_issues;
 mod monitoring;
 mod own_programs;
 mod prepared;

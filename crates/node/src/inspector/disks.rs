@@ -34,10 +34,9 @@ pub(super) fn while_mounted(
     }
     let listed = list();
     if hold_mounts().1 != before {
-        return Err(Error::Unavailable(format!(
-            "a disk of the input {} was remounted as it was listed",
-            input.edges
-        )));
+        return Err(Error::Unavailable(
+            format!("a disk of the input {} was remounted as it was listed", input.edges).into(),
+        ));
     }
     listed
 }

@@ -132,7 +132,7 @@ pub fn inspect() -> io::Result<()> {
         lockstep_formats::Error::BadInput(why)
         | lockstep_formats::Error::Inaccessible { why, .. }
         | lockstep_formats::Error::NoRoom { why, .. } => Finding::Bad(abridged(why)),
-        lockstep_formats::Error::Unavailable(why) => Finding::Unavailable(abridged(why)),
+        lockstep_formats::Error::Unavailable(why) => Finding::Unavailable(abridged(why.text)),
     })))
 }
 

@@ -12,8 +12,12 @@ pub(super) fn causes(cause: &AnyError) -> impl Iterator<Item = &AnyError> {
     })
 }
 
-pub(super) fn tls_error(cause: &AnyError) -> Option<&rustls::Error> {
+pub(super) fn find<T: std::error::Error + 'static>(cause: &AnyError) -> Option<&T> {
     causes(cause).find_map(|it| it.downcast_ref())
+}
+
+pub(super) fn tls_error(cause: &AnyError) -> Option<&rustls::Error> {
+    find(cause)
 }
 
 /// Returns whether the server speaks plain HTTP, or has a certificate that is not trusted or is another host's. One that

@@ -12,19 +12,21 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, S3CopyIfNotExists};
 use object_store::azure::{AzureConfigKey, AzureCredentialProvider, MicrosoftAzureBuilder};
 use object_store::gcp::GoogleCloudStorageBuilder;
 use object_store::list::PaginatedListStore;
+use object_store::multipart::MultipartStore;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use parking_lot::Mutex;
 
-use super::azure;
+use super::credential_source::CredentialSource;
 use super::middleware::{Middleware, RETRY_LIMIT};
+use super::region::Region;
+use super::server::Server;
+use super::{azure, google};
 use crate::url::Provider;
 
 /// A bucket's URL, and the settings that override the environment.
 type Identity = (String, Vec<(String, String)>);
 
-// These take the place of the library's complaints, which quote what they could not use, and so perhaps a key.
-const GOOGLE_ADVICE: &str = "Google's credentials cannot be used; GOOGLE_APPLICATION_CREDENTIALS or GOOGLE_SERVICE_ACCOUNT must be \
-    the path of a readable key file, or else GOOGLE_SERVICE_ACCOUNT_KEY that file's JSON";
+/// This takes the place of the library's complaints, which quote what they could not use, and so perhaps a key.
 const AZURE_ADVICE: &str = "Azure's settings cannot be used; check the account's name, the endpoint, and that the key is in \
     Base64 or the SAS token is a whole query";
 
@@ -34,11 +36,13 @@ pub(super) struct Client {
     pub api: Box<dyn ObjectStore>,
     /// The same client, for listings by any prefix.
     pub pages: Box<dyn PaginatedListStore>,
+    /// The same client, for the single steps of an upload.
+    pub uploads: Box<dyn MultipartStore>,
     /// The same client, if the provider is S3. Only its uploads can be left [pending](super::pending).
     pub s3: Option<AmazonS3>,
     /// These are set if the provider is Azure.
     pub azure_credentials: Option<AzureCredentialProvider>,
-    pub middleware: Middleware,
+    pub server: Arc<Server>,
     /// Whether its session token is from the environment.
     pub has_fixed_token: bool,
 }
@@ -63,7 +67,7 @@ fn build(
     bucket_url: &str,
     overrides: &[(String, String)],
 ) -> object_store::Result<Client> {
-    // A limit on a whole request would cut off slow transfers, so `remote` does the timing instead.
+    // A limit on a whole request would cut off slow transfers, so `waiting` does the timing instead.
     // Plain HTTP is only ever used for an endpoint that the user has spelled that way.
     let options = ClientOptions::new()
         .with_timeout_disabled()
@@ -72,24 +76,39 @@ fn build(
     // Enough to step over a stale connection or a stray 500. Outages are the caller's to ride out.
     let retry = RetryConfig { max_retries: 2, retry_timeout: RETRY_LIMIT, ..Default::default() };
 
-    let (middleware, mut s3, mut azure_credentials) = (Middleware::new(provider), None, None);
-    let (api, pages) = match provider {
+    // Each client is built twice, since only a client tells which provider of credentials the library has chosen.
+    let (source, middleware) = (CredentialSource::default(), Middleware::default());
+    let (server, mut s3, mut azure_credentials) = (middleware.server.clone(), None, None);
+    let (api, pages, uploads) = match provider {
         Provider::Amazon => {
             let builder = AmazonS3Builder::new().with_client_options(options).with_retry(retry);
             let builder = configure(builder, "AWS_", overrides, AmazonS3Builder::with_config)?;
             // One request. The library's other way, a multipart copy, reads the source in one request and
             // commits in another, so a process that slept between them could publish a deleted source.
             let one_request = S3CopyIfNotExists::Header("if-none-match".to_owned(), "*".to_owned());
-            let builder =
-                builder.with_copy_if_not_exists(one_request).with_http_connector(middleware.clone());
-            in_both_roles(s3.insert(builder.with_url(bucket_url).build()?).clone())
+            let builder = builder.with_copy_if_not_exists(one_request).with_url(bucket_url);
+            let credentials =
+                source.watch(builder.clone().with_http_connector(source.clone()).build()?.credentials());
+            let region = Some(Arc::new(Region::new(credentials.clone())));
+            let builder = builder
+                .with_credentials(credentials)
+                .with_http_connector(Middleware { region, ..middleware });
+            in_all_roles(s3.insert(builder.build()?).clone())
         }
         Provider::Google => {
             let builder =
                 GoogleCloudStorageBuilder::from_env().with_client_options(options).with_retry(retry);
             let builder = configure(builder, "GOOGLE_", overrides, GoogleCloudStorageBuilder::with_config)?;
-            let client = builder.with_http_connector(middleware.clone()).with_url(bucket_url).build();
-            in_both_roles(client.map_err(|_| bad_settings(GOOGLE_ADVICE.to_owned()))?)
+            let (builder, middleware) =
+                (builder.with_url(bucket_url), Middleware { is_google: true, ..middleware });
+            let client = builder.clone().with_http_connector(source.clone()).build().and_then(|first| {
+                builder
+                    .clone()
+                    .with_credentials(source.watch(first.credentials()))
+                    .with_http_connector(middleware)
+                    .build()
+            });
+            in_all_roles(client.map_err(|_| bad_settings(google::advice(&builder)))?)
         }
         Provider::Azure => {
             let builder = MicrosoftAzureBuilder::from_env().with_client_options(options).with_retry(retry);
@@ -104,21 +123,27 @@ fn build(
                         .to_owned(),
                 ));
             }
-            let client = builder.with_http_connector(middleware.clone()).with_url(bucket_url).build();
+            let builder = builder.with_url(bucket_url);
+            let client = builder.clone().with_http_connector(source.clone()).build().and_then(|first| {
+                builder
+                    .with_credentials(source.watch(first.credentials()))
+                    .with_http_connector(middleware)
+                    .build()
+            });
             let client = client.map_err(|_| bad_settings(AZURE_ADVICE.to_owned()))?;
             azure_credentials = Some(client.credentials().clone());
-            in_both_roles(client)
+            in_all_roles(client)
         }
     };
     let has_fixed_token =
         settings(overrides).any(|(name, _)| name == "AWS_SESSION_TOKEN" || name == "AWS_TOKEN");
-    Ok(Client { api, pages, s3, azure_credentials, middleware, has_fixed_token })
+    Ok(Client { api, pages, uploads, s3, azure_credentials, server, has_fixed_token })
 }
 
-fn in_both_roles(
-    client: impl ObjectStore + PaginatedListStore + Clone,
-) -> (Box<dyn ObjectStore>, Box<dyn PaginatedListStore>) {
-    (Box::new(client.clone()), Box::new(client))
+fn in_all_roles(
+    client: impl ObjectStore + PaginatedListStore + MultipartStore + Clone,
+) -> (Box<dyn ObjectStore>, Box<dyn PaginatedListStore>, Box<dyn MultipartStore>) {
+    (Box::new(client.clone()), Box::new(client.clone()), Box::new(client))
 }
 
 /// Applies the provider's environment variables, then the overrides, on top of our defaults.

@@ -8,7 +8,9 @@
 use object_store::{GetOptions, ObjectStoreExt};
 
 use super::errors::ignore_absence;
-use super::remote::{Remote, Work};
+use super::hedge::Work;
+use super::lateness::Remedy;
+use super::remote::Remote;
 use super::rewrites::{Deletion, NO_OBJECTS_TAG, copy_status};
 use crate::{Error, Result};
 
@@ -26,9 +28,10 @@ pub(super) async fn erase(eraser: &Remote, target: &Remote) -> Result<()> {
         }
         Err(error) => return Err(error),
     }
-    let copy = target.client.api.copy(&eraser.key, &target.key);
-    target.ask_for(Work::OnServer { bytes: 0 }, "replace", copy).await?;
-    let reply = target.ask(super::errors::READ, target.client.api.get(&target.key)).await?;
+    // A second copy could arrive after the deletion.
+    let copy = || target.client.api.copy(&eraser.key, &target.key);
+    target.change("replace", Work::OnServer { bytes: 0 }, Remedy::Wait, copy).await?;
+    let reply = target.ask(super::errors::READ, Work::Look, || target.client.api.get(&target.key)).await?;
     let (meta, mut found) = (reply.meta.clone(), Vec::new());
     if meta.size == content.len() as u64 && copy_status(&reply) != Some("pending") {
         target.append_body(reply, &mut found).await?;
@@ -49,5 +52,6 @@ async fn delete_version(object: &Remote, tag: &str, generation: &str) -> Result<
         azure_credentials: object.client.azure_credentials.clone(),
         generation: generation.to_owned(),
     });
-    object.ask("delete", object.client.api.get_opts(&object.key, options)).await.map(drop)
+    let delete = || object.client.api.get_opts(&object.key, options.clone());
+    object.ask("delete", Work::Delete { keys: 1 }, delete).await.map(drop)
 }

@@ -7,8 +7,8 @@ use lockstep_protocol::StorageFault;
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::{Error as Cause, RetryError};
 
-use super::causes::{causes, code_in, is_of_wrong_server, tls_error};
-use super::middleware::NoCredentials;
+use super::causes::{causes, code_in, find, is_of_wrong_server, tls_error};
+use super::credential_source::{NotIssued, Outlook};
 use super::rejection::Rejection;
 use crate::{Error, Result, mask_credentials};
 
@@ -17,27 +17,30 @@ pub(super) const READ: &str = "read";
 pub(super) const WRITE: &str = "write";
 
 /// Codes whose status misleads: a 409 that wrote nothing, a 403 for a wrong clock, and a 400 for a request that
-/// was cut short, damaged or throttled, or for an upload that must be begun again.
-const PASSING: [&str; 15] = [
+/// was cut short or damaged, or for an upload that must be begun again.
+const PASSING: [&str; 11] = [
     "OperationAborted",
     "RequestTimeTooSkewed",
     "BadDigest",
     "Crc64Mismatch",
     "IncompleteBody",
-    "IDPCommunicationError",
     "InvalidBlockList",
     "InvalidDigest",
-    "KMS.ThrottlingException",
     "MalformedXML",
     "Md5Mismatch",
     "RequestTimeout",
-    "Throttling",
-    "ThrottlingException",
     "XAmzContentSHA256Mismatch",
 ];
+/// These come with a 400, or inside a reply that succeeds.
+const THROTTLED: [&str; 4] = ["KMS.ThrottlingException", "SlowDown", "Throttling", "ThrottlingException"];
 /// Ceph says with a 403 that a bucket is over its quota, and MinIO with a 400.
 const FULL: [&str; 3] = ["QuotaExceeded", "XMinioAdminBucketQuotaExceeded", "XMinioStorageFull"];
 const EXPIRED: [&str; 2] = ["ExpiredToken", "TokenRefreshRequired"];
+/// Azure has no code for a signature that has expired, but gives one of these as the detail of its denial.
+const EXPIRED_ON_AZURE: [&str; 2] = [
+    "<AuthenticationErrorDetail>Signature not valid in the specified",
+    "<AuthenticationErrorDetail>Signed expiry time",
+];
 const NO_BUCKET: [&str; 2] = ["NoSuchBucket", "ContainerNotFound"];
 /// The codes of a 403 that credentials can fix. Any other, such as that of an archived object, speaks for itself.
 const UNAUTHORISED: [&str; 11] = [
@@ -68,23 +71,35 @@ pub(super) fn sort(action: &str, url: &str, cause: Cause, has_fixed_token: bool)
     let whole = if detail.contains(&origin) { detail.clone() } else { format!("{detail}: {origin}") };
     let message = format!("cannot {action} {url}: {}", mask_credentials(&whole));
     let denied = || Error::refused(format!("{message}; check the credentials in the environment"));
+    let throttled = || Error::Unavailable(StorageFault::Throttled.told_as(&message));
+    let expired = || {
+        let advice = "the credentials have expired, so renew them and start this process again";
+        Error::Unavailable(StorageFault::Expired.told_as(format!("{advice}: {message}")))
+    };
+    match find::<NotIssued>(&cause).map(|it| it.outlook) {
+        Some(Outlook::MayPass) => return Error::unavailable(message),
+        Some(Outlook::Denied) => return denied(),
+        Some(Outlook::Expired) => return expired(),
+        None => {}
+    }
     let reply = find::<RetryError>(&cause);
     let (status, body) =
         (reply.and_then(RetryError::status).map(u16::from), reply.and_then(RetryError::body));
     let code = match find(&cause) {
         Some(Rejection::Deletion { code, .. }) => Some(code.as_str()),
+        Some(Rejection::Throttled(_)) => return throttled(),
+        Some(Rejection::Outage(_)) => return Error::unavailable(message),
         Some(_) => return Error::refused(message),
         None => body.and_then(code_in),
     };
     let is_one_of = |codes: &[&str]| code.is_some_and(|code| codes.contains(&code));
-    let failure = find::<HttpError>(&cause).map(HttpError::kind);
+    let failure = causes(&cause).filter_map(|it| it.downcast_ref()).last().map(HttpError::kind);
     let is_unsendable = failure == Some(HttpErrorKind::InvalidRequest);
     let is_wrong_server =
         failure == Some(HttpErrorKind::Connect) && tls_error(&cause).is_some_and(is_of_wrong_server);
     // S3 redirects without a location if the region is wrong. The library gives every other reply's status.
     let is_bare_redirect = reply.is_some() && status.is_none() && failure.is_none();
     match cause {
-        _ if find::<NoCredentials>(&cause).is_some() => denied(),
         _ if is_unsendable => Error::refused(format!("{message}; check the endpoint in the environment")),
         _ if is_wrong_server => Error::wrong_server(
             &message,
@@ -98,7 +113,9 @@ pub(super) fn sort(action: &str, url: &str, cause: Cause, has_fixed_token: bool)
         ),
         _ if is_one_of(&SPOILT) => Error::Unavailable(StorageFault::SpoiltUpload.told_as(message)),
         _ if is_one_of(&PASSING) => Error::unavailable(message),
-        _ if is_one_of(&EXPIRED) && has_fixed_token => denied(),
+        _ if is_one_of(&THROTTLED) => throttled(),
+        _ if is_one_of(&EXPIRED) && has_fixed_token => expired(),
+        _ if body.is_some_and(|body| EXPIRED_ON_AZURE.iter().any(|it| body.contains(it))) => expired(),
         _ if is_one_of(&EXPIRED) => Error::unavailable(message),
         _ if is_one_of(&NO_BUCKET) => Error::Refused(
             StorageFault::NoBucket
@@ -127,10 +144,6 @@ pub(super) fn sort(action: &str, url: &str, cause: Cause, has_fixed_token: bool)
         Cause::Generic { .. } if !is_bare_redirect => Error::unavailable(message),
         _ => Error::refused(message),
     }
-}
-
-fn find<T: std::error::Error + 'static>(cause: &Cause) -> Option<&T> {
-    causes(cause).find_map(|it| it.downcast_ref())
 }
 
 pub(super) fn ignore_absence(outcome: Result<()>) -> Result<()> {

@@ -4,10 +4,10 @@
 //! by exponential backoff with jitter, so that a thousand clients neither keep the server down nor come
 //! back together. Being turned away still shows that the server is alive.
 //!
-//! This is also where a wrong clock, and a machine that has no credentials, are told from other failures.
+//! While a server fails every request, the pauses start long and the library's quick retries are switched off. So an outage
+//! brings fewer requests, not more. This is also where a wrong clock is told from other failures.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use async_trait::async_trait;
@@ -16,12 +16,12 @@ use object_store::client::{
     ReqwestConnector,
 };
 use object_store::{ClientOptions, HeaderValue};
-use parking_lot::Mutex;
 
 use super::odd_keys::OddKeys;
+use super::region::Region;
 use super::rejection::{Rejection, lacks_tls};
-use super::rewrites::{Deletion, PageRequest};
-use crate::url::Provider;
+use super::rewrites::{Completion, Deletion, PageRequest};
+use super::server::Server;
 
 /// No request is sent again after this long. With the last pause, that is within the limit on silence.
 pub(super) const RETRY_LIMIT: Duration = Duration::from_secs(10);
@@ -29,6 +29,11 @@ const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3);
 /// "Too Many Requests", and "Service Unavailable", which is S3's "SlowDown".
 const BUSY_STATUSES: [u16; 2] = [429, 503];
+
+/// The library tries a request again after these.
+const FAILURE_STATUSES: [u16; 3] = [500, 502, 504];
+/// Failures that have lasted this long are no stray ones.
+const SHORTEST_OUTAGE: Duration = Duration::from_secs(2);
 
 /// How Google, Azure and Amazon say the same of one deletion, inside a reply that succeeds.
 const BUSY_PARTS: [&str; 3] = ["\nHTTP/1.1 429 ", "\nHTTP/1.1 503 ", "<Code>SlowDown</Code>"];
@@ -39,57 +44,12 @@ const REPLY_IDS: [&str; 3] = ["x-amz-request-id", "x-ms-request-id", "x-guploade
 /// Amazon and Azure refuse a request whose date is 15 minutes off.
 const WRONG_CLOCK: Duration = Duration::from_secs(14 * 60);
 
-/// Where the library asks for the machine's own credentials, if the environment has none.
-const METADATA_PATHS: [&str; 4] =
-    ["/latest/api/token", "/latest/meta-data/", "/computeMetadata/v1/", "/metadata/identity/"];
-/// Outside a cloud, the address of the metadata service may lead nowhere. All tries fit in the limit on silence.
-const METADATA_TIMEOUT: Duration = Duration::from_secs(3);
-
-#[derive(Debug, thiserror::Error)]
-#[error("the environment has no credentials, and the machine's metadata service has given none ({0})")]
-pub(super) struct NoCredentials(String);
-
-tokio::task_local! {
-    static COMPLETES_ONLY_IF_ABSENT: ();
-}
-
-/// Makes the completion of an S3 upload in `request` create-only. The library has no option for that, so its
-/// header is added here, beneath it.
-pub(super) async fn completing_only_if_absent<T>(request: impl Future<Output = T>) -> T {
-    COMPLETES_ONLY_IF_ABSENT.scope((), request).await
-}
-
-/// Clones share what they have heard.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Middleware {
-    last_reply: Arc<Mutex<Instant>>,
-    /// Whether any request has been signed. If so, a metadata service that fails has an outage.
-    has_had_credentials: Arc<AtomicBool>,
-    doubtful_absences: Arc<AtomicU64>,
-    is_google: bool,
-}
-
-impl Middleware {
-    pub fn new(provider: Provider) -> Middleware {
-        let (last_reply, is_google) =
-            (Arc::new(Mutex::new(Instant::now())), matches!(provider, Provider::Google));
-        Middleware {
-            last_reply,
-            has_had_credentials: Arc::default(),
-            doubtful_absences: Arc::default(),
-            is_google,
-        }
-    }
-
-    /// When the server last answered any request, in any way.
-    pub fn last_reply(&self) -> Instant {
-        *self.last_reply.lock()
-    }
-
-    /// How many replies have been a 404 with neither a provider's header nor an error code.
-    pub fn doubtful_absences(&self) -> u64 {
-        self.doubtful_absences.load(Ordering::Relaxed)
-    }
+    pub server: Arc<Server>,
+    pub is_google: bool,
+    /// This is set if the provider is S3.
+    pub region: Option<Arc<Region>>,
 }
 
 impl HttpConnector for Middleware {
@@ -108,22 +68,11 @@ struct RetryingService {
 #[async_trait]
 impl HttpService for RetryingService {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let is_signed = request.headers().contains_key("authorization");
-        if !self.middleware.has_had_credentials.fetch_or(is_signed, Ordering::Relaxed)
-            && !is_signed
-            && METADATA_PATHS.iter().any(|path| request.uri().path().starts_with(path))
-        {
-            return self.ask_for_first_credentials(request).await;
-        }
         // Google would otherwise unpack an object that is stored with this encoding, and ignore the range.
         if self.middleware.is_google && request.headers().contains_key("range") {
             request.headers_mut().insert("accept-encoding", HeaderValue::from_static("gzip"));
         }
-        // The same task may also ask for fresh credentials.
-        let names_upload = request.uri().query().is_some_and(|query| query.contains("uploadId="));
-        if names_upload && COMPLETES_ONLY_IF_ABSENT.try_get().is_ok() {
-            request.headers_mut().insert("if-none-match", HeaderValue::from_static("*"));
-        }
+        Completion::rewrite(&mut request).await?;
         if let Some(deletion) = request.extensions_mut().remove::<Deletion>() {
             deletion.rewrite(&mut request).await?;
             return Ok(Deletion::take_reply(self.send(request).await?));
@@ -144,22 +93,37 @@ impl HttpService for RetryingService {
 }
 
 impl RetryingService {
-    async fn ask_for_first_credentials(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let why = match tokio::time::timeout(METADATA_TIMEOUT, self.http.execute(request)).await {
-            // The machine has no role.
-            Ok(Ok(reply)) if matches!(reply.status().as_u16(), 400 | 404) => reply.status().to_string(),
-            Ok(Ok(reply)) => return Ok(reply),
-            Ok(Err(error)) => error.to_string(),
-            Err(_) => "no answer".to_owned(),
-        };
-        Err(HttpError::new(HttpErrorKind::Connect, NoCredentials(why)))
+    /// Sends the request once, or twice if the first reply names the bucket's region.
+    async fn send_to_region(&self, request: &HttpRequest) -> Result<HttpResponse, HttpError> {
+        let mut request = request.clone();
+        let Some(region) = &self.middleware.region else { return self.execute(request).await };
+        region.direct(&mut request).await?;
+        let reply = self.execute(request.clone()).await?;
+        if !region.learn(&request, &reply) {
+            return Ok(reply);
+        }
+        region.direct(&mut request).await?;
+        self.execute(request).await
+    }
+
+    async fn execute(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let server = &self.middleware.server;
+        let reply = self.http.execute(request).await.map_err(|error| match server.handle_failure() {
+            lasted if lasted >= SHORTEST_OUTAGE => HttpError::new(HttpErrorKind::Unknown, error),
+            _ => error,
+        })?;
+        server.heard().replied_at = Instant::now();
+        if FAILURE_STATUSES.contains(&reply.status().as_u16()) && server.handle_failure() >= SHORTEST_OUTAGE {
+            return Err(Rejection::Outage(words_of(reply).await).into());
+        }
+        Ok(reply)
     }
 
     async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let (began, mut pause) = (Instant::now(), FIRST_PAUSE);
+        let (server, began, mut pause) = (&self.middleware.server, Instant::now(), FIRST_PAUSE);
+        let mut _holds_duplicates_back = None;
         loop {
-            let mut reply = self.http.execute(request.clone()).await?;
-            *self.middleware.last_reply.lock() = Instant::now();
+            let mut reply = self.send_to_region(&request).await?;
             // A HEAD that is denied is repeated as a GET, whose reply has the provider's own words.
             if let Some(skew) = clock_skew(&reply).filter(|_| request.method() != "HEAD") {
                 let said = reply.into_body().bytes().await?;
@@ -181,7 +145,7 @@ impl RetryingService {
                 let says = |part: &&str| String::from_utf8_lossy(&body).contains(part);
                 is_busy |= BUSY_PARTS.iter().any(says);
                 if is_bare_404 && !says(&"<Code>") {
-                    self.middleware.doubtful_absences.fetch_add(1, Ordering::Relaxed);
+                    server.heard().doubtful_absences += 1;
                 }
                 if is_bare_400 && !says(&"<Code>") && lacks_tls(&self.http, &request).await {
                     return Err(Rejection::PlainHttp.into());
@@ -195,15 +159,39 @@ impl RetryingService {
                 }
                 reply = HttpResponse::from_parts(head, body.into());
             }
-            if !is_busy || began.elapsed() > RETRY_LIMIT {
+            if !is_busy {
+                if !FAILURE_STATUSES.contains(&reply.status().as_u16()) {
+                    server.heard().failing_since = None;
+                }
                 return Ok(reply);
             }
-            // Reading the reply to its end frees its connection for the next try.
-            let _says_only_slow_down = reply.into_body().bytes().await;
+            _holds_duplicates_back = Some(server.begin_pause());
+            // A proxy that has lost its server says 503 too, which may be the trouble of this machine alone.
+            let (status, words) = (reply.status(), words_of(reply).await);
+            let is_throttled = status != 503 || !is_bare || words.contains("<Code>");
+            if is_throttled {
+                server.heard().throttled_at = Some(Instant::now());
+            }
+            if began.elapsed() > RETRY_LIMIT {
+                return Err(if is_throttled {
+                    Rejection::Throttled(words)
+                } else {
+                    Rejection::Outage(words)
+                }
+                .into());
+            }
+            pause = pause.max(server.handle_failure() / 4).min(LONGEST_PAUSE);
             tokio::time::sleep(pause.mul_f64(0.5 + fastrand::f64())).await;
-            pause = (pause * 2).min(LONGEST_PAUSE);
+            pause *= 2;
         }
     }
+}
+
+/// Reading a reply to its end also frees its connection for the next try.
+async fn words_of(reply: HttpResponse) -> String {
+    let status = reply.status();
+    let body = reply.into_body().bytes().await.unwrap_or_default();
+    format!("{status} {}", String::from_utf8_lossy(&body)).trim_end().to_owned()
 }
 
 /// The library sends even one deletion as a batch. A batch can be sent again whole, since a missing object is no error.

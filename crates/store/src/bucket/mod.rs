@@ -1,24 +1,32 @@
 //! A store in an S3, Google or Azure bucket, through `object_store`.
 //!
 //! Calls block on one small runtime, which starts with the first request: a process that uses only
-//! folders never has its threads. Every wait is bounded, as [`remote`] describes.
+//! folders never has its threads. Every wait is bounded, as [`waiting`] describes.
 
 mod azure;
 mod causes;
 mod client;
+mod credential_source;
 mod erasure;
 mod errors;
+mod google;
+mod hedge;
+mod lateness;
 mod middleware;
+mod multipart;
 mod odd_keys;
 mod pending;
 mod prefix_listing;
+mod region;
 mod rejection;
 mod remote;
 mod rewrites;
 mod runtime;
+mod server;
 mod upload;
 mod upload_listing;
 mod versions;
+mod waiting;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -26,7 +34,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_protocol::StorageFault;
-use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStoreExt};
 use tokio::runtime::Runtime;
@@ -36,10 +43,11 @@ use crate::owned::is_stray_among_beacons;
 use crate::url::{Location, Provider, join};
 use crate::{Error, IncompleteUpload, Object, Owned, Result};
 use errors::ignore_absence;
+use hedge::Work;
 use pending::PendingUpload;
 pub(crate) use pending::is_record;
 pub(crate) use remote::is_own_write_id;
-use remote::{Remote, Work, write_id};
+use remote::{Remote, write_id};
 use rewrites::copy_status;
 use runtime::{RUNTIME, runtime};
 pub use upload::BUCKET_WRITER_BYTES;
@@ -106,10 +114,12 @@ impl Bucket {
 
     /// Aborts the pending uploads whose records are among `objects`.
     fn abort_recorded_uploads(&self, objects: &[Object]) -> Result<()> {
-        let Some(s3) = &self.root.client.s3 else { return Ok(()) };
+        if self.root.client.s3.is_none() {
+            return Ok(());
+        }
         let records = objects.iter().filter(|it| pending::is_record(&it.path));
         let records = stream::iter(records.map(|record| self.remote(&record.path)));
-        let abort = async |record: Remote| pending::abort(s3, &record).await;
+        let abort = async |record: Remote| pending::abort(&record).await;
         runtime()?.block_on(records.try_for_each_concurrent(ABORTS_AT_ONCE, abort))
     }
 
@@ -120,15 +130,17 @@ impl Bucket {
         self.abort_recorded_uploads(&objects)?;
         let keys = objects.iter().map(|object| Ok(self.remote(&object.path)?.key));
         let keys = keys.collect::<Result<Vec<Path>>>()?;
-        let delete = async |batch: &[Path]| {
-            let batch = stream::iter(batch.to_vec()).map(Ok).boxed();
-            let mut deletions = remote.client.api.delete_stream(batch);
+        let try_once = async |batch: &[Path]| {
+            let mut deletions = remote.client.api.delete_stream(stream::iter(batch.to_vec()).map(Ok).boxed());
             loop {
-                match remote.ask("delete", deletions.try_next()).await {
+                match remote.sorted("delete", deletions.try_next()).await {
                     Ok(None) => return Ok(()),
                     outcome => ignore_absence(outcome.map(drop))?,
                 }
             }
+        };
+        let delete = async |batch: &[Path]| {
+            remote.race("delete", Work::Delete { keys: batch.len() }, || try_once(batch)).await
         };
         let batches = stream::iter(keys.chunks(DELETE_BATCH_KEYS)).map(Ok);
         runtime()?.block_on(batches.try_for_each_concurrent(DELETE_BATCHES_AT_ONCE, delete))
@@ -139,6 +151,10 @@ impl Backend for Bucket {
     fn background_time(&self) -> Duration {
         let Some(metrics) = RUNTIME.lock().map(Runtime::metrics) else { return Duration::ZERO };
         (0..metrics.num_workers()).map(|worker| metrics.worker_total_busy_duration(worker)).sum()
+    }
+
+    fn is_throttling(&self) -> bool {
+        self.root.client.server.is_throttling()
     }
 
     fn get(&self, path: &str) -> Result<Bytes> {
@@ -217,7 +233,7 @@ impl Backend for Bucket {
     fn stage(&self, folder: &str, name: &str, destination: &Location) -> Result<(String, Box<dyn Upload>)> {
         let target = self.beside(destination)?;
         match runtime()?.block_on(PendingUpload::begin(|path| self.remote(path), folder, name, &target))? {
-            Some((path, upload)) => Ok((path, Box::new(BucketUpload::new(target, Some(Box::new(upload)))))),
+            Some((path, upload)) => Ok((path, Box::new(BucketUpload::new(target, Some(upload))))),
             None => Ok((join(folder, name), self.upload(&join(folder, name))?)),
         }
     }
@@ -236,8 +252,8 @@ impl Backend for Bucket {
             let found = match found {
                 Err(Error::NotFound(_)) => {
                     let work = Work::OnServer { bytes: original.meta.size };
-                    let copy = target.client.api.copy_if_not_exists(&source.key, &target.key);
-                    match target.ask_for(work, "publish", copy).await {
+                    let copy = || target.client.api.copy_if_not_exists(&source.key, &target.key);
+                    match target.ask("publish", work, copy).await {
                         Err(Error::AlreadyExists(_)) => target.head().await?,
                         Err(error @ (Error::NotFound(_) | Error::Refused(_))) => {
                             return source.head().await.and(Err(error));
@@ -308,14 +324,14 @@ impl Backend for Bucket {
     }
 
     fn abort_upload(&self, path: &str, id: &str) -> Result<()> {
-        let Some(s3) = &self.root.client.s3 else { return Ok(()) };
-        let (remote, id) = (self.remote(path)?, id.to_owned());
-        ignore_absence(runtime()?.block_on(remote.ask("abort", s3.abort_multipart(&remote.key, &id))))
+        if self.root.client.s3.is_none() {
+            return Ok(());
+        }
+        runtime()?.block_on(self.remote(path)?.abort_upload(id))
     }
 
     fn delete(&self, path: &str) -> Result<()> {
-        let remote = self.remote(path)?;
-        ignore_absence(runtime()?.block_on(remote.ask("delete", remote.client.api.delete(&remote.key))))
+        runtime()?.block_on(self.remote(path)?.delete())
     }
 
     fn delete_folder(&self, folder: &str) -> Result<()> {

@@ -17,23 +17,19 @@
 //! record still existed. Whoever comes later aborts the uploads that have a witness, and can leave all others alone.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use object_store::aws::AmazonS3;
-use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
-use object_store::{GetResult, MultipartUpload, ObjectStoreExt, PutPayload, PutResult, UploadPart};
+use object_store::{Attributes, PutMode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::errors::{WRITE, ignore_absence};
-use super::middleware::completing_only_if_absent;
-use super::remote::{Remote, Work, new_write_id, with_write_id, write_id};
+use super::lateness::Remedy;
+use super::multipart::{Begun, Multipart};
+use super::remote::{Remote, new_write_id, write_id};
 use super::upload_listing;
-use super::versions::{tagged_version, version};
 use crate::backend::Existing;
 use crate::outputs::WITNESS_PREFIX;
 use crate::url::join;
@@ -68,25 +64,23 @@ impl Record {
             .map_err(|error| Error::Corrupt(format!("{} is not the record of an upload: {error}", place.url)))
     }
 
-    fn to_bytes(&self) -> Vec<u8> {
-        serde_json::to_vec(self).expect("a record is plain data")
+    /// A duplicate may bring the record back after its folder has been deleted, but not its upload.
+    async fn write(place: &Remote, upload: &Multipart, parts: &[String], bytes: u64) -> Result<()> {
+        let (key, Multipart { id: upload_id, write_id, .. }) =
+            (upload.target.key.to_string(), upload.clone());
+        let record = Record { key, upload_id, write_id, bytes, parts: parts.to_vec() };
+        let content = serde_json::to_vec(&record).expect("a record is plain data");
+        place.put_with(content.into(), PutMode::Overwrite, Attributes::new(), Remedy::Repeat).await
+    }
+
+    fn upload_to(&self, target: &Remote) -> Multipart {
+        Multipart { target: target.clone(), id: self.upload_id.clone(), write_id: self.write_id.clone() }
     }
 
     async fn is_listed(&self, s3: &AmazonS3, target: &Remote) -> Result<bool> {
         let folder = &self.key[..self.key.rfind('/').map_or(0, |slash| slash + 1)];
         let uploads = upload_listing::list(s3, target, folder).await?;
         Ok(uploads.iter().any(|upload| upload.upload_id == self.upload_id))
-    }
-
-    fn has_become(&self, object: &GetResult) -> bool {
-        write_id(object) == Some(&self.write_id)
-    }
-}
-
-async fn look_at(target: &Remote) -> Result<Option<GetResult>> {
-    match target.head().await {
-        Err(Error::NotFound(_)) => Ok(None),
-        found => found.map(Some),
     }
 }
 
@@ -103,13 +97,8 @@ pub(super) async fn origin(place: &Remote) -> Result<String> {
     Ok(Record::read(place).await?.write_id)
 }
 
-/// Completing this writes the upload's record, and leaves the upload itself incomplete.
+/// The places of an upload's record, before and after its data is sent.
 pub(super) struct PendingUpload {
-    s3: AmazonS3,
-    key: Path,
-    record: Record,
-    parts_sent: usize,
-    receipts: Arc<Mutex<BTreeMap<usize, PartId>>>,
     begun: Remote,
     finished: Remote,
 }
@@ -121,63 +110,36 @@ impl PendingUpload {
         folder: &str,
         name: &str,
         target: &Remote,
-    ) -> Result<Option<(String, PendingUpload)>> {
-        let Some(s3) = target.client.s3.clone() else { return Ok(None) };
-        let (id, key) = (new_write_id(), target.key.clone());
-        let upload_id = target.ask(WRITE, s3.create_multipart_opts(&key, with_write_id(&id).into())).await?;
-        let records = join(folder, &format!("{}/{RECORDS}", tag(&upload_id)));
+    ) -> Result<Option<(String, (Begun, PendingUpload))>> {
+        if target.client.s3.is_none() {
+            return Ok(None);
+        }
+        let id = new_write_id();
+        let multipart = target.begin_upload(&id).await?;
+        let records = join(folder, &format!("{}/{RECORDS}", tag(&multipart.upload().id)));
         let path = join(&records, name);
         let (begun, finished) = (remote_at(&format!("{records}/begun-{id}"))?, remote_at(&path)?);
-        let record = Record { key: key.to_string(), upload_id, write_id: id, bytes: 0, parts: Vec::new() };
-        let mut upload =
-            PendingUpload { s3, key, record, parts_sent: 0, receipts: Arc::default(), begun, finished };
         // Without metadata, a new leader could not recognise a part that the last one had published.
         let keeps_metadata = async {
-            upload.begun.put(upload.record.to_bytes().into(), Existing::Replace).await?;
-            Ok(write_id(&upload.begun.head().await?).is_some())
+            Record::write(&begun, multipart.upload(), &[], 0).await?;
+            Ok(write_id(&begun.head().await?).is_some())
         };
         match keeps_metadata.await {
-            Ok(true) => Ok(Some((path, upload))),
+            Ok(true) => Ok(Some((path, (multipart, PendingUpload { begun, finished })))),
             outcome => {
-                let _holds_no_data = target.ask("abandon", upload.abort()).await;
+                let _holds_no_data = target.abort_upload(&multipart.keep().id).await;
                 outcome.map(|_| None)
             }
         }
     }
-}
 
-#[async_trait]
-impl MultipartUpload for PendingUpload {
-    fn put_part(&mut self, data: PutPayload) -> UploadPart {
-        let (s3, key, upload_id) = (self.s3.clone(), self.key.clone(), self.record.upload_id.clone());
-        let (index, receipts) = (self.parts_sent, self.receipts.clone());
-        self.parts_sent += 1;
-        self.record.bytes += data.content_length() as u64;
-        Box::pin(async move {
-            let receipt = s3.put_part(&key, &upload_id, index, data).await?;
-            receipts.lock().insert(index, receipt);
-            Ok(())
-        })
-    }
-
-    async fn complete(&mut self) -> object_store::Result<PutResult> {
-        self.record.parts = self.receipts.lock().values().map(|part| part.content_id.clone()).collect();
-        assert_eq!(self.record.parts.len(), self.parts_sent, "every part has been answered");
-        let written = self.s3.put(&self.finished.key, self.record.to_bytes().into()).await?;
+    /// Writes the record of an upload whose data is durable, and leaves the upload itself incomplete.
+    pub async fn finish(&self, upload: &Multipart, receipts: &[String], bytes: u64) -> Result<()> {
+        Record::write(&self.finished, upload, receipts, bytes).await?;
         // This only spares the folder's deletion some work, so nobody waits for it.
         let begun = self.begun.clone();
-        tokio::spawn(async move { begun.ask("delete", begun.client.api.delete(&begun.key)).await });
-        Ok(written)
-    }
-
-    async fn abort(&mut self) -> object_store::Result<()> {
-        self.s3.abort_multipart(&self.key, &self.record.upload_id).await
-    }
-}
-
-impl std::fmt::Debug for PendingUpload {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_tuple("PendingUpload").field(&self.finished.url).finish()
+        tokio::spawn(async move { begun.delete().await });
+        Ok(())
     }
 }
 
@@ -196,8 +158,7 @@ pub(super) async fn publish(s3: &AmazonS3, source: &Remote, target: &Remote) -> 
     let id = WITNESSES.lock().remove(&record.upload_id);
     // An upload whose place is taken is of no more use.
     if let Some(id) = id
-        && (outcome.is_ok()
-            || target.ask("abort", s3.abort_multipart(&target.key, &record.upload_id)).await.is_ok())
+        && (outcome.is_ok() || target.abort_upload(&record.upload_id).await.is_ok())
     {
         witness.dismiss(&id).await;
     }
@@ -208,7 +169,7 @@ struct Witness<'a> {
     s3: &'a AmazonS3,
     record: &'a Record,
     target: &'a Remote,
-    key: Path,
+    place: Remote,
 }
 
 impl<'a> Witness<'a> {
@@ -216,7 +177,7 @@ impl<'a> Witness<'a> {
         let (mut key, name) = (Vec::from_iter(target.key.parts()), tag(&record.upload_id));
         key.pop();
         key.push(format!("{WITNESS_PREFIX}{name}").into());
-        Witness { s3, record, target, key: Path::from_iter(key) }
+        Witness { s3, record, target, place: Remote { key: Path::from_iter(key), ..target.clone() } }
     }
 
     /// It stays after a try that has failed, since that completion may still reach the server.
@@ -224,7 +185,7 @@ impl<'a> Witness<'a> {
         if WITNESSES.lock().contains_key(&self.record.upload_id) {
             return Ok(());
         }
-        let id = self.target.ask("publish", self.s3.create_multipart(&self.key)).await?;
+        let id = self.place.begin_upload(&new_write_id()).await?.keep().id;
         if let Err(error) = source.head().await {
             self.dismiss(&id).await;
             return Err(error);
@@ -233,26 +194,21 @@ impl<'a> Witness<'a> {
         Ok(())
     }
 
-    async fn dismiss(&self, id: &String) {
-        let _the_jobs_end_tries_again =
-            self.target.ask("abort", self.s3.abort_multipart(&self.key, id)).await;
+    async fn dismiss(&self, id: &str) {
+        let _the_jobs_end_tries_again = self.place.abort_upload(id).await;
     }
 }
 
 async fn complete(witness: &Witness<'_>, source: &Remote) -> Result<Option<String>> {
     let (Witness { s3, record, target, .. }, mut pauses) = (witness, PAUSES_BEFORE_LOSS.into_iter());
+    let upload = record.upload_to(target);
     loop {
         // Looking first guards the target on a server that ignores the condition.
-        match look_at(target).await? {
-            Some(found) if record.has_become(&found) => return Ok(Some(version(&found.meta))),
-            Some(_) => return Err(Error::already_exists(&target.url)),
+        match upload.version_in_place().await? {
+            Some(version) => return Ok(Some(version)),
             None => witness.summon(source).await?,
         }
-        let parts = record.parts.iter().map(|receipt| PartId { content_id: receipt.clone() }).collect();
-        let complete =
-            completing_only_if_absent(s3.complete_multipart(&target.key, &record.upload_id, parts));
-        let verdict = match target.ask_for(Work::OnServer { bytes: record.bytes }, "publish", complete).await
-        {
+        let verdict = match upload.complete("publish", &record.parts, record.bytes, Existing::Keep).await {
             Err(Error::AlreadyExists(why)) => Error::unavailable(format!("{why}, but cannot be found")),
             Err(Error::NotFound(_)) if pauses.len() == 0 && record.is_listed(s3, target).await? => {
                 Error::Changed(format!("the server may still be completing the upload of {}", target.url))
@@ -261,7 +217,7 @@ async fn complete(witness: &Witness<'_>, source: &Remote) -> Result<Option<Strin
                 "the upload that {} stands for is gone, and is not at {}",
                 source.url, target.url
             )),
-            outcome => return Ok(outcome?.e_tag.map(|it| tagged_version(record.bytes, &it))),
+            outcome => return outcome,
         };
         source.head().await?;
         match pauses.next() {
@@ -276,7 +232,7 @@ fn is_unusable(error: &Error) -> bool {
 }
 
 /// Makes sure that the upload whose record is at `place` can never be completed from now on.
-pub(super) async fn abort(s3: &AmazonS3, place: &Remote) -> Result<()> {
+pub(super) async fn abort(place: &Remote) -> Result<()> {
     let record = match Record::read(place).await {
         Err(Error::NotFound(_) | Error::Corrupt(_)) => return Ok(()),
         record => record?,
@@ -284,8 +240,10 @@ pub(super) async fn abort(s3: &AmazonS3, place: &Remote) -> Result<()> {
     let Ok(key) = Path::parse(&record.key) else { return Ok(()) };
     let target = Remote { key, url: format!("the upload of {}", place.url), client: place.client.clone() };
     // A server that crashed while it completed the upload may still know it, and would free the object's data.
-    if look_at(&target).await?.is_some_and(|found| record.has_become(&found)) {
-        return Ok(());
+    match record.upload_to(&target).version_in_place().await {
+        Ok(Some(_)) => return Ok(()),
+        Ok(None) | Err(Error::AlreadyExists(_)) => {}
+        Err(error) => return Err(error),
     }
-    ignore_absence(target.ask("abort", s3.abort_multipart(&target.key, &record.upload_id)).await)
+    target.abort_upload(&record.upload_id).await
 }

@@ -7,6 +7,7 @@ use object_store::ObjectMeta;
 use object_store::list::PaginatedListOptions;
 
 use super::errors;
+use super::hedge::Work;
 use super::odd_keys::OddKeys;
 use super::remote::Remote;
 use crate::Error;
@@ -18,17 +19,21 @@ pub(super) async fn list(
     prefix: &str,
     most: usize,
 ) -> Result<(Vec<ObjectMeta>, Vec<String>), Error> {
-    let (mut objects, odd_keys, mut options) =
-        (Vec::new(), OddKeys::default(), PaginatedListOptions::default());
-    options.extensions.insert(odd_keys.clone());
+    let (mut objects, mut odd_keys, mut options) = (Vec::new(), Vec::new(), PaginatedListOptions::default());
     loop {
-        let request =
-            folder.client.pages.list_paginated(Some(prefix).filter(|it| !it.is_empty()), options.clone());
-        let page = folder.ask(errors::LIST, request).await?;
+        let request = || async {
+            let (mut options, odd_keys) = (options.clone(), OddKeys::default());
+            options.extensions.insert(odd_keys.clone());
+            let page =
+                folder.client.pages.list_paginated(Some(prefix).filter(|it| !it.is_empty()), options).await?;
+            Ok((page, std::mem::take(&mut *odd_keys.0.lock())))
+        };
+        let (page, odd_keys_in_page) = folder.ask(errors::LIST, Work::List, request).await?;
+        odd_keys.extend(odd_keys_in_page);
         objects.extend(page.result.objects);
         options.page_token = page.page_token.filter(|token| !token.is_empty());
         if options.page_token.is_none() || objects.len() >= most {
-            return Ok((objects, std::mem::take(&mut odd_keys.0.lock())));
+            return Ok((objects, odd_keys));
         }
     }
 }

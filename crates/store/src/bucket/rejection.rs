@@ -19,6 +19,12 @@ pub(super) enum Rejection {
     Range,
     #[error("the server speaks HTTPS, and says 400 Bad Request to plain HTTP")]
     PlainHttp,
+    /// The provider has gone on asking for a pause.
+    #[error("the server asks for fewer requests: {0}")]
+    Throttled(String),
+    /// The library would try this again, which would only add to an outage that has lasted.
+    #[error("the server says {0}")]
+    Outage(String),
     /// A batch of deletions reports each failure inside a reply that succeeds.
     #[error("the server says {reply}")]
     Deletion { code: String, reply: String },

@@ -1,30 +1,24 @@
-//! Requests about one key, and how long to wait for them.
-//!
-//! A dead server must be noticed soon, yet a slow one must work. So most requests may be silent for
-//! [`SILENCE_LIMIT`]. An upload or a copy shows no progress until it ends, and may queue for a lock; it
-//! gets more time, growing with its size, but only while the server answers something: a small question on
-//! the side, if nothing else.
+//! Requests about one key.
 
 use std::borrow::Cow;
 use std::hash::{BuildHasher, RandomState};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Instant, SystemTime};
 
 use bytes::Bytes;
-use futures_util::TryStreamExt;
+use futures_util::{StreamExt, TryStreamExt};
 use object_store::path::Path;
-use object_store::{Attribute, Attributes, GetOptions, GetResult, ObjectStore, PutMode, PutOptions};
-use tokio::time::{sleep, timeout};
+use object_store::{
+    Attribute, Attributes, GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode, PutOptions,
+};
 
-use super::client::{Client, SILENCE_LIMIT};
-use super::errors::{self, WRITE};
+use super::client::Client;
+use super::errors::{LIST, READ, WRITE, ignore_absence};
+use super::hedge::Work;
+use super::lateness::{self, Remedy};
 use crate::backend::Existing;
 use crate::{Error, Result};
-
-const SMALL_WRITE_LIMIT: Duration = Duration::from_secs(45);
-const PROBE_INTERVAL: Duration = Duration::from_secs(5);
-const SLOWEST_UPLOAD_BYTES_PER_SECOND: u64 = 32 << 10;
-const SLOWEST_COPY_BYTES_PER_SECOND: u64 = 1 << 20;
 
 /// The metadata that holds a random number for each write. A copy inherits it, whereas its ETag may differ
 /// from its source's. Azure allows only names that are identifiers.
@@ -63,13 +57,6 @@ pub(super) struct Remote {
     pub url: String,
 }
 
-/// What a request must get through before its reply can start.
-#[derive(Clone, Copy)]
-pub(super) enum Work {
-    Upload { bytes: u64 },
-    OnServer { bytes: u64 },
-}
-
 impl Remote {
     /// The reply's body is not to be read.
     pub async fn head(&self) -> Result<GetResult> {
@@ -84,12 +71,14 @@ impl Remote {
     /// A proxy that has lost its server finds no object either. So a 404 that may be a proxy's counts only if the
     /// same comes again after a listing, which such a proxy fails.
     pub async fn read(&self, options: GetOptions) -> Result<GetResult> {
-        let (api, middleware) = (&self.client.api, &self.client.middleware);
-        let try_once = || self.ask(errors::READ, api.get_opts(&self.key, options.clone()));
-        let doubts_before = middleware.doubtful_absences();
+        let (api, server) = (&self.client.api, &self.client.server);
+        let try_once = || self.ask(READ, Work::Look, || api.get_opts(&self.key, options.clone()));
+        let doubts = || server.heard().doubtful_absences;
+        let doubts_before = doubts();
         match try_once().await {
-            Err(Error::NotFound(_)) if middleware.doubtful_absences() != doubts_before => {
-                match self.ask(errors::LIST, api.list(Some(&self.key)).try_next()).await {
+            Err(Error::NotFound(_)) if doubts() != doubts_before => {
+                let list = || async { api.list(Some(&self.key)).next().await.transpose() };
+                match self.ask(LIST, Work::List, list).await {
                     Err(error) if matches!(error.clone().after_contact(), Error::Unavailable(_)) => {
                         Err(error)
                     }
@@ -107,89 +96,74 @@ impl Remote {
         Ok(content.into())
     }
 
-    /// The wait is bounded for each chunk, so a download may be as slow as it likes while it moves.
-    pub async fn append_body(&self, reply: GetResult, into: &mut Vec<u8>) -> Result<()> {
-        let mut chunks = reply.into_stream();
-        while let Some(chunk) = self.ask(errors::READ, chunks.try_next()).await? {
-            into.extend_from_slice(&chunk);
+    /// The wait is bounded for each chunk, so a download may be as slow as it likes while it moves. If it is late, the rest
+    /// is asked for again. That reply then takes the place of the first, so the two never share the link.
+    pub async fn append_body(&self, mut reply: GetResult, into: &mut Vec<u8>) -> Result<()> {
+        let (server, meta, mut duplicates) = (&self.client.server, reply.meta.clone(), 0);
+        loop {
+            let (range, began, length_before) = (reply.range.clone(), Instant::now(), into.len());
+            let (work, position) =
+                (Work::Download { bytes: range.end - range.start }, AtomicU64::new(range.start));
+            let download = async {
+                let mut chunks = reply.into_stream();
+                while let Some(chunk) =
+                    self.within_silence_limit(READ, self.sorted(READ, chunks.try_next())).await?
+                {
+                    into.extend_from_slice(&chunk);
+                    position.fetch_add(chunk.len() as u64, Ordering::Relaxed);
+                }
+                Ok(())
+            };
+            let ask_for_rest = async {
+                server.until_late(work, began).await;
+                let rest = position.load(Ordering::Relaxed)..range.end;
+                let other = self.read(GetOptions { range: Some(rest.into()), ..GetOptions::default() }).await;
+                other.ok().filter(|it| meta.e_tag.is_some() && it.meta == meta)
+            };
+            reply = tokio::select! {
+                biased;
+                outcome = download => return outcome.inspect(|()| server.record_time(work, began)),
+                Some(other) = ask_for_rest, if duplicates < work.most_duplicates() => other,
+            };
+            into.truncate(length_before + (reply.range.start - range.start) as usize);
+            duplicates += 1;
         }
-        Ok(())
     }
 
     pub async fn put(&self, content: Bytes, existing: Existing) -> Result<()> {
-        let work = Work::Upload { bytes: content.len() as u64 };
-        let mode = match existing {
-            Existing::Replace => PutMode::Overwrite,
-            Existing::Keep => PutMode::Create,
+        let (mode, remedy) = match existing {
+            Existing::Replace => (PutMode::Overwrite, lateness::for_put(self.key.as_ref())),
+            Existing::Keep => (PutMode::Create, lateness::for_create(self.key.as_ref())),
         };
-        let options =
-            PutOptions { mode, attributes: with_write_id(&new_write_id()), ..PutOptions::default() };
-        let put = self.client.api.put_opts(&self.key, content.into(), options);
-        self.ask_for(work, WRITE, put).await.map(drop)
+        self.put_with(content, mode, Attributes::new(), remedy).await
     }
 
     pub async fn put_labelled(&self, label: &str) -> Result<()> {
-        let mut attributes = with_write_id(&new_write_id());
-        if !label.is_empty() {
-            attributes.insert(LABEL, label.to_owned().into());
-        }
-        let put = self.client.api.put_opts(&self.key, Bytes::new().into(), attributes.into());
-        self.ask_for(Work::Upload { bytes: 0 }, WRITE, put).await.map(drop)
+        let metadata = Attributes::from_iter((!label.is_empty()).then(|| (LABEL, label.to_owned())));
+        self.put_with(Bytes::new(), PutMode::Overwrite, metadata, lateness::for_put(self.key.as_ref())).await
+    }
+
+    pub async fn put_with(
+        &self,
+        content: Bytes,
+        mode: PutMode,
+        mut attributes: Attributes,
+        remedy: Remedy,
+    ) -> Result<()> {
+        attributes.insert(WRITE_ID, new_write_id().into());
+        let options = PutOptions { mode, attributes, ..PutOptions::default() };
+        let put = || self.client.api.put_opts(&self.key, content.clone().into(), options.clone());
+        self.change(WRITE, Work::Upload { bytes: content.len() as u64 }, remedy, put).await.map(drop)
     }
 
     pub async fn label(&self) -> Result<Bytes> {
         Ok(self.head().await?.attributes.get(&LABEL).map_or_else(Bytes::new, |it| it.to_string().into()))
     }
 
-    /// Waits for a reply that should come at once.
-    pub async fn ask<T>(
-        &self,
-        action: &str,
-        reply: impl Future<Output = object_store::Result<T>>,
-    ) -> Result<T> {
-        self.wait(SILENCE_LIMIT, action, reply).await
-    }
-
-    /// Waits for a reply that comes after some work.
-    pub async fn ask_for<T>(
-        &self,
-        work: Work,
-        action: &str,
-        reply: impl Future<Output = object_store::Result<T>>,
-    ) -> Result<T> {
-        let allowance = Duration::from_secs(match work {
-            Work::Upload { bytes } => bytes / SLOWEST_UPLOAD_BYTES_PER_SECOND,
-            Work::OnServer { bytes } => bytes / SLOWEST_COPY_BYTES_PER_SECOND,
-        });
-        tokio::select! {
-            biased;
-            outcome = self.wait(SMALL_WRITE_LIMIT + allowance, action, reply) => outcome,
-            () = self.until_server_is_silent() => Err(self.no_answer(action, SILENCE_LIMIT)),
-        }
-    }
-
-    async fn wait<T>(
-        &self,
-        limit: Duration,
-        action: &str,
-        reply: impl Future<Output = object_store::Result<T>>,
-    ) -> Result<T> {
-        let outcome = timeout(limit, reply).await.map_err(|_| self.no_answer(action, limit))?;
-        outcome.map_err(|cause| errors::sort(action, &self.url, cause, self.client.has_fixed_token))
-    }
-
-    async fn until_server_is_silent(&self) {
-        let began = Instant::now();
-        let silence = || began.max(self.client.middleware.last_reply()).elapsed();
-        while silence() < SILENCE_LIMIT {
-            sleep(PROBE_INTERVAL).await;
-            if silence() >= PROBE_INTERVAL {
-                let _any_reply_will_do = self.head().await;
-            }
-        }
-    }
-
-    fn no_answer(&self, action: &str, waited: Duration) -> Error {
-        Error::unavailable(format!("cannot {action} {}: no answer in {} s", self.url, waited.as_secs()))
+    /// A missing object is no error.
+    pub async fn delete(&self) -> Result<()> {
+        let (remedy, delete) =
+            (lateness::for_delete(self.key.as_ref()), || self.client.api.delete(&self.key));
+        ignore_absence(self.change("delete", Work::Delete { keys: 1 }, remedy, delete).await)
     }
 }

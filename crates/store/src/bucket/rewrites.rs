@@ -7,8 +7,10 @@ use object_store::aws::{AwsAuthorizer, AwsCredentialProvider};
 use object_store::azure::{AzureAuthorizer, AzureCredentialProvider};
 use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse};
 use object_store::signer::Url;
-use object_store::{Attribute, GetResult};
+use object_store::{Attribute, GetResult, HeaderValue};
 use parking_lot::Mutex;
+
+use crate::backend::Existing;
 
 /// On Azure, how far the copy that makes this object has come. The library drops that header, so it is passed
 /// up as metadata.
@@ -30,7 +32,7 @@ impl PageRequest {
         let mut url = Url::parse(&request.uri().to_string()).map_err(unsendable)?;
         url.query_pairs_mut().clear().extend_pairs(&self.query);
         *request.uri_mut() = url.as_str().parse().map_err(unsendable)?;
-        sign_again(request, &self.credentials).await
+        sign_again(request, &self.credentials, None).await
     }
 
     /// Keeps the body of a successful reply, and gives the library an empty listing in its place.
@@ -44,24 +46,83 @@ impl PageRequest {
     }
 }
 
-/// Replaces the signature of a request to S3, if it has one.
+/// Returns the region and the service for which a request to S3 is signed.
+fn signed_scope(request: &HttpRequest) -> Option<(&str, &str)> {
+    // The header ends its credential with `/REGION/SERVICE/aws4_request`, and has no later slash.
+    let mut fields = request.headers().get("authorization")?.to_str().ok()?.rsplit('/').skip(1);
+    let service = fields.next()?;
+    Some((fields.next()?, service))
+}
+
+pub(super) fn signed_region(request: &HttpRequest) -> Option<&str> {
+    Some(signed_scope(request)?.0)
+}
+
+/// Replaces the signature of a request to S3, if it has one. Its body must be the same as before.
 pub(super) async fn sign_again(
     request: &mut HttpRequest,
     credentials: &AwsCredentialProvider,
+    new_region: Option<&str>,
 ) -> Result<(), HttpError> {
-    // The header ends its credential with `/REGION/SERVICE/aws4_request`, and has no later slash.
-    if let Some(signature) = request.headers_mut().remove("authorization")
-        && let [.., region, service, _] =
-            Vec::from_iter(signature.to_str().map_err(unsendable)?.split('/'))[..]
-    {
-        // On S3 Express the library signs with a session's keys, which it keeps to itself. That service also takes
-        // the user's own keys, under another name.
-        let is_express = request.headers_mut().remove("x-amz-s3session-token").is_some();
-        let service = if is_express { "s3express" } else { service };
-        let credential = credentials.get_credential().await.map_err(unsendable)?;
-        AwsAuthorizer::new(&credential, service, region).try_authorize(request, None).map_err(unsendable)?;
+    let Some((region, service)) = signed_scope(request) else { return Ok(()) };
+    let (region, service) = (new_region.unwrap_or(region).to_owned(), service.to_owned());
+    let headers = request.headers_mut();
+    headers.remove("authorization");
+    // On S3 Express the library signs with a session's keys, which it keeps to itself. That service also takes
+    // the user's own keys, under another name.
+    let service = if headers.remove("x-amz-s3session-token").is_some() { "s3express" } else { &service };
+    // A body that is not signed has a word in place of its digest.
+    let digest = headers.get("x-amz-content-sha256").and_then(|it| from_hex(it.to_str().ok()?));
+    let credential = credentials.get_credential().await.map_err(unsendable)?;
+    let authorizer = AwsAuthorizer::new(&credential, service, &region).with_sign_payload(digest.is_some());
+    authorizer.try_authorize(request, digest.as_deref()).map_err(unsendable)
+}
+
+fn from_hex(digits: &str) -> Option<Vec<u8>> {
+    (0..digits.len()).step_by(2).map(|at| u8::from_str_radix(digits.get(at..at + 2)?, 16).ok()).collect()
+}
+
+/// Of Azure's kinds of credentials, only the account's key signs the method and the headers.
+async fn sign_again_for_azure(
+    request: &mut HttpRequest,
+    credentials: &AzureCredentialProvider,
+) -> Result<(), HttpError> {
+    let signature = request.headers().get("authorization").and_then(|it| it.to_str().ok());
+    let account = signature.and_then(|it| Some(it.strip_prefix("SharedKey ")?.split_once(':')?.0.to_owned()));
+    let Some(account) = account else { return Ok(()) };
+    request.headers_mut().remove("authorization");
+    let credential = credentials.get_credential().await.map_err(unsendable)?;
+    AzureAuthorizer::new(&credential, &account).try_authorize(request).map_err(unsendable)
+}
+
+tokio::task_local! {
+    static COMPLETION: Completion;
+}
+
+/// What the library's completion of an upload has no option for. It takes no extensions either, so this travels with the task.
+#[derive(Clone)]
+pub(super) struct Completion {
+    pub existing: Existing,
+    /// Azure takes the write id with the completion, and the others at the beginning.
+    pub azure: Option<(AzureCredentialProvider, String)>,
+}
+
+impl Completion {
+    pub async fn amend<T>(self, request: impl Future<Output = T>) -> T {
+        COMPLETION.scope(self, request).await
     }
-    Ok(())
+
+    pub async fn rewrite(request: &mut HttpRequest) -> Result<(), HttpError> {
+        let Ok(completion) = COMPLETION.try_get() else { return Ok(()) };
+        // On S3 Express, the same task may also ask for a session.
+        let names_upload = request.uri().query().is_some_and(|query| query.contains("uploadId="));
+        if names_upload && matches!(completion.existing, Existing::Keep) {
+            request.headers_mut().insert("if-none-match", HeaderValue::from_static("*"));
+        }
+        let Some((credentials, write_id)) = completion.azure else { return Ok(()) };
+        request.headers_mut().insert("x-ms-meta-lockstepwrite", write_id.parse().map_err(unsendable)?);
+        sign_again_for_azure(request, &credentials).await
+    }
 }
 
 pub(super) fn unsendable(cause: impl std::error::Error + Send + Sync + 'static) -> HttpError {
@@ -82,7 +143,7 @@ impl Deletion {
     pub async fn rewrite(&self, request: &mut HttpRequest) -> Result<(), HttpError> {
         *request.method_mut() = "DELETE".parse().expect("that is a method");
         if let Some(credentials) = &self.s3_credentials {
-            return sign_again(request, credentials).await;
+            return sign_again(request, credentials, None).await;
         }
         let Some(credentials) = &self.azure_credentials else {
             request.headers_mut().remove("if-match");
@@ -90,14 +151,7 @@ impl Deletion {
             request.headers_mut().insert("x-goog-if-generation-match", generation);
             return Ok(());
         };
-        // Of Azure's kinds of credentials, only the account's key signs the method.
-        let signature = request.headers().get("authorization").and_then(|it| it.to_str().ok());
-        let account =
-            signature.and_then(|it| Some(it.strip_prefix("SharedKey ")?.split_once(':')?.0.to_owned()));
-        let Some(account) = account else { return Ok(()) };
-        request.headers_mut().remove("authorization");
-        let credential = credentials.get_credential().await.map_err(unsendable)?;
-        AzureAuthorizer::new(&credential, &account).try_authorize(request).map_err(unsendable)
+        sign_again_for_azure(request, credentials).await
     }
 
     /// Gives the library the description of an empty object in place of a reply that succeeds.
@@ -108,7 +162,7 @@ impl Deletion {
         let mut description = HttpResponse::new(Bytes::new().into());
         let date = "Thu, 01 Jan 1970 00:00:00 GMT";
         for (name, value) in [("content-length", "0"), ("etag", NO_OBJECTS_TAG), ("last-modified", date)] {
-            description.headers_mut().insert(name, object_store::HeaderValue::from_static(value));
+            description.headers_mut().insert(name, HeaderValue::from_static(value));
         }
         description
     }

@@ -4,11 +4,12 @@
 
 use std::mem;
 
-use object_store::{MultipartUpload, ObjectStore};
 use tokio::task::JoinSet;
 
 use super::errors::WRITE;
-use super::remote::{Remote, Work, new_write_id, with_write_id};
+use super::multipart::Begun;
+use super::pending::PendingUpload;
+use super::remote::{Remote, new_write_id};
 use super::runtime::runtime;
 use crate::backend::{Existing, Upload};
 use crate::{Error, Result};
@@ -23,32 +24,32 @@ pub(super) struct BucketUpload {
     remote: Remote,
     part: Vec<u8>,
     sent_bytes: u64,
-    in_flight: JoinSet<Result<()>>,
+    /// Each gives its part's index and the server's receipt.
+    in_flight: JoinSet<Result<(usize, String)>>,
+    receipts: Vec<String>,
     /// From the first full part, at the latest, until the upload is complete.
-    multipart: Option<Box<dyn MultipartUpload>>,
+    multipart: Option<Begun>,
+    /// If this is set, its record is written in place of the completion.
+    pending: Option<PendingUpload>,
 }
 
 impl BucketUpload {
-    /// Sends everything to `multipart`, if that has been begun already.
-    pub fn new(remote: Remote, multipart: Option<Box<dyn MultipartUpload>>) -> BucketUpload {
-        BucketUpload { remote, part: Vec::new(), sent_bytes: 0, in_flight: JoinSet::new(), multipart }
+    pub fn new(remote: Remote, staged: Option<(Begun, PendingUpload)>) -> BucketUpload {
+        let ((multipart, pending), (part, in_flight, receipts)) = (staged.unzip(), Default::default());
+        BucketUpload { remote, part, sent_bytes: 0, in_flight, receipts, multipart, pending }
     }
 
     async fn send_part(&mut self) -> Result<()> {
         self.wait_until_in_flight(PARTS_IN_FLIGHT - 1).await?;
-        let remote = self.remote.clone();
         let multipart = match &mut self.multipart {
             Some(multipart) => multipart,
-            none => {
-                let metadata = with_write_id(&new_write_id());
-                let started = remote.client.api.put_multipart_opts(&remote.key, metadata.into());
-                none.insert(remote.ask(WRITE, started).await?)
-            }
+            none => none.insert(self.remote.begin_upload(&new_write_id()).await?),
         };
-        let bytes = self.part.len() as u64;
-        self.sent_bytes += bytes;
-        let reply = multipart.put_part(mem::take(&mut self.part).into());
-        self.in_flight.spawn(async move { remote.ask_for(Work::Upload { bytes }, WRITE, reply).await });
+        let (upload, index, part) =
+            (multipart.upload().clone(), self.receipts.len(), mem::take(&mut self.part));
+        self.sent_bytes += part.len() as u64;
+        self.receipts.push(String::new());
+        self.in_flight.spawn(async move { Ok((index, upload.put_piece(index, part.into()).await?)) });
         Ok(())
     }
 
@@ -56,7 +57,8 @@ impl BucketUpload {
         while self.in_flight.len() > at_most
             && let Some(sent) = self.in_flight.join_next().await
         {
-            sent.expect("sending a part does not panic")?;
+            let (index, receipt) = sent.expect("sending a part does not panic")?;
+            self.receipts[index] = receipt;
         }
         Ok(())
     }
@@ -67,9 +69,12 @@ impl BucketUpload {
         }
         self.send_part().await?;
         self.wait_until_in_flight(0).await?;
-        let reply = self.multipart.as_mut().expect("a part was sent").complete();
-        self.remote.ask_for(Work::OnServer { bytes: self.sent_bytes }, WRITE, reply).await?;
-        self.multipart = None;
+        let (upload, receipts) = (self.multipart.as_ref().expect("a part was sent").upload(), &self.receipts);
+        match &self.pending {
+            Some(pending) => pending.finish(upload, receipts, self.sent_bytes).await?,
+            None => upload.complete(WRITE, receipts, self.sent_bytes, Existing::Replace).await.map(drop)?,
+        }
+        self.multipart.take().map(Begun::keep);
         Ok(())
     }
 
@@ -104,17 +109,5 @@ impl Upload for BucketUpload {
 
     fn finish(mut self: Box<Self>) -> Result<()> {
         runtime()?.block_on(self.complete()).map_err(|error| self.forgotten_upload_may_pass(error))
-    }
-}
-
-impl Drop for BucketUpload {
-    /// Frees the server's parts without waiting. If that fails they stay invisible, and only cost space.
-    fn drop(&mut self) {
-        if let Some(mut multipart) = self.multipart.take()
-            && let Ok(runtime) = runtime()
-        {
-            let remote = self.remote.clone();
-            runtime.spawn(async move { remote.ask("abandon", multipart.abort()).await });
-        }
     }
 }

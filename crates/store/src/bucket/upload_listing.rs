@@ -9,6 +9,7 @@ use object_store::aws::AmazonS3;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use serde::Deserialize;
 
+use super::hedge::Work;
 use super::remote::Remote;
 use super::rewrites::PageRequest;
 use crate::Error;
@@ -49,7 +50,7 @@ pub(super) async fn list(s3: &AmazonS3, folder: &Remote, prefix: &str) -> Result
         };
         let mut options = PaginatedListOptions::default();
         options.extensions.insert(request.clone());
-        folder.ask("list the uploads in", s3.list_paginated(None, options)).await?;
+        folder.ask("list the uploads in", Work::List, || s3.list_paginated(None, options.clone())).await?;
         let Reply::ListMultipartUploadsResult(page) = quick_xml::de::from_reader(&request.reply.lock()[..])
             .map_err(|error| {
             Error::refused(format!("cannot list the uploads in {}: {error}", folder.url))

@@ -15,9 +15,11 @@ macro_rules! on_every_backend {
 mod bundles;
 mod contract;
 mod copies;
+mod credentials;
 mod faults;
 mod fixtures;
 mod folders;
+mod hedging;
 mod outputs;
 mod replies;
 mod staging;

@@ -5,14 +5,16 @@ use std::net::TcpListener;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread;
+use std::time::{Duration, Instant};
 
+use lockstep_protocol::StorageFault;
 use lockstep_store::{Error, Object, Result, Store};
 
-use crate::fixtures::assert_fails;
+use crate::fixtures::{MIB, Proxied, assert_fails, paths, pattern, proxied_bucket};
 
 /// Starts a server, and gives its URL. `answer` is given a request's head in lower case, and gives the status with
 /// any headers, and the body.
-fn serve(answer: impl Fn(&str) -> (String, String) + Send + 'static) -> String {
+pub fn serve(answer: impl Fn(&str) -> (String, String) + Send + 'static) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     thread::spawn(move || {
@@ -35,21 +37,21 @@ fn serve(answer: impl Fn(&str) -> (String, String) + Send + 'static) -> String {
     url
 }
 
-fn always(head: &'static str, code: &'static str) -> String {
+pub fn always(head: &'static str, code: &'static str) -> String {
     serve(move |_| (head.to_owned(), format!("<Error><Code>{code}</Code></Error>")))
 }
 
-fn open(url: &str, settings: &[(&str, &str)]) -> Result<Store> {
+pub fn open(url: &str, settings: &[(&str, &str)]) -> Result<Store> {
     Store::open_with(url, &Vec::from_iter(settings.iter().map(|&(name, value)| (name.into(), value.into()))))
 }
 
-fn s3(endpoint: &str, more: &[(&str, &str)]) -> Result<Store> {
+pub fn s3(endpoint: &str, more: &[(&str, &str)]) -> Result<Store> {
     let usual =
         [("AWS_ENDPOINT_URL", endpoint), ("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", "key")];
     open("s3://bucket", &[&usual, more].concat())
 }
 
-fn azure(endpoint: &str) -> Store {
+pub fn azure(endpoint: &str) -> Store {
     let account = [("AZURE_STORAGE_ACCOUNT_NAME", "name"), ("AZURE_STORAGE_ACCOUNT_KEY", "a2V5")];
     open("az://box", &[account[0], account[1], ("AZURE_STORAGE_ENDPOINT", endpoint)]).unwrap()
 }
@@ -97,7 +99,6 @@ fn a_mistake_that_no_waiting_mends_is_refused() {
         Refused,
         "AWS_ACCESS_KEY_ID has a line break"
     );
-    assert_fails!(s3(&expired, &[("AWS_SESSION_TOKEN", "old")]).unwrap().head("a"), Refused, "credentials");
     assert_fails!(
         azure(&always("400 Bad Request", "InvalidResourceName")).head("a"),
         Refused,
@@ -161,6 +162,96 @@ fn a_machine_without_credentials_is_told_so() {
         let store = open("s3://bucket", &[("AWS_METADATA_ENDPOINT", service)]).unwrap();
         assert_fails!(store.get("a"), Refused, "the environment has no credentials");
     }
+}
+
+#[test]
+fn a_bucket_in_another_region_is_asked_there_from_the_second_request_on() {
+    for rejection in ["301 Moved", "400 Bad Request"] {
+        let (sender, regions) = mpsc::channel();
+        let server = serve(move |request| {
+            let is_right = request.contains("/ap-south-1/s3/aws4_request");
+            sender.send(is_right).unwrap();
+            let head = if is_right { "200 OK\r\nETag: \"1\"" } else { rejection };
+            (format!("{head}\r\nx-amz-bucket-region: ap-south-1"), String::new())
+        });
+        let store = s3(&server, &[("AWS_REGION", "eu-west-1")]).unwrap();
+        (0..2).for_each(|_| store.put("a", "content".into()).unwrap());
+        assert_eq!(Vec::from_iter(regions.try_iter()), [false, true, true]);
+    }
+}
+
+/// SeaweedFS checks signatures, for whatever region they name.
+#[test]
+fn requests_that_are_signed_anew_for_a_region_are_accepted() {
+    let Proxied { proxy, store, direct } = proxied_bucket();
+    proxy.answer_with(301, "PermanentRedirect\r\nx-amz-bucket-region: ap-south-1", {
+        let is_first = AtomicU32::new(0);
+        move |_| is_first.fetch_add(1, Ordering::Relaxed) == 0
+    });
+    store.create("small", "content".into()).unwrap();
+    let (staged, mut writer) = store.stage("staging", &format!("{}/out/part", store.url())).unwrap();
+    writer.write(&pattern(9 * MIB)).unwrap();
+    writer.finish().unwrap();
+    assert_eq!(store.list_uploads("out").unwrap().len(), 1);
+    store.publish(&staged, "out/part").unwrap();
+    store.unpublish("small", "small-copy").unwrap();
+    store.delete_folder("staging").unwrap();
+    assert!(store.get("out/part").unwrap() == pattern(9 * MIB));
+    assert_eq!(paths(&direct, ""), ["out/part", "small"]);
+}
+
+#[test]
+fn only_the_providers_own_word_counts_as_throttling() {
+    let cases = [
+        ("503 Slow Down", "<Error><Code>SlowDown</Code></Error>", true),
+        ("429 Too Many Requests", "", true),
+        ("503 Service Unavailable", "no healthy upstream", false),
+    ];
+    thread::scope(|scope| {
+        for (head, body, is_throttled) in cases {
+            scope.spawn(move || {
+                let store = s3(&serve(move |_| (head.to_owned(), body.to_owned())), &[]).unwrap();
+                let error = store.get("a").unwrap_err();
+                assert!(matches!(error, Error::Unavailable(_)), "{error}");
+                assert_eq!(
+                    [error.fault() == StorageFault::Throttled, store.is_throttling()],
+                    [is_throttled; 2]
+                );
+            });
+        }
+    });
+}
+
+#[test]
+fn an_outage_that_lasts_gets_one_request_for_each_call() {
+    let (sender, requests) = mpsc::channel();
+    let store =
+        s3(&serve(move |_| (sender.send(()).map(|()| "500 Oops".to_owned()).unwrap(), String::new())), &[])
+            .unwrap();
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(3) {
+        assert_fails!(store.get("a"), Unavailable, "500");
+    }
+    requests.try_iter().count();
+    (0..10).for_each(|_| assert_fails!(store.put("a", "b".into()), Unavailable, "500"));
+    assert_eq!(requests.try_iter().count(), 10);
+}
+
+#[test]
+fn azure_gets_the_write_id_of_a_large_object_with_its_list_of_blocks() {
+    let (sender, requests) = mpsc::channel();
+    let server = serve(move |request| {
+        sender.send(request.to_owned()).unwrap();
+        ("201 Created\r\nETag: \"1\"".to_owned(), String::new())
+    });
+    let mut writer = azure(&server).writer("a").unwrap();
+    writer.write(&pattern(9 * MIB)).unwrap();
+    writer.finish().unwrap();
+    let completion = requests.try_iter().find(|it| it.contains("comp=blocklist")).unwrap();
+    assert!(
+        completion.contains("x-ms-meta-lockstepwrite: ")
+            && completion.contains("authorization: sharedkey name:")
+    );
 }
 
 #[test]

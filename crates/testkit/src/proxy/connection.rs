@@ -5,8 +5,8 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
@@ -15,11 +15,13 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::faults::{Direction, Shared};
+use super::faults::{Direction, Shared, Stall};
 use super::http;
 use super::wire::{Wire, forward_chunk};
 
 const CHUNK_BYTES: usize = 64 << 10;
+/// This is more than the head of a reply.
+const START_OF_REPLY_BYTES: usize = 2000;
 const CHUNKS_ON_THE_WIRE: usize = 32;
 
 pub(super) async fn accept(listener: TcpListener, target: SocketAddr, shared: Arc<Shared>) {
@@ -54,9 +56,10 @@ async fn carry(client: &mut TcpStream, server: &mut TcpStream, shared: &Shared) 
     let (from_client, to_client) = client.split();
     let (from_server, to_server) = server.split();
     let (swallow_reply, turn_away) = (&AtomicBool::new(false), &Notify::new());
+    let stall_reply = &Mutex::new(None);
     let requests = async |wire: &Wire| {
         let mut reader = BufReader::with_capacity(CHUNK_BYTES, from_client);
-        http::forward_requests(&mut reader, wire, shared, swallow_reply, turn_away).await?;
+        http::forward_requests(&mut reader, wire, shared, swallow_reply, stall_reply, turn_away).await?;
         while forward_chunk(&mut reader, usize::MAX, wire).await? > 0 {}
         Ok(())
     };
@@ -73,6 +76,13 @@ async fn carry(client: &mut TcpStream, server: &mut TcpStream, shared: &Shared) 
             }
             if swallow_reply.load(Ordering::Relaxed) {
                 return Err(io::ErrorKind::ConnectionReset.into());
+            }
+            let stall = stall_reply.lock().unwrap().take();
+            if stall == Some(Stall::Content) {
+                forward_chunk(&mut reader, START_OF_REPLY_BYTES, wire).await?;
+            }
+            if stall.is_some() {
+                shared.until_stall_ends().await;
             }
             forward_chunk(&mut reader, usize::MAX, wire).await?;
         }

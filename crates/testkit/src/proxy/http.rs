@@ -3,19 +3,30 @@
 //! It understands what an S3 client sends: one request at a time, with a `Content-Length` for any body.
 
 use std::io;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, copy, sink};
 use tokio::sync::Notify;
 
-use super::faults::{Faults, Selector, Shared};
+use super::faults::{Faults, Selector, Shared, Stall};
 use super::wire::{Reader, Wire, forward_chunk};
 
 const METHODS: [&str; 5] = ["DELETE /", "GET /", "HEAD /", "POST /", "PUT /"];
 
 pub(super) fn reply_to_turn_away(faults: &Faults) -> Vec<u8> {
-    let status = faults.status_for_all.unwrap_or(503);
-    format!("HTTP/1.1 {status} Turned Away\r\nContent-Length: 0\r\n\r\n").into_bytes()
+    match faults.refusal.unwrap_or((503, None)) {
+        (status, None) => format!("HTTP/1.1 {status} Turned Away\r\nContent-Length: 0\r\n\r\n"),
+        (status, Some(code)) => {
+            let body = format!("<Error><Code>{code}</Code></Error>");
+            // Closing keeps a body that follows a HEAD from passing for the next reply.
+            format!(
+                "HTTP/1.1 {status} {code}\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}",
+                body.len()
+            )
+        }
+    }
+    .into_bytes()
 }
 
 /// Forwards requests, and returns at the first bytes that are not one.
@@ -24,12 +35,22 @@ pub(super) async fn forward_requests(
     wire: &Wire,
     shared: &Shared,
     swallow_reply: &AtomicBool,
+    stall_reply: &Mutex<Option<Stall>>,
     turn_away: &Notify,
 ) -> io::Result<()> {
     while let Some(mut head) = Head::read(reader).await? {
         let line = head.request_line().to_owned();
         shared.requests.lock().unwrap().push(line.clone());
         let _ = shared.faults.subscribe().wait_for(|faults| !selects(&faults.held_requests, &line)).await;
+        let mut stall = None;
+        shared.faults.send_if_modified(|faults| {
+            stall = faults.next_stall.take_if(|(_, select)| select(&line)).map(|(stall, _)| stall);
+            false
+        });
+        match stall {
+            Some(Stall::Request) => shared.until_stall_ends().await,
+            stall => *stall_reply.lock().unwrap() = stall,
+        }
         if selects(&shared.faults.borrow().turned_away, &line) {
             copy(&mut reader.take(head.content_length() as u64), &mut sink()).await?;
             turn_away.notify_one();

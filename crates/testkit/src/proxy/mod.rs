@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-pub use faults::Direction;
+pub use faults::{Direction, Stall};
 use faults::{Faults, Shared};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
@@ -80,11 +80,38 @@ impl Proxy {
         self.set(|faults| faults.turned_away = Some(Box::new(select)));
     }
 
+    /// Answers HTTP requests whose first line is selected with one of S3's errors.
+    pub fn answer_with(
+        &self,
+        status: u16,
+        code: &'static str,
+        select: impl Fn(&str) -> bool + Send + Sync + 'static,
+    ) {
+        self.set(|faults| {
+            faults.turned_away = Some(Box::new(select));
+            faults.refusal = Some((status, Some(code)));
+        });
+    }
+
+    /// Holds up the next HTTP request whose first line is selected, and no other, until healing.
+    pub fn stall_next(&self, stall: Stall, select: impl Fn(&str) -> bool + Send + Sync + 'static) {
+        self.set(|faults| {
+            faults.next_stall = Some((stall, Box::new(select)));
+            faults.is_stalling = true;
+        });
+    }
+
+    /// Whether the request that [`Proxy::stall_next`] waits for has come.
+    pub fn has_stalled(&self) -> bool {
+        let faults = self.shared.faults.borrow();
+        faults.is_stalling && faults.next_stall.is_none()
+    }
+
     /// Answers all HTTP requests with this status and no body, even those that were held.
     pub fn answer_all_with(&self, status: u16) {
         self.set(|faults| {
             faults.turned_away = Some(Box::new(|_| true));
-            (faults.held_requests, faults.status_for_all) = (None, Some(status));
+            (faults.held_requests, faults.refusal) = (None, Some((status, None)));
         });
     }
 

@@ -100,12 +100,13 @@ fn eviction(attempt: &LiveAttempt, rank: Rank) -> Eviction {
 /// Returns what keeps a member from storage, if that could be its own fault.
 ///
 /// Want of room is not: the coordinator's small write may fit where a part does not, and a rollback would need more room
-/// still. But a quota may be one worker's, if all others have finished writing.
+/// still. But a quota may be one worker's, if all others have finished writing. Nor is throttling, which goes by the key and not by
+/// who asks.
 fn obstacle(attempt: &LiveAttempt, rank: Rank) -> Option<&str> {
     let progress = attempt.progress(rank).filter(|it| it.phase < Phase::Finished)?;
     let is_last = || attempt.ranks().all(|other| other == rank || attempt.phase(other) == Phase::Finished);
     let may_be_own = |why: &&Why| match why.fault {
-        StorageFault::NoSpace => false,
+        StorageFault::NoSpace | StorageFault::Throttled => false,
         StorageFault::Quota => is_last(),
         _ => true,
     };

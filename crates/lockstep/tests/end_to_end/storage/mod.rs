@@ -17,4 +17,5 @@ mod log_faults;
 mod mounts;
 mod outages;
 mod places;
+mod providers;
 mod scratch_pages;

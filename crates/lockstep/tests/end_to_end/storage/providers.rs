@@ -1,0 +1,109 @@
+//! What a bucket's provider does every day: it lets a token expire, throttles, and leaves a request unanswered.
+
+use std::time::Duration;
+use std::{fs, thread};
+
+use lockstep_protocol::JobState;
+use lockstep_testkit::{S3Server, Stall};
+
+use crate::support::storage_rig::*;
+use crate::support::{Cluster, Process, Storage, graphs};
+
+#[test]
+fn a_run_whose_token_expires_ends_with_that_reason_and_the_same_command_finishes_its_job() {
+    for is_store_in_bucket in [false, true] {
+        let ((site, bucket), tap) = (Storage::Bucket.site(), Tap::new(Storage::Bucket));
+        let bucket = bucket.unwrap();
+        let store = if is_store_in_bucket { format!("{bucket}/store") } else { "store".to_owned() };
+        site.write("edges.tsv", graphs::random(100, 300).tsv());
+        let question = format!("checksum --iterations 30 --input edges.tsv --output {bucket}/out");
+        let line = format!(
+            "run {question} --workers 2 --threads 1 --store {store} --job-id job --checkpoint-every 10"
+        );
+        // SeaweedFS knows no session tokens, so the proxy gives Azure's words for a signature that has expired.
+        let expiry = "AuthenticationFailed</Code><AuthenticationErrorDetail>Signed expiry time<Code>";
+        let mut command = site.command(&line);
+        command.envs(tap.bucket_env());
+        tap.hold_writes("/part-");
+        let run = Process::spawn(command);
+        tap.await_struck("/part-");
+        tap.proxy().answer_with(403, expiry, |_| true);
+        tap.proxy().hold_requests(|_| false);
+        run.finish().exited_with(1, &["the credentials have expired", "the same command resumes it"]);
+
+        // A store that stayed in reach has all of the work, so the input is not needed again.
+        let away = site.path(if is_store_in_bucket { "edges.tsv" } else { "away" });
+        fs::rename(site.path("edges.tsv"), &away).unwrap();
+        site.lockstep(&line).succeeded();
+        fs::rename(&away, site.path("edges.tsv")).unwrap();
+        site.lockstep(&format!("verify {question}")).succeeded();
+    }
+}
+
+#[test]
+fn a_worker_that_is_throttled_in_all_that_it_asks_stays_in_its_job() {
+    in_each([BUCKET], |rig| {
+        let tap = Tap::new(rig.storage);
+        rig.start("--failure-timeout 2s", 2);
+        rig.add_worker_through(&tap, "throttled");
+        rig.cluster.await_workers(3);
+        tap.proxy().answer_with(503, "SlowDown", |_| true);
+        let job = rig.submit("--workers 3");
+        job.until_reason(JobState::Paused, "SlowDown");
+        // A worker that cannot reach the job's files is evicted after twelve failure timeouts.
+        thread::sleep(Duration::from_secs(30));
+        tap.heal();
+        let report = rig.finish(&job);
+        assert_eq!((report.attempt.0, report.workers.len()), (1, 3), "{report:?}");
+    });
+}
+
+/// Each stall outlasts the job, and what was held then reaches the bucket.
+#[test]
+fn a_job_outruns_stalled_requests_and_a_lost_worker_and_its_output_outlasts_their_arrival() {
+    let cases = [
+        ["/part-00000", "/success-"],
+        ["partNumber=", "uploadId="],
+        [CHECKPOINTS, "_SUCCESS"],
+        [GRAPH, "/claim-"],
+    ];
+    in_each_case(cases.map(|it| (BUCKET, it)), |rig, fragments| {
+        rig.start("", 3);
+        for (tap, fragment) in [&rig.worker_tap, &rig.coordinator_tap].into_iter().zip(fragments) {
+            let is_write = |line: &str| line.starts_with("PUT") || line.starts_with("POST");
+            tap.proxy().stall_next(Stall::Request, move |line| is_write(line) && line.contains(fragment));
+        }
+        let job = rig.submit("--workers 3 --checkpoint-every 3");
+        job.until_checkpoint();
+        rig.kill_worker("w1");
+        rig.finish(&job);
+        assert!(rig.taps().iter().all(|tap| tap.proxy().has_stalled()));
+        let published = job.output.now();
+        rig.taps().iter().for_each(|tap| tap.heal());
+        thread::sleep(Duration::from_secs(1));
+        assert!(job.output.now() == published);
+        rig.cluster.site.lockstep(&format!("verify {}", rig.question("out"))).succeeded();
+        job.output.assert_sound();
+    });
+}
+
+/// Only the reply names the upload, so it is left to the bucket's lifecycle rule.
+#[test]
+fn a_lost_reply_to_the_start_of_an_upload_leaves_only_that_upload_behind() {
+    for lost in [0, 1] {
+        let ((site, bucket), tap) = (Storage::Bucket.site(), Tap::new(Storage::Bucket));
+        let bucket = bucket.unwrap();
+        tap.proxy().swallow_replies(lost, |line| line.starts_with("POST") && line.contains("/out/part-"));
+        let mut cluster = Cluster::new(&site, "store");
+        cluster.add_coordinator("");
+        // A job's first part is staged without an upload, so it takes two workers.
+        ["w0", "w1"]
+            .into_iter()
+            .for_each(|name| cluster.add_worker_in(name, "--threads 1", &tap.bucket_env()));
+        let question = format!("wcc --input generated:chain?length=1000 --output {bucket}/out");
+        cluster.await_done(&cluster.submit(&format!("{question} --workers 2 --min-workers 2")));
+        site.lockstep(&format!("verify {question}")).succeeded();
+        assert_eq!(tap.proxy().replies_left_to_swallow(), 0);
+        assert_eq!(S3Server::shared().incomplete_uploads(&bucket), lost);
+    }
+}

@@ -1,0 +1,177 @@
+//! One request stalls, and takes effect only when the test lets it.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use lockstep_store::{Error, Result, Store};
+use lockstep_testkit::{Direction, Proxy, S3Server, Stall};
+
+use crate::fixtures::{MIB, Proxied, assert_fails, paths, pattern, proxied_bucket};
+
+const STAGING: &str = ".out.lockstep/staging-0123456789abcdef";
+const SEGMENT: &str = "jobs/a/checkpoints/1-2/3.0123456789abcdef";
+
+/// Without a duplicate, a stalled request is given up after this long at the earliest.
+const SILENCE_LIMIT: Duration = Duration::from_secs(20);
+
+/// Ends the stall, and waits until the server has answered what was held.
+fn let_it_land(proxy: &Proxy) {
+    assert!(proxy.has_stalled(), "no such request was sent: {:?}", proxy.requests());
+    let (before, began) = (proxy.bytes_carried(Direction::FromTarget), Instant::now());
+    proxy.heal();
+    while proxy.bytes_carried(Direction::FromTarget) == before && began.elapsed() < Duration::from_secs(1) {
+        thread::sleep(Duration::from_millis(10));
+    }
+}
+
+/// Makes every kind of request that a job does, and checks each answer.
+fn act_as_a_job(store: &Store) -> Result<()> {
+    let content = pattern(9 * MIB);
+    match store.create("log/000000000001", "entry".into()) {
+        Ok(()) | Err(Error::AlreadyExists(_)) => assert_eq!(store.get("log/000000000001")?, "entry"),
+        Err(error) => return Err(error),
+    }
+    let mut writer = store.writer(SEGMENT)?;
+    writer.write(&content)?;
+    writer.finish()?;
+    let (segment, mut read) = (store.head(SEGMENT)?, b"kept".to_vec());
+    store.read_range(&segment, 5..segment.bytes, &mut read)?;
+    assert!(read == [b"kept", &content[5..]].concat());
+    store.put(".out.lockstep/claim-0123456789abcdef", "claim".into())?;
+    let (staged, mut writer) = store.stage(STAGING, &format!("{}/out/part", store.url()))?;
+    writer.write(b"rows")?;
+    writer.finish()?;
+    store.publish(&staged, "out/part")?;
+    store.publish("log/000000000001", "out/_SUCCESS")?;
+    assert_eq!(store.list("out")?.len(), 2);
+    store.delete_folder(STAGING)?;
+    store.delete(".out.lockstep/claim-0123456789abcdef")
+}
+
+#[test]
+fn a_stalled_request_of_any_kind_is_sent_again_and_changes_nothing_that_counts_when_it_lands() {
+    let kinds = [
+        ("PUT", "/log/"),
+        ("GET", "/log/"),
+        ("HEAD", SEGMENT),
+        ("GET", "list-type"),
+        ("POST", "cdef?uploads"),
+        ("PUT", "cdef?partNumber=1"),
+        ("POST", "cdef?uploadId"),
+        ("PUT", "/claim-"),
+        ("POST", "part?uploads"),
+        ("PUT", "lockstep-uploads/part"),
+        ("PUT", "part?partNumber"),
+        ("POST", "part?uploadId"),
+        ("PUT", "_SUCCESS"),
+        ("POST", "?delete"),
+    ];
+    let check = |stall, (method, fragment): (&'static str, &'static str)| {
+        let (Proxied { proxy, store, direct }, began) = (proxied_bucket(), Instant::now());
+        let case = format!("{stall:?} of {method} {fragment}");
+        proxy.stall_next(stall, move |line| line.starts_with(method) && line.contains(fragment));
+        act_as_a_job(&store).expect(&case);
+        let_it_land(&proxy);
+        assert_eq!(paths(&direct, "out"), ["out/_SUCCESS", "out/part"], "{case}");
+        assert_eq!(direct.get("out/part").unwrap(), "rows", "{case}");
+        assert!(direct.get(SEGMENT).unwrap() == pattern(9 * MIB), "{case}");
+        // The try that has lost aborts the upload that it has begun.
+        while S3Server::shared().incomplete_uploads(direct.url()) > 0 {
+            assert!(began.elapsed() < 4 * SILENCE_LIMIT, "{case} leaves an upload");
+            thread::sleep(Duration::from_millis(50));
+        }
+    };
+    thread::scope(|scope| {
+        for stall in [Stall::Request, Stall::Reply] {
+            for kinds in kinds.chunks(4) {
+                scope.spawn(move || kinds.iter().for_each(|&kind| check(stall, kind)));
+            }
+        }
+    });
+}
+
+#[test]
+fn a_download_that_stalls_goes_on_from_where_it_was_unless_the_object_has_changed() {
+    let Proxied { proxy, store, direct } = proxied_bucket();
+    let content = pattern(3 * MIB);
+    direct.put("object", content.clone()).unwrap();
+    let (object, mut read) = (direct.head("object").unwrap(), b"kept".to_vec());
+    proxy.stall_next(Stall::Content, |line| line.starts_with("GET"));
+    store.read_range(&object, 7..object.bytes - 1, &mut read).unwrap();
+    assert!(proxy.has_stalled() && read == [b"kept", &content[7..content.len() - 1]].concat());
+
+    let Proxied { proxy, store, direct } = proxied_bucket();
+    direct.put("object", content.clone()).unwrap();
+    proxy.stall_next(Stall::Content, |line| line.starts_with("GET"));
+    thread::scope(|scope| {
+        let reader = scope.spawn(|| store.get("object").unwrap());
+        let await_requests = |count| {
+            while proxy.requests().len() < count && !reader.is_finished() {
+                thread::sleep(Duration::from_millis(1));
+            }
+        };
+        await_requests(1);
+        proxy.hold_requests(|_| true);
+        while proxy.bytes_carried(Direction::FromTarget) == 0 {
+            thread::sleep(Duration::from_millis(1));
+        }
+        direct.put("object", vec![1; content.len()].into()).unwrap();
+        proxy.hold_requests(|_| false);
+        await_requests(2);
+        thread::sleep(Duration::from_millis(500));
+        proxy.heal();
+        let read = reader.join().unwrap();
+        assert!(read == content || read == vec![1; content.len()], "two versions are mixed");
+    });
+}
+
+#[test]
+fn a_write_or_a_deletion_that_would_do_harm_if_it_came_late_is_never_sent_twice() {
+    type Call = fn(&Store) -> Result<()>;
+    let calls: [Call; 3] = [
+        |store| store.put("history/a/0000000001", "older".into()),
+        |store| store.create("graph/marker", "unfinished".into()),
+        |store| store.delete("secret"),
+    ];
+    thread::scope(|scope| {
+        for call in calls {
+            scope.spawn(move || {
+                let Proxied { proxy, store, .. } = proxied_bucket();
+                proxy.stall_next(Stall::Request, |_| true);
+                let call = thread::spawn(move || call(&store));
+                thread::sleep(Duration::from_secs(3));
+                assert!(!call.is_finished() && proxy.requests().len() <= 1, "{:?}", proxy.requests());
+                proxy.heal();
+                call.join().unwrap().unwrap();
+            });
+        }
+    });
+}
+
+#[test]
+fn the_source_of_a_copy_is_given_up_soon_and_never_sent_twice() {
+    let (Proxied { proxy, store, .. }, began) = (proxied_bucket(), Instant::now());
+    proxy.stall_next(Stall::Request, |_| true);
+    assert_fails!(store.put_labelled(&format!("{STAGING}/success-1"), ""), Unavailable, "no answer");
+    assert!(began.elapsed() < SILENCE_LIMIT && proxy.requests().len() <= 1, "{:?}", proxy.requests());
+}
+
+#[test]
+fn nothing_is_sent_twice_while_the_server_asks_for_a_pause() {
+    let Proxied { proxy, store, direct } = proxied_bucket();
+    direct.put("stalled", "content".into()).unwrap();
+    let count = |name: &str| proxy.requests().iter().filter(|line| line.contains(name)).count();
+    proxy.answer_with(503, "SlowDown", |line| line.contains("throttled"));
+    proxy.stall_next(Stall::Request, |line| line.contains("stalled"));
+    thread::scope(|scope| {
+        scope.spawn(|| store.get("throttled"));
+        while !store.is_throttling() {
+            thread::sleep(Duration::from_millis(1));
+        }
+        let reader = scope.spawn(|| store.get("stalled"));
+        thread::sleep(Duration::from_secs(3));
+        assert!(count("stalled") <= 1);
+        proxy.turn_away(|_| false);
+        assert_eq!(reader.join().unwrap().unwrap(), "content");
+    });
+}
