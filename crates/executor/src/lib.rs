@@ -24,7 +24,7 @@ mod prepare;
 mod replicas;
 mod save;
 mod scratch;
-mod scratch_margin;
+mod scratch_room;
 mod storage;
 mod strings;
 mod threads;

@@ -6,25 +6,19 @@
 //!
 //! The store or the output may be on that disk too. So spools leave part of it free, and go if that is not enough.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Arc, OnceLock, Weak};
 use std::thread;
-use std::time::Duration;
 
 use lockstep_engine::{Error, MakeRoom, Result, SCRATCH_USAGE, Scratch};
-use lockstep_protocol::{FailureReason, Progress, StorageFault, Why};
+use lockstep_protocol::{Progress, StorageFault, Why};
 use parking_lot::Mutex;
 
-use crate::load::{SpoolMap, evict_spool, give_way};
+use crate::load::SpoolMap;
 use crate::member::Assignment;
-use crate::memory::Budget;
 use crate::save::Segments;
-use crate::scratch_margin::margin_bytes;
+use crate::scratch_room::{POLL_GAP, SIBLING_POLLS, lack_of_room, margin_bytes};
 use crate::threads::unstarted;
-
-const POLL_GAP: Duration = Duration::from_millis(50);
-/// A spill waits this many polls for the other members on its disk to let go.
-const SIBLING_POLLS: u32 = 60;
 
 /// A disk is full once less than this is free, or less than one part in a thousand.
 const LEAST_FREE_BYTES: u64 = 1 << 20;
@@ -33,80 +27,10 @@ const FULL_SHARE: u64 = 1000;
 /// If the job's messages take less than one part in this many of a full disk, the fault is the disk's and not the job's.
 const BLAMELESS_SHARE: u64 = 10;
 
-/// Returns the failure of a job that lacks room, which depends on whether the files of others are in its way.
-fn lack_of_room(is_crowded_out: bool, why: String) -> Error {
-    Error::FailureReason(match is_crowded_out {
-        true => FailureReason::CrowdedOut(why),
-        false => FailureReason::Overflow(why),
-    })
-}
-
 /// Returns the number of members on this one's machine, which usually share a disk.
 fn siblings(assignment: &Assignment) -> u64 {
     let machines = &assignment.plan.machines;
     machines.iter().filter(|&&it| it == machines[assignment.mesh.rank().index()]).count() as u64
-}
-
-/// Returns how much room the disk has for pages and checkpoints, unless they need `least_bytes` and that is more. All else
-/// that this process has there now can give way. A refusal advises what is `enough`.
-pub fn admit(folder: &Path, least_bytes: u64, enough_bytes: u64) -> Result<u64> {
-    let Ok((free, all)) = Scratch::disk_bytes(folder) else { return Ok(u64::MAX) };
-    let room_bytes = free + SCRATCH_USAGE.bytes_with_kept();
-    if least_bytes <= room_bytes {
-        return Ok(room_bytes);
-    }
-    Err(lack_of_room(
-        least_bytes <= all,
-        format!(
-            "the graph needs {}MiB in {}, which has room for {}MiB; make room, or raise --memory by the difference",
-            enough_bytes.max(least_bytes).div_ceil(1 << 20),
-            folder.display(),
-            room_bytes >> 20
-        ),
-    ))
-}
-
-/// Makes room for pages by evicting spools. If the scratch limit is in the way even then, the graph does not fit.
-pub struct SpoolEvictor(SpoolMap, Budget);
-
-impl SpoolEvictor {
-    /// For as long as the spools exist, they also give way on a disk that another member's pages are filling.
-    pub fn start(spools: SpoolMap, budget: Budget) -> SpoolEvictor {
-        let (watched, folder) = (Arc::downgrade(&spools), budget.pager.folder().to_owned());
-        let is_tight =
-            move || Scratch::disk_bytes(&folder).is_ok_and(|(free, all)| free < margin_bytes(all) / 2);
-        let watch = move || {
-            while let Some(spools) = watched.upgrade() {
-                give_way(&spools, &is_tight);
-                drop(spools);
-                thread::sleep(2 * POLL_GAP);
-            }
-        };
-        if let Err(error) = thread::Builder::new().name("spools".into()).spawn(watch) {
-            tracing::warn!("cannot watch the scratch disk: {error}");
-        }
-        SpoolEvictor(spools, budget)
-    }
-}
-
-impl MakeRoom for SpoolEvictor {
-    fn make_room(&self, _: u64, write: &mut dyn FnMut() -> bool) -> Result<()> {
-        let (SpoolEvictor(spools, budget), mut polls) = (self, 0);
-        while polls <= SIBLING_POLLS {
-            let (has_evicted, refusals) = (evict_spool(spools), SCRATCH_USAGE.refusals());
-            if write() {
-                break;
-            } else if !has_evicted && SCRATCH_USAGE.refusals() > refusals {
-                let need = *budget.need_at_scratch_limit.lock();
-                return need
-                    .map_or(Ok(()), |need| Err(Error::FailureReason(FailureReason::OutOfMemory(need))));
-            } else if !has_evicted {
-                polls += 1;
-                thread::sleep(POLL_GAP);
-            }
-        }
-        Ok(())
-    }
 }
 
 /// A write that fails takes its file with it, so the disk need not look full afterwards.

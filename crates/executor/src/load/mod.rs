@@ -42,9 +42,9 @@ pub use partitions::Partitions;
 
 use self::build::UsersIds;
 pub use self::changed::ChangedGraphLoader;
-use self::read::Spools;
+pub use self::read::SpoolMap;
 pub use self::read::StringNumbers;
-pub use self::read::{SpoolMap, evict_spool, give_way};
+use self::read::{SpoolEvictor, Spools};
 use self::renumber::Renumbered;
 use self::share::{Share, TakeChunk};
 use self::shuffle::Outgoing;
@@ -54,7 +54,6 @@ use crate::member::{Assignment, Event, Task};
 use crate::memory::{self, Budget};
 use crate::replicas::{self, Replica};
 use crate::save;
-use crate::scratch::SpoolEvictor;
 
 pub struct Loader {
     job: Arc<JobSetup>,

@@ -7,7 +7,7 @@ use super::estimate::Estimate;
 use super::{Budget, files, lend_to_links};
 use crate::load::Survey;
 use crate::member::Assignment;
-use crate::scratch;
+use crate::scratch_room;
 
 /// Pages get this much before anything else does, so that a small graph needs no scratch space.
 pub(super) const LEAST_PINNED_BYTES: u64 = 4 << 20;
@@ -132,7 +132,7 @@ impl Budget {
 
         let scratch_of = |stage: Footprint| stage.scratch_bytes(owned, self.limit_bytes);
         let least_bytes = stages().map(with_margin).map(scratch_of).fold(0, u64::max);
-        let room_bytes = scratch::admit(self.pager.folder(), least_bytes, scratch_of(enough))?;
+        let room_bytes = scratch_room::admit(self.pager.folder(), least_bytes, scratch_of(enough))?;
         let spare_bytes = self.limit_bytes - stage.memory_bytes(owned) - file_bytes;
         let page_bytes = stage.page_bytes * owned;
         self.return_freed_memory_unless_room_for(stage.memory_bytes(owned) + page_bytes);

@@ -4,6 +4,7 @@
 mod adopted;
 mod assign;
 mod digest;
+mod evictor;
 mod input;
 mod spool;
 mod spooled_strings;
@@ -11,6 +12,7 @@ mod string_ids;
 
 pub use self::adopted::Adopted;
 pub use self::assign::splits_for;
+pub use self::evictor::SpoolEvictor;
 pub use self::input::{has_undirected_program, read_listing};
-pub use self::spool::{Replayed, SplitCounts, SpoolMap, Spools, evict_spool, give_way};
+pub use self::spool::{Replayed, SplitCounts, SpoolMap, Spools};
 pub use self::string_ids::{Runs, StringNumbers};

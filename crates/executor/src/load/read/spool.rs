@@ -29,7 +29,7 @@ use super::spooled_strings::SpooledStrings;
 use crate::load::progress::{ProgressRange, READING};
 use crate::member::{Assignment, Need};
 use crate::memory::Budget;
-use crate::scratch_margin::has_room_for_spools;
+use crate::scratch_room::has_room_for_spools;
 use crate::storage::overlap;
 
 /// Before the size of the input is known, a member samples no more than the greater of these. A good guess gives at most 1,536
