@@ -1,5 +1,6 @@
 //! The changes that one shard's vertices ask for in a superstep. They wait in pages for its barrier.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use lockstep_graph::Chunk;
@@ -99,10 +100,23 @@ impl EdgeLog {
         self.pages.iter().map(|page| page.len() as u64).sum()
     }
 
+    pub(crate) fn pages(&self) -> usize {
+        self.pages.len()
+    }
+
     pub fn replay(&self, take: &mut dyn FnMut(&Chunk) -> Result<()>) -> Result<()> {
-        let (ahead, mut buffer, mut chunk) =
-            (ReadAhead::new(&self.pages), PageBuffer::default(), Chunk::default());
-        self.pages.iter().try_for_each(|page| {
+        self.replay_pages(0..self.pages(), take)
+    }
+
+    /// Replays those of the pages with these `numbers` that the log has.
+    pub(crate) fn replay_pages(
+        &self,
+        numbers: Range<usize>,
+        take: &mut dyn FnMut(&Chunk) -> Result<()>,
+    ) -> Result<()> {
+        let pages = &self.pages[numbers.start.min(self.pages())..numbers.end.min(self.pages())];
+        let (ahead, mut buffer, mut chunk) = (ReadAhead::new(pages), PageBuffer::default(), Chunk::default());
+        pages.iter().try_for_each(|page| {
             chunk.clear();
             chunk.take_more(&mut ahead.read(page, &mut buffer)?).expect("a page reads as it was kept");
             take(&chunk)

@@ -23,6 +23,9 @@ pub struct Admitted {
 
 /// All members make the same calls together. Each fails if its stage does not fit beside `retired_bytes` of other pages.
 pub trait GraphLoader: Send + Sync {
+    /// Makes room for so many more `bytes` while the changes are applied. A member calls this one by itself.
+    fn admit_working_memory(&self, bytes: u64) -> Result<()>;
+
     /// Cuts, shuffles and builds the graph that is in all members' `logs`, of which each has one for each of its partitions.
     fn load(&self, mesh: &Mesh, logs: Vec<EdgeLog>, retired_bytes: u64) -> Result<ChangedGraph>;
 

@@ -138,7 +138,8 @@ impl<P: Program> Changing<P> {
         if global.position.finished {
             fates.iter_mut().for_each(|fates| fates.removed = bits::all(fates.groups.len()));
         }
-        let rewrite = || rewrite::rewrite(mesh, &old, &self.program_info, logs, &fates, unknown);
+        let rewrite =
+            || rewrite::rewrite(mesh, &old, &self.program_info, &*self.loader, logs, &fates, unknown);
         let edges = global.has_changes.then(rewrite).transpose()?.unwrap_or_default();
         let ((values, messages), retired) = follow_fates::<P>(&{ old }, carried, fates)?;
 

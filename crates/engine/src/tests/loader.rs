@@ -20,6 +20,10 @@ pub struct PlainLoader {
 }
 
 impl GraphLoader for PlainLoader {
+    fn admit_working_memory(&self, _: u64) -> Result<()> {
+        Ok(())
+    }
+
     fn load(&self, mesh: &Mesh, logs: Vec<EdgeLog>, _: u64) -> Result<ChangedGraph> {
         let (mut own, mut graph) = (Vec::new(), Chunk::default());
         for log in logs {

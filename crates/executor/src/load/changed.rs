@@ -81,6 +81,10 @@ impl ChangedGraphLoader {
 }
 
 impl GraphLoader for ChangedGraphLoader {
+    fn admit_working_memory(&self, bytes: u64) -> Result<()> {
+        self.budget.admit_more(&self.assignment, bytes)
+    }
+
     fn load(&self, mesh: &Mesh, logs: Vec<EdgeLog>, retired_bytes: u64) -> Result<ChangedGraph> {
         let (assignment, budget) = (&*self.assignment, self.budget_beside(retired_bytes));
         tracing::debug!("loading the changed graph");
