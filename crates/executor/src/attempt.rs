@@ -18,7 +18,7 @@ use lockstep_engine::{
 use lockstep_program::{Parameters, Signedness};
 use lockstep_protocol::{
     Activity, Engine, FailureReason, JobSetup, Layout, MissingIds, ProgramSpec, Rank, Resources, Staged,
-    Summary, VertexTable,
+    Summary,
 };
 use lockstep_recovery::{InputCosts, Outcome};
 use lockstep_store::Store;
@@ -26,7 +26,7 @@ use lockstep_store::Store;
 use crate::aggregators;
 use crate::compute::Running;
 use crate::id_writer::{self, IdWriter};
-use crate::load::tables::{Tables, count_rows};
+use crate::load::tables::{Tables, foresee_tables};
 use crate::load::{ChangedGraphLoader, Loader, Partitions};
 use crate::member::{Assignment, Event, Task};
 use crate::memory::{self, Budget, Room};
@@ -199,12 +199,14 @@ impl Executor {
             tracing::warn!("{note}");
         }
         assignment.begin(Activity::ReadSaved);
-        if let Some((bytes, seed_bytes)) =
-            self.program_info.growth_by_seeds.filter(|_| !assignment.resumes_midway())
-        {
-            let count = |table| count_rows(assignment, &self.job, &self.store, &self.budget, table);
-            let (seeds, targets) = (count(VertexTable::Seeds)?, count(VertexTable::Targets)?);
-            self.budget.foresee_growth(targets.unwrap_or(u64::MAX), bytes + seeds.unwrap_or(0) * seed_bytes);
+        if !assignment.resumes_midway() {
+            foresee_tables(
+                assignment,
+                &self.job,
+                &self.store,
+                &self.budget,
+                self.program_info.growth_by_seeds,
+            )?;
         }
         Ok(self.loader.linked(assignment))
     }

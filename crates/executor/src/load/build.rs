@@ -67,9 +67,14 @@ pub fn run(
     keep: impl Fn(&mut Builder, PartitionId, Partition) -> Result<()> + Sync,
 ) -> Result<()> {
     let progress_range = ProgressRange::new(assignment, BUILDING, shuffled.len());
+    let most_even_edges = partitioning.most_even_edges();
     let parts =
         shuffled.into_iter().map(|(id, bins)| (id, bins, original_ids.remove(&id), strings.remove(&id)));
     parallel_map_on(builders, parts, |builder: &mut Builder, (id, bins, original_ids, strings)| {
+        // The buffers that other partitions have left are of little use to one of a single vertex, which needs their memory.
+        if partitioning.edges()[id.index()] > most_even_edges {
+            *builder = Builder::default();
+        }
         let pages = bins.map(|records| BinPages { assignment, spools, records });
         let mut partition = builder.build(partitioning, pages).map_err(|Unbuilt(error)| error)?;
         (partition.original_ids, partition.strings) = (original_ids, strings.unwrap_or_default());

@@ -1,7 +1,8 @@
 //! Refuses a large input as soon as the part of it that has been read does not fit.
 //!
-//! Members read an even eighth of their splits, then up to a quarter, and then up to half, and count together after each. Only
-//! what has been read can refuse a job. The refusal's advice is for the whole input, and is extrapolated.
+//! Members read an even eighth of their splits, then up to a quarter, and then up to half, and count together after each. What has
+//! been read can refuse a job. So can the least that the other half must hold, since the splits of each half are drawn at random. The
+//! refusal's advice is for the whole input, and is extrapolated.
 
 use std::collections::BTreeMap;
 
@@ -20,8 +21,10 @@ use crate::memory::Budget;
 const SPLIT_STRIDES: [usize; 3] = [8, 4, 2];
 /// An input with fewer splits is soon read, or is in a few large files that would keep the members waiting for each other.
 const LEAST_SPLITS_A_MEMBER: usize = 128;
-/// A job with this much memory for each edge is not held up for the counts.
-const AMPLE_BYTES_AN_EDGE: u64 = 16;
+/// The mean of the splits that have not been read is taken to be within so many standard errors of the others'.
+const STANDARD_ERRORS: f64 = 4.0;
+/// So many of them may be empty besides, although none of the others is. The chance of more is one in 500.
+const UNSEEN_OUTLIERS: u64 = 8;
 /// This gives a standard error of 3%.
 const SKETCH_HASHES: usize = 1024;
 const SKETCH_SALT: u64 = 1;
@@ -36,6 +39,8 @@ struct Sketch(BTreeMap<u64, u32>);
 struct Part {
     counts: SplitCounts,
     cost: u64,
+    /// Their other splits have at least so many edges, in so many bytes of chunks.
+    unread: [u64; 2],
     /// It is `None` if any split lacks its sample.
     sketch: Option<Sketch>,
 }
@@ -71,6 +76,7 @@ impl Part {
         Part {
             counts: [self.counts, other.counts].into_iter().sum(),
             cost: self.cost + other.cost,
+            unread: [0, 1].map(|nth| self.unread[nth] + other.unread[nth]),
             sketch: self.sketch.zip(other.sketch).map(|(one, other)| one.with(other.0)),
         }
     }
@@ -86,8 +92,7 @@ pub fn run(
 ) -> Result<()> {
     let (mesh, input) = (&assignment.mesh, spools.open(assignment)?);
     let (costs, stride) = (input.split_costs(), input.guessed_stride);
-    let is_tight =
-        input.estimated_edges() / mesh.members() as u64 > budget.limit_bytes() / AMPLE_BYTES_AN_EDGE;
+    let is_tight = !budget.is_ample_for(input.estimated_edges() / mesh.members() as u64);
     let is_large = costs.len() >= LEAST_SPLITS_A_MEMBER * mesh.members();
     if !is_large || input.has_string_ids || !mesh.all_reduce(is_tight, |a, b| a || b)? {
         return Ok(());
@@ -100,10 +105,18 @@ pub fn run(
             Sketch::default().with(ids.map(|&id| (hash(id, SKETCH_SALT), 1)))
         });
         let cost = splits.iter().map(|&split| costs[split]).sum();
-        let all = mesh.all_reduce(Part { counts: spools.counts(&splits), cost, sketch }, Part::merge)?;
+        // Fewer splits say too little of the rest.
+        let is_half = Some(&split_stride) == SPLIT_STRIDES.last();
+        let unread = if is_half { spools.own_splits(assignment, spooled).len() - splits.len() } else { 0 };
+        let each = Vec::from_iter(splits.iter().map(|&split| spools.counts(&[split])));
+        let unread = [|it: &SplitCounts| it.edges, |it: &SplitCounts| it.chunk_bytes]
+            .map(|count| least_of_others(each.iter().map(count).collect(), unread as u64));
+        let all =
+            mesh.all_reduce(Part { counts: spools.counts(&splits), cost, unread, sketch }, Part::merge)?;
         let Some((sketch, samples)) = all.sketch.zip(samples) else { break };
-        let (edges, vertices) = (all.counts.edges, sketch.distinct() * stride);
-        let need = budget.room_for_part(assignment, edges, vertices, all.counts.chunk_bytes).err();
+        let (edges, vertices) = (all.counts.edges + all.unread[0], sketch.distinct() * stride);
+        let need =
+            budget.room_for_part(assignment, edges, vertices, all.counts.chunk_bytes + all.unread[1]).err();
         if mesh.all_reduce(need.is_some(), |a, b| a || b)? {
             let growth = costs.iter().sum::<u64>() as f64 / all.cost.max(1) as f64;
             let whole = RoughSample {
@@ -121,6 +134,18 @@ pub fn run(
     Ok(())
 }
 
+/// Returns the least that so many `other` splits hold together, given what each of a random half does.
+fn least_of_others(mut half: Vec<u64>, others: u64) -> u64 {
+    half.sort_unstable();
+    let Some(&median) = half.get(half.len() / 2) else { return 0 };
+    // A few large splits say nothing of the others, so none counts for more than the median.
+    let (capped, count) = (half.iter().map(|&it| it.min(median) as f64), half.len() as f64);
+    let mean = capped.clone().sum::<f64>() / count;
+    let variance = capped.map(|it| (it - mean).powi(2)).sum::<f64>() / count;
+    let least_mean = mean - STANDARD_ERRORS * (2.0 * variance / count).sqrt();
+    (least_mean * others.saturating_sub(UNSEEN_OUTLIERS) as f64) as u64
+}
+
 /// Keeps this `fraction` of the sample's vertices. All members keep the same ones.
 fn thinned(mut sample: Sample, fraction: f64) -> Sample {
     const STEPS: u64 = 1 << 20;
@@ -131,6 +156,13 @@ fn thinned(mut sample: Sample, fraction: f64) -> Sample {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_few_large_splits_say_nothing_of_the_others() {
+        assert_eq!(least_of_others(vec![100; 64], 64), 5600);
+        assert_eq!(least_of_others([vec![100; 56], vec![1 << 40; 8]].concat(), 64), 5600);
+        assert!(least_of_others([vec![100; 40], vec![0; 24]].concat(), 64) < 2000);
+    }
 
     #[test]
     fn merged_sketches_count_the_vertices_and_bound_their_growth() {

@@ -41,7 +41,7 @@ pub fn fill(
         let own = (table_bytes.iter().copied().fold(run_bytes, u64::max), table_bytes.iter().sum());
         let (largest_bytes, all_bytes) =
             mesh.all_reduce(own, |a: (u64, u64), b| (a.0.max(b.0), a.1 + b.1))?;
-        budget.foresee_sorting(assignment, largest_bytes, (all_bytes as f64 * (OTHER_COPIES + skew)) as u64);
+        budget.foresee_sorting(assignment, largest_bytes, all_bytes, OTHER_COPIES + skew);
         Ok(())
     };
     let table_bytes = Vec::from_iter(splits.iter().map(|&split| spools.table_bytes(split)));

@@ -1,6 +1,6 @@
 //! Admits a stage by its footprint, and keeps account of the memory that it leaves over.
 
-use lockstep_engine::{Error, Result};
+use lockstep_engine::{Counts, Error, Result};
 use lockstep_protocol::{FailureReason, Footprint};
 
 use super::estimate::Estimate;
@@ -58,6 +58,11 @@ impl Spare {
     }
 }
 
+/// Returns what files in memory take beyond their place in the fixed bytes.
+fn file_bytes() -> u64 {
+    files::bytes_in_memory().saturating_sub(Footprint::LEAST_FILE_BYTES)
+}
+
 /// Reports the `need` as this member's footprint, and returns the error that ends its attempt.
 pub(super) fn refuse(assignment: &Assignment, need: Footprint) -> Error {
     assignment.report(|progress| progress.own.footprint = Some(need));
@@ -89,6 +94,22 @@ impl Budget {
         *self.need_at_scratch_limit.lock() = Some(beyond_limit.in_doubt_up_to(enough));
     }
 
+    /// Adds to a `stage` what the files in memory take, and the room that a recovery needs.
+    pub(super) fn with_margin(&self, assignment: &Assignment, counts: Counts, stage: Footprint) -> Footprint {
+        let owned = assignment.partitions().count() as u64;
+        // Only a job that has work to lose may use all of its room.
+        let needs_margin = self.snapshots && !assignment.resumes_midway() && self.retired_bytes.is_none();
+        // Checkpoints that lie in memory need no room among the pages.
+        let unpaged_bytes = files::checkpoint_bytes().div_ceil(owned);
+        Footprint {
+            fixed_bytes: stage.fixed_bytes + file_bytes(),
+            page_bytes: stage.page_bytes.saturating_sub(unpaged_bytes)
+                + (stage.page_bytes / RECOVERY_SHARE + self.further_snapshot_bytes(counts) / owned)
+                    * u64::from(needs_margin),
+            ..stage
+        }
+    }
+
     /// Admits a `stage` if it and those that follow fit. A refusal also tells what is enough by the high `estimate`.
     pub(super) fn admit(
         &self,
@@ -102,18 +123,7 @@ impl Budget {
         let enough = self.enough(assignment, survey, estimate.high);
         let stages = || later.iter().copied().chain([stage]);
         let all = stages().fold(stage, Footprint::max);
-        // Only a job that has work to lose may use all of its room.
-        let needs_margin = self.snapshots && !assignment.resumes_midway() && self.retired_bytes.is_none();
-        let file_bytes = files::bytes_in_memory().saturating_sub(Footprint::LEAST_FILE_BYTES);
-        // Checkpoints that lie in memory need no room among the pages.
-        let unpaged_bytes = files::checkpoint_bytes().div_ceil(owned);
-        let with_margin = |it: Footprint| Footprint {
-            fixed_bytes: it.fixed_bytes + file_bytes,
-            page_bytes: it.page_bytes.saturating_sub(unpaged_bytes)
-                + (it.page_bytes / RECOVERY_SHARE + self.further_snapshot_bytes(estimate.low) / owned)
-                    * u64::from(needs_margin),
-            ..it
-        };
+        let with_margin = |it| self.with_margin(assignment, estimate.low, it);
         // No stage needs all of that at once, so it is only advice.
         let enough = enough.max(with_margin(all));
         self.foreseen.lock().enough = enough;
@@ -133,7 +143,7 @@ impl Budget {
         let scratch_of = |stage: Footprint| stage.scratch_bytes(owned, self.limit_bytes);
         let least_bytes = stages().map(with_margin).map(scratch_of).fold(0, u64::max);
         let room_bytes = scratch_room::admit(self.pager.folder(), least_bytes, scratch_of(enough))?;
-        let spare_bytes = self.limit_bytes - stage.memory_bytes(owned) - file_bytes;
+        let spare_bytes = (self.limit_bytes - stage.memory_bytes(owned)).saturating_sub(file_bytes());
         let page_bytes = stage.page_bytes * owned;
         self.return_freed_memory_unless_room_for(stage.memory_bytes(owned) + page_bytes);
         let needed_bytes = page_bytes.saturating_sub(room_bytes).max(LEAST_PINNED_BYTES).min(spare_bytes);

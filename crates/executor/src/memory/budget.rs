@@ -14,6 +14,7 @@ use super::system::{
     ARENA_SLACK_BYTES, free_eagerly, never_keep_freed_memory, private_resident_bytes, resident_bytes,
     return_code_pages, trim_heap,
 };
+use super::table_size::TableSize;
 use crate::member::Assignment;
 
 pub(super) const MIB: u64 = 1 << 20;
@@ -60,6 +61,10 @@ pub(super) struct Foreseen {
     pub enough: Footprint,
     /// No table of the string ids of a split or a run is larger.
     pub string_table_bytes: u64,
+    /// The tables of all splits take this much together.
+    pub spooled_string_bytes: u64,
+    /// No table beside the graph is larger.
+    pub largest_table: TableSize,
     /// The pages of a partition take this much while string ids are sorted.
     pub sorting_page_bytes: u64,
     /// Up to so many values may each come to own so many bytes.

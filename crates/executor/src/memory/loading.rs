@@ -16,6 +16,10 @@ use crate::member::Assignment;
 
 /// A sampled edge takes this much while the members sort their samples, at worst.
 const SAMPLED_EDGE_BYTES: u64 = 64;
+/// Few graphs need more memory than this for an edge.
+const AMPLE_MEMORY_BYTES_AN_EDGE: u64 = 16;
+/// Few need more than this in memory and scratch space together, even with hashed ids and weights.
+const AMPLE_BYTES_AN_EDGE: u64 = 64;
 
 /// What a survey leaves room for.
 pub struct LoadingRoom {
@@ -60,6 +64,13 @@ impl Budget {
         Error::FailureReason(FailureReason::OutOfMemory(need.in_doubt_up_to(enough)))
     }
 
+    /// Whether a share of so many `edges` is so sure to fit that its load need not be held up for a count.
+    pub fn is_ample_for(&self, edges: u64) -> bool {
+        let room_bytes =
+            self.limit_bytes.saturating_sub(self.fixed_bytes()).saturating_add(self.scratch_bytes);
+        edges <= (self.limit_bytes / AMPLE_MEMORY_BYTES_AN_EDGE).min(room_bytes / AMPLE_BYTES_AN_EDGE)
+    }
+
     /// Returns what this member needs, unless it has room for its share of a part of the input with these totals.
     pub fn room_for_part(
         &self,
@@ -74,8 +85,10 @@ impl Budget {
                 .room_for_stages(assignment, self.contraction(self.with_links(Estimate::exact(counts)).low));
         }
         let page_bytes = self.loading_page_bytes(counts, chunk_bytes / assignment.plan.owners.len() as u64);
-        let loading = Footprint { page_bytes, ..Footprint::in_memory(self.fixed_bytes(), 0) };
-        self.room_for_stages(assignment, [loading, self.computing(counts)])
+        let builder_bytes = self.builder_bytes_for(counts.edges / counts.partitions);
+        let loading = Footprint { page_bytes, ..Footprint::in_memory(self.fixed_bytes() + builder_bytes, 0) };
+        let stages = [loading, self.planning_with(builder_bytes, counts), self.computing(counts)];
+        self.room_for_stages(assignment, stages.map(|stage| self.with_margin(assignment, counts, stage)))
     }
 
     /// Refuses a job for the `need` of a part of its input. The `survey` is extrapolated to the whole.
@@ -83,11 +96,13 @@ impl Budget {
         refuse(assignment, need.in_doubt_up_to(self.foresee(assignment, survey, hubs, 0)))
     }
 
-    /// Notes the size of the largest table of string ids, and that of all members' pages and spools while those are sorted.
-    pub fn foresee_sorting(&self, assignment: &Assignment, largest_bytes: u64, all_bytes: u64) {
+    /// Notes the size of the largest table of string ids and that of all, which are in so many `copies` while they are sorted.
+    pub fn foresee_sorting(&self, assignment: &Assignment, largest_bytes: u64, all_bytes: u64, copies: f64) {
         let mut foreseen = self.foreseen.lock();
         foreseen.string_table_bytes = largest_bytes;
-        foreseen.sorting_page_bytes = all_bytes / assignment.plan.owners.len() as u64;
+        foreseen.spooled_string_bytes = all_bytes;
+        foreseen.sorting_page_bytes =
+            (all_bytes as f64 * copies) as u64 / assignment.plan.owners.len() as u64;
     }
 
     /// Returns what is enough by a `survey` that may have missed so many `hubs`. Any later refusal advises that too.

@@ -1,10 +1,11 @@
-//! A worker's memory: its limit (`budget.rs`), what each stage needs (`estimate.rs`, `need.rs`), whether that fits
+//! A worker's memory: its limit (`budget.rs`), what each stage needs (`estimate.rs`, `need.rs`, `building.rs`, `tables.rs`), whether that fits
 //! (`admission.rs`), how the rest is used (`loading.rs`, `computing.rs`, `contracting.rs`, `growing.rs`), and what the
 //! worker has (`system.rs`, `files.rs`, `monitor.rs`).
 
 mod admission;
 mod asker;
 mod budget;
+mod building;
 mod computing;
 mod contracting;
 mod decoders;
@@ -16,6 +17,8 @@ mod monitor;
 mod need;
 mod records;
 mod system;
+mod table_size;
+mod tables;
 
 pub use lockstep_engine::{allowing_huge_pages, decline_huge_pages};
 
@@ -31,3 +34,4 @@ pub use self::system::{
     free_eagerly, keep_freed_memory, never_keep_freed_memory, private_resident_bytes,
     resident_and_peak_bytes, return_code_pages,
 };
+pub use self::table_size::TableSize;

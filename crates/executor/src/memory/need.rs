@@ -17,19 +17,13 @@ pub(super) const LEAST_MESSAGE_BYTES: u64 = 8 * MIB;
 
 /// The kernel maps more of the binary than is used, by an amount that depends on how the file came into its cache. That
 /// counts as resident in both the worker and the executor, and may take this much more than the base.
-const CODE_SLACK_BYTES: u64 = 12 * MIB;
+pub(super) const CODE_SLACK_BYTES: u64 = 12 * MIB;
 
-/// A builder's working memory for each edge or listed vertex of its partition, at worst; weights take two more copies.
-/// It is also enough for a thread of the plan, which numbers the ids of about as many rows.
-const BUILDER_BYTES: u64 = 76;
 /// A shuffled edge takes no more than this, without its weight.
 const MOST_SHUFFLED_BYTES: u64 = 16;
 
-/// A table's row, its vertex's question and the answer take this much while they are joined.
-const JOINING_BYTES: u64 = 64;
-
 /// A thread that sorts a table of strings holds or asks for its size this many times, if it is larger than was thought.
-const STRING_TABLE_COPIES: u64 = 3;
+pub(super) const STRING_TABLE_COPIES: u64 = 3;
 
 /// The messages of one superstep are read while those of the next arrive. Without a combiner, advice allows one along each edge.
 const SPILLED_SUPERSTEPS: u64 = 2;
@@ -70,13 +64,17 @@ impl Budget {
 
     /// The plan holds the vertices' ids. In a recovery its pages lie beside the checkpoints.
     pub(super) fn planning(&self, partitioning: &Partitioning, counts: Counts) -> Footprint {
+        self.planning_with(self.builder_bytes(partitioning), counts)
+    }
+
+    pub(super) fn planning_with(&self, builder_bytes: u64, counts: Counts) -> Footprint {
         let need = self.engine_need(counts);
         let bytes = counts.resident_bytes;
         Footprint {
             page_bytes: (need.planning_page_bytes + self.snapshot_bytes(counts) * LEAST_KEPT_SNAPSHOTS)
                 / counts.partitions,
             ..Footprint::in_memory(
-                self.fixed_bytes() + self.builder_bytes(partitioning) + need.hub_bytes,
+                self.fixed_bytes() + builder_bytes + need.hub_bytes,
                 bytes / counts.partitions,
             )
         }
@@ -186,9 +184,6 @@ impl Budget {
     }
 
     fn enough_on_own_threads(&self, assignment: &Assignment, survey: &Survey, counts: Counts) -> Footprint {
-        let has_tables = self.initial_bytes + self.table_row_bytes > 0;
-        let joining_bytes = counts.resident_bytes + counts.vertices * JOINING_BYTES * u64::from(has_tables);
-        let joining = Footprint::in_memory(self.fixed_bytes(), joining_bytes / counts.partitions);
         let settling = Budget { settles: self.may_settle, ..*self };
         let uncombined = if self.computes && !self.combine { counts.in_edges } else { 0 };
         let spilled_bytes = SPILLED_SUPERSTEPS * uncombined * (size_of::<u64>() as u64 + self.message_bytes);
@@ -196,8 +191,11 @@ impl Budget {
             page_bytes: (budget.engine_need(counts).all_page_bytes + spilled_bytes) / counts.partitions,
             ..budget.computing(counts)
         };
+        // A list of vertices is shuffled with its repeats, which only the size of the spools tells of.
+        let loading = self.loading(assignment, survey, counts);
+        let spooled_bytes = survey.chunk_bytes / survey.partitioning.partitions() as u64;
         let stages = [
-            self.loading(assignment, survey, counts),
+            Footprint { page_bytes: loading.page_bytes.max(spooled_bytes), ..loading },
             self.planning(&survey.partitioning, counts),
             with_all_pages(self),
             with_all_pages(&settling),
@@ -206,7 +204,7 @@ impl Budget {
         let all = stages
             .iter()
             .copied()
-            .chain([joining, self.sorting(counts)])
+            .chain([self.joining(assignment, counts), self.sorting(counts)])
             .fold(Footprint::default(), Footprint::max);
         // A graph that has yet to change is taken to keep its size.
         let changed =
@@ -260,12 +258,6 @@ impl Budget {
             *bytes += self.retained_page_bytes;
         }
         need
-    }
-
-    pub(super) fn builder_bytes(&self, partitioning: &Partitioning) -> u64 {
-        let largest =
-            partitioning.edges().iter().chain(partitioning.vertices()).max().expect("there is a partition");
-        (largest * (BUILDER_BYTES + 2 * self.weight_bytes)).max(1)
     }
 
     /// Returns the least that the edges which arrive in a shuffle take.

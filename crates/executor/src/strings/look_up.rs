@@ -87,7 +87,9 @@ pub fn look_up(
         Vec::from_iter(runs(plan).map(|(id, run)| (id, run, asked.remove(&id.index()).unwrap_or_default())));
     parallel_map(asked, |(), (id, run, batches)| {
         let rows: usize = batches.iter().map(|(_, batch)| batch.strings.len()).sum();
-        budget.admit_on_each_thread(assignment, (rows * size_of::<Record>()) as u64)?;
+        // Any number of rows may name strings that the run lacks, and those take no record.
+        let (admit, rows) = (|bytes| budget.admit_on_each_thread(assignment, bytes), rows.min(run.len()));
+        admit((rows * size_of::<Record>()) as u64)?;
         let (mut records, mut lacking) = (Vec::with_capacity(rows), Table::default());
         let mut missing = MissingIds::default();
         for (_, StringBatch { numbers, strings, .. }) in batches {
@@ -95,6 +97,9 @@ pub fn look_up(
             for row in 0..strings.len() {
                 let string = cursor.get(row);
                 if let Some(place) = finder.find(string) {
+                    if records.len() == records.capacity() {
+                        admit(size_of_val::<[Record]>(&records) as u64)?;
+                    }
                     records.push([
                         bounds.first_of(id) + place as u64,
                         numbers.get(2 * row),
@@ -104,7 +109,7 @@ pub fn look_up(
                     missing.add(String::from_utf8_lossy(string));
                 }
             }
-            lacking.admit_growth(|bytes| budget.admit_on_each_thread(assignment, bytes))?;
+            lacking.admit_growth(admit)?;
         }
         records.sort_unstable();
         rules.remove_repeats(&mut records, |number| {

@@ -124,6 +124,12 @@ impl Partitioning {
         Ok(Partitioning::new(partitioning.bounds.starts, Hubs::new(Vec::new()), shares, vertices, false))
     }
 
+    /// A partition with more edges than this is that of one vertex, whose edges could not be cut apart.
+    pub fn most_even_edges(&self) -> u64 {
+        let cost = self.edges().iter().sum::<u64>() + VERTEX_COST * self.vertices().iter().sum::<u64>();
+        3 * cost.div_ceil(self.partitions() as u64)
+    }
+
     /// Returns the most hubs that a finer sample could give this graph.
     pub fn most_lesser_hubs(&self) -> u64 {
         let (edges, partitions) = (self.edges().iter().sum::<u64>(), self.partitions() as u64);

@@ -12,6 +12,8 @@ use crate::{Numbering, Packed, Partition, Partitioning, Record};
 
 const LONGEST_RANGE: u64 = 1 << 22;
 const MOST_EDGES: usize = u32::MAX as usize - 1;
+/// So many listed vertices may always wait with their repeats.
+const LEAST_WAITING_VERTICES: usize = 1 << 16;
 
 #[derive(Debug, PartialEq)]
 pub enum BuildError {
@@ -100,10 +102,18 @@ impl Builder {
         let (Builder { record, edges, vertices, .. }, bytes) = (self, pages.bytes());
         edges.begin(0..0, 0..0);
         vertices.clear();
+        // A list may name a vertex any number of times.
+        let expected = partitioning.vertices().iter().max().map_or(0, |&most| most as usize);
+        let mut most_waiting = LEAST_WAITING_VERTICES.max(2 * expected);
         pages.drain(|mut page| {
             while !page.is_empty() {
                 record.take(&mut page, from_hubs).ok_or(BuildError::Malformed)?;
                 vertices.extend_from_slice(&record.rest.vertices);
+                if vertices.len() > most_waiting {
+                    vertices.sort_unstable();
+                    vertices.dedup();
+                    most_waiting = most_waiting.max(2 * vertices.len());
+                }
                 if edges.len() + vertices.len() + record.edges() > MOST_EDGES {
                     return Err(BuildError::TooManyEdges);
                 }

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use lockstep_engine::{Extent, Result, Scratch, parallel_map};
 use lockstep_formats::ReadAhead;
 use lockstep_graph::{Chunk, Demand, Encoder, Partitioning, Record, Sample, Sampler, SourceBounds};
-use lockstep_program::Weights;
+use lockstep_program::{Weights, split_mix};
 use lockstep_protocol::{InputWeights, JobSetup, PartitionId};
 use lockstep_recovery::InputCosts;
 use lockstep_store::Store;
@@ -40,6 +40,8 @@ const MOST_GUESSED_SAMPLES_A_PARTITION: usize = 2048;
 const READ_AHEAD_BYTES: u64 = 16 << 20;
 /// A part of the input is read in runs of this many splits, which a bucket serves faster than single ones.
 const ADJACENT_SPLITS: usize = 2;
+/// Such a part has its exact share of every so many runs.
+const SHUFFLED_RUNS: u64 = 8;
 
 /// Another thread may empty it while the computation runs.
 pub type SpoolMap = Arc<Mutex<BTreeMap<usize, Arc<Spool>>>>;
@@ -230,7 +232,10 @@ impl Spools {
         self.open(assignment)?;
         self.by_split.lock().values().for_each(|spool| spool.is_shuffled.store(false, Ordering::Relaxed));
         let splits = self.own_splits(assignment, spooled);
-        let splits = Vec::from_iter(splits.chunks(ADJACENT_SPLITS).step_by(stride).flatten().copied());
+        // The choice is random, so that no pattern in the files can bias it. A shorter stride that divides this one takes these too.
+        let is_taken = |nth: &u64| (nth ^ split_mix(nth / SHUFFLED_RUNS)).is_multiple_of(stride as u64);
+        let taken = (0..).zip(splits.chunks(ADJACENT_SPLITS)).filter(|(nth, _)| is_taken(nth));
+        let splits = Vec::from_iter(taken.flat_map(|(_, splits)| splits).copied());
         let unread: Vec<usize> =
             splits.iter().copied().filter(|split| !self.by_split.lock().contains_key(split)).collect();
         let readers = if self.input().is_remote() { self.budget.bucket_readers() } else { 1 };

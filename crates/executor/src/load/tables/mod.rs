@@ -4,23 +4,47 @@
 //! files again, and any other has a checkpoint that no longer needs them.
 
 mod context;
+mod copies;
 mod join;
 mod properties;
 mod rows;
 
 pub use self::context::Tables;
-pub use self::rows::count_rows;
 use lockstep_engine::{Error, InitialValues, Result};
-use lockstep_protocol::{MissingIds, VertexTable};
+use lockstep_protocol::{JobSetup, MissingIds, VertexTable};
+use lockstep_store::Store;
 
 use self::join::{Joined, Matches, join};
 use self::rows::Rows;
 use crate::all_to_all::{AllToAll, Outbox, Stop};
-use crate::memory::{self, Asker};
+use crate::member::Assignment;
+use crate::memory::{self, Asker, Budget};
 use crate::strings;
 
 /// The vertices of each shard that are seeds, with their weights.
 type Seeds = Vec<Vec<(u32, f64)>>;
+
+/// Measures the job's tables, so that any refusal's advice allows for them, and for values that have a `growth_by_seeds`.
+/// All members call this together.
+pub fn foresee_tables(
+    assignment: &Assignment,
+    job: &JobSetup,
+    store: &Store,
+    budget: &Budget,
+    growth_by_seeds: Option<(u64, u64)>,
+) -> Result<()> {
+    let measure = |table| rows::measure(assignment, job, store, budget, table);
+    let (seeds, targets) = (measure(VertexTable::Seeds)?, measure(VertexTable::Targets)?);
+    [seeds, targets, measure(VertexTable::Initial)?]
+        .into_iter()
+        .flatten()
+        .for_each(|size| budget.foresee_table(size));
+    if let Some((bytes, seed_bytes)) = growth_by_seeds {
+        let values = targets.map_or(u64::MAX, |it| it.rows);
+        budget.foresee_growth(values, bytes + seeds.map_or(0, |it| it.rows) * seed_bytes);
+    }
+    Ok(())
+}
 
 impl Tables<'_> {
     /// Also returns the seeds that were passed over.

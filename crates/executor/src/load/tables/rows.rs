@@ -1,11 +1,11 @@
 //! This member's share of one table's rows, as records.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use lockstep_engine::{Error, Result};
-use lockstep_formats::{IdType, NumberOf, Stamp, TableReader, TableSplit};
+use lockstep_engine::{Error, Result, parallel_map};
+use lockstep_formats::{IdType, Stamp, TableReader, TableSplit};
 use lockstep_program::Number;
 use lockstep_protocol::{JobSetup, MissingIds, VertexTable};
 use lockstep_store::Store;
@@ -13,14 +13,16 @@ use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::context::Tables;
+use super::copies::Copies;
 use crate::load::read::{read_listing, splits_for};
 use crate::member::{Assignment, Need};
-use crate::memory::{Budget, Decoders};
+use crate::memory::{Budget, Decoders, TableSize};
 use crate::storage::failure;
 use crate::strings::{Record, Rules, Table};
 
 pub struct Rows<'a> {
     tables: &'a Tables<'a>,
+    table: VertexTable,
     reader: TableReader,
     decoders: Decoders,
     splits: Vec<TableSplit>,
@@ -41,26 +43,46 @@ fn open(
     })
 }
 
-/// Counts a table's rows before there is a graph, unless the job has no such table. All members call this together.
-pub fn count_rows(
+/// Measures a table before there is a graph, unless the job has no such table. All members call this together.
+pub fn measure(
     assignment: &Assignment,
     job: &JobSetup,
     store: &Store,
     budget: &Budget,
     table: VertexTable,
-) -> Result<Option<u64>> {
-    let Some(reader) = open(assignment, job, store, table)? else { return Ok(None) };
-    let (reader, mut rows) = (reader.within(Decoders::new(*budget).room()), 0);
-    let (splits, strings) = (reader.splits(), job.spec.input.ids.are_strings().then_some::<NumberOf>(&|_| 0));
-    for split in own_splits(assignment, &splits) {
-        assignment.check()?;
-        // The count serves only advice. Whatever is wrong with the table is reported when it is joined.
-        let _incomplete = reader.read_each(&splits[split], IdType::UNSIGNED, strings, &mut |_, _| {
-            rows += 1;
-            ControlFlow::Continue(())
-        });
+) -> Result<Option<TableSize>> {
+    if job.spec.input.url_of(table).is_none() {
+        return Ok(None);
     }
-    Ok(Some(assignment.mesh.all_reduce(rows, |a, b| a + b)?))
+    let reader = open(assignment, job, store, table)?.expect("the listing is of the job's input");
+    let reader = reader.within(Decoders::new(*budget).room());
+    let (splits, has_strings) = (reader.splits(), job.spec.input.ids.are_strings());
+    let sizes = parallel_map(own_splits(assignment, &splits), |(), split| {
+        assignment.check()?;
+        let (length, mut copies) = (Cell::new(0), Copies::in_table(table, reader.has_values()));
+        let hash_of = |id: &str| {
+            length.set(id.len() as u64);
+            xxh3_64(id.as_bytes())
+        };
+        let (mut rows, mut text_bytes) = (0, 0);
+        // The size serves only advice. Whatever is wrong with the table is reported when it is joined.
+        let _incomplete = reader.read_each(
+            &splits[split],
+            IdType::UNSIGNED,
+            has_strings.then_some(&hash_of),
+            &mut |id, number| {
+                if !copies.has(to_record(id.unwrap_or_else(|id| id as u64), number)) {
+                    (rows, text_bytes) = (rows + 1, text_bytes + length.get());
+                }
+                ControlFlow::Continue(())
+            },
+        );
+        let bytes =
+            (Table::bytes_of(rows, text_bytes) + rows * size_of::<Record>() as u64) * u64::from(has_strings);
+        Ok(TableSize { rows, string_bytes: bytes, split_bytes: bytes })
+    })?;
+    let own = sizes.into_iter().fold(TableSize::default(), TableSize::merge);
+    Ok(Some(assignment.mesh.all_reduce(own, TableSize::merge)?))
 }
 
 impl<'a> Rows<'a> {
@@ -79,7 +101,7 @@ impl<'a> Rows<'a> {
         };
         let decoders = Decoders::new(*budget);
         let (splits, reader) = (reader.splits(), reader.within(decoders.room()));
-        Ok(Some(Rows { tables, reader, decoders, splits, first_reads: Mutex::default(), rules }))
+        Ok(Some(Rows { tables, table, reader, decoders, splits, first_reads: Mutex::default(), rules }))
     }
 
     pub fn own_splits(&self) -> Vec<usize> {
@@ -125,6 +147,7 @@ impl<'a> Rows<'a> {
         let number_of = |id: &str| table.borrow_mut().number_of(id.as_bytes()).into();
         let strings = job.spec.input.ids.are_strings().then_some(&number_of as _);
         let (mut taken_rows, mut digest, mut impossible) = (0u64, 0u64, MissingIds::default());
+        let mut copies = Copies::in_table(self.table, self.reader.has_values());
         let mut read = || {
             let (mut rows, mut taken) = (0, Ok(()));
             self.reader.read_each(&self.splits[split], ids, strings, &mut |id, number| {
@@ -134,7 +157,9 @@ impl<'a> Rows<'a> {
                     match id.map(|id| to_record(id, number)) {
                         Ok(record) => {
                             digest = digest.wrapping_add(xxh3_64(bytemuck::cast_slice(&record)));
-                            taken = take(record);
+                            if !copies.has(record) {
+                                taken = take(record);
+                            }
                         }
                         Err(id) => impossible.add(id),
                     }
