@@ -5,10 +5,11 @@
 use std::cell::RefCell;
 
 use bumpalo::Bump;
+use lockstep_program::host::take_working_memory;
 
 use crate::abi::Word;
 
-/// An allocator keeps no more than this for its next call.
+/// An allocator keeps no more than this for its next call. A call asks its worker for whatever it takes beyond that.
 const MOST_KEPT_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
@@ -26,7 +27,14 @@ thread_local! {
 /// bits are, since LLVM assumes that of a field even where the record around it was said to be aligned less.
 pub extern "C-unwind" fn allocate(words: u64) -> *mut Word {
     let pairs = words.div_ceil(2) as usize;
-    ARENAS.with_borrow(|it| it.stack[it.depth - 1].alloc_slice_fill_copy(pairs, 0u128).as_mut_ptr().cast())
+    ARENAS.with_borrow(|it| {
+        let (arena, bytes) = (&it.stack[it.depth - 1], pairs * size_of::<u128>());
+        let fill = || arena.alloc_slice_fill_copy(pairs, 0u128).as_mut_ptr().cast();
+        match arena.allocated_bytes() {
+            held_bytes if held_bytes + bytes <= MOST_KEPT_BYTES => fill(),
+            held_bytes => take_working_memory(held_bytes - arena.chunk_capacity(), bytes, fill),
+        }
+    })
 }
 
 /// Begins the scope of one call into the library, which ends when the result is dropped.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 pub use crate::change::Change;
 pub use crate::failure::Failure;
-pub use crate::growth::{MemoryGuard, set_memory_guard};
+pub use crate::growth::{MemoryGuard, MemoryRequest, set_memory_guard, take_working_memory};
 pub use crate::neighbourhoods::Neighbourhoods;
 use crate::program::Unread;
 pub use crate::program::{Decision, Given, Host, Outcome, Superstep};

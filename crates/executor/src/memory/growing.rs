@@ -1,15 +1,17 @@
-//! Grants memory to a program's values as they grow, since no plan can tell how far they will.
+//! Grants memory to a program's values as they grow, and to its calls as they collect, since no plan can tell how far they will.
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::{Arc, OnceLock};
 
 use lockstep_engine::{Computation, Result, Step};
-use lockstep_program::host::set_memory_guard;
+use lockstep_program::fail;
+use lockstep_program::host::{MemoryRequest, set_memory_guard};
 use lockstep_protocol::Footprint;
 
 use super::Budget;
 use super::admission::refuse;
 use super::budget::MIB;
+use super::need::CODE_SLACK_BYTES;
 use crate::member::Assignment;
 
 /// Measuring visits every value, so it is repeated only when the process has changed by one part in this many.
@@ -20,6 +22,8 @@ const ADVISED_COPIES: u64 = 2;
 const LEAST_COUNTED_BYTES: u64 = MIB;
 /// One part in this many of the limit is never granted, since the engine's own buffers go on filling during a superstep.
 const SPARE_SHARE: u64 = 32;
+/// A call that is refused was not done. Its collections double as they grow, so advice allows for them to do that twice more.
+const ADVISED_CALL_COPIES: u64 = 4;
 
 /// It serves one attempt.
 #[derive(Default)]
@@ -95,13 +99,21 @@ impl GrowingValues {
 }
 
 /// Lets the program reserve all but `spare_bytes` of the free memory during `work`. If it wants more, the work is cut short, and
-/// the error is what the process would have had to hold.
+/// the error is what the process would have had to hold. But a call that wants more than all else together fails the job,
+/// since fewer partitions would not make room for it.
 fn guarded<T>(budget: Budget, spare_bytes: u64, work: impl FnOnce() -> T) -> Result<T, u64> {
     let spare_bytes = spare_bytes.max(budget.limit_bytes / SPARE_SHARE);
     let refused = Arc::new(OnceLock::new());
     let noted = refused.clone();
-    set_memory_guard(Some(Box::new(move |bytes| {
-        if let Some(all_bytes) = budget.excess_with(spare_bytes + bytes * budget.threads) {
+    set_memory_guard(Some(Box::new(move |MemoryRequest { thread_bytes, process_bytes, call_bytes }| {
+        // A call fills all that it is granted, and unwinding it then reads more of the binary.
+        let spare_bytes = spare_bytes.max(if call_bytes > 0 { CODE_SLACK_BYTES } else { 0 });
+        if let Some(all_bytes) =
+            budget.excess_with(spare_bytes + process_bytes + thread_bytes * budget.threads)
+        {
+            if 2 * call_bytes > all_bytes {
+                fail(budget.advice_for_call(all_bytes, call_bytes));
+            }
             noted.get_or_init(|| all_bytes);
         }
         noted.get().is_none()
@@ -115,6 +127,17 @@ fn guarded<T>(budget: Budget, spare_bytes: u64, work: impl FnOnce() -> T) -> Res
 }
 
 impl Budget {
+    /// The process would have had to hold `all_bytes`, of which one call's collections take `call_bytes`.
+    fn advice_for_call(&self, all_bytes: u64, call_bytes: u64) -> String {
+        let advised_bytes = self.fixed_bytes() + all_bytes + (ADVISED_CALL_COPIES - 1) * call_bytes;
+        format!(
+            "the call ran out of its worker's {} MiB of memory, with collections of {} MiB; if it needs more, try --memory {}MiB",
+            self.limit_bytes / MIB,
+            call_bytes / MIB,
+            advised_bytes.div_ceil(MIB)
+        )
+    }
+
     /// Notes for the advice that up to so many `values` may each come to own so many `bytes`.
     pub fn foresee_growth(&self, values: u64, bytes: u64) {
         self.foreseen.lock().growing_values = (values, ADVISED_COPIES * bytes);
