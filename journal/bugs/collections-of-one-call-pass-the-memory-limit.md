@@ -1,13 +1,16 @@
 # The collections of one call of a Python program can pass the memory limit
 
-**Harm:** memory. **Status:** open. **Found by:** the review that listed the known bugs.
+**Harm:** memory. **Status:** fixed. **Found by:** the review that listed the known bugs.
 
 **How it showed.** A call that makes one large list is stopped only after its worker has passed `--memory`.
 
 **Cause.** A thread looks at the process forty times a second, and a call fills tens of MiB in between.
 
-**Fix.** None yet. An attempt had `native/src/arena.rs` reserve each piece beyond a call's first MiB, and guarded every superstep rather than only those of growing values. A call that wanted 800 MB then stopped at 161.3 MiB under a limit of 160, so it was not kept.
+**Fix.** A call asks for each piece beyond its first MiB before it fills it. The worker keeps 12 MiB back for the pages of the binary, and counts a piece once rather than for every thread.
+A call that wants more than all else in the process fails its job, with its vertex and a limit to try. Any other ends the attempt, since fewer partitions would make room for it.
 
-**Test.** `test_the_list_of_one_call_stays_within_the_memory_limit` is expected to fail for a long list.
+**Test.** `test_the_list_of_one_call_stays_within_the_memory_limit`, where `923f5424` peaks at 176 MiB of 128, and the two tests after it.
 
-**Cost.** None.
+**Cost.** Beyond its first MiB, a call looks at the size of the process once for every 256 KiB.
+
+**An earlier attempt** kept nothing back, and stopped at 161.3 MiB under a limit of 160.
