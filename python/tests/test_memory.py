@@ -14,7 +14,7 @@ import pytest
 from sites import Site, attempt, do, status
 from support import wait_until
 
-from lockstep import Messages, Vertex, VertexId, program
+from lockstep import Master, Messages, Vertex, VertexId, program
 
 LIMIT_MEBIBYTES = 128
 RING = 100_000
@@ -39,6 +39,16 @@ def collects(vertex: Vertex[int, int], messages: Messages[int], items: int = 1) 
         squares = [item * item for item in range(items)]
         vertex.value = squares[vertex.randrange(items)]
     vertex.vote_to_halt()
+
+
+def collect_between_supersteps(master: Master) -> None:
+    if len([item * item for item in range(30_000_000)]) > master.superstep:
+        master.end_job()
+
+
+@program(master=collect_between_supersteps)
+def idles(vertex: Vertex[int, int], messages: Messages[int]) -> None:
+    vertex.value += 1
 
 
 class Road(NamedTuple):
@@ -117,6 +127,11 @@ def test_the_list_of_one_call_stays_within_the_memory_limit(temporary: Path, ite
     report = run(f"{on_ring(collects)} --threads 1 --items {items}", f"--memory {LIMIT_MEBIBYTES}MiB")
     assert (report["state"] == "done") == (items == 1000)
     assert items == 1000 or "at vertex 0 in superstep 0" in report["reason"]
+
+
+def test_the_list_of_a_master_step_stays_within_the_memory_limit(temporary: Path) -> None:
+    reason = run(f"{on_ring(idles)} --threads 1", f"--memory {LIMIT_MEBIBYTES}MiB")["reason"]
+    assert "master step" in reason and "try --memory" in reason
 
 
 def test_a_call_that_is_refused_its_list_gets_it_with_the_advised_memory(temporary: Path) -> None:

@@ -4,7 +4,7 @@
 //! is its items' words.
 //! The symbol `lockstep_manifest` is an array of JSON that ends in NUL. Each function below is the symbol of
 //! its name, such as `lockstep_along_edge`. It may be called by many threads at once, and does not unwind by
-//! itself. A callback may unwind, as when a combiner raises. The library has nothing to clean up, and lets that pass.
+//! itself. A callback may unwind, as when a combiner raises, and so may an [`Allocate`]. The library has nothing to clean up, and lets that pass.
 //!
 //! The engine sets the word `lockstep_signed_ids` to 1 for a graph with a negative id. The library then reads every
 //! id as an `i64`, and `lockstep_signed_manifest` describes it instead. If the library has the word
@@ -48,11 +48,12 @@ pub type Allocate = extern "C-unwind" fn(words: u64) -> *mut Word;
 
 pub type Compute = unsafe extern "C-unwind" fn(call: *mut Call) -> Raised;
 /// `combine`, for messages, and `fold_aggregates`, for the words of all aggregators at once.
-pub type Fold = unsafe extern "C" fn(into: *mut Word, item: *const Word) -> Raised;
-pub type AlongEdge = unsafe extern "C" fn(parameters: *const Word, message: *mut Word, weight: f64) -> Raised;
+pub type Fold = unsafe extern "C-unwind" fn(into: *mut Word, item: *const Word) -> Raised;
+pub type AlongEdge =
+    unsafe extern "C-unwind" fn(parameters: *const Word, message: *mut Word, weight: f64) -> Raised;
 pub type Priority =
-    unsafe extern "C" fn(parameters: *const Word, message: *const Word, out: *mut f64) -> Raised;
-pub type IsSuperseded = unsafe extern "C" fn(
+    unsafe extern "C-unwind" fn(parameters: *const Word, message: *const Word, out: *mut f64) -> Raised;
+pub type IsSuperseded = unsafe extern "C-unwind" fn(
     parameters: *const Word,
     message: *const Word,
     value: *const Word,
@@ -60,9 +61,9 @@ pub type IsSuperseded = unsafe extern "C" fn(
 ) -> Raised;
 /// Replaces the `own` value of a contracted vertex by its result.
 pub type Expand =
-    unsafe extern "C" fn(parameters: *const Word, own: *mut Word, of_group: *const Word) -> Raised;
+    unsafe extern "C-unwind" fn(parameters: *const Word, own: *mut Word, of_group: *const Word) -> Raised;
 /// The master step. It may change the aggregate, and sets `end_job` to end the job.
-pub type Master = unsafe extern "C" fn(
+pub type Master = unsafe extern "C-unwind" fn(
     parameters: *const Word,
     superstep: u64,
     vertex_count: u64,
@@ -70,13 +71,13 @@ pub type Master = unsafe extern "C" fn(
     end_job: *mut u64,
 ) -> Raised;
 /// Writes the relative error that the program allows for these parameters, or 0 if its results must be exact.
-pub type RelativeError = unsafe extern "C" fn(parameters: *const Word, out: *mut f64) -> Raised;
+pub type RelativeError = unsafe extern "C-unwind" fn(parameters: *const Word, out: *mut f64) -> Raised;
 /// Writes the program's teleport term for these parameters.
-pub type Teleport = unsafe extern "C" fn(parameters: *const Word, out: *mut f64) -> Raised;
+pub type Teleport = unsafe extern "C-unwind" fn(parameters: *const Word, out: *mut f64) -> Raised;
 /// Writes the superstep until which the program lumps its sinks with these parameters.
-pub type LumpsSinksUntil = unsafe extern "C" fn(parameters: *const Word, out: *mut i64) -> Raised;
+pub type LumpsSinksUntil = unsafe extern "C-unwind" fn(parameters: *const Word, out: *mut i64) -> Raised;
 /// Raises to refuse a job's options.
-pub type Check = unsafe extern "C" fn(parameters: *const Word) -> Raised;
+pub type Check = unsafe extern "C-unwind" fn(parameters: *const Word) -> Raised;
 
 /// One call of `compute`. Flags are 0 or 1.
 #[repr(C)]
