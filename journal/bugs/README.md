@@ -16,9 +16,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A link in an input lends its maker the rights of the cluster](a-link-lends-the-clusters-rights.md)
 - [A crash that is its machine's fault fails a job in its first minute](a-machines-crash-fails-a-young-job.md)
 - [A migration passes an input that an older file has replaced](a-migration-passes-an-input-with-an-older-time.md)
-- [Edges that are added in one partition take a worker past its memory limit](added-edges-pass-the-memory-limit.md)
 - [An upgrade fails an open job whose input is away for a moment, or has gained a file](an-upgrade-fails-a-job-whose-input-is-away.md)
-- [The collections of one call of a Python program can pass the memory limit](collections-of-one-call-pass-the-memory-limit.md)
 - [A job waited for ever if the folder above its output was deleted, or had been made in a bare mount point](deleted-parent-folder-pauses-the-job.md)
 - [A job that an early release finished after a backup fails or is cancelled in that backup](finished-job-of-an-early-release-has-no-receipt.md)
 - [A launcher can found a second store on a node that lacks the disk](launcher-founds-a-second-store.md)
@@ -620,6 +618,10 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Memory
 
+- [Edges that are added in one partition take a worker past its memory limit](added-edges-pass-the-memory-limit.md)
+- [The collections of one call of a Python program can pass the memory limit](collections-of-one-call-pass-the-memory-limit.md)
+- [A job with a large table needed a second advice of memory](tables-need-a-second-advice.md)
+- [A pair that is repeated millions of times was charged like as many distinct edges](a-repeated-pair-is-charged-like-distinct-edges.md)
 - [A worker passed `--memory` while it wrote long lists of string ids](lists-of-ids-are-written-beyond-the-memory-limit.md)
 - [A small Parquet file could take far more than a worker's memory](a-small-parquet-file-unpacks-beyond-the-memory-limit.md)
 - [The pages of the binary took a worker beyond a small memory limit](code-pages-pass-the-memory-limit.md)
