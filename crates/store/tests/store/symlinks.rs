@@ -83,20 +83,28 @@ fn a_link_that_comes_after_the_listing_is_refused_by_every_kind_of_read() {
 }
 
 #[test]
-fn private_files_are_read_under_a_disk_that_another_user_has_linked() {
+fn a_link_above_an_input_answers_for_each_file_behind_it() {
     let Some(disk) = Disk::new() else { return };
     disk.link("data", ".", NOBODY);
-    assert_eq!(disk.count_read("data/closed"), Ok(1));
-    assert_eq!(disk.count_read("data/home"), Ok(2));
-    disk.link("data", "closed", NOBODY);
-    assert_fails!(disk.count_read("data"), Refused, "another user");
+    disk.link("own", "data/home", 0);
+    for folder in ["data/closed", "data/home", "data/open/../home", "own"] {
+        assert_fails!(disk.count_read(folder), Refused, "give its real path");
+    }
+    assert_eq!(["data/open", "data/theirs", "home"].map(|it| disk.count_read(it)), [Ok(1), Ok(1), Ok(2)]);
 }
 
-/// This is an open bug: journal/bugs/a-link-lends-the-clusters-rights.md.
 #[test]
-#[should_panic(expected = "no refusal is seen")]
+fn a_file_that_is_named_by_itself_is_not_read_through_another_users_link_to_its_folder() {
+    let Some(disk) = Disk::new() else { return };
+    disk.link("input/day", "../home", NOBODY);
+    let store = disk.store("input/day");
+    let file = store.head("private").unwrap();
+    assert_fails!(store.read_range(&file, 0..4, &mut Vec::new()), Refused, "another user");
+}
+
+#[test]
 fn a_folder_that_becomes_another_users_link_after_the_listing_is_refused() {
-    let disk = Disk::new().expect("no refusal is seen without root");
+    let Some(disk) = Disk::new() else { return };
     disk.link("input/day", "../closed", NOBODY);
-    assert!(disk.store("input").get("day/public").is_err(), "no refusal is seen");
+    assert_fails!(disk.store("input").get("day/public"), Refused, "another user");
 }
