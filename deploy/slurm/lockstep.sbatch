@@ -6,6 +6,7 @@
 # What follows STORE goes to `lockstep submit`. Each node gets a worker, and the first and the last a
 # coordinator too; their options go in LOCKSTEP_WORKER_OPTIONS and LOCKSTEP_COORDINATOR_OPTIONS.
 # `lockstep` must be on every node's PATH, and no other cluster may be using STORE.
+# A new store in a folder needs LOCKSTEP_CREATE_STORE=1, for its first batch job only.
 # A requeued batch job resumes from its last checkpoint.
 #
 #SBATCH --job-name=lockstep
@@ -113,8 +114,8 @@ requeue_without_node() {
 # The job $1 is spared.
 cancel_abandoned_jobs() {
     local status batch_jobs id owner
-    status=$(lockstep status --store "$store") && batch_jobs=$(list_batch_jobs) || return
-    for id in $(awk 'jobs && !/ s +(done|failed|cancelled)/ { print $1 } !NF { jobs = 1 }' <<<"$status"); do
+    status=$(lockstep status --all --store "$store") && batch_jobs=$(list_batch_jobs) || return
+    for id in $(awk '!NF || /^Not listed: / { exit } NR > 1 && !/ s +(done|failed|cancelled)/ { print $1 }' <<<"$status"); do
         [[ $id != "${1:-}" ]] || continue
         read -r owner _ 2>/dev/null <"$notes/$id" || owner=$id
         if [[ $owner =~ ^slurm-[0-9]+$ && $owner != "slurm-$SLURM_JOB_ID" ]] && ! grep -qxF "$owner" <<<"$batch_jobs"; then
@@ -153,8 +154,8 @@ cancel_without_cluster() {
 # A job takes the workers that are there when it starts, so late ones are given a minute.
 await_workers() {
     local status
-    while ((SECONDS < 60)) && status=$(lockstep status --store "$store"); do
-        (($(awk '!NF { exit } NR > 1' <<<"$status" | wc -l) < SLURM_JOB_NUM_NODES)) || return
+    while ((SECONDS < 60)) && status=$(lockstep status --all --store "$store"); do
+        (($(awk '!NF { workers = 0 } workers; /^WORKER +ADDRESS / { workers = 1 }' <<<"$status" | wc -l) < SLURM_JOB_NUM_NODES)) || return
         sleep 0.5
     done
 }
@@ -181,7 +182,13 @@ trap 'trap "" TERM; cancel_or_requeue; exit 1' TERM
 mapfile -t nodes < <(sinfo --Node --nodes="$SLURM_JOB_NODELIST" --partition="$SLURM_JOB_PARTITION" \
     --noheader --format='%N %o')
 # Only a first start may found the store. If a later one finds none, its node lacks the disk.
-((${SLURM_RESTART_COUNT:-0} > 0)) || [[ -e ${store#file://}/identity ]] || export LOCKSTEP_CREATE_STORE=1
+if ((${SLURM_RESTART_COUNT:-0} > 0)); then
+    unset LOCKSTEP_CREATE_STORE
+elif [[ ! ${LOCKSTEP_CREATE_STORE:-} && ${store#file://} != *://* && ! -e ${store#file://}/log ]]; then
+    echo "error: there is no store at $store; if its disk is missing, mount it." \
+        "For a new store, give its first batch job LOCKSTEP_CREATE_STORE=1" >&2
+    exit 1
+fi
 for entry in "${nodes[0]}" "${nodes[-1]}"; do
     read -r node address <<<"$entry"
     keep_running coordinator --nodelist="$node" lockstep coordinator "${coordinator_options[@]}" \

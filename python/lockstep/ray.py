@@ -43,6 +43,7 @@ def start(
     store: Location,
     *,
     workers: int,
+    create_store: bool = False,
     threads: int | None = None,
     memory: str | int | None = None,
     scratch: str | None = None,
@@ -53,6 +54,7 @@ def start(
     """Starts a leader, a standby and `workers` workers, and gives what `lockstep.connect(store)` would.
 
     They last until the connection is closed or this process ends. Every node must reach `store`.
+    A new store in a folder needs `create_store=True`, the first time only: a missing disk looks just like it.
     A worker reserves `threads` CPUs and `memory`, such as "8GiB", from Ray; by default, its share of the
     cluster. `env` is added to each process's environment, as for a bucket's credentials. Other options are
     those of `lockstep coordinator`, such as `failure_timeout="10s"`.
@@ -67,7 +69,7 @@ def start(
 
     cluster = RayCluster(absolute_url(store), dict(env or {}))
     try:
-        cluster.add_coordinators(coordinator_options)
+        cluster.add_coordinators(coordinator_options, create_store)
         cluster.add_workers(workers, threads, memory_bytes, scratch)
         cluster.wait_until_whole(timeout_seconds)
         return attach(cluster)
@@ -90,11 +92,10 @@ class RayCluster(RunningCluster):
         bundles = [{"memory": float(COORDINATOR_MEMORY_BYTES)}] * COORDINATORS
         self._coordinator_places = ray.util.placement_group(bundles, strategy="SPREAD")
 
-    def add_coordinators(self, options: Mapping[str, object]) -> None:
-        is_new = not os.path.exists(f"{self._store_url}/identity")
+    def add_coordinators(self, options: Mapping[str, object], create_store: bool) -> None:
         for place in range(COORDINATORS):
             strategy = PlacementGroupSchedulingStrategy(self._coordinator_places, place)
-            words = ["coordinator", *option_words(options), *flag_words(create_store=is_new)]
+            words = ["coordinator", *option_words(options), *flag_words(create_store=create_store)]
             self._add(words, num_cpus=0, memory=COORDINATOR_MEMORY_BYTES, scheduling_strategy=strategy)
 
     def add_workers(self, count: int, threads: int, memory_bytes: int, scratch: str | None) -> None:
@@ -157,6 +158,7 @@ class Process:
         elif ray.get_runtime_context().was_current_actor_reconstructed:
             # A coordinator that finds no store after a restart is on a node that lacks the disk.
             words = [word for word in words if word != "--create-store"]
+            env = {**env, "LOCKSTEP_CREATE_STORE": "0"}
         self._ending = Future[str]()
         prctl, actor_pid = ctypes.CDLL(None).prctl, os.getpid()
 
@@ -185,7 +187,9 @@ class Process:
             for line in cast(IO[str], self._child.stderr):
                 print(line, end="", file=sys.stderr)
                 if line.startswith("error: "):
-                    complaint = line.removeprefix("error").rstrip()
+                    complaint = (
+                        line.removeprefix("error").rstrip().replace("--create-store", "`create_store=True`")
+                    )
             self._ending.set_result(f"{self._what} ended with status {self._child.wait()}{complaint}")
             time.sleep(RESTART_PAUSE_SECONDS)
         finally:

@@ -55,6 +55,7 @@ def driver(nodes, options):
             print(line, file=python.stdin, flush=True)
             assert "has run\n" in python.stdout, line
 
+        options += f", create_store={not Path('store/identity').exists()}"
         run(f"cluster = lockstep.ray.start('store', timeout_seconds=60, {options})")
         yield python, run
 
@@ -82,7 +83,8 @@ def refusal(nodes, options):
 def test_the_example_runs(nodes):
     nodes.run("lockstep", "generate", "web", "--scale=10", "--output=links")
     (example,) = examples_in("docs/launchers.md", "Ray", "python")
-    nodes.run(sys.executable, "-c", example.replace("s3://crawl", str(Path.cwd())))
+    in_a_folder = example.replace("s3://crawl", str(Path.cwd())).replace("=4", "=4, create_store=True")
+    nodes.run(sys.executable, "-c", in_a_folder)
     nodes.run("lockstep", "verify", "pagerank", "--input=links", "--output=ranks")
 
 
@@ -129,12 +131,14 @@ def test_a_process_dies_with_its_actor_even_if_no_raylet_can_clean_up(nodes):
 
 
 def test_workers_that_ray_cannot_place_are_an_error_with_the_sizes(nodes):
-    error = refusal(nodes, "'store', workers=2, threads=3, memory='1GiB', timeout_seconds=3")
+    error = refusal(
+        nodes, "'store', create_store=True, workers=2, threads=3, memory='1GiB', timeout_seconds=3"
+    )
     assert "needs 3 CPUs and 1.0 GiB on one node, and the cluster has 6 CPUs" in error
 
 
 def test_a_process_that_cannot_serve_is_an_error_with_its_reason(nodes):
-    error = refusal(nodes, "'store', workers=1, scratch='/dev/null/scratch'")
+    error = refusal(nodes, "'store', create_store=True, workers=1, scratch='/dev/null/scratch'")
     assert "the worker on 198.51.100." in error and "cannot use /dev/null/scratch for scratch" in error
 
 
@@ -171,13 +175,15 @@ def host_of_leader(nodes):
 
 def test_a_node_without_the_package_is_an_error_that_says_to_install_it(nodes):
     nodes.add("198.51.100.5", "--num-cpus=4", f"--memory={3 << 30}", env={"PYTHONPATH": ""})
-    error = refusal(nodes, "'store', workers=1, threads=4")
+    error = refusal(nodes, "'store', create_store=True, workers=1, threads=4")
     nodes.kill("198.51.100.5")
     assert "is the same lockstep-graph installed on every node?" in error
     assert "No module named 'lockstep'" in error
 
 
-def test_no_coordinator_may_found_a_store_that_the_driver_sees(nodes: RayNodes) -> None:
+def test_a_coordinator_may_found_a_store_only_when_told_to(nodes: RayNodes) -> None:
+    assert "create_store=True" in refusal(nodes, "'store', workers=1, threads=1")
+    assert not Path("store/identity").exists()
     for is_new in True, False:
         with driver(nodes, "workers=1, threads=1") as (_, run):
             assert ["--create-store" in it.words for it in ours(nodes, "coordinator")] == [is_new] * 2

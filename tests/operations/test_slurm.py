@@ -46,13 +46,22 @@ class Batch:
     """One run of the script, on every node."""
 
     def __init__(
-        self, slurm, folder, *job, allocation=("--cpus-per-task=1", "--mem=1000"), script=SCRIPT, scheme=""
+        self,
+        slurm,
+        folder,
+        *job,
+        allocation=("--cpus-per-task=1", "--mem=1000"),
+        script=SCRIPT,
+        scheme="",
+        is_first=None,
     ):
         self.slurm, self.store, self.output = slurm, folder / "store", folder / "output"
         self.log = folder / "batch.log"
         options = ("--parsable", f"--nodes={len(slurm_cluster.NODES)}", f"--output={self.log}", *allocation)
         store = f"{scheme}{self.store}"
-        self.id = slurm("sbatch", *options, script, store, *job, "--output", self.output).strip()
+        is_first = not self.store.exists() if is_first is None else is_first
+        sbatch = ["env", *["LOCKSTEP_CREATE_STORE=1"] * is_first, "sbatch"]
+        self.id = slurm(*sbatch, *options, script, store, *job, "--output", self.output).strip()
         self.job = f"slurm-{self.id}"
 
     def await_checkpoint(self):
@@ -522,15 +531,13 @@ def test_no_coordinator_of_a_later_batch_job_may_found_the_store(
     assert not founders
 
 
-@pytest.mark.xfail(
-    strict=True, raises=FileExistsError, reason="journal/bugs/launcher-founds-a-second-store.md"
-)
 def test_a_later_batch_job_founds_no_store_in_a_bare_mount_point(
     slurm: slurm_cluster.Slurm, tmp_path: Path
 ) -> None:
     store = tmp_path / "store"
     lockstep("run", "wcc", *GRAPH, "--output", tmp_path / "first", "--store", store, "--workers", 1)
     store.rename(tmp_path / "away")
-    Batch(slurm, tmp_path, "wcc", *GRAPH).end()
-    if (store / "identity").exists():
-        raise FileExistsError(store)
+    batch = Batch(slurm, tmp_path, "wcc", *GRAPH, is_first=False)
+    assert batch.end() == ("FAILED", 1)
+    assert "LOCKSTEP_CREATE_STORE=1" in batch.log.read_text()
+    assert not store.exists()
