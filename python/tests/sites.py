@@ -92,12 +92,5 @@ def site(temporary: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Site]:
         yield processes
 
 
-def backup_script() -> str:
-    """Returns the manual's lines that copy `$store` to `$backup`."""
-    manual = (Path(__file__).resolve().parents[2] / "docs/store.md").read_text()
-    return manual.partition("## Backing up")[2].partition("```sh")[2].partition("```")[0]
-
-
-def back_up(before: str = "") -> None:
-    lines = f"store=store backup=backup\n{before}\n{backup_script()}"
-    subprocess.run(["sh", "-c", lines], check=True, timeout=120)
+def back_up() -> None:
+    do("lockstep store backup backup --store store")

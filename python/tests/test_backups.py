@@ -19,7 +19,6 @@ from sites import (
     attempt,
     await_next_checkpoint,
     back_up,
-    backup_script,
     do,
     resumed_superstep,
     status,
@@ -64,19 +63,20 @@ def test_adopting_a_copy_holds_no_live_job_through_a_linked_log(site: Site) -> N
     assert job["state"] == "queued", job["reason"]
 
 
-def test_the_manuals_backup_of_a_running_cluster_has_its_checkpoints_and_programs(site: Site) -> None:
+def test_a_backup_of_a_running_cluster_has_its_checkpoints_and_programs(site: Site) -> None:
     @lockstep.program()
     def one(v: Vertex[int, int], messages: Messages[int]) -> None:
         v.value = 1
         v.vote_to_halt()
 
-    lines = backup_script()
     leader, worker = site.lead(), site.work()
     submit(ENDLESS)
     with lockstep.connect("store") as cluster:
         cluster.submit(one, [(1, 2)], output="ones", job_id="ones")
     await_next_checkpoint()
-    backup = site.enter_context(subprocess.Popen(["sh", "-c", f"store=store backup=backup; {lines}"]))
+    backup = site.enter_context(
+        subprocess.Popen(["lockstep", "store", "backup", "backup", "--store", "store"])
+    )
     site.callback(backup.kill)
     for _ in range(4):
         await_next_checkpoint()
@@ -310,7 +310,7 @@ def test_other_files_in_the_logs_folder_make_no_job_expire(site: Site) -> None:
     assert age_seconds > 18, age_seconds
 
 
-def test_the_manuals_backup_of_a_store_in_a_private_folder_is_private(site: Site) -> None:
+def test_a_backup_of_a_store_in_a_private_folder_is_private(site: Site) -> None:
     os.mkdir("private", 0o700)
     os.mkdir("private/store")
     os.chmod("private/store", 0o755)
@@ -321,21 +321,11 @@ def test_the_manuals_backup_of_a_store_in_a_private_folder_is_private(site: Site
     assert mode & 0o007 == 0, oct(mode)
 
 
-def test_the_manuals_backup_sees_the_log_grow_beside_another_file(site: Site) -> None:
-    site.lead()
-    Path("store/log/coordinator.log").touch()
-    job = f"lockstep submit {SHORT} --output ranks --job-id ranks --store store"
-    grow = f"cd {os.getcwd()}; [ -e grown ] || {{ {job} && ls store/log >grown; }}"
-    back_up(f'xargs() {{ command xargs "$@" || return; {grow}; }}')
-    missed = set(Path("grown").read_text().split()) - set(os.listdir("backup/log"))
-    assert not missed, missed
-
-
-def test_the_manuals_backup_passes_over_a_broken_link_and_follows_a_sound_one(site: Site) -> None:
+def test_a_backup_passes_over_a_broken_link_and_follows_a_sound_one(site: Site) -> None:
     keep_on_another_disk("log")
     stop(site.lead())
     os.symlink("nowhere", "store/latest")
-    back_up("sleep() { exit 1; }")
+    back_up()
     assert not os.path.islink("backup/log")
     assert sorted(os.listdir("backup/log")) == sorted(os.listdir("store/log"))
 

@@ -9,7 +9,7 @@ from pathlib import Path
 from threading import Thread
 
 import pytest
-from sites import SHORT, Site, attempt, back_up, backup_script, do, status, stop, submit
+from sites import SHORT, Site, attempt, back_up, do, status, stop, submit
 from sites import site as site
 from support import wait_until
 from test_store_tools import AS_ROOT, CLUSTER_USER, needs_root, unpack
@@ -36,17 +36,17 @@ def assert_labels(store: str) -> None:
     assert job["state"] == "done", job["reason"]
 
 
-def test_the_manuals_backup_is_whole_although_its_disk_was_full_for_a_round(site: Site) -> None:
+def test_a_backup_is_whole_although_its_disk_was_full_for_a_round(site: Site) -> None:
     stop(site.lead())
     Path("store/table").write_bytes(os.urandom(1 << 20))
     os.mkdir("disk")
-    lines = backup_script()
     reply = with_own_mounts(
-        f"""
+        """
         mount -t tmpfs -o size=512k none disk || exit
-        sleep() {{ mount -t tmpfs -o remount,size=16m none disk; }}
-        store=store backup=disk/backup
-        if ({lines}); then diff -rq store disk/backup || true; fi
+        lockstep store backup disk/backup --store store 2>warnings & backup=$!
+        until grep -qs "trying again" warnings; do sleep 0.1; done
+        mount -t tmpfs -o remount,size=16m none disk
+        wait $backup && diff -rq store disk/backup
         """
     )
     assert reply.returncode == 0, reply

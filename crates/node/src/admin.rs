@@ -1,6 +1,6 @@
-//! What an operator does to a store: `lockstep store migrate`, `adopt` and `alias`.
+//! What an operator does to a store: `lockstep store migrate`, `adopt`, `alias` and `backup`.
 //!
-//! Each writes the store's identity as its last step, and processes refuse the store until then. So each can be interrupted
+//! Each of the first three writes the store's identity as its last step, and processes refuse the store until then. So each can be interrupted
 //! anywhere, and run again.
 
 use std::path::Path;
@@ -12,17 +12,15 @@ use lockstep_control::log;
 use lockstep_control::sealed::{self, FORMAT, OLDEST_READ_FORMAT};
 use lockstep_migrate::Provenance;
 use lockstep_protocol::{Beacon, JobId, LogEnd};
+use lockstep_store::backup::{self, Totals};
 use lockstep_store::{Error, Object, Owned, Result, Store, cluster, real_url};
 
 use crate::identity::{self, StoreIdentity};
 use crate::operations::Operations;
-use crate::{known_stores, secrets};
+use crate::{known_stores, mounts, secrets};
 
 /// A coordinator writes its beacon twice in this time, whatever its failure timeout.
 const BEACON_WATCH: Duration = Duration::from_millis(2500);
-
-/// The folders of a store in which its cluster writes and deletes.
-const FOLDERS: [&str; 5] = [Beacon::FOLDER, JobId::FOLDER, JobId::HISTORY_FOLDER, "log", "clients"];
 
 /// Refuses a store that needs one of these commands. One that does not answer passes, since a process may be started during an outage.
 /// It is checked again when its secret is read.
@@ -111,6 +109,13 @@ pub fn alias(store_url: &str) -> Result<Vec<String>> {
     Ok(identity.urls)
 }
 
+/// Copies the store to a new place, whether or not its cluster runs.
+pub fn back_up(store_url: &str, destination: &str) -> Result<Totals> {
+    known_stores::check_store_mounted(store_url)?;
+    mounts::check_folder("backup", destination).map_err(Error::refused)?;
+    backup::back_up(&open(store_url)?.0, &Store::open(destination)?, &|why| tracing::warn!("{why}"))
+}
+
 /// Adds an object to the log of a store that no coordinator is using.
 pub(crate) fn append(store: &Store, ledger: &mut Ledger, entries: Vec<Entry>) -> Result<()> {
     let checksum = sealed::checksum_of(&store.get(&log::path(ledger.length - 1))?);
@@ -153,7 +158,7 @@ pub(crate) fn is_stopped(store: &Store) -> Result<bool> {
 /// A copy of a link leads where the original does. The original may be out of sight, so no folder may lie outside the copy.
 fn check_shares_no_folder(store: &Store) -> Result<()> {
     let root = real_url(store.url())?;
-    for folder in FOLDERS {
+    for folder in cluster::FOLDERS {
         let target = real_url(&format!("{}/{folder}", root.trim_end_matches('/')))?;
         if !Path::new(&target).starts_with(&root) {
             return Err(Error::refused(format!(

@@ -9,7 +9,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use lockstep_store::fstab::{self, MissingDisks, Reach as _};
+use lockstep_store::fstab::Reach as _;
 use lockstep_store::{Error, Result, Store, real_url};
 use serde::{Deserialize, Serialize};
 
@@ -57,9 +57,7 @@ impl Location {
 
 /// Returns an outage if the store needs a disk that is away: one that `/etc/fstab` lists, or one on which it was last served.
 pub fn check_store_mounted(url: &str) -> Result<()> {
-    if !fstab::is_ignored() {
-        MissingDisks::of_this_machine().check("store", &Reach::of_folder(url)).map_err(Error::unavailable)?;
-    }
+    mounts::check_folder("store", url).map_err(Error::unavailable)?;
     let Some(notes) = open_notes(url) else { return Ok(()) };
     let now = Location::of(url)?;
     for name in names(url, &now) {

@@ -3,13 +3,20 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 
+use lockstep_protocol::{Beacon, JobId};
+
 use crate::{Result, Store};
 
 /// A worker keeps its checkpoints in a folder of its scratch whose name starts so.
 pub const STATE_PREFIX: &str = "lockstep-state-";
 
+/// The folders of a store in which its cluster writes and deletes.
+pub const FOLDERS: [&str; 5] = [Beacon::FOLDER, JobId::FOLDER, JobId::HISTORY_FOLDER, "log", "clients"];
+
+pub(crate) const FIRST_ENTRY: &str = "log/000000000000";
+
 /// The first entry of the log, and the secret. Either may be lost or replaced while the other stays.
-const MARKS: [&str; 2] = ["log/000000000000", "secret"];
+const MARKS: [&str; 2] = [FIRST_ENTRY, "secret"];
 
 /// Whoever can change one of these can run code on the workers.
 const TRUSTED: [&str; 5] = ["", "secret", "log", "coordinators", "jobs"];

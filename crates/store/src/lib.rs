@@ -18,6 +18,7 @@
 
 mod atomicity;
 mod backend;
+pub mod backup;
 mod bucket;
 pub mod bundle;
 pub mod calls;

@@ -53,6 +53,10 @@ pub struct StatusArgs {
     // measured gain. No journal entry covers it; docs/api.md has the fields.
     #[arg(long)]
     pub json: bool,
+    /// List every worker and recent job, with whole reasons, instead of what fits a screen
+    // It is off so that the open jobs stay in sight on a large cluster. See journal/places.md.
+    #[arg(long, conflicts_with = "job")]
+    pub all: bool,
 }
 
 #[derive(Args)]

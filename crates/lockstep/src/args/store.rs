@@ -2,7 +2,7 @@
 
 use clap::{Args, Subcommand};
 
-use super::{FstabArg, StoreArg};
+use super::{FstabArg, StoreArg, values};
 
 #[derive(Subcommand)]
 pub enum StoreCommand {
@@ -12,6 +12,14 @@ pub enum StoreCommand {
     Adopt(UpkeepArgs),
     /// Allow this URL too, for the same store that has been moved or is mounted elsewhere
     Alias(UpkeepArgs),
+    /// Copy a store to a new folder or bucket prefix, even while its cluster runs
+    Backup {
+        /// A place that is new or empty; the copy holds the cluster's secret, so keep it as private as the store
+        #[arg(value_name = "DEST", value_parser = values::url)]
+        destination: String,
+        #[command(flatten)]
+        args: UpkeepArgs,
+    },
 }
 
 #[derive(Args)]

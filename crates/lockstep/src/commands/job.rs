@@ -93,7 +93,7 @@ pub fn status(args: StatusArgs) -> Result<()> {
         (Some(job), true) => serde_json::to_string(&client.status(job)?)?,
         (Some(job), false) => display::job_text(&client.status(job)?),
         (None, true) => serde_json::to_string(&client.cluster_status()?)?,
-        (None, false) => display::cluster_text(&client.cluster_status()?),
+        (None, false) => display::cluster_text(&client.cluster_status()?, args.all),
     })
 }
 

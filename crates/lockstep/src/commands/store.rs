@@ -1,6 +1,7 @@
-//! `store migrate`, `store adopt` and `store alias`, and `resume` for the jobs that an adopted store holds.
+//! `store migrate`, `adopt`, `alias` and `backup`, and `resume` for the jobs that an adopted store holds.
 
 use anyhow::{Result, ensure};
+use indicatif::{HumanBytes, HumanCount};
 use lockstep_node::{Client, admin};
 use lockstep_protocol::JobState;
 
@@ -8,10 +9,13 @@ use crate::args::{CancelArgs, StoreCommand};
 use crate::display;
 
 pub fn store(command: StoreCommand) -> Result<()> {
-    let (StoreCommand::Migrate(args) | StoreCommand::Adopt(args) | StoreCommand::Alias(args)) = &command;
+    let (StoreCommand::Migrate(args)
+    | StoreCommand::Adopt(args)
+    | StoreCommand::Alias(args)
+    | StoreCommand::Backup { args, .. }) = &command;
     let store = &args.store;
     args.fstab.apply();
-    match command {
+    match &command {
         StoreCommand::Migrate(_) => match admin::migrate(&store.url)? {
             None => display::note(format_args!("the store {} is up to date", store.url)),
             Some(notes) => {
@@ -29,6 +33,11 @@ pub fn store(command: StoreCommand) -> Result<()> {
             "the store may be used as {}",
             admin::alias(&store.url)?.join(" and as ")
         )),
+        StoreCommand::Backup { destination, .. } => {
+            let totals = admin::back_up(&store.url, destination)?;
+            let (files, size) = (HumanCount(totals.files), HumanBytes(totals.bytes));
+            display::note(format_args!("the store is backed up in {destination}: {files} files, {size}"));
+        }
     }
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! All that the command shows to people. A reader that has gone away is never an error.
 
+mod overview;
 mod progress;
 mod status;
 
@@ -15,8 +16,9 @@ use tracing::Level;
 
 use crate::logging;
 
+pub use overview::cluster_text;
 pub use progress::Progress;
-pub use status::{cluster_text, job_text, summary};
+pub use status::{job_text, summary};
 
 /// Writes a line to standard output.
 pub fn result(line: impl Display) -> Result<()> {

@@ -1,7 +1,7 @@
-//! A job's or a cluster's status, as text.
+//! A job's status, as text.
 
 use indicatif::{HumanBytes, HumanCount};
-use lockstep_protocol::{ClusterStatus, Exchange, JobStatus, MemberStatus, OptionValue, Seconds};
+use lockstep_protocol::{Exchange, JobStatus, MemberStatus, OptionValue, Seconds};
 
 use super::{moment, state_and_reason, superstep, table, unsaved};
 
@@ -36,28 +36,6 @@ pub fn job_text(status: &JobStatus) -> String {
         )
     });
     format!("{text}\n\n{}", table("WORKER\tVERTICES\tEDGES\tSENT\tPEAK MEMORY", members))
-}
-
-pub fn cluster_text(status: &ClusterStatus) -> String {
-    let workers = status.workers.iter().map(|worker| {
-        let job = worker.job.as_ref().map_or("standing by", |job| &job.0);
-        let memory = HumanBytes(worker.memory_bytes);
-        format!("{}\t{}\t{}\t{memory}\t{}\t{job}", worker.name, worker.address, worker.threads, worker.build)
-    });
-    let jobs = status.jobs.iter().map(|job| {
-        let (seconds, state) = (job.seconds.total, state_and_reason(job));
-        format!("{}\t{}\t{}\t{seconds:.1} s\t{state}", job.job, job.program, superstep(job))
-    });
-    let warning = status.build_warning().map_or(String::new(), |warning| format!("WARNING: {warning}\n\n"));
-    let older = match status.older_jobs.done + status.older_jobs.failed + status.older_jobs.cancelled {
-        0 => String::new(),
-        count => format!("\n\nOlder jobs that are not listed: {}", HumanCount(count)),
-    };
-    format!(
-        "{}\n\n{warning}{}{older}",
-        table("WORKER\tADDRESS\tTHREADS\tMEMORY\tBUILD\tJOB", workers),
-        table("JOB\tPROGRAM\tSUPERSTEP\tTIME\tSTATE", jobs)
-    )
 }
 
 /// What was asked for and when, in the form of [`facts`]. Options that are unset or off are left out.

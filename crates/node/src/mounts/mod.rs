@@ -14,13 +14,17 @@ use lockstep_store::{calls, real_url};
 
 /// Refuses a job whose store, output or input needs a disk that `/etc/fstab` lists and that is not mounted.
 pub(crate) fn check_job(store_url: &str, spec: &JobSpec) -> Result<(), String> {
+    check_folder("store", store_url)?;
+    check_folder("output", &spec.output)?;
+    if fstab::is_ignored() { Ok(()) } else { check_input(&MissingDisks::of_this_machine(), &spec.input) }
+}
+
+pub(crate) fn check_folder(role: &str, url: &str) -> Result<(), String> {
     if fstab::is_ignored() {
-        return Ok(());
+        Ok(())
+    } else {
+        MissingDisks::of_this_machine().check(role, &Reach::of_folder(url))
     }
-    let missing = MissingDisks::of_this_machine();
-    missing.check("store", &Reach::of_folder(store_url))?;
-    missing.check("output", &Reach::of_folder(&spec.output))?;
-    check_input(&missing, &spec.input)
 }
 
 pub(crate) fn check_input(missing: &MissingDisks, input: &InputSpec) -> Result<(), String> {

@@ -12,6 +12,7 @@ macro_rules! on_every_backend {
     };
 }
 
+mod backups;
 mod bundles;
 mod contract;
 mod copies;
