@@ -17,6 +17,8 @@ from rig import Rig, command, eventually, succeed
 from storage import request
 from test_readers import LOCK, MARKER, PART, await_file
 
+import lockstep
+
 WEED = Path(sys.executable).with_name("weed")
 FIRST_PORT = 20000 + int.from_bytes(os.urandom(2)) % 2000 * 4
 PORTS = {name: FIRST_PORT + n for n, name in enumerate(["master", "volume", "filer", "s3"])}
@@ -175,13 +177,11 @@ def test_p305_an_output_in_a_store_outlasts_a_restore_of_its_bucket(s3: Proxy, w
         succeed("wait ranks --store s3://audit/store")
 
 
-def test_p435_an_input_moves_with_its_store_from_a_disk_to_a_bucket(s3: Proxy) -> None:
+def test_p435_pythons_table_moves_with_its_store_from_a_disk_to_a_bucket(s3: Proxy) -> None:
     with Rig() as rig:
         rig.form(0)
-        Path("store/links.tsv").write_text("1 2\n")
-        job = rig.submit("wcc --input store/links.tsv")
-    for file in Path("store").rglob("*"):
-        assert file.is_dir() or put(str(file), file.read_bytes())
+        job = lockstep.connect("store").submit("wcc", [(1, 2)]).id
+    succeed("store backup s3://audit/store --store store")
     shutil.rmtree("store")
     succeed("store alias --store s3://audit/store")
     with Rig("s3://audit/store") as rig:

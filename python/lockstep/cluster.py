@@ -67,7 +67,8 @@ class RunningCluster:
 
     def scratch(self) -> Scratch:
         # By this form of name, the cluster's retention knows what a killed client has left.
-        return Scratch(f"{self.store_url}/clients/lockstep-{secrets.token_hex(8)}", expires=True)
+        path = f"clients/lockstep-{secrets.token_hex(8)}"
+        return Scratch(f"{self.store_url}/{path}", f"store:{path}")
 
     def status(self, job: str | None = None) -> dict[str, Any]:
         try:

@@ -143,7 +143,8 @@ def staged(
     )
     written: dict[inputs.Role, tables.Written] = {}
     urls: dict[str, str | list[str]] = {}
-    table_names, folders = {}, [result] if result else []
+    table_names: dict[str, str] = {}
+    folders = [result] if result else []
 
     with ExitStack() as cleanup:
         given = graph.edges, graph.vertices, options.get("initial"), *(it.data for it in own_tables)
@@ -170,13 +171,15 @@ def staged(
                     schema = spark.write(data, role, columns[role], url, needs.properties(role))
                     written[role] = tables.Written(schema)
                     # The folder is known to be whole, although Spark skips the numbers of empty partitions.
-                    table_names[f"{url}/*"] = f"the table `{name}`"
                     urls[name] = f"{url}/*"
                 else:
                     table = cast(inputs.Table, data)
                     written[role] = tables.write(table, role, columns[role], url, needs.properties(role))
-                urls.setdefault(name, url)
-                table_names[url] = f"the table `{name}`"
+                # An error has the table's name in the store, or its URL there.
+                spellings = [str(urls.get(name, url)), url]
+                in_store = [it.replace(scratch.url, scratch.name, 1) for it in spellings]
+                table_names |= dict.fromkeys(in_store + spellings, f"the table `{name}`")
+                urls[name] = in_store[0]
 
         kind = tables.kind_of_ids(written, columns)
         ids = ids or kind
@@ -203,7 +206,7 @@ def staged(
             **urls,
             **{role.option: names and spelt_columns(role, names) for role, names in columns.items()},
             "ids": ids,
-            "output": absolute_url(options["output"]),
+            "output": f"{result.name}/result" if result else absolute_url(options["output"]),
         }
         flags = flag_words(
             undirected=graph.undirected,

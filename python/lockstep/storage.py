@@ -39,14 +39,16 @@ class Version(NamedTuple):
 class Scratch:
     """A folder that is removed when asked, when nothing refers to it any more, or when Python exits.
 
-    One that `expires` lies in a cluster's store, and is renewed so that the retention leaves it until then.
+    One in a cluster's store has a `name` there, and is renewed so that the retention leaves it until then.
     """
 
-    def __init__(self, url: str, *, expires: bool = False) -> None:
+    def __init__(self, url: str, name: str | None = None) -> None:
         self.url = url
+        self.name = name or url
+        """What a job calls the folder. Each process finds a name in the store through its own `--store`."""
         self._is_removed = False
         self._finalizer = weakref.finalize(self, _remove_folder, url, os.getpid())
-        if expires:
+        if name:
             _renewed_folders(os.getpid())[url] = self
 
     def keep(self) -> None:

@@ -44,6 +44,15 @@ def await_next_checkpoint() -> None:
     wait_until(lambda: stored_superstep() > before)
 
 
+def await_hold() -> None:
+    wait_until(lambda: "lockstep resume ranks" in (status("ranks")["reason"] or ""))
+
+
+def resume_held_job() -> None:
+    await_hold()
+    do("lockstep resume ranks --store store")
+
+
 class Site(ExitStack):
     """The processes of one test. They write to one log."""
 

@@ -144,8 +144,11 @@ def test_a_restore_does_not_vouch_for_a_file_whose_content_has_changed(site: Sit
     os.utime(file, (seconds, seconds))
     site.restore(leader)
     site.work("b")
-    reply = attempt("lockstep wait labels --store store")
-    assert reply.returncode == 1 and "changed" in reply.stderr, reply
+    if is_done:
+        reply = attempt("lockstep wait labels --store store")
+        assert reply.returncode == 1 and "changed" in reply.stderr, reply
+    else:
+        assert "held because its input lies in the store, and has changed" in status("labels")["reason"]
 
 
 def test_a_cluster_with_scratch_finds_its_checkpoints_after_a_restart(site: Site) -> None:
@@ -363,6 +366,6 @@ def test_a_job_that_is_done_by_its_receipt_in_a_copy_can_be_submitted_again(site
     site.lead("backup")
     do("lockstep resume ranks --store backup")
     do("lockstep wait ranks --store backup")
-    job = "wcc --input backup/links.tsv --output disk/ranks --job-id ranks"
+    job = "wcc --input store/links.tsv --output disk/ranks --job-id ranks"
     reply = attempt(f"lockstep submit {job} --store backup")
     assert reply.returncode == 0, reply.stderr

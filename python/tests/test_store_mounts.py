@@ -6,7 +6,7 @@ import shutil
 from pathlib import Path
 
 import pytest
-from sites import SHORT, Process, Site, do, status, stop, submit
+from sites import SHORT, Process, Site, await_hold, do, status, stop, submit
 from sites import site as site
 from support import wait_until
 
@@ -51,7 +51,7 @@ def test_a_coordinator_on_another_mount_leaves_the_jobs_files_where_they_are(sit
 
 
 @pytest.mark.parametrize("has_gained", [False, True])
-def test_a_job_without_a_listing_fails_if_its_initial_values_are_new(site: Site, has_gained: bool) -> None:
+def test_a_job_without_a_listing_stops_if_its_initial_values_are_new(site: Site, has_gained: bool) -> None:
     leader = site.lead()
     os.mkdir("links")
     Path("links/a.tsv").write_text("1 2\n")
@@ -66,26 +66,11 @@ def test_a_job_without_a_listing_fails_if_its_initial_values_are_new(site: Site,
         Path("initial.tsv").write_text("1 0.25\n2 0.75\n")
     site.lead()
     site.work()
-    wait_until(lambda: (it := status("ranks"))["state"] == "failed" or "no files" in (it["reason"] or ""))
-    job = status("ranks")
-    assert job["state"] == "failed", job["reason"]
-
-
-@pytest.mark.parametrize(
-    "leaders_url",
-    ["server/first", "mounted"],
-)
-def test_a_client_on_a_third_path_names_files_as_the_workers_see_them(site: Site, leaders_url: str) -> None:
-    do("mkdir server mounted third")
-    first = site.lead("server/first")
-    third = elsewhere("server/first", "third")
-    do(f"{elsewhere('server/first')} lockstep store alias --store mounted")
-    do(f"{third} lockstep store alias --store third")
-    shut_down(first, "server/first")
-    site.start(f"coordinator --store {leaders_url}", elsewhere("server/first", sees_server=True))
-    do(f"{third} lockstep submit {SHORT} --output third/data/ranks --job-id ranks --store third")
-    output = status("ranks", "server/first")["output"]
-    assert output == os.path.realpath("server/first/data/ranks")
+    if has_gained:
+        await_hold()
+    else:
+        wait_until(lambda: (it := status("ranks"))["state"] == "failed" or "no files" in (it["reason"] or ""))
+        assert (job := status("ranks"))["state"] == "failed", job["reason"]
 
 
 def move(store: str, to: str) -> None:

@@ -9,7 +9,7 @@ from pathlib import Path
 from threading import Thread
 
 import pytest
-from sites import SHORT, Site, attempt, back_up, do, status, stop, submit
+from sites import SHORT, Site, attempt, back_up, do, resume_held_job, status, stop, submit
 from sites import site as site
 from support import wait_until
 from test_store_tools import AS_ROOT, CLUSTER_USER, needs_root, unpack
@@ -111,38 +111,6 @@ def test_workers_find_their_input_although_the_leader_has_another_path_to_the_st
     assert_labels(store)
 
 
-def move_store(site: Site) -> None:
-    os.rename("store", "moved")
-    do("lockstep store alias --store moved")
-    site.lead("moved")
-    site.work("b", "moved")
-
-
-@pytest.mark.parametrize(("edges", "has_listing"), [("*.tsv", True), ("links.tsv", False)])
-def test_a_queued_jobs_input_moves_with_its_store(site: Site, edges: str, has_listing: bool) -> None:
-    """No build reads another's listing, so a job without one stands for that of an earlier release."""
-    leader = site.lead()
-    Path("store/links.tsv").write_text("1 2\n")
-    submit_labels(f"store/{edges}").check_returncode()
-    stop(leader)
-    for listing in [] if has_listing else list(Path("store/jobs/labels").glob("input-*")):
-        listing.unlink()
-    move_store(site)
-    assert_labels("moved")
-
-
-def test_a_finished_job_can_be_submitted_again_after_its_store_has_moved(site: Site) -> None:
-    leader, worker = site.lead(), site.work()
-    Path("store/links.tsv").write_text("1 2\n")
-    submit_labels("store/links.tsv").check_returncode()
-    do("lockstep wait labels --store store")
-    stop(worker)
-    stop(leader)
-    move_store(site)
-    reply = submit_labels("moved/links.tsv", "moved")
-    assert reply.returncode == 0, reply.stderr
-
-
 @needs_root
 def test_a_job_that_root_submits_harms_no_later_one_in_a_groups_store(unprivileged: Site) -> None:
     do(f"install -d -g {CLUSTER_USER} -m 2770 store")
@@ -168,29 +136,6 @@ def test_a_job_that_is_submitted_after_a_move_keeps_its_output(site: Site, copy:
     site.lead()
     output = status("ranks")["output"]
     assert output == os.path.realpath("data/ranks/tuesday"), output
-
-
-def test_a_job_that_was_submitted_by_a_former_url_moves_with_its_store(site: Site) -> None:
-    stop(site.lead())
-    os.rename("store", "second")
-    do("lockstep store alias --store second")
-    os.rename("second", "store")
-    leader = site.lead()
-    os.mkdir("store/data")
-    Path("store/data/links.tsv").write_text("1 2\n")
-    job = "wcc --input store/data/links.tsv --output store/data/labels"
-    do(f"lockstep submit {job} --job-id labels --store store")
-    stop(leader)
-    os.rename("store", "third")
-    do("lockstep store alias --store third")
-    leader = site.lead("third")
-    assert status("labels", "third")["output"] == os.path.realpath("third/data/labels")
-    do(f"lockstep submit {SHORT} --output store/data/later --job-id later --store third")
-    stop(leader)
-    site.lead("third")
-    assert status("later", "third")["output"] == os.path.realpath("store/data/later")
-    site.work(store="third")
-    assert_labels("third")
 
 
 @pytest.mark.parametrize(("number", "code"), [(403, "AccessDenied"), (404, "NoSuchBucket")])
@@ -236,8 +181,8 @@ def test_a_backup_from_before_a_move_is_refused_at_the_former_path(site: Site) -
     assert list(Path("disk").glob(".lockstep-token-*"))
 
 
-@pytest.mark.parametrize("change", ["added", "moved in", "replaced"])
-def test_a_job_whose_listing_is_gone_reads_its_own_files_or_fails(site: Site, change: str) -> None:
+@pytest.mark.parametrize("change", ["added", "moved in", "replaced", "added and touched"])
+def test_a_job_whose_listing_is_gone_reads_its_own_files_or_is_held(site: Site, change: str) -> None:
     leader = site.lead()
     os.mkdir("links")
     Path("older.tsv").write_text("3 4\n")
@@ -251,16 +196,19 @@ def test_a_job_whose_listing_is_gone_reads_its_own_files_or_fails(site: Site, ch
         Path("links/a.tsv").write_text("3 4\n")
     if change == "replaced":
         Path("links/b.tsv").write_text("1 3\n")
+    # The disk's clock is coarse.
+    while "touched" in change and os.stat("links/b.tsv").st_ctime_ns <= os.stat("links/a.tsv").st_ctime_ns:
+        os.chmod("links/b.tsv", 0o644)
     site.lead()
     site.work()
-    reply = attempt("lockstep wait ranks --store store")
-    if change == "replaced":
-        assert reply.returncode == 1 and "has changed" in reply.stderr, reply
-    else:
-        assert (reply.returncode, status("ranks")["vertices"]) == (0, 2), reply
+    is_held = change in ("replaced", "added and touched")
+    if is_held:
+        resume_held_job()
+    do("lockstep wait ranks --store store")
+    assert status("ranks")["edges"] == (2 if is_held else 1)
 
 
-def test_a_job_whose_listing_is_gone_fails_if_its_newest_file_has_changed(site: Site) -> None:
+def test_a_job_whose_listing_is_gone_is_held_if_its_newest_file_has_changed(site: Site) -> None:
     leader = site.lead()
     os.mkdir("links")
     Path("links/a.tsv").write_text("1 2\n")
@@ -273,5 +221,6 @@ def test_a_job_whose_listing_is_gone_fails_if_its_newest_file_has_changed(site: 
         Path("ids.tsv").write_text("1\n2\n3\n4\n")
     site.lead()
     site.work()
-    reply = attempt("lockstep wait ranks --store store")
-    assert reply.returncode == 1 and "has changed" in reply.stderr, reply
+    resume_held_job()
+    do("lockstep wait ranks --store store")
+    assert status("ranks")["vertices"] == 4

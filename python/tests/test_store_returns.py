@@ -1,12 +1,11 @@
-"""Moving a store away and back, and what must follow it."""
+"""Moving a store away and back, and what that does to its jobs and backups."""
 
 import json
 import os
 import shutil
 from pathlib import Path
 
-import pytest
-from sites import ENDLESS, SHORT, Site, attempt, do, resumed_superstep, status, stop, submit
+from sites import ENDLESS, SHORT, Site, attempt, do, resume_held_job, resumed_superstep, status, stop, submit
 from sites import site as site
 from support import wait_until
 
@@ -62,7 +61,7 @@ def test_a_coordinator_at_a_retired_path_leaves_the_jobs_at_the_listed_one(site:
     stop(leader)
     do("lockstep store alias --store first")
     site.lead("first")
-    assert status("ranks", "first")["output"] == os.path.realpath("first/data/ranks")
+    assert status("ranks", "first")["output"] == os.path.realpath("store/data/ranks")
 
 
 def test_a_client_with_a_link_uses_a_store_that_the_last_release_has_moved(site: Site) -> None:
@@ -96,19 +95,7 @@ def test_a_copy_does_not_resume_a_job_that_its_moved_original_is_running(site: S
     assert reply.returncode == 1, reply.stderr
 
 
-def test_an_output_that_has_no_claim_yet_moves_with_its_store(site: Site) -> None:
-    leader = site.lead("first")
-    do(f"lockstep submit {SHORT} --output first/ranks --job-id ranks --store first")
-    stop(leader)
-    # A leader that stops just after the submission has made no claim.
-    shutil.rmtree("first/.ranks.lockstep", ignore_errors=True)
-    move("first", "store")
-    site.lead()
-    output = status("ranks")["output"]
-    assert output == os.path.realpath("store/ranks"), output
-
-
-def test_an_input_that_is_named_through_the_stores_link_moves_with_it(site: Site) -> None:
+def test_an_input_that_is_named_through_the_stores_link_is_held_after_a_restore(site: Site) -> None:
     os.mkdir("first", 0o700)
     os.symlink("first", "store")
     leader = site.lead()
@@ -123,6 +110,7 @@ def test_an_input_that_is_named_through_the_stores_link_moves_with_it(site: Site
     do("lockstep store alias --store store")
     site.lead()
     site.work()
+    resume_held_job()
     reply = attempt("lockstep wait ranks --store store")
     assert reply.returncode == 0, reply.stderr
 
@@ -140,38 +128,3 @@ def test_a_store_that_has_returned_is_told_from_its_backup_by_old_and_new_notes(
     # Another user's note still leads to the backup.
     shutil.copytree("earlier-notes", f"{os.environ['XDG_STATE_HOME']}/lockstep/moves", dirs_exist_ok=True)
     site.lead()
-
-
-def test_only_earlier_jobs_follow_a_store_that_moves_back_and_forth(site: Site) -> None:
-    stop(site.lead("first"))
-    move("first", "store")
-    leader = site.lead()
-    do(f"lockstep submit {SHORT} --output store/data/ranks --job-id ranks --store store")
-    for source, target in ("store", "first"), ("first", "store"):
-        stop(leader)
-        move(source, target)
-        leader = site.lead(target)
-        do(f"lockstep submit {SHORT} --output {source}/data/later --job-id later-{source} --store {target}")
-        stop(leader)
-        leader = site.lead(target)
-        assert status("ranks", target)["output"] == os.path.realpath(f"{target}/data/ranks")
-        assert status(f"later-{source}", target)["output"] == os.path.realpath(f"{source}/data/later")
-        do(f"lockstep cancel later-{source} --store {target}")
-        shutil.rmtree(source)
-
-
-@pytest.mark.parametrize("is_left_behind", [False, True])
-def test_an_output_without_a_claim_moves_with_its_token(site: Site, is_left_behind: bool) -> None:
-    leader = site.lead()
-    do(f"lockstep submit {SHORT} --output store/ranks --job-id ranks --store store")
-    stop(leader)
-    do("rm -rf store/.ranks.lockstep")
-    move("store", "moved")
-    if is_left_behind:
-        os.mkdir("store")
-        (token,) = Path("moved").glob(".lockstep-token-*")
-        token.rename(Path("store", token.name))
-    site.lead("moved")
-    site.work(store="moved")
-    wait_until(lambda: (it := status("ranks", "moved"))["state"] == "done" or "token" in (it["reason"] or ""))
-    assert Path("store" if is_left_behind else "moved", "ranks/_SUCCESS").exists()

@@ -75,6 +75,7 @@ pub fn serve(
     let reexec = reexec::take()?;
     let is_users_binary = reexec.is_some();
     let (control_channel, job, resources) = ControlChannel::open(worker, reexec)?;
+    lockstep_store::own_files::set_store(&resources.store_url);
     SCRATCH_USAGE.set_limit(resources.scratch_bytes);
     if is_users_binary {
         memory::count_own_binary()?;

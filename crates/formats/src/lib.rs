@@ -37,8 +37,7 @@ pub use listing::glob::GLOB_CHARACTERS;
 pub use listing::reach::{linked_from, missing_disk_of, reaches_into, would_include};
 pub use listing::several::LIST_SCHEME;
 pub use listing::{
-    Listing, Split, Stamp, declared_scale, find_files, urls_of, with_hashed_versions, with_listed_folders,
-    with_strict_versions,
+    Listing, Split, Stamp, declared_scale, find_files, urls_of, with_listed_folders, with_strict_versions,
 };
 pub use lockstep_program::Signedness;
 pub use naming::Naming;

@@ -77,8 +77,7 @@ pub fn adopt(store_url: &str) -> Result<Vec<JobId>> {
     // Until here, the original's beacons are the evidence of the log's length.
     delete_beacons(&store)?;
     let mut ledger = log::find_ledger(store.url(), perform)?;
-    let identity =
-        identity.map_or_else(|| StoreIdentity::new(&store), |it| it.of_copy(&store, ledger.length))?;
+    let identity = identity.map_or_else(|| StoreIdentity::new(&store), |it| it.of_copy(&store))?;
     append(&store, &mut ledger, vec![Entry::Adopted { store: identity.id, url: identity.urls[0].clone() }])?;
     secrets::replace(&store)?;
     identity.write(&store)?;

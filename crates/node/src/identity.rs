@@ -4,8 +4,6 @@
 //! cluster, or write its jobs' outputs. Every process therefore refuses a store whose identity does not list the URL that it was given.
 //! The identity is a file of its own because workers and clients never read the log.
 
-use std::collections::BTreeMap;
-
 use lockstep_control::log;
 use lockstep_control::sealed::{self, FORMAT, OLDEST_READ_FORMAT};
 use lockstep_protocol::{StorageFault, StoreId};
@@ -28,12 +26,9 @@ pub(crate) struct StoreIdentity {
     /// The URLs that the store seems to have left. One may only be another machine's path to it.
     #[serde(default)]
     pub former_urls: Vec<String>,
-    /// The URLs of the stores from which this one was copied.
+    /// The URLs of the store from which this one was copied.
     #[serde(default)]
     pub copied_from: Vec<String>,
-    /// The log's length when the store was moved or copied away from a URL. A later job that names a path there means that place.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub left_at: BTreeMap<String, u64>,
     /// How often URLs have been retired. It tells which of two identities is a backup's, if each has left the other's URL.
     #[serde(default)]
     pub moves: u64,
@@ -48,22 +43,13 @@ impl StoreIdentity {
             urls: vec![real_url(store.url())?],
             former_urls: Vec::new(),
             copied_from: Vec::new(),
-            left_at: BTreeMap::new(),
             moves: 0,
         })
     }
 
-    /// Draws the identity of a copy of this store, whose log has this length.
-    pub fn of_copy(&self, copy: &Store, log_length: u64) -> Result<StoreIdentity> {
-        let left_at = |url: String| {
-            let earlier = self.left_at.get(&url).filter(|_| !self.urls.contains(&url));
-            (url, earlier.map_or(log_length, |it| log_length.min(*it)))
-        };
-        Ok(StoreIdentity {
-            copied_from: self.logged_urls(),
-            left_at: self.logged_urls().into_iter().map(left_at).collect(),
-            ..StoreIdentity::new(copy)?
-        })
+    /// Draws the identity of a copy of this store.
+    pub fn of_copy(&self, copy: &Store) -> Result<StoreIdentity> {
+        Ok(StoreIdentity { copied_from: self.own_urls(), ..StoreIdentity::new(copy)? })
     }
 
     /// A backup knows of no move after it was taken. If this user has a note of one, this returns the moved store's identity.
@@ -116,16 +102,10 @@ impl StoreIdentity {
         [&self.urls[..], &self.former_urls].concat()
     }
 
-    /// Returns the URLs by which its log may name a file in it.
-    pub fn logged_urls(&self) -> Vec<String> {
-        [&self.own_urls()[..], &self.copied_from].concat()
-    }
-
     /// Lists the URL by which the store has been opened.
     pub fn add(&mut self, store: &Store) -> Result<()> {
         let url = real_url(store.url())?;
         self.former_urls.retain(|former| *former != url);
-        self.left_at.remove(&url);
         if !self.urls.contains(&url) {
             self.urls.push(url);
         }
@@ -144,11 +124,6 @@ impl StoreIdentity {
             is_there => is_there == Ok(false),
         };
         self.urls.iter().filter(is_vacated).cloned().collect()
-    }
-
-    /// Returns the former URLs that `left_at` lacks, but for the one by which the store is served.
-    pub fn newly_left(&self, url: &str) -> Vec<String> {
-        self.former_urls.iter().filter(|it| *it != url && !self.left_at.contains_key(*it)).cloned().collect()
     }
 
     /// Returns the URL that the original had when this copy was taken, unless the copy has taken its place.

@@ -126,18 +126,17 @@ impl Operations {
     }
 
     fn perform(&self, operation: Operation, on_progress: &dyn Fn()) -> Outcome {
+        let ask = |question| inspector::ask(question, self.home.as_ref().map_or("", Store::url));
         match operation {
             Operation::Store { place, path, call } => {
                 call_store(&self.store(&place.url)?.proving(&place), &path, call, on_progress)
             }
             Operation::ListInput { input, ignore_fstab, earlier, files } => {
-                inspector::ask(Question::List { input, ignore_fstab, earlier: earlier.into(), files })
+                ask(Question::List { input, ignore_fstab, earlier: earlier.into(), files })
             }
-            Operation::FindInput { input, ignore_fstab } => {
-                inspector::ask(Question::Find { input, ignore_fstab })
-            }
+            Operation::FindInput { input, ignore_fstab } => ask(Question::Find { input, ignore_fstab }),
             Operation::CheckInput { listing, ignore_fstab } => {
-                inspector::ask(Question::Check { listing: listing.into(), ignore_fstab })
+                ask(Question::Check { listing: listing.into(), ignore_fstab })
             }
             Operation::ProbeAddress(address) => Ok(Answer::Gone(connection::is_gone(&address))),
             Operation::ProbeProcess(process) => Ok(Answer::Gone(host::has_ended(&process))),

@@ -33,6 +33,7 @@ pub mod mounts;
 mod object;
 mod open_path;
 pub mod outputs;
+pub mod own_files;
 mod owned;
 mod pace;
 mod store;

@@ -18,7 +18,7 @@ use crate::folder::{Anchor, Anchored, Folder};
 use crate::object::{IncompleteUpload, Object};
 use crate::unserved::UNSERVED_READS;
 use crate::url::{Location, join};
-use crate::{Error, Owned, Place, Result, Writer};
+use crate::{Error, Owned, Place, Result, Writer, own_files};
 
 /// A folder, or a prefix in a bucket. Paths are `/`-separated and relative to it. Clones are cheap.
 ///
@@ -27,6 +27,8 @@ use crate::{Error, Owned, Place, Result, Writer};
 pub struct Store {
     url: Arc<str>,
     backend: Arc<dyn Backend>,
+    /// Whether its objects are [written once](own_files), and so are described without a version or a time.
+    is_written_once: bool,
 }
 
 impl Store {
@@ -38,7 +40,7 @@ impl Store {
 
     /// Like [`Store::open`], with settings that override the environment variables of the same names.
     pub fn open_with(url: &str, settings: &[(String, String)]) -> Result<Store> {
-        let location = Location::parse(url)?;
+        let (location, is_written_once) = (Location::parse(url)?, own_files::is_written_once(url));
         let url = location.url().into();
         let backend: Arc<dyn Backend> = match location {
             Location::Folder(root) => Arc::new(Folder::new(root)),
@@ -46,7 +48,7 @@ impl Store {
                 Arc::new(Bucket::open(provider, root, prefix, settings)?)
             }
         };
-        Ok(Store { url, backend })
+        Ok(Store { url, backend, is_written_once })
     }
 
     /// Returns the same store for use once it exists. In a folder, no write then makes the root, and every call is
@@ -67,7 +69,7 @@ impl Store {
     /// - It needs the root itself, if that is a job's staging folder. Only the holder of the job's token makes that folder, so this
     ///   fences the job's zombies, and a machine that lacks the output's mount.
     pub fn at(place: &Place) -> Result<Store> {
-        Ok(Store::open(&place.url)?.proving(place))
+        Ok(Store::open(&own_files::resolve(&place.url)?)?.proving(place))
     }
 
     /// Like [`Store::at`], for a caller who has opened the place's URL already, and keeps its connections.
@@ -86,14 +88,14 @@ impl Store {
         }
         let anchored = (&*self.backend as &dyn Any).downcast_ref::<Anchored>().cloned();
         let anchored = anchored.unwrap_or_else(|| Anchored::new(self.url.clone(), Anchor::Disk));
-        Store { url: self.url.clone(), backend: Arc::new(anchored.heeding_fstab()) }
+        Store { backend: Arc::new(anchored.heeding_fstab()), ..self.clone() }
     }
 
     fn with_anchor(&self, anchor: Anchor) -> Store {
         if !self.is_local() {
             return self.clone();
         }
-        Store { url: self.url.clone(), backend: Arc::new(Anchored::new(self.url.clone(), anchor)) }
+        Store { backend: Arc::new(Anchored::new(self.url.clone(), anchor)), ..self.clone() }
     }
 
     /// Refuses an output on a disk that is a file, a link or a mount point, holds a directory, cannot be written, or
@@ -176,7 +178,7 @@ impl Store {
 
     /// Returns an object's size and version. A folder is not an object.
     pub fn head(&self, path: &str) -> Result<Object> {
-        self.call().head(self.checked(path)?)
+        self.call().head(self.checked(path)?).map(|object| self.described(object))
     }
 
     /// Appends a range of that very version of the object to `into`, or fails and appends nothing.
@@ -190,6 +192,8 @@ impl Store {
             let unchanged = self.head(path)?.version == object.version;
             return if unchanged { Ok(()) } else { Err(Error::changed(&self.url_of(path))) };
         }
+        let present = self.is_written_once.then(|| self.call().head(path)).transpose()?;
+        let object = present.as_ref().filter(|it| it.bytes == object.bytes).unwrap_or(object);
         let length_before = into.len();
         into.reserve((range.end - range.start) as usize);
         let wanted =
@@ -219,18 +223,26 @@ impl Store {
 
     /// Lists the objects under a folder at any depth, sorted by path. A missing folder has none.
     pub fn list(&self, folder: &str) -> Result<Vec<Object>> {
-        let mut objects = self.call().list(self.checked(folder)?)?;
-        objects.sort_unstable_by(|a, b| a.path.cmp(&b.path));
-        Ok(objects)
+        self.call().list(self.checked(folder)?).map(|objects| self.sorted(objects))
     }
 
     /// Lists the objects whose paths begin with `prefix`, which may end within a name, sorted by path. A key in a bucket
     /// that is no valid path, such as `a//b`, is [`Error::Corrupt`], but only if it `is_wanted`. Likewise, a broken
     /// link or a closed folder on a disk is [`Error::Refused`] only then.
     pub fn list_from(&self, prefix: &str, is_wanted: &dyn Fn(&str) -> bool) -> Result<Vec<Object>> {
-        let mut objects = self.call().list_from(prefix, is_wanted)?;
+        self.call().list_from(prefix, is_wanted).map(|objects| self.sorted(objects))
+    }
+
+    fn sorted(&self, mut objects: Vec<Object>) -> Vec<Object> {
         objects.sort_unstable_by(|a, b| a.path.cmp(&b.path));
-        Ok(objects)
+        objects.into_iter().map(|object| self.described(object)).collect()
+    }
+
+    fn described(&self, object: Object) -> Object {
+        match self.is_written_once {
+            true => Object { version: object.bytes.to_string(), modified_unix_seconds: 0, ..object },
+            false => object,
+        }
     }
 
     /// Returns the names of some files or folders that lie directly in a folder, and of all if it holds at most

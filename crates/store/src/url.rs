@@ -5,7 +5,7 @@
 
 use std::fs;
 
-use crate::{Error, Result, calls};
+use crate::{Error, Result, calls, own_files};
 
 /// Linux follows as many links in one path.
 const MOST_LINKS: usize = 40;
@@ -29,6 +29,7 @@ impl Location {
         let refuse = |why: &str| {
             Error::refused(format!("{url:?} {why}; give a folder, or s3://, gs:// or az://BUCKET/PATH"))
         };
+        let url = &*own_files::resolve(url)?;
         let (provider, scheme, rest) = match url.split_once("://") {
             None if url.is_empty() => return Err(refuse("is empty")),
             None => return absolute_folder(url).map(Location::Folder),
@@ -61,7 +62,10 @@ impl Location {
 /// # Ok::<(), lockstep_store::Error>(())
 /// ```
 pub fn absolute_url(url: &str) -> Result<String> {
-    Ok(Location::parse(url)?.url())
+    match own_files::path_of(url) {
+        Some(path) => Ok(own_files::name(&normalise(path))),
+        None => Ok(Location::parse(url)?.url()),
+    }
 }
 
 /// Like [`absolute_url`], but with every symbolic link replaced by its target, which need not exist.

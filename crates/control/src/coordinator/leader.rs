@@ -178,6 +178,8 @@ impl Leader {
             self.retention.clean_up_after(config, record);
             self.history_recorders.push(job.end(&record.tally.status));
         }
+        let held = self.jobs.extract_if(.., |job| ledger.jobs[job.id()].is_held);
+        self.held_jobs.extend(held.map(|job| (job.id().clone(), job.key())));
         for (job, record) in self.jobs.iter_mut().zip(ledger.open_records()) {
             if job.is_requeued(record) {
                 *job = Job::new(&self.io, config, ledger, record, true);

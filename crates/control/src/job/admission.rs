@@ -41,6 +41,8 @@ pub(super) enum Admission {
         demand: Demand,
     },
     Fail(String),
+    /// See [`crate::ledger::JobEvent::Held`].
+    Hold(String),
 }
 
 /// Claims the output and makes sure of the input's listing, side by side, as soon as the job is in the log.
@@ -83,6 +85,7 @@ impl Preparation {
             return Admission::Pin(pinned.clone());
         }
         let listed = match (self.claim.poll(), self.listing.poll()) {
+            (_, Some(Err(Error::Changed(doubt)))) => return Admission::Hold(doubt.clone()),
             (Some(Err(error)), _) | (_, Some(Err(error))) => return Admission::Fail(error.to_string()),
             (Some(Ok(())), Some(Ok(listed))) => listed.clone(),
             _ => {

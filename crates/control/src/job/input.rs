@@ -56,14 +56,22 @@ pub(super) fn pin(io: &Io, config: &Config, record: &JobRecord) -> Task<Result<P
             _ if is_checkup => Default::default(),
             SubmittedInput::Bad(why) => return Err(Error::refused(why)),
             SubmittedInput::Unseen { ignore_fstab } => {
-                Lister { io: &io, store_url: &store_url, input: &input, ignore_fstab }.list().await?
+                Lister { io: &io, store_url: &store_url, input: &input, ignore_fstab, may_hold: !gives_up }
+                    .list()
+                    .await?
             }
             SubmittedInput::Pinned(it) if it.listing.is_some() && it.build.source == build.source => {
                 return check_partitions(*it, &input);
             }
             SubmittedInput::Pinned(it) => {
                 let cause = "the job's list of input files is missing, or is another build's";
-                let lister = Lister { io: &io, store_url: &store_url, input: &input, ignore_fstab };
+                let lister = Lister {
+                    io: &io,
+                    store_url: &store_url,
+                    input: &input,
+                    ignore_fstab,
+                    may_hold: !gives_up,
+                };
                 lister.list_again(it.files, it.listing.as_deref(), cause, gives_up).await?
             }
         };
@@ -96,6 +104,7 @@ pub(super) struct Original {
     fingerprint: Fingerprint,
     /// Whether this coordinator would write a listing that the job's members can read.
     is_of_this_build: bool,
+    may_hold: bool,
     pub patience: Patience,
 }
 
@@ -109,6 +118,7 @@ impl Original {
             ignore_fstab: record.ignore_fstab,
             fingerprint: start.input,
             is_of_this_build: start.build == config.build,
+            may_hold: config.ephemeral.is_none(),
             patience: Patience::new(config.ephemeral.is_none()),
         }
     }
@@ -144,8 +154,13 @@ impl Original {
                 "{loss}, and the coordinator has another build than the job"
             )));
         }
-        let lister =
-            Lister { io, store_url: &self.store_url, input: &self.input, ignore_fstab: self.ignore_fstab };
+        let lister = Lister {
+            io,
+            store_url: &self.store_url,
+            input: &self.input,
+            ignore_fstab: self.ignore_fstab,
+            may_hold: self.may_hold,
+        };
         // The job holds its workers meanwhile, so it must not wait without end.
         Ok(lister.list_again(self.fingerprint, None, loss, true).await?.0)
     }

@@ -24,6 +24,8 @@ pub(super) struct Lister<'a> {
     pub store_url: &'a str,
     pub input: &'a InputSpec,
     pub ignore_fstab: bool,
+    /// Whether an input that cannot be proved gives [`Error::Changed`], for which its job is held. That takes a lasting cluster.
+    pub may_hold: bool,
 }
 
 enum Failure {
@@ -74,6 +76,13 @@ impl Lister<'_> {
         let (mut retries, mut absence) = (self.io.retries(), Streak::default());
         loop {
             match self.list_twice(earlier, files.files).await {
+                Ok((_, found))
+                    if found.files != files && earlier.is_empty() && self.is_in_doubt(files).await =>
+                {
+                    return Err(Error::Changed(format!(
+                        "{cause}, and the input has gained files that cannot be told from the job's own"
+                    )));
+                }
                 Ok(listed) => return check_same(listed.1.files, files, cause).map(|()| listed),
                 Err(Failure::Bad(error)) => return Err(refusal(error.to_string())),
                 Err(Failure::Unseen(why)) if absence.exceeds(self.io, gives_up, TIMEOUT) => {
@@ -86,6 +95,13 @@ impl Lister<'_> {
                 }
             }
         }
+    }
+
+    /// Without the earlier names, the listing has only guessed which files are the job's, if there are more now.
+    async fn is_in_doubt(&self, files: Fingerprint) -> bool {
+        let find = Operation::FindInput { input: self.input.clone(), ignore_fstab: self.ignore_fstab };
+        let found = || self.io.persist(|| self.io.start(find.clone()));
+        self.may_hold && matches!(found().await, Ok(Answer::Objects(all)) if all.len() as u64 > files.files)
     }
 
     async fn list_twice(&self, earlier: &Bytes, least_files: u64) -> Result<Listed, Failure> {

@@ -519,6 +519,7 @@ impl Job {
                 let is_due = context.is_log_ready && context.membership.arrivals_have_stopped(ARRIVAL_GAP);
                 Vec::from_iter(context.unlogged_size.take_if(|_| is_due).map(JobEvent::ClusterGrew))
             }
+            Admission::Hold(doubt) => vec![JobEvent::Held(doubt)],
             Admission::Fail(reason) => vec![JobEvent::failure(reason)],
         }
     }
@@ -563,8 +564,10 @@ impl Job {
         }
         let health = self.monitor.examine(record, attempt, context, &self.pace, &mut self.meter);
         attempt.order(record.newest_checkpoint(), checkpoints::is_graph_saved(record, attempt));
-        if let Health::Hopeless(reason) = health {
-            return vec![JobEvent::failure(reason)];
+        match health {
+            Health::Hopeless(reason) => return vec![JobEvent::failure(reason)],
+            Health::Unproven(doubt) => return vec![JobEvent::Held(doubt)],
+            _ => {}
         }
         if let Some(resumed_superstep) = self.meter.failed_move(record, attempt) {
             let reason = format!("a move could not resume at superstep {}", self.meter.counters().superstep);

@@ -63,7 +63,7 @@ pub enum Entry {
     },
     /// The cluster had this many workers before a migration, of a release whose workers cannot name themselves to a later leader.
     SilentWorkers(u32),
-    /// The store has been moved or restored, and with it files of this job.
+    /// The store has been moved or restored, and with it files of this job. Only earlier releases write this.
     Relocated {
         id: JobId,
         to: Box<Relocation>,
@@ -129,6 +129,9 @@ pub enum JobEvent {
     Yielded,
     /// The cluster has been upgraded, and no other build can read what the job has saved. So it is queued to start again.
     Requeued,
+    /// The job cannot prove, for this reason, that its input is what it has listed. It gives up what it has computed, and waits
+    /// for its user to cancel it, or to resume it on the files that are there then.
+    Held(String),
     GraphSaved(Vec<SavedFile>),
     CheckpointComplete(Checkpoint),
     CheckpointDamaged(CheckpointId),

@@ -67,8 +67,10 @@ pub struct JobRecord {
     /// How many jobs were submitted before this one.
     pub number: usize,
     pub stage: Stage,
-    /// Whether the job was open when the store was adopted, or in doubt when it was migrated, and has not been resumed or cancelled since.
+    /// Whether the job was open when the store was adopted, or has been in doubt, and has not been resumed or cancelled since.
     pub is_held: bool,
+    /// Why its input is in doubt, while it is [held](JobEvent::Held) for that.
+    pub doubt: Option<String>,
     /// Whether the job is older than the store's adoption, so that the original has it too.
     pub is_copied: bool,
     /// The fingerprints that its input had before each move or restore of the store.
@@ -276,6 +278,8 @@ impl Ledger {
                     self.open_jobs.retain(|open| *open != id);
                 } else if record.has_stopped() && std::mem::take(&mut record.is_held) {
                     self.open_jobs.push(id);
+                } else if record.is_held {
+                    self.open_jobs.retain(|open| *open != id);
                 }
             }
             Entry::Migrated { id, submitted_at_position, ended_at_position, legacy } => {
@@ -299,7 +303,9 @@ impl Ledger {
             }
             Entry::Resumed { id } => {
                 let record = self.record_mut(&id);
-                (record.is_held, record.is_resumed) = (false, true);
+                // A job that was held only for its input is still this cluster's alone.
+                let was_own = record.doubt.take().is_some() && !record.is_copied;
+                (record.is_held, record.is_resumed) = (false, record.is_resumed || !was_own);
                 self.open_jobs.push(id);
             }
         }
@@ -327,6 +333,7 @@ impl JobRecord {
             number,
             stage: Stage::Active,
             is_held: false,
+            doubt: None,
             is_copied: false,
             former_inputs: Vec::new(),
             is_resumed: false,
@@ -530,6 +537,13 @@ impl JobRecord {
                     ..std::mem::take(&mut self.tally).status
                 };
                 self.tally.status = status;
+            }
+            JobEvent::Held(doubt) => {
+                if self.start.is_some() {
+                    self.apply(JobEvent::Requeued, author);
+                }
+                self.input = SubmittedInput::Unseen { ignore_fstab: self.ignore_fstab };
+                (self.is_held, self.doubt) = (true, Some(doubt));
             }
             JobEvent::GraphSaved(files) => self.graph.extend(files),
             JobEvent::CheckpointComplete(checkpoint) => {

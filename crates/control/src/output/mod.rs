@@ -54,7 +54,7 @@ use std::iter::successors;
 
 use lockstep_protocol::{JobKey, SubmissionKey};
 use lockstep_store::outputs::{self, CLAIM_PREFIX, MOST_NAMES, STAGING_PREFIX, SUCCESS, claims_folder};
-use lockstep_store::{Error, Object, Place, split_url};
+use lockstep_store::{Error, Object, Place, own_files, split_url};
 
 use crate::io::{Io, Remote};
 use crate::ledger::{JobRecord, Remains};
@@ -72,6 +72,7 @@ pub(crate) struct Output {
 impl Output {
     /// Returns whatever folder this URL names at the time of each call.
     pub fn at(url: &str) -> Result<Output, String> {
+        let url = &*own_files::resolve(url).map_err(|error| error.to_string())?;
         let (parent_url, name) = split_url(url).ok_or_else(|| {
             format!("the output {url} is a root, but parts are staged beside the output; name a folder in it")
         })?;
@@ -117,12 +118,15 @@ impl Output {
     }
 
     fn staging_store(&self, io: &Io, key: JobKey) -> Remote {
-        io.store(self.staging_place(key))
+        io.store(self.parent.with_url(self.staging_url(key)))
     }
 
-    /// Returns a job's staging folder. Its own name is unique, so it needs no token.
-    pub fn staging_place(&self, key: JobKey) -> Place {
-        self.parent.with_url(self.staging_url(key))
+    /// Returns a job's staging folder, by a name that its workers can resolve. That name is unique, so it needs no token.
+    pub fn staging_of(record: &JobRecord) -> Place {
+        let mut output = Output::of(record);
+        (output.parent.url, _) =
+            split_url(&record.spec.output).expect("a submission's output has been checked");
+        output.parent.with_url(output.staging_url(record.key))
     }
 
     /// The folders that hold this one, any of which may be another job's output.

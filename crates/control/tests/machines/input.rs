@@ -301,3 +301,19 @@ fn a_list_of_input_files_on_a_bad_sector_holds_up_no_commit() {
     world.run(90 * SECOND);
     world.assert_job(lockstep_protocol::JobState::Done, 1, "");
 }
+
+#[test]
+fn a_job_that_cannot_tell_its_files_from_added_ones_is_held_and_holds_up_no_other() {
+    let mut world = World::with_workers(4);
+    world.storage.input_files = [files("touched"), files("added")].concat();
+    let pinned =
+        PinnedInput { files: lockstep_control::fingerprint_of(&files("new")), ..PinnedInput::default() };
+    submit(&mut world, SubmittedInput::Pinned(pinned.into()));
+    world.submit("later", spec("later", 2));
+    world.run(60 * SECOND);
+    world.assert_job(Paused, 1, "run `lockstep resume job`");
+    assert_eq!(world.status_of("later").state, Running);
+    world.send(0, Request::Resume(id("job").into()));
+    world.run(10 * SECOND);
+    world.assert_job(Running, 1, "");
+}

@@ -140,13 +140,6 @@ impl Evidence {
         Evidence::sorted(files.par_iter().enumerate().filter_map(listed).collect())
     }
 
-    /// Returns the lengths and hashes in order, wherever their files lie.
-    pub(super) fn contents(&self) -> Vec<(u64, u64)> {
-        let mut contents = Vec::from_iter(self.0.iter().filter_map(|(_, listed)| listed.start));
-        contents.sort_unstable();
-        contents
-    }
-
     /// Fails if a hash proves that one of the `files` has changed.
     pub(super) fn check_hashes(&self, files: &[Object]) -> Result<()> {
         let hashed_bytes: u64 = self.0.iter().filter_map(|(_, listed)| Some(listed.start?.0)).sum();
@@ -249,7 +242,7 @@ mod tests {
         let graph =
             Object { path: table.url_at("graph"), bytes: 2 * MOST_WHOLE_BYTES, ..table.files[0].clone() };
         let evidence = Evidence::of(table.with_whole_urls().chain([graph]).collect(), [&table].into_iter());
-        assert_eq!(evidence.on(&table).contents().len(), 400);
+        assert_eq!(evidence.on(&table).0.iter().filter(|(_, listed)| listed.start.is_some()).count(), 400);
         assert!(size_of_val(&evidence.0[..]) <= 400 * 100);
     }
 

@@ -31,7 +31,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 pub use self::bare::{find_files, urls_of, with_listed_folders};
 use self::find::FileSet;
 pub use self::split::Split;
-pub use self::stamp::{Stamp, with_hashed_versions, with_strict_versions};
+pub use self::stamp::{Stamp, with_strict_versions};
 use crate::bvgraph::BvGraph;
 use crate::file::InputFile;
 use crate::file::encoding::Encoding;
@@ -204,12 +204,6 @@ impl Listing {
     /// As [`Self::files`], but of a prepared graph only the manifest, which vouches for the rest.
     fn files_without_checksums(&self) -> Vec<Object> {
         self.files().into_iter().filter(|file| !prepared::is_labelled_by_its_graph(&file.path)).collect()
-    }
-
-    /// Whether the samples of both listings have the same content, if they can be compared. Files in a bucket have none.
-    pub fn has_samples_of(&self, other: &Listing) -> bool {
-        let [own, others] = [self, other].map(|listing| listing.evidence.contents());
-        own.len() != others.len() || own == others
     }
 
     /// Every file of the input, with its whole URL as its path.

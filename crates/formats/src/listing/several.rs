@@ -7,7 +7,7 @@ use std::fs;
 
 use lockstep_protocol::InputSpec;
 pub use lockstep_protocol::LIST_SCHEME;
-use lockstep_store::{Object, absolute_url, split_url};
+use lockstep_store::{Object, absolute_url, real_url, split_url};
 
 use super::find::{self, FileSet};
 use crate::{Error, Result};
@@ -45,7 +45,8 @@ pub(super) fn url_of(input: &InputSpec) -> String {
 
 /// Returns the folders that hold the files of a list on a disk, as far as it can be read.
 pub(super) fn folders_of(list: &str) -> BTreeSet<String> {
-    let entries = if list.starts_with('/') { entries(list).unwrap_or_default() } else { Vec::new() };
+    let is_on_a_disk = real_url(list).is_ok_and(|url| url.starts_with('/'));
+    let entries = if is_on_a_disk { entries(list).unwrap_or_default() } else { Vec::new() };
     entries.iter().filter_map(|url| Some(split_url(url)?.0)).collect()
 }
 

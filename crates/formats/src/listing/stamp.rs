@@ -31,29 +31,12 @@ pub fn with_strict_versions(mut files: Vec<Object>) -> Vec<Object> {
     let is_small = are_few_and_small(local.iter().map(|file| file.bytes));
     for file in local {
         if is_small && let Some(hash) = hash_of(&file.path, file.bytes) {
-            add_hash(file, hash);
+            file.version += &format!(" {hash:016x}");
         } else if let Ok(now) = fs::metadata(&file.path) {
             file.version += &format!(" {}.{:09}", now.ctime(), now.ctime_nsec());
         }
     }
     files
-}
-
-/// Does the same for local files that have gone elsewhere, given the `hash` of each there. Returns `None` unless that is all it takes.
-pub fn with_hashed_versions(
-    mut files: Vec<Object>,
-    hash: impl Fn(&Object) -> Option<u64>,
-) -> Option<Vec<Object>> {
-    let are_local = files.iter().all(|file| file.path.starts_with('/'));
-    (are_local && are_few_and_small(files.iter().map(|file| file.bytes))).then_some(())?;
-    for file in &mut files {
-        add_hash(file, hash(file)?);
-    }
-    Some(files)
-}
-
-fn add_hash(file: &mut Object, hash: u64) {
-    file.version += &format!(" {hash:016x}");
 }
 
 fn are_few_and_small(sizes: impl ExactSizeIterator<Item = u64>) -> bool {

@@ -2,7 +2,6 @@
 //!
 //! Its processes have this one's environment, so nothing can renew them, and a job that needs them would wait for ever.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -21,16 +20,13 @@ pub fn watch(
     store_url: &str,
     report: impl Fn(Option<String>) -> bool + Send + 'static,
 ) -> io::Result<()> {
-    let buckets = RefCell::new(BTreeMap::new());
-    let note = |url: &str| {
+    let bucket_of = |url: &str| {
         let (scheme, rest) = url.split_once("://")?;
         let store = Store::open(url).ok().filter(|it| !it.is_local())?;
-        buckets.borrow_mut().insert(format!("{scheme}:{}", rest.split('/').next()?), store);
-        None
+        Some((format!("{scheme}:{}", rest.split('/').next()?), store))
     };
-    spec.relocated(note);
-    note(store_url);
-    let buckets = buckets.into_inner();
+    let urls = spec.input.urls().chain([&spec.output]).map(String::as_str).chain([store_url]);
+    let buckets = BTreeMap::from_iter(urls.filter_map(bucket_of));
     if buckets.is_empty() {
         return Ok(());
     }

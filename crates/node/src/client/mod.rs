@@ -21,7 +21,7 @@ use lockstep_protocol::{
     JobRef, JobState, JobStatus, Reply, Request, Submitter, ToCoordinator, VERSION, channel,
 };
 use lockstep_security::{Introduction, Stream};
-use lockstep_store::{Store, fstab};
+use lockstep_store::{Store, fstab, own_files};
 use submission::upload_code;
 pub use submission::{Comparison, Submission, Submitted};
 use timeouts::{LONGEST_RETRY_DELAY, SHORTEST_RETRY_DELAY, outlast_outage};
@@ -77,17 +77,20 @@ impl Client {
         let id = id.unwrap_or_else(Submission::new_id);
         id.check().map_err(Error::Refused)?;
         let what = format!("the file systems of the output {}, the input and the store", spec.output);
-        spec.output = announcing(what, || {
-            let store_url = self.finder.store().url();
+        let store_url = &self.finder.store().url().to_owned();
+        let output = announcing(what, || {
             mounts::check_job(store_url, &spec).map_err(Error::Refused)?;
             places::resolve_output(store_url, &spec)
         })?;
-        let key = token::draw_key(&spec.output);
+        if own_files::resolve_in(store_url, &spec.output).is_none() {
+            spec.output.clone_from(&output);
+        }
+        let key = token::draw_key(&output);
         let submitter = Submitter { key, ignore_fstab: fstab::is_ignored(), may_retry };
         let folder = submitter.folder(&id);
         let pin = match inspector {
             Some(build) => announcing(format!("the listing of the input {}", spec.input.edges), || {
-                Pin::take((&folder, key), &spec.input, build)
+                Pin::take(store_url, (&folder, key), &spec.input, build)
             })?,
             None => Pin::left_to_the_coordinator(&spec.input),
         };
@@ -95,11 +98,9 @@ impl Client {
             (Request::Submit(id.clone(), Box::new(spec), submitter, Default::default()), None);
         let prepare = |store: &Store, request: &mut Request| {
             code.iter().try_for_each(|code| upload_code(store, &folder, code))?;
-            let Request::Submit(_, spec, submitter, input) = request else {
-                unreachable!("it was made above")
-            };
-            let what = format!("the file system of the output {}", spec.output);
-            token = outlast_outage(&what, || Token::leave(&spec.output, submitter.key))?;
+            let Request::Submit(.., input) = request else { unreachable!("it was made above") };
+            let what = format!("the file system of the output {output}");
+            token = outlast_outage(&what, || Token::leave(&output, key))?;
             *input = pin.store(store);
             Ok(())
         };
@@ -124,7 +125,7 @@ impl Client {
             Ok(Reply::SubmittedBefore(status, files)) => {
                 let job = JobRef::from(&*status);
                 let has_stopped = matches!(status.state, JobState::Failed | JobState::Cancelled);
-                let input = (!has_stopped).then(|| pin.compare(files, || self.find_input(&job)));
+                let input = (!has_stopped).then(|| pin.compare(store_url, files, || self.find_input(&job)));
                 Ok(Submitted { job, earlier: Some(*status), input })
             }
             Ok(other) => Err(unexpected(&other)),
@@ -262,16 +263,12 @@ impl Client {
     ) -> Result<JobStatus, Error> {
         match self.call(request(job.clone()), timeout)? {
             Reply::Job { status, .. } => {
-                let own_url = self.alias().and_then(|alias| alias.own_url(&status.output));
+                let own_url = own_files::resolve_in(self.finder.store().url(), &status.output);
                 Ok(JobStatus { output: own_url.unwrap_or_else(|| status.output.clone()), ..*status })
             }
             Reply::NoSuchJob => Err(Error::NoSuchJob(job.clone())),
             other => Err(unexpected(&other)),
         }
-    }
-
-    fn alias(&self) -> Option<places::Alias> {
-        places::Alias::of(self.finder.store(), self.finder.leader()?)
     }
 
     fn call(&mut self, request: Request, timeout: Option<Duration>) -> Result<Reply, Error> {
@@ -301,7 +298,7 @@ impl Client {
         mut request: Request,
         timeout: Option<Duration>,
     ) -> Result<Reply, Error> {
-        let (mut began, mut prepare, mut is_translated) = (Instant::now(), Some(prepare), false);
+        let (mut began, mut prepare) = (Instant::now(), Some(prepare));
         let mut trouble = "none has announced itself there".to_owned();
         let (mut has_looked, mut next_complaint) = (false, FIRST_COMPLAINT);
         let (mut log_check, mut refused_since) = (LogCheck::new(), None);
@@ -316,14 +313,6 @@ impl Client {
                     began += preparing.elapsed();
                 }
                 let is_confirmed = self.finder.is_confirmed_for(&request);
-                // Only a living leader's beacon says where the store is. Every repetition must ask for the same job.
-                if is_confirmed
-                    && !std::mem::replace(&mut is_translated, true)
-                    && let Request::Submit(_, spec, _, input) = &mut request
-                    && let Some(alias) = self.alias()
-                {
-                    alias.translate(spec, input);
-                }
                 let reply_timeout = (began.elapsed() / 2).clamp(FIRST_REPLY_TIMEOUT, LONGEST_REPLY_TIMEOUT);
                 let beat = Request::Beat(leader.beat);
                 let asked = if is_confirmed { &request } else { &beat };

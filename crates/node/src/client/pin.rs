@@ -34,15 +34,23 @@ impl Pin {
     }
 
     /// Lists the input. It fails only if a disk of this machine is missing or does not answer, since the coordinator's may hold other files.
-    pub fn take((folder, key): (&str, SubmissionKey), spec: &InputSpec, build: Build) -> Result<Pin, Error> {
+    pub fn take(
+        store_url: &str,
+        (folder, key): (&str, SubmissionKey),
+        spec: &InputSpec,
+        build: Build,
+    ) -> Result<Pin, Error> {
         let (began, mut has_refused, mut has_warned) = (Instant::now(), false, false);
         let (input, listing) = loop {
-            match inspector::examine(&Question::List {
-                input: spec.clone(),
-                ignore_fstab: fstab::is_ignored(),
-                earlier: Vec::new(),
-                files: None,
-            }) {
+            match inspector::examine(
+                &Question::List {
+                    input: spec.clone(),
+                    ignore_fstab: fstab::is_ignored(),
+                    earlier: Vec::new(),
+                    files: None,
+                },
+                store_url,
+            ) {
                 Finding::Listed { listing, pinned } => {
                     let input = SubmittedInput::Pinned(Box::new(PinnedInput { build, ..pinned }));
                     break (input, Some((listing.into(), PinnedInput::listing_path(folder, key.0))));
@@ -78,6 +86,7 @@ impl Pin {
     /// machine has none, or finds nothing on a disk that it may simply lack.
     pub fn compare(
         &self,
+        store_url: &str,
         earlier: Option<Fingerprint>,
         ask_leader: impl FnOnce() -> Result<Fingerprint, String>,
     ) -> Comparison {
@@ -88,7 +97,7 @@ impl Pin {
         let found = match &self.input {
             SubmittedInput::Pinned(pinned) => Ok(pinned.files),
             SubmittedInput::Unseen { .. } => ask_leader(),
-            SubmittedInput::Bad(why) => match inspector::examine(&find) {
+            SubmittedInput::Bad(why) => match inspector::examine(&find, store_url) {
                 Finding::Found(files) if files.is_empty() && is_on_a_disk(&self.spec) => ask_leader(),
                 Finding::Found(files) => Ok(fingerprint_of(&files)),
                 _ => Err(why.clone()),

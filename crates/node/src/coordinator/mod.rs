@@ -2,7 +2,7 @@
 
 mod driver;
 mod event_sender;
-mod relocation;
+mod restored_inputs;
 mod witness;
 
 use std::os::unix::process::parent_id;
@@ -59,6 +59,7 @@ pub struct CoordinatorOptions {
 pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     let notice = Notice::listen()?;
     let store = Store::open(&options.store_url)?;
+    lockstep_store::own_files::set_store(store.url());
     admin::check_usable(&store)?;
     if !options.creates_store && !options.ephemeral {
         await_store(|| {
@@ -78,8 +79,7 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     await_store(|| in_use.check_atomic_create())?;
     let established = await_store(|| identity::establish(&in_use))?;
     await_store(|| witness::check_log_is_whole(&in_use))?;
-    await_store(|| relocation::note_place(&in_use))?;
-    await_store(|| relocation::follow_files(&in_use, options.build))?;
+    await_store(|| restored_inputs::hold_their_jobs(&in_use))?;
     if !options.ephemeral {
         await_store(|| known_stores::remember(&in_use))?;
         secret = await_store(|| secrets::read_unrevoked(&in_use, established.id))?;

@@ -3,7 +3,7 @@
 //! A shorter log is a valid log, so only something outside it can show the loss. As a rule that is a leader's beacon. Without one,
 //! the files that a job has saved show that the log once had that job.
 
-use lockstep_control::ledger::{Entry, Ledger};
+use lockstep_control::ledger::{Entry, JobEvent, Ledger};
 use lockstep_control::log;
 use lockstep_protocol::{Beacon, JobId, JobRef};
 use lockstep_store::{Error, Owned, Result, Store};
@@ -71,6 +71,9 @@ fn author(path: &str) -> Option<JobRef> {
 fn is_accepted(store: &Store, ledger: &Ledger) -> Result<bool> {
     let last = ledger.length - 1;
     let entries = log::decode(last, &store.get(&log::path(last))?).unwrap_or_default();
-    Ok(matches!(entries[..], [Entry::Adopted { .. } | Entry::Relocated { .. }, ..])
+    let is_a_hold =
+        matches!(&entries[..], [Entry::Job { events, .. }, ..] if matches!(events[..], [JobEvent::Held(_)]));
+    Ok(is_a_hold
+        || matches!(entries[..], [Entry::Adopted { .. } | Entry::Relocated { .. }, ..])
         || lockstep_migrate::is_due(store)?)
 }

@@ -52,8 +52,8 @@ pub(crate) enum Question {
 }
 
 /// Gives the finding as the outcome of a machine's operation.
-pub(crate) fn ask(question: Question) -> Outcome {
-    match examine(&question) {
+pub(crate) fn ask(question: Question, store_url: &str) -> Outcome {
+    match examine(&question, store_url) {
         Finding::Listed { listing, pinned } => Ok(Answer::Input { listing: listing.into(), pinned }),
         Finding::Found(files) => Ok(Answer::Objects(files)),
         Finding::Unchanged => Ok(Answer::Done),
@@ -66,7 +66,8 @@ pub(crate) fn ask(question: Question) -> Outcome {
     }
 }
 
-pub(crate) fn examine(question: &Question) -> Finding {
+/// Lockstep's own files are looked for in the store at `store_url`.
+pub(crate) fn examine(question: &Question, store_url: &str) -> Finding {
     let mut command = own_program::command();
     command.arg("inspect");
     let encoded = channel::encode(question);
@@ -78,7 +79,7 @@ pub(crate) fn examine(question: &Question) -> Finding {
     let timeout = began.filter(|_| !matches!(question, Question::Find { .. }));
     let timeout = timeout.map_or(Duration::ZERO, |began| LONGEST_TIMEOUT.min(began.elapsed()));
     let limits = Limits::usual(began.is_none() && !matches!(question, Question::Find { .. }));
-    let finding = watch::run(command, channel::encode(&(question, timeout)), limits);
+    let finding = watch::run(command, channel::encode(&(question, timeout, store_url)), limits);
     if let Ok(Finding::Unavailable(_)) | Err(Fault::Passing(_)) = finding {
         let now = Instant::now();
         OUTAGES.lock().push(Outage { question: encoded, began: began.unwrap_or(now), last_tried: now });
@@ -103,7 +104,8 @@ pub fn inspect() -> io::Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     // If the machine runs out of memory, let it be this process that goes.
     let _not_allowed = fs::write("/proc/self/oom_score_adj", "1000");
-    let (question, timeout): (Question, Duration) = channel::receive(io::stdin())?;
+    let (question, timeout, store_url): (Question, Duration, String) = channel::receive(io::stdin())?;
+    lockstep_store::own_files::set_store(&store_url);
     let tell = |report| channel::send(io::stdout().lock(), &report);
     lockstep_store::start_thread("report", move || {
         while tell(Report::Read(input_bytes_read())).is_ok() {

@@ -147,6 +147,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             job.attempts.push(attempt);
         }
         JobEvent::Recounted | JobEvent::Safeguarded(_) | JobEvent::Waited(_) => {}
+        JobEvent::Held(doubt) => return Err(format!("a job that has its listing is held, since {doubt}")),
         JobEvent::Requeued => {
             ensure!(world.scenario.theme == Theme::Upgrade, "a job is queued again without an upgrade");
             let last = job

@@ -1,4 +1,4 @@
-//! Requests about a job that an adopted or migrated store holds.
+//! Requests about a job that an adopted or migrated store holds, or whose input is in doubt.
 //!
 //! Invariant: nothing is done to a held job's output or claim while another cluster may be running the job.
 
@@ -73,14 +73,11 @@ pub(super) fn shown(record: &JobRecord, status: JobStatus) -> JobStatus {
     if !record.is_held {
         return status;
     }
-    let cause = match record
-        .legacy
-        .as_ref()
-        .and_then(|legacy| legacy.doubt.as_ref())
-        .filter(|_| !record.is_resumed)
-    {
-        Some(doubt) => format!("{doubt}; if it should run all the same"),
-        None => "this store is an adopted copy; once the original cluster has stopped".to_owned(),
+    let of_migration = record.legacy.as_ref().and_then(|it| it.doubt.as_ref()).filter(|_| !record.is_resumed);
+    let cause = match (&record.doubt, of_migration) {
+        (Some(doubt), _) => format!("{doubt}; to compute the answer for the present files"),
+        (None, Some(doubt)) => format!("{doubt}; if it should run all the same"),
+        (None, None) => "this store is an adopted copy; once the original cluster has stopped".to_owned(),
     };
     let reason = format!("it is held because {cause}, run `lockstep resume {}`, or cancel it", record.id);
     JobStatus { state: JobState::Paused, reason: Some(reason), ..status }

@@ -92,7 +92,7 @@ impl LiveAttempt {
             folder: record.folder(),
             listing: start.listing.clone(),
             prepared: start.prepared,
-            staging: Output::of(record).staging_place(record.key),
+            staging: Output::staging_of(record),
             partitions: start.partitions,
             failure_timeout: config.failure_timeout,
         };

@@ -139,6 +139,7 @@ impl Diagnosis {
                     meter.obstruct(relisting.obstacle());
                     return Health::Failing("the job's list of input files is being made again".to_owned());
                 }
+                Some(Err(lockstep_store::Error::Changed(doubt))) => return Health::Unproven(doubt.clone()),
                 Some(Err(error)) => return Health::Hopeless(error.to_string()),
                 Some(Ok(true)) => lack_listing.clear(),
                 Some(Ok(false)) => {}

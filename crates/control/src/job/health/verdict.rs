@@ -16,6 +16,8 @@ pub(crate) enum Health {
     Over(String),
     /// The job must fail.
     Hopeless(String),
+    /// The job must be [held](crate::ledger::JobEvent::Held).
+    Unproven(String),
 }
 
 /// Members that are to leave by a move.

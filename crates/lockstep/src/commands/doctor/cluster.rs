@@ -111,7 +111,7 @@ fn await_workers(client: &mut Client, url: &str) -> Result<ClusterStatus> {
 fn spec(args: &DoctorArgs, id: &JobId, time_limit: Duration) -> JobSpec {
     let input = InputSpec::default();
     // Publishing an empty output tries the store's create-only copy. It goes with the job's folder.
-    let output = format!("{}/{}/trials/output", args.store.url.trim_end_matches('/'), id.folder());
+    let output = lockstep_store::own_files::name(&format!("{}/trials/output", id.folder()));
     JobSpec {
         workers: args.workers,
         // Those that are there can be checked, even if some are missing.
