@@ -154,21 +154,23 @@ fn no_job_is_confirmed_behind_a_hole() {
     assert!(log_of(&world) == harmed, "the job was logged");
 }
 
-/// See journal/bugs/job-is-confirmed-behind-a-hole.md.
+/// The manual says that the leader of a long log takes jobs in until its next check, and that they come back with the entry.
 #[test]
-#[should_panic(expected = "the job was logged")]
-fn no_job_is_confirmed_behind_a_hole_in_a_long_log() {
+fn a_job_behind_a_hole_in_a_long_log_is_back_once_the_entry_is() {
     let mut world = with_finished_job();
     while length(&world) <= 1000 {
         let name = format!("job-{}", length(&world));
         world.submit(&name, spec(&name, 2));
         world.ask(Request::Cancel(id(&name).into()));
     }
-    world.storage.objects.remove(&url(1));
-    let harmed = log_of(&world);
-    world.send_submission("later", spec("later", 1));
-    world.run(SECOND);
-    assert!(log_of(&world) == harmed, "the job was logged");
+    let entry = world.storage.objects.remove(&url(1)).unwrap();
+    world.submit("later", spec("later", 1));
+    world.run(30 * SECOND);
+    assert!(world.exits[&0].contains(&format!("{} is missing", url(1))), "{:?}", world.exits);
+    world.storage.objects.insert(url(1), entry);
+    world.add_coordinator();
+    world.run(60 * SECOND);
+    assert_eq!(world.status_of("later").state, Running);
 }
 
 #[test]
