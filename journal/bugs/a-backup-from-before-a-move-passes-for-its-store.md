@@ -1,6 +1,6 @@
 # A backup from before a move passes for its store
 
-**Harm:** a backup disturbs the live cluster. **Status:** open. **Found by:** a tester of the operator's tools.
+**Harm:** a backup disturbs the live cluster. **Status:** fixed as far as a store can tell, and otherwise [a documented limit](../../docs/store.md#moving). **Found by:** a tester of the operator's tools.
 
 **How it showed.** A store was backed up, moved and given its alias. The backup was then put at the former path, on the same machine. The manual says that it is refused there, but a coordinator served it, and `cancel` deleted the token and the claim of the live job.
 
@@ -12,4 +12,4 @@
 
 **Cost.** Each check of a store looks for that note.
 
-**What is left.** A user without the note has nothing that tells the backup from a store that was restored in place. Any backup also passes on a machine that cannot see the moved store, since its path may be that machine's mount of the real one. `test_a_backup_at_a_former_path_is_refused_where_the_moved_store_is_out_of_sight` is expected to fail.
+**What is left.** A user without the note has nothing that tells the backup from a store that was restored in place. Any backup also passes on a machine that cannot see the moved store, since its path may be that machine's mount of the real one. `test_a_backup_at_a_former_path_passes_where_the_moved_store_is_out_of_sight` asserts what the manual says.

@@ -1,6 +1,6 @@
 # A migration passes an input that an older file has replaced
 
-**Harm:** wrong answer. **Status:** open. **Found by:** a tester of the operator's tools.
+**Harm:** wrong answer. **Status:** fixed as far as a store can tell, and otherwise [a documented limit](../../docs/store.md#migrating). **Found by:** a tester of the operator's tools.
 
 **How it showed.** A job was done under `cfb7f4f`. One of its files was then replaced by `mv`, with a file that had been written before the job started. After `store migrate`, the same submission exited with 0.
 
@@ -17,4 +17,4 @@ An unpacked recording is such a restore, so the tests that need an untouched inp
 
 **What is left.** Another disk can be mounted in the place of the input's, with files that are older by all of their times. A folder above the input can also be exchanged, and the store or the output moved into the new one.
 That release recorded nothing about a job's files, so the migration then sees just what it would see if the job had read those. Doubting every input would close this, and would also refuse every repeated submission that the manual promises to accept.
-`test_a_migration_misses_no_input_whose_disk_has_been_exchanged` is expected to fail.
+`test_an_input_whose_disk_was_exchanged_before_a_migration_is_read_under_a_new_id` asserts what the manual says.

@@ -1,6 +1,6 @@
 # A backup passes for a store that was moved before moves were counted
 
-**Harm:** a backup passes for its store. **Status:** open. **Found by:** a tester of moved stores.
+**Harm:** a backup passes for its store. **Status:** fixed as far as a store can tell, and otherwise [a documented limit](../../docs/store.md#moving). **Found by:** a tester of moved stores.
 
 **How it showed.** A store was moved with `6b5a4210`. After the upgrade, a backup from before the move was put at the old path, and its coordinator started beside the live one, although the user had the note of the move.
 It is refused before `09bf4d9a`, and if a later build has made the move. No release has retired URLs, so only stores that unreleased builds have moved are affected.

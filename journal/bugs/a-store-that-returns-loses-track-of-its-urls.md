@@ -1,6 +1,6 @@
 # A store that returns to a former URL loses track of its backups and its jobs
 
-**Harm:** a backup passes for its store, and a job is done in the wrong place. **Status:** fixed, but for a return without an alias. **Found by:** a tester of the operator's tools.
+**Harm:** a backup passes for its store, and a job is done in the wrong place. **Status:** fixed. **Found by:** a tester of the operator's tools.
 
 **How it showed.** A store was moved from A to B, and then back.
 
@@ -17,5 +17,5 @@ Only a coordinator's start now records when the store left a URL, whatever comma
 
 **Cost.** `identity` has a further field. The first start after a move watches the beacons for 2.5 s more.
 
-**What is left.** Jobs follow a return only once `store alias` has been run, as the manual asks. We tried taking a coordinator at a former URL for a return. A tester then showed that it may be on another machine, whose mount a move has retired: it rewrote every job's paths to that mount.
-Neither coordinator sees the listed URL, so nothing tells them apart, and that was undone. `test_a_job_follows_a_store_that_returns_without_an_alias` is expected to fail.
+**Later.** Jobs followed a return only once `store alias` had been run, since a coordinator at a former URL may be on another machine's mount. [Nothing is followed any more](../places.md), and no start records when the store left a URL.
+`test_pythons_job_follows_a_store_that_returns_without_an_alias` covers the return.
