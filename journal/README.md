@@ -123,6 +123,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [migrations](migrations.md): An old store is converted by appending one object to its log, and real builds of each release wrote the fixtures.
 - [format-5](format-5.md): The next format of the log only adds, and the ledger's snapshot will lie beside the log.
 - [log-integrity](log-integrity.md): The log is a versioned hash chain in CBOR, which coordinators scrub and which clients read when nobody answers.
+- [places](places.md): Lockstep's own files are named by their paths in the store, and no path that a user gave is translated.
 - [pinned-input](pinned-input.md): The submitter lists the input once, and one check without memory refuses a path whose listed disk is missing.
 - [earlier-jobs](earlier-jobs.md): The coordinator compares a finished job's files with fingerprints in the log before any command reports success.
 - [output-commit](output-commit.md): The output is published only by create-only copies from staging, which is deleted before the job ends.

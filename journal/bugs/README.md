@@ -7,40 +7,31 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 ## Open
 
 - [A reader that renames `_SUCCESS` between two looks of the leader can fail the job](reader-that-acts-between-two-looks-loses-the-answer.md)
-- [An input in the store is not followed when it moves, or is followed to a path that the workers lack](inputs-in-a-store-are-followed-to-the-wrong-place.md)
 - [Three bugs of the leader](three-open-bugs-of-the-leader.md)
 - [A restored store cancels a job whose output has `_SUCCESS`](restored-store-cancels-a-finished-job.md)
-- [A leader confirmed a job behind a hole in the log](job-is-confirmed-behind-a-hole.md)
 - [A reader that empties a bucket's folder at the marker can get the answer twice, or fail the job](reader-that-empties-a-bucket-at-the-marker.md)
-- [A backup from before a move passes for its store](a-backup-from-before-a-move-passes-for-its-store.md)
-- [A link in an input lends its maker the rights of the cluster](a-link-lends-the-clusters-rights.md)
 - [A crash that is its machine's fault fails a job in its first minute](a-machines-crash-fails-a-young-job.md)
-- [A migration passes an input that an older file has replaced](a-migration-passes-an-input-with-an-older-time.md)
-- [An upgrade fails an open job whose input is away for a moment, or has gained a file](an-upgrade-fails-a-job-whose-input-is-away.md)
 - [A job waited for ever if the folder above its output was deleted, or had been made in a bare mount point](deleted-parent-folder-pauses-the-job.md)
-- [A job that an early release finished after a backup fails or is cancelled in that backup](finished-job-of-an-early-release-has-no-receipt.md)
-- [A launcher can found a second store on a node that lacks the disk](launcher-founds-a-second-store.md)
-- [A coordinator on a new machine accepts a replaced secret that a restore has brought back](new-machine-accepts-a-replaced-secret.md)
 - [An upgrade starts a job over, and two kinds of notice cost a rollback](some-planned-departures-cost-work.md)
 - [A sound machine is moved out if the job's messages fill its link from the first moment](a-full-link-passes-for-a-slow-one.md)
 - [A job that cannot write its output holds up the whole queue](a-job-that-cannot-write-holds-up-the-queue.md)
 - [A job that lacks only scratch space is refused late in its load](a-lack-of-scratch-space-is-noticed-late.md)
 - [A worker that gets no processor time for a failure timeout is taken for lost](a-starved-worker-is-taken-for-lost.md)
-- [An old copy of the input fails a job on a cluster's only machine](an-old-input-fails-a-job-on-the-only-machine.md)
 - [A failed job keeps its `_SUCCESS` while the storage refuses to remove it](failed-job-keeps-a-marker-that-it-may-not-remove.md)
 - [Parts on S3 have no checksum, so a move vouches for another job's output](uploaded-parts-have-no-checksum.md)
-- [The loss of the log's end went unnoticed if the beacons were lost too](lost-end-of-the-log-without-beacons.md)
-- [A client names its files by the leader's mount, which a move has retired](a-client-follows-a-leader-to-a-retired-url.md)
-- [A client translates to a store's former place if the user may not read that](a-client-translates-to-a-place-that-is-locked.md)
-- [A backup passes for a store that was moved before moves were counted](a-move-that-was-not-counted-lets-a-backup-pass.md)
-- [A client on a third mount of an earlier release's store names its files by the leader's alias](a-third-mount-of-an-earlier-releases-store.md)
-- [A client on the leader's mount keeps its paths, so they depend on who leads](a-client-on-the-leaders-mount-keeps-its-paths.md)
 - [After a restore, one job's output can pass for another's](a-restore-makes-two-outputs-look-alike.md)
-- [A client on another mount takes an unchanged input for changed](an-input-on-another-mount-passes-for-changed.md)
 - [A worker that is too small for a job keeps it trying a checkpoint](a-small-worker-vouches-for-a-checkpoint.md)
 
 ## Documented limits
 
+- [An old copy of the input fails a job on a cluster's only machine](an-old-input-fails-a-job-on-the-only-machine.md)
+- [A coordinator on a new machine accepts a replaced secret that a restore has brought back](new-machine-accepts-a-replaced-secret.md)
+- [The loss of the log's end went unnoticed if the beacons were lost too](lost-end-of-the-log-without-beacons.md)
+- [A leader confirmed a job behind a hole in the log](job-is-confirmed-behind-a-hole.md)
+- [A backup passes for a store that was moved before moves were counted](a-move-that-was-not-counted-lets-a-backup-pass.md)
+- [A backup from before a move passes for its store](a-backup-from-before-a-move-passes-for-its-store.md)
+- [A job that an early release finished after a backup fails or is cancelled in that backup](finished-job-of-an-early-release-has-no-receipt.md)
+- [A migration passes an input that an older file has replaced](a-migration-passes-an-input-with-an-older-time.md)
 - [A lost reply from S3 leaves an incomplete upload](a-lost-reply-leaves-an-incomplete-upload.md)
 - [An incomplete input gives a finished job](incomplete-input-gives-a-done-job.md)
 - [Damage to a file without checksums gives another graph](damage-without-a-checksum-gives-another-graph.md)
@@ -52,6 +43,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Lost data
 
+- [A launcher can found a second store on a node that lacks the disk](launcher-founds-a-second-store.md)
 - [The first row of an output passes for a header](the-first-row-of-an-output-passes-for-a-header.md)
 - [A coordinator that starts while its store's disk is away uses the folder under it, unless `/etc/fstab` lists the disk](unlisted-disk-of-a-store-is-not-missed.md)
 - [A line of `/etc/fstab` guards nothing if it names its point through a link on an unrelated network mount](fstab-link-on-another-mount-is-overlooked.md)
@@ -490,6 +482,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Security
 
+- [A link in an input lends its maker the rights of the cluster](a-link-lends-the-clusters-rights.md)
 - [A link in an input folder showed the first line of a private file on the API](a-link-in-the-input-shows-private-files.md)
 - [A compressed header of 1 KB stopped every coordinator from answering](a-long-header-wedges-every-coordinator.md)
 - [Another user could read or replace a job's staged parts](another-user-forges-an-output.md)
@@ -512,6 +505,8 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Hangs
 
+- [A client on a third mount of an earlier release's store names its files by the leader's alias](a-third-mount-of-an-earlier-releases-store.md)
+- [A client names its files by the leader's mount, which a move has retired](a-client-follows-a-leader-to-a-retired-url.md)
 - [A job stayed paused because it evicted four workers for broken links where three would do](greedy-evictions-leave-too-few-workers.md)
 - [Unrelated mounts that came and went kept a job queued](unrelated-mounts-keep-a-job-queued.md)
 - [A job stayed paused for a whole upload to a slow store, although its links worked again](salvage-outlasts-the-outage.md)
@@ -646,6 +641,11 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Other broken promises
 
+- [An upgrade fails an open job whose input is away for a moment, or has gained a file](an-upgrade-fails-a-job-whose-input-is-away.md)
+- [An input in the store is not followed when it moves, or is followed to a path that the workers lack](inputs-in-a-store-are-followed-to-the-wrong-place.md)
+- [A client on another mount takes an unchanged input for changed](an-input-on-another-mount-passes-for-changed.md)
+- [A client on the leader's mount keeps its paths, so they depend on who leads](a-client-on-the-leaders-mount-keeps-its-paths.md)
+- [A client translates to a store's former place if the user may not read that](a-client-translates-to-a-place-that-is-locked.md)
 - [Tables with only one reading were refused](tables-with-one-reading-were-refused.md)
 - [An empty partition of a PySpark frame is called missing](an-empty-partition-of-a-frame-is-called-missing.md)
 - [A glob with a slash and a class between braces is held up by a disk that it cannot reach](intricate-glob-waits-for-an-unrelated-disk.md)
