@@ -7,6 +7,7 @@ use std::collections::HashSet;
 
 use super::metis;
 use crate::file::encoding::Encoding;
+use crate::text::marks::konect_kind;
 
 /// What the file is, and what the user can do about it.
 type Verdict = (&'static str, &'static str);
@@ -47,19 +48,6 @@ const BINARY_ENDINGS: [(&[&str], Verdict); 11] = [
     (&["xls"], ("an Excel workbook", TO_TABLE)),
     (&["pkl", "pickle", "gpickle"], ("a Python pickle", TO_TABLE)),
     (&["db", "sqlite", "duckdb"], ("a database", TO_TABLE)),
-];
-
-const KONECT_WEIGHTS: [&str; 10] = [
-    "unweighted",
-    "positive",
-    "posweighted",
-    "signed",
-    "multisigned",
-    "weighted",
-    "multiweighted",
-    "dynamic",
-    "multiposweighted",
-    "multiunweighted",
 ];
 
 /// `top` is the decompressed start of a file, and `is_whole` says that nothing follows it.
@@ -109,16 +97,6 @@ fn is_lgl(text: &str) -> bool {
         neighbours.extend(own.into_iter().filter(|it| *it != vertex));
     }
     sections_with_rows > 1 && !vertices.is_disjoint(&neighbours)
-}
-
-/// Returns `sym`, `asym` or `bip` if the first line is the one with which KONECT opens its files.
-pub(super) fn konect_kind(top: &[u8]) -> Option<&str> {
-    let line = top.split(|&byte| byte == b'\n').next()?.strip_prefix(b"%")?;
-    match str::from_utf8(line).ok()?.split_whitespace().collect::<Vec<_>>()[..] {
-        [kind] => Some(kind),
-        [kind, weights] if KONECT_WEIGHTS.contains(&weights) => Some(kind),
-        _ => None,
-    }
 }
 
 fn binary_format(top: &[u8], extension: &str) -> Option<Verdict> {

@@ -5,13 +5,11 @@
 //! settles nothing. The verdict depends only on those bytes and the file's name, so all splits of a file agree on it.
 
 mod foreign;
-pub(crate) mod marks;
 mod metis;
 
 use std::io::Read;
 
 use lockstep_protocol::InputSpec;
-pub(crate) use marks::marked_by;
 
 use crate::file::decoders::{GzipMembers, zstd_context};
 use crate::file::encoding::Encoding;
@@ -22,6 +20,7 @@ use crate::text::BYTE_ORDER_MARK;
 use crate::text::declared::Declared;
 use crate::text::declared::dimacs::has_problem_line;
 use crate::text::declared::matrix_market::has_banner;
+use crate::text::marks::konect_kind;
 use crate::{Error, Result};
 
 /// Every reader of a file judges it anew, and holds this much twice, as it is stored and decoded.
@@ -55,7 +54,7 @@ impl Format {
         Ok(match Declared::from_name(&file.object.path) {
             // A file with such a name is held to that format even if its start is damaged.
             Some(declared) => Format::Declared(declared),
-            _ if foreign::konect_kind(text) == Some("sym") => Format::UndirectedRows,
+            _ if konect_kind(text) == Some("sym") => Format::UndirectedRows,
             _ => Format::Rows,
         })
     }

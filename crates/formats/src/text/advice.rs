@@ -11,8 +11,8 @@ use super::fields::is_list;
 use super::grammar::parse_id;
 use super::lines::Lines;
 use super::problem::{LineProblem, excerpt};
-use super::syntax::is_cut_in_brackets;
 use super::top;
+use super::top::syntax::is_cut_in_brackets;
 use crate::reader::batch::Rows;
 use crate::reader::columns::{Request, Table};
 

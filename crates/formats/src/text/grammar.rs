@@ -3,10 +3,11 @@
 use std::cell::Cell;
 use std::ops::RangeInclusive;
 
-use super::comments::{check_no_mark, reorders_columns};
 use super::fields::{Dialect, Field, as_text, is_list, is_null};
+use super::marks::check_no_mark;
 use super::numbers::{id_with_exponent, id_with_point, is_short};
 use super::problem::{BadLine, LineProblem, MAX_LINE_BYTES, excerpt};
+use super::top::comments::reorders_columns;
 use crate::reader::batch::{Rows, Weights, check_weight};
 use crate::reader::columns::{Columns, Request, Table};
 

@@ -4,20 +4,18 @@
 //! a header, so all agree on where the rows begin and what their columns are.
 
 mod advice;
-mod comments;
 pub(crate) mod declared;
 mod fastest;
 mod fields;
-mod first_row;
 mod grammar;
 mod lines;
+pub(crate) mod marks;
 mod numbers;
 mod portable;
 mod problem;
 mod short_ids;
 mod stream;
 mod strings;
-mod syntax;
 mod tables;
 mod top;
 

@@ -8,9 +8,9 @@
 use super::problem::DeclaredProblem;
 use super::syntax::{Entry, Sizes, Syntax, Wanted, skip_lines_while, whole_number, words};
 use crate::reader::batch::Weights;
-use crate::recognise::marks::is_banner;
 use crate::text::grammar::parse_weight;
 use crate::text::lines::{Lines, Stop};
+use crate::text::marks::is_banner;
 use crate::text::portable::number;
 use crate::text::problem::LineProblem;
 

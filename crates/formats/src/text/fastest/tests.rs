@@ -10,7 +10,8 @@ use super::*;
 use crate::reader::batch::{BATCH_ROWS, Batch, Content, Weights};
 use crate::reader::columns::{Request, Table};
 use crate::text::grammar::parse_each_line;
-use crate::text::top::FirstLine;
+use crate::text::lines::Lines;
+use crate::text::top;
 
 /// Bytes that mean something in a line, the digits' neighbours, and a digit with its top bit set.
 const DISTURBANCES: &[u8] = b"09 \t,;\r\n.-e#\"/:\0\xb1";
@@ -44,13 +45,10 @@ fn grammars(delimiter: &str) -> Vec<Grammar> {
     for first_line in ["1 2 3", "src dst", "src dst weight", "src dst weight seen", "weight dst id src"] {
         for weights in [Weights::Ignored, Weights::Any, Weights::NonNegative] {
             let request = &Request::new(Table::Edges, &InputSpec::default(), weights, None);
-            let line = first_line.replace(' ', delimiter);
-            grammars.push(
-                FirstLine { line: line.as_bytes(), below: b"", url: "edges", request }
-                    .grammar(&Default::default())
-                    .unwrap()
-                    .0,
-            );
+            let row = vec!["7"; first_line.split(' ').count()].join(" ");
+            let text = format!("{first_line}\n{row}\n").replace(' ', delimiter);
+            let grammar = top::read(&mut Lines::of(text.as_bytes()), u64::MAX, "edges", request);
+            grammars.push(grammar.ok().flatten().unwrap());
         }
     }
     grammars

@@ -26,7 +26,7 @@ pub(super) fn has_a_rarer_delimiter(lines: &[String], delimiter: char) -> bool {
 }
 
 /// Whether a cell has one half of a pair of brackets, and so was cut out of something larger.
-pub(super) fn is_cut_in_brackets(cell: &str) -> bool {
+pub(in crate::text) fn is_cut_in_brackets(cell: &str) -> bool {
     BRACKETS.iter().any(|&(open, close)| cell.matches(open).count() != cell.matches(close).count())
 }
 

@@ -7,9 +7,9 @@
 
 use std::net::IpAddr;
 
-use super::fields::could_be_header;
-use super::numbers::{id_with_exponent, id_with_point};
 use crate::reader::names;
+use crate::text::fields::could_be_header;
+use crate::text::numbers::{id_with_exponent, id_with_point};
 
 const DOMAINS: [&str; 5] = ["com", "org", "net", "edu", "gov"];
 

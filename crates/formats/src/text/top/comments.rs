@@ -3,11 +3,10 @@
 
 use std::collections::VecDeque;
 
-use super::fields::{Dialect, could_be_header};
-use super::problem::{LineProblem, excerpt};
 use crate::reader::columns::{Request, Table};
 use crate::reader::names;
-use crate::recognise;
+use crate::text::fields::{Dialect, could_be_header};
+use crate::text::problem::{LineProblem, excerpt};
 
 /// A header or a row among the comments would be near their end.
 const MOST_KEPT: usize = 32;
@@ -81,14 +80,9 @@ impl Comments {
     }
 }
 
-pub(super) fn check_no_mark(comment: &[u8], is_undirected: bool) -> Result<(), LineProblem> {
-    recognise::marked_by(comment, is_undirected)
-        .map_or(Ok(()), |what| Err(LineProblem::Mark(excerpt(comment), what)))
-}
-
 /// Whether a comment is a list of columns in another order than that of the `header`, or else than the usual one.
 /// The list may follow a colon. The rows above it have `width` columns.
-pub(super) fn reorders_columns(
+pub(in crate::text) fn reorders_columns(
     comment: &[u8],
     header: Option<&[String]>,
     table: Table,
