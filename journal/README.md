@@ -26,6 +26,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 
 - [parsing](parsing.md): One strict parser defines the text format, and vector parsers either take a line or pass it on to that one.
 - [parquet-encodings](parquet-encodings.md): The library finds and decompresses Parquet's pages, and our own decoders write their values straight into batches.
+- [one-reading](one-reading.md): The listing decides how a table is read, and an input with two readings is refused where it was guessed at.
 - [columns](columns.md): Names choose the columns, and a table that could be read in two ways is refused with the option to pass.
 - [waiting-loops](waiting-loops.md): Each loop that waits or retries in `node`, `executor` and `store`, and what bounds it.
 - [webgraph](webgraph.md): Workers read ranges of a BVGraph through the `webgraph` crate's traits, from marks that the listing holds.

@@ -23,8 +23,7 @@ from those two programs. With `--columns` and `--quotes`, every table is read un
 
 Each file is read by its own header, so the files of a folder may differ in order. The listing reads the first rows of the first
 file with the workers' own reader and keeps that choice, and a worker refuses a file that disagrees with it. That catches a
-file that `split` has cut, in which only the first piece has the header. Looking at every file in the listing would have cost the
-coordinator a request for each.
+file that `split` has cut, in which only the first piece has the header. What takes more than two files to know is [decided by the listing](one-reading.md).
 
 The coordinator does not know whether a program uses weights. The listing therefore records the weight column for any program, and
 an unclear one is refused by the workers of a program that needs it.

@@ -6,7 +6,7 @@
 Under `target,source` every edge was reversed, and under `source,target,timestamp` the times became weights. A table of labels under `value,id` was swapped too.
 Dask writes such a folder with `header_first_partition_only=True`, if a filter has emptied the first partition. The release `eff07101` refused all of these, and a single row below the header still has them refused.
 
-**Cause.** Since [a part without rows agrees with any](part-without-rows-or-weights-failed-its-folder.md), `heads_an_empty_table` in `crates/formats/src/text/top.rs` passed over such a file. That is safe only if the other files name their own columns.
+**Cause.** Since [a part without rows agrees with any](part-without-rows-or-weights-failed-its-folder.md), `heads_an_empty_table` in `crates/formats/src/text/top` passed over such a file. That is safe only if the other files name their own columns.
 
 **Fix.** If a table has a part without a header, every header is checked against that part, with or without rows below it. So all must name the columns in their positional order.
 The two files may go to different workers, so the listing looks for such a part, and records it in the table's schema. What Dask and `split` write under `source,target` is still read.
