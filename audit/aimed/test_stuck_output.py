@@ -6,12 +6,11 @@ from pathlib import Path
 import pytest
 from rig import Rig, succeed, system
 
-# A committed job yields after one minute, and one that lacks workers after two.
+# A job that its output holds up yields after one minute.
 PATIENCE_SECONDS = 150
-KNOWN = pytest.mark.xfail(strict=True, reason="a-job-that-cannot-write-holds-up-the-queue")
 
 
-@pytest.mark.parametrize("fault", ["none", *(pytest.param(it, marks=KNOWN) for it in ["deleted", "full"])])
+@pytest.mark.parametrize("fault", ["none", "deleted", "full"])
 def test_p41_a_job_that_waits_for_its_output_lets_the_next_have_its_workers(rig: Rig, fault: str) -> None:
     Path("monday").mkdir()
     if fault == "full":

@@ -202,6 +202,13 @@ pub struct JobStatus {
     pub checkup: Option<Box<CheckupStatus>>,
 }
 
+impl JobStatus {
+    /// The checkpoint after the last superstep is the start of one that never runs, so it shows as the last.
+    pub fn shown_superstep(&self, checkpoint_superstep: u64) -> u64 {
+        checkpoint_superstep.min(self.last_superstep.unwrap_or(u64::MAX))
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Bottleneck {

@@ -53,7 +53,7 @@ use self::checkpoints::{GarbageCollector, SavedFileCheck};
 pub(crate) use self::context::Context;
 use self::durability::Durability;
 pub(crate) use self::durability::Worth;
-use self::ending::{Ending, Precommit, ReceiptCheck};
+use self::ending::{Blockage, Ending, Precommit, ReceiptCheck};
 use self::health::{Health, Monitor};
 use self::history::HistoryRecorder;
 use self::moves::{Mover, Step};
@@ -99,6 +99,7 @@ pub(crate) struct Job {
     saved_file_check: SavedFileCheck,
     garbage_collector: GarbageCollector,
     precommit: Option<Precommit>,
+    blockage: Blockage,
     ending: Ending,
     receipt_check: ReceiptCheck,
 }
@@ -142,6 +143,7 @@ impl Job {
             saved_file_check: SavedFileCheck::default(),
             garbage_collector: GarbageCollector::default(),
             precommit: None,
+            blockage: Blockage::default(),
             ending: Ending::default(),
             receipt_check: ReceiptCheck::new(io, record, is_inherited),
         }
@@ -348,6 +350,9 @@ impl Job {
         };
         self.attempt.iter().for_each(|attempt| self.meter.show_losses(attempt, context.membership));
         self.meter.show_obstacle(self.precommit.as_ref().and_then(Precommit::obstacle));
+        let (state, reason) = self.meter.state();
+        let is_writing = self.precommit.is_some() && record.paused_for().is_none();
+        self.blockage.observe(reason.filter(|_| is_writing && state == JobState::Paused), context);
         let is_refused = self.precommit.as_mut().is_some_and(Precommit::is_refused_its_output);
         self.receipt_check.overrule(record, is_refused, &mut events, &mut self.meter);
         self.catch_up_on_age(context.membership);
@@ -484,6 +489,7 @@ impl Job {
         self.stall = StallExplainer::default();
         self.saved_file_check = SavedFileCheck::default();
         self.precommit = None;
+        self.blockage.begin_attempt();
     }
 
     fn retire_attempt(&mut self, membership: &Membership) -> Option<LiveAttempt> {
@@ -543,17 +549,20 @@ impl Job {
         self.garbage_collector.step(&self.io, &context.config.store_url, record);
         // A preempted attempt ends once that loses no superstep, or it has long failed to save. Past its last superstep, it finishes instead.
         let preemption = preemption::reason(context.queue_position.release);
-        let stake = || {
+        let stake = |on_workers: Option<u64>| {
             let (exclusions, footprint) = (self.monitor.exclusions(), self.meter.footprint());
             let placer = Placer { record, attempt, exclusions, footprint, context };
-            let saved = attempt.local_superstep().max(record.newest_checkpoint().map(|id| id.superstep));
+            let saved = on_workers.max(record.newest_checkpoint().map(|id| id.superstep));
             placement::stake(&placer, &self.meter, &self.pace, saved)
         };
         let cannot_save = durability.blockers.has_tried_enough(
             preemption.is_some() && attempt.all_compute(),
-            stake,
+            || stake(attempt.local_superstep()),
             context,
         );
+        if let Some(reason) = self.blockage.give_up(|| stake(attempt.protected_superstep()), context) {
+            self.monitor.end_for_reassignment(record, reason);
+        }
         if let Some(reason) = preemption
             && (attempt.has_stopped()
                 || cannot_save
@@ -592,7 +601,9 @@ impl Job {
         if attempt.furthest_phase() >= Phase::Halted && !is_retracted {
             let start = || Precommit::start(context, record);
             let precommit = self.precommit.get_or_insert_with(start);
-            if let ControlFlow::Break(event) = precommit.step(context, record, attempt, &mut self.meter) {
+            if let ControlFlow::Break(event) = precommit.step(context, record, attempt, &mut self.meter)
+                && (event.is_some() || !self.blockage.is_given_up())
+            {
                 return Vec::from_iter(event);
             }
         }
@@ -621,6 +632,7 @@ impl Job {
                     news: &events,
                     is_log_obstructed: log_obstacle.is_some(),
                     monitor: &self.monitor,
+                    blockage: &self.blockage,
                     pace: &self.pace,
                     meter: &mut self.meter,
                     durability: self.durability.as_mut().expect("an active job has that"),

@@ -22,6 +22,7 @@ use lockstep_protocol::{Attempt, CheckpointId, JobState};
 use super::attempt::LiveAttempt;
 use super::context::Context;
 use super::durability::{self, Durability, Resumption};
+use super::ending::Blockage;
 use super::health::Monitor;
 use super::pace::Pace;
 use super::placement::{self, PlacementOutcome, Placer, Replacement};
@@ -60,6 +61,7 @@ pub(super) struct Interrupted<'a> {
     /// Whether the store is failing, so that the entry cannot be logged for now.
     pub is_log_obstructed: bool,
     pub monitor: &'a Monitor,
+    pub blockage: &'a Blockage,
     pub pace: &'a Pace,
     pub meter: &'a mut Meter,
     pub durability: &'a mut Durability,
@@ -79,7 +81,7 @@ enum Cause {
     Shortage(String),
     /// The scheduler has given its workers to another job.
     Preempted,
-    /// It could only try the same workers in vain, while other jobs wait.
+    /// It could only try the same workers or the same output in vain, while other jobs wait.
     Stalled,
 }
 
@@ -178,7 +180,7 @@ impl Succession {
             _ if matches!(context.queue_position.release, Preemption::For(_)) => {
                 return Next::Pause(Cause::Preempted);
             }
-            _ if self.must_back_off(job.monitor, &placer) => {
+            _ if self.must_back_off(job.monitor, &placer) || job.blockage.must_back_off(context) => {
                 return Next::Pause(Cause::Stalled);
             }
             PlacementOutcome::Pause(need) => return Next::Pause(Cause::Shortage(need)),
@@ -275,7 +277,8 @@ impl Succession {
                         .have_lasted(context.io, self.stalled_for().max(STUCK_TIMEOUTS * timeout))
             }
         };
-        let demand = Demand::Workers { may_preempt, is_overdue };
+        let demand =
+            Demand::Workers { may_preempt: may_preempt && job.blockage.may_preempt(context.io), is_overdue };
         let is_stuck = is_overdue && context.io.has_reached(first.since + STUCK_TIMEOUTS * timeout);
         let has_stalled = matches!(cause, Cause::Stalled);
         let (need, yields, demand) = match (cause, context.queue_position.behind.filter(|_| !has_workers)) {

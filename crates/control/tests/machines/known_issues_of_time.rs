@@ -1,8 +1,8 @@
 //! The README's known issues in which a job loses work or waits too long. Each test is expected to fail at its last assertion.
 
 use lockstep_control::GRACE;
+use lockstep_protocol::Build;
 use lockstep_protocol::JobState::Running;
-use lockstep_protocol::{Build, JobSpec, Phase};
 
 use crate::world::*;
 
@@ -55,18 +55,4 @@ fn a_job_resumes_from_its_checkpoint_when_all_processes_are_upgraded() {
     world.add_coordinator_with(|config| config.build = build);
     (0..4).for_each(|_| _ = world.add_worker_with(|config| config.build = build));
     assert_eq!(superstep_after_settling(world), 4, "the job starts over");
-}
-
-/// Members wait like this if the output's folder is deleted or full, or if they may not enter the folders above it.
-#[test]
-#[should_panic(expected = "the queue is held up")]
-fn a_job_that_cannot_write_its_output_lets_an_urgent_one_have_its_workers() {
-    let mut world = World::running(2, spec("out", 2));
-    world.checkpoint(4);
-    for Executor { progress, .. } in world.executors.values_mut() {
-        (progress.phase, progress.waiting_for) = (Phase::Writing, Some("/data cannot be reached".into()));
-    }
-    world.submit("urgent", JobSpec { priority: 1, ..spec("urgent", 2) });
-    world.run(20 * 60 * SECOND);
-    assert_eq!(world.status_of("urgent").state, Running, "the queue is held up");
 }

@@ -1,6 +1,7 @@
 //! The real coordinator and worker machines, in a small world where the test plays the executors.
 
 mod admission;
+mod blocked_outputs;
 mod blockers;
 mod checkpoints;
 mod connections;

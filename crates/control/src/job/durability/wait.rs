@@ -10,7 +10,7 @@ use crate::job::context::Context;
 use crate::ledger::Waited;
 
 #[derive(Default)]
-pub(super) struct Wait {
+pub(in crate::job) struct Wait {
     waited: Duration,
     counted_to: Option<Tick>,
     /// The part that earlier leaders have waited.

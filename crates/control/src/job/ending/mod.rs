@@ -11,6 +11,7 @@
 //! log has recorded it as unsettled. It then leaves its claim, which nobody breaks without deleting that staging. Each procedure
 //! may be repeated from its start, which is how a new leader finishes what it finds begun.
 
+mod blockage;
 mod input_check;
 mod precommit;
 mod receipt_check;
@@ -20,6 +21,8 @@ use std::time::Duration;
 use lockstep_protocol::{JobState, abridged};
 use lockstep_store::Error;
 
+pub(super) use self::blockage::Blockage;
+use self::blockage::{YIELD_TIMEOUT, is_in_the_way};
 pub(super) use self::precommit::Precommit;
 pub(super) use self::receipt_check::ReceiptCheck;
 use super::status::Meter;
@@ -35,16 +38,12 @@ use crate::output::retraction::{self, RetractionCause};
 use crate::output::settlement::Settlement;
 use crate::output::tenure::{MOST_COMMITS, Tenure};
 use crate::output::{commit, late_files};
-use crate::scheduler::Preemption;
 
 /// How long a job that has nothing to publish waits for its output's store. It then ends unsettled.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(75);
 
 /// How long a committed job tries to clean up while its storage refuses that.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(20);
-
-/// How long a committed job keeps its workers from other jobs while its output holds it up.
-const YIELD_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Coordinators take turns at a job that is refused, so the log learns in such steps how long that has lasted.
 const LOGGED_REFUSAL_STEP: Duration = Duration::from_secs(10);
@@ -153,9 +152,9 @@ impl Ending {
         meter.obstruct(publication.obstacle());
         let since = *self.committed_since.get_or_insert(io.now());
         events.unwrap_or_else(|| {
-            let is_in_the_way =
-                context.queue_position.release != Preemption::No && !record.members().is_empty();
-            let yields = is_in_the_way && io.has_reached(since + YIELD_TIMEOUT);
+            let yields = is_in_the_way(context)
+                && !record.members().is_empty()
+                && io.has_reached(since + YIELD_TIMEOUT);
             Vec::from_iter(yields.then_some(JobEvent::Yielded).or_else(|| self.news_of_refusals(waited)))
         })
     }

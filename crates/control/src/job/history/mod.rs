@@ -174,7 +174,7 @@ impl HistoryRecorder {
             kind: EventKind::Checkpoint,
             at_seconds: record.tally.status.seconds.total,
             attempt: record.shown_attempt(attempt),
-            superstep,
+            superstep: record.tally.status.shown_superstep(superstep),
             ..HistoryEvent::default()
         });
         let attempt = (logged.plan.attempt, record.shown_attempt(logged.plan.attempt));
@@ -186,7 +186,9 @@ impl HistoryRecorder {
             superstep: moved_at.or(rolled_back_from).unwrap_or(logged.superstep_before),
             state: None,
             reason: logged.reason.clone(),
-            to_superstep: moved_at.is_none().then(|| logged.plan.first_superstep()),
+            to_superstep: moved_at
+                .is_none()
+                .then(|| record.tally.status.shown_superstep(logged.plan.first_superstep())),
             lost: logged.lost.clone(),
         });
         // A rollback or a move begins its attempt, so it comes before that attempt's checkpoints, and after any others.

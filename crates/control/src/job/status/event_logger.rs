@@ -44,7 +44,7 @@ impl EventLogger {
         let Some(logged) = &record.attempt else { return };
         self.next_checkpoint_line = Tick::default();
         let (attempt, workers) = (record.shown_attempt(logged.plan.attempt).0, logged.members.len());
-        let restored = logged.plan.first_superstep();
+        let restored = record.tally.status.shown_superstep(logged.plan.first_superstep());
         if let (Some(superstep), Some(reason)) = (record.moved_at(), &logged.reason) {
             return tracing::info!(
                 event = "move",

@@ -142,8 +142,8 @@ impl Meter {
         let is_rollback = status.attempt < shown;
         if is_rollback {
             status.attempt = shown;
-            let reached =
-                std::mem::replace(&mut status.superstep, logged.plan.first_superstep()).max(status.superstep);
+            let resumed = status.shown_superstep(logged.plan.first_superstep());
+            let reached = std::mem::replace(&mut status.superstep, resumed).max(resumed);
             status.supersteps_redone += reached - status.superstep;
             self.superstep_at_rollback = Some(reached);
         }
@@ -206,7 +206,7 @@ impl Meter {
         }
         // The members may have taken a checkpoint beyond the superstep that they last reported. A paused job stands still.
         if let Some(superstep) = attempt.local_superstep().filter(|_| !is_halted) {
-            status.superstep = status.superstep.max(shown(superstep, status));
+            status.superstep = status.superstep.max(status.shown_superstep(superstep));
         }
         if status.superstep != self.last_mark.0 {
             let computed = Duration::from_secs_f64((status.seconds.compute - self.last_mark.1).max(0.0));
@@ -217,10 +217,11 @@ impl Meter {
             (Some(attempt.routes().exchange()), attempt.routes().rows() as u32);
         self.tally.has_local_checkpoints |= attempt.local_superstep().is_some();
         // A member that was out of reach at the halt may yet complete a later checkpoint, which shows once the job resumes.
-        let update = |before: Option<u64>, newest: Option<u64>| match newest.map(|it| shown(it, status)) {
-            newest if is_void && newest > self.halted_superstep => before,
-            newest => newest,
-        };
+        let update =
+            |before: Option<u64>, newest: Option<u64>| match newest.map(|it| status.shown_superstep(it)) {
+                newest if is_void && newest > self.halted_superstep => before,
+                newest => newest,
+            };
         (status.checkpoint_superstep, status.peer_checkpoint_superstep) = (
             update(status.checkpoint_superstep, record.newest_checkpoint().map(|id| id.superstep)),
             update(None, attempt.protected_superstep()),
@@ -506,11 +507,6 @@ impl Meter {
         };
         since_barrier.into_iter().chain([counter]).for_each(|it| *it += time.as_secs_f64());
     }
-}
-
-/// The checkpoint after the last superstep is the start of one that never runs, so it shows as the last.
-fn shown(checkpoint_superstep: u64, status: &JobStatus) -> u64 {
-    checkpoint_superstep.min(status.last_superstep.unwrap_or(u64::MAX))
 }
 
 /// Shows what the members of an attempt have said of its result, now that all have written their parts.
