@@ -36,6 +36,7 @@ pub mod outputs;
 pub mod own_files;
 mod owned;
 mod pace;
+mod staged_names;
 mod store;
 mod threads;
 pub mod unserved;

@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::backend::STAGING_SENTINEL;
 pub use crate::claims::{CLAIM_PREFIX, STAGING_PREFIX, claims_folder, is_claims_folder};
+pub use crate::staged_names::{is_upload_record, published_name};
 use crate::{Error, Result, Store, calls, real_url, split_url};
 
 /// The empty file that is published last.
@@ -57,11 +58,6 @@ fn has_sentinel(staging: &Store) -> Result<bool> {
         Err(Error::NotFound(_)) => Ok(false),
         found => found.map(|_| true),
     }
-}
-
-/// Whether what lies at a path that [`Store::stage`] gave is only the record of an upload, with a size of its own.
-pub fn is_upload_record(path: &str) -> bool {
-    crate::bucket::is_record(path)
 }
 
 /// Whether this [origin](Store::origin) proves that this process has written its object. That of a file on a disk never does.

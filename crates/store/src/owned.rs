@@ -113,6 +113,7 @@ impl Owned {
                 ".result.lockstep/staging-%/trial-%/result/copy",
                 ".result.lockstep/staging-%/open",
                 ".result.lockstep/staging-%/#-#-#/part-*",
+                ".result.lockstep/staging-%/#-#-#/begun.lockstep-upload-%",
                 ".result.lockstep/staging-%/#-#-#/%/lockstep-uploads/begun-%%",
                 ".result.lockstep/staging-%/#-#-#/%/lockstep-uploads/part-*",
             ],

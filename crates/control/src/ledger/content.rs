@@ -1,5 +1,6 @@
 //! What the parts of a finished output hold. Unlike their versions, that is the same for a copy.
 
+use lockstep_store::outputs::published_name;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::entry::{Commit, Fingerprint};
@@ -20,11 +21,10 @@ impl Content {
         }
     }
 
-    /// Returns the fingerprint of one number for each file, such as its size. Only the last name of a path counts.
+    /// Returns the fingerprint of one number for each file, such as its size. A staged file counts by its published name.
     pub fn digest<'a>(files: impl IntoIterator<Item = (&'a str, u64)>) -> Fingerprint {
         files.into_iter().fold(Fingerprint::default(), |others, (path, fact)| {
-            let name = path.rsplit_once('/').map_or(path, |(_, name)| name);
-            let digest = others.digest.wrapping_add(xxh3_64_with_seed(name.as_bytes(), fact));
+            let digest = others.digest.wrapping_add(xxh3_64_with_seed(published_name(path).as_bytes(), fact));
             Fingerprint { files: others.files + 1, digest }
         })
     }

@@ -53,7 +53,9 @@ mod uploads;
 use std::iter::successors;
 
 use lockstep_protocol::{JobKey, SubmissionKey};
-use lockstep_store::outputs::{self, CLAIM_PREFIX, MOST_NAMES, STAGING_PREFIX, SUCCESS, claims_folder};
+use lockstep_store::outputs::{
+    self, CLAIM_PREFIX, MOST_NAMES, STAGING_PREFIX, SUCCESS, claims_folder, published_name,
+};
 use lockstep_store::{Error, Object, Place, own_files, split_url};
 
 use crate::io::{Io, Remote};
@@ -165,6 +167,13 @@ impl Output {
     }
 
     async fn is_claimed_by(&self, io: &Io, key: JobKey) -> Result<bool, Error> {
+        // A bucket would list all staged parts too. A mount may remember that a name was missing until its folder is listed.
+        if !self.is_on_a_disk() {
+            return match self.parent(io).head(&self.claim(key)).await {
+                Err(Error::NotFound(_)) => Ok(false),
+                found => found.map(|_| true),
+            };
+        }
         Ok(keys(&self.companions(io).await?, CLAIM_PREFIX).contains(&key))
     }
 
@@ -252,11 +261,6 @@ impl Output {
             self.url
         ))
     }
-}
-
-/// The name that a staged file has once it is published.
-fn published_name(staged: &str) -> &str {
-    staged.rsplit_once('/').map_or(staged, |(_, name)| name)
 }
 
 /// The keys of the jobs that have a claim or a staging folder among `names`, as `prefix` says.

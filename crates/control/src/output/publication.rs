@@ -10,7 +10,8 @@
 //! race. The folder is listed between the steps, which stops a job of another format, and
 //! the parts are verified only if the folder holds all of them as they were written, and no other visible file.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use lockstep_protocol::OutputFormat::{self, Csv, Parquet, Tsv};
@@ -26,7 +27,7 @@ use super::retry::{LISTING_LAG, LOSS_TIMEOUT, MOST_COPIES_AT_ONCE, TIMEOUT, is_r
 use super::tenure::Tenure;
 use super::{Output, published_name, receipt};
 use crate::fingerprint;
-use crate::io::{Io, Pending, Streak};
+use crate::io::{Answer, Io, Pending, Streak};
 use crate::ledger::{Commit, Fingerprint, JobEvent};
 
 /// More would share a slow disk so thinly that it would seem not to answer.
@@ -79,6 +80,8 @@ pub(crate) struct Publication<'a> {
     /// The path of `_SUCCESS`.
     marker: String,
     escape: Escape,
+    /// By path, the version that a bucket has told of each copy that it has made or recognised.
+    versions: RefCell<BTreeMap<String, String>>,
 }
 
 impl<'a> Publication<'a> {
@@ -91,7 +94,8 @@ impl<'a> Publication<'a> {
         };
         let mut parts = Vec::from_iter(commit.parts.iter().map(copy));
         parts.sort_by(|a, b| a.to.cmp(&b.to));
-        Publication { io, tenure, commit, output, staging, parts, marker: output.path_of(SUCCESS), escape }
+        let (marker, versions) = (output.path_of(SUCCESS), RefCell::default());
+        Publication { io, tenure, commit, output, staging, parts, marker, escape, versions }
     }
 
     /// Publishes the parts that the output lacks, and verifies all of them. Returns their fingerprint.
@@ -126,7 +130,7 @@ impl<'a> Publication<'a> {
             }
             retries.after(&error).await;
             self.copy_all(first).await?;
-            self.copy_all(others).await?;
+            self.copy_all(others.iter().filter(is_lacking)).await?;
         }
     }
 
@@ -249,13 +253,23 @@ impl<'a> Publication<'a> {
     }
 
     /// A link shares its source's version. A copy in a bucket need not, but nothing there is changed in place, so it is
-    /// sound if its source still is, and if publishing it again finds that it has not been replaced. Returns a part that
-    /// has vanished before it could be checked.
+    /// sound if its source still is, and if it has not been replaced. Only a part that is listed with another version than its
+    /// publication has told is published again, to find that out. Returns a part that has vanished before it could be checked.
     async fn check_seals(&self, published: &Listing) -> Result<Option<&Copy<'a>>, Setback> {
         let mut staged = Listing::new();
         if !self.output.is_on_a_disk() {
-            self.copy_all(&self.parts).await?;
-            staged = self.list(&self.staging).await?;
+            let version_of = |copy: &Copy| &published[&copy.to].version;
+            self.copy_all(
+                self.parts.iter().filter(|it| self.versions.borrow().get(&it.to) != Some(version_of(it))),
+            )
+            .await?;
+            if self
+                .parts
+                .iter()
+                .any(|it| it.part.seal.as_ref().is_some_and(|seal| seal.version != *version_of(it)))
+            {
+                staged = self.list(&self.staging).await?;
+            }
         } else if let vanished @ Some(_) = self.read_back(published).await? {
             return Ok(vanished);
         }
@@ -286,7 +300,7 @@ impl<'a> Publication<'a> {
     }
 
     /// A copy that an earlier try or leader made succeeds again, so only a plain success counts.
-    async fn copy_all(&self, copies: &[Copy<'_>]) -> Result<(), Setback> {
+    async fn copy_all<'c>(&self, copies: impl IntoIterator<Item = &'c Copy<'c>>) -> Result<(), Setback> {
         let (mut copies, mut retries) = (Vec::from_iter(copies), self.io.retries());
         let (mut refusals, mut losses) = (Streak::default(), Streak::default());
         loop {
@@ -374,8 +388,12 @@ impl<'a> Publication<'a> {
         let mut in_flight = Vec::from_iter(waiting.by_ref().take(MOST_COPIES_AT_ONCE).map(start));
         let mut failed = Vec::new();
         while let Some((outcome, copy)) = Pending::first_of(&mut in_flight).await {
-            if let Err(error) = outcome {
-                failed.push((copy, error));
+            match outcome {
+                Ok(Answer::Version(Some(version))) => {
+                    _ = self.versions.borrow_mut().insert(copy.to.clone(), version)
+                }
+                Ok(_) => {}
+                Err(error) => failed.push((copy, error)),
             }
             in_flight.extend(waiting.next().map(start));
         }

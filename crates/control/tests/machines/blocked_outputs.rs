@@ -41,6 +41,8 @@ fn a_job_that_cannot_write_its_output_lets_the_next_have_its_workers_and_repeats
         world.run(20 * SECOND);
         assert_eq!(world.status_of("next").state, Running);
         world.assert_job(Paused, 1, "/data is full");
+        world.begins_by_loading = true;
+        world.finish();
         if is_taken_over {
             world.kill_coordinator(0);
             world.add_coordinator();
@@ -48,15 +50,13 @@ fn a_job_that_cannot_write_its_output_lets_the_next_have_its_workers_and_repeats
         if loses_a_worker {
             world.kill_worker(1);
             world.add_worker();
-            world.run(6 * TIMEOUT);
         }
-        for _ in 0..3 {
-            world.finish();
-            world.run(4 * TIMEOUT);
-            assert_eq!(world.status().superstep, LAST_SUPERSTEP);
-        }
-        world.assert_job(Done, 2, "");
-        assert_eq!((world.status().supersteps_redone, world.status_of("next").state), (0, Done));
+        world.run(6 * TIMEOUT);
+        assert_eq!(world.resumed_superstep(), Some(LAST_SUPERSTEP + 1));
+        assert_eq!(world.status().superstep, LAST_SUPERSTEP);
+        world.finish();
+        assert_eq!([world.status().state, world.status_of("next").state], [Done; 2]);
+        assert_eq!(world.status().supersteps_redone, 0);
     }
 }
 

@@ -86,6 +86,47 @@ fn the_commit_waits_for_every_part_and_publishes_the_marker_last_even_if_replies
 }
 
 #[test]
+fn a_part_is_published_once_in_a_bucket_unless_the_listing_has_another_version() {
+    static COPIES: AtomicU64 = AtomicU64::new(0);
+    for is_rewritten in [false, true] {
+        let mut world = just_published("s3://data/out", "part-00001.tsv");
+        world.storage.meddler = Some(|url, call| {
+            COPIES.fetch_add(is_copy_to(url, call, "/out/part-").into(), Relaxed);
+            None
+        });
+        if is_rewritten {
+            world.storage.objects.insert("s3://data/out/part-00001.tsv".into(), "jab".into());
+            world.storage.sources.remove("s3://data/out/part-00001.tsv");
+        }
+        world.wake_coordinator(0);
+        world.run(TIMEOUT);
+        assert_eq!(COPIES.swap(0, Relaxed), u64::from(is_rewritten));
+        assert_eq!(world.status().state, if is_rewritten { Failed } else { Done });
+    }
+}
+
+#[test]
+fn the_record_of_an_upload_is_published_under_its_parts_name_whichever_release_has_committed_it() {
+    for name in ["part-00001.tsv.lockstep-upload-00ff", "00ff/lockstep-uploads/part-00001.tsv"] {
+        let mut world = World::running(2, JobSpec { output: "s3://data/out".into(), ..spec("out", 2) });
+        world.storage.meddler = Some(|url, call| hold_if(is_copy_to(url, call, "/out/")));
+        world.write_part(0);
+        world.write_part_as(1, name, "job".into());
+        world.run(2 * SECOND);
+        world.kill_coordinator(0);
+        world.storage.meddler = None;
+        world.add_coordinator();
+        world.run(3 * TIMEOUT);
+        world.assert_job(Done, 1, "");
+        assert_eq!(world.storage.under("s3://data"), WHOLE_OUTPUT);
+        // The log knows the parts' checksums by their published names.
+        world.storage.sources.clear();
+        let finding = world.ask(Request::CheckOutput(id("job").into()));
+        assert!(matches!(finding, Reply::Checked(Finding::Copied(_))), "{finding:?}");
+    }
+}
+
+#[test]
 fn a_write_that_failed_is_not_taken_for_durable_because_it_shows() {
     let mut world = World::running(2, spec("out", 2));
     world.storage.loses_replies = true;

@@ -40,12 +40,12 @@ use tokio::runtime::Runtime;
 
 use crate::backend::{Backend, Existing, Upload, have_same_bytes};
 use crate::owned::is_stray_among_beacons;
+use crate::staged_names::is_upload_record;
 use crate::url::{Location, Provider, join};
 use crate::{Error, IncompleteUpload, Object, Owned, Result};
 use errors::ignore_absence;
 use hedge::Work;
 use pending::PendingUpload;
-pub(crate) use pending::is_record;
 pub(crate) use remote::is_own_write_id;
 use remote::{Remote, write_id};
 use rewrites::copy_status;
@@ -117,7 +117,7 @@ impl Bucket {
         if self.root.client.s3.is_none() {
             return Ok(());
         }
-        let records = objects.iter().filter(|it| pending::is_record(&it.path));
+        let records = objects.iter().filter(|it| is_upload_record(&it.path));
         let records = stream::iter(records.map(|record| self.remote(&record.path)));
         let abort = async |record: Remote| pending::abort(&record).await;
         runtime()?.block_on(records.try_for_each_concurrent(ABORTS_AT_ONCE, abort))
@@ -240,7 +240,7 @@ impl Backend for Bucket {
 
     fn publish(&self, from: &str, to: &str) -> Result<Option<String>> {
         let (source, target) = (self.remote(from)?, self.remote(to)?);
-        if let Some(s3) = source.client.s3.as_ref().filter(|_| pending::is_record(from)) {
+        if let Some(s3) = source.client.s3.as_ref().filter(|_| is_upload_record(from)) {
             return runtime()?.block_on(pending::publish(s3, &source, &target));
         }
         let unfinished = || Error::unavailable(format!("the server has not finished copying {}", target.url));
@@ -305,7 +305,7 @@ impl Backend for Bucket {
 
     fn origin(&self, path: &str) -> Result<Option<String>> {
         let remote = self.remote(path)?;
-        if pending::is_record(path) {
+        if is_upload_record(path) {
             return runtime()?.block_on(pending::origin(&remote)).map(Some);
         }
         Ok(write_id(&runtime()?.block_on(remote.head())?).map(str::to_owned))

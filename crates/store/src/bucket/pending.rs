@@ -2,12 +2,8 @@
 //! Hadoop's S3A "magic" committer works the same way.
 //!
 //! The upload is begun under the object's final key, where nobody can see it. What lies in the staging folder is
-//! only a small [`Record`], in a folder named [`RECORDS`]:
-//!
-//! ```text
-//! staging/1-1/<tag>/lockstep-uploads/begun-<write id>      written before any data, so that the upload can be aborted
-//! staging/1-1/<tag>/lockstep-uploads/part-00007.parquet    takes its place once all the data is durable
-//! ```
+//! only a small [`Record`]. One is written before any data, so that the upload can be aborted, and another takes its place once
+//! all the data is durable. See [their names](crate::staged_names).
 //!
 //! Invariant: a record is deleted with its folder only after its upload has been completed or aborted. A server
 //! accepts neither kind again, so a process that read the record and then slept has nothing left to publish.
@@ -32,11 +28,9 @@ use super::remote::{Remote, new_write_id, write_id};
 use super::upload_listing;
 use crate::backend::Existing;
 use crate::outputs::WITNESS_PREFIX;
+use crate::staged_names::record_name;
 use crate::url::join;
 use crate::{Error, Result};
-
-/// A record is known by this folder, not by metadata, because a record that was taken for data would be copied.
-const RECORDS: &str = "lockstep-uploads";
 
 /// A server also denies knowing an upload while another request is completing it. So an upload is reported as lost
 /// only if that is still the answer, and the object is still absent, after each of these pauses.
@@ -88,10 +82,6 @@ pub(super) fn tag(upload_id: &str) -> String {
     format!("{:016x}", xxh3_64(upload_id.as_bytes()))
 }
 
-pub(crate) fn is_record(path: &str) -> bool {
-    path.rsplit('/').nth(1) == Some(RECORDS)
-}
-
 /// Returns the write id that the upload whose record is at `place` will have.
 pub(super) async fn origin(place: &Remote) -> Result<String> {
     Ok(Record::read(place).await?.write_id)
@@ -116,9 +106,9 @@ impl PendingUpload {
         }
         let id = new_write_id();
         let multipart = target.begin_upload(&id).await?;
-        let records = join(folder, &format!("{}/{RECORDS}", tag(&multipart.upload().id)));
-        let path = join(&records, name);
-        let (begun, finished) = (remote_at(&format!("{records}/begun-{id}"))?, remote_at(&path)?);
+        let tag = tag(&multipart.upload().id);
+        let [begun, path] = ["begun", name].map(|name| join(folder, &record_name(&tag, name)));
+        let (begun, finished) = (remote_at(&begun)?, remote_at(&path)?);
         // Without metadata, a new leader could not recognise a part that the last one had published.
         let keeps_metadata = async {
             Record::write(&begun, multipart.upload(), &[], 0).await?;

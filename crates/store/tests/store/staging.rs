@@ -3,6 +3,7 @@
 use std::thread;
 use std::time::Duration;
 
+use lockstep_store::outputs::published_name;
 use lockstep_store::{Owned, Result, Store};
 use lockstep_testkit::S3Server;
 
@@ -36,7 +37,7 @@ fn a_staged_object_shows_only_once_published_and_outlives_its_staging(store: &St
         let part = format!("{folder}/part");
         stage(store, "staging/abandoned", &part, b"other");
         let staged = stage(store, "staging/chosen", &part, &content);
-        assert!(staged.starts_with("staging/chosen/") && staged.ends_with("/part"), "{staged}");
+        assert!(staged.starts_with("staging/chosen/") && published_name(&staged) == "part", "{staged}");
         assert!(paths(store, &folder).is_empty());
         store.publish(&staged, &part).unwrap();
         store.delete_folder("staging").unwrap();
@@ -51,6 +52,19 @@ fn only_the_object_that_was_published_may_be_published_again(store: &Store) {
     store.publish(&ours, "out/part").unwrap();
     assert_fails!(store.publish(&theirs, "out/part"), AlreadyExists);
     assert_eq!(store.get("out/part").unwrap(), "ours");
+}
+
+#[test]
+fn staged_uploads_share_their_folder_and_a_publication_tells_the_version_that_is_listed() {
+    let store = bucket();
+    store.put("staging/1/a", "copied".into()).unwrap();
+    for (staged, name) in
+        [("staging/1/a".into(), "out/a"), (stage(&store, "staging/1", "out/b", b"b"), "out/b")]
+    {
+        let versions = [(); 2].map(|()| store.publish(&staged, name).unwrap());
+        assert_eq!(versions, [(); 2].map(|()| store.list("out").unwrap().pop().map(|it| it.version)));
+    }
+    assert!(paths(&store, "staging").iter().all(|path| path.matches('/').count() == 2));
 }
 
 fn deleted_staging_publishes_nothing(store: &Store) {

@@ -116,7 +116,7 @@ fn a_whole_attempt_that_wakes_after_success_touches_neither_that_output_nor_a_la
 #[test]
 fn a_part_that_arrives_after_success_is_not_published() {
     // What arrives late is the record that an upload has begun, its data, or the record that it is whole.
-    side_by_side(["/staging-", "partNumber=", "/lockstep-uploads/part-"], |held| {
+    side_by_side(["/staging-", "partNumber=", ".parquet.lockstep-upload-"], |held| {
         let rig = NetworkRig::start(Bucket, 3);
         rig.hold_writes("w1", held);
         let mut job = rig.submit("job", CHECKSUM, [2, 3], "");
