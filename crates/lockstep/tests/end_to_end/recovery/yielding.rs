@@ -72,3 +72,24 @@ fn an_urgent_job_pauses_a_lesser_one_which_redoes_no_superstep() {
         assert!(lesser.resumed_supersteps()[0] >= before.superstep);
     });
 }
+
+#[test]
+fn a_job_that_cannot_write_its_output_lets_the_next_run_and_resumes_from_its_last_checkpoint() {
+    let mut rig = NetworkRig::start(Bucket, 4);
+    let names = ["w0", "w1", "w2", "w3"];
+    for name in names {
+        rig.store_proxy(name).turn_away(|line| line.starts_with('P') && line.contains("/.out.lockstep/"));
+    }
+    let mut blocked = rig.submit("blocked", CHECKSUM, [3, 4], "");
+    rig.network().set_gate_open(true);
+    let before = blocked.until(|status| status.state == JobState::Paused);
+    let question = format!("{} --input {}", CHECKSUM.0, rig.place.url("edges"));
+    let (id, output, how) = ("next".to_owned(), "other".to_owned(), String::new());
+    Job::submit(&rig.place, Order { id, question, output, workers: 4, min_workers: 4, how }).finish();
+
+    rig.lose_with_disks(&["w1"]);
+    names.into_iter().for_each(|name| rig.store_proxy(name).heal());
+    let report = blocked.finish_with_the_same_rows();
+    assert_eq!((report.supersteps_redone, report.input_bytes_read), (0, before.input_bytes_read));
+    assert!(blocked.resumed_supersteps().iter().all(|&it| it == before.superstep), "{before:?}");
+}

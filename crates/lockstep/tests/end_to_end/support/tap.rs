@@ -141,7 +141,11 @@ impl Tap {
         proxy.swallow_replies(usize::MAX, move |line| {
             // In staging each try has a name of its own, but for the part's number.
             let write = match line.split_once(STAGING) {
-                Some((_, name)) => STAGING.to_owned() + name.split_once("/part-").unwrap_or_default().1,
+                Some((_, name)) => {
+                    let (_, part) = name.split_once("/part-").unwrap_or_default();
+                    STAGING.to_owned()
+                        + part.split_once(".lockstep-upload-").map_or(part, |(part, _tag)| part)
+                }
                 None => line.to_owned(),
             };
             let is_completion = line.starts_with("POST") && line.contains("uploadId=");
