@@ -16,7 +16,7 @@ use lockstep_store::{Error, Object};
 use super::proof::{Listing, by_path, is_copy_of, unless_vanished};
 use super::publication::{Escape, Publication, Setback, published};
 use super::published_name;
-use super::retry::{LISTING_LAG, outlast};
+use super::retry::{LISTING_LAG, LOSS_TIMEOUT, outlast};
 use super::tenure::Tenure;
 use crate::io::{Io, Streak};
 use crate::ledger::{Commit, Fingerprint, JobEvent};
@@ -63,7 +63,7 @@ impl<'a> Marker<'a> {
     /// After a setback the caller must [fence](Marker::fence) the marker.
     pub async fn create(&mut self) -> Result<JobEvent, Setback> {
         let (io, tenure @ Tenure { output, .. }) = (self.io, self.tenure);
-        let (mut retries, mut failures, mut has_waited) = (io.retries(), Streak::default(), false);
+        let (mut retries, mut failures, mut losses) = (io.retries(), Streak::default(), Streak::default());
         loop {
             let listing = self.with_confirmed_marker(self.publication.list(&output.name).await?);
             let marker = listing.get(&output.path_of(SUCCESS)).cloned();
@@ -77,9 +77,12 @@ impl<'a> Marker<'a> {
             if self.may_have_stood() {
                 match self.publication.check_intact(listing, self.verified).await {
                     Ok(parts) => self.verified = parts,
-                    // A listing may lag. Under a marker there is no time to wait for that, since readers believe it.
-                    Err(_) if marker.is_none() && !std::mem::replace(&mut has_waited, true) => {
-                        io.sleep(LISTING_LAG).await;
+                    // A listing may lag, and a marker that is on its way had better come while the job can still withdraw it
+                    // before its end. Under a marker there is no time to wait, since readers believe it.
+                    Err(Setback::Loss(loss))
+                        if marker.is_none() && !losses.exceeds(io, true, LOSS_TIMEOUT) =>
+                    {
+                        retries.after(&loss).await;
                         continue;
                     }
                     Err(setback) => return Err(setback),
@@ -190,7 +193,7 @@ impl<'a> Marker<'a> {
             match outlast(io, output, look).await? {
                 Some(true) => {}
                 Some(false) => return Err(output.intrusion(&path)),
-                None => return Err(output.taken_early(&path)),
+                None => return Ok(Setback::Loss(output.taken_early(&path))),
             }
         }
         Ok(Setback::NoMarker(loss))

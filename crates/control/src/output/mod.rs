@@ -247,11 +247,10 @@ impl Output {
 
     /// The absence of the part at this path, once the marker may have been tried.
     fn taken_early(&self, path: &str) -> Error {
-        Error::refused(format!(
-            "{} is missing, and is not written again since a reader may have seen {SUCCESS}; move parts only once the \
-             job is done. Unless a reader has the whole answer, empty {} and run again",
-            self.url_of(path),
-            self.url
+        Error::NotFound(format!(
+            "{} is missing, and is not written again since a reader may have seen {SUCCESS} (move parts only once the \
+             job is done)",
+            self.url_of(path)
         ))
     }
 

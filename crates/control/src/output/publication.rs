@@ -150,7 +150,7 @@ impl<'a> Publication<'a> {
             match is_sound {
                 Some(true) => {}
                 Some(false) => return Err(output.intrusion(to).into()),
-                None => return Err(output.taken_early(to).into()),
+                None => return Err(Setback::Loss(output.taken_early(to))),
             }
         }
         self.own_files(listing).await.map(|_| found)

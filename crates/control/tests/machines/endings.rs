@@ -40,7 +40,7 @@ fn a_marker_that_comes_at_any_point_after_a_part_was_found_lost_does_not_make_th
         let land = begin_copy(&world, "success-", "_SUCCESS");
         lose_second_part(&mut world);
         world.freeze_after = Some(operations);
-        world.run(8 * SECOND);
+        world.run(30 * SECOND);
         let was_frozen = world.coordinators[0].is_frozen;
         land(&mut world);
         world.freeze_after = None;
@@ -52,6 +52,24 @@ fn a_marker_that_comes_at_any_point_after_a_part_was_found_lost_does_not_make_th
         if !was_frozen {
             return assert!(operations > 10, "the failure took only {operations} operations");
         }
+    }
+}
+
+#[test]
+fn a_job_that_misses_a_part_while_its_marker_is_in_doubt_waits_for_either_to_show() {
+    for is_the_part in [false, true] {
+        let mut world = verified(OUTPUT);
+        let land = match is_the_part {
+            true => begin_copy(&world, "part-00001", "part-00001.tsv"),
+            false => begin_copy(&world, "success-", "_SUCCESS"),
+        };
+        lose_second_part(&mut world);
+        world.run(15 * SECOND);
+        world.assert_job(Paused, 1, "part-00001.tsv is missing");
+        land(&mut world);
+        world.run(2 * SECOND);
+        world.assert_job(if is_the_part { Done } else { Failed }, 1, "");
+        assert_eq!(world.storage.under("s3://data"), WHOLE_OUTPUT[if is_the_part { 0..3 } else { 1..2 }]);
     }
 }
 

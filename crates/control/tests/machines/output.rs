@@ -1923,7 +1923,10 @@ fn a_job_waits_for_ever_on_a_machine_that_lacks_its_token_and_writes_nothing_the
         world.make_missing_token();
         world.run(8 * SECOND);
         match nth {
-            0 => world.assert_job(Failed, 1, "a reader may have seen _SUCCESS"),
+            0 => {
+                world.run(20 * SECOND);
+                world.assert_job(Failed, 1, "a reader may have seen _SUCCESS")
+            }
             _ => assert_written_again(&mut world),
         }
         assert!(world.storage.tokens.is_empty());
