@@ -131,6 +131,9 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [finishing](finishing.md): On S3 a part is published by completing its upload, except the first, and the final checkpoint stays.
 - [output-token](output-token.md): The submitter's token identifies the output's disk in every call, and a job whose marker exists is done.
 - [output-names](output-names.md): A job claims its folder's real name, and the commit is safe even if two jobs hold one folder.
+- [readers-and-the-marker](readers-and-the-marker.md): Once the marker may have been tried no part changes, and a copied output is judged by its checksums.
+- [blocked-outputs](blocked-outputs.md): Parts are written beside the last checkpoint, and a job that cannot write them gives up its workers.
+- [commit-requests](commit-requests.md): The staging has one folder for each try, and each part is published once.
 - [output-settlement](output-settlement.md): Every ending of a job drives its output to the state that this end demands.
 - [own-files](own-files.md): The cluster deletes files by the names that it writes, and never a folder of its store whole.
 - [store](store.md): Folders use `std::fs` and buckets `object_store`, behind the same two atomic calls.

@@ -21,6 +21,8 @@ In a bucket, the last rule mistakes one case. If the claim is deleted by hand an
 
 ## Changes under the marker
 
+[A simpler rule](readers-and-the-marker.md) has replaced what this section describes.
+
 Demanding exactly the verified parts [punished readers](bugs/readers-file-deletes-a-marked-output.md), who act as soon as the marker appears. Mostly the kind of change decides. On a disk a published file is a link to a staged one, whose change time says when that link was made or went. A deletion in a bucket has no time.
 
 | What the leader sees | Outcome |

@@ -6,20 +6,12 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Open
 
-- [A reader that renames `_SUCCESS` between two looks of the leader can fail the job](reader-that-acts-between-two-looks-loses-the-answer.md)
 - [Three bugs of the leader](three-open-bugs-of-the-leader.md)
-- [A restored store cancels a job whose output has `_SUCCESS`](restored-store-cancels-a-finished-job.md)
-- [A reader that empties a bucket's folder at the marker can get the answer twice, or fail the job](reader-that-empties-a-bucket-at-the-marker.md)
 - [A crash that is its machine's fault fails a job in its first minute](a-machines-crash-fails-a-young-job.md)
-- [A job waited for ever if the folder above its output was deleted, or had been made in a bare mount point](deleted-parent-folder-pauses-the-job.md)
 - [An upgrade starts a job over, and two kinds of notice cost a rollback](some-planned-departures-cost-work.md)
 - [A sound machine is moved out if the job's messages fill its link from the first moment](a-full-link-passes-for-a-slow-one.md)
-- [A job that cannot write its output holds up the whole queue](a-job-that-cannot-write-holds-up-the-queue.md)
 - [A job that lacks only scratch space is refused late in its load](a-lack-of-scratch-space-is-noticed-late.md)
 - [A worker that gets no processor time for a failure timeout is taken for lost](a-starved-worker-is-taken-for-lost.md)
-- [A failed job keeps its `_SUCCESS` while the storage refuses to remove it](failed-job-keeps-a-marker-that-it-may-not-remove.md)
-- [Parts on S3 have no checksum, so a move vouches for another job's output](uploaded-parts-have-no-checksum.md)
-- [After a restore, one job's output can pass for another's](a-restore-makes-two-outputs-look-alike.md)
 - [A worker that is too small for a job keeps it trying a checkpoint](a-small-worker-vouches-for-a-checkpoint.md)
 
 ## Documented limits
@@ -36,6 +28,11 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [An incomplete input gives a finished job](incomplete-input-gives-a-done-job.md)
 - [Damage to a file without checksums gives another graph](damage-without-a-checksum-gives-another-graph.md)
 - [A header of numbers, an index or a narrow matrix is read as edges](input-with-a-second-reading-is-another-graph.md)
+- [A reader that renames `_SUCCESS` between two looks of the leader can fail the job](reader-that-acts-between-two-looks-loses-the-answer.md)
+- [A reader that empties a bucket's folder at the marker can get the answer twice, or fail the job](reader-that-empties-a-bucket-at-the-marker.md)
+- [A failed job keeps its `_SUCCESS` while the storage refuses to remove it](failed-job-keeps-a-marker-that-it-may-not-remove.md)
+- [A restored store cancels a job whose output has `_SUCCESS`](restored-store-cancels-a-finished-job.md)
+- [A job waited for ever if the folder above its output was deleted, or had been made in a bare mount point](deleted-parent-folder-pauses-the-job.md)
 
 ## Late recovery
 
@@ -310,6 +307,8 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [Durations of pandas 2 in seconds or milliseconds weigh nothing](coarse-durations-of-pandas-2-weigh-nothing.md)
 - [A commented header in a file of its own is ignored](a-comment-in-a-file-of-its-own-is-ignored.md)
 - [A header above a gap, or above no rows, passes for a row](a-header-above-a-gap-passes-for-a-row.md)
+- [After a restore, one job's output can pass for another's](a-restore-makes-two-outputs-look-alike.md)
+- [Parts on S3 have no checksum, so a move vouches for another job's output](uploaded-parts-have-no-checksum.md)
 
 ## Starting over
 
@@ -610,6 +609,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A guess at a job's files hides their change, and the job waits without end](a-guess-at-a-jobs-files-hides-their-change.md)
 - [A coordinator on another machine's mount takes the store for one that has returned](another-mount-passes-for-a-return.md)
 - [An output that was put back after a later job counts as changed after a restore](an-output-that-was-put-back-is-not-recognised.md)
+- [A job that cannot write its output holds up the whole queue](a-job-that-cannot-write-holds-up-the-queue.md)
 
 ## Memory
 

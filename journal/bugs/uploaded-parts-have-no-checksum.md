@@ -1,6 +1,6 @@
 # Parts on S3 have no checksum, so a move vouches for another job's output
 
-**Harm:** a wrong answer, and sound outputs that are disowned. **Status:** open. **Found by:** a tester of the operator's tools.
+**Harm:** a wrong answer, and sound outputs that are disowned. **Status:** fixed. **Found by:** a tester of the operator's tools.
 
 **How it showed.** All of these take two workers or more, and none shows with one.
 
@@ -13,10 +13,11 @@
 **Fix.** The commit has the checksum of each upload too, which its writer had computed anyway. It is used only where a part's version or origin no longer tells, so publishing reads nothing more.
 An output whose commit lacks checksums is recognised only in a client's folder, into which no other job writes.
 
-**Test.** `an_output_in_a_bucket_is_known_by_its_content_after_its_store_has_moved`, `a_reader_may_rename_a_part_that_was_an_upload`, and two cases in `audit/aimed/test_uploaded_parts.py`.
-
 **Cost.** The log has a further field. After a move of a store on S3, the first coordinator reads the outputs in it. One that `eff07101` wrote there counts as changed, as it did under that release.
 
-**What is left.** If a bucket's store is restored at its own URL, and holds nothing of Python's, a finished output in it still counts as changed. Its files are untouched, and the same happens to any output outside the store that is copied back.
+**What was left.** If a bucket's store is restored at its own URL, and holds nothing of Python's, a finished output in it still counts as changed. Its files are untouched, and the same happens to any output outside the store that is copied back.
 A coordinator looks for such outputs only if it knows that the store holds some, and a bucket's top cannot be sampled like a folder's. Looking at every start would read the log twice, and [a slow start has cost work before](a-rollout-outruns-a-long-log.md).
-`test_p305_an_output_in_a_store_outlasts_a_restore_of_its_bucket` is expected to fail with two workers, and so is `an_output_in_a_store_outlasts_a_restore_of_its_bucket`, which CI runs.
+
+**How it was closed.** `wait` [reads an output whose versions have changed](../readers-and-the-marker.md#outputs-that-have-been-copied), each time, and judges it by its checksums.
+
+**Test.** `an_output_in_a_bucket_is_known_by_its_content_after_its_store_has_moved` and `an_output_in_a_store_outlasts_a_restore_of_its_bucket`.
