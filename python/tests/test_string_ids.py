@@ -101,6 +101,17 @@ def test_binary_ids_come_back_as_their_bytes_and_serve_as_earlier_labels(kind: p
     assert lockstep.wcc([(high, low)], initial=earlier).to_dict() == dict.fromkeys([low, middle, high], low)
 
 
+def test_parquet_and_a_prepared_graph_say_that_their_ids_are_strings(tmp_path: Path) -> None:
+    file = tmp_path / "links.parquet"
+    pyarrow.parquet.write_table(pa.table({"from_host": ["a,b", "7"], "to_host": ["7", "07"]}), file)
+    for edges in file, lockstep.prepare(file, tmp_path / "graph", workers=1).url:
+        assert lockstep.bfs(edges, "a,b", workers=1).to_dict() == {"a,b": 0, "7": 1, "07": 2}
+        assert lockstep.bfs(edges, "7", workers=1).to_dict()["07"] == 1
+        assert set(lockstep.wcc(edges, workers=1).to_dict().values()) == {"07"}
+    with pytest.raises(lockstep.JobError, match="does not hold integers"):
+        lockstep.wcc(file, ids="number", workers=1)
+
+
 def test_two_columns_of_any_names_are_edges_only_where_direction_does_not_matter(tmp_path: Path) -> None:
     edges = pa.table({"u": ["a", "c"], "v": ["b", "b"]})
     assert lockstep.wcc(edges, workers=1).to_dict() == {"a": "a", "b": "a", "c": "a"}

@@ -33,6 +33,7 @@ pub use file::input_bytes_read;
 pub use file::read_ahead::ReadAhead;
 pub use file::room::Room;
 pub use id_type::{IdType, IdsSeen, Integer};
+pub use listing::decision::declared_ids;
 pub use listing::glob::GLOB_CHARACTERS;
 pub use listing::reach::{linked_from, missing_disk_of, reaches_into, would_include};
 pub use listing::several::LIST_SCHEME;

@@ -42,7 +42,7 @@ pub use error::Error;
 pub use host::default_memory_bytes;
 pub use http::read_token;
 pub use hung_calls::watch_hung_calls;
-pub use inspector::{end_inspectors, inspect};
+pub use inspector::{declared_ids, end_inspectors, inspect};
 pub use known_stores::check_store_mounted;
 pub use lockstep_control::{describe, fingerprint};
 pub use notice::expect_notice;

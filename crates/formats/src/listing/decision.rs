@@ -6,11 +6,13 @@
 use std::collections::HashMap;
 use std::sync::OnceLock;
 
+use lockstep_protocol::{Ids, InputSpec};
 use lockstep_store::Object;
 use rayon::prelude::*;
 
 use super::checks::parts::{matches_receipt, write_of};
 use super::find::{FileSet, at_once};
+use super::several::{self, LIST_SCHEME};
 use crate::file::InputFile;
 use crate::file::encoding::Encoding;
 use crate::reader::batch::NumberOf;
@@ -20,7 +22,7 @@ use crate::reader::opened::Opened;
 use crate::reader::schema::Schema;
 use crate::recognise::Format;
 use crate::text::Text;
-use crate::{Error, Result, Room};
+use crate::{Error, Result, Room, Weights, prepared};
 
 /// A few are enough, since a file that agrees with one that is not vague settles all.
 const MOST_VARIANTS: usize = 16;
@@ -37,6 +39,29 @@ pub(crate) fn decide(
         return Ok(Some(schema));
     }
     first()?.map(|schema| with_other_files(schema, set, request)).transpose()
+}
+
+/// Returns the kind of ids that the edges declare, as Parquet's types and a prepared graph do. It is numbers for any others.
+pub fn declared_ids(input: &InputSpec) -> Result<Ids> {
+    let set = match input.edges.starts_with(LIST_SCHEME) {
+        true => several::gather(input, FileSet::find)?,
+        false => FileSet::find(&input.edges)?,
+    };
+    if prepared::Folder::is_among(&set) {
+        return Ok(prepared::Folder::of(set)?.provenance.ids.unwrap_or_default());
+    }
+    let (stores, request) = (set.open()?, Request::new(Table::Edges, input, Weights::Ignored, None));
+    let mut ids = Ids::Number;
+    for file in set.files.iter().filter(|file| file.bytes > 0) {
+        let file = InputFile { is_glance: true, room: Room::for_a_look(), ..stores.file(file) };
+        let Opened::Parquet(footer) = Opened::read(&file, false)? else { return Ok(Ids::Number) };
+        ids = if footer.has_string_ids(&file.url, &request) { Ids::String } else { Ids::Number };
+        // A writer that has no rows often knows no types.
+        if footer.rows() > 0 {
+            break;
+        }
+    }
+    Ok(ids)
 }
 
 /// A job writes text without a header, and with string ids any of its rows may look like one. Other writers name their files

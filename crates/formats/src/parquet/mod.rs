@@ -39,7 +39,7 @@ pub(crate) use self::nesting::check_nesting;
 pub(crate) use self::numbers::Number;
 use self::numbers::integer_of;
 pub(crate) use self::pages::CheckedPages;
-use self::schema::{Leaf, choose_columns, choose_fields, column_names, leaf};
+use self::schema::{Leaf, choose_columns, choose_fields, column_names, has_string_ids, leaf};
 use self::window::Window;
 use crate::file::{BUCKET_READ_BYTES, InputFile};
 use crate::reader::batch::{NumberOf, Sink, TakeRow, TakeWords};
@@ -113,6 +113,10 @@ impl Footer {
 
     pub(crate) fn column_names(&self) -> impl Iterator<Item = &str> {
         self.metadata.file_metadata().schema().get_fields().iter().map(|field| field.name())
+    }
+
+    pub(crate) fn has_string_ids(&self, url: &str, request: &Request) -> bool {
+        has_string_ids(url, self.metadata.file_metadata(), request)
     }
 
     /// A writer that has no rows often knows no types for its columns, so such a file may have any columns.

@@ -89,6 +89,18 @@ pub(super) fn choose_columns<'a>(
     })
 }
 
+/// Whether the columns of ids are marked as text. Bare bytes could be binary ids too.
+pub(super) fn has_string_ids(url: &str, metadata: &FileMetaData, request: &Request) -> bool {
+    let is_text =
+        |it: &ColumnDescriptor| (holds_strings(it) && !holds_bytes(it)).then_some(CellKind::Integers);
+    choose_fields(url, metadata, request).is_ok_and(|columns| {
+        [columns.source]
+            .iter()
+            .chain(&columns.target)
+            .all(|&it| leaf(metadata.schema_descr(), it, is_text).is_some())
+    })
+}
+
 /// An index of pandas that has a name counts as a column. If it is a range, only the file's metadata has it.
 pub(super) fn choose_fields(
     url: &str,

@@ -1,9 +1,9 @@
 //! Tables that have only one meaning are read without an option, and their ambiguous neighbours are not.
 
-use lockstep_formats::{Listing, Weights};
-use lockstep_protocol::InputSpec;
+use lockstep_formats::{Listing, Weights, declared_ids};
+use lockstep_protocol::{Ids, InputSpec};
 
-use crate::support::{Folder, assert_bad_input, edges, read, string_edges};
+use crate::support::{Folder, assert_bad_input, edges, read, string_edges, with_columns};
 
 /// Reads one row whose cells are their own positions, from 1.
 fn ends(header: &str, ignores_direction: bool) -> lockstep_formats::Result<(u64, u64)> {
@@ -87,4 +87,29 @@ fn a_whole_number_with_a_point_is_an_id_unless_a_float_may_have_rounded_it() {
         Listing::list(&folder.write("indexed", "0,11.0,12.0\n1,12.0,13.0\n")),
         &["pandas' index"],
     );
+}
+
+#[test]
+fn only_columns_that_are_marked_as_text_declare_string_ids() {
+    let folder = Folder::new();
+    folder.python(
+        "import os; os.mkdir('parts')
+pq.write_table(pa.table({'src': pa.nulls(0), 'dst': pa.nulls(0)}), 'parts/0.parquet')
+pq.write_table(pa.table({'src': ['7'], 'dst': ['07'], 'a': [1], 'b': [2]}), 'parts/1.parquet')
+pq.write_table(pa.table({'src': [b'a'], 'dst': [b'b']}), 'bytes.parquet')
+pq.write_table(pa.table({'src': ['a'], 'dst': [1]}), 'mixed.parquet')",
+    );
+    let list = InputSpec {
+        edges: format!("list:{}", folder.write("list", "parts/1.parquet\n").edges),
+        ..InputSpec::default()
+    };
+    for input in [folder.input("parts"), list] {
+        assert_eq!(declared_ids(&input), Ok(Ids::String));
+    }
+    let chosen = with_columns(folder.input("parts"), &["a", "b"]);
+    for input in
+        [chosen, folder.input("bytes.parquet"), folder.input("mixed.parquet"), folder.write("text", "a b\n")]
+    {
+        assert_eq!(declared_ids(&input), Ok(Ids::Number), "{}", input.edges);
+    }
 }

@@ -17,12 +17,13 @@ pub struct InputArgs {
     #[arg(long = "input", value_name = "URL", value_parser = values::input_url, required = true)]
     edges: Vec<String>,
     /// What the ids are, in the input and the output: whole numbers, strings such as URLs, or raw bytes such as
-    /// UUIDs. Strings are not split at commas, so repeat an option such as --source for each
+    /// UUIDs. Strings are not split at commas, so repeat an option such as --source for each [default: string for
+    /// Parquet's strings, those of a prepared graph, or else number]
     // `string` reads ids such as URLs, so give it if they are no whole numbers. That gain was not measured.
     // Strings load 8 to 10 times slower than the default's numbers (67 million edges, URLs of 63 bytes, 4
     // workers of 4 threads). See journal/string-ids.md.
-    #[arg(long, value_name = "KIND", value_parser = values::ids(), default_value = "number")]
-    pub ids: Ids,
+    #[arg(long, value_name = "KIND", value_parser = values::ids())]
+    pub ids: Option<Ids>,
     /// Files of ids that are vertices even if they are in no edge
     #[arg(long, value_name = "URL", value_parser = values::files_url)]
     // Give this if vertices without edges should count. It is off because it needs such files and changes the
@@ -83,8 +84,21 @@ enum MissingSeeds {
 }
 
 impl InputArgs {
+    /// Returns the kind of ids that the user has given, or else has an inspector look at the edges.
+    pub fn find_ids(&self) -> Ids {
+        // Which end is which says nothing of their kind.
+        let input = InputSpec { ignores_direction: true, ..self.to_spec(Ids::Number) };
+        // No store is needed, since Python says what the ids of the tables that it puts there are.
+        self.ids.unwrap_or_else(|| lockstep_node::declared_ids(&input, ""))
+    }
+
     /// With the tables that `program` has taken. Their URLs are made absolute in its parameters too.
-    pub fn to_spec_for(&self, program: &mut ProgramSpec, usage: &Usage) -> Result<InputSpec, UsageError> {
+    pub fn to_spec_for(
+        &self,
+        ids: Ids,
+        program: &mut ProgramSpec,
+        usage: &Usage,
+    ) -> Result<InputSpec, UsageError> {
         let initial = program.parameters.get("initial").cloned();
         if initial.is_none() && self.initial_columns.is_some() {
             return Err(UsageError("--initial-columns needs --initial".into()));
@@ -111,11 +125,11 @@ impl InputArgs {
             skips_missing_seeds: self.missing_seeds == Some(MissingSeeds::Skip),
             targets: usage.targets.then(|| table("targets", "target-column", false)).transpose()?,
             ignores_direction: builtin::ignores_direction(program),
-            ..self.to_spec()
+            ..self.to_spec(ids)
         })
     }
 
-    pub fn to_spec(&self) -> InputSpec {
+    pub fn to_spec(&self, ids: Ids) -> InputSpec {
         InputSpec {
             edges: self.edges[0].clone(),
             more_edges: self.edges[1..].to_vec(),
@@ -133,7 +147,7 @@ impl InputArgs {
             delimiter: self.delimiter,
             quotes: (self.quotes || self.no_quotes).then_some(self.quotes),
             header: (self.header || self.no_header).then_some(self.header),
-            ids: self.ids,
+            ids,
             ignores_direction: false,
         }
     }

@@ -178,9 +178,20 @@ pub struct JobArgs<P: Choice> {
 impl<P: Choice> JobArgs<P> {
     pub fn to_submission(&self) -> Result<Submission, UsageError> {
         check_worker_counts(self.workers, self.min_workers).map_err(UsageError)?;
-        let ChosenProgram { spec: mut program, usage, code } = self.program.choose(self.input.ids)?;
+        let mut ids = self.input.ids.unwrap_or_default();
+        let mut chosen = self.program.choose(ids);
+        // The listing can settle the kind of ids later, unless the program's options would be read otherwise with strings.
+        let infers_ids = self.input.ids.is_none()
+            && chosen
+                .as_ref()
+                .is_ok_and(|it| !it.spec.parameters.values().any(|it| it.contains(ids.separator())));
+        let found = if infers_ids { ids } else { self.input.find_ids() };
+        if found != ids {
+            (ids, chosen) = (found, self.program.choose(found));
+        }
+        let ChosenProgram { spec: mut program, usage, code } = chosen?;
         let spec = JobSpec {
-            input: self.input.to_spec_for(&mut program, &usage)?,
+            input: self.input.to_spec_for(ids, &mut program, &usage)?,
             program,
             output: self.output.clone(),
             output_format: self.output_format,
@@ -198,6 +209,11 @@ impl<P: Choice> JobArgs<P> {
             checkup: None,
             prepare: None,
         };
-        Ok(Submission { code, may_retry: self.retry, ..self.fstab.submission(self.id.clone(), spec) })
+        Ok(Submission {
+            code,
+            may_retry: self.retry,
+            infers_ids,
+            ..self.fstab.submission(self.id.clone(), spec)
+        })
     }
 }

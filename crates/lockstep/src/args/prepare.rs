@@ -48,7 +48,7 @@ pub struct PrepareArgs {
     #[command(flatten)]
     pub fstab: FstabArg,
     #[command(flatten)]
-    input: InputArgs,
+    pub input: InputArgs,
     #[command(flatten)]
     pub resources: ResourceArgs,
     #[command(flatten)]
@@ -58,7 +58,7 @@ pub struct PrepareArgs {
 impl PrepareArgs {
     pub fn to_spec(&self) -> Result<JobSpec, UsageError> {
         check_worker_counts(self.workers, self.min_workers).map_err(UsageError)?;
-        let input = self.input.to_spec();
+        let input = self.input.to_spec(self.input.ids.unwrap_or_default());
         let output = self.output.clone();
         let spec = JobSpec {
             workers: self.workers,

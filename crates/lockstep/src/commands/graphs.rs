@@ -30,8 +30,9 @@ pub fn generate(args: GenerateArgs) -> Result<()> {
 }
 
 pub fn verify(args: VerifyArgs) -> Result<()> {
-    let ChosenProgram { spec: mut program, usage, .. } = args.program.choose_builtin(args.input.ids)?;
-    let input = args.input.to_spec_for(&mut program, &usage)?;
+    let ids = args.input.find_ids();
+    let ChosenProgram { spec: mut program, usage, .. } = args.program.choose_builtin(ids)?;
+    let input = args.input.to_spec_for(ids, &mut program, &usage)?;
     if args.by_conditions && program.name != "sssp" {
         return Err(UsageError("--by-conditions is for sssp alone".into()).into());
     }

@@ -8,8 +8,8 @@ use crate::commands::{job, run};
 use crate::{display, driven};
 
 pub fn prepare(args: PrepareArgs) -> Result<()> {
-    let submission =
-        Submission { may_retry: args.retry, ..args.fstab.submission(args.id.clone(), args.to_spec()?) };
+    let submission = args.fstab.submission(args.id.clone(), args.to_spec()?);
+    let submission = Submission { may_retry: args.retry, infers_ids: args.input.ids.is_none(), ..submission };
     run::check_apart(&submission.spec.output, args.report.as_deref(), &args.resources)?;
     let status = match &args.store {
         None => run::run_locally(submission, None, args.resources, &args.policy)?,

@@ -73,7 +73,7 @@ impl Client {
 
     /// Returns once the job is in the log. The same id with the same spec gives that job, not a second.
     pub fn submit(&mut self, submission: Submission) -> Result<Submitted, Error> {
-        let Submission { id, mut spec, code, inspector, may_retry } = submission;
+        let Submission { id, mut spec, code, inspector, may_retry, infers_ids } = submission;
         let id = id.unwrap_or_else(Submission::new_id);
         id.check().map_err(Error::Refused)?;
         let what = format!("the file systems of the output {}, the input and the store", spec.output);
@@ -90,7 +90,16 @@ impl Client {
         let folder = submitter.folder(&id);
         let pin = match inspector {
             Some(build) => announcing(format!("the listing of the input {}", spec.input.edges), || {
-                Pin::take(store_url, (&folder, key), &spec.input, build)
+                let take = |input: &_| Pin::take(store_url, (&folder, key), input, build);
+                let pin = take(&spec.input)?;
+                // Asking only after a refusal spares a job of numbers a second listing.
+                match (infers_ids && pin.is_refused()).then(|| crate::declared_ids(&spec.input, store_url)) {
+                    Some(ids) if ids != spec.input.ids => {
+                        spec.input.ids = ids;
+                        take(&spec.input)
+                    }
+                    _ => Ok(pin),
+                }
             })?,
             None => Pin::left_to_the_coordinator(&spec.input),
         };

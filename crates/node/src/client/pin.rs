@@ -75,11 +75,17 @@ impl Pin {
                     let why = format!("{why}. A job reads only files that its submitter sees");
                     break (SubmittedInput::Bad(why), None);
                 }
-                Finding::Found(_) | Finding::Unchanged => unreachable!("these answer other questions"),
+                Finding::Found(_) | Finding::Ids(_) | Finding::Unchanged => {
+                    unreachable!("these answer other questions")
+                }
             }
             std::thread::sleep(RETRY_DELAY)
         };
         Ok(Pin { spec: spec.clone(), input, listing })
+    }
+
+    pub fn is_refused(&self) -> bool {
+        matches!(self.input, SubmittedInput::Bad(_))
     }
 
     /// Compares the input with the `earlier` files of the job that has the id. The leader is asked for its view only if this

@@ -18,12 +18,14 @@ pub struct Submission {
     pub inspector: Option<Build>,
     /// Whether to run the job again if the last one under its id has failed or was cancelled.
     pub may_retry: bool,
+    /// Whether the job may take the kind of ids that its edges declare, if they cannot be read as those of its spec.
+    pub infers_ids: bool,
 }
 
 impl Submission {
     /// Returns a submission of a built-in program.
     pub fn new(id: Option<JobId>, spec: JobSpec) -> Submission {
-        Submission { id, spec, code: None, inspector: None, may_retry: false }
+        Submission { id, spec, code: None, inspector: None, may_retry: false, infers_ids: false }
     }
 
     /// Draws an id for a job that its user has not named.

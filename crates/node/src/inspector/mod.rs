@@ -18,7 +18,7 @@ pub(crate) use self::report::Finding;
 use self::report::Report;
 use lockstep_control::io::{Answer, Outcome};
 use lockstep_formats::{Listing, find_files, input_bytes_read, missing_disk_of, with_strict_versions};
-use lockstep_protocol::{InputFault, InputSpec, PinnedInput, abridged, channel};
+use lockstep_protocol::{Ids, InputFault, InputSpec, PinnedInput, abridged, channel};
 use lockstep_store::{Error, Object};
 use parking_lot::Mutex;
 use rustix::process::{Signal, set_parent_process_death_signal};
@@ -43,12 +43,13 @@ struct Outage {
     last_tried: Instant,
 }
 
-/// The operations `ListInput`, `FindInput` and `CheckInput`.
+/// The operations `ListInput`, `FindInput` and `CheckInput`, and a client's [`declared_ids`].
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Question {
     List { input: InputSpec, ignore_fstab: bool, earlier: Vec<u8>, files: Option<NonZeroU32> },
     Find { input: InputSpec, ignore_fstab: bool },
     Check { listing: Vec<u8>, ignore_fstab: bool },
+    Ids { input: InputSpec },
 }
 
 /// Gives the finding as the outcome of a machine's operation.
@@ -56,7 +57,7 @@ pub(crate) fn ask(question: Question, store_url: &str) -> Outcome {
     match examine(&question, store_url) {
         Finding::Listed { listing, pinned } => Ok(Answer::Input { listing: listing.into(), pinned }),
         Finding::Found(files) => Ok(Answer::Objects(files)),
-        Finding::Unchanged => Ok(Answer::Done),
+        Finding::Unchanged | Finding::Ids(_) => Ok(Answer::Done),
         Finding::Corrupt(why) => Err(Error::Corrupt(why)),
         Finding::Lacking(why) | Finding::Denied(why) if !matches!(question, Question::Find { .. }) => {
             Ok(Answer::Denied(why))
@@ -96,6 +97,14 @@ pub(crate) fn examine(question: &Question, store_url: &str) -> Finding {
         (Err(Fault::Lasting(deed) | Fault::Passing(deed)), _) => {
             Finding::Unavailable(format!("the process that lists the input {deed}"))
         }
+    }
+}
+
+/// Returns the kind of ids that the edges declare. If that cannot be seen, it gives numbers, and the listing says why.
+pub fn declared_ids(input: &InputSpec, store_url: &str) -> Ids {
+    match examine(&Question::Ids { input: input.clone() }, store_url) {
+        Finding::Ids(ids) => ids,
+        _ => Ids::Number,
     }
 }
 
@@ -146,6 +155,7 @@ fn answer(question: &Question) -> lockstep_formats::Result<Finding> {
         Question::Find { input, ignore_fstab } => disks::while_mounted(input, *ignore_fstab, || {
             find_files(input).map(with_strict_versions).map(Finding::Found)
         }),
+        Question::Ids { input } => lockstep_formats::declared_ids(input).map(Finding::Ids),
         Question::Check { listing, ignore_fstab } => match Listing::from_bytes(listing) {
             Ok(listing) => match listing.check_unchanged() {
                 Err(lockstep_formats::Error::Inaccessible { ref url, .. })

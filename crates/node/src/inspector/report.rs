@@ -1,6 +1,6 @@
 //! What the inspector sends to its parent.
 
-use lockstep_protocol::PinnedInput;
+use lockstep_protocol::{Ids, PinnedInput};
 use lockstep_store::Object;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,7 @@ pub(crate) enum Finding {
         pinned: PinnedInput,
     },
     Found(Vec<Object>),
+    Ids(Ids),
     Unchanged,
     /// There are no such files, or they lie on a disk and this user may not read them.
     Lacking(String),

@@ -156,7 +156,7 @@ fn a_job_on_a_prepared_graph_is_told_what_its_ids_are() {
     site.lockstep("prepare --input edges.tsv --output numbers").succeeded();
     site.lockstep("prepare --input edges.tsv --ids string --output strings").succeeded();
     for (question, advice) in [
-        ("wcc --input strings", "pass --ids string"),
+        ("wcc --input strings --ids number", "pass --ids string"),
         ("wcc --input numbers --ids string", "leave out --ids string"),
         ("wcc --input strings --ids string --vertices listed.txt", "give --vertices to"),
         ("sssp --source 10 --input strings --ids string", "from \"10\" to \"9\""),
