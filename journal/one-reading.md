@@ -37,6 +37,7 @@ That made 23,729 listings, most of them seeded random ones. None became another 
 ## Wrong guesses
 
 - Any two names seemed safe where direction does not matter. But Python's `{"a": ["b", "c"], "b": ["c", "a"]}` is also two vertices' neighbours, and `friend,since` below `user=7/` lacks an end. Both are still refused.
+- We took a pair for the ends unless two unknown names stood before it. A tester found that `From Bank,Account,To Bank,Account` then ranked the banks, so the two may now stand anywhere.
 - A Delta table is still refused for `u,v`. Python chooses its columns before it knows the program, and the engine would take that choice for the user's.
 
 ## Splits within a row group

@@ -464,10 +464,12 @@ def _may_be_ids_or_weights(series: Any) -> bool:
 
 def _check_series_of_seeds(series: Any) -> None:
     """pandas makes one Series of the ids `[3, 1]` and the weights `{0: 3, 1: 1}`."""
-    known = naming.of([series.name])
+    known, index = naming.of([series.name]), naming.of(series.index.names)
     # The index of `value_counts` is no range, even if its ids are 0, 1, 2 and so on.
     is_a_column = has_default_index(series) and is_a(series.index, "pandas", "RangeIndex")
     is_unclear = _may_be_ids_or_weights(series) and not (is_a_column and known.hold_vertices[0])
+    if known.hold_vertices[0] and any(series.index.names) and not any(index.hold_vertices):
+        is_unclear = True
     if not has_default_index(series) if known.meanings == ["id"] else is_unclear:
         raise ValueError(
             "its values could be the ids, or the weights of the ids in its index; "

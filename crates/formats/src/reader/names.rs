@@ -21,9 +21,12 @@ pub(super) const VALUES: [&[&str]; 2] = [&["value"], &["rank", "pagerank", "scor
 const PREPOSITIONS: [&str; 12] =
     ["of", "per", "by", "to", "from", "in", "at", "on", "for", "with", "between", "among"];
 
-/// A pair of these gives a span or says more about the ends, as `valid_from` and `valid_to` do.
-const NO_VERTICES: &str = "valid effective active date datetime time timestamp ts year month week day hour age port \
-                           lat latitude lon lng longitude x y type kind label count degree";
+/// A column of one of these holds no vertices.
+const MEASURES: &str =
+    "date datetime time timestamp ts year month week day hour duration amount value count bytes packets";
+/// A pair of these says more about an edge or its ends, as `valid_from` and `valid_to` do.
+const ATTRIBUTES: &str =
+    "valid effective active age port lat latitude lon lng longitude x y type kind label degree";
 
 /// These label an edge, so nobody means them as weights.
 const EDGE_LABELS: [&str; 3] = ["id", "edgeid", "index"];
@@ -103,7 +106,7 @@ pub(crate) fn may_name_an_end(cell: &[u8]) -> bool {
 }
 
 /// Returns the places of a source and a target whose names differ only in that word, as `from_account` and `to_account` do.
-/// It gives none if other columns could as well be the ends: a second pair, or two unknown names before this one.
+/// It gives none if other columns could as well be the ends: a second pair, or any two that are no measures.
 pub(crate) fn paired_ends(names: &[&str]) -> Option<[usize; 2]> {
     let with = |role_words| {
         (0..names.len()).flat_map(move |at| subjects(names[at], role_words).map(move |it| (at, it)))
@@ -114,10 +117,13 @@ pub(crate) fn paired_ends(names: &[&str]) -> Option<[usize; 2]> {
             .map(move |(target, subject)| ([source, target], subject))
     });
     let [(ends @ [source, target], ref subject)] = Vec::from_iter(pairs)[..] else { return None };
-    let is_unknown = |name: &&&str| !(is_weight(name) || is_edge_label(name) || is_row_label(name));
-    let says_more = |word: &String| NO_VERTICES.split(' ').any(|it| it == word);
-    let is_the_only_reading = names.iter().filter(is_unknown).count() == 2
-        || names[..source.max(target)].iter().filter(is_unknown).count() <= 2
+    let others = (0..names.len()).filter(|&at| at != source && at != target).map(|at| names[at]);
+    let others = Vec::from_iter(others.filter(|name| !is_weight(name) && !is_row_label(name)));
+    let is_in = |list: &str, word: &str| list.split(' ').any(|it| it == word);
+    let could_be_an_end = |name: &&&str| !head(&words(name)).is_some_and(|word| is_in(MEASURES, word));
+    let says_more = |word: &String| is_in(MEASURES, word) || is_in(ATTRIBUTES, word);
+    let is_the_only_reading = others.is_empty()
+        || others.iter().filter(could_be_an_end).count() <= 1
             && !says_more(subject)
             && !words(names[source]).iter().any(says_more);
     (is_the_only_reading && !names.iter().any(|name| is_source(name) || is_target(name))).then_some(ends)

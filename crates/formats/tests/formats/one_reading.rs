@@ -20,7 +20,8 @@ fn two_names_that_differ_only_in_their_end_are_the_ends() {
         ("dst_idx,src_idx", (2, 1)),
         ("srcaddr,dstaddr,bytes,packets", (1, 2)),
         ("timestamp,FromStation,ToStation,fare", (2, 3)),
-        ("id,Origin Airport,seats,Destination Airport", (2, 4)),
+        ("year,Origin Airport,seats,Destination Airport", (2, 4)),
+        ("from_account,to_account,amount,booking_date,currency", (1, 2)),
         (",host_to,host_from", (3, 2)),
         ("from_port,to_port", (1, 2)),
         ("src_port,dst_port,src,dst", (3, 4)),
@@ -33,6 +34,9 @@ fn two_names_that_differ_only_in_their_end_are_the_ends() {
         "valid_from,valid_to,employee,boss",
         "employee,from_date,to_date",
         "payer,payee,from_currency,to_currency",
+        "from_currency,to_currency,payer,payee",
+        "From Bank,Account,To Bank,Account",
+        "from_state,to_state,id,parent",
         "source,from_account,to_account",
     ] {
         assert_bad_input(ends(header, false), &["--columns"]);

@@ -168,6 +168,10 @@ fn a_column_in_the_path_is_refused_where_the_files_leave_its_role_open() {
     };
     assert_bad_input(Listing::list(&by("Edge%20Weight", "src,dst\n1,2\n")), &["Edge Weight"]);
     assert_bad_input(Listing::list(&by("follower", "17,3\n")), &["follower", "--columns 1,2"]);
+    for value in ["2.0", "NULL"] {
+        folder.write(&format!("rated/rating={value}/data.csv"), "src,dst\n1,2\n");
+    }
+    assert_bad_input(read(&folder.input("rated"), Weights::Any, 1), &["rating", "could be the weight"]);
     let roads = by("km", "src,dst\n1,2\n");
     assert_bad_input(read(&roads, Weights::Any, 1), &["km", "could be the weight"]);
     assert!(read(&roads, Weights::Ignored, 1).is_ok());

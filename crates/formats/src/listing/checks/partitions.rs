@@ -33,11 +33,12 @@ fn keys_in(path: &str) -> impl Iterator<Item = Pair<'_>> {
     pairs.map(|(key, value)| [key, value].map(|it| percent_decode_str(it).decode_utf8_lossy()))
 }
 
-/// Returns the keys that take several numbers and are not in the `schema`. One may come more than once.
+/// Returns the keys that take several numbers, or a number and a null, and are not in the `schema`. One may come more than once.
 fn further_columns<'a>(set: &'a FileSet, schema: &'a Schema) -> impl Iterator<Item = String> {
     let mut first_values = BTreeMap::new();
     set.files.iter().flat_map(|file| keys_in(&file.path)).filter_map(move |[key, value]| {
-        let is_a_column = value.parse::<f64>().is_ok()
+        let is_a_column = (value.parse::<f64>().is_ok()
+            || ["NULL", "__HIVE_DEFAULT_PARTITION__"].contains(&&*value))
             && *first_values.entry(key.clone()).or_insert_with(|| value.clone()) != value
             && schema.position_of(&key).is_none();
         is_a_column.then(|| key.into_owned())
