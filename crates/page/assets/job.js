@@ -129,7 +129,8 @@ function readingCard({ columns, first_edge: edge }) {
 }
 
 function totals(job) {
-  const { total, ...phases } = job.seconds;
+  const { total, queued, load, ...later } = job.seconds;
+  const phases = { queued, load: load - queued, ...later };
   const spent = Object.entries(phases).filter(([, seconds]) => seconds > 0);
   const phase = ([name, seconds]) => el("span", {}, `${name} ${duration(seconds)}`);
   const moves = job.moves > 0 ? `; ${plural(job.moves, "move")}` : "";

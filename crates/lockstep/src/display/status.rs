@@ -1,7 +1,7 @@
 //! A job's status, as text.
 
 use indicatif::{HumanBytes, HumanCount};
-use lockstep_protocol::{Exchange, JobStatus, MemberStatus, OptionValue, Seconds};
+use lockstep_protocol::{Exchange, JobState, JobStatus, MemberStatus, OptionValue, Seconds};
 
 use super::{moment, state_and_reason, superstep, table, unsaved};
 
@@ -67,11 +67,15 @@ fn exchange(status: &JobStatus) -> Option<String> {
 
 /// Each is a label and a text, with a tab between.
 fn facts(status: &JobStatus) -> Vec<String> {
-    let Seconds { load, compute, recovery, write, .. } = status.seconds;
+    let Seconds { queued, compute, recovery, write, .. } = status.seconds;
     let (vertices, edges) = (HumanCount(status.vertices), HumanCount(status.edges));
     let (messages, sent) = (HumanCount(status.messages_sent), HumanBytes(status.network_bytes));
     let peak = HumanBytes(status.workers.iter().map(|member| member.peak_memory_bytes).sum());
-    let mut facts = vec![format!("load\t{load:.2} s\t{vertices} vertices, {edges} edges")];
+    let mut facts = vec![format!("queue\t{queued:.2} s")];
+    if status.state == JobState::Queued {
+        return facts;
+    }
+    facts.push(format!("load\t{:.2} s\t{vertices} vertices, {edges} edges", status.seconds.loading()));
     if status.phases.supersteps > 0.0 {
         let superstep = status.superstep;
         facts.push(format!(

@@ -50,6 +50,8 @@ fn a_retry_that_waits_in_the_queue_keeps_its_program() {
     cluster.lockstep("cancel job").succeeded();
     spawn(&site, &binary("katz"), &format!("{line} --retry")).finish().succeeded();
     cluster.await_status("job", |status| status.seconds.queued > 3.0);
+    let shown = cluster.lockstep("status job").succeeded().stdout;
+    assert!(shown.contains("queue  ") && !shown.contains("load  "), "{shown}");
 
     cluster.coordinators.clear();
     cluster.with_processes(1, "--threads 1").await_done("job");
