@@ -16,16 +16,7 @@ FILES = "checkpoints/*/*-0.*"
 SECONDS = 2 * (PATIENCE_SECONDS + SECOND_OPINIONS_SECONDS)
 
 
-class BrokenPromise(Exception):
-    """Only this is expected, so that a mistake in setting a case up still fails its test."""
-
-
-KNOWN = pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="journal/bugs/a-small-worker-vouches-for-a-checkpoint.md"
-)
-
-
-@pytest.mark.parametrize("has_spare", [False, pytest.param(True, marks=KNOWN)])
+@pytest.mark.parametrize("has_spare", [False, True])
 def test_p81_a_checkpoint_that_no_possible_member_can_read_is_given_up(has_spare: bool) -> None:
     Path("ring.tsv").write_text("".join(f"{n}\t{(n + 1) % 50_000}\n" for n in range(50_000)))
     with Rig() as rig:
@@ -51,5 +42,4 @@ def test_p81_a_checkpoint_that_no_possible_member_can_read_is_given_up(has_spare
         while status["state"] not in ("running", "failed") and status["seconds"]["total"] <= deadline:
             time.sleep(0.1)
             status = rig.until(job, bool)
-        if status["state"] != "running":
-            raise BrokenPromise(status["reason"])
+        assert status["state"] == "running", status["reason"]

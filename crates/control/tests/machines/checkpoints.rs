@@ -2,7 +2,8 @@
 
 use lockstep_control::io::{Outcome, StoreCall};
 use lockstep_protocol::{
-    Engine, FailureReason, JobSpec, JobState, Phase, Rank, Reply, Request, Series, Span, StorageFault,
+    Engine, FailureReason, Footprint, JobSpec, JobState, Phase, Rank, Reply, Request, Series, Span,
+    StorageFault,
 };
 use lockstep_store::Object;
 
@@ -334,6 +335,21 @@ fn a_job_that_cannot_spare_a_worker_that_misreads_keeps_its_checkpoint() {
         assert!(!world.status().state.has_ended());
         assert_eq!(world.status().checkpoint_superstep, Some(4), "the misreader has been believed");
     }
+}
+
+#[test]
+fn a_checkpoint_is_given_up_that_only_a_spare_can_read_which_is_too_small_for_the_job() {
+    let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
+    world.add_worker_with(|config| config.memory_bytes = 1 << 20);
+    let footprint = Some(Footprint::in_memory(0, 5 << 20));
+    world.executors.values_mut().for_each(|executor| executor.progress.own.footprint = footprint);
+    [2, 4].into_iter().for_each(|superstep| world.checkpoint(superstep));
+    world.wipe_disks();
+    world.kill_executor(0);
+    world.run(MOMENT);
+    fail_to_restore(&mut world, 300);
+    assert_eq!(world.status().checkpoint_superstep, Some(2));
+    world.assert_resumes_from(2);
 }
 
 #[test]

@@ -26,9 +26,9 @@ impl SecondOpinion {
         }
     }
 
-    /// Tells the `attempt` of a verdict, or returns the worker that is to give one, with the segment and its path. If no worker can,
-    /// the file is given up only after the job has tried it for as long as the work at stake took. That is all of the work in it,
-    /// unless the store gives the checkpoint before.
+    /// Tells the `attempt` of a verdict, or returns the worker that is to give one, with the segment and its path. Unless a member
+    /// finds the file sound or a worker finds it bad, it is given up once the job has tried it for as long as the work at stake
+    /// took. That is all of the work in it, unless the store gives the checkpoint before.
     pub fn seek(
         &mut self,
         catalogue: &Catalogue,
@@ -49,12 +49,14 @@ impl SecondOpinion {
         let complainers =
             Vec::from_iter(attempt.complaints_of_damage().map(|(rank, _)| attempt.worker(rank)));
         // A worker may share a fault with those on its machine, and the uploader may have the file in its cache.
+        let is_member = |worker: &WorkerInfo| attempt.rank_of(worker.incarnation).is_some();
         let bias = |worker: &WorkerInfo| {
             let is_uploader = upload::path(catalogue.record, segment, worker.incarnation) == path;
-            (complainers.iter().any(|it| it.machine == worker.machine), is_uploader)
+            (complainers.iter().any(|it| it.machine == worker.machine), is_uploader, !is_member(worker))
         };
         let others = catalogue.reports().filter(|(worker, _)| !complainers.contains(worker));
-        let is_sound = match others.min_by_key(|(worker, _)| bias(worker)) {
+        let witness = others.min_by_key(|(worker, _)| bias(worker));
+        let is_sound = match witness {
             None => None,
             Some((worker, files)) => match &files.verified {
                 Some((verified, is_sound)) if *verified == path => *is_sound,
@@ -65,7 +67,11 @@ impl SecondOpinion {
         let [from, to] = [before, id.superstep].map(|superstep| record.tally.timeline.time_to(superstep));
         let is_given_up =
             !wait.is_worth(to.saturating_sub(from).max(context.config.failure_timeout), context);
-        attempt.second_opinions.insert(path, is_sound.or(is_given_up.then_some(false)));
+        // A spare that has not taken the reader's place by then may never be able to, so its reading is of no use to the job.
+        let is_vouched_for = is_sound == Some(true) && witness.is_some_and(|(worker, _)| is_member(worker));
+        attempt
+            .second_opinions
+            .insert(path, if is_given_up && !is_vouched_for { Some(false) } else { is_sound });
         None
     }
 }
