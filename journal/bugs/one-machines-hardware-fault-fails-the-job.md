@@ -13,9 +13,9 @@ attempts have. It fails at once if there is no other machine to try. Panics, exc
 
 The first fix treated every segmentation fault so as well. A program that overflowed its stack then took up to three attempts to fail, against the promise that it takes one.
 The second still did so for a read beyond the end of a file that the program had mapped.
-So that, a segmentation fault, a signal that the program raises and the compilers' trap instructions are the program's own again. Nothing tells a segmentation fault from bad memory from those.
+So that, a segmentation fault, a signal that the program raises and the compilers' trap instructions are the program's own again. Nothing tells a segmentation fault from bad memory from those, so [every crash is now tried again after all](a-machines-crash-fails-a-young-job.md).
 
-**Test.** `a_crash_that_the_hardware_may_have_caused_fails_the_job_only_if_it_recurs_on_another_machine`, `a_program_that_crashes_on_one_machine_only_costs_that_machines_workers` and
+**Test.** `a_crash_fails_the_job_only_if_it_recurs_on_another_machine`, `a_program_that_crashes_on_one_machine_only_costs_that_machines_workers` and
 `a_program_that_crashes_wherever_its_vertex_is_fails_its_job_in_three_attempts_at_most`.
 
 **Cost.** On several machines, a program with an instruction that none of them has takes two or three attempts to fail its job instead of one. The protocol has one more kind of trouble.

@@ -381,7 +381,7 @@ pub enum FailureReason {
     Overflow(String),
     /// The job's list of input files is missing or corrupt in the store. List the input again, and roll back.
     ListingDamaged(String),
-    /// A user's program has crashed in a way that bad hardware could cause too, and the executor has ended. Go on without
+    /// A user's program has crashed, which bad hardware could cause too, and the executor has ended. Go on without
     /// the member, and fail the job if the crash follows it to other machines, or recurs where there are none.
     Crashed(String),
     /// The member could not rebuild lost partitions, and the next attempt will get them another way. Roll back.

@@ -163,6 +163,14 @@ fn a_program_that_crashes_on_one_machine_only_costs_that_machines_workers() {
 }
 
 #[test]
+fn a_crash_that_is_its_machines_fault_does_not_fail_a_job_that_has_nothing_to_lose() {
+    let mut world = World::on_machines(3, 3, spec("out", 3));
+    keep_complaining(&mut world, &[1], crash(), 20);
+    world.assert_job(Running, 2, "");
+    assert_eq!(world.member_names(), ["w0", "w2"]);
+}
+
+#[test]
 fn a_program_that_crashes_wherever_its_vertex_is_fails_its_job_in_three_attempts_at_most() {
     for (machines, workers, members, min_workers, attempts) in [
         (1, 1, 1, 1, 2),

@@ -160,10 +160,10 @@ impl Faulty {
         match &*self.fault {
             "none" => {}
             "read-input" => assert_eq!(std::io::stdin().lines().count(), 0),
-            "lost-code-once" if fs::File::create_new("crashed").is_err() => {}
+            fault @ ("lost-code-once" | "segfault-once") if fs::File::create_new(fault).is_err() => {}
             "panic" => panic!("as asked"),
             // SAFETY: there is none. Nothing is mapped there, and the crash is what is wanted.
-            "segfault" => unsafe { (black_box(8_usize) as *mut u64).write_volatile(1) },
+            "segfault" | "segfault-once" => unsafe { (black_box(8_usize) as *mut u64).write_volatile(1) },
             "bus-error" => read_beyond_a_mapped_file(false),
             "lost-code" | "lost-code-once" => read_beyond_a_mapped_file(true),
             #[cfg(target_arch = "x86_64")]

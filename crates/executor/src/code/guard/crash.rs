@@ -3,10 +3,10 @@
 //! Such a thread may hold any lock, so it only stores a word or two and sleeps. If nobody ends the process by the
 //! end of its sleep, it dies as it would have. A signal from another process is never taken for a crash.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
-use std::{fs, io, mem, ptr, thread};
+use std::{io, mem, ptr, thread};
 
 use libc::{c_int, c_void, siginfo_t};
 
@@ -20,29 +20,24 @@ const CRASHES: [(c_int, &str); 6] = [
 ];
 /// This stands for a call of `exit`, in place of a signal.
 const EXIT: c_int = 0;
-/// Added to a signal that points at the machine.
-const OF_THE_MACHINE: c_int = 1 << 16;
 
 /// Of the first crash: the thread's id in the high half, and the signal in the low.
 static FIRST: AtomicU64 = AtomicU64::new(0);
-/// Where the last bus error was.
-static BUS_ERROR: AtomicUsize = AtomicUsize::new(0);
 static HOLD_MILLIS: AtomicU64 = AtomicU64::new(0);
 
 pub struct Crash {
     pub thread: i32,
     /// Such as "aborted".
     pub what: &'static str,
-    pub may_be_the_machines: bool,
+    /// Whether the program has called `exit`. Anything else may as well be the fault of the machine's hardware.
+    pub is_exit: bool,
 }
 
 pub fn first() -> Option<Crash> {
     let first = FIRST.load(Acquire);
-    let signal = first as c_int & !OF_THE_MACHINE;
-    let what = CRASHES.iter().find(|it| it.0 == signal).map_or("called exit", |it| it.1);
-    let may_be_the_machines = first as c_int & OF_THE_MACHINE != 0
-        || (signal == libc::SIGBUS && is_in_a_file_of_code(BUS_ERROR.load(Relaxed)));
-    (first != 0).then_some(Crash { thread: (first >> 32) as i32, what, may_be_the_machines })
+    let signal = CRASHES.iter().find(|it| it.0 == first as c_int);
+    let (what, is_exit) = (signal.map_or("called exit", |it| it.1), signal.is_none());
+    (first != 0).then_some(Crash { thread: (first >> 32) as i32, what, is_exit })
 }
 
 pub fn intercept(hold_for: Duration) -> io::Result<()> {
@@ -63,14 +58,8 @@ pub fn intercept(hold_for: Duration) -> io::Result<()> {
 extern "C" fn on_signal(signal: c_int, info: *mut siginfo_t, _: *mut c_void) {
     // SAFETY: the kernel gives a valid `info`.
     let info = unsafe { &*info };
-    if info.si_code > 0 {
-        if signal == libc::SIGBUS {
-            // SAFETY: a fault has an address.
-            BUS_ERROR.store(unsafe { info.si_addr() }.addr(), Relaxed);
-        }
-        hold(if points_at_the_machine(info) { signal | OF_THE_MACHINE } else { signal });
-    // SAFETY: `info` has the sender's id, since its code is not positive.
-    } else if unsafe { info.si_pid() == libc::getpid() } {
+    // SAFETY: `info` has the sender's id if its code is not positive.
+    if info.si_code > 0 || unsafe { info.si_pid() == libc::getpid() } {
         hold(signal);
     }
     // SAFETY: both may be called in a handler. The signal is delivered when this one returns.
@@ -78,37 +67,6 @@ extern "C" fn on_signal(signal: c_int, info: *mut siginfo_t, _: *mut c_void) {
         libc::signal(signal, libc::SIG_DFL);
         libc::raise(signal);
     }
-}
-
-/// The kernel has found bad memory, or the processor lacks an instruction.
-/// `ud0`, `ud1` and `ud2` are no such instructions: compilers use them to stop a program.
-fn points_at_the_machine(fault: &siginfo_t) -> bool {
-    // SAFETY: the address of an illegal instruction is that of code, and one that begins with 0x0f has a second byte.
-    let is_trap = || unsafe {
-        let code = fault.si_addr().cast::<u8>();
-        cfg!(target_arch = "x86_64") && *code == 0x0f && matches!(*code.add(1), 0xff | 0xb9 | 0x0b)
-    };
-    match fault.si_signo {
-        libc::SIGBUS => matches!(fault.si_code, libc::BUS_MCEERR_AR | libc::BUS_MCEERR_AO),
-        libc::SIGILL => !is_trap(),
-        _ => false,
-    }
-}
-
-/// Whether the address is in the mapping of a binary or a library. A bus error there means that its disk has failed.
-fn is_in_a_file_of_code(address: usize) -> bool {
-    let maps = fs::read("/proc/self/maps").unwrap_or_default();
-    let maps = String::from_utf8_lossy(&maps);
-    let mappings = maps.lines().filter_map(|line| {
-        let [range, rights, _offset, device, inode] = line.split(' ').take(5).collect::<Vec<_>>()[..] else {
-            return None;
-        };
-        let (start, end) = range.split_once('-')?;
-        let range = usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?;
-        (inode != "0").then_some((range, rights.contains('x'), (device, inode)))
-    });
-    let file = mappings.clone().find(|(range, ..)| range.contains(&address)).map(|(.., file)| file);
-    mappings.into_iter().any(|(_, is_code, other)| is_code && Some(other) == file)
 }
 
 extern "C" fn on_exit() {

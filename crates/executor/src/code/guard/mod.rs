@@ -84,8 +84,7 @@ pub fn start(
 impl Guard {
     fn look(&mut self) -> Option<FailureReason> {
         if let Some(crash) = crash::first() {
-            let failure =
-                if crash.may_be_the_machines { FailureReason::Crashed } else { FailureReason::Fatal };
+            let failure = if crash.is_exit { FailureReason::Fatal } else { FailureReason::Crashed };
             return Some(failure(self.tell(Some(crash.thread), crash.what)));
         }
         let resident_bytes = memory::private_resident_bytes();

@@ -62,14 +62,15 @@ fn a_program_that_goes_wrong_fails_its_own_job_with_the_vertex_and_the_superstep
             let job = submit(&cluster, &format!("--fault {fault} {engine}"));
             let status = cluster.await_status(&job, |status| status.state == JobState::Failed);
             assert!(status.reason.as_ref().unwrap().contains(phrase), "{fault}: {status:?}");
-            assert_eq!(status.attempt, Attempt(1), "{fault}");
+            let is_crash = phrase.contains("segmentation fault") || phrase.contains("aborted");
+            assert_eq!(status.attempt, Attempt(if is_crash { 2 } else { 1 }), "{fault}");
         }
         assert_eq!(cluster.check("checksum --input edges.tsv", "").workers.len(), 2);
     });
 }
 
 #[test]
-fn a_crash_that_the_hardware_may_have_caused_fails_the_job_only_if_it_recurs_on_another_machine() {
+fn a_crash_fails_the_job_only_if_it_recurs_on_another_machine() {
     let site = site();
     let mut cluster = Cluster::new(&site, "store");
     cluster.add_coordinator("--failure-timeout 60s");
@@ -78,24 +79,27 @@ fn a_crash_that_the_hardware_may_have_caused_fails_the_job_only_if_it_recurs_on_
     }
     cluster.await_workers(2);
     let faults = [
-        ("abort", 1, "aborted"),
-        ("segfault", 1, "or a stack overflow"),
-        ("overflow", 1, "or a stack overflow"),
+        ("abort", "aborted"),
+        ("segfault", "or a stack overflow"),
+        ("overflow", "or a stack overflow"),
         #[cfg(target_arch = "x86_64")]
-        ("trap", 1, "an illegal instruction"),
+        ("trap", "an illegal instruction"),
         #[cfg(target_arch = "x86_64")]
-        ("unknown-instruction", 2, "an illegal instruction"),
-        ("bus-error", 1, "a bus error"),
-        ("lost-code", 2, "a bus error"),
+        ("unknown-instruction", "an illegal instruction"),
+        ("bus-error", "a bus error"),
+        ("lost-code", "a bus error"),
     ];
-    for (fault, attempt, phrase) in faults {
+    for (fault, phrase) in faults {
         let job = submit(&cluster, &format!("--workers 1 --fault {fault}"));
         let status = cluster.await_status(&job, |status| status.state == JobState::Failed);
         assert!(status.reason.as_ref().unwrap().contains(&format!("{phrase} at vertex 19439")), "{status:?}");
-        assert_eq!(status.attempt, Attempt(attempt), "{fault}");
+        assert_eq!(status.attempt, Attempt(2), "{fault}");
     }
-    let job = submit(&cluster, "--workers 1 --fault lost-code-once");
-    assert_eq!(cluster.await_done(&job).attempt, Attempt(2));
+    for fault in ["lost-code-once", "segfault-once"] {
+        let job = submit(&cluster, &format!("--workers 1 --fault {fault}"));
+        assert_eq!(cluster.await_done(&job).attempt, Attempt(2), "{fault}");
+        fs::remove_dir_all(site.path("out")).unwrap();
+    }
 }
 
 #[test]
