@@ -1,6 +1,6 @@
 # Three bugs of the leader
 
-None costs an answer. The first two are fixed.
+None costs an answer. The first two are fixed, and the third is a limit that [the manual](../../docs/api.md#job) states.
 
 ## A sound machine is left for a slow link (P57)
 
@@ -22,3 +22,4 @@ This has [a page of its own](a-stalled-replacement-connection-loses-the-worker.m
 If the leader is lost with all disks, only the history in the store knows how far the job had come, and that is saved every 2 s. An exact count needs a write to the store before each superstep is shown.
 Two runs that differ only in their last moments leave the same store, so no later leader can tell their counts apart. The same holds for a restart of everything before the first checkpoint,
 since a worker notes its superstep only beside the files that it keeps.
+The test is `only_the_supersteps_of_the_last_two_seconds_go_uncounted_if_the_leader_and_all_disks_are_lost`.

@@ -21,7 +21,7 @@ pub fn history(world: &mut World) -> JobHistory {
 }
 
 /// The first member reports every superstep of its attempt before this one.
-fn compute_until(world: &mut World, superstep: u64) {
+pub fn compute_until(world: &mut World, superstep: u64) {
     let start = world.resumed_superstep().unwrap_or(0);
     let first = world.executors.values_mut().find(|executor| executor.rank == Rank(0)).unwrap();
     let span = |number| Span { attempt: first.progress.attempt, first: number, count: 1, ..Span::default() };
