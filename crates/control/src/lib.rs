@@ -12,6 +12,7 @@
 //! | `scheduler` | Which job gets which workers |
 //! | `job` | One job: its attempts, their health and placement, checkpoints and status |
 //! | `output` | The claim on an output folder, and the commit |
+//! | `opinion` | Whether a file that one machine finds fault with is sound on another |
 //! | [`log`], [`ledger`] | The create-only log of decisions, and what its entries add up to |
 //! | [`sealed`] | The versioned encoding of the log and the histories |
 //! | [`worker`] | Finding the leader, and minding the executor |
@@ -26,6 +27,7 @@ mod job;
 pub mod ledger;
 pub mod log;
 mod membership;
+mod opinion;
 mod output;
 mod periods;
 mod permits;

@@ -16,6 +16,13 @@ pub const GRACE: Duration = Duration::from_secs(20);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Tick(pub Duration);
 
+impl Tick {
+    /// Returns the moment so long before this one, or else the origin.
+    pub(crate) fn before(self, duration: Duration) -> Tick {
+        Tick(self.0.saturating_sub(duration))
+    }
+}
+
 impl Add<Duration> for Tick {
     type Output = Tick;
 

@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Attempt, AttemptPlan, Build, ClusterStatus, CoordinatorId, FileOrders, Fingerprint, Incarnation,
-    InputView, JobHistory, JobId, JobKey, JobRef, JobSetup, JobSpec, JobStatus, KeptFiles, Orders, Permit,
+    JobHistory, JobId, JobKey, JobRef, JobSetup, JobSpec, JobStatus, KeptFiles, Opinion, Orders, Permit,
     Progress, Rank, StoreId, SubmissionKey, SubmittedInput, Term,
 };
 
@@ -127,7 +127,7 @@ pub struct Report {
     /// It is `None` until the worker has measured its scratch disk.
     pub disk: Option<ScratchDisk>,
     /// The answer to the [`InputQuestion`] with this id.
-    pub input_view: Option<(u64, InputView)>,
+    pub input_view: Option<(u64, Opinion)>,
     pub work: Option<Box<Work>>,
     /// Only the leader is sent these, and other coordinators get `None`.
     pub files: Option<Box<KeptFiles>>,
@@ -245,7 +245,7 @@ pub struct JobDirective {
 }
 
 /// Asks a worker whether a job's input is still as it was listed. The worker need not be a member of that job.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct InputQuestion {
     pub id: u64,
     /// The path of the listing in the store.

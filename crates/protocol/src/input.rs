@@ -76,11 +76,10 @@ pub enum InputFault {
     Damaged,
 }
 
-/// What a member finds when the coordinator asks it to compare the input with its listing.
+/// What one machine finds when it looks at a file, or an input, that another has found fault with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum InputView {
-    /// No listed file has another version on its machine.
-    AsListed,
-    Changed,
+pub enum Opinion {
+    Sound,
+    Bad,
     Unknown,
 }

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, CheckpointId, CoordinatorId, JobKey, Permit, Rank};
+use crate::{Attempt, CheckpointId, CoordinatorId, JobKey, Opinion, Permit, Rank};
 
 /// Names a checkpoint among those of all jobs and clusters. The job's key and the author are random, so a file of
 /// another store, or of an attempt that a log has lost, never has the name of a file that is wanted.
@@ -151,8 +151,8 @@ pub struct KeptFiles {
     pub in_the_way: Vec<CheckpointName>,
     /// How far the worker's previous process had come, by what it left in the state directory.
     pub reached_before: Option<Reached>,
-    /// The path that [`FileOrders::verify`] names, and whether the worker has found that file sound, if it could tell.
-    pub verified: Option<(String, Option<bool>)>,
+    /// The path that [`FileOrders::verify`] names, and the worker's opinion on that file.
+    pub verified: Option<(String, Opinion)>,
 }
 
 /// The superstep that a member is computing.

@@ -125,6 +125,11 @@ impl Remote {
         self.start(staging, StoreCall::MakeStaging { output: output.to_owned() })
     }
 
+    /// Reads a whole bundle that should have this label.
+    pub fn verify_bundle(&self, path: &str, label: String) -> Pending {
+        self.start(path, StoreCall::VerifyBundle(label))
+    }
+
     fn start(&self, path: &str, call: StoreCall) -> Pending {
         self.io.start(Operation::Store { place: self.place.clone(), path: path.to_owned(), call })
     }
@@ -133,17 +138,5 @@ impl Remote {
 impl Io {
     pub fn store(&self, place: impl Into<Place>) -> Remote {
         Remote { io: self.clone(), place: place.into() }
-    }
-
-    /// Reads a whole bundle. Returns `None` if a minute has not shown whether it is sound.
-    pub async fn finds_bundle_sound(self, store_url: String, path: String, label: String) -> Option<bool> {
-        const TIMEOUT: std::time::Duration = std::time::Duration::from_secs(60);
-        let store = self.store(&store_url);
-        let verify = || store.start(&path, StoreCall::VerifyBundle(label.clone()));
-        match self.within(TIMEOUT, self.persist(verify)).await? {
-            Ok(_) => Some(true),
-            Err(lockstep_store::Error::Corrupt(_) | lockstep_store::Error::NotFound(_)) => Some(false),
-            Err(_) => None,
-        }
     }
 }

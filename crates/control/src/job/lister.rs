@@ -5,14 +5,14 @@
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use lockstep_protocol::{InputSpec, PinnedInput, StorageFault};
+use lockstep_protocol::{InputSpec, PinnedInput};
 use lockstep_store::{Bytes, Error};
 
 use crate::io::{Answer, Io, Operation, Streak};
 use crate::ledger::Fingerprint;
 use crate::log;
+use crate::opinion::read_or_give_up;
 use crate::output::patience::TIMEOUT;
-use crate::output::retry::LOSS_TIMEOUT;
 
 /// A listing that is refused is tried once more after this long, since it may have met a remount or a misread.
 const SECOND_LISTING_DELAY: Duration = Duration::from_millis(250);
@@ -146,19 +146,6 @@ impl Lister<'_> {
 pub(super) async fn read_listing(io: &Io, store_url: &str, path: &str) -> Result<Bytes, Error> {
     let store = io.store(store_url);
     read_or_give_up(io, || store.get(path)).await
-}
-
-/// Repeats a read through any outage. A file that its disk keeps failing to read counts as missing.
-pub(super) async fn read_or_give_up<T, F: Future<Output = Result<T, Error>>>(
-    io: &Io,
-    read: impl FnMut() -> F,
-) -> F::Output {
-    let mut failures = Streak::default();
-    let is_bad = |error: &Error| error.fault() == StorageFault::BadSector;
-    let is_final =
-        |it: &Error| failures.exceeds(io, is_bad(it), LOSS_TIMEOUT) || !matches!(it, Error::Unavailable(_));
-    let as_loss = |error| if is_bad(&error) { Error::NotFound(error.to_string()) } else { error };
-    io.retry_unless(is_final, read).await.map_err(as_loss)
 }
 
 pub(super) fn check_same(found: Fingerprint, pinned: Fingerprint, cause: &str) -> Result<(), Error> {

@@ -54,7 +54,7 @@ pub(crate) use self::context::Context;
 use self::durability::Durability;
 pub(crate) use self::durability::Worth;
 use self::ending::{Blockage, Ending, Precommit, ReceiptCheck};
-use self::health::{Health, Monitor};
+use self::health::{Case, Health, Monitor};
 use self::history::HistoryRecorder;
 use self::moves::{Mover, Step};
 use self::pace::Pace;
@@ -571,7 +571,8 @@ impl Job {
         {
             self.meter.note_preemption(attempt);
         }
-        let health = self.monitor.examine(record, attempt, context, &self.pace, &mut self.meter);
+        let case = Case { record, attempt, context, footprint: self.meter.footprint(), pace: &self.pace };
+        let health = self.monitor.examine(&case, &mut self.meter);
         attempt.order(record.newest_checkpoint(), checkpoints::is_graph_saved(record, attempt));
         match health {
             Health::Hopeless(reason) => return vec![JobEvent::failure(reason)],
@@ -648,9 +649,8 @@ impl Job {
                 if may_change {
                     let footprint = self.meter.footprint();
                     let durability = self.durability.as_ref().expect("an active job has that");
-                    self.monitor.shed_members(record, attempt, footprint, &self.pace, durability, context);
-                    let blockers = durability.blockers.worth_replacing(self.meter.counters(), context);
-                    self.monitor.replace(blockers, record, attempt, footprint, context);
+                    let case = Case { record, attempt, context, footprint, pace: &self.pace };
+                    self.monitor.shed_members(&case, durability, &self.meter);
                     let congestion = || self.monitor.congestion(attempt);
                     self.meter.show_stall(self.stall.explain(self.io.now(), attempt, &self.pace, congestion));
                     self.demand = match self.monitor.wants_snapshot() {
@@ -696,7 +696,8 @@ impl Job {
         match step {
             Step::Nothing => None,
             Step::Evict(proposal) => {
-                self.monitor.consider(proposal, record, attempt, footprint, &self.pace, context);
+                self.monitor
+                    .consider(proposal, &Case { record, attempt, context, footprint, pace: &self.pace });
                 None
             }
             Step::Restart(reason) => {

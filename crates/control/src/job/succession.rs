@@ -231,16 +231,18 @@ impl Succession {
     fn must_back_off(&self, monitor: &Monitor, placer: &Placer) -> bool {
         let Placer { record, context, .. } = *placer;
         let QueuePosition { release, has_taker, .. } = context.queue_position;
-        let is_in_the_way = match monitor.keeps_losing_members() {
+        let is_in_the_way = match monitor.setbacks().keeps_losing_members() {
             true => has_taker,
-            false => release == Preemption::IfStuck && monitor.has_stalled() && !placer.can_spare(&[]),
+            false => {
+                release == Preemption::IfStuck && monitor.setbacks().has_stalled() && !placer.can_spare(&[])
+            }
         };
         is_in_the_way && (!record.members().is_empty() || !self.has_backed_off(monitor, context))
     }
 
     fn has_backed_off(&self, monitor: &Monitor, context: &Context) -> bool {
         let timeout = context.config.failure_timeout;
-        let backoff = match monitor.keeps_losing_members() {
+        let backoff = match monitor.setbacks().keeps_losing_members() {
             true => self.stalled_for().clamp(STUCK_TIMEOUTS * timeout, LONGEST_BACKOFF_TIMEOUTS * timeout),
             false => STALLED_BACKOFF_TIMEOUTS * timeout,
         };
@@ -268,10 +270,10 @@ impl Succession {
         let is_overdue = self.is_overdue(context);
         // A stalled job would probably waste the workers of a running one, but only another try can show that.
         // The time between tries doubles, so that the running job gets on however long it takes to load.
-        let may_preempt = match job.monitor.keeps_losing_members() {
+        let may_preempt = match job.monitor.setbacks().keeps_losing_members() {
             true => self.has_backed_off(job.monitor, context),
             false => {
-                !job.monitor.has_stalled()
+                !job.monitor.setbacks().has_stalled()
                     || self
                         .replacement
                         .have_lasted(context.io, self.stalled_for().max(STUCK_TIMEOUTS * timeout))
@@ -291,7 +293,7 @@ impl Succession {
                 "the job lets younger ones go first, and will then be tried again".to_owned(),
                 true,
                 // Losses may be none of the job's doing, so it keeps its claim on the workers.
-                if job.monitor.keeps_losing_members() { Demand::Later } else { Demand::Nothing },
+                if job.monitor.setbacks().keeps_losing_members() { Demand::Later } else { Demand::Nothing },
             ),
         };
         meter.show(JobState::Paused, Some(format!("{reason}; {need}")));

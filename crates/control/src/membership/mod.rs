@@ -21,8 +21,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, Build, CoordinatorId, FileOrders, FromCoordinator, Incarnation, InputQuestion, InputView,
-    JobDirective, JobId, JobKey, KeptFiles, LogEnd, Report, StoreId, Term, Work, WorkerInfo,
+    Attempt, Build, CoordinatorId, FileOrders, FromCoordinator, Incarnation, InputQuestion, JobDirective,
+    JobId, JobKey, KeptFiles, LogEnd, Opinion, Report, StoreId, Term, Work, WorkerInfo,
 };
 use rustc_hash::FxHashMap;
 
@@ -310,7 +310,7 @@ impl Membership {
         disk.map_or(u64::MAX, |disk| self.disks.room_bytes(worker, disk, members)).min(worker.scratch_bytes)
     }
 
-    pub fn input_view(&self, worker: Incarnation, question: &InputQuestion) -> Option<InputView> {
+    pub fn input_view(&self, worker: Incarnation, question: &InputQuestion) -> Option<Opinion> {
         self.contact(worker)?.report.input_view.filter(|(id, _)| *id == question.id).map(|(_, view)| view)
     }
 

@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Beacon, CoordinatorId, Directive, FromCoordinator, Incarnation, InputView, KeptFiles, Report,
-    ScratchDisk, Term, ToCoordinator, Work, WorkerInfo,
+    Beacon, CoordinatorId, Directive, FromCoordinator, Incarnation, KeptFiles, Opinion, Report, ScratchDisk,
+    Term, ToCoordinator, Work, WorkerInfo,
 };
 use lockstep_store::Error;
 
@@ -146,7 +146,7 @@ impl Coordinators {
         self.common.disk = Some(disk);
     }
 
-    pub fn note_input_view(&mut self, view: Option<(u64, InputView)>) {
+    pub fn note_input_view(&mut self, view: Option<(u64, Opinion)>) {
         self.has_news |= std::mem::replace(&mut self.common.input_view, view) != view;
     }
 

@@ -13,10 +13,9 @@
 mod action;
 mod contact;
 mod coordinators;
-mod input_check;
 mod lineage;
 mod supervisor;
-mod verifier;
+mod witness;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -30,10 +29,10 @@ use lockstep_protocol::{
 use self::action::Outbox;
 pub use self::action::{Action, ExecutorId};
 use self::coordinators::Coordinators;
-use self::input_check::InputViewer;
 use self::supervisor::Supervisor;
-use self::verifier::Verifier;
+use self::witness::Witness;
 use crate::io::{Io, OperationId, Outcome};
+use crate::opinion::Subject;
 use crate::{ConnectionId, Machine, Tick};
 
 /// What is left of the notice for stopping the executor and the process, on a machine that may be busy. A short notice
@@ -91,8 +90,9 @@ pub struct Worker {
     resources: Resources,
     coordinators: Coordinators,
     keeper: Keeper,
-    verifier: Verifier,
-    input_viewer: InputViewer,
+    /// These give second opinions: on a stored segment by its path, and on the input by the question's id.
+    verifier: Witness<String>,
+    input_viewer: Witness<u64>,
     /// What the state directory was last told.
     reached: Option<Reached>,
     supervisor: Option<Supervisor>,
@@ -128,8 +128,8 @@ impl Worker {
         Worker {
             coordinators: Coordinators::new(&io, &config.store_url, info, report),
             keeper: Keeper::default(),
-            verifier: Verifier::default(),
-            input_viewer: InputViewer::default(),
+            verifier: Witness::default(),
+            input_viewer: Witness::default(),
             reached: None,
             resources: Resources {
                 worker: config.name,
@@ -204,8 +204,11 @@ impl Worker {
     fn obey(&mut self, directive: Directive) {
         (self.directed_at, self.in_touch_at) = (self.io.now(), self.io.now());
         self.lease_ends = Tick(directive.lease_ends);
-        self.verifier.obey(&self.io, &self.resources.store_url, directive.files.verify.clone());
-        self.input_viewer.obey(&self.io, &self.resources.store_url, directive.input_question.map(|it| *it));
+        let segment =
+            directive.files.verify.clone().map(|(name, path)| (path.clone(), Subject::Segment(name, path)));
+        self.verifier.obey(&self.io, &self.resources.store_url, segment);
+        let input = directive.input_question.map(|it| (it.id, Subject::Input(*it)));
+        self.input_viewer.obey(&self.io, &self.resources.store_url, input);
         self.keeper.obey(directive.files);
         let job = directive.job_directive.map(|job_directive| job_directive.job);
         let job_of = |supervisor: &Option<Supervisor>| supervisor.as_ref().map(Supervisor::job);
@@ -270,7 +273,7 @@ impl Worker {
             supervisor.blame_shutdown();
         }
         self.coordinators.note_input_view(self.input_viewer.answer());
-        let verified = self.verifier.verdict();
+        let verified = self.verifier.answer();
         let files = || KeptFiles { verified: verified.clone(), ..self.keeper.report() };
         self.coordinators
             .step(|| (self.supervisor.as_ref().map(Supervisor::work), files()), &mut self.outbox);

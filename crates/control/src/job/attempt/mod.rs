@@ -12,8 +12,8 @@ use std::time::Duration;
 use lockstep_net::Routes;
 use lockstep_protocol::{
     Assignment, Attempt, CheckpointId, CheckpointName, FailureReason, Footprint, Incarnation, JobDirective,
-    JobSetup, Orders, Part, Permit, Phase, Progress, Rank, SavedFile, SegmentName, Sources, Stop, Wait, Work,
-    WorkerInfo,
+    JobSetup, Opinion, Orders, Part, Permit, Phase, Progress, Rank, SavedFile, SegmentName, Sources, Stop,
+    Wait, Work, WorkerInfo,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -49,8 +49,8 @@ pub(crate) struct LiveAttempt {
     dismissed: FxHashSet<Incarnation>,
     /// The member that wrote a part which is not in the staging folder as it was written, and what is wrong.
     rejected: Option<(Rank, String)>,
-    /// By path, whether another worker has found sound a stored segment that a member calls corrupt, if any could tell.
-    pub(super) second_opinions: BTreeMap<String, Option<bool>>,
+    /// By path, another worker's opinion on a stored segment that a member calls corrupt.
+    pub(super) second_opinions: BTreeMap<String, Opinion>,
     /// The paths of files that members have saved and the store no longer has.
     lost_files: FxHashSet<String>,
     /// For each member, how many roll calls have missed a file of its own.
@@ -444,7 +444,7 @@ impl LiveAttempt {
     pub(super) fn alive_at(&self, rank: Rank) -> Option<Tick> {
         let Heard { work, at, .. } = self.heard[rank.index()].as_ref()?;
         let silence = work.progress.silent_peers.as_ref().map_or(Duration::ZERO, |_| work.executor_silence);
-        Some(Tick(at.0.saturating_sub(silence)))
+        Some(at.before(silence))
     }
 
     /// What a member was blocked on, and when that was news.

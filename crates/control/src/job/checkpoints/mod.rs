@@ -10,7 +10,7 @@ use lockstep_protocol::{Checkpoint, PartitionId, SavedFile};
 use rustc_hash::FxHashSet;
 
 pub(super) use self::garbage_collector::GarbageCollector;
-pub(super) use self::saved_file_check::{Findings, SavedFileCheck, look};
+pub(super) use self::saved_file_check::SavedFileCheck;
 use crate::job::attempt::LiveAttempt;
 use crate::ledger::{JobEvent, JobRecord};
 

@@ -5,29 +5,23 @@
 //!
 //! Invariant: the log names only files that this leader has seen in the store.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lockstep_protocol::SavedFile;
-use lockstep_store::Error;
 use rustc_hash::FxHashSet;
 
 use crate::Tick;
 use crate::io::{Io, Task};
+use crate::opinion::look_for;
 
 /// A look that takes longer than this is worth telling users about.
 const SLOW_LOOK: Duration = Duration::from_secs(2);
-const LISTING_TIMEOUT: Duration = Duration::from_secs(10);
-const MOST_READS_AT_ONCE: usize = 32;
-
-/// Each path, and whether it is in the store.
-pub(crate) type Findings = Vec<(String, bool)>;
 
 /// It serves one attempt. No path is written again once it has been reported, so a file that is missing stays so.
 #[derive(Default)]
 pub(crate) struct SavedFileCheck {
     found: FxHashSet<String>,
-    look: Option<Task<Findings>>,
+    look: Option<Task<Vec<(String, bool)>>>,
     began: Tick,
 }
 
@@ -59,7 +53,7 @@ impl SavedFileCheck {
         let has_seen_all = unseen.peek().is_none();
         if !has_seen_all && self.look.is_none() {
             let (url, paths) = (store_url.to_owned(), unseen.cloned().collect());
-            (self.look, self.began) = (Some(Task::start(io, |io| look(io, url, paths))), io.now());
+            (self.look, self.began) = (Some(Task::start(io, |io| look_for(io, url, paths))), io.now());
         }
         has_seen_all
     }
@@ -71,21 +65,4 @@ impl SavedFileCheck {
             look.obstacle().or_else(|| (io.now() - self.began > SLOW_LOOK).then(|| "it is slow".into()))?;
         Some(format!("waiting to find the saved files in the store: {cause}"))
     }
-}
-
-/// A listing may be out of date, so a file is missing only if a later request for it says so too. It only saves such
-/// requests, so one that fails or hangs holds up no recovery.
-pub(crate) async fn look(io: Io, store_url: String, paths: Vec<String>) -> Findings {
-    let store = io.store(&store_url);
-    let mut listed = FxHashSet::default();
-    for folder in BTreeSet::from_iter(paths.iter().filter_map(|path| Some(path.rsplit_once('/')?.0))) {
-        let listing = io.within(LISTING_TIMEOUT, store.list(folder)).await;
-        // A named pipe is listed as an empty file, and only a request for it shows that it is none.
-        let files = listing.and_then(Result::ok).into_iter().flatten().filter(|it| it.bytes > 0);
-        listed.extend(files.map(|it| it.path));
-    }
-    let (listed, unlisted): (Vec<_>, Vec<_>) = paths.into_iter().partition(|path| listed.contains(path));
-    let heads = io.ask_each(&unlisted, MOST_READS_AT_ONCE, |path| store.head(path)).await;
-    let are_there = heads.iter().map(|head| !matches!(head, Err(Error::NotFound(_))));
-    listed.into_iter().map(|path| (path, true)).chain(unlisted.into_iter().zip(are_there)).collect()
 }

@@ -86,13 +86,17 @@ impl Blockers {
 
     /// Returns those that have missed every checkpoint for as long as replacing them would take, each with the reason.
     /// One that has gone on missing them after twice that time stays, since the rollback would by now throw much work away.
-    pub fn worth_replacing(&self, status: &JobStatus, context: &Context) -> Vec<(Rank, String)> {
+    pub fn worth_replacing(
+        &self,
+        status: &JobStatus,
+        context: &Context,
+    ) -> impl Iterator<Item = (Rank, String)> {
         let loading = Duration::from_secs_f64(status.seconds.loading());
         let cost = loading.max(LEAST_TIMEOUTS * context.config.failure_timeout);
         let least = cost.saturating_mul(2u32.saturating_pow(self.blocked_attempts));
         let is_due =
-            |it: &Misses| it.last_at - it.first_at >= least && (it.before_at - it.first_at) / 2 < least;
-        let lasting = self.misses.iter().filter(|(_, it)| is_due(it));
-        lasting.map(|(&rank, it)| (rank, format!("keeps the job from saving: {}", it.why))).collect()
+            move |it: &Misses| it.last_at - it.first_at >= least && (it.before_at - it.first_at) / 2 < least;
+        let lasting = self.misses.iter().filter(move |(_, it)| is_due(it));
+        lasting.map(|(&rank, it)| (rank, format!("keeps the job from saving: {}", it.why)))
     }
 }

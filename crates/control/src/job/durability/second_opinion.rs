@@ -1,19 +1,20 @@
 //! Has another worker read a stored segment that a member calls corrupt, so that one faulty machine cannot discard a checkpoint.
 
-use lockstep_protocol::{Incarnation, Rank, SegmentName, WorkerInfo};
+use lockstep_protocol::{Incarnation, Opinion, Rank, SegmentName, WorkerInfo};
 
 use super::catalogue::Catalogue;
 use super::upload;
 use super::wait::Wait;
-use crate::io::{Io, Task};
+use crate::io::Task;
 use crate::job::attempt::LiveAttempt;
 use crate::job::context::Context;
+use crate::opinion::{Subject, inspect};
 
 /// It serves the attempts in a row that fail to read one checkpoint.
 #[derive(Default)]
 pub(super) struct SecondOpinion {
     /// The leader's reading of a file of the checkpoint before, in this attempt.
-    fallback_reading: Option<Task<Option<bool>>>,
+    fallback_reading: Option<Task<Opinion>>,
     /// Whether that succeeded in the last attempt. A success in this one may only mean that the error has just passed.
     has_fallback: bool,
 }
@@ -22,7 +23,7 @@ impl SecondOpinion {
     pub fn begin_attempt(&mut self, is_rereading: bool) {
         let mut last = std::mem::take(self);
         if is_rereading {
-            self.has_fallback = Task::take_result(&mut last.fallback_reading) == Some(Some(true));
+            self.has_fallback = Task::take_result(&mut last.fallback_reading) == Some(Opinion::Sound);
         }
     }
 
@@ -42,8 +43,8 @@ impl SecondOpinion {
         if self.fallback_reading.is_none()
             && let Some((name, file)) = fallback.and_then(|it| record.name_of(it.id).zip(it.files.first()))
         {
-            let (url, label) = (context.config.store_url.clone(), name.segment(Rank(0)).to_string());
-            let read = |io: Io| io.finds_bundle_sound(url, file.path.clone(), label);
+            let subject = Subject::Segment(name.segment(Rank(0)), file.path.clone());
+            let read = |io| inspect(io, context.config.store_url.clone(), subject);
             self.fallback_reading = Some(Task::start(context.io, read));
         }
         let complainers =
@@ -56,10 +57,10 @@ impl SecondOpinion {
         };
         let others = catalogue.reports().filter(|(worker, _)| !complainers.contains(worker));
         let witness = others.min_by_key(|(worker, _)| bias(worker));
-        let is_sound = match witness {
-            None => None,
+        let opinion = match witness {
+            None => Opinion::Unknown,
             Some((worker, files)) => match &files.verified {
-                Some((verified, is_sound)) if *verified == path => *is_sound,
+                Some((verified, opinion)) if *verified == path => *opinion,
                 _ => return Some((worker.incarnation, (segment, path))),
             },
         };
@@ -68,10 +69,11 @@ impl SecondOpinion {
         let is_given_up =
             !wait.is_worth(to.saturating_sub(from).max(context.config.failure_timeout), context);
         // A spare that has not taken the reader's place by then may never be able to, so its reading is of no use to the job.
-        let is_vouched_for = is_sound == Some(true) && witness.is_some_and(|(worker, _)| is_member(worker));
+        let is_vouched_for =
+            opinion == Opinion::Sound && witness.is_some_and(|(worker, _)| is_member(worker));
         attempt
             .second_opinions
-            .insert(path, if is_given_up && !is_vouched_for { Some(false) } else { is_sound });
+            .insert(path, if is_given_up && !is_vouched_for { Opinion::Bad } else { opinion });
         None
     }
 }

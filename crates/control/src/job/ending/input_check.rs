@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use lockstep_protocol::{Incarnation, InputQuestion, InputView};
+use lockstep_protocol::{Incarnation, InputQuestion, Opinion};
 use lockstep_store::Error;
 
 use crate::Tick;
@@ -78,8 +78,8 @@ impl InputCheck {
             Vec::from_iter(self.checkers.iter().filter_map(|&it| membership.input_view(it, &self.question)));
         let is_late = io.has_reached(asked_at + config.failure_timeout * CHECKER_TIMEOUTS);
         let is_over = views.len() == self.checkers.len() || is_late;
-        let changed = views.iter().filter(|it| **it == InputView::Changed).count();
-        let is_refuted = changed < 2 && views.contains(&InputView::AsListed);
+        let changed = views.iter().filter(|it| **it == Opinion::Bad).count();
+        let is_refuted = changed < 2 && views.contains(&Opinion::Sound);
         let verdict = if is_refuted { Some(Ok(())) } else { fault };
         // A new question would break off a look that is merely slow.
         let is_looking =

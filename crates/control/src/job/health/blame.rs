@@ -1,6 +1,6 @@
 //! Whether a member's failure is the fault of its worker, or of the job and its files.
 //!
-//! One rule covers every [`Kind`] of failure. The worker is blamed, and its partitions go elsewhere: it is excluded for a
+//! One rule covers every [`Cause`] that may be the job's. The worker is blamed, and its partitions go elsewhere: it is excluded for a
 //! time, or it changes ranks with another member if the job cannot spare it. The job is blamed only if the failure has
 //! followed it to other *sites*, or if the cluster has never had a second site. Otherwise it pauses until it gets one.
 //! A failure that the job cannot have caused never fails it, however far it spreads, unless the job [gives up](Context::gives_up).
@@ -12,10 +12,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_protocol::{Attempt, FailureReason, PartitionId, Rank, WorkerInfo};
 
-use super::verdict::{Eviction, Verdict};
+use super::case::{Case, Sites};
+use super::table::{Cause, Finding, Patience, Scope};
 use crate::job::attempt::LiveAttempt;
 use crate::job::context::Context;
-use crate::job::placement::{Crowding, Placer};
+use crate::job::placement::{Exclusions, Placer};
 use crate::ledger::{JobRecord, Tally};
 
 /// Two sites may have the same fault, so a failure has followed the job only at a third, unless they are all that it has.
@@ -30,58 +31,9 @@ const MOST_CRASHES: usize = 3;
 /// A job that gives up, and has a checkpoint in the store, waits at least this long for a general refusal to pass.
 pub(super) const LEAST_REFUSAL_SECONDS: f64 = 90.0;
 
-/// An attempt's failures are judged in this order.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Kind {
-    /// Storage has refused a member.
-    Refusal,
-    /// An executor has died or failed a check.
-    Breakdown,
-    /// The program has crashed in a way that a machine can cause, so the other workers there are excluded too.
-    Crash,
-    /// The job's messages have filled a scratch disk.
-    Overflow,
-    /// An input file is not the one that was listed.
-    ChangedInput,
-    /// An input file has failed its checksum.
-    DamagedInput,
-    /// A member has called a stored file corrupt that the leader finds sound. The leader's cache may hide real damage.
-    Misread,
-    /// A member could not read the checkpoint from the workers.
-    FailedRead,
-    /// A member has long waited for storage that answers the leader.
-    Stall,
-}
-
-impl Kind {
-    /// Whether a worker is convicted only by a second attempt with this failure.
-    fn may_be_chance(self) -> bool {
-        matches!(self, Kind::Breakdown | Kind::FailedRead)
-    }
-
-    /// The job is not blamed before so many attempts have ended this way.
-    fn least_attempts(self) -> usize {
-        match self {
-            Kind::Refusal | Kind::ChangedInput => 1,
-            Kind::Crash | Kind::DamagedInput => 2,
-            Kind::Overflow | Kind::Misread | Kind::FailedRead | Kind::Stall => 3,
-            Kind::Breakdown => 5,
-        }
-    }
-
-    /// A failure at so many sites has followed the job, however many are left. Machines often lose a mount or fill up together.
-    fn most_sites(self) -> usize {
-        match self {
-            Kind::ChangedInput | Kind::DamagedInput => 2,
-            Kind::Refusal | Kind::Overflow => 8,
-            _ => LEAST_SITES,
-        }
-    }
-}
-
-/// The workers that have had one kind of failure since the job last advanced.
+/// The workers that have had failures of one cause since the job last advanced.
 pub(super) struct Blame {
-    kind: Kind,
+    cause: Cause,
     /// The suspects are keyed by name.
     suspects: BTreeMap<String, Suspect>,
     attempts: BTreeSet<Attempt>,
@@ -110,45 +62,43 @@ enum Extent {
 }
 
 impl Blame {
-    pub fn new(kind: Kind) -> Blame {
+    pub fn new(cause: Cause) -> Blame {
         let (suspects, attempts) = Default::default();
-        Blame { kind, suspects, attempts, gives_up_at: None, suspect_partitions: None }
+        Blame { cause, suspects, attempts, gives_up_at: None, suspect_partitions: None }
     }
 
     /// Whether the failure has recurred in so many attempts before this one that the workers are no longer to blame.
     pub fn has_recurred_before(&self, attempt: Attempt) -> bool {
-        self.attempts.range(..attempt).count() >= self.kind.least_attempts()
+        self.attempts.range(..attempt).count() >= self.cause.rule().least_attempts
     }
 
     /// Whether the failure has been confirmed by enough sites or, if there `is_one_site`, by enough attempts.
     pub fn is_confirmed(&self, sites: Sites, is_one_site: bool) -> bool {
-        sites.of_all(self.suspects()).len() >= self.kind.most_sites()
-            || (is_one_site && self.attempts.len() >= self.kind.least_attempts())
+        sites.of_all(self.suspects()).len() >= self.cause.rule().most_sites
+            || (is_one_site && self.attempts.len() >= self.cause.rule().least_attempts)
     }
 
-    /// This is called once for each attempt that is over, with the members that have had this kind of failure in it.
-    /// The error is the number of attempts after which the job must fail.
+    /// This is called once for each attempt that is over, with the members that have had this failure in it. Returns those that
+    /// are to be evicted, or the reason for which the job must fail.
     pub fn judge(
         &mut self,
-        failed: &[Eviction],
-        placer: &Placer,
+        failed: Vec<Finding>,
+        case @ &Case { record, attempt, context, .. }: &Case,
+        exclusions: &mut Exclusions,
         (has_loaded, tally): (bool, &Tally),
         first_members: &BTreeSet<String>,
-    ) -> Result<Verdict, usize> {
-        let (kind, Placer { record, attempt, context, .. }) = (self.kind, placer);
-        let evict = |evictions| {
-            let crowding = Some(Crowding { members: attempt.members().len(), is_certain: true });
-            let crowding = crowding.filter(|_| kind == Kind::Overflow);
-            Ok(Verdict { evictions, excludes_machines: kind == Kind::Crash, crowding, ..Verdict::default() })
-        };
+    ) -> Result<Vec<Finding>, String> {
+        let (cause, placer) = (self.cause, &case.placer(exclusions));
         // Messages that fill the disks of a short-handed worker set may fit once it is whole again.
-        if kind == Kind::Overflow && !placer.could_be_whole() {
-            return evict(failed.to_vec());
+        if cause == Cause::Overflow && !placer.could_be_whole() {
+            return Ok(failed);
         }
         let convicts = self.convict(failed.iter().cloned(), attempt);
         let is_excluded = |worker: &WorkerInfo| {
-            let mut convicts = convicts.iter().map(|&(rank, _)| attempt.worker(rank));
-            convicts.any(|it| it == worker || (kind == Kind::Crash && it.machine == worker.machine))
+            let mut convicts = convicts.iter().map(|it| attempt.worker(it.rank));
+            convicts.any(|it| {
+                it == worker || (cause.rule().scope == Scope::Machine && it.machine == worker.machine)
+            })
         };
         let can_spare = placer.can_do_without(is_excluded);
         let sites = Sites { are_machines: self.has_second_machine(placer) };
@@ -158,13 +108,13 @@ impl Blame {
         };
 
         let gives_up = context.gives_up(record);
-        let may_be_own = match kind {
+        let may_be_own = match cause {
             // A job that is refused before it has loaded names files that the cluster may not read.
-            Kind::Refusal => !has_loaded,
-            Kind::Overflow => {
+            Cause::Refusal => !has_loaded,
+            Cause::Overflow => {
                 gives_up || attempt.failures().all(|(_, it)| !matches!(it, FailureReason::CrowdedOut(_)))
             }
-            Kind::Breakdown => {
+            Cause::Breakdown => {
                 gives_up
                     || extent != Extent::OnlySite
                     || record.spec.program.code.is_some()
@@ -172,45 +122,44 @@ impl Blame {
             }
             _ => true,
         };
-        if !may_be_own && kind == Kind::Overflow {
+        if !may_be_own && cause == Cause::Overflow {
             self.attempts.clear();
         }
         let must_fail = match (&extent, may_be_own) {
             (Extent::Local, _) => {
-                may_be_own && kind == Kind::Refusal && self.attempts.len() >= MOST_RETRIES && !can_spare
+                may_be_own && cause == Cause::Refusal && self.attempts.len() >= MOST_RETRIES && !can_spare
             }
-            (_, true) => self.attempts.len() >= kind.least_attempts(),
+            (_, true) => self.attempts.len() >= cause.rule().least_attempts,
             (_, false) => gives_up && self.has_waited(record, tally),
         };
-        if must_fail || (kind == Kind::Crash && self.is_own_crash(sites, placer, tally, is_excluded)) {
-            return Err(self.attempts.len());
+        if must_fail || (cause == Cause::Crash && self.is_own_crash(sites, placer, tally, is_excluded)) {
+            return Err(explain(&failed[0], self.attempts.len(), attempt));
         }
         let swaps = if can_spare { Vec::new() } else { self.swap(&convicts, sites, placer) };
-        match extent {
-            _ if !swaps.is_empty() => Ok(Verdict { swaps, ..Verdict::default() }),
-            // An exclusion would only delay the remaining attempts.
-            Extent::General | Extent::OnlySite if may_be_own => Ok(Verdict::default()),
-            _ => evict(convicts),
-        }
+        exclusions.swap(attempt, &swaps);
+        // If the failure may be the job's own and is everywhere, an exclusion would only delay the remaining attempts.
+        let stay = !swaps.is_empty() || (extent != Extent::Local && may_be_own);
+        Ok(if stay { Vec::new() } else { convicts })
     }
 
     /// Counts the members' failures, once for each attempt. Returns those whose failure cannot be put down to chance.
     pub fn convict(
         &mut self,
-        failed: impl IntoIterator<Item = Eviction>,
+        failed: impl IntoIterator<Item = Finding>,
         attempt: &LiveAttempt,
-    ) -> Vec<Eviction> {
-        let (mut convicts, now) = (Vec::from_iter(BTreeMap::from_iter(failed)), attempt.plan().attempt);
-        convicts.retain(|&(rank, _)| {
+    ) -> Vec<Finding> {
+        let mut convicts = BTreeMap::from_iter(failed.into_iter().map(|it| (it.rank, it)));
+        let now = attempt.plan().attempt;
+        convicts.retain(|&rank, _| {
             self.attempts.insert(now);
             let worker = attempt.worker(rank).clone();
             let (since, has_swapped) =
                 self.suspects.get(&worker.name).map_or((now, false), |it| (it.since, it.has_swapped));
-            let is_convicted = !self.kind.may_be_chance() || since < now;
+            let is_convicted = self.cause.rule().patience != Patience::Once || since < now;
             self.suspects.insert(worker.name.clone(), Suspect { worker, since, is_convicted, has_swapped });
             is_convicted
         });
-        convicts
+        convicts.into_values().collect()
     }
 
     fn suspects(&self) -> impl Iterator<Item = &WorkerInfo> {
@@ -300,14 +249,14 @@ impl Blame {
         let has_cleared_none = !suspects.is_empty() && self.suspect_partitions.as_ref() == Some(&suspects);
         self.suspect_partitions = Some(suspects);
         let has_nothing = record.checkpoints.is_empty() && !tally.has_local_checkpoints;
-        (!sites.are_machines && self.attempts.len() >= self.kind.least_attempts())
+        (!sites.are_machines && self.attempts.len() >= self.cause.rule().least_attempts)
             || (self.attempts.len() >= MOST_CRASHES && (has_cleared_none || has_nothing))
     }
 
     /// A worker that has changed ranks and had the same failure again is at fault itself, so each does that once.
     fn swap(
         &mut self,
-        convicts: &[Eviction],
+        convicts: &[Finding],
         sites: Sites,
         Placer { attempt, .. }: &Placer,
     ) -> Vec<[Rank; 2]> {
@@ -320,7 +269,7 @@ impl Blame {
         };
         partners
             .into_iter()
-            .zip(convicts.iter().map(|it| it.0).filter(is_first_time))
+            .zip(convicts.iter().map(|it| it.rank).filter(is_first_time))
             .map(Into::into)
             .collect()
     }
@@ -332,18 +281,17 @@ fn has_absentees(Placer { record, context, .. }: &Placer) -> bool {
     context.config.ephemeral.is_none() && context.membership.joined().count() < expected as usize
 }
 
-/// The failure domains that count as independent opinions.
-#[derive(Clone, Copy)]
-pub(super) struct Sites {
-    pub are_machines: bool,
-}
-
-impl Sites {
-    pub fn of(self, worker: &WorkerInfo) -> &str {
-        if self.are_machines { &worker.machine } else { &worker.name }
-    }
-
-    fn of_all<'a>(self, workers: impl Iterator<Item = &'a WorkerInfo>) -> BTreeSet<&'a str> {
-        workers.map(|worker| self.of(worker)).collect()
+fn explain(first: &Finding, attempts: usize, attempt: &LiveAttempt) -> String {
+    let reason = first.sentence(attempt);
+    match first.cause {
+        Cause::Overflow => format!(
+            "the job's messages outgrew the scratch disks in {attempts} attempts: {reason}; send fewer or combine them, \
+             or give the job more workers, --memory or --scratch"
+        ),
+        Cause::Breakdown => format!(
+            "{attempts} attempts broke down without progress: {reason}; look in that worker's log, and if its \
+             machine ran out of memory, lower its --memory"
+        ),
+        _ => reason,
     }
 }

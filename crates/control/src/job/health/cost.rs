@@ -11,6 +11,15 @@ use crate::ledger::JobRecord;
 /// The least that it takes to begin an attempt, for each member.
 pub(crate) const RESTART_PER_MEMBER: Duration = Duration::from_millis(2);
 
+/// A move is given so many supersteps for the members to stop.
+pub(crate) const STOP_SUPERSTEPS: u32 = 3;
+
+/// Evicted members leave by a rollback once their move is overdue by as much as that would cost, and at least by this.
+const LEAST_TIME_TO_LEAVE: Duration = Duration::from_secs(2);
+
+/// A remedy that does not help doubles the evidence that the next one needs, but no more often than this.
+pub(crate) const MOST_DOUBLINGS: u32 = 5;
+
 /// What some slow members cost the job. All times are in seconds.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Loss {
@@ -47,8 +56,15 @@ impl Rollback {
         }
     }
 
+    /// Returns how long evicted members have to leave by a move.
+    pub(super) fn time_to_leave(&self, pace: &Pace) -> Duration {
+        let superstep = pace.usual().unwrap_or_default();
+        let cost = Duration::from_secs_f64(self.seconds(superstep.as_secs_f64()));
+        superstep * STOP_SUPERSTEPS + cost.max(LEAST_TIME_TO_LEAVE)
+    }
+
     /// Returns its cost in seconds, if supersteps then take `pace` seconds.
-    pub fn seconds(&self, pace: f64) -> f64 {
+    fn seconds(&self, pace: f64) -> f64 {
         let restart = (RESTART_PER_MEMBER * self.members).max(self.last_took.unwrap_or_default());
         restart.as_secs_f64() + self.supersteps_to_redo as f64 * pace
     }

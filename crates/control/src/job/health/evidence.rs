@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_protocol::{FailureReason, InputFault, Phase, Rank};
 
-use super::blame::Kind;
 use super::handover::Handover;
-use super::links::{BrokenLinks, Complaint};
-use super::verdict::{Eviction, describe_workers};
+use super::links::broken::{BrokenLinks, Complaint};
+use super::table::{Cause, Finding};
+use super::verdict::describe_workers;
 use crate::job::attempt::LiveAttempt;
 use crate::membership::{Liveness, Membership};
 
@@ -19,11 +19,12 @@ pub(super) struct Evidence {
     leaving: usize,
     /// The first failure that a member has with itself rather than with a peer.
     pub own_failure: Option<String>,
-    pub unfit: Vec<Eviction>,
+    pub unfit: Vec<Finding>,
     /// The failures for which either a worker or the job may be to blame.
-    pub failures: BTreeMap<Kind, Vec<Eviction>>,
-    pub failed_rebuilds: Vec<Eviction>,
-    pub has_input_fault: bool,
+    pub failures: BTreeMap<Cause, Vec<Finding>>,
+    pub failed_rebuilds: Vec<Finding>,
+    /// What members have met in the input.
+    pub input_faults: BTreeSet<Cause>,
     pub links: Vec<Complaint>,
     /// Whether there are broken links and nothing else to explain them.
     pub only_links: bool,
@@ -72,16 +73,20 @@ impl Evidence {
             let mismatch = format!("{sent} messages were sent, but {received} received");
             evidence.add_failure(attempt, rank, &FailureReason::Broken(mismatch.clone()));
             // The counts are the whole job's, so they tell against no member more than another.
-            let all = attempt.ranks().map(|rank| (rank, format!("broke down: {mismatch}")));
-            evidence.failures.insert(Kind::Breakdown, all.collect());
+            let all =
+                attempt.ranks().map(|rank| Cause::Breakdown.of(rank, format!("broke down: {mismatch}")));
+            evidence.failures.insert(Cause::Breakdown, all.collect());
         }
         let rejection =
             |(rank, why): &(Rank, String)| format!("worker {} wrote a part, but {why}", attempt.name(*rank));
         if let Some(flaw) = attempt.rejected().map(rejection).or_else(|| attempt.shortfall()) {
             // Only a rejected part tells against one member more than the others.
             let is_suspect = |rank: &Rank| attempt.rejected().is_none_or(|(writer, _)| writer == rank);
-            let suspects = attempt.ranks().filter(is_suspect).map(|it| (it, format!("broke down: {flaw}")));
-            evidence.failures.entry(Kind::Breakdown).or_default().extend(suspects);
+            let suspects = attempt
+                .ranks()
+                .filter(is_suspect)
+                .map(|it| Cause::Breakdown.of(it, format!("broke down: {flaw}")));
+            evidence.failures.entry(Cause::Breakdown).or_default().extend(suspects);
             evidence.own_failure.get_or_insert(flaw);
         }
         for (rank, member) in attempt.ranks().zip(attempt.members()) {
@@ -111,38 +116,38 @@ impl Evidence {
     fn add_failure(&mut self, attempt: &LiveAttempt, rank: Rank, failure: &FailureReason) {
         let broke_down = |why: &str| format!("broke down: {why}");
         let damaged = |why: &str| format!("found the checkpoint damaged: {why}");
-        let (kind, what) = match failure {
+        let (cause, what) = match failure {
             FailureReason::Unreachable(peer) if peer.index() < attempt.members().len() => {
                 return self.links.push((rank, *peer));
             }
             FailureReason::Unreachable(peer) => {
-                (Some(Kind::Breakdown), format!("complains of rank {peer}, which does not exist"))
+                (Some(Cause::Breakdown), format!("complains of rank {peer}, which does not exist"))
             }
             FailureReason::Broken(why) | FailureReason::ListingDamaged(why) => {
-                (Some(Kind::Breakdown), broke_down(why))
+                (Some(Cause::Breakdown), broke_down(why))
             }
             FailureReason::RebuildFailed(why) => {
-                self.failed_rebuilds.push((rank, broke_down(why)));
+                self.failed_rebuilds.push(Cause::Breakdown.of(rank, broke_down(why)));
                 (None, broke_down(why))
             }
-            FailureReason::Fatal(why) | FailureReason::Crashed(why) => (Some(Kind::Crash), broke_down(why)),
+            FailureReason::Fatal(why) | FailureReason::Crashed(why) => (Some(Cause::Crash), broke_down(why)),
             FailureReason::Refused(why)
             | FailureReason::Unreadable { fault: InputFault::Denied, why, .. } => {
-                (Some(Kind::Refusal), format!("was refused: {why}"))
+                (Some(Cause::Refusal), format!("was refused: {why}"))
             }
-            FailureReason::Unreadable { why, .. } => {
-                self.has_input_fault = true;
+            FailureReason::Unreadable { fault, why, .. } => {
+                self.input_faults.insert(Cause::of_input(*fault));
                 (None, format!("cannot read the input: {why}"))
             }
             FailureReason::Overflow(why) | FailureReason::CrowdedOut(why) => {
-                (Some(Kind::Overflow), format!("has too little scratch space: {why}"))
+                (Some(Cause::Overflow), format!("has too little scratch space: {why}"))
             }
             // The diagnosis looks for these files, and so knows whether the member is at fault.
             FailureReason::CheckpointMissing(why) => (None, damaged(why)),
             FailureReason::SegmentUnreadable(why) => (None, format!("cannot read the checkpoint: {why}")),
             FailureReason::CodeMissing { why, .. } => (None, broke_down(why)),
             FailureReason::CheckpointDamaged(why) | FailureReason::StoredSegmentCorrupt { why, .. } => {
-                (attempt.plan().resume_from.is_none().then_some(Kind::Breakdown), damaged(why))
+                (attempt.plan().resume_from.is_none().then_some(Cause::Breakdown), damaged(why))
             }
             FailureReason::OutOfMemory(footprint) => {
                 let (worker, held) = (attempt.worker(rank), attempt.partition_counts()[rank.index()].into());
@@ -151,19 +156,34 @@ impl Evidence {
                 let lacks_memory = has_room || footprint.memory_bytes(held) > worker.memory_bytes;
                 let lacking = if lacks_memory { "memory" } else { "scratch space" };
                 (
-                    has_room.then_some(Kind::Breakdown),
+                    has_room.then_some(Cause::Breakdown),
                     format!("has too little {lacking} for {held} partitions"),
                 )
             }
             FailureReason::Unfit(why) => {
-                self.unfit.push((rank, format!("is unfit: {why}")));
+                self.unfit.push(Cause::Unfit.of(rank, format!("is unfit: {why}")));
                 (None, format!("is unfit: {why}"))
             }
         };
         self.own_failure.get_or_insert_with(|| format!("worker {} {what}", attempt.name(rank)));
-        if let Some(kind) = kind {
-            self.failures.entry(kind).or_default().push((rank, what));
+        if let Some(cause) = cause {
+            self.failures.entry(cause).or_default().push(cause.of(rank, what));
         }
+    }
+
+    /// Adds the members that have found fault with stored files that are sound.
+    pub fn add_mistaken(&mut self, mistaken: Vec<Finding>, attempt: &LiveAttempt) {
+        let Some(first) = mistaken.first() else { return };
+        self.own_failure = Some(first.sentence(attempt));
+        // What the members have met in the input on that account tells against none of them, nor against the job.
+        self.failures.retain(|cause, _| !matches!(cause, Cause::Refusal | Cause::Breakdown | Cause::Crash));
+        (self.failed_rebuilds, self.input_faults) = Default::default();
+        self.unfit.extend(mistaken);
+    }
+
+    pub fn causes(&self) -> impl Iterator<Item = Cause> {
+        let links = self.only_links.then_some(Cause::CutOff);
+        self.failures.keys().chain(&self.input_faults).copied().chain(links)
     }
 
     /// Whether a member has gone without notice.

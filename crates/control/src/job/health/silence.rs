@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{Rank, WorkerInfo};
 
+use super::case::memory;
 use crate::Tick;
 use crate::job::attempt::LiveAttempt;
 use crate::job::placement::Placer;
@@ -33,9 +34,6 @@ const FALSE_ALARM_MARGIN: u32 = 2;
 
 /// A member is given a second for so many of its edges, which take some tens of seconds to rebuild after a false alarm.
 const EDGES_A_SECOND: f64 = 200e6;
-
-/// A silence counts for this many failure timeouts after it has ended.
-const MEMORY_TIMEOUTS: u32 = 12;
 
 #[derive(Default)]
 pub(super) struct Silences {
@@ -125,7 +123,7 @@ impl Silences {
         if placer.can_spare(&Vec::from_iter(expired.iter().copied())) {
             for rank in expired {
                 let overdue = self.overdue.remove(&rank).unwrap_or_default();
-                let absentee = (attempt.worker(rank).clone(), Tick(now.0.saturating_sub(overdue)));
+                let absentee = (attempt.worker(rank).clone(), now.before(overdue));
                 self.given_up.push(absentee.clone());
                 self.absent.push(absentee);
             }
@@ -158,7 +156,7 @@ impl Silences {
         let mut longest_first = Vec::from_iter(self.overdue.values().copied());
         longest_first.sort_unstable_by(|a, b| b.cmp(a));
         if let Some(&shared) = longest_first.get(attempt.members().len() / 2) {
-            self.shared.note(now, shared, context.config.failure_timeout * MEMORY_TIMEOUTS);
+            self.shared.note(now, shared, memory(context));
             self.shared_at = self.shared_at.max((shared > context.config.failure_timeout / 2).then_some(now));
         }
         for (rank, lasted) in before {
@@ -166,7 +164,7 @@ impl Silences {
             let has_ended = self.overdue.get(&rank).is_none_or(|&overdue| overdue < lasted / 2);
             if has_ended && !attempt.is_lost(rank, context.membership) {
                 let machine = self.by_machine.entry(attempt.worker(rank).machine.clone()).or_default();
-                machine.note(now, lasted, context.config.failure_timeout * MEMORY_TIMEOUTS);
+                machine.note(now, lasted, memory(context));
             }
         }
     }
@@ -177,7 +175,7 @@ impl Silences {
         self.absent.retain(|(_, due_at)| now - *due_at < timeout);
         let is_back = |(worker, _): &mut (WorkerInfo, Tick)| membership.liveness(worker) == Liveness::Present;
         for (_, due_at) in self.absent.extract_if(.., is_back) {
-            self.false_alarms.note(now, now - due_at, timeout * MEMORY_TIMEOUTS);
+            self.false_alarms.note(now, now - due_at, memory(placer.context));
         }
     }
 }

@@ -9,16 +9,12 @@ use std::time::Duration;
 
 use lockstep_protocol::WorkerInfo;
 
-use super::cost::{Loss, Rollback, are_few};
-use super::verdict::Verdict;
+use super::case::{Case, memory};
+use super::cost::{Loss, MOST_DOUBLINGS, Rollback, are_few};
+use super::table::Finding;
 use crate::Tick;
 use crate::job::attempt::LiveAttempt;
-use crate::job::context::Context;
-use crate::job::pace::Pace;
-use crate::job::placement::Placer;
 use crate::ledger::{JobRecord, SlownessBudget};
-
-const MOST_DOUBLINGS: u32 = 5;
 
 /// A trial is judged by at least this many supersteps. The first few after a move find all queues empty, and are too fast.
 const LEAST_SUPERSTEPS: u64 = 16;
@@ -26,8 +22,7 @@ const LEAST_SUPERSTEPS: u64 = 16;
 /// A trial has helped if it saves half of what was expected, or this share of a superstep.
 const AMPLE_GAIN: f64 = 0.2;
 
-/// A trial waits for the evidence against further suspects for so many failure timeouts and supersteps together.
-const SUSPECT_TIMEOUTS: u32 = 12;
+/// A trial waits for the evidence against further suspects for so many supersteps, on top of the time for which a sign of trouble counts.
 const SUSPECT_SUPERSTEPS: f64 = 24.0;
 
 /// After a futile trial, no other begins at the same pace for so many failure timeouts, times the caution.
@@ -35,7 +30,7 @@ const ACQUITTAL_TIMEOUTS: u32 = 120;
 
 /// Members without which the job may be faster. Those of the worst machine come first.
 pub(crate) struct Proposal {
-    pub verdict: Verdict,
+    pub findings: Vec<Finding>,
     pub loss: Loss,
     /// The seconds that a superstep takes now. There is no trial without it, as in loading or for lost packets.
     pub pace: Option<f64>,
@@ -87,17 +82,16 @@ impl Trials {
     }
 
     /// Returns those of the proposal's members that are to leave now.
-    pub fn admit(&mut self, proposal: Proposal, placer: &Placer) -> Option<Verdict> {
-        let Placer { attempt, context, .. } = *placer;
-        let (Proposal { mut verdict, loss, pace, is_direct, .. }, now) = (proposal, context.io.now());
+    pub fn admit(&mut self, proposal: Proposal, &Case { attempt, context, .. }: &Case) -> Vec<Finding> {
+        let (Proposal { mut findings, loss, pace, is_direct, .. }, now) = (proposal, context.io.now());
         let machine = |rank| &attempt.worker(rank).machine;
         if self.has_lately_failed(now) && pace.is_some() && pace <= self.acquittal.map(|it| it.0) {
-            return None;
+            return Vec::new();
         }
-        let &(first, _) = verdict.evictions.first()?;
-        let others = verdict.evictions.extract_if(.., |it| !is_direct && machine(it.0) != machine(first));
-        let suspects = BTreeSet::from_iter(others.map(|it| machine(it.0).clone()));
-        let leavers = Vec::from_iter(verdict.evictions.iter().map(|it| attempt.worker(it.0).clone()));
+        let Some(first) = findings.first().map(|it| it.rank) else { return findings };
+        let others = findings.extract_if(.., |it| !is_direct && machine(it.rank) != machine(first));
+        let suspects = BTreeSet::from_iter(others.map(|it| machine(it.rank).clone()));
+        let leavers = Vec::from_iter(findings.iter().map(|it| attempt.worker(it.rank).clone()));
         self.budget.left_out.extend(leavers.iter().map(|it| it.name.clone()));
 
         let doublings_before = self.budget.doublings;
@@ -107,9 +101,7 @@ impl Trials {
             self.budget.doublings = (doublings_before + 1).min(MOST_DOUBLINGS);
         }
         if let Some(pace) = pace {
-            let deadline = now
-                + context.config.failure_timeout * SUSPECT_TIMEOUTS
-                + Duration::from_secs_f64(pace * SUSPECT_SUPERSTEPS);
+            let deadline = now + memory(context) + Duration::from_secs_f64(pace * SUSPECT_SUPERSTEPS);
             self.open = Some(match self.open.take() {
                 Some(trial) => {
                     Trial { leavers: [trial.leavers, leavers].concat(), suspects, deadline, ..trial }
@@ -124,16 +116,14 @@ impl Trials {
                 },
             });
         }
-        Some(verdict)
+        findings
     }
 
     /// This is called while an attempt is sound, and nobody is about to leave it. Returns the workers that have left in vain.
     pub fn review(
         &mut self,
-        record: &JobRecord,
-        pace: &Pace,
+        &Case { record, context, pace, .. }: &Case,
         has_suspects: bool,
-        context: &Context,
     ) -> Vec<WorkerInfo> {
         let (now, timeout, has_room) =
             (context.io.now(), context.config.failure_timeout, self.has_room(record));

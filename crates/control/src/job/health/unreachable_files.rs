@@ -6,8 +6,8 @@
 use lockstep_protocol::{FileRange, Phase, Rank, StorageFault, Why};
 use lockstep_store::Error;
 
-use super::blame::{Blame, Kind};
-use super::verdict::Eviction;
+use super::case::MEMBERS_FOR_EACH_SUSPECT;
+use super::table::{Cause, Finding};
 use crate::Tick;
 use crate::io::Task;
 use crate::job::attempt::LiveAttempt;
@@ -16,20 +16,13 @@ use crate::job::placement::Placer;
 use crate::output::commit;
 use crate::output::tenure::Tenure;
 
-/// At the default failure timeout, this outlasts a request that was sent into an outage that has since ended.
-const WAIT_TIMEOUTS: u32 = 12;
-
-/// When more than one member in so many waits, and not all on one of several machines, the storage is the likelier cause.
-/// Up to half may still be suspects if spares can take their places, since a mistake then leaves the job no smaller.
-const MEMBERS_FOR_EACH_SUSPECT: usize = 8;
-
 #[derive(Default)]
 pub(super) struct UnreachableFiles {
     inquiry: Option<StorageProbe>,
     /// The furthest phase, and the superstep of the furthest checkpoint in the store, in any attempt.
     frontier: (Phase, Option<u64>),
-    /// The members that have been evicted since the frontier last moved.
-    stalls: Option<Blame>,
+    /// How often members have been evicted since the frontier last moved.
+    evictions: usize,
 }
 
 struct StorageProbe {
@@ -45,37 +38,39 @@ impl UnreachableFiles {
         self.inquiry = None;
     }
 
-    pub fn examine(&mut self, placer: &Placer) -> Option<Vec<Eviction>> {
+    pub fn count_eviction(&mut self) {
+        self.evictions += 1;
+    }
+
+    pub fn examine(&mut self, placer: &Placer) -> Vec<Finding> {
         let Placer { record, attempt, context, .. } = *placer;
         let saved = record.newest_checkpoint().map(|id| id.superstep);
         let frontier = (attempt.furthest_phase().max(self.frontier.0), saved.max(self.frontier.1));
         if std::mem::replace(&mut self.frontier, frontier) != frontier {
-            self.stalls = None;
+            self.evictions = 0;
         }
-        let stalls = self.stalls.get_or_insert_with(|| Blame::new(Kind::Stall));
         // If the replacements get stuck too, the fault is in a file that they take over.
-        let is_general = stalls.has_recurred_before(record.next_attempt());
+        let is_general = self.evictions >= Cause::Stall.rule().least_attempts;
         let waiting: Vec<Rank> = attempt.ranks().filter(|&rank| obstacle(attempt, rank).is_some()).collect();
         self.inquiry.take_if(|inquiry| {
             inquiry.suspects.retain(|rank| waiting.contains(rank));
             inquiry.suspects.is_empty()
         });
         let members = attempt.members().len();
+        // Up to half may be suspects if spares can take their places, since a mistake then leaves the job no smaller.
         let are_few = || {
             waiting.len() <= members.div_ceil(MEMBERS_FOR_EACH_SUSPECT)
-                || waiting.len()
-                    <= placer.newcomers(members / 2, &|it| !placer.exclusions.is_excluded(it)).len()
+                || waiting.len() <= placer.spares(members / 2)
         };
         let routes = attempt.routes();
         let share_a_machine =
             !routes.is_one_machine() && waiting.iter().all(|&it| routes.share_a_machine(waiting[0], it));
         if waiting.is_empty() || (!share_a_machine && !are_few()) || is_general {
             self.inquiry = None;
-            return None;
+            return Vec::new();
         }
         // The leader may share a bad mount with the suspects. So its own reads do not excuse them if spares can try instead.
-        let spares = placer.newcomers(waiting.len(), &|it| !placer.exclusions.is_excluded(it));
-        let repeats_reads = spares.len() < waiting.len();
+        let repeats_reads = placer.spares(waiting.len()) < waiting.len();
         self.inquiry.take_if(|it| it.got_through_at.is_none() && it.repeats_reads && !repeats_reads);
         let inquiry = self.inquiry.get_or_insert_with(|| StorageProbe {
             trial: try_storage(placer, if repeats_reads { &waiting } else { &[] }),
@@ -83,18 +78,18 @@ impl UnreachableFiles {
             suspects: waiting,
             got_through_at: None,
         });
-        inquiry.trial.poll()?.as_ref().ok()?;
-        let since = *inquiry.got_through_at.get_or_insert(context.io.now());
-        let timeout = context.config.failure_timeout * WAIT_TIMEOUTS;
-        let is_proven = context.io.has_reached(since + timeout) && context.store_contact > timeout;
-        let evictions = inquiry.suspects.iter().map(|&rank| eviction(attempt, rank));
-        (is_proven && placer.can_spare(&inquiry.suspects)).then(|| stalls.convict(evictions, attempt))
+        let Some(Ok(())) = inquiry.trial.poll() else { return Vec::new() };
+        let now = context.io.now();
+        let since = now.before(context.store_contact).max(*inquiry.got_through_at.get_or_insert(now));
+        let finding = |&rank| {
+            let why = format!(
+                "alone cannot reach the job's files: {}",
+                obstacle(attempt, rank).unwrap_or_default()
+            );
+            Finding { since, ..Cause::Stall.of(rank, why) }
+        };
+        inquiry.suspects.iter().map(finding).collect()
     }
-}
-
-fn eviction(attempt: &LiveAttempt, rank: Rank) -> Eviction {
-    let why = obstacle(attempt, rank).unwrap_or_default();
-    (rank, format!("alone cannot reach the job's files: {why}"))
 }
 
 /// Returns what keeps a member from storage, if that could be its own fault.

@@ -32,7 +32,7 @@ use self::joiners::Joiners;
 use self::relief::{Relief, StragglerAction};
 use self::restart::Restart;
 use super::attempt::{StopOrder, number_machines};
-use super::health::cost::RESTART_PER_MEMBER;
+use super::health::cost::{RESTART_PER_MEMBER, STOP_SUPERSTEPS};
 use super::health::{Departure, Proposal, describe_workers};
 use super::pace::Pace;
 use super::placement::Placer;
@@ -44,10 +44,6 @@ use crate::scheduler::Demand;
 
 /// Until a move has been measured, it is taken to cost this many times what the attempt took to link, plan and restore.
 const UNMEASURED_COST_FACTOR: f64 = 1.5;
-
-/// An order for relief or for joiners is withdrawn if the members have not stopped within this many supersteps, on top
-/// of the time for which they wait.
-pub(super) const STOP_SUPERSTEPS: u32 = 3;
 
 /// What the job should do about moves in this step.
 pub(super) enum Step {
@@ -297,6 +293,7 @@ impl Mover {
     }
 }
 
+/// Returns when an order for relief or for joiners is withdrawn if the members have not stopped.
 fn deadline(io: &Io, pace: &Pace, cost: Duration) -> Tick {
     let superstep = pace.usual().max(pace.recent()).unwrap_or_default();
     io.now() + superstep * STOP_SUPERSTEPS + cost + STOP_TIMEOUT

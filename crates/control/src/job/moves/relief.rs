@@ -16,8 +16,8 @@ use super::balance::{self, MoveCandidate};
 use super::speeds::{COARSE_FACTOR, Effort, SpeedWindow, Speeds, round_to};
 use crate::Tick;
 use crate::job::attempt::LiveAttempt;
-use crate::job::health::cost::{Loss, Rollback, are_few};
-use crate::job::health::{Proposal, Verdict};
+use crate::job::health::cost::{Loss, MOST_DOUBLINGS, Rollback, are_few};
+use crate::job::health::{Cause, Proposal};
 use crate::job::pace::Pace;
 use crate::job::placement::Placer;
 
@@ -39,8 +39,6 @@ const LEAST_LOSS: Duration = Duration::from_millis(500);
 /// if it adds no more than the share below to the speed of the job.
 const STRAGGLER_SLOWNESS: f64 = 2.5;
 const NEGLIGIBLE_SHARE: f64 = 0.1;
-
-const MOST_DOUBLINGS: u32 = 5;
 
 /// A calm period lasts this many times the cost of a move, and at least the time below, both times the caution.
 const CALM_COSTS: u32 = 20;
@@ -134,12 +132,13 @@ impl Relief {
         (self.doublings, self.calm_since) = ((self.doublings + 1).min(MOST_DOUBLINGS), now);
         (self.speeds, self.lost_seconds, self.straggling) = Default::default();
         let slownesses = members.iter().map(|it| it.slowness).collect();
-        let eviction = |&(rank, it): &(Rank, f64)| (rank, format!("is {it:.1} times as slow as the others"));
-        let evictions = stragglers.iter().map(eviction).collect();
+        let eviction = |&(rank, it): &(Rank, f64)| {
+            Cause::SlowCores.of(rank, format!("is {it:.1} times as slow as the others"))
+        };
         Some(match stragglers.is_empty() {
             true => StragglerAction::Rebalance { slownesses, quotas },
             false => StragglerAction::Evict(Proposal {
-                verdict: Verdict { evictions, ..Verdict::default() },
+                findings: stragglers.iter().map(eviction).collect(),
                 loss,
                 pace: Some(pace),
                 rollback: Rollback::of(placer.record, attempt, job_pace),

@@ -68,6 +68,11 @@ impl Exclusions {
         }
     }
 
+    /// Has each of these pairs of members change ranks in the next attempt.
+    pub fn swap(&mut self, attempt: &LiveAttempt, pairs: &[[Rank; 2]]) {
+        self.swaps.extend(pairs.iter().map(|pair| pair.map(|it| attempt.worker(it).incarnation)));
+    }
+
     pub(super) fn crowding_of(&self, worker: &WorkerInfo) -> Option<Crowding> {
         self.on(worker).filter(|_| !self.machines.contains_key(&worker.machine))?.crowding
     }

@@ -62,6 +62,11 @@ impl<'a> Placer<'a> {
         worker_set::take_newcomers(&mut spares.into(), wanted).into_iter().cloned().collect()
     }
 
+    /// Counts up to `wanted` of those that are not excluded.
+    pub fn spares(&self, wanted: usize) -> usize {
+        self.newcomers(wanted, &|it| !self.exclusions.is_excluded(it)).len()
+    }
+
     /// Returns the most partitions that a move may leave a worker with. A move is optional, so it leaves some slack.
     pub fn room_of(&self, worker: &WorkerInfo) -> u32 {
         let memory_bytes = partitions::usable_bytes(worker) - worker.memory_bytes / 10;

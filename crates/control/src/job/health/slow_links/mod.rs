@@ -18,8 +18,8 @@ use self::inquiry::{Circumstances, Finding, Inquiry};
 use self::observations::{Flow, Machine, Observations, Path};
 use super::cost::{Rollback, are_few};
 use super::loss;
+use super::table::Cause;
 use super::trials::Proposal;
-use super::verdict::Verdict;
 use crate::Tick;
 use crate::job::attempt::LiveAttempt;
 use crate::job::checkpoints::is_graph_saved;
@@ -122,8 +122,8 @@ impl SlowLinks {
         !self.recent_suspects(now, (now - attempt.known_since()) / 2).is_empty()
     }
 
-    pub fn examine(&self, now: Tick, placer: &Placer, pace: &Pace, caution: u32) -> Option<Proposal> {
-        let (attempt, machines) = (placer.attempt, placer.attempt.machines());
+    pub fn examine(&self, placer: &Placer, pace: &Pace, caution: u32) -> Option<Proposal> {
+        let (attempt, machines, now) = (placer.attempt, placer.attempt.machines(), placer.context.io.now());
         let rollback = |finding: &Finding| {
             let mut rollback = Rollback::of(placer.record, attempt, pace);
             if pace.usual().is_none() || attempt.furthest().is_none() {
@@ -153,14 +153,13 @@ impl SlowLinks {
         }
         let eviction = |rank| {
             let machine = &attempt.worker(rank).machine;
-            (rank, format!("is on machine {machine}, whose network link is slow or lossy"))
+            Cause::SlowLink.of(rank, format!("is on machine {machine}, whose network link is slow or lossy"))
         };
         let ranks_on = |&machine| attempt.ranks().filter(move |rank| machines[rank.index()] == machine);
-        let evictions = finding.machines.iter().flat_map(ranks_on).map(eviction).collect();
         let lossy = loss::heavily_lossy(&loss::packets(attempt));
         let is_direct = finding.machines.iter().all(|machine| lossy.contains(machine));
         Some(Proposal {
-            verdict: Verdict { evictions, excludes_machines: true, ..Verdict::default() },
+            findings: finding.machines.iter().flat_map(ranks_on).map(eviction).collect(),
             loss: finding.loss,
             pace: attempt.furthest().filter(|_| !is_direct).map(|_| finding.pace),
             rollback: rollback(finding),

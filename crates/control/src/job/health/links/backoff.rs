@@ -6,11 +6,7 @@
 use std::time::Duration;
 
 use crate::Tick;
-
-const MOST_DOUBLINGS: u32 = 5;
-
-/// An eviction has helped if no link breaks for this long.
-const CALM_TIMEOUTS: u32 = 12;
+use crate::job::health::cost::MOST_DOUBLINGS;
 
 #[derive(Default)]
 pub(super) struct Backoff {
@@ -34,9 +30,9 @@ impl Backoff {
         self.evicted_at = None;
     }
 
-    /// This is called while an attempt is sound.
-    pub fn review(&mut self, now: Tick, failure_timeout: Duration) {
-        if self.evicted_at.take_if(|at| now - *at >= failure_timeout * CALM_TIMEOUTS).is_some() {
+    /// An eviction has helped if no link has broken for the `calm` that follows it.
+    pub fn review(&mut self, now: Tick, calm: Duration) {
+        if self.evicted_at.take_if(|at| now - *at >= calm).is_some() {
             self.doublings -= 1;
         }
     }

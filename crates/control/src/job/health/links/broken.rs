@@ -4,15 +4,15 @@
 //! fault is not that of a single one.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use lockstep_protocol::{Incarnation, Rank};
 
-use super::loss;
-use super::slow_links::observations::Machine;
-use super::verdict::Verdict;
-use super::vertex_cover::{small_vertex_cover, vertex_cover};
 use crate::job::attempt::LiveAttempt;
+use crate::job::health::case::Case;
+use crate::job::health::loss;
+use crate::job::health::slow_links::observations::Machine;
+use crate::job::health::table::{Cause, Finding};
+use crate::job::health::vertex_cover::{small_vertex_cover, vertex_cover};
 use crate::job::placement::Exclusions;
 use crate::periods::{heartbeat_interval, report_gap};
 
@@ -22,11 +22,11 @@ const MOST_RETRIES: u32 = 2;
 const MOST_COINCIDING_LINKS: usize = 2;
 
 /// From the member that complained to the one that it named.
-pub(super) type Complaint = (Rank, Rank);
+pub type Complaint = (Rank, Rank);
 
 /// Those that have ended attempts since the job last advanced.
 #[derive(Clone, Default)]
-pub(super) struct BrokenLinks {
+pub struct BrokenLinks {
     retries: u32,
     broken: BTreeSet<[Incarnation; 2]>,
     /// Those that have cost an eviction, each with the end that is more likely at fault second.
@@ -69,8 +69,8 @@ impl BrokenLinks {
         follow_an_outage: bool,
     ) -> bool {
         let cost_several = || {
-            let verdicts = self.clone().blame(complaints, slow_machines, attempt, &mut Exclusions::default());
-            let evicted = BTreeSet::from_iter(verdicts.iter().flat_map(|it| &it.evictions).map(|it| it.0));
+            let findings = self.clone().blame(complaints, slow_machines, attempt, &mut Exclusions::default());
+            let evicted = BTreeSet::from_iter(findings.iter().map(|it| it.rank));
             let routes = attempt.routes();
             let are_apart = |&a: &Rank, &b: &Rank| routes.is_one_machine() || !routes.share_a_machine(a, b);
             attempt.local_superstep().is_some()
@@ -86,12 +86,11 @@ impl BrokenLinks {
     pub fn persist(
         &self,
         complaints: &[Complaint],
-        attempt: &LiveAttempt,
-        timeout: Duration,
+        &Case { attempt, context, .. }: &Case,
         caution: u32,
     ) -> bool {
         // A member's last advance is heard of only with its next report, which makes its stall look that much shorter.
-        let members = attempt.members().len() as u32;
+        let (members, timeout) = (attempt.members().len() as u32, context.config.failure_timeout);
         let least_stall = timeout * 3 / 4 - report_gap(members).min(heartbeat_interval(timeout, members));
         let has_had_its_chance = |&link: &Complaint| {
             attempt.stalled_for(link.0) > least_stall || self.broken.contains(&ends(attempt, link))
@@ -117,7 +116,7 @@ impl BrokenLinks {
         slow_machines: &[Machine],
         attempt: &LiveAttempt,
         exclusions: &mut Exclusions,
-    ) -> [Verdict; 2] {
+    ) -> Vec<Finding> {
         let end = |rank| {
             let worker = attempt.worker(rank);
             End { worker: worker.incarnation, machine: worker.machine.clone() }
@@ -171,18 +170,14 @@ impl BrokenLinks {
             }
         }
         self.evicted_workers.clone_from(&workers);
-        [true, false].map(|excludes_machines| {
-            let eviction = |rank| match (end(rank), excludes_machines) {
-                (end, true) => is_on_those(&end).then(|| {
-                    (rank, format!("is on machine {}, which cannot reach all of its peers", end.machine))
-                }),
-                (end, false) => {
-                    workers.contains(&end.worker).then(|| (rank, "cannot reach all of its peers".to_owned()))
-                }
-            };
-            let evictions = attempt.ranks().filter_map(eviction).collect();
-            Verdict { evictions, excludes_machines, are_cut_off: true, ..Verdict::default() }
-        })
+        let with_machine = attempt.ranks().filter(|&rank| is_on_those(&end(rank))).map(|rank| {
+            let why = format!("is on machine {}, which cannot reach all of its peers", end(rank).machine);
+            Cause::MachineCutOff.of(rank, why)
+        });
+        let alone = attempt.ranks().filter(|&rank| workers.contains(&end(rank).worker));
+        with_machine
+            .chain(alone.map(|rank| Cause::CutOff.of(rank, "cannot reach all of its peers")))
+            .collect()
     }
 }
 

@@ -7,9 +7,9 @@ use std::collections::BTreeSet;
 
 use lockstep_protocol::{Incarnation, Rank};
 
-use super::links::Complaint;
-use super::verdict::Verdict;
+use super::broken::Complaint;
 use crate::job::attempt::LiveAttempt;
+use crate::job::health::table::{Cause, Finding};
 use crate::job::placement::Placer;
 
 #[derive(Default)]
@@ -37,8 +37,8 @@ impl Newcomers {
         complaints.iter().any(|&(a, b)| self.is_veteran(a, attempt) != self.is_veteran(b, attempt))
     }
 
-    /// Returns no verdict if the fault may as well be a veteran's, or if the job cannot go on without these newcomers.
-    pub fn blame(&self, complaints: &[Complaint], placer: &Placer) -> Option<Verdict> {
+    /// Returns `None` if the fault may as well be a veteran's, or if the job cannot go on without these newcomers.
+    pub fn blame(&self, complaints: &[Complaint], placer: &Placer) -> Option<Vec<Finding>> {
         let (mut veterans, mut newcomers) = (BTreeSet::new(), BTreeSet::new());
         for &(a, b) in complaints {
             let (veteran, newcomer) = match [a, b].map(|rank| self.is_veteran(rank, placer.attempt)) {
@@ -51,12 +51,9 @@ impl Newcomers {
             newcomers.insert(newcomer);
         }
         let newcomers = Vec::from_iter(newcomers);
-        let eviction = |&rank| (rank, "cannot reach the workers that the job had before it".to_owned());
-        (veterans.len() >= self.veterans.len().clamp(1, 2) && placer.can_spare(&newcomers)).then(|| Verdict {
-            evictions: newcomers.iter().map(eviction).collect(),
-            are_cut_off: true,
-            ..Verdict::default()
-        })
+        let finding = |&rank| Cause::CutOff.of(rank, "cannot reach the workers that the job had before it");
+        (veterans.len() >= self.veterans.len().clamp(1, 2) && placer.can_spare(&newcomers))
+            .then(|| newcomers.iter().map(finding).collect())
     }
 
     fn is_veteran(&self, rank: Rank, attempt: &LiveAttempt) -> bool {

@@ -1,0 +1,88 @@
+//! Who is to blame when broken links, and nothing else, end an attempt.
+//!
+//! The `newcomers` are suspected first. Otherwise `broken` says whether the links have had their chance, and which of their ends
+//! are at fault. Evictions that do not help become rarer by `backoff`.
+
+mod backoff;
+pub(super) mod broken;
+mod newcomers;
+
+use self::backoff::Backoff;
+use self::broken::{BrokenLinks, Complaint};
+use self::newcomers::Newcomers;
+use super::case::{Case, memory};
+use super::silence::Silences;
+use super::slow_links::SlowLinks;
+use super::table::Finding;
+use crate::job::attempt::LiveAttempt;
+use crate::job::context::Context;
+use crate::job::placement::Exclusions;
+
+/// Traffic stops, and with it the evidence of slowness, up to two failure timeouts before a broken link is judged.
+const SUSPICION_TIMEOUTS: u32 = 3;
+
+#[derive(Default)]
+pub(super) struct Links {
+    pub broken: BrokenLinks,
+    newcomers: Newcomers,
+    backoff: Backoff,
+}
+
+impl Links {
+    pub fn begin_attempt(&mut self) {
+        self.newcomers.begin_attempt();
+    }
+
+    pub fn observe(&mut self, attempt: &LiveAttempt) {
+        self.newcomers.observe(attempt);
+    }
+
+    pub fn forget_breaks(&mut self) {
+        self.broken = BrokenLinks::default();
+    }
+
+    /// This is called while an attempt is sound.
+    pub fn review(&mut self, context: &Context) {
+        self.backoff.review(context.io.now(), memory(context));
+    }
+
+    /// Whether these complaints may cost a member its place.
+    pub fn may_blame(&self, complaints: &[Complaint], case: &Case) -> bool {
+        self.broken.persist(complaints, case, self.backoff.caution())
+            || self.suspects_newcomers(complaints, case)
+    }
+
+    /// This is called once for each attempt that the complaints have ended.
+    pub fn blame(
+        &mut self,
+        complaints: &[Complaint],
+        case @ &Case { attempt, context, .. }: &Case,
+        (slow_links, silences): (&SlowLinks, &Silences),
+        exclusions: &mut Exclusions,
+    ) -> Vec<Finding> {
+        let (now, timeout) = (context.io.now(), context.config.failure_timeout);
+        let slow_machines = slow_links.recent_suspects(now, timeout * SUSPICION_TIMEOUTS);
+        let was_outage = silences.was_shared(now, timeout);
+        let findings = if self.suspects_newcomers(complaints, case)
+            && !was_outage
+            && let Some(findings) = self.newcomers.blame(complaints, &case.placer(exclusions))
+        {
+            findings
+        } else if self.broken.persist(complaints, case, self.backoff.caution())
+            && !self.broken.are_excused(complaints, &slow_machines, attempt, was_outage)
+        {
+            self.backoff.count_eviction(now);
+            self.broken.blame(complaints, &slow_machines, attempt, exclusions)
+        } else {
+            self.backoff.count_relapse();
+            Vec::new()
+        };
+        self.broken.count(complaints, attempt);
+        findings
+    }
+
+    /// The job loses nothing with a newcomer, so earlier evictions call for no caution about one.
+    fn suspects_newcomers(&self, complaints: &[Complaint], case: &Case) -> bool {
+        self.newcomers.are_involved(complaints, case.attempt) && self.broken.persist(complaints, case, 1)
+    }
+}
