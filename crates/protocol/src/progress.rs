@@ -59,7 +59,7 @@ pub struct Progress {
     pub findings: Option<Box<Findings>>,
     /// Set if this member was blocked on its peers at the moment of the report.
     pub wait: Option<Wait>,
-    /// Only the first member reports the series of supersteps.
+    /// Only the first member reports the series of supersteps. Its worker leaves out what it has told the leader before.
     pub series: Option<Box<Series>>,
     /// What this member has measured on each of its links to other machines.
     pub links: Vec<LinkUse>,

@@ -96,6 +96,18 @@ impl Series {
         }
     }
 
+    /// Leaves out the first spans, as far as they are those that the receiver has been `told` before.
+    pub fn leave_out(&mut self, told: &[Span]) {
+        let same = self.spans.iter().zip(told).take_while(|(span, told)| span == told).count();
+        self.spans.drain(..same);
+    }
+
+    /// Undoes [`Series::leave_out`] at the receiver.
+    pub fn fill_in(&mut self, mut told: Vec<Span>) {
+        told.retain(|old| self.spans.first().is_none_or(|new| old.first < new.first));
+        self.spans.splice(..0, told);
+    }
+
     /// Adds what became known of a superstep after it was pushed.
     pub fn amend(&mut self, superstep: &Span) {
         if let Some(span) = self.spans.iter_mut().rfind(|span| span.first <= superstep.first) {

@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{CoordinatorId, FromCoordinator, Term, ToCoordinator, WorkerInfo};
+use lockstep_protocol::{CoordinatorId, FromCoordinator, Span, Term, ToCoordinator, WorkerInfo};
 
 use super::action::{Action, Outbox};
 use super::lineage::LineageVerdict;
@@ -55,6 +55,8 @@ pub(super) struct CoordinatorContact {
     delay_share: f64,
     /// When the last report went out, and whom it claimed to follow.
     pub reported: Option<(Tick, Option<Term>)>,
+    /// The series of supersteps as of that report. The next has only what has changed, since the whole would fill a narrow link.
+    pub told_spans: Vec<Span>,
     /// Asks the store about a coordinator whose directives are not being obeyed.
     pub inquiry: Option<Task<LineageVerdict>>,
 }
@@ -78,6 +80,7 @@ impl CoordinatorContact {
             misses_reports: false,
             delay_share: io.jitter(Duration::from_secs(1)).as_secs_f64(),
             reported: None,
+            told_spans: Vec::new(),
             inquiry: None,
         }
     }

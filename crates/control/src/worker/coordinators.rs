@@ -373,9 +373,17 @@ impl Coordinators {
             let leads = Some(contact.coordinator) == leader;
             let is_recent = |(at, claimed)| claimed == following && !self.io.has_reached(at + interval);
             if (leads && has_news) || !contact.reported.is_some_and(is_recent) {
-                contact.reported = Some((self.io.now(), following));
+                let before = contact.reported.replace((self.io.now(), following));
                 let (work, files) = leads.then(&details).unzip();
-                let (work, files) = (work.flatten().map(Box::new), files.map(Box::new));
+                let (mut work, files) = (work.flatten().map(Box::new), files.map(Box::new));
+                let series = work.as_mut().and_then(|work| work.progress.series.as_mut());
+                let spans = series.as_ref().map(|series| series.spans.clone()).unwrap_or_default();
+                let told = std::mem::replace(&mut contact.told_spans, spans);
+                if let Some(series) =
+                    series.filter(|_| before.is_some_and(|(_, claimed)| claimed == following))
+                {
+                    series.leave_out(&told);
+                }
                 let hears_you =
                     contact.has_answered && self.io.now() - contact.heard_at < self.failure_timeout;
                 let sent_at = self.io.clock().real.0;

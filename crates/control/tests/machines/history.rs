@@ -5,8 +5,8 @@ use std::time::Duration;
 use lockstep_protocol::EventKind::{Checkpoint, Rollback, State, Takeover};
 use lockstep_protocol::JobState::{Done, Failed, Loading, Queued, Recovering, Running, Writing};
 use lockstep_protocol::{
-    Engine, EventKind, Exchange, FailureReason, HistoryEvent, JobHistory, JobSpec, Rank, Reply, Request,
-    Series, Span, Wait,
+    Engine, EventKind, Exchange, FailureReason, HistoryEvent, JobHistory, JobSpec, MOST_SPANS, Rank, Reply,
+    Request, Series, Span, Wait,
 };
 
 use crate::world::*;
@@ -245,4 +245,28 @@ fn the_saved_history_counts_what_is_redone_if_the_leader_and_all_disks_are_lost(
     (0..2).for_each(|_| world.add_worker());
     world.run(6 * TIMEOUT);
     assert_eq!((world.status().superstep, world.status().supersteps_redone), (2, 1 + 7));
+}
+
+#[test]
+fn reports_carry_only_new_supersteps_and_still_leave_no_gap() {
+    let mut world = World::running(2, spec("out", 2));
+    let mut series = Series { engine: Engine::Strict, aggregator_names: Vec::new(), spans: Vec::new() };
+    for superstep in 0..MOST_SPANS as u64 + 100 {
+        let span = Span { attempt: world.plan().attempt, first: superstep, count: 1, ..Span::default() };
+        series.push(span.clone(), Vec::new);
+        series.amend(&Span { first: superstep.saturating_sub(1), network_bytes: 1, ..span });
+        world.executor(0).progress.series = Some(series.clone().into());
+        match superstep {
+            100 => world.stall_connections(0),
+            200 => {
+                world.kill_coordinator(0);
+                world.add_coordinator();
+            }
+            _ => {}
+        }
+        world.advance_to(superstep + 1);
+    }
+    world.assert_job(Running, 1, "");
+    assert_eq!(history(&mut world).supersteps, series.spans);
+    assert!(world.reported_spans < 4 * MOST_SPANS, "{}", world.reported_spans);
 }

@@ -1,6 +1,6 @@
 //! Keeps the series of an attempt's supersteps in the progress of its first member.
 //!
-//! Every report then has all of them, so neither a lost report nor a new coordinator leaves a gap. A report goes
+//! Its worker then has all of them, so neither a lost connection nor a new coordinator leaves a gap. A report goes
 //! out ahead of each of this member's segments, so that its death takes only supersteps that are rolled back.
 
 use lockstep_engine::{Computation, Step};

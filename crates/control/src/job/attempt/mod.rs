@@ -127,7 +127,7 @@ impl LiveAttempt {
         }
     }
 
-    pub(super) fn handle_work(&mut self, worker: Incarnation, work: Work) {
+    pub(super) fn handle_work(&mut self, worker: Incarnation, mut work: Work) {
         let Some(rank) = self.ranks.get(&worker).filter(|_| work.progress.attempt == self.plan.attempt)
         else {
             return;
@@ -159,6 +159,9 @@ impl LiveAttempt {
         }
         if work.calls_for_a_decision(&heard.work) {
             self.io.step_shortly();
+        }
+        if let (Some(series), Some(told)) = (&mut work.progress.series, heard.work.progress.series.take()) {
+            series.fill_in(told.spans);
         }
         (heard.work, heard.at) = (work, now);
     }

@@ -13,7 +13,9 @@ use lockstep_control::coordinator::{self, Coordinator};
 use lockstep_control::io::{Answer, Operation, OperationId, StoreCall};
 use lockstep_control::worker::{self, Worker};
 use lockstep_control::{ConnectionId, Tick};
-use lockstep_protocol::{Build, FromCoordinator, Phase, Place, Reply, Request, ToCoordinator, ToExecutor};
+use lockstep_protocol::{
+    Build, FromCoordinator, Phase, Place, Reply, Report, Request, ToCoordinator, ToExecutor,
+};
 use lockstep_store::{outputs, split_url};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -74,6 +76,8 @@ pub struct World {
     links: BTreeMap<ConnectionId, (usize, usize, ConnectionId)>,
     /// How many connections workers and clients have made.
     pub connections: u64,
+    /// How many spans of supersteps the workers' reports have carried.
+    pub reported_spans: usize,
     replies: BTreeMap<ConnectionId, Reply>,
 }
 
@@ -341,6 +345,9 @@ impl World {
                 }
             }
             worker::Action::Send(own_end, message) => {
+                if let ToCoordinator::Report(Report { work: Some(work), .. }) = &message {
+                    self.reported_spans += work.progress.series.as_ref().map_or(0, |it| it.spans.len());
+                }
                 let link = self.links.iter().find(|(_, link)| (link.1, link.2) == (index, own_end));
                 if let Some((&connection, &(coordinator, ..))) = link
                     && !self.cut_from_workers.contains(&coordinator)
