@@ -32,7 +32,7 @@ pub use cost::Cost;
 pub use frame::{Frame, Header, Kind, Path};
 pub use interrupt::Interrupt;
 pub use link::{Budget, Demand, Dialler, Link, Timers, Wire};
-pub use mesh::{Mesh, accusations};
+pub use mesh::{Mesh, accusations, is_isolated};
 pub use mesh_state::MeshOptions;
 pub use receive::Forward;
 pub use round::{Round, SecondHop};

@@ -149,11 +149,20 @@ impl Mesh {
 
     /// See [`lockstep_protocol::Progress::silent_peers`]. Any thread may ask.
     pub fn silent_peers(&self) -> Option<Vec<Rank>> {
+        accusations(self.hearing()).filter(|_| self.0.options.is_ready && self.0.is_wanted())
+    }
+
+    /// See [`lockstep_protocol::Progress::is_isolated`]. Any thread may ask.
+    pub fn is_isolated(&self) -> bool {
+        self.0.is_wanted() && is_isolated(self.routes(), self.rank(), self.hearing())
+    }
+
+    /// Returns each neighbour with whether it is heard.
+    fn hearing(&self) -> impl ExactSizeIterator<Item = (Rank, bool)> {
         let is_heard = |link: &Summary| {
             link.is_linked.load(Ordering::Relaxed) && !link.is_silent.load(Ordering::Relaxed)
         };
-        let peers = self.0.transport.peers.iter().map(|peer| (peer.rank, is_heard(&peer.summary)));
-        accusations(peers).filter(|_| self.0.options.is_ready && self.0.is_wanted())
+        self.0.transport.peers.iter().map(move |peer| (peer.rank, is_heard(&peer.summary)))
     }
 
     /// Returns what this member has measured on its links to other machines. Any thread may ask.
@@ -238,6 +247,12 @@ pub fn accusations(neighbours: impl ExactSizeIterator<Item = (Rank, bool)>) -> O
     let most = (neighbours.len() / 2).max(1);
     let silent = Vec::from_iter(neighbours.filter(|&(_, is_heard)| !is_heard).map(|(rank, _)| rank));
     (silent.len() <= most).then_some(silent)
+}
+
+/// Takes the same, for the member at `own`.
+pub fn is_isolated(routes: &Routes, own: Rank, mut neighbours: impl Iterator<Item = (Rank, bool)>) -> bool {
+    !neighbours
+        .any(|(peer, is_heard)| is_heard && (routes.is_one_machine() || !routes.share_a_machine(own, peer)))
 }
 
 fn refuse_data(from: Rank, _: u64, _: Vec<u8>) -> Result<(), Error> {

@@ -68,6 +68,8 @@ pub struct Progress {
     /// The neighbours that this member has no link to yet, or that have let a ping fall overdue. It is `None` if this
     /// member cannot tell, because it misses most of its neighbours or does not attend to its links.
     pub silent_peers: Option<Vec<Rank>>,
+    /// Whether it hears no neighbour on another machine, or none at all if the job has only one.
+    pub is_isolated: bool,
 }
 
 /// Some of the bytes of one file.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use lockstep_net::Routes;
 use lockstep_protocol::JobState::{Done, Queued, Recovering, Running};
 use lockstep_protocol::{ErasureCode, FailureReason, FileName, Footprint, Fragment, JobSpec, Phase, Rank};
 
@@ -127,6 +128,30 @@ fn links_that_all_break_together_are_tried_again_before_evictions_cost_the_check
     world.run(2 * SECOND);
     world.assert_job(Running, 2, "");
     assert_eq!(world.plan().members, 8);
+}
+
+/// Every member misses the other machines for a failure timeout, and then names the first of its peers there.
+fn lose_the_network_between_machines(world: &mut World) {
+    let plan = world.plan();
+    let routes = Routes::new(plan.machines.clone(), plan.rows);
+    world.executors.values_mut().for_each(|it| it.progress.is_isolated = true);
+    world.run(TIMEOUT);
+    for Executor { rank, progress, .. } in world.executors.values_mut() {
+        let first = routes.neighbours(*rank).find(|&peer| !routes.share_a_machine(*rank, peer)).unwrap();
+        // The network returns just too late.
+        (progress.failure, progress.is_isolated) = (Some(FailureReason::Unreachable(first)), false);
+    }
+    world.run(2 * SECOND);
+}
+
+#[test]
+fn an_outage_between_the_workers_that_the_leader_does_not_share_costs_no_worker() {
+    for (machines, workers) in [(3, 3), (8, 8), (3, 12)] {
+        let mut world = World::on_machines(machines, workers, spec("out", workers as u32));
+        lose_the_network_between_machines(&mut world);
+        world.assert_job(Running, 2, "");
+        assert_eq!(world.plan().members, workers as u32, "on {machines} machines");
+    }
 }
 
 #[test]

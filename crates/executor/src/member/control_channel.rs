@@ -278,7 +278,8 @@ impl ControlChannel {
             drop(state);
             if let Some(current) = current {
                 (progress.wait, progress.links) = (current.mesh.wait(), current.mesh.measurements());
-                progress.silent_peers = current.silent_peers();
+                (progress.silent_peers, progress.is_isolated) =
+                    (current.silent_peers(), current.mesh.is_isolated());
             }
             progress.unanswered = folders.look(Instant::now()).map(|url| format!("{url} does not answer"));
             if progress.waiting_for.is_some() || progress.unanswered.is_some() {

@@ -6,8 +6,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use lockstep_net::{Budget, Link, Timers, accusations};
-use lockstep_protocol::{FailureReason, PeerHello, Rank};
+use lockstep_net::{Budget, Link, Timers, accusations, is_isolated};
+use lockstep_protocol::{FailureReason, PeerHello, Progress, Rank};
 
 use super::connection::PeerConnection;
 use super::neighbour::{End, Neighbour};
@@ -47,13 +47,16 @@ impl Assignment {
         });
     }
 
-    /// Lazy links ping too seldom to tell.
-    pub fn silent_peers(&self) -> Option<Vec<Rank>> {
+    pub fn report_silence(&self, progress: &mut Progress) {
         let process = &self.control_channel.process;
         let is_heard =
             |it: &Neighbour| it.end.borrow().as_ref().is_some_and(|end| !end.link.is_silent(process.now()));
-        accusations(self.neighbours.iter().map(|it| (it.rank, is_heard(it))))
-            .filter(|_| self.check().is_ok() && !process.world.scenario.links.are_lazy)
+        let hearing = || self.neighbours.iter().map(|it| (it.rank, is_heard(it)));
+        // Lazy links ping too seldom to tell.
+        if self.check().is_ok() && !process.world.scenario.links.are_lazy {
+            progress.silent_peers = accusations(hearing());
+            progress.is_isolated = is_isolated(&self.routes, self.rank, hearing());
+        }
     }
 
     pub fn retire_links(&self) {

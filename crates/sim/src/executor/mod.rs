@@ -103,8 +103,8 @@ impl Listener {
         if control_channel.member.borrow().is_report_urgent()
             || control_channel.process.has_reached(control_channel.report_by.get())
         {
-            let silent_peers = self.current.as_ref().and_then(|current| current.silent_peers());
-            let mut progress = Progress { silent_peers, ..control_channel.member.borrow_mut().take_report() };
+            let mut progress = control_channel.member.borrow_mut().take_report();
+            self.current.iter().for_each(|current| current.report_silence(&mut progress));
             self.current.iter().for_each(|current| current.report_traffic(&mut progress));
             self.worker.send(progress);
             // The real one repeats itself ten times a second, which would take most of a run's time.

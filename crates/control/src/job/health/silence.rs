@@ -17,7 +17,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lockstep_protocol::{Rank, WorkerInfo};
+use lockstep_protocol::{Phase, Rank, WorkerInfo};
 
 use super::case::memory;
 use crate::Tick;
@@ -70,7 +70,7 @@ impl Silences {
         self.has_suspects
     }
 
-    /// Whether most members were silent so lately that the links which are now found broken may have broken then.
+    /// Whether most members were silent to the leader or to each other so lately that the links which are now found broken may have broken then.
     pub fn was_shared(&self, now: Tick, failure_timeout: Duration) -> bool {
         self.shared_at.is_some_and(|at| now - at < failure_timeout)
     }
@@ -159,6 +159,7 @@ impl Silences {
             self.shared.note(now, shared, memory(context));
             self.shared_at = self.shared_at.max((shared > context.config.failure_timeout / 2).then_some(now));
         }
+        self.shared_at = self.shared_at.max(are_most_isolated(attempt).then_some(now));
         for (rank, lasted) in before {
             // Each report of a worker whose executor is silent dates that silence a little differently.
             let has_ended = self.overdue.get(&rank).is_none_or(|&overdue| overdue < lasted / 2);
@@ -178,6 +179,19 @@ impl Silences {
             self.false_alarms.note(now, now - due_at, memory(placer.context));
         }
     }
+}
+
+/// Whether most members hear nobody at another site. That is an outage of the network between them, even if the leader hears all.
+/// A member names only the first peer that it misses, so their complaints would all point at the same few.
+fn are_most_isolated(attempt: &LiveAttempt) -> bool {
+    let members = attempt.members().len();
+    let sites = if attempt.routes().is_one_machine() { members } else { attempt.machine_count() };
+    // A member that is still making its links hears nobody either.
+    let isolated = attempt
+        .progresses()
+        .filter(|it| it.is_isolated && (it.phase > Phase::Loading || it.failure.is_some()));
+    // Between two sites, an outage is the same as one broken link.
+    sites > 2 && 2 * isolated.count() > members
 }
 
 impl PeerReports {
