@@ -32,7 +32,7 @@ impl Mesh {
         let (routes, own) = (Routes::new(options.machines.clone(), options.rows), options.rank);
         let neighbour = |rank| {
             let hop = routes.hop(own, rank).expect("neighbours have a link");
-            Neighbour { rank, hop, is_awaited: AtomicBool::new(false) }
+            Neighbour { rank, hop, is_awaited: AtomicBool::new(false), awaited_micros: AtomicU64::new(0) }
         };
         let peer = |rank| Peer::new(own, rank, !routes.share_a_machine(own, rank));
         let interrupt = Arc::new(Interrupt::new()?);
@@ -167,7 +167,13 @@ impl Mesh {
 
     /// Returns what this member has measured on its links to other machines. Any thread may ask.
     pub fn measurements(&self) -> Vec<LinkUse> {
-        self.0.transport.measurements()
+        let micros = |index: usize| self.0.neighbours[index].awaited_micros.load(Ordering::Relaxed);
+        self.0.transport.measurements(|peer| Duration::from_micros(self.0.index_of(peer).map_or(0, micros)))
+    }
+
+    /// Begins the count of [`LinkUse::awaited`] again.
+    pub fn forget_waits(&self) {
+        self.0.neighbours.iter().for_each(|it| it.awaited_micros.store(0, Ordering::Relaxed));
     }
 
     /// Lets the mesh's buffers grow by up to `spare_bytes` in all, instead of what was lent before, and returns how

@@ -62,4 +62,6 @@ pub(crate) struct Neighbour {
     pub hop: Hop,
     /// Whether this member needed something of it when it last looked at its links.
     pub is_awaited: AtomicBool,
+    /// See [`lockstep_protocol::LinkUse::awaited`].
+    pub awaited_micros: AtomicU64,
 }

@@ -205,7 +205,11 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
             if self.is_full(Hop::Along) || self.is_full(Hop::Across) {
                 self.mesh.transport.flush();
             }
-            reader.waited += self.mesh.transport.poll(self.mesh.timers().reply_delay());
+            let waited = self.mesh.transport.poll(self.mesh.timers().reply_delay());
+            reader.waited += waited;
+            for neighbour in self.mesh.neighbours.iter().filter(|it| it.is_awaited.load(Ordering::Relaxed)) {
+                neighbour.awaited_micros.fetch_add(waited.as_micros() as u64, Ordering::Relaxed);
+            }
         }
         Ok(self.mesh.interrupt.check()?)
     }

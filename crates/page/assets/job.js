@@ -6,7 +6,7 @@ import { el } from "./dom.js";
 import { eventsCard } from "./events.js";
 import { bytes, count, duration, exact, moment, plural } from "./format.js";
 import { badge, card, figures, hasEnded, note, progress, someOf, table } from "./parts.js";
-import { heatMapCard, memoryCard } from "./workers.js";
+import { heatMapCard, machinesCard, memoryCard } from "./workers.js";
 
 /** At any instant someone waits for someone. Only a wait this long deserves a warning. */
 const LONG_WAIT_SECONDS = 1;
@@ -38,7 +38,7 @@ export function jobPage(path) {
 }
 
 function view({ status, history, charts }, { measure, cancelError }) {
-  const { barrier, first_error, workers } = history;
+  const { barrier, first_error, machines, workers } = history;
   const isHeldUp = barrier?.seconds >= LONG_WAIT_SECONDS;
   const awaited = new Set(isHeldUp ? barrier.waiting_for : []);
   // The reason is often the first error, and is then said once: as an error only if the job has failed.
@@ -63,6 +63,7 @@ function view({ status, history, charts }, { measure, cancelError }) {
     ...chartCards(charts, history),
     workers.length > 0 &&
       el("div", { class: "pair" }, heatMapCard(workers, measure, awaited), memoryCard(workers)),
+    machines.length > 0 && machinesCard(machines),
     readingCard(status.reading),
     eventsCard(history),
   ];

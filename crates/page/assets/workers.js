@@ -1,10 +1,10 @@
-// A job's workers: a heat map with one cell for each, and their memory against the limit.
+// A job's workers: a heat map with one cell for each, their memory against the limit, and their machines' slowness.
 //
 // Nobody can read a thousand names, so those that stand out are listed, and the rest are in the cells' tips.
 
 import { el } from "./dom.js";
 import { bytes, count, duration, percent, plural } from "./format.js";
-import { card, note, someOf, sum } from "./parts.js";
+import { card, note, someOf, sum, table } from "./parts.js";
 
 const SHADES = 8;
 /** Up to so many workers, cells hold their names, or are at least large. */
@@ -71,6 +71,24 @@ export function heatMapCard(workers, measure, awaited) {
 function describe(worker, mark) {
   const line = ([name, [field, format]]) => `${name.toLowerCase()} ${format(worker[field])}`;
   return [mark ? `${worker.name} (${mark})` : worker.name, ...Object.entries(MEASURES).map(line)].join("\n");
+}
+
+export function machinesCard(machines) {
+  const slowest = machines.toSorted((a, b) => b.slowness - a.slowness);
+  const bar = (machine) => el("progress", { value: machine.slowness / (slowest[0].slowness || 1) });
+  return card(
+    "machines",
+    "Machines that the others wait for",
+    note("Slowness is the wait for each edge that a machine has handled, whether its cores, disk or link caused it."),
+    table(
+      slowest,
+      ["Machine", (machine) => machine.name],
+      ["Workers", (machine) => count(machine.workers), "number"],
+      ["Awaited", (machine) => duration(machine.awaited_seconds), "number"],
+      ["Slowness", (machine) => `${machine.slowness.toFixed(1)} ns`, "number"],
+      ["", bar],
+    ),
+  );
 }
 
 export function memoryCard(members) {

@@ -31,6 +31,9 @@ pub struct JobHistory {
     pub events_dropped: u64,
     /// The members of the latest attempt, by rank.
     pub workers: Vec<MemberHistory>,
+    /// The machines of that attempt, in the order of their first members. There are none unless it has several.
+    #[serde(default)]
+    pub machines: Vec<MachineHistory>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,4 +109,17 @@ pub struct MemberHistory {
     pub memory_bytes: u64,
     pub peak_memory_bytes: u64,
     pub memory_limit_bytes: u64,
+}
+
+/// How much one machine has held the others up in the supersteps of one attempt, whether by its cores, its disk or its link.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MachineHistory {
+    pub name: String,
+    pub workers: u32,
+    /// For how long the median other machine has waited for it.
+    pub awaited_seconds: f64,
+    /// What each of its workers has done on average, in units of about one edge.
+    pub work: u64,
+    /// The nanoseconds for which it was awaited, for each unit of that work.
+    pub slowness: f64,
 }

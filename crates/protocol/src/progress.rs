@@ -141,6 +141,9 @@ pub struct LinkUse {
     pub from_peer: Transit,
     /// The packets that this member's kernel has sent to the peer.
     pub packets: Packets,
+    /// For how long this member has had nothing to do while the peer owed it a frame, or room for one. The count begins again
+    /// with the first superstep.
+    pub awaited: Duration,
 }
 
 /// Packets with data in them, as TCP counts them.

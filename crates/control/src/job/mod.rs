@@ -14,7 +14,7 @@
 //! | `attempt` | What the members report, and what they are told |
 //! | `checkpoints` | Which files in the store are logged, and when they are deleted |
 //! | `durability` | Which checkpoints the workers protect, upload and release, and where an attempt resumes |
-//! | `pace` | How long its supersteps take |
+//! | `pace`, `slowness` | How long its supersteps take, and which machines the others wait for |
 //! | `health` | Whether the attempt can go on, and who is to blame |
 //! | `moves` | When partitions move between live workers, and where to |
 //! | `placement` | The members of the next attempt, and their partitions |
@@ -36,6 +36,7 @@ mod moves;
 mod pace;
 mod placement;
 mod preemption;
+mod slowness;
 pub(crate) mod status;
 mod succession;
 

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use lockstep_net::Routes;
 use lockstep_protocol::EventKind::{Checkpoint, Rollback, State, Takeover};
 use lockstep_protocol::JobState::{Done, Failed, Loading, Queued, Recovering, Running, Writing};
 use lockstep_protocol::{
-    Engine, EventKind, Exchange, FailureReason, HistoryEvent, JobHistory, JobSpec, MOST_SPANS, Rank, Reply,
-    Request, Series, Span, Wait,
+    Engine, EventKind, Exchange, FailureReason, HistoryEvent, JobHistory, JobSpec, LinkUse, MOST_SPANS, Rank,
+    Reply, Request, Series, Span, Wait,
 };
 
 use crate::world::*;
@@ -269,4 +270,38 @@ fn reports_carry_only_new_supersteps_and_still_leave_no_gap() {
     world.assert_job(Running, 1, "");
     assert_eq!(history(&mut world).supersteps, series.spans);
     assert!(world.reported_spans < 4 * MOST_SPANS, "{}", world.reported_spans);
+}
+
+/// Each member has done a billion units of work, and has waited for each peer for the seconds that `awaited` gives.
+fn slownesses(world: &mut World, awaited: impl Fn(Rank, Rank) -> u64) -> Vec<f64> {
+    let plan = world.plan();
+    let routes = Routes::new(plan.machines.clone(), plan.rows);
+    for executor in world.executors.values_mut() {
+        let (own, (to_peer, from_peer, packets)) = (executor.rank, Default::default());
+        let link =
+            |peer| LinkUse { peer, to_peer, from_peer, packets, awaited: SECOND * awaited(own, peer) as u32 };
+        executor.progress.links = routes.neighbours(own).map(link).collect();
+        executor.progress.own.work = 1_000_000_000;
+    }
+    world.run(MOMENT);
+    history(world).machines.iter().map(|machine| machine.slowness).collect()
+}
+
+#[test]
+fn a_machine_is_as_slow_as_most_others_have_waited_for_it() {
+    let mut world = World::on_machines(5, 5, spec("out", 5));
+    // A machine with a slow link also waits for all others.
+    let slow_link = |own: Rank, peer: Rank| if own.0 == 1 || peer.0 == 1 { 8 } else { 1 };
+    assert_eq!(slownesses(&mut world, slow_link), [1.0, 8.0, 1.0, 1.0, 1.0]);
+    assert_eq!(slownesses(&mut world, |_, peer| [0, 9, 0, 6, 0][peer.index()]), [0.0, 9.0, 0.0, 6.0, 0.0]);
+}
+
+#[test]
+fn a_relay_is_not_slow_for_waiting_for_its_row() {
+    let mut world = World::on_machines(9, 9, JobSpec { exchange: Some(Exchange::Relayed), ..spec("out", 9) });
+    let plan = world.plan();
+    let routes = Routes::new(plan.machines.clone(), plan.rows);
+    let is_in_row = |rank| routes.row_of(rank) == routes.row_of(Rank(4));
+    let awaited = |own, peer: Rank| if peer.0 == 4 || (is_in_row(peer) && !is_in_row(own)) { 7 } else { 0 };
+    assert_eq!(slownesses(&mut world, awaited), [0.0, 0.0, 0.0, 0.0, 7.0, 0.0, 0.0, 0.0, 0.0]);
 }

@@ -192,7 +192,13 @@ fn keeps_the_machine_of_a_late_worker(bytes: u64, is_shared: bool) -> bool {
                 let is_late = worker == 3 || (is_shared && worker == 11);
                 let (bytes, micros) = if is_late { (bytes, 100_000) } else { (100_000, 1_000) };
                 let transit = Transit { bytes: bytes * tenth, micros: micros * tenth };
-                LinkUse { peer, to_peer: transit, from_peer: transit, packets: Default::default() }
+                LinkUse {
+                    peer,
+                    awaited: Default::default(),
+                    to_peer: transit,
+                    from_peer: transit,
+                    packets: Default::default(),
+                }
             };
             executor.progress.links = ranks.iter().filter(|it| it.0 % 8 != own % 8).map(link).collect();
             executor.progress.wait = Some(Wait { peers: Vec::new(), lasted: SECOND / 10 * tenth as u32 });
@@ -347,6 +353,7 @@ fn of_a_broken_links_two_ends_the_one_that_loses_packets_goes_before_any_traffic
         let mut world = World::on_machines(6, 6, spec("out", 6));
         for executor in world.executors.values_mut() {
             let link = |peer| LinkUse {
+                awaited: Default::default(),
                 peer: Rank(peer),
                 to_peer: Transit::default(),
                 from_peer: Transit::default(),
@@ -374,6 +381,7 @@ fn the_busiest_relay_is_not_taken_for_a_slow_link() {
             let own = executor.rank.0;
             let peers = (0..3).filter(|&peer| peer != own);
             let link = |peer| LinkUse {
+                awaited: Default::default(),
                 peer: Rank(peer),
                 to_peer: transit(own, peer),
                 from_peer: transit(peer, own),
@@ -400,8 +408,13 @@ fn report_loading(world: &mut World, worker: usize, sent: impl Fn(Rank) -> Trans
     let executor = world.executor(worker);
     let own = executor.rank;
     let peers = (0..members).map(Rank).filter(|&peer| peer != own);
-    let link =
-        |peer| LinkUse { peer, to_peer: sent(own), from_peer: sent(peer), packets: Packets::default() };
+    let link = |peer| LinkUse {
+        peer,
+        awaited: Default::default(),
+        to_peer: sent(own),
+        from_peer: sent(peer),
+        packets: Packets::default(),
+    };
     executor.progress.links = peers.clone().map(link).collect();
     executor.progress.wait = Some(Wait { peers: peers.collect(), lasted: SECOND / 10 });
 }
@@ -550,6 +563,7 @@ fn a_sound_worker_stays_although_two_workers_of_a_lossy_machine_lose_their_links
         for (worker, executor) in &mut world.executors {
             let link = |&(machine, peer): &(usize, Rank)| LinkUse {
                 peer,
+                awaited: Default::default(),
                 to_peer: Transit::default(),
                 from_peer: Transit::default(),
                 packets: Packets { sent: 20, retransmitted: if machine == 2 { 9 } else { 0 } },

@@ -21,6 +21,7 @@ impl<'a> Meter<'a> {
         engine: Engine,
         copies_of_edge: u64,
     ) -> Self {
+        assignment.mesh.forget_waits();
         let recorder = Recorder::start(assignment, computation, engine);
         Meter { assignment, copies_of_edge, recorder, stopwatch: Stopwatch::start() }
     }

@@ -7,8 +7,8 @@
 
 use lockstep_protocol::{
     Audience, BarrierStatus, ChosenColumn, ClusterStatus, HistoryEvent, JobError, JobHistory, JobStatus,
-    MemberHistory, MemberStatus, MissingIds, OlderJobs, Phases, Reading, Refusal, Reply, Saving, Seconds,
-    Span, Usage, WorkerBuild, WorkerStatus,
+    MachineHistory, MemberHistory, MemberStatus, MissingIds, OlderJobs, Phases, Reading, Refusal, Reply,
+    Saving, Seconds, Span, Usage, WorkerBuild, WorkerStatus,
 };
 
 const WITHHELD: &str =
@@ -183,7 +183,12 @@ fn public_history(history: JobHistory) -> JobHistory {
             .collect(),
         events_dropped: history.events_dropped,
         workers: history.workers.into_iter().map(public_member_history).collect(),
+        machines: history.machines.into_iter().map(public_machine_history).collect(),
     }
+}
+
+fn public_machine_history(machine: MachineHistory) -> MachineHistory {
+    all_public!(machine => MachineHistory { name, workers, awaited_seconds, work, slowness })
 }
 
 fn public_member_history(member: MemberHistory) -> MemberHistory {

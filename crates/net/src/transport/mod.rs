@@ -368,14 +368,14 @@ impl Transport {
         self.peers.iter().filter(|peer| peer.is_remote)
     }
 
-    pub fn measurements(&self) -> Vec<LinkUse> {
+    pub fn measurements(&self, awaited: impl Fn(Rank) -> Duration) -> Vec<LinkUse> {
         let measure = |peer: &Peer| {
             let mut state = peer.state.lock();
             let State { link, connection, earlier_packets, .. } = state.as_mut()?;
             let now = self.clock.read().apply_to(link);
             let [to_peer, from_peer] = link.transit(now);
             let packets = *earlier_packets + connection.as_ref().map(Connection::packets).unwrap_or_default();
-            Some(LinkUse { peer: peer.rank, to_peer, from_peer, packets })
+            Some(LinkUse { peer: peer.rank, to_peer, from_peer, packets, awaited: awaited(peer.rank) })
         };
         self.remote_peers().filter_map(measure).collect()
     }

@@ -32,6 +32,7 @@ impl Assignment {
         let transit = |from, to| world.queues.transit((self.plan.attempt, from, to), world.now());
         let link = |peer| LinkUse {
             peer,
+            awaited: Default::default(),
             to_peer: transit(self.rank, peer),
             from_peer: transit(peer, self.rank),
             packets: Packets::default(),

@@ -3,6 +3,7 @@
 use lockstep_protocol::{JobHistory, MOST_SPANS, MemberHistory, Rank, Span};
 
 use crate::job::attempt::LiveAttempt;
+use crate::job::slowness;
 use crate::membership::Membership;
 
 pub fn take_in(history: &mut JobHistory, attempt: &LiveAttempt, membership: &Membership) {
@@ -36,6 +37,9 @@ pub fn take_in(history: &mut JobHistory, attempt: &LiveAttempt, membership: &Mem
         }
     };
     history.workers = attempt.ranks().map(member).collect();
+    if !attempt.is_being_taken_over() {
+        history.machines = slowness::by_machine(attempt);
+    }
 }
 
 /// Lays what a new leader has heard over what an earlier one saved.
@@ -45,6 +49,9 @@ pub fn take_over(history: &mut JobHistory, newer: &JobHistory) {
     }
     if !newer.workers.is_empty() {
         history.workers.clone_from(&newer.workers);
+    }
+    if !newer.machines.is_empty() {
+        history.machines.clone_from(&newer.machines);
     }
     let attempts = newer.supersteps.chunk_by(|a, b| a.attempt == b.attempt);
     attempts.for_each(|spans| extend(&mut history.supersteps, spans));

@@ -203,6 +203,7 @@ impl NetworkJob {
             let (own, progress) = (worker % count, &mut executor.progress);
             let peers = members.iter().filter(|(machine, _)| *machine != own);
             let link = |&(machine, peer): &(usize, Rank)| LinkUse {
+                awaited: Default::default(),
                 packets: if self.counts_packets {
                     self.transfers[own][machine].packets
                 } else {

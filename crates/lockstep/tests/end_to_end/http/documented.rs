@@ -47,7 +47,7 @@ fn every_field_is_documented_and_every_route_and_example_works() {
     let mut cluster = Cluster::new(&site, "store");
     cluster.add_coordinator("--http 0.0.0.0:0 --failure-timeout 10m");
     for name in ["kept", "frozen", "killed"] {
-        cluster.add_worker(name, "--threads 1 --http 127.0.0.1:0");
+        cluster.add_worker(name, &format!("--threads 1 --machine {name} --http 127.0.0.1:0"));
     }
     cluster.await_workers(3);
     cluster.add_coordinator("--failure-timeout 10m");

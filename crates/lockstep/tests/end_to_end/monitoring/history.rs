@@ -131,3 +131,37 @@ fn the_barrier_waits_for_a_stopped_worker_alone_even_through_relays() {
     }
     assert!(cluster.history(&job).supersteps.len() <= MOST_SPANS);
 }
+
+#[test]
+fn the_machine_that_stands_still_is_the_slowest_even_through_relays_and_after_a_loss() {
+    for (exchange, workers_each) in [("direct", 1), ("relayed", 1), ("relayed", 2)] {
+        let site = Site::new();
+        site.write("edges.tsv", graphs::random(2000, 20_000).tsv());
+        let mut cluster = Cluster::new(&site, "store");
+        cluster.add_coordinator("--failure-timeout 10m");
+        let workers = 6 * workers_each;
+        (0..workers).for_each(|it| {
+            cluster.add_worker(&format!("w{it}"), &format!("--threads 1 --machine m{}", it % 6))
+        });
+        cluster.await_workers(workers);
+        let options = format!("--exchange {exchange} --workers {workers} --repeatable");
+        let job = cluster.submit(&format!("{ENDLESS} --input edges.tsv --output out {options}"));
+        cluster.await_status(&job, |status| status.superstep > 0);
+        cluster.workers.remove("w5");
+        let resumed = cluster.await_status(&job, |status| status.attempt.0 == 2 && status.reason.is_none());
+        cluster.await_status(&job, |status| status.superstep > resumed.superstep + 2);
+
+        // However much the machines have waited for each other so far, the stops come to outweigh that.
+        eventually(|| {
+            cluster.workers["w3"].signal_group(Signal::STOP);
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            cluster.workers["w3"].signal_group(Signal::CONT);
+            let machines = cluster.history(&job).machines;
+            let (slow, others): (Vec<_>, Vec<_>) = machines.iter().partition(|it| it.name == "m3");
+            let stands_out = slow.first().is_some_and(|slow| {
+                slow.awaited_seconds > 0.5 && others.iter().all(|it| slow.slowness > 3.0 * it.slowness)
+            });
+            stands_out.then_some(()).ok_or(format!("{exchange}: {machines:?}"))
+        });
+    }
+}
