@@ -10,6 +10,7 @@ mod endings;
 mod extremes;
 mod former_members;
 mod giving_up;
+mod giving_way;
 mod handover;
 mod history;
 mod hung_calls;

@@ -321,6 +321,8 @@ impl Durability {
             }
             // An upload is dropped for a newer one only if the workers cannot be relied on to keep that.
             let is_exposed = levels.tolerance.workers == 0 || is_waiting || (is_paused && has_leavers);
+            let gives_way =
+                urgency == Urgency::Routine && levels.tolerance.machines > 0 && !self.is_in_the_way;
             let urgency = if is_exposed { urgency } else { Urgency::Routine };
             if self.is_in_the_way {
                 self.uploader.hurry();
@@ -330,6 +332,7 @@ impl Durability {
                 catalogue,
                 (levels, urgency),
                 (self.job_age, longest_interval),
+                gives_way,
             );
             for (worker, order) in uploads {
                 self.orders.entry(worker).or_default().upload = Some(order);

@@ -7,6 +7,10 @@
 //! The interval is Young's (1974): `sqrt(2 * cost * MTBF)`. The length of the run is unknown, so the mean time between
 //! failures is taken to be a third of the job's age. The interval counts from the start of the last upload, so a slow store
 //! gets one checkpoint after another, and lags by two uploads at most.
+//!
+//! Uploads use the links that supersteps and protection need. So while the peers' copy survives the loss of machines, an upload
+//! *gives way*: it lets a running protection end first, and a large state is uploaded less often. It is never put off for
+//! longer than the job has run, since only the store survives the loss of all disks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -35,6 +39,12 @@ const SHORTEST_INTERVAL: Duration = Duration::from_millis(500);
 const QUIET_BYTES_PER_SECOND: f64 = 200e6;
 const LONGEST_QUIET: Duration = Duration::from_secs(30);
 
+/// Uploads that give way take at most this much of a member's link, on average.
+const MEAN_BYTES_PER_SECOND: f64 = 200e3;
+
+/// A protection that is slower than this for each member is held up by a fault, and no upload waits for it any longer.
+const SLOWEST_PROTECTION_BYTES_PER_SECOND: f64 = 1e6;
+
 /// A worker whose upload has failed gives its permit back for this long, so that others can read the store meanwhile.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
@@ -45,6 +55,10 @@ const NOTABLE_OUTAGE: Duration = Duration::from_secs(2);
 pub(super) struct Uploader {
     target: Option<Target>,
     due_at: Tick,
+    /// An upload that gives way is not due before this either.
+    rests_until: Tick,
+    /// Until when an upload that is due waits for a protection.
+    waits_until: Option<Tick>,
     /// No segment's upload begins before this.
     quiet_until: Tick,
     /// Whether a loss has taken the last target, so that the next had better be a protected one.
@@ -124,11 +138,16 @@ impl Uploader {
         catalogue: &Catalogue,
         (levels, urgency): (Levels, Urgency),
         (job_age, longest_interval): (Duration, Duration),
+        gives_way: bool,
     ) -> BTreeMap<Incarnation, Upload> {
         let (record, now) = (catalogue.record, io.now());
         if let Some(done) = self.target.take_if(|it| Some(it.name.id()) <= record.last_stored) {
             self.due_at = done.began + interval(done.ended - done.began, job_age).min(longest_interval);
-            self.was_interrupted = false;
+            let bytes = done.files.values().map(|file| file.bytes).sum::<u64>() as f64
+                / done.files.len().max(1) as f64;
+            let rest = Duration::from_secs_f64(bytes / MEAN_BYTES_PER_SECOND);
+            self.rests_until = done.began + rest.min(job_age).min(longest_interval);
+            (self.was_interrupted, self.waits_until) = (false, None);
         }
         self.hear(now, catalogue);
         let is_overtaken = |it: &mut Target| {
@@ -140,7 +159,9 @@ impl Uploader {
         self.was_interrupted |= self.target.take_if(|it| !it.can_be_finished(catalogue)).is_some();
         if self.target.is_none() {
             let begin = |name| Target { name, began: now, ended: now, ..Target::default() };
-            self.target = self.choose(io, catalogue, levels, urgency).map(begin);
+            let is_due = io.has_reached(self.due_at)
+                && (!gives_way || self.was_interrupted || self.has_given_way(io, catalogue, levels));
+            self.target = self.choose(catalogue, levels, urgency, is_due).map(begin);
             self.hear(now, catalogue);
         }
         self.paused_until.retain(|_, until| !io.has_reached(*until));
@@ -150,12 +171,23 @@ impl Uploader {
         orders
     }
 
+    /// Whether the rest is over, and the newest checkpoint is protected or has had the time for that.
+    fn has_given_way(&mut self, io: &Io, catalogue: &Catalogue, levels: Levels) -> bool {
+        if !io.has_reached(self.rests_until) {
+            return false;
+        }
+        let Some(unprotected) = levels.local.filter(|_| levels.local > levels.protected) else { return true };
+        let bytes = catalogue.bytes(unprotected) as f64 / catalogue.record.members().len().max(1) as f64;
+        let longest = Duration::from_secs_f64(bytes / SLOWEST_PROTECTION_BYTES_PER_SECOND);
+        io.has_reached(*self.waits_until.get_or_insert(io.now() + longest))
+    }
+
     fn choose(
         &self,
-        io: &Io,
         catalogue: &Catalogue,
         levels: Levels,
         urgency: Urgency,
+        is_due: bool,
     ) -> Option<CheckpointName> {
         let is_new = |name: &CheckpointName| Some(name.id()) > catalogue.record.last_stored;
         let newest = levels.local.filter(is_new)?;
@@ -166,7 +198,7 @@ impl Uploader {
         let running = catalogue.reports().filter_map(|(_, files)| Some(files.upload?.0.checkpoint));
         let inherited = running.filter(is_new).max().filter(|&name| catalogue.is_readable(name));
         let protected = levels.protected.filter(|name| self.was_interrupted && is_new(name));
-        inherited.or(io.has_reached(self.due_at).then(|| protected.unwrap_or(newest)))
+        inherited.or(is_due.then(|| protected.unwrap_or(newest)))
     }
 
     fn hear(&mut self, now: Tick, catalogue: &Catalogue) {

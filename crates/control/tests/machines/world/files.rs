@@ -29,6 +29,14 @@ pub struct Files {
     pub astray: BTreeSet<usize>,
     /// These workers can neither send files to the others nor get any.
     pub isolated: BTreeSet<usize>,
+    /// Segments are this much larger than [`SEGMENT_BYTES`].
+    pub more_bytes: u64,
+}
+
+impl Files {
+    fn segment_bytes(&self) -> u64 {
+        SEGMENT_BYTES + self.more_bytes
+    }
 }
 
 impl World {
@@ -74,7 +82,7 @@ impl World {
 
     pub(super) fn scan_disk(&mut self, worker: usize) {
         for name in self.files.disks.get(&worker).cloned().unwrap_or_default() {
-            self.tell(worker, Event::Kept(name, SEGMENT_BYTES));
+            self.tell(worker, Event::Kept(name, self.files.segment_bytes()));
         }
         if let Some(&reached) = self.files.notes.get(&worker) {
             self.tell(worker, Event::ReachedBefore(reached));
@@ -134,7 +142,7 @@ impl World {
             }
         }
         if undelivered.is_empty() {
-            Ok(SEGMENT_BYTES)
+            Ok(self.files.segment_bytes())
         } else {
             Err(TransferFailure::Undelivered(undelivered))
         }
@@ -161,7 +169,7 @@ impl World {
             }
             self.keep(worker, segment.into());
         }
-        Ok(SEGMENT_BYTES)
+        Ok(self.files.segment_bytes())
     }
 
     fn peer_at(&self, caller: usize, address: &str) -> Option<usize> {
@@ -176,7 +184,7 @@ impl World {
 
     pub fn keep(&mut self, worker: usize, name: FileName) {
         self.files.disks.entry(worker).or_default().insert(name);
-        self.tell(worker, Event::Kept(name, SEGMENT_BYTES));
+        self.tell(worker, Event::Kept(name, self.files.segment_bytes()));
     }
 
     pub fn tell(&mut self, worker: usize, event: Event) {
