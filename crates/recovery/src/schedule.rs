@@ -4,8 +4,8 @@
 //! two, or over its failures if it has had more. Its age stands for its length, unless its state is large and it knows what
 //! remains. A young job overrates its failures by that, so checkpoints also keep to a budget, which grows with each failure.
 //!
-//! A checkpoint stops the members while they write it, and then slows their supersteps while the workers protect and upload
-//! it. Young's interval goes by both. The budget covers only the stop, so that slow links do not leave a job unprotected.
+//! A checkpoint stops the members while they write it, and then slows their supersteps while the workers protect it.
+//! Young's interval goes by both. The budget covers only the stop, so that slow links do not leave a job unprotected.
 
 use std::time::Duration;
 
@@ -21,8 +21,9 @@ const BUDGET_A_FAILURE: f64 = 0.02;
 /// The state of more vertices than this on each member is *large*. Sending less takes round trips rather than bandwidth.
 const MOST_SMALL_VERTICES: u64 = 400_000;
 
-/// A checkpoint's transfers delay the supersteps by about one part in this many of the time that its protection takes.
-const PROTECTION_SHARE: u32 = 3;
+/// A protection delays the supersteps by about one part in this many of the time that it takes. Most of that time is spent waiting
+/// for the last fragments. See journal/protection-first.md.
+const PROTECTION_SHARE: u32 = 6;
 
 /// These are the seconds for each vertex of a member that are assumed until a checkpoint has been timed.
 const STOP_SECONDS_A_VERTEX: f64 = 20e-9;
@@ -111,11 +112,11 @@ mod tests {
     fn a_large_state_skips_the_first_barrier_and_is_spaced_by_the_time_of_its_protection() {
         let (mut schedule, seconds) = (Schedule::default(), Duration::from_secs);
         schedule.begin_attempt(seconds(20), 0, false, 5_000_000);
-        assert_eq!(due_after(&schedule, 20), 4);
+        assert_eq!(due_after(&schedule, 20), 3);
         schedule.count_checkpoint(seconds(100), Duration::from_millis(100));
         let interval =
             |protection| (0..).find(|it| schedule.is_due(seconds(100 + it), None, Some(seconds(protection))));
-        assert_eq!([0, 3, 15, 600].map(interval), [4, 12, 26, 26].map(Some));
+        assert_eq!([0, 3, 15, 600].map(interval), [4, 9, 18, 18].map(Some));
     }
 
     #[test]
@@ -126,7 +127,7 @@ mod tests {
         let interval = |remaining: Option<u64>| {
             (0..).find(|it| schedule.is_due(seconds(300 + it), remaining.map(seconds), Some(seconds(21))))
         };
-        assert_eq!([None, Some(1200), Some(1_000_000)].map(interval), [60, 128, 150].map(Some));
+        assert_eq!([None, Some(1200), Some(1_000_000)].map(interval), [48, 103, 117].map(Some));
     }
 
     #[test]
