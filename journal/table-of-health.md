@@ -30,6 +30,6 @@ The simulator never makes a member misread a file or miss the input, so those pa
 | Lines of code in `control`, without comments and imports | 18,435 | 18,515 |
 
 **The code is no smaller,** although we expected 600 lines to go. Little of it was repeated. Nearly every branch is a rule that a bug once called for and that a test holds, so it cannot go while the verdicts stay.
-The lines that can go are those of `slow_links`, `trials` and `moves/speeds`, once one measure of slowness sets the shares.
+The lines that can go are those of `slow_links`, `trials` and `moves/speeds`, once [one measure of slowness](slowness.md) sets the shares.
 
 Two kinds of patience are not applied by `apply`. A count of attempts is kept by `blame`, which needs it to judge the job as well. A cost is weighed by the detector, which chooses among several findings by it.
