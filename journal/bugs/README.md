@@ -6,16 +6,14 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Open
 
-- [Three bugs of the leader](three-open-bugs-of-the-leader.md)
-- [A crash that is its machine's fault fails a job in its first minute](a-machines-crash-fails-a-young-job.md)
-- [An upgrade starts a job over, and two kinds of notice cost a rollback](some-planned-departures-cost-work.md)
-- [A sound machine is moved out if the job's messages fill its link from the first moment](a-full-link-passes-for-a-slow-one.md)
 - [A job that lacks only scratch space is refused late in its load](a-lack-of-scratch-space-is-noticed-late.md)
-- [A worker that gets no processor time for a failure timeout is taken for lost](a-starved-worker-is-taken-for-lost.md)
-- [A worker that is too small for a job keeps it trying a checkpoint](a-small-worker-vouches-for-a-checkpoint.md)
 
 ## Documented limits
 
+- [A worker that gets no processor time for a failure timeout is taken for lost](a-starved-worker-is-taken-for-lost.md)
+- [A sound machine is moved out if the job's messages fill its link from the first moment](a-full-link-passes-for-a-slow-one.md)
+- [An upgrade starts a job over, and two kinds of notice cost a rollback](some-planned-departures-cost-work.md)
+- [Three bugs of the leader](three-open-bugs-of-the-leader.md)
 - [An old copy of the input fails a job on a cluster's only machine](an-old-input-fails-a-job-on-the-only-machine.md)
 - [A coordinator on a new machine accepts a replaced secret that a restore has brought back](new-machine-accepts-a-replaced-secret.md)
 - [The loss of the log's end went unnoticed if the beacons were lost too](lost-end-of-the-log-without-beacons.md)
@@ -312,6 +310,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Starting over
 
+- [A crash that is its machine's fault fails a job in its first minute](a-machines-crash-fails-a-young-job.md)
 - [A job does not wait for leavers that return moments apart](late-leaver-is-not-awaited.md)
 - [A paused job can keep single copies of its checkpoint for as long as the pause lasts](paused-job-stays-one-loss-from-the-start.md)
 - [A move that cannot finish uses up the notice of leavers that have the only copies](move-uses-up-the-notice.md)
@@ -504,6 +503,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Hangs
 
+- [A worker that is too small for a job keeps it trying a checkpoint](a-small-worker-vouches-for-a-checkpoint.md)
 - [A client on a third mount of an earlier release's store names its files by the leader's alias](a-third-mount-of-an-earlier-releases-store.md)
 - [A client names its files by the leader's mount, which a move has retired](a-client-follows-a-leader-to-a-retired-url.md)
 - [A job stayed paused because it evicted four workers for broken links where three would do](greedy-evictions-leave-too-few-workers.md)
@@ -641,6 +641,8 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Other broken promises
 
+- [An outage between the workers evicts sound ones](an-outage-between-the-workers-evicts-sound-ones.md)
+- [The first member's reports fill its link](the-first-members-reports-fill-its-link.md)
 - [An upgrade fails an open job whose input is away for a moment, or has gained a file](an-upgrade-fails-a-job-whose-input-is-away.md)
 - [An input in the store is not followed when it moves, or is followed to a path that the workers lack](inputs-in-a-store-are-followed-to-the-wrong-place.md)
 - [A client on another mount takes an unchanged input for changed](an-input-on-another-mount-passes-for-changed.md)
