@@ -26,6 +26,7 @@ pub(in crate::job) struct Blockage {
     /// When the present attempt was given up, and when the first one was.
     given_up_at: Option<Tick>,
     first_given_up_at: Option<Tick>,
+    reason: Option<String>,
 }
 
 impl Blockage {
@@ -39,15 +40,18 @@ impl Blockage {
         self.obstacle = obstacle.cloned();
     }
 
-    /// Returns why the attempt must end, if that is now. `stake` gives the time that it would take to redo the unsafe work.
+    /// Returns why the attempt must end, in every step from the one that gives it up. `stake` gives the time that it would take
+    /// to redo the unsafe work.
     pub fn give_up(&mut self, stake: impl FnOnce() -> Duration, context: &Context) -> Option<String> {
-        let obstacle = self.obstacle.as_ref().filter(|_| !self.is_given_up() && is_in_the_way(context))?;
-        if self.wait.is_worth(YIELD_TIMEOUT + stake(), context) {
-            return None;
+        if let Some(obstacle) =
+            self.obstacle.as_ref().filter(|_| !self.is_given_up() && is_in_the_way(context))
+            && !self.wait.is_worth(YIELD_TIMEOUT + stake(), context)
+        {
+            self.reason = Some(format!("the job cannot finish its output: {obstacle}"));
+            self.given_up_at = Some(context.io.now());
+            self.first_given_up_at = self.first_given_up_at.or(self.given_up_at);
         }
-        self.given_up_at = Some(context.io.now());
-        self.first_given_up_at = self.first_given_up_at.or(self.given_up_at);
-        Some(format!("the job cannot finish its output: {obstacle}"))
+        self.reason.clone()
     }
 
     pub fn is_given_up(&self) -> bool {
