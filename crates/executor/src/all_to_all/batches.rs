@@ -1,17 +1,25 @@
 //! Records of `K` numbers each, packed by column while they travel or wait.
 
-use lockstep_engine::{Error, Result};
+use std::sync::Arc;
+
+use lockstep_engine::{Error, PageBuffer, Result};
 use lockstep_graph::Packed;
 use lockstep_graph::bytes::{put_count, take_count};
 
+use super::kept::{Kept, Paging};
+
 /// Pages double up to this size. Small ones of one size are never copied, and leave no holes when they are freed.
 const PAGE_BYTES: usize = 64 << 10;
+/// A smaller page is not worth a write of its own.
+const LEAST_PAGED_BYTES: usize = 8 << 10;
 
 /// A series of batches, each a label and some records.
 #[derive(Default)]
 pub struct RecordBatches<const K: usize> {
-    /// Each holds whole batches.
-    pages: Vec<Vec<u8>>,
+    /// Each holds whole batches, as does the open page that follows them.
+    full: Vec<Kept<u8>>,
+    open: Vec<u8>,
+    paging: Option<Arc<Paging>>,
     records: u64,
 }
 
@@ -32,6 +40,10 @@ pub fn pack_columns<const K: usize>(label: u64, columns: [&[u64]; K], out: &mut 
 }
 
 impl<const K: usize> RecordBatches<K> {
+    pub(super) fn paged_by(paging: Option<Arc<Paging>>) -> Self {
+        RecordBatches { paging, ..Self::default() }
+    }
+
     pub fn records(&self) -> u64 {
         self.records
     }
@@ -54,11 +66,22 @@ impl<const K: usize> RecordBatches<K> {
     }
 
     fn page_for(&mut self, bytes: usize) -> &mut Vec<u8> {
-        if self.pages.last().is_none_or(|page| page.capacity() - page.len() < bytes) {
-            let last_bytes = self.pages.last().map_or(0, Vec::capacity);
-            self.pages.push(Vec::with_capacity((2 * last_bytes).min(PAGE_BYTES).max(bytes)));
+        if self.open.capacity() - self.open.len() < bytes {
+            let next = Vec::with_capacity((2 * self.open.capacity()).min(PAGE_BYTES).max(bytes));
+            self.close_page();
+            self.open = next;
         }
-        self.pages.last_mut().expect("just made sure")
+        &mut self.open
+    }
+
+    /// Lets the page that is being filled go to scratch too.
+    pub(super) fn close_page(&mut self) {
+        let page = std::mem::take(&mut self.open);
+        match &self.paging {
+            _ if page.is_empty() => {}
+            Some(paging) if page.len() >= LEAST_PAGED_BYTES => self.full.push(Kept::new(Some(paging), page)),
+            _ => self.full.push(Kept::Held(page)),
+        }
     }
 
     /// Hands `take` each record with its batch's label, in the order in which they were added.
@@ -80,13 +103,16 @@ impl<const K: usize> RecordBatches<K> {
         mut take: impl FnMut(u64, &[Vec<u64>; K]) -> Result<(), E>,
     ) -> Result<(), E> {
         let mut columns = [const { Vec::new() }; K];
-        for mut input in self.pages.iter().map(Vec::as_slice) {
+        let mut read = |mut input: &[u8]| -> Result<(), E> {
             while !input.is_empty() {
                 let label = unpack(&mut input, &mut columns).ok_or_else(Error::malformed_frame)?;
                 take(label, &columns)?;
             }
-        }
-        Ok(())
+            Ok(())
+        };
+        let mut buffer = PageBuffer::default();
+        Kept::in_turn(&self.full).try_for_each(|page| read(page.read(&mut buffer)?))?;
+        read(&self.open)
     }
 
     pub fn sorted(&self) -> Result<Vec<[u64; K]>> {

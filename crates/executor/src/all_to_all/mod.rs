@@ -6,11 +6,14 @@
 
 mod batches;
 mod hash;
+mod kept;
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
+use bytemuck::Pod;
 pub use lockstep_engine::Frames;
-use lockstep_engine::{Error, Result, parallel_map};
+use lockstep_engine::{Error, Pager, Result, parallel_map};
 use lockstep_graph::bytes::{take_bytes, take_count};
 use lockstep_net::{Mesh, Round};
 use lockstep_protocol::Rank;
@@ -18,12 +21,20 @@ use parking_lot::Mutex;
 
 pub use self::batches::RecordBatches;
 pub use self::hash::{draw, hash};
+pub use self::kept::Kept;
+use self::kept::Paging;
 
 /// Records that wait in all of an outbox's bins together, if homes are few enough.
 const WAITING_RECORDS: usize = 1 << 15;
 /// Asking for room takes a system call, so small amounts are asked for together, in advance.
 const ASKING_BYTES: u64 = 1 << 20;
 const HOME_SALT: u64 = 1;
+
+/// Each home has a range of these hashes.
+#[inline]
+pub fn home_hash(id: u64) -> u64 {
+    hash(id, HOME_SALT)
+}
 
 #[derive(Debug, PartialEq)]
 pub enum Stop {
@@ -44,6 +55,7 @@ pub struct AllToAll<'a> {
     pub own: Vec<usize>,
     has_room: &'a (dyn Fn(u64) -> bool + Sync),
     on_step: &'a (dyn Fn(u64) + Sync),
+    paging: Option<Arc<Paging>>,
     unasked_bytes: AtomicU64,
     /// Once set, nothing more is done or kept. The others hear of it at the end of this step or the next.
     is_short: AtomicBool,
@@ -68,7 +80,22 @@ impl<'a> AllToAll<'a> {
     ) -> Self {
         let own = (0..owners.len()).filter(|&home| owners[home] == mesh.rank()).collect();
         let (unasked_bytes, is_short) = (ASKING_BYTES.into(), false.into());
-        AllToAll { mesh, owners, own, has_room, on_step, unasked_bytes, is_short }
+        AllToAll { mesh, owners, own, has_room, on_step, paging: None, unasked_bytes, is_short }
+    }
+
+    /// With a `pager`, what is delivered or [kept](Self::keep) goes to scratch when memory is short. Members may differ in this.
+    pub fn paged_by(self, pager: Option<&Arc<Pager>>) -> Self {
+        AllToAll { paging: pager.map(Paging::new), ..self }
+    }
+
+    /// Keeps the `items` for a later step.
+    pub fn keep<T: Pod + Send + Sync>(&self, items: Vec<T>) -> Kept<T> {
+        Kept::new(self.paging.as_deref(), items)
+    }
+
+    /// Returns an empty series that is kept as the delivered ones are.
+    pub fn new_batches<const K: usize>(&self) -> RecordBatches<K> {
+        RecordBatches::paged_by(self.paging.clone())
     }
 
     pub fn homes(&self) -> usize {
@@ -78,6 +105,12 @@ impl<'a> AllToAll<'a> {
     #[inline]
     pub fn home_of(&self, id: u64) -> usize {
         draw(id, HOME_SALT, self.homes() as u64) as usize
+    }
+
+    /// Tells `on_step` that this member has gone through so many more `edges`, so that progress shows within a long step. An
+    /// edge counts as half a record, and the other members are taken to be as far.
+    pub fn note_edges(&self, edges: usize) {
+        (self.on_step)((edges * self.mesh.members() / 2) as u64);
     }
 
     /// For use within a step, where every thread may be about to take as much.
@@ -111,7 +144,8 @@ impl<'a> AllToAll<'a> {
         items: impl IntoIterator<Item = T, IntoIter: Send>,
         work: impl Fn(T, &mut Outbox<K>) -> Result<U, Stop> + Sync,
     ) -> Result<Step<U, K>, Stop> {
-        let delivered: Vec<Mutex<RecordBatches<K>>> = self.own.iter().map(|_| Mutex::default()).collect();
+        let delivered: Vec<Mutex<RecordBatches<K>>> =
+            self.own.iter().map(|_| Mutex::new(self.new_batches())).collect();
         let is_short = &self.is_short;
         let receive = |_, _, frame: Vec<u8>| {
             if is_short.load(Relaxed) || self.admit(frame.len() as u64).is_err() {
@@ -143,7 +177,8 @@ impl<'a> AllToAll<'a> {
             return Err(Stop::NoRoom);
         }
         (self.on_step)(records_sent);
-        let delivered = delivered.into_iter().map(Mutex::into_inner).collect();
+        let mut delivered = Vec::from_iter(delivered.into_iter().map(Mutex::into_inner));
+        delivered.iter_mut().for_each(RecordBatches::close_page);
         Ok(Step { results: results.into_iter().flatten().collect(), delivered, records_sent })
     }
 

@@ -14,7 +14,7 @@ const MOST_DIGIT_BITS: u32 = 12;
 const SPARE_BITS: u32 = 10;
 
 /// `spare` is working memory of the same length as `items`.
-pub(crate) fn sort_by_key<T: Copy>(items: &mut [T], spare: &mut [T], key: impl Fn(T) -> u64 + Copy) {
+pub fn sort_by_key<T: Copy>(items: &mut [T], spare: &mut [T], key: impl Fn(T) -> u64 + Copy) {
     if items.len() < LEAST_ITEMS {
         return items.sort_by_key(|&item| key(item));
     }

@@ -2,18 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use lockstep_engine::{Error, Result};
+use lockstep_engine::{Error, PageBuffer, Result};
 use lockstep_graph::{Chunk, OriginalIds, Packed, Partitioning, Renumbering};
 use lockstep_protocol::PartitionId;
 
 use super::index::Index;
 use super::recent::Recent;
-use crate::all_to_all::{AllToAll, RecordBatches, Stop, hash};
+use crate::all_to_all::{AllToAll, Kept, RecordBatches, Stop, hash};
 use crate::load::{Share, TakeChunk};
 
 pub struct Directory {
     /// By home: names, and the new id of each.
-    homes: Vec<(Index, Packed)>,
+    homes: Vec<(Kept<u64>, Packed)>,
     pub renumbering: Renumbering,
 }
 
@@ -27,7 +27,7 @@ pub struct Renumbered<'a> {
 #[derive(Default)]
 struct NewIds {
     /// For each chunk, its three lists of ids, packed.
-    chunks: Vec<Vec<u8>>,
+    chunks: Vec<Kept<u8>>,
     has_weights: bool,
 }
 
@@ -38,21 +38,27 @@ struct NewIds {
 pub struct Questions(Vec<RecordBatches<1>>);
 
 impl Questions {
-    /// Asks for every name in `share`, and adds to its home's index any that is not there yet.
-    pub fn ask(all_to_all: &AllToAll, share: Share, indexes: &mut [Index]) -> Result<Questions, Stop> {
+    /// Asks for every name in `share`, and adds to its home's index any that is not there yet. Also returns the names at
+    /// each home, in the order of their numbers.
+    pub fn ask(
+        all_to_all: &AllToAll,
+        share: Share,
+        indexes: Vec<Index>,
+    ) -> Result<(Vec<Kept<u64>>, Questions), Stop> {
         let names = all_to_all.step(all_to_all.own.iter().enumerate(), |(nth, &home), outbox| {
             outbox.set_label(home as u64)?;
             let mut recent = Recent::new();
             let mut ask = |chunk: &Chunk| {
+                all_to_all.note_edges(chunk.len());
                 lists(chunk)
                     .into_iter()
                     .try_for_each(|names| recent.note(names).iter().try_for_each(|&name| outbox.send([name])))
             };
             Ok(lot(all_to_all, share, nth).try_for_each(|split| (share.replay)(split, &mut ask))?)
         })?;
-        let numbers = all_to_all.map(indexes.iter_mut().zip(names.delivered), |(index, names)| {
+        let numbers = all_to_all.map(indexes.into_iter().zip(names.delivered), |(mut index, names)| {
             all_to_all.admit(names.records() * 4)?;
-            let (mut questions, mut numbers, mut column) = (RecordBatches::default(), Vec::new(), Vec::new());
+            let (mut questions, mut numbers, mut column) = (all_to_all.new_batches(), Vec::new(), Vec::new());
             names.for_each_batch(|asker, [names]| {
                 index.add(all_to_all, names, &mut numbers)?;
                 column.clear();
@@ -60,21 +66,25 @@ impl Questions {
                 questions.add_columns(asker, [&column]);
                 Ok::<_, Stop>(())
             })?;
-            Ok(questions)
+            Ok((all_to_all.keep(index.into_ids()), questions))
         })?;
-        Ok(Questions(numbers))
+        let (names, numbers) = numbers.into_iter().unzip();
+        Ok((names, Questions(numbers)))
     }
 }
 
 impl Directory {
-    /// `ids` are the new ones, by home and by number in that home's index.
-    pub fn new(all_to_all: &AllToAll, indexes: Vec<Index>, ids: Vec<Vec<u64>>) -> Result<Directory, Stop> {
-        let homes = all_to_all.map(indexes.into_iter().zip(ids), |(index, ids)| {
-            all_to_all.admit(ids.len() as u64 * 8)?;
-            Ok((index, Packed::new(&ids)))
+    /// `ids` are the new ones of the `names`, by home.
+    pub fn new(all_to_all: &AllToAll, names: Vec<Kept<u64>>, ids: Vec<Packed>) -> Result<Directory, Stop> {
+        let homes = Vec::from_iter(names.into_iter().zip(ids));
+        let sums = all_to_all.map(&homes, |(names, ids)| {
+            all_to_all.admit(names.reading_bytes())?;
+            let mut buffer = PageBuffer::default();
+            let entries = names.read(&mut buffer)?.iter().zip(ids.iter());
+            Ok(entries.map(|(&name, id)| hash(hash(name, 0), id)).fold(0, u64::wrapping_add))
         })?;
-        let own = homes.iter().flat_map(entries).map(|(name, id)| hash(hash(name, 0), id));
-        let sum = all_to_all.mesh.all_reduce(own.fold(0, u64::wrapping_add), u64::wrapping_add)?;
+        let sum =
+            all_to_all.mesh.all_reduce(sums.into_iter().fold(0, u64::wrapping_add), u64::wrapping_add)?;
         Ok(Directory { homes, renumbering: Renumbering(sum) })
     }
 
@@ -116,8 +126,9 @@ impl Directory {
         all_to_all: &AllToAll,
         partitioning: &Partitioning,
     ) -> Result<BTreeMap<PartitionId, OriginalIds>, Stop> {
-        let sent = all_to_all.step(self.homes, |home, outbox| {
-            Ok(entries(&home).try_for_each(|(name, id)| {
+        let sent = all_to_all.step(self.homes, |(names, ids), outbox| {
+            all_to_all.admit(2 * names.reading_bytes())?;
+            Ok(names.into_vec()?.into_iter().zip(ids.iter()).try_for_each(|(name, id)| {
                 outbox.send_to(partitioning.partition_of(id).index(), [id, name])
             })?)
         })?;
@@ -135,7 +146,9 @@ impl Renumbered<'_> {
     /// As [`Share::replay`]. The original split is read only for its weights.
     pub fn replay(&self, split: usize, take: TakeChunk) -> Result<()> {
         let (NewIds { chunks, has_weights }, mut renumbered) = (&self.splits[&split], Chunk::default());
-        let mut hand_over = |mut packed: &[u8], original: Option<&Chunk>| {
+        let mut buffer = PageBuffer::default();
+        let mut hand_over = |packed: &Kept<u8>, original: Option<&Chunk>| {
+            let mut packed = packed.read(&mut buffer)?;
             renumbered.clear();
             let Chunk { sources, targets, vertices, weights } = &mut renumbered;
             for ids in [sources, targets, vertices] {
@@ -149,7 +162,7 @@ impl Renumbered<'_> {
                 _ => take(&renumbered),
             }
         };
-        let mut chunks = chunks.iter();
+        let mut chunks = Kept::in_turn(chunks);
         match has_weights {
             true => (self.original.replay)(split, &mut |chunk| {
                 hand_over(chunks.next().ok_or_else(changed_split)?, Some(chunk))
@@ -175,6 +188,7 @@ fn pack_new_ids(
     let pack_split = |split| {
         let mut new_ids = NewIds::default();
         (share.replay)(split, &mut |chunk| {
+            all_to_all.note_edges(chunk.len());
             has_room = has_room && all_to_all.admit(chunk.len() as u64 * 10).is_ok();
             for names in lists(chunk).into_iter().filter(|_| has_room) {
                 answers.clear();
@@ -182,7 +196,7 @@ fn pack_new_ids(
                 recent.translate(names, &answers, &mut ids);
                 Packed::put_ids(&ids, &mut packed);
             }
-            new_ids.chunks.push(packed.clone());
+            new_ids.chunks.push(all_to_all.keep(packed.clone()));
             new_ids.has_weights |= !chunk.weights.is_empty();
             packed.clear();
             Ok(())
@@ -190,10 +204,6 @@ fn pack_new_ids(
         has_room.then_some((split, new_ids)).ok_or(Stop::NoRoom)
     };
     lot.map(pack_split).collect()
-}
-
-fn entries((index, ids): &(Index, Packed)) -> impl Iterator<Item = (u64, u64)> {
-    index.ids().iter().copied().zip(ids.iter())
 }
 
 fn lists(chunk: &Chunk) -> [&[u64]; 3] {

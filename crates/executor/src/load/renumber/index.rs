@@ -17,8 +17,20 @@ pub struct Index {
 }
 
 impl Index {
+    /// Numbers the `ids` in their order.
+    pub fn of_distinct(all_to_all: &AllToAll, ids: &[u64]) -> Result<Index, Stop> {
+        let mut index = Index { ids: ids.to_vec(), table: Vec::new() };
+        index.reserve(all_to_all, 0)?;
+        Ok(index)
+    }
+
     pub fn ids(&self) -> &[u64] {
         &self.ids
+    }
+
+    pub fn into_ids(mut self) -> Vec<u64> {
+        self.ids.shrink_to_fit();
+        self.ids
     }
 
     /// Replaces `numbers` by those of `ids`, whether or not they are new.
@@ -48,8 +60,13 @@ impl Index {
     /// Returns the dense number of an id that must have been added.
     #[inline]
     pub fn number(&self, id: u64) -> Result<usize> {
+        self.find(id).ok_or_else(Error::malformed_frame)
+    }
+
+    #[inline]
+    pub fn find(&self, id: u64) -> Option<usize> {
         let number = if self.table.is_empty() { FREE } else { self.table[self.place(id)] };
-        if number == FREE { Err(Error::malformed_frame()) } else { Ok(number as usize) }
+        (number != FREE).then_some(number as usize)
     }
 
     /// Of `[id, value]` for some of the ids. The others get 0.

@@ -87,7 +87,7 @@ impl Level {
     pub fn of_unlinked_cells(all_to_all: &AllToAll, members: Vec<Members>) -> Result<Level, Stop> {
         let links = all_to_all.map(&members, |members| {
             all_to_all.admit(members.records() * 16)?;
-            let mut links = RecordBatches::default();
+            let mut links = all_to_all.new_batches();
             members.for_each_batch(|_, [cells, ..]| {
                 links.add_columns(0, [cells, cells]);
                 Ok::<_, Error>(())

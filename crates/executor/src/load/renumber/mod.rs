@@ -17,7 +17,7 @@ mod regions;
 
 use std::collections::BTreeMap;
 
-use lockstep_engine::Result;
+use lockstep_engine::{Result, Scratch};
 use lockstep_graph::{OriginalIds, Partitioning, Sample};
 use lockstep_net::Mesh;
 use lockstep_protocol::{Activity, Layout, PartitionId};
@@ -29,6 +29,9 @@ use super::survey::{RenumberingMethod, Survey, Surveyor};
 use super::{Share, TakeChunk};
 use crate::all_to_all::{AllToAll, Stop};
 use crate::memory::{self, Asker, Budget};
+
+/// Finding communities holds less than this much for each edge, in memory and on scratch together.
+const EDGE_BYTES: u64 = 24;
 
 pub struct Outcome<'a> {
     pub survey: Survey,
@@ -68,10 +71,10 @@ pub fn run<'a>(
     assignment.begin(Activity::Regions);
     let [edges, vertices] =
         [earlier.partitioning.edges(), earlier.partitioning.vertices()].map(|it| it.iter().sum::<u64>());
-    // About how many records are sent in all, for the progress bar.
+    // About how many records are sent in all, with what the passes over the edges count for, for the progress bar.
     let (records, sought, cost) = match method {
-        RenumberingMethod::Regions => (8 * edges + 4 * vertices, "regions", "take many more supersteps"),
-        RenumberingMethod::Communities => (4 * edges + 4 * vertices, "communities", "have slower supersteps"),
+        RenumberingMethod::Regions => (9 * edges + 4 * vertices, "regions", "take many more supersteps"),
+        RenumberingMethod::Communities => (6 * edges + 4 * vertices, "communities", "have slower supersteps"),
     };
     let progress_range = ProgressRange::new(assignment, RENUMBERING, records as usize);
     let budget = if is_needed { **budget } else { budget.with_margin_for_recovery() };
@@ -79,6 +82,9 @@ pub fn run<'a>(
     let has_room = |bytes| asker.has_room(bytes);
     let on_step = |records| progress_range.advance(records as usize);
     let all_to_all = AllToAll::new(&assignment.mesh, &assignment.plan.owners, &has_room, &on_step);
+    let own_bytes = EDGE_BYTES * edges * all_to_all.own.len() as u64 / all_to_all.homes() as u64;
+    let is_paged = method == RenumberingMethod::Communities && should_page(&budget, own_bytes);
+    let all_to_all = all_to_all.paged_by(is_paged.then_some(budget.pager));
     // Each step frees about as much as the next takes, and fresh pages would cost a sixth of the time.
     memory::keep_freed_memory();
     let outcome = renumber(&all_to_all, surveyor, earlier, method);
@@ -97,6 +103,13 @@ pub fn run<'a>(
             Ok(None)
         }
     }
+}
+
+/// Pages cost a copy, so they are used only where memory may not hold so many `bytes`. Scratch must have room for all of
+/// them, or else they could take the room that the shuffle needs.
+fn should_page(budget: &Budget, bytes: u64) -> bool {
+    budget.free_bytes() < bytes
+        && Scratch::disk_bytes(budget.pager.folder()).is_ok_and(|(free_bytes, _)| free_bytes >= bytes)
 }
 
 fn find(

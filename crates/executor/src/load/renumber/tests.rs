@@ -1,7 +1,9 @@
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use lockstep_engine::Pager;
 use lockstep_graph::{Alone, Chunk, Renumbering, Sampler};
 use lockstep_protocol::Exchange::{self, Direct, Relayed};
 use lockstep_protocol::Rank;
@@ -243,6 +245,34 @@ fn communities_do_not_depend_on_members_routes_threads_or_the_order_of_edges() {
 }
 
 #[test]
+fn communities_do_not_depend_on_what_goes_to_scratch() {
+    let (splits, owners) = (splits_of(&scrambled(crawl(40_000))), THREE.owners());
+    // Returns what each member has found, and whether all have used scratch.
+    let renumber_with = |scratch: Option<(PathBuf, u64)>| {
+        let found = THREE.run(&splits, |mesh, share| {
+            let pager = scratch.clone().map(|(folder, allowance_bytes)| {
+                let pager = Pager::new(folder);
+                pager.allow(allowance_bytes).map(|()| pager).unwrap()
+            });
+            let all_to_all = AllToAll::new(mesh, &owners, &|_| true, &drop).paged_by(pager.as_ref());
+            let found = renumber(&all_to_all, share, Communities, &splits).unwrap();
+            (found, pager.is_some_and(|it| it.take_peak_scratch_bytes() > 500_000))
+        });
+        let (found, spills): (Vec<_>, Vec<_>) = found.into_iter().unzip();
+        (found, spills.into_iter().all(|has_spilled| has_spilled))
+    };
+    // No folder can be made within a file.
+    let (folder, unusable) = (std::env::temp_dir(), std::env::current_exe().unwrap().join("scratch"));
+    let (expected, _) = renumber_with(None);
+    for (folder, allowance_bytes, spills) in
+        [(&folder, 0, true), (&folder, 200_000, true), (&unusable, 0, false)]
+    {
+        let (found, has_spilled) = renumber_with(Some((folder.clone(), allowance_bytes)));
+        assert!(found == expected && has_spilled == spills, "{allowance_bytes} bytes, and {folder:?}");
+    }
+}
+
+#[test]
 fn the_links_within_a_site_come_to_join_close_ids() {
     let close_links = |splits: Vec<Chunk>| {
         let ends = splits.iter().flat_map(|split| split.sources.iter().zip(&split.targets));
@@ -341,7 +371,7 @@ fn communities_are_sought_only_where_there_are_some_and_the_ids_hide_them() {
 #[test]
 fn communities_are_not_sought_if_the_members_have_far_too_little_memory_for_them() {
     let would_pay = |bytes| THREE_FOR_COMMUNITIES.would_pay_within(u64::MAX, bytes, scrambled(crawl(40_000)));
-    assert_eq!([64, 170].map(|vertex_bytes| would_pay(vertex_bytes * 40_000 / 3)), [false, true]);
+    assert_eq!([16, 52].map(|vertex_bytes| would_pay(vertex_bytes * 40_000 / 3)), [false, true]);
 }
 
 #[test]

@@ -25,10 +25,10 @@ const LEAST_SUPERSTEPS_WITHIN_THE_CACHE: u64 = 60;
 /// On one machine, if the edges of a vertex are not together in the input. All must then be sent to be sampled.
 const LEAST_SUPERSTEPS_FOR_SCATTERED_EDGES: u64 = 100;
 const LEAST_VERTICES: u64 = 1 << 15;
-/// Finding communities takes about twice this much memory for each vertex. With less, the passes over the edges that come
-/// before the refusal would be wasted, and such a job reads them from disk.
-const LEAST_VERTEX_BYTES: u64 = 85;
-/// With fewer, most batches are nearly empty, and the stage's 50 or so rounds cost more than it can save.
+/// Finding communities takes more than this much memory for each vertex, however much goes to scratch. With less, the
+/// passes over the edges that come before the refusal would be wasted, and such a job reads them from disk.
+const LEAST_VERTEX_BYTES: u64 = 24;
+/// With fewer, most batches are nearly empty, and the stage's 100 or so rounds cost more than it can save.
 const LEAST_EDGES_A_PAIR_OF_PARTITIONS: u64 = 32;
 /// Ids are local enough if one edge in this many stays within its partition.
 const EDGES_A_LOCAL_ONE: usize = 4;

@@ -10,6 +10,8 @@
 mod cells;
 mod cost_estimate;
 
+use lockstep_graph::Packed;
+
 pub use self::cost_estimate::would_pay;
 use super::directory::{Directory, Questions};
 use super::level::Level;
@@ -45,13 +47,13 @@ pub fn find(all_to_all: &AllToAll, share: Share) -> Result<(Directory, Questions
     while let Some(lower) = below.pop() {
         first_ids = std::mem::replace(&mut level, lower).hand_down(all_to_all, first_ids)?;
     }
-    let mut indexes = Vec::from_iter(level.nodes.into_iter().map(|nodes| nodes.index));
+    let indexes = Vec::from_iter(level.nodes.into_iter().map(|nodes| nodes.index));
     let ids = all_to_all.map(indexes.iter().zip(first_ids), |(index, ids)| {
-        all_to_all.admit(index.ids().len() as u64 * 8)?;
-        Ok(index.by_number(&ids)?)
+        all_to_all.admit(index.ids().len() as u64 * 16)?;
+        Ok(Packed::new(&index.by_number(&ids)?))
     })?;
-    let questions = Questions::ask(all_to_all, share, &mut indexes)?;
-    Ok((Directory::new(all_to_all, indexes, ids)?, questions))
+    let (names, questions) = Questions::ask(all_to_all, share, indexes)?;
+    Ok((Directory::new(all_to_all, names, ids)?, questions))
 }
 
 /// How large the cells of `level`'s nodes should be, to reach a region's size by even steps. Nodes

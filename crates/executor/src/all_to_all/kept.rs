@@ -1,0 +1,73 @@
+//! Arrays that wait between steps, where a pager may move them to scratch.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use bytemuck::Pod;
+use lockstep_engine::{Page, PageBuffer, PageKind, Pager, ReadAhead, Result};
+
+pub enum Kept<T> {
+    Held(Vec<T>),
+    Paged(Page),
+}
+
+/// A pager that is used until scratch first has no room. Every further write would wait for room in vain.
+pub(super) struct Paging {
+    pager: Arc<Pager>,
+    is_full: AtomicBool,
+}
+
+impl Paging {
+    pub fn new(pager: &Arc<Pager>) -> Arc<Paging> {
+        Arc::new(Paging { pager: pager.clone(), is_full: false.into() })
+    }
+}
+
+impl<T: Pod + Send + Sync> Kept<T> {
+    /// Items that scratch has no room for stay in memory, where the next request for room counts them.
+    pub(super) fn new(paging: Option<&Paging>, mut items: Vec<T>) -> Kept<T> {
+        if let Some(paging) = paging.filter(|it| !it.is_full.load(Relaxed) && !items.is_empty()) {
+            match paging.pager.keep(PageKind::Temporary, items.clone()) {
+                Ok(page) => return Kept::Paged(page),
+                Err(_) => paging.is_full.store(true, Relaxed),
+            }
+        }
+        items.shrink_to_fit();
+        Kept::Held(items)
+    }
+
+    /// Yields `all`, and has the disk read ahead of that.
+    pub fn in_turn(all: &[Kept<T>]) -> impl Iterator<Item = &Kept<T>> {
+        let ahead = ReadAhead::new(all.iter().filter_map(Kept::page));
+        all.iter().inspect(move |kept| kept.page().into_iter().for_each(|page| ahead.reach(page)))
+    }
+
+    fn page(&self) -> Option<&Page> {
+        if let Kept::Paged(page) = self { Some(page) } else { None }
+    }
+
+    /// Returns how much memory it may take to read the items.
+    pub fn reading_bytes(&self) -> u64 {
+        self.page().map_or(0, |page| page.len() as u64)
+    }
+
+    pub fn read<'a>(&'a self, buffer: &'a mut PageBuffer) -> Result<&'a [T]> {
+        match self {
+            Kept::Held(items) => Ok(items),
+            Kept::Paged(page) => page.read_as(buffer),
+        }
+    }
+
+    pub fn into_vec(self) -> Result<Vec<T>> {
+        match self {
+            Kept::Held(items) => Ok(items),
+            Kept::Paged(page) => Ok(page.read_as(&mut PageBuffer::default())?.to_vec()),
+        }
+    }
+}
+
+impl<T> Default for Kept<T> {
+    fn default() -> Self {
+        Kept::Held(Vec::new())
+    }
+}
