@@ -5,7 +5,7 @@ use lockstep_protocol::{JobState, JobStatus};
 use super::regions::{delete_saved_graph, start};
 use crate::support::graphs::{self, Graph, scramble};
 use crate::support::network_rig::{OFTEN, Target};
-use crate::support::{Cluster, Site, built_nothing, side_by_side};
+use crate::support::{Cluster, Limits, Site, built_nothing, side_by_side};
 
 const PAGES: u64 = 40_000;
 const CHECKSUM: (&str, &str) = ("checksum --iterations 60", "");
@@ -79,6 +79,19 @@ fn renumbered_vertices_keep_their_ids_in_options_and_in_the_output() {
     ] {
         assert!(cluster.check(&question, how).phases.regions > 0.0, "{question}");
     }
+}
+
+#[test]
+fn workers_that_are_short_of_memory_find_the_same_communities_within_their_limits() {
+    let [tight, ample] = [88, 1024].map(|memory_mebibytes| {
+        let (site, limits) = (Site::new(), Limits { memory_mebibytes, scratch_mebibytes: None });
+        let question = "checksum --iterations 40 --input generated:web?scale=18&ids=random";
+        let report = limits.start(&site, "store", 2).check(question, "--compress never");
+        limits.assert_kept(&report);
+        assert!(report.phases.regions > 0.0);
+        report.network_bytes
+    });
+    assert!(tight.abs_diff(ample) < ample / 100, "{tight} {ample}");
 }
 
 #[test]

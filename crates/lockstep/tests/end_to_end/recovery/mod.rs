@@ -16,6 +16,7 @@ mod losses;
 mod machines;
 mod moves;
 mod partitions;
+mod real_ids;
 mod rebuilds;
 mod regions;
 mod relays;
