@@ -63,6 +63,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A job on S3 aborted other programs' uploads below its output](job-aborts-other-programs-uploads.md)
 - [A job that was submitted while its output's mount was dead or hung was done in the bare mount point](job-submitted-on-a-dead-mount-lands-in-the-bare-point.md)
 - [A marker that a bucket finished copying after its commit was retracted stayed on an empty or a damaged output](late-marker-of-a-retracted-commit.md)
+- [A copy that was sent twice put `_SUCCESS` over a part of the next job's output](repeated-copy-marks-the-next-jobs-output.md)
 - [A `run` whose coordinator had been replaced lost its output to a second job](live-run-loses-its-claim.md)
 - [A committed job that had lost only its marker deleted all of its sound parts](lost-marker-retracts-sound-parts.md)
 - [A committed job that has lost only its marker deletes all of its parts if one was an upload](lost-marker-retracts-uploaded-parts.md)

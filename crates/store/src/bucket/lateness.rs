@@ -33,17 +33,28 @@ pub(super) fn for_create(key: &str) -> Remedy {
 pub(super) fn for_put(key: &str) -> Remedy {
     let names = Vec::from_iter(key.rsplit('/'));
     match names[..] {
-        // The next job breaks the claim of one that has ended. The copy of a commit publishes nothing without its files.
+        // A claim that came back would keep out every job that cannot read its cluster's log.
+        [name, ..] if name.starts_with(CLAIM_PREFIX) => Remedy::Wait,
+        // The copy of a commit publishes nothing without its files. The other files there are sources of copies, whose deletion
+        // fences a zombie. Their writers try again by a new name.
         [name, ..] if is_beside_output(&names) => {
-            // The other files there are sources of copies, whose deletion fences a zombie. Their writers try again by a new name.
-            let is_harmless = name.starts_with(CLAIM_PREFIX) || name.starts_with("commit-");
-            if is_harmless { Remedy::Repeat } else { Remedy::GiveUp }
+            if name.starts_with("commit-") {
+                Remedy::Repeat
+            } else {
+                Remedy::GiveUp
+            }
         }
         _ if is_single_use(&names) || is_beacon(&names) => Remedy::Repeat,
         // Its name is the hash of its content.
         [name, "code", _, "jobs", ..] if name.starts_with("lockstep-") => Remedy::Repeat,
         _ => Remedy::Wait,
     }
+}
+
+/// `key` is the target's. A server that has read the source still finishes the copy after that is deleted. In an output, a
+/// loser could so put a part or `_SUCCESS` among the files of the next job.
+pub(super) fn for_copy(key: &str) -> Remedy {
+    if is_beside_output(&Vec::from_iter(key.rsplit('/'))) { Remedy::Repeat } else { Remedy::Wait }
 }
 
 /// This is for an object that is deleted by its name. What a listing finds in a folder that is being emptied may always be
@@ -93,7 +104,7 @@ mod tests {
             (format!("s/jobs/a/checkpoints/1-5/3-4.7.{hex}"), Repeat, Repeat),
             (format!("s/jobs/a/input-{hex}.lockstep"), Repeat, Repeat),
             (format!("s/jobs/a/code/lockstep-{hex}{hex}"), Repeat, Wait),
-            (format!(".out.lockstep/claim-{hex}"), Repeat, Repeat),
+            (format!(".out.lockstep/claim-{hex}"), Wait, Repeat),
             (format!(".out.lockstep/staging-{hex}/success-{hex}"), GiveUp, Repeat),
             (format!(".out.lockstep/staging-{hex}/eraser-{hex}/eraser"), GiveUp, Repeat),
             (format!(".out.lockstep/staging-{hex}/1-0-0/part-00000.tsv"), GiveUp, Repeat),
@@ -106,5 +117,7 @@ mod tests {
             assert_eq!((for_put(&key), for_delete(&key)), (put, delete), "{key}");
         }
         assert_eq!(["s/log/00007", "secret", "log/_MARKER"].map(for_create), [Repeat, Repeat, Wait]);
+        let copies = [".out.lockstep/staging-1/trial-2/out/copy", "out/_SUCCESS", "out/part-00000.tsv"];
+        assert_eq!(copies.map(for_copy), [Repeat, Wait, Wait]);
     }
 }

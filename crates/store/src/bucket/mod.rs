@@ -253,7 +253,8 @@ impl Backend for Bucket {
                 Err(Error::NotFound(_)) => {
                     let work = Work::OnServer { bytes: original.meta.size };
                     let copy = || target.client.api.copy_if_not_exists(&source.key, &target.key);
-                    match target.ask("publish", work, copy).await {
+                    match target.change("publish", work, lateness::for_copy(target.key.as_ref()), copy).await
+                    {
                         Err(Error::AlreadyExists(_)) => target.head().await?,
                         Err(error @ (Error::NotFound(_) | Error::Refused(_))) => {
                             return source.head().await.and(Err(error));

@@ -41,6 +41,7 @@ fn act_as_a_job(store: &Store) -> Result<()> {
     let (staged, mut writer) = store.stage(STAGING, &format!("{}/out/part", store.url()))?;
     writer.write(b"rows")?;
     writer.finish()?;
+    store.publish("log/000000000001", &format!("{STAGING}/trial"))?;
     store.publish(&staged, "out/part")?;
     store.publish("log/000000000001", "out/_SUCCESS")?;
     assert_eq!(store.list("out")?.len(), 2);
@@ -58,12 +59,11 @@ fn a_stalled_request_of_any_kind_is_sent_again_and_changes_nothing_that_counts_w
         ("POST", "cdef?uploads"),
         ("PUT", "cdef?partNumber=1"),
         ("POST", "cdef?uploadId"),
-        ("PUT", "/claim-"),
         ("POST", "part?uploads"),
-        ("PUT", "lockstep-uploads/part"),
+        ("PUT", "part.lockstep-upload-"),
         ("PUT", "part?partNumber"),
         ("POST", "part?uploadId"),
-        ("PUT", "_SUCCESS"),
+        ("PUT", "/trial"),
         ("POST", "?delete"),
     ];
     let check = |stall, (method, fragment): (&'static str, &'static str)| {
@@ -128,19 +128,25 @@ fn a_download_that_stalls_goes_on_from_where_it_was_unless_the_object_has_change
 #[test]
 fn a_write_or_a_deletion_that_would_do_harm_if_it_came_late_is_never_sent_twice() {
     type Call = fn(&Store) -> Result<()>;
-    let calls: [Call; 3] = [
+    let calls: [Call; 6] = [
         |store| store.put("history/a/0000000001", "older".into()),
         |store| store.create("graph/marker", "unfinished".into()),
         |store| store.delete("secret"),
+        |store| store.put(".out.lockstep/claim-0123456789abcdef", "claim".into()),
+        |store| store.publish(&format!("{STAGING}/source"), "out/part-00000.tsv").map(drop),
+        |store| store.publish(&format!("{STAGING}/source"), "out/_SUCCESS").map(drop),
     ];
     thread::scope(|scope| {
         for call in calls {
             scope.spawn(move || {
-                let Proxied { proxy, store, .. } = proxied_bucket();
-                proxy.stall_next(Stall::Request, |_| true);
+                let Proxied { proxy, store, direct } = proxied_bucket();
+                direct.put(&format!("{STAGING}/source"), "rows".into()).unwrap();
+                let is_change = |line: &str| !line.starts_with("HEAD");
+                proxy.stall_next(Stall::Request, is_change);
                 let call = thread::spawn(move || call(&store));
                 thread::sleep(Duration::from_secs(3));
-                assert!(!call.is_finished() && proxy.requests().len() <= 1, "{:?}", proxy.requests());
+                let changes = Vec::from_iter(proxy.requests().into_iter().filter(|line| is_change(line)));
+                assert!(!call.is_finished() && changes.len() <= 1, "{changes:?}");
                 proxy.heal();
                 call.join().unwrap().unwrap();
             });
