@@ -67,6 +67,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [slow-disks](slow-disks.md): A paged superstep reads far ahead, skips sinks, and folds batches as they come in a fixed order.
 - [tape](tape.md): Supersteps read tiles of edges from pages, which lie in memory or on scratch, so there is one edge loop.
 - [communities](communities.md): A crawl whose ids hide its sites is renumbered by label propagation, for long jobs and in `prepare`.
+- [labels-by-position](labels-by-position.md): Labels travel by position between lists of fingerprints, which go to scratch if memory is short.
 - [components](components.md): `wcc` contracts the graph as it reads it. The earlier vertex program is why programs have requests.
 - [predecessors](predecessors.md): Ties are broken so that no order of delivery shows, and large answers are checked by conditions.
 

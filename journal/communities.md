@@ -1,5 +1,7 @@
 # Communities for crawls without locality
 
+[Labels by position](labels-by-position.md) has since replaced the sampling and the propagation that this page describes.
+
 **The problem.** With scrambled ids, `web24` has 101M slots for other workers instead of 15M, and 162M rows instead of 43M. On 16 workers of
 one thread it sent 6.5 times the bytes, and 50 iterations took 16.9 s instead of 5.1 s. [Regions](regions.md) do not help: cells grown by
 hops follow the third of the links that lead anywhere.
