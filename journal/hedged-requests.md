@@ -1,0 +1,56 @@
+# Hedged requests
+
+**Problem.** A job waits for its slowest request to a bucket, and one of 800 workers makes tens of thousands. Only fixed limits ended a wait: 20 s for a read,
+45 s for a small write, and 301 s for a piece of 8 MiB. Both measured jobs on 100 machines paused on such a request.
+
+**Decision.** A request is sent again once it has taken three times the ninth decile of its kind and size, and at least 0.5 s. Before the first answer of a kind the wait is 1 s, or 2.2 s for a piece.
+A duplicate costs 20 answers, from a budget that holds ten duplicates. None is sent while a request is being turned away, and the pause between two doubles while nothing is answered.
+A late download is replaced by a request for its rest, so it needs no second buffer and shares no link.
+
+## Late duplicates
+
+Nothing recalls a request, so the loser may take effect after its call has succeeded. Until now that could happen only after an error. `store/bucket/lateness.rs` gives the reason for each name.
+
+| Request | If it is late |
+|---|---|
+| Reads, listings, pieces, completions, aborts, create-only copies and conditional deletions | It is sent again. The server makes the loser harmless |
+| The start of an upload | It is sent again. The loser is heard out, and aborts its upload |
+| Entries of the log, beacons, claims, records of uploads, a job's saved files, and deletions of those | It is sent again. The loser changes nothing that counts, or leaves what a sweep removes |
+| A staged marker, first part or eraser | The call fails early, and its writer takes a new name. A duplicate could bring back a source whose deletion fences a zombie |
+| All other names: the history, a new `identity`, `generate`'s files, and the race at a coordinator's start | It is waited for, up to 45 s as before |
+
+A loser that lands after the job's end can leave a claim, or a file in the staging folder. The next job on that output removes them.
+With SSE-KMS, two uploads of one piece have different ETags. If the loser lands last the completion fails, and the part counts as lost. No real provider was tried.
+
+## Options that were rejected
+
+None of the first three was built.
+
+- **Hedging beneath the library,** by method and query. That layer cannot tell a marker from a beacon, nor recognise a completion that has won by its write id.
+- **Repeating every write, and making later calls on its key wait for the loser.** The wait comes back at the next beacon, and another process's deletion is not ordered at all.
+- **Failing every late write early.** Commands that try only once would fail on a delay of a second.
+- **Repeating the creates of the race at start-up.** We took them for harmless, but SeaweedFS answers the loser of a race only after a second. Duplicates then landed after the deletion, and two tests found their files.
+
+## Figures
+
+`bench/slow-requests` ran PageRank of `web21` in 512 files on 8 workers, with SeaweedFS behind 20 ms a request. The versions took turns on a very busy host, and every answer was verified.
+
+| Seconds | `923f5424` | Hedged |
+|---|--:|--:|
+| Without a fault | 4.7, 5.5, 6.0 | 5.5, 4.6, 5.2 |
+| One read in a hundred takes 5 to 20 s | 23.3, 22.9, 23.5 | 5.4, 6.0, 6.0 |
+| Without a fault, in an earlier series beside other benchmarks | 11.1, 10.5, 12.2 | 29.6, 15.9, 13.2 |
+| With the slow reads, in that series | 29.4, 22.3, 29.4 | 26.8, 13.6, 11.7 |
+
+A request that was never answered was sent again after 0.5 to 1.5 s, in one run for each of 14 kinds on a smaller graph.
+In one more run of each, that job of 2.8 s took 3.2 to 3.8 s with a stalled read, listing, entry, piece or deletion. `923f5424` took 22.8, 4.6, 47.7, 50.9 and 23.2 s.
+The stalled history did not hold its job up. The race at a coordinator's start is not in the benchmark, and still waits.
+
+## Providers
+
+- **Expired credentials are an outage of their own kind,** so no rule can fail a job for them. As a refusal they failed it, and `--retry` started from the input. `run` asks its buckets every 5 s whether its
+  own credentials have expired, since its processes share them. That works even when the leader cannot reach its store.
+- **Throttling** is a 429, or a 503 with the provider's header or code. A bare 503 may come from one machine's proxy, and can still evict that worker.
+- **An outage** of over 2 s switches the library's two quick retries off, so a call makes one request in place of three. All waiting writes share one question on the side.
+- **A bucket's region** is taken from the first rejection. Asking beforehand would cost every process a round trip.
+- **Google's federated credentials** are refused by name. The library lacks them, and we could test an exchange of our own against no real service.
