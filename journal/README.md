@@ -39,6 +39,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [planning](planning.md): Lists of slots are coded as Elias-Fano, and a plan keeps no slots from the attempt before.
 - [prepared-graphs](prepared-graphs.md): A prepared graph is the partitions as they are, and a plain copy of the edges for jobs that need another layout.
 - [output-format](output-format.md): Parts are Parquet with delta-coded ids, and no compression.
+- [hedged-requests](hedged-requests.md): A late request to a bucket is sent again, unless its duplicate could do harm. Expired credentials and throttling only make a job wait.
 - [bucket-io](bucket-io.md): A thread reads four runs of splits at once in aligned blocks, nothing saved is compressed, and a busy store is asked again for one request only.
 
 ## Supersteps
@@ -102,6 +103,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [replicas](replicas.md): Members copy each checkpoint to holders on other machines and agree among themselves where to resume, and the store is the last resort.
 - [incremental-checkpoints](incremental-checkpoints.md): A snapshot is compressed blocks that are named by their hashes, and a holder is sent only those that have changed.
 - [light-checkpoints](light-checkpoints.md): A snapshot has no inbox if the engine finds that the messages follow from the values, and programs declare nothing.
+- [fragment-connections](fragment-connections.md): Workers keep their connections for fragments, and serve them in turns from a few threads.
 - [checkpoints-at-width](checkpoints-at-width.md): What grows badly with a code over 100 machines, and with 65,000 partitions.
 - [recovery-in-proportion](recovery-in-proportion.md): Where a recovery's seconds go. A loss while writing needs no edges, and plans are made cheaper rather than kept.
 - [after-a-loss](after-a-loss.md): A new attempt keeps the last one's pages, a rebuild skips most of the spools, and an attempt that only writes plans no slots.

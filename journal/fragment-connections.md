@@ -1,0 +1,28 @@
+# Connections and threads for fragments
+
+**Problem.** Each fragment had its own TLS connection, and a thread at its target until it was synced. That is 79,200 of each for one checkpoint on 800 workers, and 400 workers used up one host's process ids.
+
+**Decision.** A worker keeps its connection to each target, since those are the same for every checkpoint. It closes one after ten minutes without use, and a resting one holds no buffers of ours.
+The target serves all callers from a pool of five threads. A connection is a state machine that has a thread only while bytes are ready, so a frozen caller takes none. Threads that a hung disk keeps are replaced.
+A kept connection that does not answer within a fifth of the timeout is dialled again, so only a new one can accuse its peer.
+
+| Option | Verdict |
+|---|---|
+| A pool whose threads serve a whole request | Not built. A few frozen or paced senders would hold every thread for a minute |
+| One exchange for each pair of machines | Not built. It would cut the first checkpoint's 79,200 handshakes to 9,900. But each fragment would pass two more processes, and one lost worker would hold up its machine's others |
+| Lasting connections, and turns on a pool | Chosen. The first checkpoint still makes a handshake for each fragment, with a thread that lasts only for the greeting |
+
+`bench/fragments` took 11 checkpoints on 64 workers as 16 machines, with scratch in memory. The versions took turns on a very busy host. Each figure is a mean that includes the first checkpoint and the uploads.
+The two changes were measured only together.
+
+| For one checkpoint | `923f5424` | Now |
+|---|--:|--:|
+| Connections made | 1,025, 1,024, 1,251 | 152, 155, 152 |
+| Threads started | 1,293, 1,294, 1,550 | 446, 448, 447 |
+| Processor time of the workers' own processes, ms | 1,205, 1,187, 1,460 | 520, 555, 567 |
+| Most threads of all those processes at once | 817, 823, 819 | 942, 1,007, 1,001 |
+
+The peak is higher here, since the pool's threads linger for a second and a thread for one small fragment hardly lived. But it is now bounded: with scratch on a busy disk, the old peak was 937, 1,413 and 2,746, and the new one 1,034 to 1,079.
+
+On that disk the new version first took more processor time, 2.8 to 4.4 s against 1.6 to 1.7, and in a later pair 2.6 against 3.2. We suspected a loop in the pool. A profile of that pair showed both
+versions in ext4, mostly looking for a free inode and waiting for a folder's lock, on a disk that other programs used heavily. A quiet disk, and more than 64 workers, were not measured.
