@@ -1,9 +1,10 @@
 //! The payloads of the engine's frames.
 //!
 //! ```text
-//! in a plan  { partition  named  ids } ...
-//! in reply   { partition  sink_mask } ...
+//! in a plan  { partition_and_tape  named  ids } ...
+//! in reply   { partition_and_tape  sink_mask } ...
 //! BY_SLOT    { partition_and_lane  messages  entries  length:u32  body } ...
+//! BY_GUEST_MIRROR is the same, from the tape of the sender's guests
 //! body       PLAIN  [mirror:u32 ...]  message ...  |  CODED  or  CODED_ALONE  (see `coding/history.rs`)
 //! LENT       ticket                        of a BY_SLOT frame in shared memory
 //! ADDRESSED  partition  ids  message ...   in a synchronous superstep, several of these may share a frame
@@ -25,34 +26,71 @@ pub const BY_MIRROR: u8 = 0;
 const ADDRESSED: u8 = 1;
 pub const REQUESTS: u8 = 2;
 pub const LENT: u8 = 3;
+pub const BY_GUEST_MIRROR: u8 = 4;
 /// See `in_edges/frame.rs`.
 pub const ALONG_IN_EDGES: u8 = 9;
 
-/// Says which vertices of `partition` the sender has mirrors for. `ids` ascend. They stand for so many `named` mirrors, which
+/// A member has a tape for the partitions that it had when all members last planned afresh, and one for its [guests](crate::KeptPlan).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Tape {
+    Guests,
+    /// A relay's own mirrors count as this one's too.
+    Home,
+}
+
+impl Tape {
+    /// Returns the first byte of a frame that has this tape's batches.
+    pub fn frame_kind(self) -> u8 {
+        if self == Tape::Home { BY_MIRROR } else { BY_GUEST_MIRROR }
+    }
+
+    pub fn of_frame(frame: &[u8]) -> Tape {
+        if frame.first() == Some(&BY_GUEST_MIRROR) { Tape::Guests } else { Tape::Home }
+    }
+}
+
+fn put_run(frame: &mut Vec<u8>, (partition, tape): (PartitionId, Tape)) {
+    put_count(frame, u64::from(partition.0) << 1 | tape as u64);
+}
+
+fn take_run(input: &mut &[u8]) -> Option<(PartitionId, Tape)> {
+    let both = take_count(input)?;
+    Some((PartitionId((both >> 1).try_into().ok()?), [Tape::Guests, Tape::Home][both as usize & 1]))
+}
+
+/// Says which vertices of a partition the sender has mirrors for. `ids` ascend. They stand for so many `named` mirrors, which
 /// are more if the sender is a relay that has merged its row's lists.
-pub fn put_mirror_list(frame: &mut Vec<u8>, partition: PartitionId, named: u32, ids: &[u64]) {
-    put_count(frame, partition.0.into());
+pub fn put_mirror_list(frame: &mut Vec<u8>, run: (PartitionId, Tape), named: u32, ids: &[u64]) {
+    put_run(frame, run);
     put_count(frame, named.into());
     Ascending::put(ids, frame);
 }
 
-/// Returns the partition, the named mirrors, the number of ids, and those as an [`Ascending`] that is still coded.
-pub fn take_mirror_list<'a>(input: &mut &'a [u8]) -> Option<(PartitionId, u32, usize, &'a [u8])> {
-    let mut count = || take_count(input)?.try_into().ok();
-    let (partition, named): (u32, u32) = (count()?, count()?);
-    let coded = *input;
-    let ids = Ascending::borrow(input).filter(|ids| ids.len() <= named as usize)?;
-    Some((PartitionId(partition), named, ids.len(), &coded[..coded.len() - input.len()]))
+/// What [`put_mirror_list`] has written.
+pub struct CodedList<'a> {
+    pub partition: PartitionId,
+    pub tape: Tape,
+    pub named: u32,
+    pub len: usize,
+    /// This is an [`Ascending`].
+    pub ids: &'a [u8],
 }
 
-/// Says which of the receiver's mirrors in `partition` lead to sinks.
-pub fn put_sink_mask(frame: &mut Vec<u8>, partition: PartitionId, mask: &[u64]) {
-    put_count(frame, partition.0.into());
+pub fn take_mirror_list<'a>(input: &mut &'a [u8]) -> Option<CodedList<'a>> {
+    let ((partition, tape), named): (_, u32) = (take_run(input)?, take_count(input)?.try_into().ok()?);
+    let coded = *input;
+    let ids = Ascending::borrow(input).filter(|ids| ids.len() <= named as usize)?;
+    Some(CodedList { partition, tape, named, len: ids.len(), ids: &coded[..coded.len() - input.len()] })
+}
+
+/// Says which of the receiver's mirrors in a partition lead to sinks.
+pub fn put_sink_mask(frame: &mut Vec<u8>, run: (PartitionId, Tape), mask: &[u64]) {
+    put_run(frame, run);
     put_array(frame, mask);
 }
 
-pub fn take_sink_mask(input: &mut &[u8]) -> Option<(PartitionId, Vec<u64>)> {
-    Some((PartitionId(take_count(input)?.try_into().ok()?), take_array(input)?))
+pub fn take_sink_mask(input: &mut &[u8]) -> Option<((PartitionId, Tape), Vec<u64>)> {
+    Some((take_run(input)?, take_array(input)?))
 }
 
 /// All mirrors are in the main lane, unless the plan has [set sinks apart](crate::Plan::set_sinks_apart).

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::thread;
 
 use lockstep_engine::{
-    AnyProgram, Compression, Computation, Counts, Error, InitialValues, Links, Plan, ProgramInfo, Result,
-    Settings, Spill, Watched, settling_pays,
+    AnyProgram, Compression, Computation, Counts, Error, InitialValues, KeptPlan, Links, Plan, ProgramInfo,
+    Result, Settings, Spill, Watched, settling_pays,
 };
 use lockstep_program::{Parameters, Signedness};
 use lockstep_protocol::{
@@ -59,6 +59,8 @@ pub struct Executor {
     engine: Engine,
     /// The copies of peers' partitions that this executor keeps for their recovery.
     holdings: Holdings,
+    /// The plan of an earlier attempt, until this one plans.
+    kept_plan: Option<KeptPlan>,
     /// The seeds that are passed over, once this executor has read them.
     missing_seeds: Option<MissingIds>,
     /// Why the program has failed at a vertex whose string id only a peer knows.
@@ -94,6 +96,7 @@ impl Executor {
         Ok(Executor {
             note: loader.consider_prepared(&program_info),
             loader,
+            kept_plan: None,
             missing_seeds: None,
             failure: None,
             engine: Engine::Strict,
@@ -111,8 +114,27 @@ impl Executor {
     }
 
     pub fn run(&mut self, assignment: &Arc<Assignment>, build: BuildProgram) -> Result<()> {
+        let mut planned = None;
+        let outcome = self.perform_tasks(assignment, build, &mut planned);
+        let plan = planned.and_then(|(plan, _)| Arc::into_inner(plan));
+        // A failure of this member's own may be due to the plan, or to the memory that it takes.
+        self.kept_plan = match outcome {
+            Ok(()) | Err(Error::Interrupted | Error::FailureReason(FailureReason::Unreachable(_))) => {
+                plan.and_then(Plan::keep).or(self.kept_plan.take())
+            }
+            Err(_) => None,
+        };
+        outcome
+    }
+
+    fn perform_tasks(
+        &mut self,
+        assignment: &Arc<Assignment>,
+        build: BuildProgram,
+        planned: &mut Option<(Arc<Plan>, Room)>,
+    ) -> Result<()> {
         const IN_ORDER: &str = "the state machine gives the tasks in order";
-        let (mut planned, mut running, mut computes) = (None, None, true);
+        let (mut running, mut computes) = (None, true);
         let mut prefetched = None;
         assignment.perform_tasks(|task| match task {
             Task::Link => self.link(assignment),
@@ -170,7 +192,9 @@ impl Executor {
                 running.iter_mut().for_each(Running::resume);
                 Ok(Event::Concluded(outcome))
             }
-            Task::Build(_) => {
+            Task::Build(ref inventories) => {
+                let missing = &inventories[assignment.mesh.rank().index()].missing;
+                self.kept_plan.take_if(|kept| kept.partitions().any(|id| missing.contains(&id)));
                 // Loading plans with all the memory that there is.
                 self.holdings.allow_memory(0);
                 self.holdings.shed();
@@ -189,6 +213,8 @@ impl Executor {
     }
 
     fn link(&mut self, assignment: &Assignment) -> Result<Event> {
+        let (owners, rank) = (&assignment.plan.owners, assignment.mesh.rank());
+        self.kept_plan.take_if(|kept| kept.partitions().any(|id| owners[id.index()] != rank));
         if let Some(footprint) = assignment.footprint() {
             self.holdings.allow_memory(self.budget.room_for_replicas_after(assignment, footprint).copy_bytes);
         }
@@ -266,10 +292,13 @@ impl Executor {
                 let may_lump = self.combine && !self.job.spec.repeatable;
                 // A later attempt must decide as the first did, or a replacement would change the answer's bits.
                 let lumps_sinks_for = if may_lump { self.program_info.lumps_sinks_until } else { 0 };
-                Purpose::Supersteps { by_mirror: self.combine && !settles, lumps_sinks_for }
+                // The order of the sums in a kept plan depends on which members were lost.
+                let may_last = !self.job.spec.repeatable && !self.program_info.changes_graph;
+                Purpose::Supersteps { by_mirror: self.combine && !settles, lumps_sinks_for, may_last }
             }
         };
-        let mut plan = plan::agree(assignment, &self.budget, survey, partitions, purpose)?;
+        let mut plan =
+            plan::agree(assignment, &self.budget, survey, partitions, purpose, &mut self.kept_plan)?;
         if self.has_string_ids()
             && let Some(why) = strings::spell_message(&assignment.mesh, &plan, self.failure.clone())?
         {

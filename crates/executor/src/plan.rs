@@ -1,7 +1,7 @@
 //! Makes the kind of [`Plan`] that an attempt needs, within the memory budget.
 
-use lockstep_engine::{Error, Plan, Result};
-use lockstep_protocol::ResumeFrom;
+use lockstep_engine::{Error, KeptPlan, Plan, Result, Succession};
+use lockstep_protocol::{Attempt, Footprint, Rank, ResumeFrom};
 
 use crate::load::{Partitions, Survey};
 use crate::member::Assignment;
@@ -10,21 +10,23 @@ use crate::save::Segments;
 
 /// What a plan is for.
 pub enum Purpose<'a> {
-    /// See [`Plan::agree`] and [`Plan::set_sinks_apart`].
-    Supersteps { by_mirror: bool, lumps_sinks_for: u64 },
+    /// See [`Plan::agree`] and [`Plan::set_sinks_apart`]. A plan by mirror that `may_last` can be [kept](KeptPlan) for later attempts.
+    Supersteps { by_mirror: bool, lumps_sinks_for: u64, may_last: bool },
     /// The vertices come from this final checkpoint, so the member may lack any of its partitions.
     Writing(&'a Segments, &'a ResumeFrom),
     /// See [`Plan::agree_on_listed`].
     Contracting,
 }
 
-/// All members call this together, with the partitions that they have acquired.
+/// All members call this together, with the partitions that they have acquired. This takes the `kept` plan,
+/// unless it is interrupted before the members know what to do with it.
 pub fn agree(
     assignment: &Assignment,
     budget: &Budget,
     survey: &Survey,
     partitions: Partitions,
     purpose: Purpose,
+    kept: &mut Option<KeptPlan>,
 ) -> Result<Plan> {
     let (mesh, partitioning, owners) =
         (&assignment.mesh, survey.partitioning.clone(), assignment.plan.owners.to_vec());
@@ -32,17 +34,36 @@ pub fn agree(
     let input_digest = mesh
         .all_reduce(Some(survey.input_digest), |one, other| one.filter(|_| one == other))?
         .ok_or_else(Error::input_changed)?;
+    let may_last = matches!(purpose, Purpose::Supersteps { by_mirror: true, may_last: true, .. });
+    kept.take_if(|kept| !kept.fits(&partitions));
+    let succession = match may_last && mesh.attempt() > Attempt(1) {
+        true => Succession::agree(mesh, kept.as_ref(), &owners)?,
+        false => None,
+    };
+    let kept = kept.take().zip(succession);
     let of_input = |mut plan: Plan| {
         plan.input_digest = input_digest;
         plan
     };
     let mut plan = match purpose {
-        Purpose::Supersteps { by_mirror, lumps_sinks_for } => {
+        Purpose::Supersteps { by_mirror, lumps_sinks_for, .. } => {
             // The admission undoes this unless the limit has room for it.
             memory::keep_freed_memory();
             let room = budget.admit_built(assignment, survey, partitions.iter().map(|(_, it)| &**it))?;
-            let mut plan = of_input(Plan::agree(mesh, partitioning, owners, partitions, by_mirror, &room)?);
-            plan.set_sinks_apart(mesh, lumps_sinks_for).map(|()| plan)
+            if let Some((kept, succession)) = kept {
+                let guests = succession.guests();
+                let plan = kept.adopt(mesh, succession, partitioning, partitions, &room)?;
+                if mesh.rank() == Rank(0) {
+                    tracing::info!(guests, "the workers have kept their plans");
+                }
+                Ok(of_input(plan))
+            } else {
+                let mut plan = match may_last && has_room_to_keep(assignment, budget) {
+                    true => Plan::agree_to_last(mesh, partitioning, owners, partitions, &room),
+                    false => Plan::agree(mesh, partitioning, owners, partitions, by_mirror, &room),
+                }?;
+                plan.set_sinks_apart(mesh, lumps_sinks_for).map(|()| of_input(plan))
+            }
         }
         Purpose::Writing(segments, from) => {
             let lists = segments.read_vertex_lists(assignment, budget, from, &partitioning, &partitions)?;
@@ -54,6 +75,17 @@ pub fn agree(
     }?;
     plan.signedness = survey.ids.signedness();
     Ok(plan)
+}
+
+/// A plan is kept only where that cannot make a job fail, or slow it down. All pages must fit in memory, with a quarter to spare for
+/// the lists of mirrors. They must also fit a second time, if need be on scratch, since the next attempt loads beside them.
+fn has_room_to_keep(assignment: &Assignment, budget: &Budget) -> bool {
+    let owned = assignment.partitions().count();
+    assignment.footprint().is_some_and(|footprint| {
+        let page_bytes = footprint.page_bytes * owned as u64;
+        footprint.memory_bytes(owned as u64) + page_bytes + page_bytes / 4 <= budget.limit_bytes()
+            && budget.capacity(Footprint { page_bytes: 2 * footprint.page_bytes, ..footprint }) >= owned
+    })
 }
 
 #[cfg(test)]
@@ -110,7 +142,8 @@ mod tests {
                 &budget,
                 &survey,
                 own,
-                Purpose::Supersteps { by_mirror: false, lumps_sinks_for: 0 },
+                Purpose::Supersteps { by_mirror: false, lumps_sinks_for: 0, may_last: false },
+                &mut None,
             );
             // Its links must stay up until the other member has its answer too.
             (assignment, plan.map(|plan| plan.vertices).map_err(|error| format!("{error:?}")))

@@ -28,6 +28,27 @@ impl Mesh {
     ) -> io::Result<Vec<Mesh>> {
         let machines: Arc<[u32]> = vec![0; members].into();
         let rows = Routes::choose(machines.clone(), 0, Some(exchange)).rows() as u32;
+        Mesh::link_on_loopback(tls, machines, rows, Attempt(1), failure_timeout)
+    }
+
+    /// As [`Self::on_loopback`], for members that claim to be on these `machines`. See [`Routes::new`].
+    pub fn on_loopback_as(
+        machines: Arc<[u32]>,
+        rows: u32,
+        attempt: Attempt,
+        failure_timeout: Duration,
+    ) -> io::Result<Vec<Mesh>> {
+        Mesh::link_on_loopback(Tls::Auto, machines, rows, attempt, failure_timeout)
+    }
+
+    fn link_on_loopback(
+        tls: Tls,
+        machines: Arc<[u32]>,
+        rows: u32,
+        attempt: Attempt,
+        failure_timeout: Duration,
+    ) -> io::Result<Vec<Mesh>> {
+        let members = machines.len();
         let identity = Identity::of(&Secret::random(), tls);
         let listener = TcpListener::bind("127.0.0.1:0")?;
         let address = listener.local_addr()?.to_string();
@@ -35,7 +56,7 @@ impl Mesh {
             let addresses = (0..members as u32).map(|peer| (Rank(peer), address.clone())).collect();
             Mesh::start(MeshOptions {
                 job: JobKey(0),
-                attempt: Attempt(1),
+                attempt,
                 author: Default::default(),
                 rank,
                 machines: machines.clone(),

@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use lockstep_protocol::{Attempt, Call, LinkUse, Rank, Wait};
+use lockstep_protocol::{Attempt, Call, CoordinatorId, LinkUse, Rank, Wait};
 use lockstep_security::{Identity, Stream};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde::Serialize;
@@ -121,6 +121,11 @@ impl Mesh {
 
     pub fn attempt(&self) -> Attempt {
         self.0.options.attempt
+    }
+
+    /// See [`lockstep_protocol::AttemptPlan::author`].
+    pub fn author(&self) -> CoordinatorId {
+        self.0.options.author
     }
 
     pub fn failure_timeout(&self) -> Duration {

@@ -14,7 +14,7 @@
 //! history for its first batch.
 //!
 //! Invariant: the two ends of a run of mirrors hold equal histories. Each batch reaches its receiver once and in order,
-//! whatever happens to the link's connections, and both histories start empty with the attempt's plan. A batch that
+//! whatever happens to the link's connections, and both histories start empty in each attempt. A batch that
 //! is not coded changes neither. The checksum is of the messages, so histories that differed would end the attempt.
 
 use lockstep_graph::bytes::{put_count, take_count};

@@ -182,6 +182,11 @@ impl Encoder<'_> {
         self.put(self.codes_for(to).then_some(absolute_error), state, filled, messages, out)
     }
 
+    /// Returns the encoder for a member's guests. The absolute error is shared among the other sums, which are far more.
+    pub fn without_absolute_error(self) -> Self {
+        Encoder { error_along: 0.0, error_across: 0.0, ..self }
+    }
+
     /// Appends a body that all members read. It is coded if any link is. A vertex may receive any number of its
     /// `messages`, so they get no absolute error.
     pub fn put_body_for_all<M: Datum>(

@@ -1,9 +1,21 @@
 //! The numbering of mirrors within their [`Lane`]s.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crate::PageKind;
-use crate::frames::Lane;
+use lockstep_protocol::PartitionId;
+
+use crate::frames::{Lane, Tape};
+use crate::{Error, PageKind, Result};
+
+/// For each of a member's runs of mirrors, this has a bit for each mirror that leads to a sink.
+pub(crate) type Masks = BTreeMap<(PartitionId, Tape), Vec<u64>>;
+
+/// Returns the mask for a `run` of so many `mirrors`, which a peer must have sent.
+pub(crate) fn mask_of(masks: &Masks, run: (PartitionId, Tape), mirrors: usize) -> Result<&[u64]> {
+    let mask = masks.get(&run).filter(|mask| mask.len() == mirrors.div_ceil(64));
+    mask.map(Vec::as_slice).ok_or_else(Error::malformed_frame)
+}
 
 /// Returns the kind of a `lane`'s pages.
 pub(crate) fn page_kind(lane: Lane) -> PageKind {

@@ -17,7 +17,7 @@ use super::lane::page_kind;
 use crate::bits::Set;
 use crate::cache::{LINE_BYTES, STREAM_AHEAD_BYTES, prefetch_past};
 use crate::coding::{Decoder, History, open_body};
-use crate::frames::{self, Lane, MessageBatch};
+use crate::frames::{self, Lane, MessageBatch, Tape};
 use crate::{Error, Page, PageBuffer, PageKind, Pager, Reservation, Result};
 
 /// A group has at least this many mirrors, so that its page is worth a read.
@@ -32,12 +32,25 @@ thread_local! {
     static DECODER: Cell<Decoder> = Cell::default();
 }
 
+/// Whose mirrors a run has. A receiver has at most one run from each origin, for each partition and lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Origin {
+    pub rank: Rank,
+    pub tape: Tape,
+}
+
+impl From<Rank> for Origin {
+    fn from(rank: Rank) -> Origin {
+        Origin { rank, tape: Tape::Home }
+    }
+}
+
 /// The ids that members' mirrors in one partition stand for, as they come in while a plan is made.
 #[derive(Default)]
 pub(crate) struct MirrorLists(Vec<MirrorList>);
 
 struct MirrorList {
-    from: Rank,
+    from: Origin,
     turn: u64,
     len: usize,
     /// This holds an [`Ascending`].
@@ -45,6 +58,7 @@ struct MirrorList {
 }
 
 /// What the mirrors of each member stand for.
+#[derive(Default)]
 pub(crate) struct ReceiveMaps {
     /// These are in the order of their turns.
     groups: Vec<Group>,
@@ -58,7 +72,7 @@ struct Group {
 }
 
 struct ReceiveMap {
-    from: Rank,
+    from: Origin,
     /// These count within its group.
     mirrors: Range<usize>,
     /// For each value of a place's high bits, this counts the receive map's mirrors whose places have that value or a lower one.
@@ -69,7 +83,7 @@ struct ReceiveMap {
 /// One superstep's, for one partition.
 #[derive(Default)]
 pub(crate) struct MessageBatches {
-    /// These are in the order of their ranks.
+    /// These are in the order of their origins.
     waiting: Vec<Delivered>,
     /// So many of the first groups have been folded already, and had so many messages. All their mirrors had one.
     folded_groups: usize,
@@ -78,7 +92,7 @@ pub(crate) struct MessageBatches {
 
 /// A batch that waits to be folded.
 pub(crate) struct Delivered {
-    from: Rank,
+    from: Origin,
     pub batch: MessageBatch,
     body: Body,
 }
@@ -106,8 +120,9 @@ pub(crate) fn turn_of(routes: &Routes, from: Rank, own: Rank) -> u64 {
 
 impl MirrorLists {
     /// `coded` is an [`Ascending`] of so many ids.
-    pub fn push(&mut self, from: Rank, turn: u64, len: usize, coded: Page) {
-        let place = self.0.partition_point(|list| list.turn <= turn);
+    pub fn push(&mut self, from: impl Into<Origin>, turn: u64, len: usize, coded: Page) {
+        let from = from.into();
+        let place = self.0.partition_point(|list| (list.turn, list.from) <= (turn, from));
         self.0.insert(place, MirrorList { from, turn, len, ids: coded });
     }
 
@@ -122,11 +137,42 @@ impl MirrorLists {
     /// Appends all lists to `ids`, in the order of their turns.
     pub fn append_to(&self, ids: &mut Vec<u64>, buffer: &mut PageBuffer) -> Result<()> {
         self.read_ahead();
+        self.0.iter().try_for_each(|list| list.append_to(ids, buffer))
+    }
+
+    /// Returns the place of each id of all lists, in the order of their turns. The ids must be among the ascending `vertices`.
+    pub fn places_among(&self, vertices: &[u64], buffer: &mut PageBuffer) -> Result<Vec<u32>> {
+        self.read_ahead();
+        let (mut places, mut ids) = (Vec::with_capacity(self.ids()), Vec::new());
         for list in &self.0 {
-            Ascending::borrow(&mut list.ids.read(buffer)?)
-                .expect("it was checked when it came")
-                .append_to(ids);
+            ids.clear();
+            list.append_to(&mut ids, buffer)?;
+            let mut place = 0;
+            for &id in &ids {
+                place = seek(vertices, place, id);
+                if vertices.get(place) != Some(&id) {
+                    return Err(Error::broken("a peer has a mirror of a vertex that the kept plan lacks"));
+                }
+                places.push(place as u32);
+            }
         }
+        Ok(places)
+    }
+}
+
+/// Returns the first place from `start` on whose vertex is not below `id`. That is mostly a few places further.
+#[inline]
+fn seek(vertices: &[u64], mut start: usize, id: u64) -> usize {
+    const STRIDE: usize = 8;
+    while vertices.get(start + STRIDE).is_some_and(|&vertex| vertex <= id) {
+        start += STRIDE;
+    }
+    start + vertices[start..].iter().take(STRIDE).filter(|&&vertex| vertex < id).count()
+}
+
+impl MirrorList {
+    fn append_to(&self, ids: &mut Vec<u64>, buffer: &mut PageBuffer) -> Result<()> {
+        Ascending::borrow(&mut self.ids.read(buffer)?).expect("it was checked when it came").append_to(ids);
         Ok(())
     }
 }
@@ -140,7 +186,7 @@ impl ReceiveMaps {
 
     /// Each of the `runs` has a sender, and its number of the `places`.
     fn of_runs(
-        runs: &[(Rank, usize)],
+        runs: &[(Origin, usize)],
         mut places: &[u32],
         pager: &Arc<Pager>,
         lane: Lane,
@@ -163,7 +209,7 @@ impl ReceiveMaps {
     }
 
     /// Hands each receive map's sender and places to `visit`.
-    pub fn visit(&self, mut visit: impl FnMut(Rank, &[u32])) -> Result<()> {
+    pub fn visit(&self, mut visit: impl FnMut(Origin, &[u32])) -> Result<()> {
         let (mut buffer, mut places) = (PageBuffer::default(), Vec::new());
         self.groups.iter().for_each(|group| _ = group.places.read_ahead());
         for group in &self.groups {
@@ -175,6 +221,36 @@ impl ReceiveMaps {
             }
         }
         Ok(())
+    }
+
+    /// Returns these receive maps, and those of the `earlier` ones to which `rename` gives an origin, in the order of their `turn`s.
+    pub fn join(
+        &self,
+        earlier: &ReceiveMaps,
+        rename: impl Fn(Origin) -> Option<Origin>,
+        turn: impl Fn(Rank) -> u64,
+        (pager, lane): (&Arc<Pager>, Lane),
+    ) -> Result<ReceiveMaps> {
+        let mut all = Vec::new();
+        self.visit(|from, places| all.push((from, places.to_vec())))?;
+        earlier.visit(|from, places| all.extend(rename(from).map(|from| (from, places.to_vec()))))?;
+        all.sort_by_key(|&(from, _)| (turn(from.rank), from));
+        let (runs, places): (Vec<_>, Vec<_>) =
+            all.into_iter().map(|(from, places)| ((from, places.len()), places)).unzip();
+        ReceiveMaps::of_runs(&runs, &places.concat(), pager, lane)
+    }
+
+    /// Gives each sender its `new_rank`.
+    pub fn rename(&mut self, new_rank: impl Fn(Rank) -> Rank) {
+        self.each_mut().for_each(|receive_map| receive_map.from.rank = new_rank(receive_map.from.rank));
+    }
+
+    pub fn forget_histories(&mut self) {
+        self.each_mut().for_each(|receive_map| receive_map.history = Mutex::default());
+    }
+
+    fn each_mut(&mut self) -> impl Iterator<Item = &mut ReceiveMap> {
+        self.groups.iter_mut().flat_map(|group| &mut group.receive_maps)
     }
 
     /// Returns the receive maps of each lane. `lane_of` says whether a place stands for a sink, and what it becomes in its lane.
@@ -224,7 +300,7 @@ impl ReceiveMaps {
         self.groups
             .iter()
             .flat_map(|group| &group.receive_maps)
-            .map(|receive_map| (receive_map.from, receive_map.mirrors.len()))
+            .map(|receive_map| (receive_map.from.rank, receive_map.mirrors.len()))
     }
 
     /// Returns whether [`Self::fold_early`] would fold any of the `batches`.
@@ -395,13 +471,15 @@ fn fold_body<P: Program>(
 
 impl Delivered {
     /// Returns the batches of a `BY_MIRROR` frame that stays in its sender's memory.
-    pub fn all_lent(from: Rank, frame: Loan) -> Option<Vec<Delivered>> {
+    pub fn all_lent(rank: Rank, frame: Loan) -> Option<Vec<Delivered>> {
+        let from = Origin { rank, tape: Tape::of_frame(&frame) };
         let (batches, frame) = (frames::batches(&frame)?.into_iter(), Arc::new(frame));
         Some(batches.map(|batch| Delivered { from, batch, body: Body::Lent(frame.clone()) }).collect())
     }
 
     /// Returns the batches of a `BY_MIRROR` frame. If memory has no room for the frame, each gets a page on scratch, since they are read at different times.
-    pub fn all(from: Rank, frame: Vec<u8>, pager: &Arc<Pager>) -> Result<Vec<Delivered>> {
+    pub fn all(rank: Rank, frame: Vec<u8>, pager: &Arc<Pager>) -> Result<Vec<Delivered>> {
+        let from = Origin { rank, tape: Tape::of_frame(&frame) };
         let batches = frames::batches(&frame).ok_or_else(Error::malformed_frame)?.into_iter();
         let Some(reservation) = pager.reserve(PageKind::Messages, frame.capacity() as u64)? else {
             let spill = |batch: MessageBatch| {
@@ -425,7 +503,7 @@ impl MessageBatches {
         self.waiting.is_empty() && self.folded_groups == 0
     }
 
-    fn find(&self, from: Rank) -> Option<usize> {
+    fn find(&self, from: Origin) -> Option<usize> {
         self.waiting.binary_search_by_key(&from, |batch| batch.from).ok()
     }
 }

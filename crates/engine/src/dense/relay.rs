@@ -17,11 +17,11 @@ use lockstep_program::{Combiner, Program};
 use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
-use super::lane::Division;
+use super::lane::{Division, Masks, mask_of};
 use super::receive_map::{Delivered, MessageBatches, MirrorLists, ReceiveMaps};
 use crate::bits::{self, Set};
 use crate::coding::{Encoder, Filled, SenderState};
-use crate::frames::{self, BY_MIRROR, LANES, Lane, put_batch};
+use crate::frames::{self, BY_MIRROR, LANES, Lane, Tape, put_batch};
 use crate::{
     Caller, Error, PageBuffer, Pager, Result, Watched, parallel_calls, parallel_map, parallel_map_on,
 };
@@ -61,13 +61,37 @@ impl RelayBuffers {
             lists.append_to(ids, buffer)?;
             numbering.number_mostly_distinct(ids);
             let (mirrors, mut frame) = (numbering.distinct.len(), Vec::new());
-            frames::put_mirror_list(&mut frame, key.1, ids.len() as u32, &numbering.distinct);
+            frames::put_mirror_list(&mut frame, (key.1, Tape::Home), ids.len() as u32, &numbering.distinct);
             second_hop.send(key.0, mirrors as u64, frame)?;
             let receive_maps = ReceiveMaps::new(&lists, &numbering.numbers, pager)?;
             Ok(RelayBuffer { key, lane: Lane::Main, receive_maps, mirrors, coding: SenderState::default() })
         })?;
         relay_buffers.sort_by_key(|relay_buffer| relay_buffer.key);
         Ok(RelayBuffers(relay_buffers))
+    }
+
+    /// Adds those of an `earlier` plan's relay buffers whose partitions have a `new_owner`. Their senders get their `new_rank`s.
+    pub fn take_over(
+        &mut self,
+        earlier: RelayBuffers,
+        new_owner: impl Fn(PartitionId) -> Option<Rank>,
+        new_rank: impl Fn(Rank) -> Rank,
+    ) {
+        for mut relay_buffer in earlier.0 {
+            if let Some(owner) = new_owner(relay_buffer.key.1) {
+                relay_buffer.key.0 = owner;
+                relay_buffer.receive_maps.rename(&new_rank);
+                self.0.push(relay_buffer);
+            }
+        }
+        self.0.sort_by_key(|relay_buffer| (relay_buffer.key, relay_buffer.lane));
+    }
+
+    pub fn forget_histories(&mut self) {
+        for relay_buffer in &mut self.0 {
+            relay_buffer.coding = SenderState::default();
+            relay_buffer.receive_maps.forget_histories();
+        }
     }
 
     /// Returns each relay buffer's partition, its number of mirrors, and its receive maps.
@@ -78,11 +102,11 @@ impl RelayBuffers {
     }
 
     /// Divides each relay buffer between the lanes. The mask of its partition has a bit for each mirror that leads to a sink.
-    pub fn divide(&mut self, masks: &BTreeMap<PartitionId, Vec<u64>>, pager: &Arc<Pager>) -> Result<()> {
+    pub fn divide(&mut self, masks: &Masks, pager: &Arc<Pager>) -> Result<()> {
         let parts = parallel_map(
             std::mem::take(&mut self.0),
             |(), RelayBuffer { key, receive_maps, mirrors, .. }| {
-                let mask = &masks[&key.1];
+                let mask = mask_of(masks, (key.1, Tape::Home), mirrors)?;
                 let division = Division::new((0..mirrors).map(|mirror| bits::contains(mask, mirror)));
                 let part = |(lane, receive_maps)| RelayBuffer {
                     key,

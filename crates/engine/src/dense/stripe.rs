@@ -15,7 +15,7 @@ use lockstep_protocol::{PartitionId, Rank};
 use super::outgoing::OutgoingValues;
 use super::totals::{Pass, Source};
 use crate::coding::{Encoder, Filled, PLAIN, SenderState};
-use crate::frames::{BY_MIRROR, LENT, Lane, begin_batch, put_batch};
+use crate::frames::{LENT, Lane, Tape, begin_batch, put_batch};
 use crate::partition::BlockPage;
 use crate::{Caller, Error, Page, PageBuffer, ReadAhead, Result};
 
@@ -34,8 +34,10 @@ pub(crate) struct Stripe {
 }
 
 pub(crate) struct SendMap {
+    /// This is the member that folds its batches, which is a relay or else the partition's owner.
     pub relay: Rank,
     pub partition: PartitionId,
+    pub tape: Tape,
     lane: Lane,
     pub mirrors: Range<usize>,
     pub edges: u64,
@@ -105,7 +107,8 @@ impl<'a, P: Program> Sending<'a, P> {
             begin_batch(&mut heads, (partition, lane), edges, mirrors.len(), put_kind, body.len())?;
             bodies.push((start..heads.len(), body));
         }
-        let mut pieces = vec![&[BY_MIRROR][..]];
+        let kind = [send_maps[0].tape.frame_kind()];
+        let mut pieces = vec![&kind[..]];
         pieces.extend(bodies.iter().flat_map(|(head, body)| [&heads[head.clone()], body]));
         if !self.lend(to, messages, &pieces)? {
             Caller::waiting(|| self.round.send(to, messages, pieces.concat()))?;
@@ -130,13 +133,23 @@ pub(crate) fn frame_bytes(send_maps: &[SendMap], message_bytes: usize) -> usize 
 }
 
 impl SendMap {
+    /// Returns a run of the main lane.
     pub fn new(
         relay: Rank,
-        (partition, lane): (PartitionId, Lane),
+        (partition, tape): (PartitionId, Tape),
         mirrors: Range<usize>,
         edges: u64,
     ) -> SendMap {
-        SendMap { relay, partition, lane, mirrors, edges, coding: SenderState::default() }
+        SendMap { relay, partition, tape, lane: Lane::Main, mirrors, edges, coding: SenderState::default() }
+    }
+
+    /// Returns the part of this run that is in a `lane`.
+    pub fn part(&self, lane: Lane, mirrors: Range<usize>, edges: u64) -> SendMap {
+        SendMap { lane, mirrors, edges, coding: SenderState::default(), ..*self }
+    }
+
+    pub fn forget_history(&mut self) {
+        self.coding = SenderState::default();
     }
 
     /// Appends a batch with the `entries` of the `listed` mirrors, or of all if none are listed.
@@ -149,6 +162,7 @@ impl SendMap {
         frame: &mut Vec<u8>,
     ) -> Result<()> {
         let filled = Filled { mirrors: self.mirrors.len(), listed };
+        let encoder = if self.tape == Tape::Home { *encoder } else { encoder.without_absolute_error() };
         put_batch(frame, (self.partition, self.lane), messages, entries.len(), |body| {
             encoder.put_body(self.relay, &self.coding, filled, entries, body)
         })
@@ -166,7 +180,7 @@ impl Stripe {
             }
             // Growing a frame step by step is slow in a heap that has many holes.
             let mut frame = Vec::with_capacity(frame_bytes(send_maps, size_of::<P::Message>()));
-            frame.push(BY_MIRROR);
+            frame.push(send_maps[0].tape.frame_kind());
             for send_map in send_maps {
                 send_map.put(
                     &sending.encoder,
@@ -189,7 +203,7 @@ impl Stripe {
     ) -> Result<()> {
         let (mut mirrors, mut entries) = (Vec::new(), Vec::new());
         for (relay, send_maps) in by_relay(&self.send_maps) {
-            let (mut frame, mut frame_messages) = (vec![BY_MIRROR], 0);
+            let (mut frame, mut frame_messages) = (vec![send_maps[0].tape.frame_kind()], 0);
             for send_map in send_maps {
                 let mut messages = 0;
                 for (mirror, (total, count)) in

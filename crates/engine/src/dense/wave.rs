@@ -104,6 +104,12 @@ impl Wave {
         self.tiles.iter().chain(self.stripes.iter().flat_map(|stripe| &stripe.tiles))
     }
 
+    /// Gives each tile the `new_index` of its shard.
+    pub fn renumber_shards(&mut self, new_index: &[u32]) {
+        let tiles = self.tiles.iter_mut().chain(self.stripes.iter_mut().flat_map(|stripe| &mut stripe.tiles));
+        tiles.for_each(|tile| tile.shard = new_index[tile.shard as usize]);
+    }
+
     pub fn bins(&self) -> usize {
         self.first_bins[self.tiles.len()]
     }

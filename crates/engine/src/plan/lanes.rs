@@ -7,24 +7,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use lockstep_graph::{Block, RowShape};
-use lockstep_protocol::PartitionId;
 
-use crate::dense::lane::{Division, page_kind};
+use crate::dense::lane::{Division, Masks, mask_of, page_kind};
 use crate::dense::rows::{Piece, RowMap};
 use crate::dense::stripe::{SendMap, Stripe, Tile};
 use crate::dense::wave::Wave;
 use crate::frames::Lane;
 use crate::partition::BlockPage;
-use crate::{Error, Page, PageBuffer, Pager, ReadAhead, Result, bits, parallel_map};
-
-/// For each partition, this has a bit for each of the member's mirrors there that leads to a sink.
-pub(super) type Masks = BTreeMap<PartitionId, Vec<u64>>;
-
-/// Returns the mask for a run of so many `mirrors`, which a peer must have sent.
-pub(super) fn mask_of(masks: &Masks, partition: PartitionId, mirrors: usize) -> Result<&[u64]> {
-    let mask = masks.get(&partition).filter(|mask| mask.len() == mirrors.div_ceil(64));
-    mask.map(Vec::as_slice).ok_or_else(Error::malformed_frame)
-}
+use crate::{Page, PageBuffer, Pager, ReadAhead, Result, bits, parallel_map};
 
 /// A stripe whose mirrors are divided, but whose tiles are not yet. Each pair has an item for each lane.
 struct DividedStripe {
@@ -156,7 +146,7 @@ impl DividedStripe {
     ) -> Result<DividedStripe> {
         let mut is_sink = vec![false; stripe.mirrors];
         for send_map in &stripe.send_maps {
-            let mask = mask_of(masks, send_map.partition, send_map.mirrors.len())?;
+            let mask = mask_of(masks, (send_map.partition, send_map.tape), send_map.mirrors.len())?;
             (0..)
                 .zip(&mut is_sink[send_map.mirrors.clone()])
                 .for_each(|(nth, it)| *it = bits::contains(mask, nth));
@@ -226,12 +216,7 @@ impl DividedStripe {
             let sink_mirrors = self.mirrors.range_in(Lane::Sinks, &whole.mirrors);
             let to_sinks = if sink_mirrors.is_empty() { 0 } else { sink_edges[&sink_mirrors.end] };
             let edges = if lane == Lane::Sinks { to_sinks } else { whole.edges - to_sinks };
-            SendMap::new(
-                whole.relay,
-                (whole.partition, lane),
-                self.mirrors.range_in(lane, &whole.mirrors),
-                edges,
-            )
+            whole.part(lane, self.mirrors.range_in(lane, &whole.mirrors), edges)
         };
         Ok(Stripe {
             rows: RowMap::write(pieces, &self.row_mirrors[lane as usize], pager, page_kind(lane))?,

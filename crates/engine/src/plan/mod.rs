@@ -3,18 +3,20 @@
 //! Each member gives every distinct target of its edges a mirror, and sends the targets' ids to their
 //! relay, which does the same for its row. From those lists an owner learns which vertices it has, and
 //! what each peer's mirrors mean.
-//! A plan is cheap next to loading, so a new attempt makes a new one rather than patching the old.
+//! After a loss the survivors keep their plans where they can, and add the lost partitions as guests (`guests.rs`).
 
+mod exchange;
+pub(crate) mod guests;
 mod lanes;
 mod outline;
 pub(crate) mod shard;
 mod sinks;
+pub(crate) mod succession;
 mod threads;
 mod tiling;
 pub(crate) mod vertices;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use self::threads::threads_for;
@@ -25,15 +27,17 @@ use lockstep_program::Signedness;
 use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
+use self::exchange::{Mirroring, Mirrors, exchange_mirrors};
+use self::guests::Home;
 use self::outline::Placement;
 use self::shard::Finding;
-use self::tiling::Tiling;
 use crate::calls::VertexLocator;
-use crate::dense::receive_map::{MirrorLists, turn_of};
-use crate::dense::relay::{Key, RelayBuffers};
+use crate::dense::receive_map::MirrorLists;
+use crate::dense::relay::RelayBuffers;
 use crate::dense::stripe::{Stripe, by_relay, frame_bytes};
 use crate::dense::wave::Wave;
-use crate::{Error, PageKind, PagedPartition, Pager, PropertyTable, Result, Shard, frames, parallel_map_on};
+use crate::frames::Tape;
+use crate::{Error, PagedPartition, Pager, PropertyTable, Result, Shard, frames, parallel_map_on};
 
 /// A wave has up to this many rows for each of the member's senders. Each wave reads all messages once more, which at
 /// this size costs little beside writing and reading the bins.
@@ -71,6 +75,8 @@ pub struct Plan {
     pub(crate) mirrors: u64,
     pub(crate) relay_buffers: RelayBuffers,
     pub(crate) shared_memory: SharedMemory,
+    /// This is there if a later attempt may keep the plan.
+    home: Option<Home>,
     /// All members' mirrors for this member's vertices, whether kept or not. So many values can arrive in one
     /// superstep, if no relay combines them.
     pub arrivals: u64,
@@ -98,41 +104,53 @@ impl Plan {
         by_mirror: bool,
         room: &PlanRoom,
     ) -> Result<Plan> {
-        let wants = &|source, target| by_mirror || source != target;
-        let placement =
-            Placement { mesh, own: &partitions, partitioning: &partitioning, owners: &owners, wants };
-        let Mirrors { waves, relay_buffers, mut lists, arrivals } =
-            exchange_mirrors(&placement, by_mirror, room)?;
-        let hub_degrees = &hub_degrees(&placement)?;
+        let mirroring = if by_mirror { Mirroring::ForThisAttempt } else { Mirroring::None };
+        Plan::agree_afresh(mesh, partitioning, owners, partitions, mirroring, room)
+    }
 
-        let with_lists =
-            |(id, partition)| (id, partition, lists.remove(&(mesh.rank(), id)).unwrap_or_default());
-        let partitions: Vec<(_, Arc<PagedPartition>, _)> = partitions.into_iter().map(with_lists).collect();
-        let inner_rows = |partition: &PagedPartition| if by_mirror { 0 } else { partition.rows() };
-        let named_ids = partitions
-            .iter()
-            .map(|(_, partition, lists)| named_ids(partition, lists) + inner_rows(partition));
-        let threads = threads_for(room.working_bytes, named_ids);
+    /// As [`Self::agree`] by mirror, for a plan that a later attempt may [keep](crate::KeptPlan). That takes a byte or two for each mirror.
+    pub fn agree_to_last(
+        mesh: &Mesh,
+        partitioning: Arc<Partitioning>,
+        owners: Vec<Rank>,
+        partitions: Vec<(PartitionId, Arc<PagedPartition>)>,
+        room: &PlanRoom,
+    ) -> Result<Plan> {
+        Plan::agree_afresh(mesh, partitioning, owners, partitions, Mirroring::Lasting, room)
+    }
+
+    fn agree_afresh(
+        mesh: &Mesh,
+        partitioning: Arc<Partitioning>,
+        owners: Vec<Rank>,
+        partitions: Vec<(PartitionId, Arc<PagedPartition>)>,
+        mirroring: Mirroring,
+        room: &PlanRoom,
+    ) -> Result<Plan> {
+        let (by_mirror, failed_reads) = (mirroring != Mirroring::None, room.pager.failed_reads());
+        let placement = Placement {
+            mesh,
+            own: &partitions,
+            partitioning: &partitioning,
+            owners: &owners,
+            tape: Tape::Home,
+            is_combined: true,
+            wants: &|source, target| by_mirror || source != target,
+        };
+        let Mirrors { waves, relay_buffers, mut lists, arrivals, sent_lists } =
+            exchange_mirrors(&placement, mirroring, room, &|_| Ok(()))?;
+        let hub_degrees = &hub_degrees(&placement)?;
         let finding = Finding { partitioning: &partitioning, hub_degrees, pager: &room.pager, by_mirror };
-        let mut rest = partitions.into_iter();
-        let partitions = std::iter::from_fn(move || {
-            for (_, partition, lists) in rest.as_slice().iter().take(2) {
-                partition.read_table_ahead();
-                lists.read_ahead();
-            }
-            rest.next()
-        });
-        let shards = parallel_map_on(threads, partitions, |memory, (id, partition, lists)| {
-            mesh.interrupt().check()?;
-            Shard::new(id, partition, lists, &finding, memory)
-        })?;
-        let mirrors = waves.iter().flat_map(|wave| &wave.stripes).map(|stripe| stripe.mirrors as u64).sum();
+        let shards = new_shards(mesh, partitions, &mut lists, &finding, room)?;
+        let arrivals = arrivals.values().sum();
+        let home = Home::new(mesh, owners.len(), sent_lists, arrivals, failed_reads);
         Ok(Plan {
             main_waves: waves.len(),
+            mirrors: count_mirrors(&waves),
             waves,
-            mirrors,
             relay_buffers,
             arrivals,
+            home: (mirroring == Mirroring::Lasting).then_some(home),
             ..Plan::of_shards(mesh, partitioning, owners, shards, &room.pager)?
         })
     }
@@ -156,6 +174,7 @@ impl Plan {
             mirrors: 0,
             relay_buffers: RelayBuffers::default(),
             shared_memory: SharedMemory::default(),
+            home: None,
             arrivals: 0,
             vertices,
             edges,
@@ -261,72 +280,36 @@ impl Plan {
     }
 }
 
-struct Mirrors {
-    waves: Vec<Wave>,
-    relay_buffers: RelayBuffers,
-    /// The ids that other members' mirrors in this member's partitions stand for.
-    lists: BTreeMap<Key, MirrorLists>,
-    arrivals: u64,
+/// Makes a shard of each of the `partitions`, and takes its mirrors out of the `lists`.
+fn new_shards(
+    mesh: &Mesh,
+    partitions: Vec<(PartitionId, Arc<PagedPartition>)>,
+    lists: &mut BTreeMap<PartitionId, MirrorLists>,
+    finding: &Finding,
+    room: &PlanRoom,
+) -> Result<Vec<Shard>> {
+    let with_lists = |(id, partition)| (id, partition, lists.remove(&id).unwrap_or_default());
+    let partitions: Vec<(_, Arc<PagedPartition>, _)> = partitions.into_iter().map(with_lists).collect();
+    let inner_rows = |partition: &PagedPartition| if finding.by_mirror { 0 } else { partition.rows() };
+    let named_ids =
+        partitions.iter().map(|(_, partition, lists)| named_ids(partition, lists) + inner_rows(partition));
+    let threads = threads_for(room.working_bytes, named_ids);
+    let mut rest = partitions.into_iter();
+    let partitions = std::iter::from_fn(move || {
+        for (_, partition, lists) in rest.as_slice().iter().take(2) {
+            partition.read_table_ahead();
+            lists.read_ahead();
+        }
+        rest.next()
+    });
+    parallel_map_on(threads, partitions, |memory, (id, partition, lists)| {
+        mesh.interrupt().check()?;
+        Shard::new(id, partition, lists, finding, memory)
+    })
 }
 
-/// Gives mirrors to the rows that the `placement` wants, and tells their owners.
-fn exchange_mirrors(placement: &Placement, by_mirror: bool, room: &PlanRoom) -> Result<Mirrors> {
-    let (mesh, PlanRoom { pager, working_bytes, wave_rows }) = (placement.mesh, room.clone());
-    let (own, relayed) = (Mutex::new(BTreeMap::new()), Mutex::new(BTreeMap::new()));
-    let arrivals = AtomicU64::new(0);
-    let receive = |from, _, frame: Vec<u8>| -> Result<()> {
-        let mut input = &frame[..];
-        while !input.is_empty() {
-            let (partition, named, len, coded) =
-                frames::take_mirror_list(&mut input).ok_or_else(Error::malformed_frame)?;
-            let owner = *placement.owners.get(partition.index()).ok_or_else(Error::malformed_frame)?;
-            if owner != mesh.rank() && mesh.routes().relay(from, owner) != mesh.rank() {
-                return Err(Error::malformed_frame());
-            }
-            if owner == mesh.rank() {
-                arrivals.fetch_add(named.into(), Ordering::Relaxed);
-            }
-            let lists: &Mutex<BTreeMap<Key, MirrorLists>> =
-                if owner == mesh.rank() { &own } else { &relayed };
-            let coded = pager.keep(PageKind::Temporary, coded.to_vec())?;
-            lists.lock().entry((owner, partition)).or_default().push(
-                from,
-                turn_of(mesh.routes(), from, mesh.rank()),
-                len,
-                coded,
-            );
-        }
-        Ok(())
-    };
-    let round = mesh.round(&receive);
-    let senders: u64 = placement.own.iter().map(|(_, partition)| partition.senders()).sum();
-    let wave_rows = wave_rows.min(SMALL_WAVE_ROWS.max(senders * WAVE_ROWS_A_SENDER));
-    let waves = Tiling { placement, pager: &pager, working_bytes, by_mirror }.write(
-        wave_rows,
-        &|send_maps, ids| {
-            for (relay, send_maps) in by_relay(send_maps) {
-                let mut frame = Vec::new();
-                for send_map in send_maps {
-                    let ids = &ids[send_map.mirrors.clone()];
-                    frames::put_mirror_list(&mut frame, send_map.partition, ids.len() as u32, ids);
-                }
-                round.send(
-                    relay,
-                    send_maps.iter().map(|send_map| send_map.mirrors.len() as u64).sum(),
-                    frame,
-                )?;
-            }
-            Ok(())
-        },
-    )?;
-
-    let (second_hop, _) = round.turn(())?;
-    let relayed = std::mem::take(&mut *relayed.lock());
-    let threads = threads_for(working_bytes, relayed.values().map(|lists| lists.ids() as u64));
-    let relay_buffers = RelayBuffers::agree(mesh.rank(), relayed, &second_hop, threads, &pager)?;
-    second_hop.finish(())?;
-    let relay_buffers = if by_mirror { relay_buffers } else { RelayBuffers::default() };
-    Ok(Mirrors { waves, relay_buffers, lists: own.into_inner(), arrivals: arrivals.into_inner() })
+fn count_mirrors(waves: &[Wave]) -> u64 {
+    waves.iter().flat_map(|wave| &wave.stripes).map(|stripe| stripe.mirrors as u64).sum()
 }
 
 /// Returns the vertices and edges of the whole graph, and its first partition that has a vertex. The same round checks

@@ -4,12 +4,12 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use lockstep_graph::{BlockView, Partitioning, Rows};
-use lockstep_net::Mesh;
+use lockstep_net::{Mesh, Routes};
 use lockstep_protocol::{PartitionId, Rank};
 
 use crate::dense::rows::by_partition;
 use crate::dense::stripe::{STRIPE_MIRRORS, SendMap};
-use crate::frames::Lane;
+use crate::frames::Tape;
 use crate::{PageBuffer, PagedPartition, ReadAhead, Result, parallel_map_on};
 
 /// There are at least this many, so that threads end at about the same time.
@@ -24,7 +24,7 @@ enum Turn {
     /// Rows are served from the next one on, so that they do not all send to the same machine. Within a row the
     /// owners alternate, which keeps all relays and links at work.
     OtherRow { row: usize, nth_of_owner: u32, owner: usize },
-    /// These come last, since they need no relay. See [`Placement::turn_of`] for their order.
+    /// These come last, since they need no relay. See [`turn_of`] for their order.
     OwnRow(u32),
 }
 
@@ -60,25 +60,34 @@ struct Load {
     edges: u64,
 }
 
-/// This member's partitions, among all.
+/// Returns the member that combines the mirrors which lead `from` one member to a partition's `owner`. A member that is alone in
+/// its row has nothing to combine its mirrors with, and sends them to their owner.
+pub(super) fn relay_between(routes: &Routes, from: Rank, owner: Rank) -> Rank {
+    if routes.combines_for_others(from) { routes.relay(from, owner) } else { owner }
+}
+
+/// Peers come first, from the next rank on, so that the network works while this member does its `own`.
+pub(super) fn turn_of(own: Rank, relay: Rank) -> u32 {
+    relay.0.wrapping_sub(own.0 + 1)
+}
+
+/// The partitions of one of this member's tapes, among all.
 pub(super) struct Placement<'a> {
     pub mesh: &'a Mesh,
     pub own: &'a [(PartitionId, Arc<PagedPartition>)],
     pub partitioning: &'a Partitioning,
     pub owners: &'a [Rank],
+    pub tape: Tape,
+    /// Whether relays combine the tape's mirrors with those of the row. Otherwise they pass its batches on unread.
+    pub is_combined: bool,
     /// Whether the rows that lead from one of its partitions to some partition are to have mirrors.
     pub wants: &'a (dyn Fn(PartitionId, PartitionId) -> bool + Sync),
 }
 
 impl<'a> Placement<'a> {
-    /// A member that is alone in its row has nothing to combine its mirrors with, and sends them to their owner.
     fn relay_of(&self, partition: PartitionId) -> Rank {
         let owner = self.owners[partition.index()];
-        if self.mesh.routes().combines_for_others(self.mesh.rank()) {
-            self.mesh.routes().relay(self.mesh.rank(), owner)
-        } else {
-            owner
-        }
+        if self.is_combined { relay_between(self.mesh.routes(), self.mesh.rank(), owner) } else { owner }
     }
 
     /// Returns the turn of every partition, in the order of their ids.
@@ -93,7 +102,7 @@ impl<'a> Placement<'a> {
             let owner = self.owners[partition.index()];
             counts[owner.index()] += 1;
             match (self.mesh.routes().row_of(owner) + rows - own_row) % rows {
-                0 => Turn::OwnRow(self.turn_of(owner)),
+                0 => Turn::OwnRow(turn_of(self.mesh.rank(), owner)),
                 // A stripe may reach into many rows, so each row also starts with a different owner.
                 row => Turn::OtherRow {
                     row,
@@ -103,11 +112,6 @@ impl<'a> Placement<'a> {
             }
         };
         self.partitioning.in_id_order().iter().map(turn).collect()
-    }
-
-    /// Peers first, from the next rank on, so that the network works while this member does its own.
-    fn turn_of(&self, relay: Rank) -> u32 {
-        relay.0.wrapping_sub(self.mesh.rank().0 + 1)
     }
 
     /// Maps each block, with the numbers of its shard and of itself, and with its wanted rows in runs that each lead to one partition.
@@ -199,13 +203,13 @@ impl<'a> Placement<'a> {
             let end = ids.partition_point(|&id| next_start.is_none_or(|start| id < start));
             send_maps.push(SendMap::new(
                 self.relay_of(partition),
-                (partition, Lane::Main),
+                (partition, self.tape),
                 first..end,
                 edges[partition.index()],
             ));
             first = end;
         }
-        send_maps.sort_by_key(|send_map| self.turn_of(send_map.relay));
+        send_maps.sort_by_key(|send_map| turn_of(self.mesh.rank(), send_map.relay));
         send_maps
     }
 }

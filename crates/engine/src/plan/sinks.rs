@@ -15,15 +15,24 @@ use parking_lot::Mutex;
 
 use super::lanes;
 use super::shard::{SinkDegrees, Sinks};
-use crate::dense::receive_map::ReceiveMaps;
+use crate::dense::lane::{Masks, mask_of};
+use crate::dense::receive_map::{Origin, ReceiveMaps};
 use crate::dense::stripe::Tile;
+use crate::frames::Tape;
 use crate::{Error, PageBuffer, PageKind, Pager, Plan, ReadAhead, Result, Shard, bits, frames, parallel_map};
 
 /// Dividing a plan takes about as long as two dense supersteps. It is done if it saves the work of this many.
 const LEAST_SAVED_SUPERSTEPS: f64 = 3.0;
 
-/// For some runs of mirrors, this has the member that sends them, their partition, and a bit for each that leads to a sink.
-type Replies = Vec<(Rank, PartitionId, Vec<u64>)>;
+/// For some runs of mirrors, this has their origin, their partition, and a bit for each that leads to a sink.
+type Replies = Vec<(Origin, PartitionId, Vec<u64>)>;
+
+/// What a member has found out about the sinks of its shards. Each list has an item for each shard.
+struct Found {
+    sinks: Vec<Vec<u64>>,
+    firsts: Vec<Option<u64>>,
+    to_senders: Vec<Replies>,
+}
 
 impl Plan {
     /// Gives sinks their own lane if that pays for a program that [lumps them](lockstep_program::Program::lumps_sinks_until)
@@ -33,6 +42,19 @@ impl Plan {
         if skipped as f64 <= LEAST_SAVED_SUPERSTEPS {
             return Ok(());
         }
+        let found = self.find_sinks()?;
+        match self.agree_to_divide(mesh, skipped, &found.to_senders, &found.firsts)? {
+            Some(any_sink) => self.divide(mesh, found, any_sink),
+            None => Ok(()),
+        }
+    }
+
+    /// Gives sinks their own lane whether or not that pays. All members call this together.
+    pub(super) fn set_sinks_apart_anyway(&mut self, mesh: &Mesh, any_sink: u64) -> Result<()> {
+        self.divide(mesh, self.find_sinks()?, any_sink)
+    }
+
+    fn find_sinks(&self) -> Result<Found> {
         let found = parallel_map(&self.shards, |buffer, shard| {
             let send_indices = shard.read_send_indices(buffer)?;
             let vertices = bits::such_that(send_indices, |send_index| send_index.degree == 0);
@@ -42,14 +64,19 @@ impl Plan {
         let first_of =
             |(shard, sinks): (&Shard, &Vec<u64>)| Some(shard.ids.get(bits::members(sinks).next()?));
         let firsts = Vec::from_iter(self.shards.iter().zip(&sinks).map(first_of));
-        let Some(any_sink) = self.agree_to_divide(mesh, skipped, &to_senders, &firsts)? else {
-            return Ok(());
-        };
+        Ok(Found { sinks, firsts, to_senders })
+    }
 
+    fn divide(
+        &mut self,
+        mesh: &Mesh,
+        Found { sinks, firsts, to_senders }: Found,
+        any_sink: u64,
+    ) -> Result<()> {
         let mut masks = exchange(mesh, to_senders)?;
         let to_row =
             parallel_map(self.relay_buffers.receive_maps(), |(), (partition, mirrors, receive_maps)| {
-                replies(partition, receive_maps, lanes::mask_of(&masks, partition, mirrors)?)
+                replies(partition, receive_maps, mask_of(&masks, (partition, Tape::Home), mirrors)?)
             })?;
         self.relay_buffers.divide(&masks, &self.pager)?;
         masks.extend(exchange(mesh, to_row)?);
@@ -115,10 +142,10 @@ fn replies(partition: PartitionId, receive_maps: &ReceiveMaps, sinks: &[u64]) ->
 }
 
 /// Runs one round, and returns the replies that this member has received.
-fn exchange(mesh: &Mesh, replies: Vec<Replies>) -> Result<lanes::Masks> {
+fn exchange(mesh: &Mesh, replies: Vec<Replies>) -> Result<Masks> {
     let (masks, mut by_member) = (Mutex::new(BTreeMap::new()), BTreeMap::<Rank, Vec<u8>>::new());
     for (to, partition, mask) in replies.into_iter().flatten() {
-        frames::put_sink_mask(by_member.entry(to).or_default(), partition, &mask);
+        frames::put_sink_mask(by_member.entry(to.rank).or_default(), (partition, to.tape), &mask);
     }
     let receive = |_, _, frame: Vec<u8>| {
         let mut input = &frame[..];

@@ -101,6 +101,7 @@ impl Plan {
             mirrors: 0,
             relay_buffers: Default::default(),
             shared_memory: Default::default(),
+            home: None,
             arrivals: 0,
             input_digest: self.digest_with_properties(),
             properties: Default::default(),

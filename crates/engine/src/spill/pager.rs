@@ -268,6 +268,11 @@ impl Pager {
         self.files.iter().map(|files| files.bytes.load(Relaxed)).sum()
     }
 
+    /// Returns how many reads of scratch have failed. Each one [spoils](Page::is_spoilt) all pages that were there.
+    pub(crate) fn failed_reads(&self) -> u64 {
+        self.failed_reads.load(Relaxed)
+    }
+
     /// Returns whether memory has been too short for any page of this `kind`.
     pub fn has_on_scratch(&self, kind: PageKind) -> bool {
         self.files[kind as usize].bytes.load(Relaxed) > 0

@@ -22,7 +22,7 @@ use crate::bits::Set;
 use crate::coding::Encoder;
 use crate::dense::receive_map::{Delivered, MessageBatches};
 use crate::dense::relay::{Key, Relay};
-use crate::frames::{self, BY_MIRROR, LANES, LENT, Lane, REQUESTS};
+use crate::frames::{self, BY_GUEST_MIRROR, BY_MIRROR, LANES, LENT, Lane, REQUESTS};
 use crate::in_edges::InEdgeMessages;
 use crate::plan::shard::Shard;
 use crate::spill::sorter::{Merge, Run, Sorter};
@@ -216,7 +216,7 @@ impl<'a, M: Datum> Arrivals<'a, M> {
         frame: Vec<u8>,
         forward: Forward,
     ) -> Result<()> {
-        if let Some(&(BY_MIRROR | LENT)) = frame.first() {
+        if let Some(&(BY_MIRROR | BY_GUEST_MIRROR | LENT)) = frame.first() {
             let borrow = |ticket: &[u8]| {
                 Delivered::all_lent(from, self.plan.shared_memory.borrow(from, ticket.try_into().ok()?)?)
             };

@@ -76,7 +76,7 @@ fn error_on(edges: &[Edge], peer: impl Fn(&Mesh) -> Result<()> + Sync) -> Option
 fn a_list_of_mirrors_must_have_as_many_ids_as_it_says() {
     let list = |named| {
         let mut frame = Vec::new();
-        frames::put_mirror_list(&mut frame, PartitionId(0), named, &[7, 8, 9]);
+        frames::put_mirror_list(&mut frame, (PartitionId(0), frames::Tape::Home), named, &[7, 8, 9]);
         frame
     };
     assert!(frames::take_mirror_list(&mut &list(3)[..]).is_some());
@@ -95,7 +95,7 @@ fn a_list_of_mirrors_must_have_as_many_ids_as_it_says() {
 fn mirrors_must_come_to_their_owner_or_its_relay() {
     let meshes = Mesh::on_loopback(2, Direct, Duration::from_secs(60)).unwrap();
     let mut frame = Vec::new();
-    frames::put_mirror_list(&mut frame, PartitionId(0), 1, &[7]);
+    frames::put_mirror_list(&mut frame, (PartitionId(0), frames::Tape::Home), 1, &[7]);
     let round = meshes[0].round(&|_, _, _| Result::<()>::Ok(()));
     round.send(Rank(1), 1, frame).unwrap();
     thread::scope(|scope| {

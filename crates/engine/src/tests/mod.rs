@@ -5,6 +5,7 @@ mod coding;
 mod components;
 mod contraction;
 mod finished;
+mod guests;
 mod in_edges;
 mod initial;
 mod large_counts;

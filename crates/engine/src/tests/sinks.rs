@@ -22,7 +22,7 @@ const CLUSTERS: [Cluster; 5] = [
 
 /// Every third of the first 2,000 vertices is a sink, so the last partitions have none. Vertex 10 has more edges to one than a
 /// byte can count. With hubs a snapshot holds the inboxes, and without them it does not.
-fn graphs() -> [Vec<Edge>; 2] {
+pub fn graphs() -> [Vec<Edge>; 2] {
     let mut edges = graph();
     edges.retain(|&(source, ..)| source >= 2000 || source % 3 != 0);
     let without_hubs = edges.iter().copied().filter(|(source, ..)| ![7, 8, 2500].contains(source)).collect();
@@ -31,7 +31,7 @@ fn graphs() -> [Vec<Edge>; 2] {
 }
 
 /// It is linear in exact arithmetic, and every value depends on every message to a sink. Options make it break its promise.
-struct Linear {
+pub struct Linear {
     /// In every third superstep of these, only some vertices send.
     updates: u64,
     ends_after: Option<u64>,

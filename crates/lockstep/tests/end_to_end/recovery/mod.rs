@@ -10,6 +10,7 @@ mod coordinator_faults;
 mod crashes;
 mod frequent;
 mod from_disk;
+mod guests;
 mod handover;
 mod handshakes;
 mod losses;

@@ -1,0 +1,361 @@
+//! Plans that are kept from one attempt to the next, while members are lost and guests come and go.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use lockstep_graph::{Alone, Chunk, Partition, Partitioning};
+use lockstep_net::Mesh;
+use lockstep_program::{Edges, Program, Weights};
+use lockstep_programs::{Checksum, PageRank};
+use lockstep_protocol::{Attempt, Compress, PartitionId, Rank};
+
+use super::cluster::{Edge, Outcome, bits};
+use super::coding::{ROUNDING, worst_error};
+use super::sinks::{Linear, graphs};
+use super::snapshot::Snapshot;
+use super::{Components, Erratic, program, scramble, serial};
+use crate::{
+    AnyProgram, Compression, KeptPlan, PagedPartition, Pager, Plan, PlanRoom, Result, Settings, Spill,
+    Succession, erase,
+};
+
+const PARTITIONS: u32 = 48;
+
+/// What a member has between attempts.
+struct Worker {
+    name: usize,
+    machine: usize,
+    pager: Arc<Pager>,
+    partitions: BTreeMap<PartitionId, Arc<PagedPartition>>,
+    kept: Option<KeptPlan>,
+}
+
+/// A job's workers, by rank, and all that they have computed.
+struct Job {
+    program: Arc<dyn AnyProgram>,
+    partitioning: Arc<Partitioning>,
+    /// Each partition is in its saved form.
+    graph: Vec<Vec<u8>>,
+    workers: Vec<Worker>,
+    /// The name of each partition's owner.
+    owners: Vec<usize>,
+    attempt: Attempt,
+    /// There are no more rows than machines, whatever this says.
+    most_rows: u32,
+    uncombined_share: usize,
+    outcome: Outcome,
+    scratch: tempfile::TempDir,
+}
+
+/// How the members of an attempt came by their plans.
+#[derive(Debug)]
+struct Planning {
+    were_kept: bool,
+    sent_bytes: u64,
+}
+
+impl Job {
+    /// There are four machines of three workers each.
+    fn new(program: Arc<dyn AnyProgram>, edges: &[Edge], page_bytes: u64) -> Job {
+        let (program_info, scratch) = (program.program_info(), tempfile::tempdir().unwrap());
+        let (sources, targets, weights) = edges.iter().copied().collect();
+        let mut chunk = Chunk { sources, targets, weights, vertices: Vec::new() };
+        chunk.weights.retain(|_| program_info.weights != Weights::Ignored);
+        if program_info.edges == Edges::Both {
+            chunk.add_reversed();
+        }
+        let partitioning = Alone::cut(&chunk, 1, PARTITIONS, program_info.allows_split_hubs());
+        let save = |partition: &Partition| {
+            let mut bytes = Vec::new();
+            partition.put(&mut bytes);
+            bytes
+        };
+        let worker = |name| {
+            let pager = Pager::new(scratch.path().into());
+            pager.allow(page_bytes).unwrap();
+            Worker { name, machine: name / 3, pager, partitions: BTreeMap::new(), kept: None }
+        };
+        Job {
+            program,
+            graph: Alone::build(&chunk, &partitioning).iter().map(save).collect(),
+            partitioning: Arc::new(partitioning),
+            workers: (0..12).map(worker).collect(),
+            owners: (0..PARTITIONS as usize).map(|partition| partition / 4).collect(),
+            attempt: Attempt(0),
+            most_rows: u32::MAX,
+            uncombined_share: 1,
+            outcome: Outcome::default(),
+            scratch,
+        }
+    }
+
+    /// The last ranks fill the vacant ones, and the `seed` chooses who adopts each lost partition.
+    fn lose(&mut self, is_lost: impl Fn(&Worker) -> bool, seed: u64) {
+        for rank in (0..self.workers.len()).rev() {
+            if is_lost(&self.workers[rank]) {
+                self.workers.swap_remove(rank);
+            }
+        }
+        for (nth, owner) in (seed..).zip(&mut self.owners) {
+            if self.workers.iter().all(|worker| worker.name != *owner) {
+                *owner = self.workers[scramble(nth) as usize % self.workers.len()].name;
+            }
+        }
+    }
+
+    /// Gives every guest to a worker that the `seed` chooses, as a move would.
+    fn move_guests(&mut self, seed: u64) {
+        for (partition, owner) in self.owners.iter_mut().enumerate().filter(|(nth, owner)| **owner != nth / 4)
+        {
+            *owner = self.workers[scramble(seed + partition as u64) as usize % self.workers.len()].name;
+        }
+    }
+
+    /// Runs an attempt from the last snapshot, for so many `supersteps` or to the end.
+    fn run(&mut self, supersteps: u64) -> Planning {
+        let mut numbers = BTreeMap::new();
+        let number = |worker: &Worker| {
+            let next = numbers.len() as u32;
+            *numbers.entry(worker.machine).or_insert(next)
+        };
+        let machines: Arc<[u32]> = self.workers.iter().map(number).collect();
+        let rows = self.most_rows.min(numbers.len() as u32);
+        self.attempt.0 += 1;
+        let meshes = Mesh::on_loopback_as(machines, rows, self.attempt, Duration::from_secs(60)).unwrap();
+        let mut workers = std::mem::take(&mut self.workers);
+        let rank_of = |name: &usize| Rank(workers.iter().position(|it| it.name == *name).unwrap() as u32);
+        let owners = Vec::from_iter(self.owners.iter().map(rank_of));
+        let run = |worker: &mut Worker, mesh: &Mesh| {
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(1 + worker.name % 2).build().unwrap();
+            let result = pool.install(|| self.run_member(worker, mesh, &owners, supersteps));
+            result.inspect_err(|_| meshes.iter().for_each(Mesh::abandon))
+        };
+        let results: Vec<_> = thread::scope(|scope| {
+            let members = workers.iter_mut().zip(&meshes);
+            let threads =
+                Vec::from_iter(members.map(|(worker, mesh)| scope.spawn(move || run(worker, mesh))));
+            threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+        });
+        let errors = Vec::from_iter(results.iter().filter_map(|result| result.as_ref().err()));
+        assert!(errors.is_empty(), "{errors:?}");
+        (self.workers, self.outcome) = (workers, Outcome::default());
+        let mut all = Planning { were_kept: true, sent_bytes: 0 };
+        for (outcome, planning) in results.into_iter().flatten() {
+            self.outcome.values.extend(outcome.values);
+            self.outcome.snapshots.extend(outcome.snapshots);
+            self.outcome.totals = outcome.totals;
+            all.were_kept &= planning.were_kept;
+            all.sent_bytes += planning.sent_bytes;
+        }
+        all
+    }
+
+    fn plan(&self, worker: &mut Worker, mesh: &Mesh, owners: &[Rank]) -> Result<(Plan, Planning)> {
+        worker.partitions.retain(|id, _| owners[id.index()] == mesh.rank());
+        for id in (0..PARTITIONS).map(PartitionId).filter(|id| owners[id.index()] == mesh.rank()) {
+            let page = || {
+                PagedPartition::new(
+                    Partition::take(&mut &self.graph[id.index()][..]).unwrap(),
+                    &self.partitioning,
+                    &worker.pager,
+                )
+            };
+            worker.partitions.entry(id).or_insert_with(|| Arc::new(page().unwrap()));
+        }
+        let (own, partitioning) = (Vec::from_iter(worker.partitions.clone()), self.partitioning.clone());
+        let room = PlanRoom { pager: worker.pager.clone(), working_bytes: 1 << 30, wave_rows: 400 };
+        let kept = worker.kept.take().filter(|kept| kept.fits(&own));
+        let succession = Succession::gather(mesh, kept.as_ref(), owners, self.uncombined_share)?;
+        let were_kept = succession.is_some();
+        let mut plan = match kept.zip(succession) {
+            Some((kept, succession)) => kept.adopt(mesh, succession, partitioning, own, &room)?,
+            None => {
+                let mut plan = Plan::agree_to_last(mesh, partitioning, owners.to_vec(), own, &room)?;
+                // A program that lumps its sinks has no weights, so a divided tape keeps none.
+                let may_lump = self.program.program_info().weights == Weights::Ignored;
+                plan.set_sinks_apart(mesh, if may_lump { u64::MAX } else { 0 }).map(|()| plan)?
+            }
+        };
+        let planning = Planning { were_kept, sent_bytes: mesh.sent_bytes() };
+        plan.share_memory_from(mesh, 8, usize::MAX, 0).map(|_| (plan, planning))
+    }
+
+    fn run_member(
+        &self,
+        worker: &mut Worker,
+        mesh: &Mesh,
+        owners: &[Rank],
+        supersteps: u64,
+    ) -> Result<(Outcome, Planning)> {
+        let (plan, planning) = self.plan(worker, mesh, owners)?;
+        let (plan, spill) = (Arc::new(plan), Arc::new(Spill::new(self.scratch.path().into())));
+        spill.allow(1 << 30);
+        let settings = Settings {
+            settle: false,
+            combine: true,
+            // The links within a machine are coded in every second attempt, and use shared memory in the others.
+            compression: if self.attempt.0.is_multiple_of(2) {
+                ROUNDING
+            } else {
+                Compression { when: Compress::Auto, ..ROUNDING }
+            },
+            has_memory_for_index: true,
+            spill,
+            initial: Default::default(),
+            links: Default::default(),
+            loader: None,
+        };
+        let (mut computation, snapshots) =
+            (self.program.clone().start(plan.clone(), settings)?, &self.outcome.snapshots);
+        if let Some(any) = snapshots.first() {
+            computation.restore(&any.header, &|partition, take| {
+                snapshots.iter().find(|it| it.pieces.contains_key(&partition)).unwrap().read(partition, take)
+            })?;
+        }
+        let last = computation.position().superstep.saturating_add(supersteps);
+        while !computation.position().finished && computation.position().superstep < last {
+            computation.step(mesh, &|| false)?;
+        }
+        let snapshots = vec![Snapshot::of(&mut *computation, mesh)?];
+        let values = plan.shards.iter().enumerate().flat_map(|(index, shard)| {
+            shard.ids.iter().zip(bits(computation.results(index, 0..shard.ids.len()).columns.remove(0).1))
+        });
+        let outcome = Outcome {
+            values: values.collect(),
+            snapshots,
+            totals: computation.position().totals,
+            ..Outcome::default()
+        };
+        drop(computation);
+        worker.kept = Arc::into_inner(plan).expect("the computation has let go of it").keep();
+        Ok((outcome, planning))
+    }
+}
+
+/// Runs a job to its end through five changes that the `seed` chooses. All plans must be kept.
+fn run_with_changes(program: Arc<dyn AnyProgram>, edges: &[Edge], seed: u64) -> Outcome {
+    let mut job = Job::new(program, edges, [u64::MAX, 400_000][seed as usize / 6 % 2]);
+    job.most_rows = [u32::MAX, 2, 1][seed as usize % 3];
+    job.run(2);
+    for change in 0..5 {
+        let draw = scramble(seed * 100 + change);
+        let (Worker { name, machine, .. }, workers) =
+            (&job.workers[draw as usize % job.workers.len()], job.workers.len());
+        let (name, machine) = (*name, *machine);
+        match (draw >> 8) % 5 {
+            0 | 1 if workers > 6 => job.lose(|worker| worker.machine == machine, draw),
+            0..=2 => job.lose(|worker| worker.name == name, draw),
+            3 => job.move_guests(draw),
+            _ => job.workers.rotate_left(1),
+        }
+        job.uncombined_share = if (draw >> 16).is_multiple_of(3) { PARTITIONS as usize } else { 1 };
+        // An attempt without a superstep is one that a second loss has cut short.
+        let supersteps = if change == 4 { u64::MAX } else { (draw >> 24) % 3 };
+        assert!(job.run(supersteps).were_kept, "seed {seed}, change {change}");
+    }
+    job.outcome
+}
+
+fn assert_exact_through_changes<P: Program>(options: &[(&str, &str)], seeds: std::ops::Range<u64>) {
+    for (edges, parity) in graphs().iter().zip(0..) {
+        let (values, messages) = serial::run(program::<P>(options), edges);
+        for seed in seeds.clone().filter(|seed| seed % 2 == parity) {
+            let outcome = run_with_changes(erase(program::<P>(options)), edges, seed);
+            assert!(outcome.values == values, "seed {seed}");
+            assert_eq!(outcome.totals.messages_received, messages, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn checksums_are_exact_through_losses_and_moves() {
+    assert_exact_through_changes::<Checksum>(&[("iterations", "12")], 0..12);
+}
+
+#[test]
+fn lumped_sinks_are_exact_through_losses_and_moves() {
+    assert_exact_through_changes::<Linear>(&[("updates", "12")], 12..24);
+}
+
+#[test]
+fn sparse_and_addressed_messages_are_exact_through_losses_and_moves() {
+    assert_exact_through_changes::<Erratic>(&[], 24..30);
+    assert_exact_through_changes::<Components>(&[], 30..32);
+}
+
+#[test]
+fn pagerank_stays_within_its_error_through_losses_and_moves() {
+    let ([edges, _], new) = (graphs(), || program::<PageRank>(&[("iterations", "20")]));
+    let (exact, _) = serial::run(new(), &edges);
+    for seed in 32..38 {
+        let error = worst_error(&run_with_changes(erase(new()), &edges, seed), exact.clone());
+        assert!(error <= 5e-10, "seed {seed}: {error:e}");
+    }
+}
+
+fn checksum_job() -> Job {
+    Job::new(erase(program::<Checksum>(&[("iterations", "12")])), &graphs()[1], u64::MAX)
+}
+
+#[test]
+fn only_the_lists_of_runs_that_have_changed_are_sent_again() {
+    let ids = 20_000;
+    let edges = Vec::from_iter((0..300_000).map(|edge| (scramble(edge) % ids, scramble(!edge) % ids, 1.0)));
+    let mut job = Job::new(erase(program::<Checksum>(&[])), &edges, u64::MAX);
+    let afresh = job.run(1).sent_bytes;
+    let without_a_loss = job.run(1).sent_bytes;
+    job.lose(|worker| worker.machine == 1, 0);
+    let with_guests = job.run(1).sent_bytes;
+    assert!(
+        without_a_loss < afresh / 10 && with_guests < afresh * 4 / 5,
+        "{afresh}, {without_a_loss}, {with_guests}"
+    );
+}
+
+#[test]
+fn a_kept_plan_without_guests_gives_the_bits_of_a_fresh_one() {
+    let run = |keeps: bool| {
+        let mut job = Job::new(erase(program::<PageRank>(&[])), &graphs()[0], u64::MAX);
+        job.run(3);
+        job.workers.iter_mut().for_each(|worker| drop(worker.kept.take_if(|_| !keeps)));
+        assert_eq!(job.run(u64::MAX).were_kept, keeps);
+        job.outcome.values
+    };
+    assert!(run(true) == run(false));
+}
+
+#[test]
+fn all_plan_afresh_if_one_has_no_plan_or_an_older_one_or_has_other_partitions() {
+    let changes: [fn(&mut Job); 4] = [
+        |job| job.workers[5].kept = None,
+        |job| drop(job.workers[5].partitions.pop_first()),
+        |job| job.owners.swap(0, 47),
+        |job| {
+            let zombie = job.workers.remove(11);
+            job.lose(|_| false, 0);
+            assert!(job.run(1).were_kept);
+            job.owners[44..].fill(zombie.name);
+            job.workers.push(zombie);
+        },
+    ];
+    let (values, _) = serial::run(program::<Checksum>(&[("iterations", "12")]), &graphs()[1]);
+    for change in changes {
+        let mut job = checksum_job();
+        job.run(2);
+        change(&mut job);
+        assert!(!job.run(2).were_kept && job.run(u64::MAX).were_kept && job.outcome.values == values);
+    }
+}
+
+#[test]
+fn a_kept_plan_counts_towards_the_allowance_until_it_is_dropped() {
+    let mut job = checksum_job();
+    job.run(2);
+    let Worker { pager, partitions, kept, .. } = job.workers.remove(0);
+    drop(partitions);
+    assert!(pager.held_bytes() > 0);
+    drop(kept);
+    assert_eq!(pager.held_bytes(), 0);
+}
