@@ -20,6 +20,8 @@ pub(super) struct Candidate {
     pub copies: Vec<PartitionId>,
     /// The most partitions that fit its memory and scratch space; at least 1.
     pub capacity: u32,
+    /// So many members of lower ranks are on its machine.
+    pub seat: u32,
 }
 
 /// A job's footprint is that on one thread, since workers differ in their threads. This gives what the others take.
@@ -64,7 +66,8 @@ pub(super) fn are_enough(start: &Start, capacities: impl Iterator<Item = u32> + 
 /// Gives each partition's owner. The candidates must have room, and be no more than the partitions.
 ///
 /// Those that nobody keeps are assigned to the least loaded: to one that has a copy if possible, and otherwise in contiguous
-/// runs. Candidates give partitions up only for want of memory, or to newcomers.
+/// runs. Among equals the machines take turns, so that all their links share the reading of what was lost.
+/// Candidates give partitions up only for want of memory, or to newcomers.
 pub(super) fn assign(partitions: u32, candidates: &[Candidate]) -> Vec<Rank> {
     let quotas = quotas(partitions, candidates);
     let mut owners = vec![None; partitions as usize];
@@ -121,7 +124,9 @@ fn quotas(partitions: u32, candidates: &[Candidate]) -> Vec<u32> {
     let with_room = (0..candidates.len()).filter(|&index| quotas[index] < candidates[index].capacity);
     let queue_position = |index: usize, quota: u32| {
         let lacks_a_copy = quota as usize >= candidates[index].held.len() + candidates[index].copies.len();
-        Reverse((quota, lacks_a_copy, index))
+        // With newcomers the first ranks come first, as `restore_first_layout` expects.
+        let seat = if has_newcomers { 0 } else { candidates[index].seat };
+        Reverse((quota, lacks_a_copy, seat, index))
     };
     let mut least_loaded: BinaryHeap<_> =
         with_room.map(|index| queue_position(index, quotas[index])).collect();
@@ -142,7 +147,8 @@ mod tests {
     #[test]
     fn lost_partitions_go_to_their_holders_as_far_as_balance_and_memory_allow() {
         let ids = |ids: &[u32]| ids.iter().copied().map(PartitionId).collect();
-        let member = |held, copies, capacity| Candidate { held: ids(held), copies: ids(copies), capacity };
+        let member =
+            |held, copies, capacity| Candidate { held: ids(held), copies: ids(copies), capacity, seat: 0 };
         let mut members =
             [member(&[0], &[], 9), member(&[1], &[5], 9), member(&[2], &[4], 9), member(&[3], &[], 9)];
         assert_eq!(assign(6, &members)[4..], [Rank(2), Rank(1)]);
@@ -153,8 +159,21 @@ mod tests {
     }
 
     #[test]
+    fn a_lost_machines_partitions_are_spread_over_all_others() {
+        // Five machines of four members are left, and each member holds two partitions.
+        let member = |rank: u32| Candidate {
+            held: vec![PartitionId(2 * rank), PartitionId(2 * rank + 1)],
+            copies: Vec::new(),
+            capacity: 9,
+            seat: rank % 4,
+        };
+        let owners = assign(48, &Vec::from_iter((0..20).map(member)));
+        assert_eq!(owners[40..], [0, 1, 4, 5, 8, 9, 12, 16].map(Rank));
+    }
+
+    #[test]
     fn members_return_to_their_first_runs_even_if_the_partitions_do_not_divide() {
-        let newcomer = Candidate { held: Vec::new(), copies: Vec::new(), capacity: u32::MAX };
+        let newcomer = Candidate { held: Vec::new(), copies: Vec::new(), capacity: u32::MAX, seat: 0 };
         for partitions in 4..40 {
             let first = assign(partitions, &vec![newcomer.clone(); 4]);
             let survivor = |rank| {

@@ -88,7 +88,7 @@ pub(super) fn assemble<'a>(
                 && worker.scratch_bytes >= old.worker.scratch_bytes
         });
         let proven = if is_proven { held.len() as u32 } else { 0 };
-        Candidate { held, copies: Vec::new(), capacity: capacity(worker).max(proven) }
+        Candidate { held, copies: Vec::new(), capacity: capacity(worker).max(proven), seat: 0 }
     };
     spares.retain(|spare| spare.build == start.build && is_eligible(spare));
     let mut namesakes: BTreeMap<&str, &WorkerInfo> =
@@ -248,7 +248,13 @@ pub(super) fn assignment(
     worker_set: &WorkerSet,
     member: impl Fn(&WorkerInfo) -> MemberRecord,
 ) -> Assignment {
-    let (members, candidates): (_, Vec<_>) =
-        worker_set.iter().map(|(worker, candidate)| (member(worker), candidate.clone())).unzip();
+    let mut seats = BTreeMap::<&str, u32>::new();
+    let (members, candidates): (_, Vec<_>) = worker_set
+        .iter()
+        .map(|(worker, candidate)| {
+            let taken = seats.entry(&worker.machine).or_default();
+            (member(worker), Candidate { seat: std::mem::replace(taken, *taken + 1), ..candidate.clone() })
+        })
+        .unzip();
     Assignment { members, owners: partitions::assign(start.partitions, &candidates).into() }
 }
