@@ -221,6 +221,9 @@ impl Executor {
         self.loader.links = Links::default();
         self.budget.begin_attempt();
         assignment.link()?;
+        if let (Rank(0), links @ 1..) = (rank, assignment.mesh.inherited_links()) {
+            tracing::info!(links, "this worker has kept connections to its peers");
+        }
         if let Some(note) = self.note.take().filter(|_| assignment.mesh.rank() == Rank(0)) {
             tracing::warn!("{note}");
         }

@@ -37,7 +37,9 @@ pub(crate) fn dial_all(mesh: &Shared) {
     let dial_some = || {
         while let Some((peer, pause)) = next() {
             let index = mesh.index_of(peer).expect("it is a neighbour");
-            if dial(mesh, index, timeout).is_err() {
+            let is_inheriting = mesh.neighbours[index].is_inheriting.load(Ordering::Acquire);
+            let is_linked = mesh.summary(index).is_linked.load(Ordering::Relaxed);
+            if !is_linked && (is_inheriting || dial(mesh, index, timeout).is_err()) {
                 // However many peers are not there yet, each has a turn about ten times in a timeout.
                 let turns = 1 + queue.lock().len() / FIRST_DIALLERS;
                 thread::sleep(pause.min(timeout / 10 / turns as u32));
@@ -96,7 +98,7 @@ pub(crate) fn ask_to_wait(mesh: &Shared) {
     }
 }
 
-fn hello(mesh: &Shared, to: Rank, number: u64) -> PeerHello {
+pub(crate) fn hello(mesh: &Shared, to: Rank, number: u64) -> PeerHello {
     let options = &mesh.options;
     PeerHello {
         job: options.job,

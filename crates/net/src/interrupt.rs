@@ -40,6 +40,6 @@ impl Interrupt {
 }
 
 /// A signal or a passing lack of memory only ends the wait early, which every caller allows for.
-fn poll_for(sockets: &mut [PollFd], timeout: Duration) {
+pub(crate) fn poll_for(sockets: &mut [PollFd], timeout: Duration) {
     let _woken_early = poll(sockets, Timespec::try_from(timeout).ok().as_ref());
 }

@@ -6,13 +6,14 @@
 //!
 //! A [`Link`] carries the frames between two members. It survives the loss of its connection, which is dialled
 //! again within the attempt, and it sends only what the receiver has granted room for. Within a machine, a large
-//! payload can lie in [`SharedMemory`] instead.
+//! payload can lie in [`SharedMemory`] instead. A connection outlives its attempt, and [serves the next](Mesh::start_after).
 
 mod barrier;
 mod connect;
 mod cost;
 mod fair_share;
 mod frame;
+mod inheritance;
 mod interrupt;
 mod link;
 mod loopback;

@@ -19,20 +19,32 @@ use serde::de::DeserializeOwned;
 use crate::mesh_state::{MeshOptions, Neighbour, Shared};
 use crate::receive::{Receive, RelayingReceive};
 use crate::transport::{LEAST_BUFFER_BYTES, Peer, Summary, Transport};
-use crate::{Error, Interrupt, Round, Routes, Timers, connect, fair_share};
+use crate::{Error, Interrupt, Round, Routes, Timers, connect, fair_share, inheritance};
 
 const MOST_BUFFER_BYTES: u64 = 32 << 20;
 
-/// Dropping it abandons the attempt, and closes the links.
+/// Dropping it abandons the attempt, and closes the connections that no later mesh has taken.
 pub struct Mesh(pub(crate) Arc<Shared>);
 
 impl Mesh {
     /// Starts to connect, in the background.
     pub fn start(options: MeshOptions) -> io::Result<Mesh> {
+        Mesh::start_after(options, None)
+    }
+
+    /// As [`Self::start`], but abandons the mesh of an `earlier` attempt, and takes over its connections to those who are still neighbours.
+    pub fn start_after(options: MeshOptions, earlier: Option<&Mesh>) -> io::Result<Mesh> {
+        earlier.inspect(|earlier| earlier.abandon());
         let (routes, own) = (Routes::new(options.machines.clone(), options.rows), options.rank);
         let neighbour = |rank| {
             let hop = routes.hop(own, rank).expect("neighbours have a link");
-            Neighbour { rank, hop, is_awaited: AtomicBool::new(false), awaited_micros: AtomicU64::new(0) }
+            Neighbour {
+                rank,
+                hop,
+                is_awaited: false.into(),
+                awaited_micros: 0.into(),
+                is_inheriting: false.into(),
+            }
         };
         let peer = |rank| Peer::new(own, rank, !routes.share_a_machine(own, rank));
         let interrupt = Arc::new(Interrupt::new()?);
@@ -47,6 +59,7 @@ impl Mesh {
             routes,
             transport,
             redials: AtomicUsize::new(0),
+            inherited: AtomicUsize::new(0),
             background: OnceLock::new(),
             is_background_idle: AtomicBool::new(false),
             identity: Mutex::new(options.identity.clone()),
@@ -58,9 +71,15 @@ impl Mesh {
             sent_bytes: AtomicU64::new(0),
             waiting_since: Mutex::new(None),
         }));
-        let dial = if mesh.0.options.is_ready { connect::dial_all } else { connect::ask_to_wait };
-        let (dialler, keeper) = (mesh.0.clone(), mesh.0.clone());
-        thread::Builder::new().name("dial".into()).spawn(move || dial(&dialler))?;
+        let (dialler, keeper, earlier) = (mesh.0.clone(), mesh.0.clone(), earlier.map(|it| it.0.clone()));
+        let dial = move || {
+            if !dialler.options.is_ready {
+                return connect::ask_to_wait(&dialler);
+            }
+            earlier.into_iter().for_each(|earlier| inheritance::start(&dialler, &earlier));
+            connect::dial_all(&dialler)
+        };
+        thread::Builder::new().name("dial".into()).spawn(dial)?;
         let background =
             thread::Builder::new().name("links".into()).spawn(move || keeper.run_in_background())?;
         mesh.0.background.get_or_init(|| background.thread().clone());
@@ -113,6 +132,11 @@ impl Mesh {
     /// The neighbours that this member has no link to yet.
     pub fn unlinked(&self) -> impl Iterator<Item = Rank> {
         self.0.unlinked()
+    }
+
+    /// Returns how many links have needed no handshake, since they began on a connection of an earlier attempt.
+    pub fn inherited_links(&self) -> usize {
+        self.0.inherited.load(Ordering::Relaxed)
     }
 
     pub fn rank(&self) -> Rank {

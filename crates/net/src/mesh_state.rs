@@ -45,6 +45,8 @@ pub(crate) struct Shared {
     pub transport: Transport,
     /// How many threads are dialling to replace a connection.
     pub redials: AtomicUsize,
+    /// So many links have begun on a connection of an earlier attempt.
+    pub inherited: AtomicUsize,
     pub(crate) background: OnceLock<Thread>,
     /// Whether the background thread is in a pause that is too long for bulk data.
     pub(crate) is_background_idle: AtomicBool,
@@ -64,4 +66,6 @@ pub(crate) struct Neighbour {
     pub is_awaited: AtomicBool,
     /// See [`lockstep_protocol::LinkUse::awaited`].
     pub awaited_micros: AtomicU64,
+    /// Whether its connection of the last attempt is expected to serve, so that there is no need to dial yet.
+    pub is_inheriting: AtomicBool,
 }

@@ -238,9 +238,7 @@ impl ControlChannel {
         if !state.member.handle_begin(plan.clone(), rank) {
             return;
         }
-        if let Some(older) = state.current.take() {
-            older.mesh.abandon();
-        }
+        let older = state.current.take();
         state.activity = Some((Activity::Link, Instant::now()));
         let options = MeshOptions {
             job: job.key,
@@ -255,7 +253,7 @@ impl ControlChannel {
             replaces_connections: job.spec.checkup.is_none(),
             is_ready: state.is_successor || binary_of(job).is_none(),
         };
-        match Mesh::start(options) {
+        match Mesh::start_after(options, older.as_ref().map(|older| &*older.mesh)) {
             Ok(mesh) => state.current = Some(Peers::new(plan, mesh)),
             Err(error) => {
                 let failure = FailureReason::Unfit(format!("cannot make links: {error}"));

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 
-use super::segment::{SEGMENT_HEADER_BYTES, Segment};
+use super::segment::{SEGMENT_HEADER_BYTES, Segment, is_farewell};
 use super::wire::{Wire, unless_blocked};
 use crate::frame::{Frame, HEADER_BYTES, Header};
 
@@ -55,6 +55,12 @@ impl Incoming {
         self.connection = Cursor::default();
     }
 
+    /// Forgets the connection. Returns what has been read of it and not used, and how many bytes its present segment has left.
+    pub fn leave_connection(&mut self) -> (Vec<u8>, usize) {
+        let Cursor { mut ahead, used_bytes, left, .. } = std::mem::take(&mut self.connection);
+        (ahead.split_off(used_bytes), left)
+    }
+
     pub fn has_frame(&self) -> bool {
         !self.frames.is_empty()
     }
@@ -76,6 +82,15 @@ impl Incoming {
         let cursor = &mut self.connection;
         let ahead = &cursor.ahead[cursor.used_bytes..];
         if let Some(header) = ahead.first_chunk().filter(|_| cursor.left == 0) {
+            if is_farewell(header) {
+                // The peer has turned to another attempt, and says no more until this end has too. It may hang up, though.
+                return match unless_blocked(wire.read_onto(&mut Vec::new(), 1))? {
+                    None => Ok(Reading::Nothing),
+                    Some(_) => {
+                        Err(io::Error::new(ErrorKind::InvalidData, "the peer went on after its farewell"))
+                    }
+                };
+            }
             let segment = Segment::decode(header);
             if segment.offset > self.received {
                 return Err(io::Error::new(ErrorKind::InvalidData, "the peer left out some of its bytes"));

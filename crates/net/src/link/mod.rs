@@ -13,6 +13,7 @@
 
 mod credit;
 mod dialler;
+mod handover;
 mod incoming;
 mod outgoing;
 mod segment;
@@ -31,6 +32,7 @@ use lockstep_protocol::Transit;
 
 pub use self::credit::{Budget, Demand};
 pub use self::dialler::Dialler;
+pub(crate) use self::handover::{Handover, Tokens};
 use self::incoming::{Incoming, Reading};
 use self::outgoing::Outgoing;
 use self::segment::Segment;
@@ -77,7 +79,7 @@ impl Timers {
     }
 
     /// This applies instead of [`Timers::stall_timeout`] when nothing shows that the path is to blame.
-    fn long_stall_timeout(self) -> Duration {
+    pub(crate) fn long_stall_timeout(self) -> Duration {
         self.failure_timeout / 4
     }
 }
@@ -182,6 +184,11 @@ impl Link {
         (self.told, self.unanswered_since) = (None, None);
         self.useless_connections.get_or_insert((0, now)).0 += 1;
         self.update_timers(now);
+    }
+
+    /// Gives the connection up to a link of a later attempt. This link must not read or write it again.
+    pub(crate) fn hand_over(&mut self, tokens: Tokens) -> Handover {
+        Handover::new(self.outgoing.leave_connection(), self.incoming.leave_connection(), tokens)
     }
 
     pub fn push(&mut self, now: Duration, header: Header, path: Path, payload: Arc<Vec<u8>>) {

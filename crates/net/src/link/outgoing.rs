@@ -92,20 +92,31 @@ impl Outgoing {
         self.body_left = segment.length as usize;
     }
 
-    /// Writes more of the present segment. Returns whether the connection took anything.
-    pub fn write(&mut self, wire: &mut impl Wire) -> io::Result<bool> {
+    /// Forgets the connection. Returns what that has yet to take of the present segment.
+    pub fn leave_connection(&mut self) -> Vec<u8> {
+        let rest = Vec::from_iter(self.rest_of_segment(usize::MAX)).concat();
+        self.rewind();
+        rest
+    }
+
+    /// Returns what the connection has yet to take of the present segment, as far as that lies in so many frames.
+    fn rest_of_segment(&self, most_frames: usize) -> impl Iterator<Item = &[u8]> {
         let first = self.frames.partition_point(|frame| frame.end() <= self.sent);
         let mut skip = self.frames.get(first).map_or(0, |frame| self.sent - frame.start) as usize;
         let mut left = self.body_left;
-        let frames = self.frames.range(first..).take(MOST_FRAMES_IN_A_WRITE);
-        let body = frames.flat_map(|frame| [&frame.header[..], &frame.payload[..]]).map_while(|part| {
+        let frames = self.frames.range(first..).take(most_frames);
+        let body = frames.flat_map(|frame| [&frame.header[..], &frame.payload[..]]).map_while(move |part| {
             let skipped = skip.min(part.len());
             let length = left.checked_sub(1).map(|_| left.min(part.len() - skipped))?;
             (skip, left) = (skip - skipped, left - length);
             Some(&part[skipped..][..length])
         });
-        let parts = [&self.header_left[..]].into_iter().chain(body).filter(|part| !part.is_empty());
-        let slices: Vec<IoSlice> = parts.map(IoSlice::new).collect();
+        [&self.header_left[..]].into_iter().chain(body).filter(|part| !part.is_empty())
+    }
+
+    /// Writes more of the present segment. Returns whether the connection took anything.
+    pub fn write(&mut self, wire: &mut impl Wire) -> io::Result<bool> {
+        let slices: Vec<IoSlice> = self.rest_of_segment(MOST_FRAMES_IN_A_WRITE).map(IoSlice::new).collect();
         let Some(written) = unless_blocked(wire.write_vectored(&slices))? else { return Ok(false) };
 
         let of_body = written - self.header_left.drain(..written.min(self.header_left.len())).len();

@@ -23,6 +23,20 @@ pub(super) struct Segment {
 
 pub(super) const SEGMENT_HEADER_BYTES: usize = 45;
 
+/// The byte that says whether a header is a ping has this value in a [farewell](super::Handover).
+const FAREWELL: u8 = 2;
+
+/// Returns the header that ends a link's use of a connection, and names the link that is to follow by its `token`.
+pub(super) fn farewell(token: u64) -> [u8; SEGMENT_HEADER_BYTES] {
+    let mut bytes = Segment { offset: token, ..Segment::default() }.encode();
+    bytes[36] = FAREWELL;
+    bytes
+}
+
+pub(super) fn is_farewell(header: &[u8; SEGMENT_HEADER_BYTES]) -> bool {
+    header[36] == FAREWELL
+}
+
 impl Segment {
     pub fn encode(self) -> [u8; SEGMENT_HEADER_BYTES] {
         let mut bytes = [self.is_ping.into(); SEGMENT_HEADER_BYTES];

@@ -382,3 +382,50 @@ fn a_stalled_path_counts_as_time_in_transit_but_the_pauses_of_a_member_add_no_mo
     assert_eq!(transit_through_silences(silence, Some(0)), [Duration::ZERO, silence]);
     assert_eq!(transit_through_silences(silence, Some(1)), [silence, Duration::ZERO]);
 }
+
+/// Both ends are in the midst of their frames, and one turns to the next attempt while the other goes on for a while.
+#[test]
+fn a_connection_passes_to_the_next_links_wherever_the_old_ones_stop() {
+    for seed in 0..500 {
+        let (mut random, mut links, mut ends) = (Rng::with_seed(seed), [link(), link()], connection());
+        let (mut handovers, mut are_new, mut taken) = ([None, None], [false; 2], [Vec::new(), Vec::new()]);
+        for link in &mut links {
+            (0..20)
+                .for_each(|_| link.push(Duration::ZERO, HEADER, PATH, vec![2; random.usize(..3000)].into()));
+        }
+        let stops = [random.usize(..60), random.usize(..60)];
+        for (turn, side) in (0..2000).map(|turn| (turn, turn % 2)) {
+            let (link, end) = (&mut links[side], &mut ends[side]);
+            end.allowance = random.usize(..700);
+            if turn / 2 == stops[side] {
+                handovers[side] = Some(link.hand_over(Tokens { own: side as u64, peers: 1 - side as u64 }));
+            }
+            if handovers[side].take_if(|handover| handover.advance(end).unwrap()).is_some() {
+                (*link, are_new[side]) = (self::link(), true);
+                link.push(Duration::ZERO, HEADER, PATH, vec![9; 100].into());
+            }
+            if handovers[side].is_none() {
+                link.read(Duration::ZERO, end).unwrap();
+                end.allowance = random.usize(..700);
+                link.write(Duration::ZERO, end).unwrap();
+                for Frame { payload, .. } in std::iter::from_fn(|| link.take(Duration::ZERO)) {
+                    assert!(
+                        payload.iter().all(|&byte| byte == if are_new[side] { 9 } else { 2 }),
+                        "seed {seed}"
+                    );
+                    taken[side].extend(are_new[side].then_some(payload.len()));
+                }
+            }
+        }
+        assert_eq!(taken, [[100], [100]], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_farewell_for_another_attempt_spoils_the_connection() {
+    let mut ends = connection();
+    let mut handovers = [(1, 2), (3, 1)].map(|(own, peers)| link().hand_over(Tokens { own, peers }));
+    assert!(!handovers[0].advance(&mut ends[0]).unwrap());
+    assert!(handovers[1].advance(&mut ends[1]).unwrap());
+    assert!(handovers[0].advance(&mut ends[0]).is_err());
+}

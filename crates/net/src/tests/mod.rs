@@ -1,3 +1,4 @@
+mod inheritance;
 mod overload;
 mod replacement;
 

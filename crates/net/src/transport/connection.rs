@@ -19,11 +19,13 @@ use crate::link::{Pulse, Wire};
 const RECORD_HEADER_BYTES: usize = 12;
 pub(super) const MOST_RECORD_BYTES: usize = 64 << 10;
 
-pub(super) struct Connection {
+pub(crate) struct Connection {
     stream: Stream,
     records: Option<Box<Records>>,
     /// How many packets had arrived out of order when the pulse was last taken.
     unordered_packets: u32,
+    /// These were sent for the links of earlier attempts.
+    earlier_packets: Packets,
 }
 
 #[derive(Default)]
@@ -41,7 +43,8 @@ impl Connection {
     pub fn new(stream: Stream, buffer_bytes: usize) -> io::Result<Connection> {
         stream.socket().set_nonblocking(true)?;
         let records = stream.is_unprotected().then(Box::default);
-        let mut connection = Connection { stream, records, unordered_packets: 0 };
+        let mut connection =
+            Connection { stream, records, unordered_packets: 0, earlier_packets: Packets::default() };
         connection.resize_buffers(buffer_bytes);
         Ok(connection)
     }
@@ -80,11 +83,17 @@ impl Connection {
         })
     }
 
+    /// Lets [`Self::packets`] count from now on.
+    pub fn forget_packets(&mut self) {
+        self.earlier_packets = self.earlier_packets + self.packets();
+    }
+
     pub fn packets(&self) -> Packets {
-        let info = self.kernel_figures();
+        let (info, earlier) = (self.kernel_figures(), self.earlier_packets);
+        let retransmitted = info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups);
         Packets {
-            sent: info.tcpi_data_segs_out.into(),
-            retransmitted: info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups).into(),
+            sent: u64::from(info.tcpi_data_segs_out).saturating_sub(earlier.sent),
+            retransmitted: u64::from(retransmitted).saturating_sub(earlier.retransmitted),
         }
     }
 

@@ -26,9 +26,10 @@ use rustix::event::epoll::{self, CreateFlags, Event, EventData, EventFlags};
 use socket2::SockRef;
 
 use self::clock::Clock;
-use self::connection::{Connection, MOST_RECORD_BYTES, Portion};
+pub(crate) use self::connection::Connection;
+use self::connection::{MOST_RECORD_BYTES, Portion};
 use crate::frame::Path;
-use crate::link::{Budget, Dialler, Link, Timers, Wire};
+use crate::link::{Budget, Dialler, Handover, Link, Timers, Tokens, Wire};
 use crate::{Frame, Header, Interrupt};
 
 /// What all connections together may hold of ciphertext, in each direction, while the buffers have their least size.
@@ -175,8 +176,29 @@ impl Transport {
 
     /// Makes `stream` the connection to a peer, unless it has one with a higher number.
     pub fn install(&self, index: usize, number: u64, stream: Stream) -> io::Result<()> {
+        self.install_connection(index, number, Connection::new(stream, self.connection_bytes())?)
+    }
+
+    /// Takes the connection from the link to a peer, unless it is in doubt. The link then has none, as if that had broken.
+    pub fn hand_over(&self, index: usize, tokens: Tokens) -> Option<(Connection, Handover)> {
+        self.with_state(index, |state, _| {
+            let is_sound = !state.is_in_doubt(self.clock.polled_at());
+            let connection = state.connection.take_if(|_| is_sound)?;
+            epoll::delete(&self.epoll, connection.socket()).ok()?;
+            Some((connection, state.link.hand_over(tokens)))
+        })?
+    }
+
+    /// Makes a connection that has been handed over the first one to a peer, unless it has one already.
+    pub fn inherit(&self, index: usize, mut connection: Connection) -> io::Result<()> {
+        connection.resize_buffers(self.connection_bytes());
+        connection.forget_packets();
+        // No call has this number.
+        self.install_connection(index, 0, connection)
+    }
+
+    fn install_connection(&self, index: usize, number: u64, connection: Connection) -> io::Result<()> {
         let (peer, links) = (&self.peers[index], self.peers.len());
-        let connection = Connection::new(stream, self.connection_bytes())?;
         if peer.is_remote {
             // Cubic takes every lost packet for congestion, and nearly stops on a lossy link. BBR does not.
             let _may_be_unavailable = SockRef::from(connection.socket()).set_tcp_congestion(b"bbr");

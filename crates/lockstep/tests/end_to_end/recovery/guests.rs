@@ -87,3 +87,13 @@ fn a_repeatable_job_plans_afresh() {
     job.finish();
     assert_eq!(times_kept(&rig), 0);
 }
+
+#[test]
+fn survivors_keep_their_connections() {
+    side_by_side([CHECKSUM, PAGERANK], |program| {
+        let (mut rig, mut job) = start(program, "");
+        rig.kill("w3", Target::Both);
+        job.finish();
+        assert!(rig.logs().values().any(|log| log.contains("has kept connections to its peers")));
+    });
+}
