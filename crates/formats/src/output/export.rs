@@ -63,7 +63,7 @@ impl RowOrder {
         [("natural", RowOrder::Natural), ("fetch", RowOrder::Fetch), ("shuffled", RowOrder::Shuffled)];
 }
 
-/// One of some equal runs of the files.
+/// One of some equal parts of the files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Share {
     index: u32,
@@ -71,6 +71,8 @@ pub struct Share {
 }
 
 impl Share {
+    const ALL: Share = Share { index: 0, count: 1 };
+
     pub fn new(index: u32, count: u32) -> Option<Share> {
         (index < count).then_some(Share { index, count })
     }
@@ -87,6 +89,12 @@ impl Share {
     pub fn of(self, total: usize) -> Range<usize> {
         let start_of = |index: u32| (total as u128 * u128::from(index) / u128::from(self.count)) as usize;
         start_of(self.index)..start_of(self.index + 1)
+    }
+
+    /// Returns its numbers among `0..total` if they are dealt out one by one. Files in their natural order are, so that the input of any one
+    /// machine is spread over all the machines that have written it. Files in another order are cheaper to make in [runs](Self::of).
+    fn dealt(self, total: usize) -> Vec<usize> {
+        (self.index as usize..total).step_by(self.count as usize).collect()
     }
 }
 
@@ -185,10 +193,10 @@ fn write_edges(
         writer.finish()?.finish()?;
         Ok(())
     };
-    let own = files.share.map_or(0..names.len(), |share| share.of(names.len()));
+    let share = files.share.unwrap_or(Share::ALL);
     let sizes = FileSizes::new(names.len(), files.is_uneven);
     if files.order != RowOrder::Natural {
-        let keeps_pages = files.order == RowOrder::Fetch;
+        let (own, keeps_pages) = (share.of(names.len()), files.order == RowOrder::Fetch);
         return shuffled::for_each_file(recipe, listing, reader, &sizes, own, keeps_pages, |file, rows| {
             let mut writer = open(file)?;
             for batch in rows.chunks(BATCH_ROWS) {
@@ -209,7 +217,7 @@ fn write_edges(
         let edges = own.iter().map(|split| copy_split(reader, split, &mut writer)).sum::<Result<u64, _>>()?;
         finish(writer).map(|()| edges)
     };
-    own.into_par_iter().with_max_len(1).map(write_file).sum()
+    share.dealt(names.len()).into_par_iter().with_max_len(1).map(write_file).sum()
 }
 
 /// A folder that holds nothing of the user's.
@@ -268,9 +276,13 @@ impl Destination {
     fn check_written(&self) -> Result<(), ExportError> {
         let found = HashSet::<String>::from_iter(self.folder.list("")?.into_iter().map(|object| object.path));
         // The first share writes the only file of vertices.
-        let share = self.share.filter(|_| !self.marker.holds_vertices);
-        let own = &self.names[share.map_or(0..self.names.len(), |share| share.of(self.names.len()))];
-        let Some(lost) = own.iter().find(|name| !found.contains(*name)) else { return Ok(()) };
+        let share = self.share.filter(|_| !self.marker.holds_vertices).unwrap_or(Share::ALL);
+        let own = match self.marker.is_shuffled || self.marker.is_in_fetch_order {
+            true => share.of(self.names.len()).collect(),
+            false => share.dealt(self.names.len()),
+        };
+        let mut own = own.into_iter().map(|file| &self.names[file]);
+        let Some(lost) = own.find(|name| !found.contains(*name)) else { return Ok(()) };
         self.mark()?;
         Err(ExportError::FileLost(format!("{}/{lost}", self.folder.url())))
     }
@@ -316,6 +328,12 @@ fn copy_split(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn shares_take_turns_at_files_in_their_natural_order() {
+        let files = [0, 1, 2].map(|index| Share::new(index, 3).unwrap().dealt(7));
+        assert_eq!(files, [vec![0, 3, 6], vec![1, 4], vec![2, 5]]);
+    }
 
     #[test]
     fn a_folder_that_loses_files_while_it_is_filled_is_refused_as_input() {
