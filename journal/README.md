@@ -36,7 +36,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [loading](loading.md): Dense ids are numbered through a bitmap, and loading keeps the system's allocator, with pages of 4 MiB.
 - [loading-pipeline](loading-pipeline.md): Each edge is coded once, while the input is read, so a sorted input is hardly shuffled. Building still waits for the cuts.
 - [unordered-input](unordered-input.md): Edges are sorted by source in large batches, and cross the network as gaps and distances.
-- [planning](planning.md): Lists of slots are coded as Elias-Fano, and a plan keeps no slots from the attempt before.
+- [planning](planning.md): Lists of slots are coded as Elias-Fano.
 - [prepared-graphs](prepared-graphs.md): A prepared graph is the partitions as they are, and a plain copy of the edges for jobs that need another layout.
 - [output-format](output-format.md): Parts are Parquet with delta-coded ids, and no compression.
 - [hedged-requests](hedged-requests.md): A late request to a bucket is sent again, unless its duplicate could do harm. Expired credentials and throttling only make a job wait.
@@ -107,6 +107,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [checkpoints-at-width](checkpoints-at-width.md): What grows badly with a code over 100 machines, and with 65,000 partitions.
 - [recovery-in-proportion](recovery-in-proportion.md): Where a recovery's seconds go. A loss while writing needs no edges, and plans are made cheaper rather than kept.
 - [after-a-loss](after-a-loss.md): A new attempt keeps the last one's pages, a rebuild skips most of the spools, and an attempt that only writes plans no slots.
+- [guests](guests.md): After a loss the survivors keep their tapes and their connections, and the lost partitions get a small tape of their own.
 - [confined-recovery](confined-recovery.md): Replaying only the lost partitions from local logs was faster on PageRank, but replicas serve every program, so we keep those.
 - [checkpoint-interval](checkpoint-interval.md): The interval follows Young's rule from the measured cost, and shortens when failures outrun it.
 - [checkpoints-outlive-processes](checkpoints-outlive-processes.md): Checkpoints are files that workers keep, which replaces donors, reserves and salvage. It lists the steps that are left.

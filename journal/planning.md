@@ -24,5 +24,5 @@ By arithmetic that should have taken 0.8 to 1.4 s off a plan at full size. **[Me
 On 16 one-core machines a plan took 0.54 to 0.72 s, against 0.63 to 0.91 s before. We did not profile a plan at full size. It is about as long as an early superstep there, in which the slowest of 800
 workers computes for two to five times as long as the mean, and its stages each wait for the slowest. That is the likely cause.
 
-**Not built.** A worker whose partitions are unchanged could keep its stripes from one attempt to the next. But all members wait for those that adopt
+**Not built then,** though [it was later](guests.md). A worker whose partitions are unchanged could keep its stripes from one attempt to the next. But all members wait for those that adopt
 partitions, and those have to make new stripes, so the attempt would start no sooner.
