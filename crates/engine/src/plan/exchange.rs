@@ -7,15 +7,15 @@ use lockstep_protocol::PartitionId;
 use parking_lot::Mutex;
 
 use super::outline::Placement;
+use super::room::{PlanRoom, SMALL_WAVE_ROWS, WAVE_ROWS_A_SENDER};
 use super::threads::threads_for;
 use super::tiling::Tiling;
-use super::{SMALL_WAVE_ROWS, WAVE_ROWS_A_SENDER};
 use crate::dense::receive_map::{MirrorLists, Origin, turn_of};
 use crate::dense::relay::{Key, RelayBuffers};
 use crate::dense::stripe::{SendMap, by_relay};
 use crate::dense::wave::Wave;
 use crate::frames::{self, CodedList};
-use crate::{Error, Page, PageKind, PlanRoom, Result};
+use crate::{Error, Page, PageKind, Result};
 
 /// What becomes of a tape's mirrors.
 #[derive(Clone, Copy, PartialEq)]

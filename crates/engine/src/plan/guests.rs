@@ -18,9 +18,10 @@ use lockstep_net::{Mesh, Round};
 use lockstep_protocol::{PartitionId, Rank};
 
 use super::exchange::{Mirroring, Mirrors, exchange_mirrors};
+use super::home::Home;
 use super::outline::{self, Placement};
 use super::shard::{Finding, Sinks};
-use super::succession::Lineage;
+use super::succession::UNCOMBINED_GUESTS_SHARE;
 use super::threads::threads_for;
 use super::{count_mirrors, hub_degrees, new_shards};
 use crate::dense::receive_map::{MirrorLists, Origin, ReceiveMaps, turn_of};
@@ -36,40 +37,10 @@ use crate::{
 /// Outside its pages, a kept plan takes at most about this much for each run that it sends or receives.
 const RUN_BYTES: usize = 2 * size_of::<SendMap>();
 
-/// What a plan needs besides in order to be kept.
-pub(super) struct Home {
-    pub lineage: Lineage,
-    pub rank: Rank,
-    /// These are the lists of the home tape's runs.
-    sent_lists: Vec<Page>,
-    /// See [`Plan::arrivals`]. This leaves out the member's guests.
-    arrivals: u64,
-    /// The pager had failed so many reads before it was given the first page.
-    failed_reads: u64,
-}
-
-impl Home {
-    pub fn new(
-        mesh: &Mesh,
-        partitions: usize,
-        sent_lists: Vec<Page>,
-        arrivals: u64,
-        failed_reads: u64,
-    ) -> Home {
-        let lineage = Lineage {
-            attempt: (mesh.attempt(), mesh.author()),
-            routes: mesh.routes().clone(),
-            is_at_home: vec![true; partitions],
-            combines_guests: false,
-        };
-        Home { lineage, rank: mesh.rank(), sent_lists, arrivals, failed_reads }
-    }
-}
-
 /// What is left of a [`Plan`] between two attempts. All of its memory counts towards its pager's allowance.
 pub struct KeptPlan {
-    pub(super) home: Home,
-    pub(super) owners: Vec<Rank>,
+    home: Home,
+    owners: Vec<Rank>,
     pager: Arc<Pager>,
     /// These are the shards at home, ascending. Tiles count among them.
     shards: Vec<Shard>,
@@ -112,6 +83,25 @@ impl Plan {
         }
         let _outside_pages = pager.reserve(PageKind::Vertices, bytes as u64).ok()??;
         Some(KeptPlan { home, owners, pager, shards, waves, relay_buffers, _outside_pages })
+    }
+}
+
+impl Succession {
+    /// Returns `None`, to all members, if they had better plan afresh. All call this together, and offer only a plan that
+    /// [fits](KeptPlan::fits).
+    pub fn agree(mesh: &Mesh, kept: Option<&KeptPlan>, owners: &[Rank]) -> Result<Option<Succession>> {
+        let succession = Succession::propose(mesh, kept, owners, UNCOMBINED_GUESTS_SHARE)?;
+        Ok(succession.filter(Succession::pays))
+    }
+
+    /// As [`Self::agree`], whether or not it pays. See [`Self::gather`] for the `uncombined_share`.
+    pub(crate) fn propose(
+        mesh: &Mesh,
+        kept: Option<&KeptPlan>,
+        owners: &[Rank],
+        uncombined_share: usize,
+    ) -> Result<Option<Succession>> {
+        Succession::gather(mesh, kept.map(|kept| (&kept.home, &kept.owners[..])), owners, uncombined_share)
     }
 }
 

@@ -7,8 +7,10 @@
 
 mod exchange;
 pub(crate) mod guests;
+mod home;
 mod lanes;
 mod outline;
+mod room;
 pub(crate) mod shard;
 mod sinks;
 pub(crate) mod succession;
@@ -28,8 +30,10 @@ use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
 use self::exchange::{Mirroring, Mirrors, exchange_mirrors};
-use self::guests::Home;
+use self::home::Home;
 use self::outline::Placement;
+pub use self::room::PlanRoom;
+pub(crate) use self::room::{SMALL_WAVE_ROWS, WAVE_ROWS_A_SENDER};
 use self::shard::Finding;
 use crate::calls::VertexLocator;
 use crate::dense::receive_map::MirrorLists;
@@ -39,27 +43,10 @@ use crate::dense::wave::Wave;
 use crate::frames::Tape;
 use crate::{Error, PagedPartition, Pager, PropertyTable, Result, Shard, frames, parallel_map_on};
 
-/// A wave has up to this many rows for each of the member's senders. Each wave reads all messages once more, which at
-/// this size costs little beside writing and reading the bins.
-pub(crate) const WAVE_ROWS_A_SENDER: u64 = 4;
-/// A wave may always have this many, since small ones cut the blocks' rows into runs that are slow to start.
-pub(crate) const SMALL_WAVE_ROWS: u64 = 4 << 20;
-
 /// A peer on the same machine is sent its values through shared memory if they take this much in a superstep.
 const LEAST_SHARED_BYTES: usize = 64 << 10;
 /// With fewer edges than this for each member, sharing memory would not repay the two rounds that it takes to agree on.
 const LEAST_EDGES_TO_SHARE: u64 = 1 << 20;
-
-/// The memory in which a plan is made. None of it has any effect on a result.
-#[derive(Clone)]
-pub struct PlanRoom {
-    /// This keeps the plan's pages, and the bins and the batches of its supersteps.
-    pub pager: Arc<Pager>,
-    /// No more threads work at once than this allows.
-    pub working_bytes: u64,
-    /// A wave has no more rows than this, and so needs no more bins.
-    pub wave_rows: u64,
-}
 
 pub struct Plan {
     pub(crate) pager: Arc<Pager>,

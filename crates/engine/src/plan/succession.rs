@@ -4,28 +4,17 @@
 //! judge it alike, without a word about it.
 
 use lockstep_net::{Mesh, Routes};
-use lockstep_protocol::{Attempt, CoordinatorId, PartitionId, Rank};
+use lockstep_protocol::{PartitionId, Rank};
 
+use super::home::{Home, Lineage};
 use super::outline::relay_between;
-use crate::{KeptPlan, Result};
+use crate::Result;
 
 /// Guests are planned anew in each attempt, so keeping the rest gains little once they are over one part in this many.
 const MOST_GUESTS_SHARE: usize = 4;
 /// Guests that are not combined with their row add about twice their share of the graph to the bytes of each superstep. Up to one
 /// part in this many, that costs a job less than merging and sending all lists again does. `journal/guests.md` has the measurements.
-const UNCOMBINED_GUESTS_SHARE: usize = 64;
-
-/// What a member's plan says of the attempt that it served, apart from its own rank there. All members have the same.
-#[derive(Clone)]
-pub(super) struct Lineage {
-    /// A log that has lost its tail uses a number again, but never with the same author.
-    pub attempt: (Attempt, CoordinatorId),
-    pub routes: Routes,
-    /// By partition, whether it is *at home:* its owner has had it ever since all members planned afresh. The others are guests.
-    pub is_at_home: Vec<bool>,
-    /// Whether the relay buffers have mirrors for guests.
-    pub combines_guests: bool,
-}
+pub(super) const UNCOMBINED_GUESTS_SHARE: usize = 64;
 
 /// How the members of this attempt follow on from those of their kept plans.
 pub struct Succession {
@@ -41,23 +30,17 @@ pub struct Succession {
 }
 
 impl Succession {
-    /// Returns `None`, to all members, if they had better plan afresh. All call this together, and offer only a plan that
-    /// [fits](KeptPlan::fits).
-    pub fn agree(mesh: &Mesh, kept: Option<&KeptPlan>, owners: &[Rank]) -> Result<Option<Succession>> {
-        let succession = Succession::gather(mesh, kept, owners, UNCOMBINED_GUESTS_SHARE)?;
-        Ok(succession.filter(Succession::pays))
-    }
-
+    /// The `kept` plan comes with its owners.
     /// Relays combine the guests' mirrors if guests are over one part in `uncombined_share` of the partitions.
-    pub(crate) fn gather(
+    pub(super) fn gather(
         mesh: &Mesh,
-        kept: Option<&KeptPlan>,
+        kept: Option<(&Home, &[Rank])>,
         owners: &[Rank],
         uncombined_share: usize,
     ) -> Result<Option<Succession>> {
-        let offers = mesh.all_gather(kept.map(|kept| (kept.home.lineage.attempt, kept.home.rank)))?;
-        let Some(kept) = kept else { return Ok(None) };
-        let old = &kept.home.lineage;
+        let offers = mesh.all_gather(kept.map(|(home, _)| (home.lineage.attempt, home.rank)))?;
+        let Some((home, old_owners)) = kept else { return Ok(None) };
+        let old = &home.lineage;
         let old_rank = |offer: Option<(_, Rank)>| Some(offer.filter(|it| it.0 == old.attempt)?.1);
         let Some(old_ranks) = offers.into_iter().map(old_rank).collect::<Option<Vec<Rank>>>() else {
             return Ok(None);
@@ -66,7 +49,7 @@ impl Succession {
         (0..).zip(&old_ranks).for_each(|(new, old)| new_ranks[old.index()] = Some(Rank(new)));
 
         let stays =
-            |nth: usize| old.is_at_home[nth] && new_ranks[kept.owners[nth].index()] == Some(owners[nth]);
+            |nth: usize| old.is_at_home[nth] && new_ranks[old_owners[nth].index()] == Some(owners[nth]);
         let (routes, is_at_home) = (mesh.routes(), Vec::from_iter((0..owners.len()).map(stays)));
         let guests = is_at_home.iter().filter(|&&is_at_home| !is_at_home).count();
         let combines_guests = guests * uncombined_share > owners.len();
@@ -93,7 +76,7 @@ impl Succession {
     }
 
     /// Many guests need relays to combine them, unless no frame crosses the network.
-    fn pays(&self) -> bool {
+    pub(super) fn pays(&self) -> bool {
         let Lineage { routes, combines_guests, .. } = &self.lineage;
         let has_relays = (2..routes.members()).contains(&routes.rows());
         self.guests() * MOST_GUESTS_SHARE <= self.owners.len()

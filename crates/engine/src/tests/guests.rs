@@ -167,7 +167,7 @@ impl Job {
         let (own, partitioning) = (Vec::from_iter(worker.partitions.clone()), self.partitioning.clone());
         let room = PlanRoom { pager: worker.pager.clone(), working_bytes: 1 << 30, wave_rows: 400 };
         let kept = worker.kept.take().filter(|kept| kept.fits(&own));
-        let succession = Succession::gather(mesh, kept.as_ref(), owners, self.uncombined_share)?;
+        let succession = Succession::propose(mesh, kept.as_ref(), owners, self.uncombined_share)?;
         let were_kept = succession.is_some();
         let mut plan = match kept.zip(succession) {
             Some((kept, succession)) => kept.adopt(mesh, succession, partitioning, own, &room)?,
