@@ -169,6 +169,12 @@ fn an_output_in_a_bucket_is_known_by_its_content_after_its_store_has_moved() {
     store.put(&upload.path, vec![b'7'; upload.bytes as usize].into()).unwrap();
 
     let moved = move_store(&site, cluster, &second);
+    // An output keeps the URL that its user gave, so the test copies it back there.
+    moved.lockstep("wait kept").exited_with(1, &["is gone"]);
+    let copy = site.store(&second);
+    for file in ["kept", "replaced"].into_iter().flat_map(|job| copy.list(job).unwrap()) {
+        store.put(&file.path, copy.get(&file.path).unwrap()).unwrap();
+    }
     moved.lockstep("wait kept").succeeded();
     moved.lockstep("wait replaced").exited_with(1, &["replaced or changed"]);
 }
