@@ -11,6 +11,8 @@ A member names only the first peer that it misses, so all complaints pointed at 
 **Fix.** A member now reports whether it hears any other machine. If most hear none, that is a shared silence too, and the same members try again, twice at most.
 The old report could not show this, since a member that misses most of its peers says the same as one that is starting.
 
+Of 300 seeds of the simulator's `--outage`, 46 had evictions before, and 18 have now. Seventeen of those are jobs on two machines or two workers. In the last, one worker's link also failed the second attempt, after most others were back.
+
 **Test.** `an_outage_between_the_workers_that_the_leader_does_not_share_costs_no_worker`.
 
 **Cost.** If most workers stay cut off from each other, evictions begin two attempts later. Between only two machines an outage is still one broken link, and costs one of them.
