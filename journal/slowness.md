@@ -12,7 +12,9 @@ and divides that by its work. The history and the job's page show it. Nothing ac
 | Subtract what the machine has waited for the others | Not built. A machine with a slow link waits as long as it is awaited, so it would show nothing |
 | **Count a wait in full against each, and take the median observer** | A machine with a slow link, or one that is stopped while it waits, accuses all others, and is outvoted |
 
-Where a row has several machines, a relay waits for its row and is awaited for that in turn. So its own longest wait along the row is taken off.
+Where a row has several machines, a member that waits on one hop is awaited for that on the other. So its longest wait on the other hop is taken off, as far as that exceeds its usual one.
+At first only a relay's wait for its row was taken off. But a machine that stops between its last frames to two relays leaves one of them a superstep behind, and in 4 of 20 runs that one showed half of the culprit's slowness.
+Within one hop this can still happen, since the counts cannot tell it from a second slow machine.
 
 **What it shows.** Eight even machines in `bench/machines/emulate --megabits 200` were awaited for 5.0 to 6.0 s of 16 s, or 4.8 to 5.7 ns for each edge. That floor is the network, which they all share.
 With one of eight links at 10 Mbit/s instead of 20, that machine had 1,215 ns, and the others 518 to 841. Each figure is of one run on a busy host.

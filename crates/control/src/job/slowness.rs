@@ -46,13 +46,20 @@ fn waits_by_machine(attempt: &LiveAttempt) -> BTreeMap<(u32, u32), (Duration, u3
         progress.into_iter().flat_map(|it| &it.links).filter(|link| link.peer.index() < machines.len())
     };
     let is_along = |rank: Rank, link: &LinkUse| routes.hop(rank, link.peer) == Some(Hop::Along);
-    // A relay cannot pass on what it has not got, so its own wait for another machine of its row is not held against it.
-    let held_up = |relay| links_of(relay).filter(|it| is_along(relay, it)).map(|it| it.awaited).max();
-    let held_up = Vec::from_iter(attempt.ranks().map(|relay| held_up(relay).unwrap_or_default()));
+    // A member cannot begin one hop while it waits for another machine on the other, so that wait is not held against it. What
+    // it waits for most of its peers is no excuse, since its own link is then the likelier cause.
+    let held_up = |rank| {
+        let usual = median(links_of(rank).map(|it| it.awaited.as_secs_f64()).collect());
+        [false, true].map(|along| {
+            let longest = links_of(rank).filter(|it| is_along(rank, it) == along).map(|it| it.awaited).max();
+            longest.unwrap_or_default().saturating_sub(Duration::from_secs_f64(usual))
+        })
+    };
+    let held_up = Vec::from_iter(attempt.ranks().map(held_up));
     let mut waits = BTreeMap::<_, (Duration, u32)>::new();
     for rank in attempt.ranks() {
         for link in links_of(rank) {
-            let excused = if is_along(rank, link) { Duration::ZERO } else { held_up[link.peer.index()] };
+            let excused = held_up[link.peer.index()][usize::from(!is_along(rank, link))];
             let (sum, links) =
                 waits.entry((machines[link.peer.index()], machines[rank.index()])).or_default();
             (*sum, *links) = (*sum + link.awaited.saturating_sub(excused), *links + 1);

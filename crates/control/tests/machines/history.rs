@@ -297,11 +297,20 @@ fn a_machine_is_as_slow_as_most_others_have_waited_for_it() {
 }
 
 #[test]
-fn a_relay_is_not_slow_for_waiting_for_its_row() {
+fn a_member_is_not_slow_for_waiting_for_another_machine_unless_it_waits_for_all() {
     let mut world = World::on_machines(9, 9, JobSpec { exchange: Some(Exchange::Relayed), ..spec("out", 9) });
     let plan = world.plan();
     let routes = Routes::new(plan.machines.clone(), plan.rows);
     let is_in_row = |rank| routes.row_of(rank) == routes.row_of(Rank(4));
     let awaited = |own, peer: Rank| if peer.0 == 4 || (is_in_row(peer) && !is_in_row(own)) { 7 } else { 0 };
-    assert_eq!(slownesses(&mut world, awaited), [0.0, 0.0, 0.0, 0.0, 7.0, 0.0, 0.0, 0.0, 0.0]);
+    let only_the_fifth = [0.0, 0.0, 0.0, 0.0, 7.0, 0.0, 0.0, 0.0, 0.0];
+    assert_eq!(slownesses(&mut world, awaited), only_the_fifth);
+    let slow_link = |own: Rank, peer: Rank| if own.0 == 4 || peer.0 == 4 { 7 } else { 0 };
+    assert_eq!(slownesses(&mut world, slow_link), only_the_fifth);
+    // It has stopped just before its last frame to one relay, whose row has gone on to the next superstep.
+    let stuck = routes.relay(Rank(4), Rank(0));
+    let torn = |own: Rank, peer: Rank| {
+        if peer.0 == 4 || (peer == stuck && own.0 != 4) { 7 } else { 0 }
+    };
+    assert_eq!(slownesses(&mut world, torn), only_the_fifth);
 }
