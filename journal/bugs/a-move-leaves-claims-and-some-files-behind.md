@@ -17,6 +17,6 @@
 An output follows its token, and one that has no claim yet follows unless something of it has stayed behind. A small input is recognised by the hashes of its content in the job's fingerprint.
 An input that no fingerprint of its content covers is [still left behind](inputs-in-a-store-are-followed-to-the-wrong-place.md) by a move into a bucket.
 
-**Test.** The tests of `python/tests/test_store_returns.py`, the last case in `audit/aimed/test_uploaded_parts.py`, and `a_queued_jobs_input_follows_its_store_from_a_disk_into_a_bucket_unless_it_has_changed`.
+**Test.** The tests of `python/tests/test_store_returns.py`, the last case in `audit/aimed/test_uploaded_parts.py`, and `a_queued_job_waits_for_its_input_at_the_given_path_after_its_store_has_moved_into_a_bucket`.
 
 **Cost.** A coordinator reads an open job's small input at its start, if the times of its files in the store have changed.

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use lockstep_protocol::{JobState, JobStatus};
+use lockstep_protocol::JobState;
 
 use crate::support::network_rig::Target;
 use crate::support::scripts::shell;
@@ -198,7 +198,7 @@ fn an_output_in_a_store_outlasts_a_restore_of_its_bucket() {
 }
 
 #[test]
-fn a_queued_jobs_input_follows_its_store_from_a_disk_into_a_bucket_unless_it_has_changed() {
+fn a_queued_job_waits_for_its_input_at_the_given_path_after_its_store_has_moved_into_a_bucket() {
     let (site, bucket) = Storage::Bucket.site();
     let cluster = Cluster::new(&site, "store").with_processes(0, "");
     for job in ["kept", "changed"] {
@@ -206,13 +206,18 @@ fn a_queued_jobs_input_follows_its_store_from_a_disk_into_a_bucket_unless_it_has
         cluster.submit(&format!("wcc --input store/{job}.tsv --output {job} --job-id {job}"));
     }
     site.write("store/changed.tsv", "1 3\n");
+    // Links keep the files' times while the store's folder is empty.
+    let link = |from: String, to: String| fs::hard_link(site.path(&from), site.path(&to)).unwrap();
+    let jobs = ["kept", "changed"];
+    jobs.iter().for_each(|job| link(format!("store/{job}.tsv"), format!("{job}.tsv")));
 
     let mut moved = move_store(&site, cluster, &format!("{}/store", bucket.unwrap()));
     moved.add_worker("w0", "--threads 1");
-    let outcome = |job| {
-        let is_missed = |it: &JobStatus| it.reason.iter().any(|it| it.contains("has vanished"));
-        moved.await_status(job, |it| it.state.has_ended() || is_missed(it)).state
-    };
-    assert_eq!(outcome("kept"), JobState::Done);
-    assert_ne!(outcome("changed"), JobState::Done);
+    let waiting = moved.await_status("kept", |it| it.reason.iter().any(|it| it.contains("has vanished")));
+    assert!(!waiting.state.has_ended(), "{waiting:?}");
+
+    jobs.iter().for_each(|job| link(format!("{job}.tsv"), format!("store/{job}.tsv")));
+    moved.await_done("kept");
+    site.lockstep("verify wcc --input kept.tsv --output kept").succeeded();
+    moved.lockstep("wait changed").exited_with(1, &["changed"]);
 }
