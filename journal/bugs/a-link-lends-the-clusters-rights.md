@@ -11,4 +11,5 @@ The first fix checked links to folders only as the input was listed, so a file t
 
 **Test.** `a_link_leads_only_to_what_its_owner_may_read` and its neighbours.
 
-**Cost.** An open takes one more system call, and a few for each name in a path that has links. Whoever keeps private files below another user's link gives the real path.
+**Cost.** An open takes one more system call, and a few for each name in a path that has links. Whoever keeps a private input below another user's link gives the real path.
+The [links that lead to a store](a-store-below-another-users-link-is-refused.md) are exempt.

@@ -1,6 +1,7 @@
 """The two places where a job can run. In both, Ctrl-C cancels the job."""
 
 import json
+import os
 import secrets
 import tempfile
 import time
@@ -49,7 +50,8 @@ class LocalCluster:
         self._resources = option_words(resources)
 
     def scratch(self) -> Scratch:
-        return Scratch(tempfile.mkdtemp(prefix="lockstep-"))
+        # The folder is private, so no job would read it through another user's link.
+        return Scratch(os.path.realpath(tempfile.mkdtemp(prefix="lockstep-")))
 
     def run(self, request: Request) -> dict[str, Any]:
         words = [*request.words, *option_words({"job_id": request.job}), *self._resources]

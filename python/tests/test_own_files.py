@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import sys
+import tempfile
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
@@ -13,6 +14,7 @@ from sites import SHORT, Site, attempt, await_hold, do, status, stop
 from sites import site as site
 from support import wait_until
 from test_store_mounts import elsewhere, move, shut_down
+from test_store_tools import CLUSTER_USER, needs_root
 
 import lockstep
 
@@ -121,6 +123,28 @@ def test_pythons_job_follows_a_store_that_returns_without_an_alias(site: Site) -
     site.work(store="first")
     with lockstep.connect("first") as cluster:
         assert cluster.job(job.id).wait().to_dict() == {1: 1, 2: 1, 3: 3, 4: 3}
+
+
+@needs_root
+def test_a_store_and_temporary_files_may_lie_below_another_users_link(
+    site: Site, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    os.mkdir("disk")
+    os.symlink("disk", "data")
+    os.lchown("data", CLUSTER_USER, CLUSTER_USER)
+    monkeypatch.setenv("TMPDIR", os.path.abspath("data"))
+    monkeypatch.setattr(tempfile, "tempdir", os.path.abspath("data"))
+    assert lockstep.wcc([(1, 2)], workers=1).to_dict() == {1: 1, 2: 1}
+    site.lead("data/store")
+    site.work(store="data/store")
+    with lockstep.connect("data/store") as cluster:
+        assert cluster.wcc([(1, 2)]).to_dict() == {1: 1, 2: 1}
+    for tool in "token", "doctor --exchange-bytes 1KiB", "store backup backup":
+        do(f"lockstep {tool} --store data/store")
+    Path("disk/private.tsv").write_text("1 2\n")
+    os.chmod("disk/private.tsv", 0o600)
+    with lockstep.connect("data/store") as cluster, pytest.raises(lockstep.JobError, match="another user"):
+        cluster.wcc("data/private.tsv")
 
 
 def test_a_job_whose_table_has_been_cut_short_fails(site: Site) -> None:

@@ -126,7 +126,7 @@ pub(crate) fn append(store: &Store, ledger: &mut Ledger, entries: Vec<Entry>) ->
 
 /// Opens a store that a cluster has used, and returns its identity if it has one.
 fn open(store_url: &str) -> Result<(Store, Option<StoreIdentity>)> {
-    let store = Store::open(store_url)?;
+    let store = cluster::open(store_url)?;
     if !identity::has_log(&store)? {
         return Err(Error::refused(format!(
             "no coordinator has used the store {}; check the URL",

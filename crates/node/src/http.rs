@@ -6,7 +6,7 @@ use std::net::{IpAddr, TcpListener};
 use lockstep_http::Token;
 use lockstep_protocol::Beacon;
 use lockstep_security::Secret;
-use lockstep_store::Store;
+use lockstep_store::cluster;
 
 use crate::Error;
 use crate::connection::port;
@@ -14,7 +14,7 @@ use crate::slow_calls::announcing;
 
 /// Reads the token of the cluster that uses this store. It writes nothing, so a mistyped URL is an error.
 pub fn read_token(store_url: &str) -> Result<Token, Error> {
-    match announcing(format!("the store {store_url}"), || Secret::read(&Store::open(store_url)?)) {
+    match announcing(format!("the store {store_url}"), || Secret::read(&cluster::open(store_url)?)) {
         Err(lockstep_store::Error::NotFound(_)) => Err(Error::Refused(format!(
             "no coordinator has used the store {store_url} yet; check the URL, or start one"
         ))),

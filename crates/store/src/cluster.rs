@@ -5,6 +5,7 @@ use std::os::unix::fs::MetadataExt;
 
 use lockstep_protocol::{Beacon, JobId};
 
+use crate::folder::symlinks;
 use crate::{Result, Store};
 
 /// A worker keeps its checkpoints in a folder of its scratch whose name starts so.
@@ -20,6 +21,11 @@ const MARKS: [&str; 2] = [FIRST_ENTRY, "secret"];
 
 /// Whoever can change one of these can run code on the workers.
 const TRUSTED: [&str; 5] = ["", "secret", "log", "coordinators", "jobs"];
+
+/// Opens the store that a user has named as a cluster's. Anybody's links may lead there, although its files are private.
+pub fn open(url: &str) -> Result<Store> {
+    Store::open(url).inspect(|store| symlinks::trust_the_way_to(store.url()))
+}
 
 /// Gives the store for use once a coordinator has set it up. See [`Store::anchored`] and [`Store::at`].
 pub fn in_use(store: &Store) -> Store {

@@ -9,6 +9,7 @@
 use std::borrow::Cow;
 use std::sync::OnceLock;
 
+use crate::folder::symlinks;
 use crate::{Error, Result};
 
 const SCHEME: &str = "store:";
@@ -21,6 +22,7 @@ static STORE_URL: OnceLock<String> = OnceLock::new();
 /// Lets this process open these names. It serves one store for as long as it lives.
 pub fn set_store(url: &str) {
     assert_eq!(STORE_URL.get_or_init(|| url.to_owned()), url, "a process serves one store");
+    symlinks::trust_the_way_to(url);
 }
 
 /// Returns the name of the file at this path in the store.

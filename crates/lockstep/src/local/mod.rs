@@ -55,7 +55,7 @@ impl LocalCluster {
         E: From<Alarm> + Send + 'static,
     {
         if let Some(url) = &plan.store_url {
-            lockstep_node::admin::check_usable(&lockstep_store::Store::open(url)?)?;
+            lockstep_node::admin::check_usable(&lockstep_store::cluster::open(url)?)?;
         }
         let raise = move |alarm: Alarm| drop(alarms.send(alarm.into()));
         let (mut signals, raise_signal) = (Signals::new([SIGINT, SIGTERM])?, raise.clone());

@@ -21,7 +21,7 @@ use lockstep_protocol::{
     JobRef, JobState, JobStatus, Reply, Request, Submitter, ToCoordinator, VERSION, channel,
 };
 use lockstep_security::{Introduction, Stream};
-use lockstep_store::{Store, fstab, own_files};
+use lockstep_store::{Store, cluster, fstab, own_files};
 use submission::upload_code;
 pub use submission::{Comparison, Submission, Submitted};
 use timeouts::{LONGEST_RETRY_DELAY, SHORTEST_RETRY_DELAY, outlast_outage};
@@ -63,7 +63,7 @@ pub struct Client {
 impl Client {
     /// Contacts nobody yet, so the cluster may still be starting.
     pub fn connect(store_url: &str) -> Result<Client, Error> {
-        Ok(Client::of(Store::open(store_url)?))
+        Ok(Client::of(cluster::open(store_url)?))
     }
 
     /// Like [`Client::connect`], for a store that is already open.

@@ -67,7 +67,7 @@ pub struct WorkerOptions {
 /// Runs a worker until SIGTERM, with or without a coordinator. For each job it starts `<this program> execute`.
 pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
     let notice = Notice::listen()?;
-    let store = Store::open(&options.store_url)?;
+    let store = cluster::open(&options.store_url)?;
     await_store(|| crate::check_store_mounted(store.url()))?;
     crate::admin::check_usable(&store)?;
     // The keyring makes this check too, but only once a coordinator has appeared.

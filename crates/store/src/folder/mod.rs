@@ -13,7 +13,7 @@ mod owner;
 mod removal;
 mod rights;
 mod root;
-mod symlinks;
+pub(crate) mod symlinks;
 mod trust;
 mod upload;
 

@@ -1,8 +1,10 @@
 //! A symbolic link lends its maker no rights.
 //!
 //! Whoever can write to a folder on the way to an input can put a link there. So a file is not read through any link whose
-//! owner is known to have no right to that file. Links of root and of this process's own user are always followed.
+//! owner is known to have no right to that file. Links of root and of this process's own user are always followed, and so are
+//! those that lead to a cluster's store, since whoever can change them decides which cluster is meant.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io;
@@ -11,6 +13,7 @@ use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags, PROC_SUPER_MAGIC, fstatfs, openat, readlinkat};
 use rustix::io::Errno;
 use rustix::process::geteuid;
@@ -22,12 +25,19 @@ use crate::{Error, Result};
 /// The kernel follows no more.
 const MOST_LINKS: usize = 40;
 
+static TRUSTED_FOLDERS: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+
 /// A link of another user.
 struct Link {
     /// The real path of the folder that holds it.
     folder: PathBuf,
     name: OsString,
     owner: u32,
+}
+
+/// Lets this process follow anybody's links on the way to this folder. Links in it are still checked.
+pub(crate) fn trust_the_way_to(folder: &str) {
+    TRUSTED_FOLDERS.lock().insert(folder.into());
 }
 
 /// Opens a file for reading. Its path must be absolute.
@@ -48,8 +58,10 @@ pub(super) fn open(path: &Path, flags: OFlags) -> Result<File> {
 /// descriptor of the one before, and a link's owner and target come from one descriptor, so nothing can be swapped in between.
 fn walk(path: &Path) -> io::Result<(File, Vec<Link>)> {
     let names_in = |path: &Path| Vec::from_iter(path.iter().rev().map(OsString::from));
-    let (mut ahead, mut links, mut followed) = (names_in(path), Vec::new(), 0);
-    let mut reached = open_with(Path::new("/"), OFlags::PATH)?;
+    let start = path.ancestors().find(|it| TRUSTED_FOLDERS.lock().contains(*it)).unwrap_or(Path::new("/"));
+    let rest = path.strip_prefix(start).unwrap_or(path);
+    let (mut ahead, mut links, mut followed) = (names_in(rest), Vec::new(), 0);
+    let mut reached = open_with(start, OFlags::PATH)?;
     while let Some(name) = ahead.pop() {
         let step = |flags| openat(&reached, &name, flags | OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
         // An automounter acts only for a call that asks for a directory.

@@ -108,3 +108,14 @@ fn a_folder_that_becomes_another_users_link_after_the_listing_is_refused() {
     disk.link("input/day", "../closed", NOBODY);
     assert_fails!(disk.store("input").get("day/public"), Refused, "another user");
 }
+
+#[test]
+fn anybodys_link_may_lead_to_a_clusters_store_but_not_out_of_it() {
+    let Some(disk) = Disk::new() else { return };
+    disk.link("data", ".", NOBODY);
+    disk.link("closed/link", "../home/private", NOBODY);
+    let store = lockstep_store::cluster::open(disk.path("data/closed").to_str().unwrap()).unwrap();
+    assert_eq!(store.get("public").unwrap(), "1 2\n");
+    assert_fails!(store.get("link"), Refused, "another user");
+    assert_fails!(disk.count_read("data/home"), Refused, "another user");
+}

@@ -8,7 +8,7 @@ use lockstep_node::{Client, Submission};
 use lockstep_protocol::{
     CheckupSpec, ClusterStatus, InputSpec, JobId, JobSpec, JobState, JobStatus, Problem, ProgramSpec,
 };
-use lockstep_store::{Owned, Store};
+use lockstep_store::Owned;
 use parking_lot::Mutex;
 
 use super::examination::{Examination, TIDYING_TIMEOUT, within};
@@ -29,7 +29,7 @@ pub(super) fn check(
 ) -> Result<()> {
     shared.lock().activity = Activity::Finding;
     let url = &args.store.url;
-    let store = Store::open(url)?;
+    let store = lockstep_store::cluster::open(url)?;
     let mut client = Client::of(store.clone());
     let cluster = await_workers(&mut client, url)?;
     let others = cluster.of_other_builds().map(|(name, _)| name.to_owned()).collect();

@@ -20,7 +20,7 @@ use self::examination::{Examination, LONGEST_RESERVE, Stop, TIDYING_TIMEOUT, WAT
 use self::report::StoreReport;
 use anyhow::{Result, anyhow, bail};
 use lockstep_protocol::{JobId, Times};
-use lockstep_store::{Store, start_thread};
+use lockstep_store::start_thread;
 use parking_lot::Mutex;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -91,7 +91,7 @@ fn catch_signals() -> Result<Arc<AtomicBool>> {
 }
 
 fn try_store(url: &str, id: &JobId) -> Result<StoreReport> {
-    let (store, path) = (Store::open(url)?, format!(".{id}"));
+    let (store, path) = (lockstep_store::cluster::open(url)?, format!(".{id}"));
     let trial = move || {
         lockstep_node::check_store_mounted(store.url())?;
         // Root may look after another user's store, but no coordinator starts on one that every user can write to.
