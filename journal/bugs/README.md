@@ -7,6 +7,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 ## Open
 
 - [A job that lacks only scratch space is refused late in its load](a-lack-of-scratch-space-is-noticed-late.md)
+- [A backup of a bucket can stop Python's job in the copy](a-backup-of-a-bucket-can-stop-pythons-job.md)
 
 ## Documented limits
 
@@ -482,6 +483,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 ## Security
 
 - [A link in an input lends its maker the rights of the cluster](a-link-lends-the-clusters-rights.md)
+- [A store or a temporary folder below another user's link was refused](a-store-below-another-users-link-is-refused.md)
 - [A link in an input folder showed the first line of a private file on the API](a-link-in-the-input-shows-private-files.md)
 - [A compressed header of 1 KB stopped every coordinator from answering](a-long-header-wedges-every-coordinator.md)
 - [Another user could read or replace a job's staged parts](another-user-forges-an-output.md)
