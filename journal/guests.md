@@ -43,6 +43,8 @@ An end that is still in the old attempt stops reading at the farewell.
 Nothing is agreed beforehand. If the peer is new, has missed an attempt or is a zombie, the connection breaks or the farewells differ, and the link is dialled as before. A connection that stays silent is
 dialled besides, after a quarter of the failure timeout. Frames still carry their attempt.
 
+A member that never got all of its links keeps no connection. At first it did, and then a worker that could take no call stayed in the job, while the one peer that had failed to call it stayed evicted.
+
 ## Measurements
 
 These are from `bench/machines/emulate --steps one`: PageRank of 267 million edges, two workers on each machine, and one machine killed at superstep 25. The versions took turns. The host had a load of 300 to 600 on

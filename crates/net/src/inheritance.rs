@@ -30,6 +30,10 @@ struct Heir {
 
 /// Takes the `earlier` mesh's connections to the workers that are neighbours in this one, and hands them over in the background.
 pub(crate) fn start(mesh: &Arc<Shared>, earlier: &Shared) {
+    // A link that could not be made does not show which of its ends is at fault. New handshakes with the other neighbours do.
+    if earlier.unlinked().next().is_some() {
+        return;
+    }
     let old_indices = earlier.neighbours.iter().enumerate();
     let by_address =
         BTreeMap::from_iter(old_indices.map(|(index, it)| (&earlier.options.addresses[&it.rank], index)));

@@ -111,7 +111,7 @@ fn survivors_keep_their_connections_under_new_ranks_while_a_zombie_goes_on_sendi
 }
 
 #[test]
-fn a_member_that_has_missed_an_attempt_or_lost_its_mesh_is_dialled() {
+fn members_that_have_missed_an_attempt_or_a_link_or_have_lost_their_mesh_are_dialled() {
     with_workers(|[a, b, c, _]| {
         begin_all(1, &[a, b, c]);
         link_and_run(&[a, b, c]);
@@ -120,7 +120,7 @@ fn a_member_that_has_missed_an_attempt_or_lost_its_mesh_is_dialled() {
             thread::sleep(Duration::from_millis(1));
         }
         begin_all(3, &[a, b, c]);
-        assert_eq!(link_and_run(&[a, b, c]), [1, 1, 0]);
+        assert_eq!(link_and_run(&[a, b, c]), [0, 0, 0]);
         *b.mesh.lock() = None;
         begin_all(4, &[a, b, c]);
         assert_eq!(link_and_run(&[a, b, c]), [1, 0, 1]);
