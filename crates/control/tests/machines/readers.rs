@@ -26,6 +26,10 @@ fn end(world: &mut World, root: &str, is_taken_over: bool) {
     }
     world.run(8 * TIMEOUT);
     assert_eq!(kept(world), before);
+    assert!(
+        !world.storage.under(root).iter().any(|path| path.starts_with('.')),
+        "the staging or claim stays"
+    );
     assert_eq!(world.storage.published.iter().filter(|url| url.contains("/part-")).count(), 2);
     assert!(world.status().state == Done || !has_marker(world, root), "a failed job has its marker");
 }
