@@ -14,13 +14,11 @@ Nothing recalls a request, so the loser may take effect after its call has succe
 | Request | If it is late |
 |---|---|
 | Reads, listings, pieces, completions, aborts and conditional deletions | It is sent again. The server makes the loser harmless |
-| The start of an upload | It is sent again. The loser is heard out, and aborts its upload if its process still runs |
-| Entries of the log, beacons, records of uploads, a job's saved files, and deletions of those | It is sent again. The loser changes nothing that counts |
+| Entries of the log, beacons, records and witnesses of uploads, a job's saved files, and deletions of those | It is sent again. The loser changes nothing that counts |
 | A staged marker, first part or eraser | The call fails early, and its writer takes a new name. A duplicate could bring back a source whose deletion fences a zombie |
-| All others: a claim, a copy into an output, the history, a new `identity`, `generate`'s files, and the race at a coordinator's start | It is waited for, up to 45 s as before |
+| All others: a claim, the start of an upload, a copy into an output, the history, a new `identity`, `generate`'s files, and the race at a coordinator's start | It is waited for, up to 45 s as before |
 
-A loser that lands after the job's end can leave a file in the staging folder, which stays until another job uses that output. It can also leave an empty upload
-for the lifecycle rule: 83 short jobs with 5% of their writes late left over 20.
+A loser can leave a staged file or a witness after the job's end, so the leader [sweeps for six minutes](bugs/overtaken-writes-stay-in-the-bucket.md). A local cluster may be gone by then, and waits for those writes.
 With SSE-KMS, two uploads of one piece have different ETags. If the loser lands last the completion fails, and the part counts as lost. No real provider was tried.
 
 ## Options that were rejected
@@ -32,6 +30,7 @@ None of the first three was built.
 - **Failing every late write early.** Commands that try only once would fail on a delay of a second.
 - **Repeating claims, and copies into an output,** as `6b93840b` did. We took the deletion of a source for a fence, but it stops no copy that the server has begun.
   A late one [put `_SUCCESS` over the next job's parts](bugs/repeated-copy-marks-the-next-jobs-output.md). So these miss the aim of 3 s for a stall.
+- **Repeating the start of an upload,** with a loser that aborts its own. Executors are killed when their job ends, so 83 short jobs with 5% of their writes late left over 20 empty uploads.
 - **Repeating the creates of the race at start-up.** We took them for harmless, but SeaweedFS answers the loser of a race only after a second. Duplicates then landed after the deletion, and two tests found their files.
 
 ## Figures
@@ -45,7 +44,7 @@ None of the first three was built.
 | Without a fault, in an earlier series beside other benchmarks | 11.1, 10.5, 12.2 | 29.6, 15.9, 13.2 |
 | With the slow reads, in that series | 29.4, 22.3, 29.4 | 26.8, 13.6, 11.7 |
 
-A request that was never answered was sent again after 0.5 to 1.5 s, in one run for each of 12 kinds on a smaller graph. Claims and copies were then repeated too, and now wait.
+A request that was never answered was sent again after 0.5 to 1.5 s, in one run for each of 12 kinds on a smaller graph. Claims, copies and the starts of uploads were then repeated too, and now wait.
 In one more run of each, that job of 2.8 s took 3.2 to 3.8 s with a stalled read, listing, entry, piece or deletion. `923f5424` took 22.8, 4.6, 47.7, 50.9 and 23.2 s.
 The stalled history did not hold its job up. The race at a coordinator's start is not in the benchmark, and still waits.
 

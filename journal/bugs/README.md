@@ -644,6 +644,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Other broken promises
 
+- [Writes that had been overtaken stayed in the bucket](overtaken-writes-stay-in-the-bucket.md)
 - [An outage between the workers evicts sound ones](an-outage-between-the-workers-evicts-sound-ones.md)
 - [The first member's reports fill its link](the-first-members-reports-fill-its-link.md)
 - [An upgrade fails an open job whose input is away for a moment, or has gained a file](an-upgrade-fails-a-job-whose-input-is-away.md)

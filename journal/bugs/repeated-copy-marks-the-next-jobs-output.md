@@ -13,5 +13,4 @@ next job had published 3,313 of its 20,001 rows. A late copy of the first part f
 
 **Cost.** A stall of one of these holds the job for up to 45 s, as it did before requests were hedged. On S3 they are three requests of a job. On other buckets every part is a copy.
 
-**Limits.** After those 45 s the copy is tried again, so one that the server finishes still later can do the same harm, as in `923f5424`. And a write to the staging that was repeated or given up can land
-after the last cleanup, which follows its job's end by a failure timeout. That file is never published, and stays until another job uses that output.
+**Limits.** After those 45 s the copy is tried again, so one that the server finishes still later can do the same harm, as in `923f5424`.

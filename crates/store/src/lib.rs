@@ -43,7 +43,7 @@ pub mod unserved;
 mod url;
 mod writer;
 
-pub use bucket::BUCKET_WRITER_BYTES;
+pub use bucket::{BUCKET_WRITER_BYTES, LOCAL_CLUSTER_VARIABLE};
 pub use bytes::Bytes;
 pub use credentials::mask_credentials;
 pub use error::{Error, Result};

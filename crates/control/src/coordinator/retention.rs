@@ -34,6 +34,9 @@ const CLIENTS_FOLDER: &str = "clients";
 /// Files that no job owns may be about to be submitted. A client that still holds a folder writes a file there every hour.
 const SHORTEST_STRAY_LIFE: Duration = Duration::from_secs(24 * 60 * 60);
 
+/// A write that has been overtaken may reach a bucket this late, since a large one would have been waited for as long.
+const LATEST_WRITE: Duration = Duration::from_secs(6 * 60);
+
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60 * 60);
 
@@ -246,7 +249,8 @@ async fn delete(io: Io, config: Config, folders: Vec<OwnFolder>, strays: BTreeMa
 }
 
 /// An ended job's executors may not have stopped, and an upload may outlive its executor, so what they
-/// write to is deleted once more a little later. The output of an unsettled job is left to its settlement.
+/// write to is deleted once more a little later. What lies beside an output in a bucket is deleted ever more rarely until
+/// [`LATEST_WRITE`], as no survey looks there. The output of an unsettled job is left to its settlement.
 async fn clean_up(
     io: Io,
     config: Config,
@@ -258,7 +262,13 @@ async fn clean_up(
     delete_own(&io, &config.store_url, &folder).await;
     io.sleep(config.failure_timeout).await;
     delete_own(&io, &config.store_url, &folder).await;
-    if let Some(output) = output {
+    let Some(output) = output else { return };
+    claim::release(&io, &output, key, token).await.ok();
+    // If the job may go on elsewhere, what is staged later is not ours.
+    let mut waited = config.failure_timeout;
+    while !output.is_on_a_disk() && token.is_some() && waited < LATEST_WRITE {
+        io.sleep(waited).await;
+        waited *= 2;
         claim::release(&io, &output, key, token).await.ok();
     }
 }

@@ -158,6 +158,7 @@ impl Family {
     /// Raises an alarm and returns false if it cannot.
     fn start(&mut self, role: Role) -> bool {
         let mut command = own_program::command();
+        command.env(lockstep_store::LOCAL_CLUSTER_VARIABLE, "1");
         let store = ["--store", &self.lineup.store_url];
         let name = match role {
             Role::Coordinator => {

@@ -2,12 +2,16 @@
 //!
 //! Nothing can recall a request. So the duplicate that loses may take effect at any time after its call has succeeded: it may
 //! bring back an object that has been deleted since, replace a newer one, or delete one that has been written again.
-//! A name is therefore listed here only with the reason why that is harmless. A request for any other name is waited for.
+//! A name is therefore listed here only with the reason why that is harmless, and only if something removes what the loser
+//! leaves. A request for any other name is waited for.
 
 use lockstep_protocol::Beacon;
 
 use crate::Owned;
 use crate::claims::{CLAIM_PREFIX, is_claims_folder};
+
+/// This is set for the processes of a local cluster, which may be gone as soon as its job has ended.
+pub const LOCAL_CLUSTER_VARIABLE: &str = "LOCKSTEP_CLUSTER_IS_LOCAL";
 
 /// What is done about a request that is late.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -17,6 +21,13 @@ pub(super) enum Remedy {
     /// The call fails as in an outage, so its caller knows that the request may yet take effect.
     GiveUp,
     Wait,
+}
+
+impl Remedy {
+    /// This is for a write whose loser leaves a staged file or a witness. Only a leader that outlasts the job removes those.
+    pub fn if_swept(self) -> Remedy {
+        if std::env::var_os(LOCAL_CLUSTER_VARIABLE).is_some() { Remedy::Wait } else { self }
+    }
 }
 
 /// `key` is the object's whole key in its bucket.
@@ -38,11 +49,7 @@ pub(super) fn for_put(key: &str) -> Remedy {
         // The copy of a commit publishes nothing without its files. The other files there are sources of copies, whose deletion
         // fences a zombie. Their writers try again by a new name.
         [name, ..] if is_beside_output(&names) => {
-            if name.starts_with("commit-") {
-                Remedy::Repeat
-            } else {
-                Remedy::GiveUp
-            }
+            if name.starts_with("commit-") { Remedy::Repeat } else { Remedy::GiveUp }.if_swept()
         }
         _ if is_single_use(&names) || is_beacon(&names) => Remedy::Repeat,
         // Its name is the hash of its content.
@@ -54,7 +61,7 @@ pub(super) fn for_put(key: &str) -> Remedy {
 /// `key` is the target's. A server that has read the source still finishes the copy after that is deleted. In an output, a
 /// loser could so put a part or `_SUCCESS` among the files of the next job.
 pub(super) fn for_copy(key: &str) -> Remedy {
-    if is_beside_output(&Vec::from_iter(key.rsplit('/'))) { Remedy::Repeat } else { Remedy::Wait }
+    if is_beside_output(&Vec::from_iter(key.rsplit('/'))) { Remedy::Repeat.if_swept() } else { Remedy::Wait }
 }
 
 /// This is for an object that is deleted by its name. What a listing finds in a folder that is being emptied may always be

@@ -45,6 +45,7 @@ use crate::url::{Location, Provider, join};
 use crate::{Error, IncompleteUpload, Object, Owned, Result};
 use errors::ignore_absence;
 use hedge::Work;
+pub use lateness::LOCAL_CLUSTER_VARIABLE;
 use pending::PendingUpload;
 pub(crate) use remote::is_own_write_id;
 use remote::{Remote, write_id};

@@ -1,11 +1,12 @@
-//! The steps of an upload in pieces. Each may be sent twice: a piece has the same bytes both times, and a server completes an
-//! upload only once.
+//! The steps of an upload in pieces. All but the first may be sent twice: a piece has the same bytes both times, and a server
+//! completes an upload only once.
 
 use bytes::Bytes;
 use object_store::multipart::PartId;
 
 use super::errors::{WRITE, ignore_absence};
 use super::hedge::Work;
+use super::lateness::Remedy;
 use super::remote::{Remote, with_write_id, write_id};
 use super::rewrites::Completion;
 use super::runtime::runtime;
@@ -46,22 +47,20 @@ impl Drop for Begun {
 }
 
 impl Remote {
+    /// Only the reply names the upload, so nobody could tell a duplicate's from another program's. This is never sent twice.
     pub async fn begin_upload(&self, write_id: &str) -> Result<Begun> {
-        let begin = || {
-            let (target, write_id) = (self.clone(), write_id.to_owned());
-            // Only the reply names the upload. So a try that loses is still heard out, and dropping its result aborts it.
-            let task = tokio::spawn(async move {
-                let (uploads, key) = (&target.client.uploads, &target.key);
-                let reply = match target.client.azure_credentials {
-                    Some(_) => uploads.create_multipart(key),
-                    None => uploads.create_multipart_opts(key, with_write_id(&write_id).into()),
-                };
-                let id = target.within_silence_limit(WRITE, target.sorted(WRITE, reply)).await?;
-                Ok(Begun(Some(Multipart { target, id, write_id })))
-            });
-            async { task.await.expect("beginning an upload does not panic") }
+        let id = self.request_upload(write_id, Remedy::Wait).await?;
+        Ok(Begun(Some(Multipart { target: self.clone(), id, write_id: write_id.to_owned() })))
+    }
+
+    /// Returns the id of a new upload.
+    pub async fn request_upload(&self, write_id: &str, remedy: Remedy) -> Result<String> {
+        let (uploads, key) = (&self.client.uploads, &self.key);
+        let begin = || match self.client.azure_credentials {
+            Some(_) => uploads.create_multipart(key),
+            None => uploads.create_multipart_opts(key, with_write_id(write_id).into()),
         };
-        self.race(WRITE, Work::Bookkeeping, begin).await
+        self.change(WRITE, Work::Bookkeeping, remedy, begin).await
     }
 
     /// An upload that the server does not know is no error.

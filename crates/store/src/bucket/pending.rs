@@ -64,7 +64,7 @@ impl Record {
             (upload.target.key.to_string(), upload.clone());
         let record = Record { key, upload_id, write_id, bytes, parts: parts.to_vec() };
         let content = serde_json::to_vec(&record).expect("a record is plain data");
-        place.put_with(content.into(), PutMode::Overwrite, Attributes::new(), Remedy::Repeat).await
+        place.put_with(content.into(), PutMode::Overwrite, Attributes::new(), Remedy::Repeat.if_swept()).await
     }
 
     fn upload_to(&self, target: &Remote) -> Multipart {
@@ -175,7 +175,8 @@ impl<'a> Witness<'a> {
         if WITNESSES.lock().contains_key(&self.record.upload_id) {
             return Ok(());
         }
-        let id = self.place.begin_upload(&new_write_id()).await?.keep().id;
+        // Unlike any other upload, a witness is known by its name.
+        let id = self.place.request_upload(&new_write_id(), Remedy::Repeat.if_swept()).await?;
         if let Err(error) = source.head().await {
             self.dismiss(&id).await;
             return Err(error);

@@ -56,10 +56,8 @@ fn a_stalled_request_of_any_kind_is_sent_again_and_changes_nothing_that_counts_w
         ("GET", "/log/"),
         ("HEAD", SEGMENT),
         ("GET", "list-type"),
-        ("POST", "cdef?uploads"),
         ("PUT", "cdef?partNumber=1"),
         ("POST", "cdef?uploadId"),
-        ("POST", "part?uploads"),
         ("PUT", "part.lockstep-upload-"),
         ("PUT", "part?partNumber"),
         ("POST", "part?uploadId"),
@@ -67,7 +65,7 @@ fn a_stalled_request_of_any_kind_is_sent_again_and_changes_nothing_that_counts_w
         ("POST", "?delete"),
     ];
     let check = |stall, (method, fragment): (&'static str, &'static str)| {
-        let (Proxied { proxy, store, direct }, began) = (proxied_bucket(), Instant::now());
+        let Proxied { proxy, store, direct } = proxied_bucket();
         let case = format!("{stall:?} of {method} {fragment}");
         proxy.stall_next(stall, move |line| line.starts_with(method) && line.contains(fragment));
         act_as_a_job(&store).expect(&case);
@@ -75,11 +73,7 @@ fn a_stalled_request_of_any_kind_is_sent_again_and_changes_nothing_that_counts_w
         assert_eq!(paths(&direct, "out"), ["out/_SUCCESS", "out/part"], "{case}");
         assert_eq!(direct.get("out/part").unwrap(), "rows", "{case}");
         assert!(direct.get(SEGMENT).unwrap() == pattern(9 * MIB), "{case}");
-        // The try that has lost aborts the upload that it has begun.
-        while S3Server::shared().incomplete_uploads(direct.url()) > 0 {
-            assert!(began.elapsed() < 4 * SILENCE_LIMIT, "{case} leaves an upload");
-            thread::sleep(Duration::from_millis(50));
-        }
+        assert_eq!(S3Server::shared().incomplete_uploads(direct.url()), 0, "{case}");
     };
     thread::scope(|scope| {
         for stall in [Stall::Request, Stall::Reply] {
@@ -88,6 +82,26 @@ fn a_stalled_request_of_any_kind_is_sent_again_and_changes_nothing_that_counts_w
             }
         }
     });
+}
+
+#[test]
+fn a_late_completion_changes_nothing_in_a_folder_that_the_next_job_uses() {
+    for is_place_taken in [false, true] {
+        let Proxied { proxy, store, direct } = proxied_bucket();
+        proxy.stall_next(Stall::Request, |line| line.starts_with("POST") && line.contains("part?uploadId"));
+        act_as_a_job(&store).unwrap();
+        direct.delete_folder("out").unwrap();
+        let (staged, mut writer) = direct.stage(STAGING, &format!("{}/out/part", direct.url())).unwrap();
+        writer.write(b"the next job's rows").unwrap();
+        writer.finish().unwrap();
+        if is_place_taken {
+            direct.publish(&staged, "out/part").unwrap();
+        }
+        let_it_land(&proxy);
+        assert_eq!(paths(&direct, "out").len(), usize::from(is_place_taken));
+        direct.publish(&staged, "out/part").unwrap();
+        assert_eq!(direct.get("out/part").unwrap(), "the next job's rows");
+    }
 }
 
 #[test]
@@ -128,7 +142,9 @@ fn a_download_that_stalls_goes_on_from_where_it_was_unless_the_object_has_change
 #[test]
 fn a_write_or_a_deletion_that_would_do_harm_if_it_came_late_is_never_sent_twice() {
     type Call = fn(&Store) -> Result<()>;
-    let calls: [Call; 6] = [
+    let calls: [Call; 8] = [
+        |store| store.stage(STAGING, &format!("{}/out/part", store.url())).map(drop),
+        |store| store.writer(SEGMENT)?.write(&pattern(9 * MIB)),
         |store| store.put("history/a/0000000001", "older".into()),
         |store| store.create("graph/marker", "unfinished".into()),
         |store| store.delete("secret"),

@@ -7,7 +7,7 @@ use lockstep_protocol::JobState;
 use lockstep_testkit::{S3Server, Stall};
 
 use crate::support::storage_rig::*;
-use crate::support::{Cluster, Process, Storage, graphs};
+use crate::support::{Cluster, Process, Storage, eventually, graphs};
 
 #[test]
 fn a_run_whose_token_expires_ends_with_that_reason_and_the_same_command_finishes_its_job() {
@@ -84,6 +84,52 @@ fn a_job_outruns_stalled_requests_and_a_lost_worker_and_its_output_outlasts_thei
         assert!(job.output.now() == published);
         rig.cluster.site.lockstep(&format!("verify {}", rig.question("out"))).succeeded();
         job.output.assert_sound();
+    });
+}
+
+/// The writes of a job that must leave nothing if they come late.
+const WRITES_AT_THE_END: [(&str, &str); 6] = [
+    ("PUT", "/part-00000"),
+    ("PUT", "begun.lockstep-upload-"),
+    ("PUT", ".parquet.lockstep-upload-"),
+    ("POST", ".parquet?uploads"),
+    ("POST", lockstep_store::outputs::WITNESS_PREFIX),
+    ("PUT", "/success-"),
+];
+
+#[test]
+fn a_write_that_reaches_the_bucket_late_leaves_nothing_behind() {
+    let cases = [false, true].into_iter().flat_map(|is_local| WRITES_AT_THE_END.map(|it| (is_local, it)));
+    crate::support::side_by_side(cases, |(is_local, (method, fragment))| {
+        let ((site, bucket), tap) = (Storage::Bucket.site(), Tap::new(Storage::Bucket));
+        let bucket = bucket.unwrap();
+        tap.proxy().stall_next(Stall::Request, move |it| it.starts_with(method) && it.contains(fragment));
+        let question = format!("wcc --input generated:chain?length=1000 --output {bucket}/out");
+        let (job, mut cluster) =
+            (format!("{question} --workers 2 --min-workers 2"), Cluster::new(&site, "store"));
+        let command = if is_local {
+            cluster.spawn_in(&format!("run {job} --threads 1"), &tap.bucket_env())
+        } else {
+            cluster.add_coordinator_in("c0", "--failure-timeout 3s", &tap.bucket_env());
+            ["w0", "w1"]
+                .into_iter()
+                .for_each(|it| cluster.add_worker_in(it, "--threads 1", &tap.bucket_env()));
+            cluster.spawn(&format!("wait {}", cluster.submit(&job)))
+        };
+        eventually(|| tap.proxy().has_stalled().then_some(()).ok_or(format!("no {method} of {fragment}")));
+        // A job that overtakes the write has by then been done for more than a failure timeout.
+        thread::sleep(Duration::from_secs(10));
+        tap.heal();
+        command.finish().succeeded();
+        thread::sleep(Duration::from_secs(1));
+        eventually(|| {
+            let staged = site.store(&bucket).list(".out.lockstep").unwrap();
+            let uploads = S3Server::shared().incomplete_uploads(&bucket);
+            (staged.is_empty() && uploads == 0)
+                .then_some(())
+                .ok_or(format!("{staged:?} and {uploads} uploads"))
+        });
+        site.lockstep(&format!("verify {question}")).succeeded();
     });
 }
 
