@@ -103,7 +103,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [replicas](replicas.md): Members copy each checkpoint to holders on other machines and agree among themselves where to resume, and the store is the last resort.
 - [incremental-checkpoints](incremental-checkpoints.md): A snapshot is compressed blocks that are named by their hashes, and a holder is sent only those that have changed.
 - [light-checkpoints](light-checkpoints.md): A snapshot has no inbox if the engine finds that the messages follow from the values, and programs declare nothing.
-- [fragment-connections](fragment-connections.md): Workers keep their connections for fragments, and serve them in turns from a few threads.
+- [fragment-connections](fragment-connections.md): Lasting connections for fragments halved their cost, but broke the bound on a worker's connections, and were taken out.
 - [checkpoints-at-width](checkpoints-at-width.md): What grows badly with a code over 100 machines, and with 65,000 partitions.
 - [recovery-in-proportion](recovery-in-proportion.md): Where a recovery's seconds go. A loss while writing needs no edges, and plans are made cheaper rather than kept.
 - [after-a-loss](after-a-loss.md): A new attempt keeps the last one's pages, a rebuild skips most of the spools, and an attempt that only writes plans no slots.

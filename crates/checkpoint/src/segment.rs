@@ -44,7 +44,7 @@ impl Sink for Put {
     }
 
     fn finish(self: Box<Self>) -> Result<u64> {
-        self.link.map_or(Ok(()), |mut link| link.end_put()).map_err(unkept).map(|()| self.bytes)
+        self.link.map_or(Ok(()), Link::end_put).map_err(unkept).map(|()| self.bytes)
     }
 }
 

@@ -17,8 +17,7 @@ use lockstep_store::{Pace, Store};
 use crate::coding::Striping;
 use crate::disk::{FileReader, Files, KeptFile};
 use crate::fetch::Fetcher;
-use crate::net::client::{FileClient, Link, call_each};
-use crate::net::lasting::LastingLinks;
+use crate::net::client::{FileClient, call_each};
 use crate::watched_writer::WatchedWriter;
 
 /// A segment of a narrow code is sent to so many targets at once. More would take more of the link from the supersteps.
@@ -35,7 +34,6 @@ const QUICK_TRIES_TIME: Duration = Duration::from_secs(3);
 pub(crate) struct Transfer {
     pub files: Arc<Files>,
     pub client: FileClient,
-    pub links: Arc<LastingLinks>,
     pub store: Store,
     /// All transfers of the worker add to this.
     pub sent_bytes: Arc<AtomicU64>,
@@ -51,7 +49,11 @@ impl Transfer {
         // Each rank begins with another target, so that no target gets all of its fragments at once.
         let mut targets = Vec::from_iter(&order.targets);
         targets.rotate_left(order.segment.rank.index() % order.targets.len().max(1));
-        let send = |index: u8, link: &mut Link| {
+        let send = |index: u8, address: &str| {
+            let mut link = self.client.connect(address)?;
+            if !link.begin_put(fragment_name(order, index), Some(segment_bytes))? {
+                return Ok(());
+            }
             let mut put = |bytes: &[u8]| self.send(&pace, bytes.len(), || link.put(bytes));
             match parity.get(&index) {
                 Some(file) => self.files.open(file.clone()).read(0..u64::MAX, put)?,
@@ -62,11 +64,10 @@ impl Transfer {
                     }
                 }
             }
-            Ok(())
+            link.end_put()
         };
         let failures = call_each(targets, SENDERS, order.targets.len(), |(index, address)| {
-            let fragment = (fragment_name(order, *index), segment_bytes);
-            let error = self.links.put(&self.client, address, fragment, |link| send(*index, link)).err()?;
+            let error = send(*index, address).err()?;
             tracing::debug!("cannot put a fragment of segment {} at {address}: {error}", order.segment);
             Some(address.clone())
         });
@@ -170,7 +171,7 @@ impl Transfer {
             self.copy(name, object.bytes, pace, read)
         };
         let file = from_workers().or_else(|error| sources.stored.as_deref().map_or(Err(error), from_store));
-        self.files.keep(file.map_err(unavailable)?);
+        self.files.keep(file.map_err(unavailable)?, || ());
         self.files.get(name.into()).ok_or_else(|| unavailable("its file cannot be read"))
     }
 

@@ -83,12 +83,6 @@ impl Stream {
         }
     }
 
-    /// Frees the memory that a resting stream does not need. The buffers grow again when it is used.
-    pub fn release_buffers(&mut self) {
-        let buffers = self.cipher.iter_mut().flat_map(|it| [it.received.get_mut(), it.unsent.get_mut()]);
-        buffers.filter(|it| it.rest().is_empty()).for_each(|it| *it = Records::default());
-    }
-
     pub fn socket(&self) -> &TcpStream {
         &self.socket
     }

@@ -19,14 +19,14 @@ use super::{
 /// A wait looks this often whether it has been cancelled.
 const CANCEL_CHECK: Duration = Duration::from_millis(50);
 
-/// A wide code gets a thread for this many calls, since its small fragments mostly wait for round trips and disks.
-const CALLS_A_THREAD: usize = 12;
+/// A wide code gets a thread for this many new connections, since its small fragments mostly wait for handshakes and disks.
+const HANDSHAKES_A_THREAD: usize = 12;
 
-/// Makes a `call` to each of the `peers`, on enough threads for so many `slow_calls`. Returns the outcomes in no order.
+/// Makes a `call` to each of the `peers`, on enough threads for so many `handshakes`. Returns the outcomes in no order.
 pub(crate) fn call_each<P: Send, T: Send>(
     peers: Vec<P>,
     least_threads: usize,
-    slow_calls: usize,
+    handshakes: usize,
     call: impl Fn(P) -> T + Sync,
 ) -> Vec<T> {
     let (queue, outcomes) = (Mutex::new(peers.into_iter()), Mutex::new(Vec::new()));
@@ -34,7 +34,7 @@ pub(crate) fn call_each<P: Send, T: Send>(
         || std::iter::from_fn(|| queue.lock().next()).map(&call).for_each(|it| outcomes.lock().push(it));
     thread::scope(|scope| {
         // This thread is enough if no other can be started.
-        (1..least_threads.max(slow_calls / CALLS_A_THREAD))
+        (1..least_threads.max(handshakes / HANDSHAKES_A_THREAD))
             .for_each(|_| drop(thread::Builder::new().spawn_scoped(scope, call_all)));
         call_all();
     });
@@ -99,12 +99,7 @@ impl FileClient {
         let stream = handshake.complete(self.timeout)?.ask_for_files(&self.name, self.timeout)?;
         socket.set_read_timeout(Some(CANCEL_CHECK))?;
         socket.set_write_timeout(Some(CANCEL_CHECK))?;
-        Ok(self.link_over(stream))
-    }
-
-    /// `stream` must be one that [`FileClient::connect`] has made.
-    pub(crate) fn link_over(&self, stream: Stream) -> Link {
-        Link { stream: stream.with_buffers(STREAM_BUFFER_BYTES), client: self.clone() }
+        Ok(Link { stream: stream.with_buffers(STREAM_BUFFER_BYTES), client: self.clone() })
     }
 }
 
@@ -115,10 +110,6 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub fn into_stream(self) -> Stream {
-        self.stream
-    }
-
     /// Asks for a range. Requests to several workers overlap if all are sent before any [`Link::receive_range`].
     pub fn request_range(&mut self, name: FileName, range: Range<u64>) -> io::Result<()> {
         channel::send(self, &FileRequest::Get(name, range))
@@ -151,8 +142,8 @@ impl Link {
         send_chunks(self, bytes)
     }
 
-    pub fn end_put(&mut self) -> io::Result<()> {
-        end_chunks(&mut *self)?;
+    pub fn end_put(mut self) -> io::Result<()> {
+        end_chunks(&mut self)?;
         self.await_put_reply()?.then_some(()).ok_or_else(|| nonsense("it did not confirm the file"))
     }
 

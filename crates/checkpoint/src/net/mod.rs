@@ -11,13 +11,10 @@
 //! that is cut off never passes for a whole one. Streams are encrypted, so chunks need no checksums.
 
 pub(crate) mod client;
-pub(crate) mod lasting;
-pub(crate) mod pool;
 pub(crate) mod server;
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::ops::Range;
-use std::time::Duration;
 
 use lockstep_protocol::{FileName, channel};
 use serde::de::DeserializeOwned;
@@ -28,16 +25,11 @@ use crate::disk::PAGE_BYTES;
 /// An encrypted stream holds about this much in each direction.
 const STREAM_BUFFER_BYTES: usize = PAGE_BYTES + 1024;
 
-const LENGTH_BYTES: usize = size_of::<u32>();
-
-/// A connection is kept for this long after its last request, which is longer than the usual time between two checkpoints.
-const LONGEST_REST: Duration = Duration::from_secs(10 * 60);
-
 #[derive(Debug, Serialize, Deserialize)]
 pub enum FileRequest {
     /// The range is cut short at the end of the file.
     Get(FileName, Range<u64>),
-    /// A fragment comes with the size of its segment.
+    /// A fragment comes with the size of its segment. A put is the last request on its connection.
     Put(FileName, Option<u64>),
     /// The worker's own executor needs the disk for the job's messages.
     WantRoom,
@@ -71,12 +63,12 @@ fn send_chunks(mut stream: impl Write, bytes: &[u8]) -> io::Result<()> {
 }
 
 fn end_chunks(mut stream: impl Write) -> io::Result<()> {
-    stream.write_all(&[0; LENGTH_BYTES])?;
+    stream.write_all(&[0; 4])?;
     stream.flush()
 }
 
 fn receive_chunks(mut stream: impl Read, mut take: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
-    let (mut length, mut chunk) = ([0; LENGTH_BYTES], Vec::new());
+    let (mut length, mut chunk) = ([0; 4], Vec::new());
     loop {
         stream.read_exact(&mut length)?;
         match u32::from_le_bytes(length) as usize {

@@ -23,12 +23,12 @@ fn segment() -> SegmentName {
     checkpoint(10).segment(Rank(3))
 }
 
-pub fn order(code: ErasureCode, targets: &[Worker]) -> Protect {
+fn order(code: ErasureCode, targets: &[Worker]) -> Protect {
     let targets = (0..).zip(targets).map(|(index, worker)| (index, worker.address.clone())).collect();
     Protect { segment: segment(), sources: Sources::default(), code, targets, bytes_per_second: None }
 }
 
-pub fn protect(sender: &Worker, order: Protect) -> Result<u64, TransferFailure> {
+fn protect(sender: &Worker, order: Protect) -> Result<u64, TransferFailure> {
     sender.perform(Action::Protect(TransferId(0), order));
     sender.await_end()
 }

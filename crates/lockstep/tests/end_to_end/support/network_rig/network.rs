@@ -81,7 +81,6 @@ struct State {
     tick_bytes: usize,
     members: BTreeMap<(JobKey, Attempt, Rank), String>,
     connections: Vec<(Route, Weak<[Stream; 2]>)>,
-    file_connections: Vec<(Route, Weak<[Stream; 2]>)>,
     fronts: Vec<SocketAddr>,
     is_dismantled: bool,
 }
@@ -116,10 +115,7 @@ impl Network {
 
     /// Makes a worker hang up on another that asks to put or get files. Links between their executors still work.
     pub fn block_files(&self, from: &str, to: &str) {
-        let (mut state, route) = (self.state.lock(), (from.into(), to.into()));
-        let open = state.file_connections.iter().filter(|(it, _)| *it == route);
-        open.filter_map(|(_, ends)| ends.upgrade()).for_each(|ends| close(&ends));
-        state.files_blocked.push(route);
+        self.state.lock().files_blocked.push((from.into(), to.into()));
     }
 
     /// Undoes one [`Network::block`]. What was sent meanwhile arrives now.
@@ -234,12 +230,6 @@ impl Network {
         let ends = Arc::new(ends);
         if is_link || to_coordinator {
             self.change(|state| state.connections.push((there.clone(), Arc::downgrade(&ends))));
-        } else {
-            let mut state = self.state.lock();
-            if state.files_blocked.contains(&there) {
-                return Err(io::ErrorKind::ConnectionRefused.into());
-            }
-            state.file_connections.push((there.clone(), Arc::downgrade(&ends)));
         }
         let ([caller, callee], is_struck) = (&*ends, &AtomicBool::new(false));
         let end_with = |outcome: io::Result<()>, route, receiver: &Stream| {
