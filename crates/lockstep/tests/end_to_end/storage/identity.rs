@@ -219,5 +219,5 @@ fn a_queued_job_waits_for_its_input_at_the_given_path_after_its_store_has_moved_
     jobs.iter().for_each(|job| link(format!("{job}.tsv"), format!("store/{job}.tsv")));
     moved.await_done("kept");
     site.lockstep("verify wcc --input kept.tsv --output kept").succeeded();
-    moved.lockstep("wait changed").exited_with(1, &["changed"]);
+    moved.lockstep("wait changed").exited_with(1, &["changed.tsv has changed"]);
 }
