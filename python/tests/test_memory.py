@@ -11,10 +11,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
-from sites import Site, attempt, do, status
+from sites import CHAIN, Site, attempt, do, status
 from support import wait_until
 
-from lockstep import Master, Messages, Vertex, VertexId, program
+from lockstep import Fold, Master, Messages, Vertex, VertexId, program
 
 LIMIT_MEBIBYTES = 128
 RING = 100_000
@@ -38,6 +38,25 @@ def collects(vertex: Vertex[int, int], messages: Messages[int], items: int = 1) 
     if vertex.id == 0:
         squares = [item * item for item in range(items)]
         vertex.value = squares[vertex.randrange(items)]
+    vertex.vote_to_halt()
+
+
+@program()
+def keeps_collecting(vertex: Vertex[int, int], messages: Messages[int]) -> None:
+    if vertex.id == 0:
+        vertex.value = len([item * item for item in range(8_000_000)])
+
+
+def collect_while_combining(total: int, message: int) -> int:
+    return len([item * item for item in range(total * message)]) + total + message
+
+
+@program(combiner=Fold(int, collect_while_combining, 0))
+def meets(vertex: Vertex[int, int], messages: Messages[int]) -> None:
+    """The two messages are first combined by their receiver."""
+    if vertex.superstep == 0 and vertex.id % (RING - 1) == 0:
+        vertex.send(7, 6000)
+    vertex.value = sum(messages)
     vertex.vote_to_halt()
 
 
@@ -132,6 +151,27 @@ def test_the_list_of_one_call_stays_within_the_memory_limit(temporary: Path, ite
 def test_the_list_of_a_master_step_stays_within_the_memory_limit(temporary: Path) -> None:
     reason = run(f"{on_ring(idles)} --threads 1", f"--memory {LIMIT_MEBIBYTES}MiB")["reason"]
     assert "master step" in reason and "try --memory" in reason
+
+
+def test_the_list_of_a_combiner_stays_within_the_memory_limit_in_a_checkpoint(temporary: Path) -> None:
+    words = f"{on_ring(meets)} --threads 1 --checkpoint-every 1"
+    assert "try --memory" in run(words, f"--memory {LIMIT_MEBIBYTES}MiB")["reason"]
+
+
+def test_a_call_that_has_lost_its_room_with_a_worker_pauses_its_job(temporary: Path) -> None:
+    keeps_collecting.compile("program.so")
+    with Site() as site:
+        site.lead()
+        large = site.work("large", options="--memory 640MiB")
+        do(f"lockstep submit program.so --input {CHAIN} --output out --job-id lists --store store")
+        wait_until(lambda: status("lists")["superstep"] >= 2)
+        large.kill()
+        site.work("small", options=f"--memory {LIMIT_MEBIBYTES}MiB")
+        wait_until(lambda: "--memory" in (status("lists")["reason"] or ""))
+        paused = status("lists")
+        assert paused["state"] == "paused", paused["reason"]
+        site.work("replacement", options="--memory 640MiB")
+        wait_until(lambda: status("lists")["superstep"] > paused["superstep"] + 2)
 
 
 def test_a_call_that_is_refused_its_list_gets_it_with_the_advised_memory(temporary: Path) -> None:

@@ -82,7 +82,8 @@ impl<'a> Running<'a> {
         if self.computation.position().finished {
             self.assignment.begin(Activity::FinalCheckpoint);
         }
-        write(&mut *self.computation, &|computation| self.meter.record_snapshot(computation))?;
+        let save = || write(&mut *self.computation, &|computation| self.meter.record_snapshot(computation));
+        self.growing.checkpoint(self.assignment, save)?;
         self.resume();
         Ok(Event::CheckpointWritten)
     }

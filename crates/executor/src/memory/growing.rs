@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use lockstep_engine::{Computation, Result, Step};
 use lockstep_program::fail;
 use lockstep_program::host::{MemoryRequest, set_memory_guard};
-use lockstep_protocol::Footprint;
+use lockstep_protocol::{Attempt, Footprint};
 
 use super::Budget;
 use super::admission::refuse;
@@ -35,6 +35,8 @@ pub struct GrowingValues {
     unpaged_bytes: u64,
     /// Saving them takes this much.
     saving_bytes: u64,
+    /// A checkpoint asks this for memory, unless the values grow and so have had that room admitted.
+    checkpoint_budget: Option<Budget>,
 }
 
 impl GrowingValues {
@@ -49,24 +51,32 @@ impl GrowingValues {
         if may_grow && self.unpaged_bytes == 0 {
             self.measure(budget, computation);
         }
+        self.checkpoint_budget = (!may_grow).then_some(*budget);
         let step = || computation.step(&assignment.mesh, &|| assignment.vote());
-        let lacking = match guarded(*budget, self.saving_bytes, step) {
+        let lacking = match guarded(*budget, assignment, self.saving_bytes, step) {
             Ok(step) if !may_grow => return step,
             Ok(step) => {
                 let step = step?;
                 let Err(lacking) = self.admit(budget, assignment, computation) else { return Ok(step) };
                 lacking
             }
-            Err(all_bytes) => {
+            Err(refused) => {
                 // A superstep that was cut short has left no values to measure.
-                self.held_bytes += all_bytes.saturating_sub(self.saving_bytes + self.unpaged_bytes);
-                budget.need_to_hold(assignment, all_bytes)
+                self.held_bytes += refused.other_bytes.saturating_sub(self.saving_bytes + self.unpaged_bytes);
+                refused.need(budget, assignment)
             }
         };
         let final_bytes =
             may_grow.then(|| computation.growth(self.held_bytes)).flatten().unwrap_or(0).max(self.held_bytes);
         let enough = budget.enough_for_grown_values(assignment, ADVISED_COPIES * final_bytes);
         Err(refuse(assignment, lacking.in_doubt_up_to(enough)))
+    }
+
+    /// Runs `save`. It takes in the last superstep's messages, for which a combiner may need memory.
+    pub fn checkpoint(&self, assignment: &Assignment, save: impl FnOnce() -> Result<()>) -> Result<()> {
+        let Some(budget) = self.checkpoint_budget else { return save() };
+        guarded(budget, assignment, 0, save)
+            .unwrap_or_else(|refused| Err(refuse(assignment, refused.need(&budget, assignment))))
     }
 
     /// Makes room for saving the values. The coordinator is told, so that a recovery gives nobody more partitions than fit as
@@ -98,10 +108,31 @@ impl GrowingValues {
     }
 }
 
+/// What the process would have had to hold.
+#[derive(Clone, Copy)]
+struct Refused {
+    /// The collections of one call take this much, however few partitions the worker has.
+    call_bytes: u64,
+    other_bytes: u64,
+}
+
+impl Refused {
+    fn need(self, budget: &Budget, assignment: &Assignment) -> Footprint {
+        let need = budget.need_to_hold(assignment, self.other_bytes);
+        Footprint { fixed_bytes: need.fixed_bytes + self.call_bytes, ..need }
+    }
+}
+
 /// Lets the program reserve all but `spare_bytes` of the free memory during `work`. If it wants more, the work is cut short, and
-/// the error is what the process would have had to hold. But a call that wants more than all else together fails the job,
-/// since fewer partitions would not make room for it.
-fn guarded<T>(budget: Budget, spare_bytes: u64, work: impl FnOnce() -> T) -> Result<T, u64> {
+/// the error is what the process would have had to hold. But in the first attempt, a call that wants more than all else together
+/// fails the job. In a later one it may lack only the room that a lost worker's partitions have taken.
+fn guarded<T>(
+    budget: Budget,
+    assignment: &Assignment,
+    spare_bytes: u64,
+    work: impl FnOnce() -> T,
+) -> Result<T, Refused> {
+    let is_first_attempt = assignment.plan.attempt == Attempt(1);
     let spare_bytes = spare_bytes.max(budget.limit_bytes / SPARE_SHARE);
     let refused = Arc::new(OnceLock::new());
     let noted = refused.clone();
@@ -111,17 +142,17 @@ fn guarded<T>(budget: Budget, spare_bytes: u64, work: impl FnOnce() -> T) -> Res
         if let Some(all_bytes) =
             budget.excess_with(spare_bytes + process_bytes + thread_bytes * budget.threads)
         {
-            if 2 * call_bytes > all_bytes {
+            if is_first_attempt && 2 * call_bytes > all_bytes {
                 fail(budget.advice_for_call(all_bytes, call_bytes));
             }
-            noted.get_or_init(|| all_bytes);
+            noted.get_or_init(|| Refused { call_bytes, other_bytes: all_bytes.saturating_sub(call_bytes) });
         }
         noted.get().is_none()
     })));
     let outcome = catch_unwind(AssertUnwindSafe(work));
     set_memory_guard(None);
     match refused.get() {
-        Some(&all_bytes) => Err(all_bytes),
+        Some(&refused) => Err(refused),
         None => Ok(outcome.unwrap_or_else(|panic| resume_unwind(panic))),
     }
 }

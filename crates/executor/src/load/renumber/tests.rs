@@ -371,7 +371,7 @@ fn communities_are_sought_only_where_there_are_some_and_the_ids_hide_them() {
 #[test]
 fn communities_are_not_sought_if_the_members_have_far_too_little_memory_for_them() {
     let would_pay = |bytes| THREE_FOR_COMMUNITIES.would_pay_within(u64::MAX, bytes, scrambled(crawl(40_000)));
-    assert_eq!([16, 52].map(|vertex_bytes| would_pay(vertex_bytes * 40_000 / 3)), [false, true]);
+    assert_eq!([18, 48].map(|vertex_bytes| would_pay(vertex_bytes * 40_000 / 3)), [false, true]);
 }
 
 #[test]
