@@ -55,7 +55,7 @@ pub fn edges(input: &[u8]) -> Option<()> {
             assert_eq!(found.len(), rows.len());
             for ((edge, expected), row) in found.into_iter().zip(expected).zip(&rows) {
                 let mut numbers = row.split([' ', '\t', '\x0c', '\r', ',', '"']).filter(|it| !it.is_empty());
-                assert_eq!([(); 2].map(|()| numbers.next()?.parse().ok()), [Some(edge.0), Some(edge.1)]);
+                assert_eq!([(); 2].map(|()| parse_id(numbers.next()?)), [Some(edge.0), Some(edge.1)]);
                 assert!(expected.is_none_or(|expected| edge == expected), "{row:?} gave {edge:?}");
             }
         }
@@ -63,6 +63,12 @@ pub fn edges(input: &[u8]) -> Option<()> {
     let input = folder.write("edges", text);
     let by_name = InputSpec { columns: ["source", "target"].map(String::from).into(), ..input.clone() };
     read_all(&input, weights).or(read_all(&by_name, weights)).map(drop)
+}
+
+/// A writer of floats ends an id in a point and zeros, which is exact below 2^53.
+fn parse_id(field: &str) -> Option<u64> {
+    let Some((whole, zeros)) = field.split_once('.') else { return field.parse().ok() };
+    whole.parse().ok().filter(|&id| id < 1 << 53 && zeros.bytes().all(|digit| digit == b'0'))
 }
 
 /// Of two ids and perhaps a weight, between tabs or between spaces, as a file that starts with tabs allows.
