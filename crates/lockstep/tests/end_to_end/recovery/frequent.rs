@@ -84,7 +84,11 @@ fn lose_a_worker_of_a_short_job(schedule: &str, path_edges: u64) {
         block_saving(&rig);
         let mut job = rig.submit("job", program, [2, 3], schedule);
         let status = match schedule {
-            EVERY_SUPERSTEP => job.advance_by(1024, |status| status.peer_checkpoint_superstep > Some(3)),
+            EVERY_SUPERSTEP => {
+                // A job does not wait for its checkpoints, so it must not get far ahead of them.
+                job.step_until(usize::MAX, |status| status.superstep > 4);
+                job.creep_until(|_| 1, |status| status.peer_checkpoint_superstep > Some(3))
+            }
             _ => linger_through_copies(&job, 3),
         };
         assert_eq!(status.state, JobState::Running);
