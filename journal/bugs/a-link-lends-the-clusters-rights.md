@@ -13,3 +13,6 @@ The first fix checked links to folders only as the input was listed, so a file t
 
 **Cost.** An open takes one more system call, and a few for each name in a path that has links. Whoever keeps a private input below another user's link gives the real path.
 The [links that lead to a store](a-store-below-another-users-link-is-refused.md) are exempt.
+
+**The listing is checked too.** The first fix checked only the opening of a file. A listing then went through such a link, and a refusal could name a private file or table. `check_listed` applies the same rule to each
+file that is wanted, and `another_users_link_to_a_private_table_matters_only_if_a_file_behind_it_is_read` shows it.

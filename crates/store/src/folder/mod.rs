@@ -147,6 +147,7 @@ impl Backend for Folder {
 
     fn list_from(&self, prefix: &str, is_wanted: &dyn Fn(&str) -> bool) -> Result<Vec<Object>> {
         let objects = listing::list(&self.url, "", is_wanted)?;
+        symlinks::check_listed(Path::new(&self.url), objects.iter().map(|it| &*it.path), is_wanted)?;
         Ok(objects.into_iter().filter(|object| object.path.starts_with(prefix)).collect())
     }
 

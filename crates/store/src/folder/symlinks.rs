@@ -4,7 +4,7 @@
 //! owner is known to have no right to that file. Links of root and of this process's own user are always followed, and so are
 //! those that lead to a cluster's store, since whoever can change them decides which cluster is meant.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io;
@@ -52,6 +52,24 @@ pub(super) fn open(path: &Path, flags: OFlags) -> Result<File> {
     // The path may have changed between the two looks, and only the second has been checked.
     let inode = |file: &File| file.metadata().map(|it| (it.dev(), it.ino())).map_err(failed);
     if inode(&file)? == inode(&end)? { Ok(file) } else { open_with(&own_link(&end), flags).map_err(failed) }
+}
+
+/// Refuses a listing of `root` that wants a file which [`open`] would refuse, since later messages would show its name.
+pub(super) fn check_listed<'a>(
+    root: &Path,
+    paths: impl Iterator<Item = &'a str>,
+    is_wanted: &dyn Fn(&str) -> bool,
+) -> Result<()> {
+    let mut links_to = BTreeMap::new();
+    for path in paths {
+        let folder = Path::new(path).parent().unwrap_or(Path::new(""));
+        let find = || walk(&root.join(folder)).map_or_else(|_| Vec::new(), |(_, links)| links);
+        // Matching a glob is slow, and other users' links are rare.
+        for link in links_to.entry(folder).or_insert_with(find).iter().filter(|_| is_wanted(path)) {
+            open_with(&root.join(path), OFlags::PATH).map_or(Ok(()), |file| link.check(&file))?;
+        }
+    }
+    Ok(())
 }
 
 /// Follows a path name by name, and returns a handle on its end with other users' links on the way. Each step starts from the
