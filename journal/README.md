@@ -186,6 +186,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 ## Measuring
 
 - [baseline](baseline.md): Later versions are timed in turn with `d119af3`, through the public commands alone.
+- [one-machine-after-the-fixes](one-machine-after-the-fixes.md): Beside `923f5424`, the main job is as fast without faults, and takes 0.93 of the time with three losses.
 - [profile](profile.md): Later work had cost the main job no time in the clear, so only loading and shutting down were made quicker. A second profile led to prefetching while loading.
 - [peers](peers.md): Each other engine runs its own algorithm, in the fastest ordinary set-up that we found.
 - [benchmarks-on-machines](benchmarks-on-machines.md): The store is SeaweedFS on many machines, and each victim deals its own fault.

@@ -115,3 +115,21 @@ After the fixes it took 10 to 12 minutes on 32 cores with eight tests at once: 2
 - **Python's tests took 168 s by themselves,** one at a time, after the end-to-end tests. On 16 cores or more they now run beside those.
 - **The end-to-end tests were built twice,** for 18 s. They read `PATH` when they were compiled, and a Python that pyenv starts has another.
 - **17 more tests moved to `--long`,** unchanged. They took a quarter of the end-to-end tests' time, and of their processor time.
+
+## CI on 32 cores
+
+It took 37 minutes, in three stages: all builds, then `scripts/test`, and then the long tests beside those of operations. Python's tests ran in two groups, and those of operations one at a time.
+One at a time in their own processes, the 626 end-to-end tests took 8,100 s of wall time and 6,300 of processor time, on a busy host.
+
+| Change | What it gained |
+|---|---|
+| Five of Python's tests at once, by `pytest-xdist` | 6.8 minutes beside the other tests, where the longer group took 14 |
+| Four tests of operations at once | They take 3 minutes |
+| The builds for installation, fuzzing and linting run beside the tests, at the lowest priority | The tests begin after 2.5 minutes, when their own build is done |
+| Every script uses the tests' build | `scripts/docs` and `scripts/test-outside-crate` no longer build the workspace with other features. This was not timed by itself |
+| The installation from git and the outside crate are not optimised | This was not timed by itself. Only the wheel now checks optimised code |
+
+- **All tests at once failed.** With 16 end-to-end tests, 6 long ones, 8 of Python and 4 of operations together, five tests of `run` failed in both tries, which were stopped before they said why. Their 20,000 supersteps probably passed the 180 s that count as a hang.
+  The host was shared, and gave CI about 12 of its cores. We had expected the tests mostly to wait. They now run in two turns.
+- **Two S3 servers that started together chose the same ports,** and one test used the other's buckets. A server now reserves its ports.
+- **Idle threads are the next saving.** A job of 4,000 edges on three workers took 11.5 s of processor time for 5,000 supersteps with ten threads each, and 1.9 s with one. No case of policy has moved to `control`'s tests yet.

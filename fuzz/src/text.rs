@@ -65,10 +65,11 @@ pub fn edges(input: &[u8]) -> Option<()> {
     read_all(&input, weights).or(read_all(&by_name, weights)).map(drop)
 }
 
-/// A writer of floats ends an id in a point and zeros, which is exact below 2^53.
+/// A writer of floats ends an id in a point and zeros, which is exact below 2^53. But `12.000` may be twelve thousand.
 fn parse_id(field: &str) -> Option<u64> {
     let Some((whole, zeros)) = field.split_once('.') else { return field.parse().ok() };
-    whole.parse().ok().filter(|&id| id < 1 << 53 && zeros.bytes().all(|digit| digit == b'0'))
+    let is_whole = !zeros.is_empty() && zeros.bytes().all(|digit| digit == b'0') && !whole.starts_with('+');
+    whole.parse().ok().filter(|&id| is_whole && id < 1 << 53 && (zeros.len() != 3 || whole.len() > 3))
 }
 
 /// Of two ids and perhaps a weight, between tabs or between spaces, as a file that starts with tabs allows.

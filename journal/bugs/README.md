@@ -8,6 +8,8 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 - [A job that lacks only scratch space is refused late in its load](a-lack-of-scratch-space-is-noticed-late.md)
 - [A backup of a bucket can stop Python's job in the copy](a-backup-of-a-bucket-can-stop-pythons-job.md)
+- [Three gaps in the memory limit](three-gaps-in-the-memory-limit.md)
+- [A lasting partition of most workers never pauses the job](a-lasting-partition-of-most-workers-never-pauses.md)
 
 ## Documented limits
 
@@ -616,6 +618,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Memory
 
+- [A lost worker failed a job whose call had fitted](a-loss-fails-a-job-whose-call-fitted.md)
 - [Edges that are added in one partition take a worker past its memory limit](added-edges-pass-the-memory-limit.md)
 - [The collections of one call of a Python program can pass the memory limit](collections-of-one-call-pass-the-memory-limit.md)
 - [A job with a large table needed a second advice of memory](tables-need-a-second-advice.md)
