@@ -121,6 +121,8 @@ After the fixes it took 10 to 12 minutes on 32 cores with eight tests at once: 2
 It took 37 minutes, in three stages: all builds, then `scripts/test`, and then the long tests beside those of operations. Python's tests ran in two groups, and those of operations one at a time.
 One at a time in their own processes, the 626 end-to-end tests took 8,100 s of wall time and 6,300 of processor time, on a busy host.
 
+**It now takes 16 minutes from a fresh clone,** with 5.4 hours of processor time: 2.5 minutes to build, 7.3 for `scripts/test`, and 5.5 for the second turn. Other builds ran beside that run.
+
 | Change | What it gained |
 |---|---|
 | Five of Python's tests at once, by `pytest-xdist` | 6.8 minutes beside the other tests, where the longer group took 14 |
