@@ -647,6 +647,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Other broken promises
 
+- [A late report of a crash cost an attempt](a-late-report-of-a-crash-costs-an-attempt.md)
 - [Writes that had been overtaken stayed in the bucket](overtaken-writes-stay-in-the-bucket.md)
 - [An outage between the workers evicts sound ones](an-outage-between-the-workers-evicts-sound-ones.md)
 - [The first member's reports fill its link](the-first-members-reports-fill-its-link.md)

@@ -188,6 +188,10 @@ impl Supervisor {
         let Some(executor) = self.executor.as_mut().filter(|executor| executor.id == id) else { return };
         executor.heard_at = self.io.now();
         if progress.attempt != self.work.progress.attempt {
+            // A crash ends the executor, and so the present attempt too, which its bare exit would not explain.
+            if let Some(crash @ FailureReason::Crashed(_)) = progress.failure {
+                self.lose(id, crash, outbox);
+            }
             return;
         }
         progress.own.input_bytes_read += executor.input_bytes_before;

@@ -171,6 +171,18 @@ fn a_crash_that_is_its_machines_fault_does_not_fail_a_job_that_has_nothing_to_lo
 }
 
 #[test]
+fn a_crash_that_is_reported_after_the_next_attempt_has_begun_counts_in_that_one() {
+    let mut world = World::on_machines(2, 2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
+    world.complain(1, crash());
+    world.run(MOMENT);
+    assert_eq!(world.status().attempt.0, 2);
+    world.executor(0).progress.attempt.0 = 1;
+    world.complain(0, crash());
+    world.run(MOMENT);
+    world.assert_job(Failed, 2, "worker w00 broke down: the program crashed");
+}
+
+#[test]
 fn a_program_that_crashes_wherever_its_vertex_is_fails_its_job_in_three_attempts_at_most() {
     for (machines, workers, members, min_workers, attempts) in [
         (1, 1, 1, 1, 2),
