@@ -138,6 +138,10 @@ impl Supervisor {
         if !self.precedes(&assignment) {
             return;
         }
+        // An executor that has reported a crash may not have exited yet.
+        if matches!(self.work.progress.failure, Some(FailureReason::Crashed(_))) {
+            outbox.extend(self.executor.take().map(|executor| Action::KillExecutor(executor.id)));
+        }
         let Assignment { setup, plan, rank, .. } = assignment;
         let superstep = plan.resume_from.as_ref().map_or(0, |it| it.checkpoint.superstep);
         let (attempt, members) = (plan.attempt.0, plan.members);
