@@ -121,17 +121,19 @@ After the fixes it took 10 to 12 minutes on 32 cores with eight tests at once: 2
 It took 37 minutes, in three stages: all builds, then `scripts/test`, and then the long tests beside those of operations. Python's tests ran in two groups, and those of operations one at a time.
 One at a time in their own processes, the 626 end-to-end tests took 8,100 s of wall time and 6,300 of processor time, on a busy host.
 
-**It now takes 16 minutes from a fresh clone,** with 5.4 hours of processor time: 2.5 minutes to build, 7.3 for `scripts/test`, and 5.5 for the second turn. Other builds ran beside that run.
+**With the builds beside the tests, it took 15.3 and 15.8 minutes from a fresh clone:** 2.2 to build, 7 for `scripts/test`, and 5.5 for the second turn. But two tests proved sensitive to a busy disk, so the builds now end first.
+That order has not been timed, and we expect about 19 minutes.
 
 | Change | What it gained |
 |---|---|
 | Five of Python's tests at once, by `pytest-xdist` | 6.8 minutes beside the other tests, where the longer group took 14 |
 | Four tests of operations at once | They take 3 minutes |
-| The builds for installation, fuzzing and linting run beside the tests, at the lowest priority | The tests begin after 2.5 minutes, when their own build is done |
 | Every script uses the tests' build | `scripts/docs` and `scripts/test-outside-crate` no longer build the workspace with other features. This was not timed by itself |
 | The installation from git and the outside crate are not optimised | This was not timed by itself. Only the wheel now checks optimised code |
 
 - **All tests at once failed.** With 16 end-to-end tests, 6 long ones, 8 of Python and 4 of operations together, five tests of `run` failed in both tries, which were stopped before they said why. Their 20,000 supersteps probably passed the 180 s that count as a hang.
   The host was shared, and gave CI about 12 of its cores. We had expected the tests mostly to wait. They now run in two turns.
+- **`below_its_minimum_a_job_pauses…` failed 8 of 18 runs beside eight other loops of tests,** always on a folder, because the job read its input again. A job rebuilds instead of reading its saved graph if saving took over about 250 ms,
+  which a busy disk probably caused. That rule is as in `923f5424`, which was not tried. The test is unchanged, and passed in both whole runs.
 - **Two S3 servers that started together chose the same ports,** and one test used the other's buckets. A server now reserves its ports.
 - **Idle threads are the next saving.** A job of 4,000 edges on three workers took 11.5 s of processor time for 5,000 supersteps with ten threads each, and 1.9 s with one. No case of policy has moved to `control`'s tests yet.
