@@ -1,4 +1,4 @@
-"""Runs a machine's workers, and records their connections and where the machine's time goes."""
+"""Runs a machine's workers, and records their connections."""
 
 import argparse
 import collections
@@ -11,10 +11,9 @@ from pathlib import Path
 
 import fleet
 
-COUNT_EVERY_SECONDS = 2
-TICKS_EVERY_SECONDS = 4
-# A victim learns from its executor's log that writing has begun.
-VICTIM_LOG = "warn,lockstep=info,lockstep_executor=debug"
+COUNT_EVERY_SECONDS = 5
+# `breakdown` reads these lines, and a victim learns from them that writing has begun.
+LOG = "warn,lockstep=info,lockstep_executor=debug,lockstep_timing=trace"
 
 
 def name_of(number: int) -> str:
@@ -55,16 +54,14 @@ def running(
     number: int,
     port: int,
     more: Sequence[object],
-    is_victim: bool,
     machine: str | None = None,
 ) -> Iterator[Worker]:
     name, gateway = name_of(number), fleet.gateway_for(options, number)
     words = ["--listen", f"{options.bind}:{port}", "--advertise", f"{options.host}:{port}", *more]
-    env = ({"LOCKSTEP_LOG": VICTIM_LOG} if is_victim else {}) | fleet.environment(gateway)
+    env = {"LOCKSTEP_LOG": LOG} | fleet.environment(gateway)
     fleet.record_machine(options, "worker")
     with fleet.alone(options, name), Worker(options, name, machine, words, env) as worker:
         fleet.in_background(fleet.keep_warm, [gateway], options.keep_warm)
-        fleet.in_background(record_ticks, options.results / f"{name}-ticks.jsonl")
         fleet.in_background(record_connections, worker, options.results / f"{name}-connections.jsonl")
         yield worker
 
@@ -96,12 +93,3 @@ def record_connections(worker: fleet.Service, file: Path) -> None:
             fleet.append(file, [round(time.time(), 1), *counts])
         before = counts
         time.sleep(COUNT_EVERY_SECONDS)
-
-
-def record_ticks(file: Path) -> None:
-    while True:
-        user, nice, system, idle, waiting, hard, soft, stolen = map(
-            int, Path("/proc/stat").read_text().split()[1:9]
-        )
-        fleet.append(file, [round(time.time(), 1), user + nice, system + hard + soft, idle + waiting, stolen])
-        time.sleep(TICKS_EVERY_SECONDS)

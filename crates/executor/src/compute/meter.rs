@@ -28,6 +28,15 @@ impl<'a> Meter<'a> {
 
     /// `step` is the one that `computation` has just run.
     pub fn record(&mut self, computation: &dyn Computation, step: &Step) {
+        tracing::trace!(
+            target: "lockstep_timing",
+            computing = step.spent.computing.as_micros() as u64,
+            on_links = step.spent.on_links.as_micros() as u64,
+            blocked = step.spent.blocked.as_micros() as u64,
+            work = step.work,
+            sent = step.network_bytes_between_machines,
+            "superstep"
+        );
         self.assignment.report(|progress| {
             progress.own.busy += step.spent.computing + step.spent.on_links;
             progress.own.on_links += step.spent.on_links;

@@ -107,12 +107,13 @@ impl RetryingService {
     }
 
     async fn execute(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let server = &self.middleware.server;
+        let (server, method, began) = (&self.middleware.server, request.method().clone(), Instant::now());
         let reply = self.http.execute(request).await.map_err(|error| match server.handle_failure() {
             lasted if lasted >= SHORTEST_OUTAGE => HttpError::new(HttpErrorKind::Unknown, error),
             _ => error,
         })?;
         server.heard().replied_at = Instant::now();
+        tracing::trace!(target: "lockstep_timing", %method, micros = began.elapsed().as_micros() as u64, "request");
         if FAILURE_STATUSES.contains(&reply.status().as_u16()) && server.handle_failure() >= SHORTEST_OUTAGE {
             return Err(Rejection::Outage(words_of(reply).await).into());
         }
