@@ -249,6 +249,9 @@ pub struct Share {
     pub on_links: Duration,
     /// The rest of the supersteps' time.
     pub blocked: Duration,
+    /// The time that this attempt's reading has spent on coding so many edges. It shows the speed of the cores before any superstep.
+    pub coding: Duration,
+    pub coded_edges: u64,
     /// The memory that this member needs for its partitions, once known.
     pub footprint: Option<Footprint>,
     pub links: u32,

@@ -6,6 +6,7 @@ mod assign;
 mod digest;
 mod evictor;
 mod input;
+mod speed;
 mod spool;
 mod spooled_strings;
 mod string_ids;

@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use super::adopted::{Adopted, SpooledChunk, free_unshared};
 use super::assign;
 use super::input::{IdOf, Input, UseChunk};
+use super::speed;
 use super::spooled_strings::SpooledStrings;
 use crate::load::progress::{ProgressRange, READING};
 use crate::member::{Assignment, Need};
@@ -353,7 +354,8 @@ impl Spools {
             sampler.take_if(|sampler| {
                 sampled.fetch_add(sampler.observe(chunk), Ordering::Relaxed) > most_samples
             });
-            spool.append(chunk, scratch.as_mut().filter(|_| has_room()), encoder.chunk(chunk));
+            let bytes = speed::timed(assignment, chunk.sources.len(), || encoder.chunk(chunk));
+            spool.append(chunk, scratch.as_mut().filter(|_| has_room()), bytes);
             Ok(())
         })?;
         spool.counts.digest = input.digest(split);

@@ -1,0 +1,33 @@
+//! Times the coding of edges, which is the same work for any format and never waits for storage. The leader sets the
+//! members' shares by it.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::time::{Duration, Instant};
+
+use crate::member::Assignment;
+
+/// Runs `code` on so many `edges`, and reports how long that took. A member reads on more threads than it has cores, so the
+/// wait for a core is left out. Time that the machine's host has stolen stays in.
+pub(super) fn timed<T>(assignment: &Assignment, edges: usize, code: impl FnOnce() -> T) -> T {
+    // A wait for a core just outside of the timed part can then only hide this one piece of work.
+    let (queued_before, began) = (queued_time(), Instant::now());
+    let coded = code();
+    let took = began.elapsed().saturating_sub(queued_time().saturating_sub(queued_before));
+    assignment.report(|progress| {
+        progress.own.coding += took;
+        progress.own.coded_edges += edges as u64;
+    });
+    coded
+}
+
+/// Returns for how long this thread has been ready to run without a core, or zero if the system does not say.
+fn queued_time() -> Duration {
+    thread_local!(static STATISTICS: Option<File> = File::open("/proc/thread-self/schedstat").ok());
+    let read = |file: &Option<File>| {
+        let mut line = [0; 64];
+        let length = file.as_ref()?.read_at(&mut line, 0).ok()?;
+        str::from_utf8(&line[..length]).ok()?.split(' ').nth(1)?.parse().ok()
+    };
+    Duration::from_nanos(STATISTICS.with(read).unwrap_or(0))
+}
