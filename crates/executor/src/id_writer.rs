@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use lockstep_engine::{Computation, Plan, ProgramInfo, Result, parallel_map};
-use lockstep_formats::{self as formats, IdType, Integer};
+use lockstep_formats::{self as formats, IdKind, IdType, Integer};
 use lockstep_net::Mesh;
 use lockstep_program::{Column, NamedColumn, Signedness};
 use lockstep_protocol::Ids;
@@ -35,9 +35,11 @@ impl<'a> IdWriter<'a> {
         id_columns: &'a [&'a str],
     ) -> Result<Self> {
         let fits = |column: &NamedColumn| {
-            let mut values =
-                words(&column.1).filter(|_| id_columns.contains(&column.0)).into_iter().flatten();
-            values.all(|&id| ids.integer.holds(ids.signedness().number(id)))
+            let mut all_fit = true;
+            if id_columns.contains(&column.0) {
+                column.1.for_each_id(&mut |id| all_fit &= ids.integer.holds(ids.signedness().number(id)));
+            }
+            all_fit
         };
         let shard_fits = |shard: usize| {
             let mut batches = computation.batches(shard, BATCH_ROWS);
@@ -101,6 +103,14 @@ impl<'a> IdWriter<'a> {
             (IdWriter::Strings(_, binary), _, Column::Text(ids)) if binary.contains(name) => {
                 formats::Column::Bytes(ids)
             }
+            (_, _, Column::Nested(of, cells)) => {
+                let ids = match self {
+                    IdWriter::Integers { values, .. } => IdKind::Integer(*values),
+                    IdWriter::Strings(_, binary) if binary.contains(name) => IdKind::Bytes,
+                    IdWriter::Strings(..) => IdKind::Text,
+                };
+                formats::Column::Nested(of, ids, cells)
+            }
             (.., Column::F64(values)) => formats::Column::F64(values),
             (.., Column::U64(values)) => formats::Column::U64(values),
             (.., Column::I64(values)) => formats::Column::I64(values),
@@ -112,8 +122,9 @@ impl<'a> IdWriter<'a> {
 
 /// Returns the columns that hold binary ids, if the job has such. A list of ids that the program writes as text stays text.
 pub fn binary_columns(program: &ProgramInfo, ids: Ids) -> Vec<&'static str> {
-    let holds_ids =
-        |(name, column): &&NamedColumn| program.id_columns.contains(name) && words(column).is_some();
+    let holds_ids = |(name, column): &&NamedColumn| {
+        program.id_columns.contains(name) && matches!(column.items(), Column::U64(_) | Column::Nested(..))
+    };
     let original_ids = program.columns.iter().filter(holds_ids).map(|column| column.0).chain(["id"]);
     original_ids.filter(|_| ids == Ids::Binary).collect()
 }
@@ -138,7 +149,10 @@ pub fn check_columns(program: &ProgramInfo, has_string_ids: bool) -> Result<(), 
             }
             Some((_, column))
                 if has_string_ids
-                    && !matches!((column, column.items()), (Column::Text(_), _) | (_, Column::U64(_))) =>
+                    && !matches!(
+                        (column, column.items()),
+                        (Column::Text(_), _) | (_, Column::U64(_) | Column::Nested(..))
+                    ) =>
             {
                 return Err(format!("its column {name} cannot hold string ids; give it the type VertexId"));
             }

@@ -45,7 +45,7 @@ pub use naming::Naming;
 pub use output::export::{Files, RowOrder, Share, export};
 pub use output::export_error::ExportError;
 pub use output::{
-    Column, ColumnKind, EdgeWriter, Head, Part, PartWriter, Values, as_list_item, read_part,
+    Column, ColumnKind, EdgeWriter, Head, IdKind, Part, PartWriter, Values, as_list_item, read_part,
     read_part_with_strings,
 };
 pub use properties::PropertyReader;

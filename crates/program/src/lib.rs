@@ -37,6 +37,7 @@
 //! ```
 
 mod array;
+mod cell;
 mod change;
 mod component;
 mod datum;
@@ -59,6 +60,7 @@ mod signedness;
 mod vertex;
 
 pub use array::Array;
+pub use cell::{Cell, CellType};
 pub use change::ParallelEdges;
 pub use component::ComponentProgram;
 pub use datum::Datum;

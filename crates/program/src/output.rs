@@ -2,6 +2,8 @@
 
 use std::fmt::Display;
 
+use crate::{Cell, CellType, VertexId};
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Column {
     F64(Vec<f64>),
@@ -14,6 +16,8 @@ pub enum Column {
         length: usize,
         items: Box<Column>,
     },
+    /// Parquet has types for these too. In text, a list or a record is JSON, and a null is an empty field.
+    Nested(&'static CellType, Vec<Cell>),
 }
 
 impl Column {
@@ -22,6 +26,15 @@ impl Column {
         match self {
             Column::Lists { items, .. } => items,
             column => column,
+        }
+    }
+
+    /// Visits the numbers that stand for vertices, if this is a column of ids that is not text.
+    pub fn for_each_id(&self, visit: &mut dyn FnMut(VertexId)) {
+        match self.items() {
+            Column::U64(ids) => ids.iter().copied().for_each(visit),
+            Column::Nested(_, cells) => cells.iter().for_each(|cell| cell.for_each_id(visit)),
+            _ => {}
         }
     }
 

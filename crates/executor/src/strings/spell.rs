@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use lockstep_engine::{Computation, Error, Plan, Result};
 use lockstep_formats::as_list_item;
 use lockstep_graph::{Packed, Strings};
-use lockstep_program::{Column, NamedColumn, Rows};
+use lockstep_program::{Cell, Column, NamedColumn, Rows};
 
 use super::exchange::{StringBatch, exchange};
 use super::{Bounds, runs};
@@ -105,15 +105,23 @@ impl<'a> Spellings<'a> {
         shard: usize,
         vertices: Range<usize>,
     ) -> Option<Vec<usize>> {
-        let lists = |(name, column): NamedColumn| match column {
-            Column::Text(lists) if self.id_columns.contains(&name) => Some(lists),
+        let count_in = |cell: &Cell| {
+            let mut count = 0;
+            cell.for_each_id(&mut |_| count += 1);
+            count
+        };
+        let lengths = |(name, column): NamedColumn| match column {
+            _ if !self.id_columns.contains(&name) => None,
+            Column::Text(lists) => Some(Vec::from_iter(lists.iter().map(|list| items(list).count()))),
+            Column::Nested(_, cells) => Some(cells.iter().map(count_in).collect()),
             _ => None,
         };
-        computation.results(shard, 0..0).columns.into_iter().find_map(lists)?;
+        computation.results(shard, 0..0).columns.into_iter().find_map(lengths)?;
         let mut counts = vec![0; vertices.len()];
         let Rows { vertices, columns } = computation.results(shard, vertices);
-        for (row, list) in columns.into_iter().filter_map(lists).flat_map(|it| it.into_iter().enumerate()) {
-            counts[vertices.as_ref().map_or(row, |indices| indices[row])] += items(&list).count();
+        for (row, length) in columns.into_iter().filter_map(lengths).flat_map(|it| it.into_iter().enumerate())
+        {
+            counts[vertices.as_ref().map_or(row, |indices| indices[row])] += length;
         }
         Some(counts)
     }
@@ -146,6 +154,9 @@ impl<'a> Spellings<'a> {
                 }
             }
             Column::Lists { items, .. } => self.spell(shard, name, items),
+            Column::Nested(_, cells) => {
+                cells.iter_mut().for_each(|cell| cell.replace_ids(&mut |id| Cell::Text(string_of(id))))
+            }
             Column::I64(_) | Column::F64(_) => unreachable!("such a program is refused before it starts"),
         }
     }
@@ -174,7 +185,6 @@ fn ids_in_results(
         }
         for (name, column) in rows.columns {
             match column.items() {
-                Column::U64(values) if id_columns.contains(&name) => ids.extend(values),
                 Column::Text(lists) if id_columns.contains(&name) => {
                     for item in lists.iter().flat_map(|list| items(list)) {
                         ids.push(item.map_err(|item| {
@@ -184,6 +194,7 @@ fn ids_in_results(
                         })?);
                     }
                 }
+                _ if id_columns.contains(&name) => column.for_each_id(&mut |id| ids.push(id)),
                 _ => {}
             }
         }

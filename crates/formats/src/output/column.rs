@@ -2,6 +2,9 @@
 
 use std::ops::Range;
 
+use lockstep_program::{Cell, CellType};
+use parquet::basic::{LogicalType, Type as PhysicalType};
+
 use crate::Integer;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -14,6 +17,8 @@ pub enum Column<'a> {
     Bytes(&'a [String]),
     /// Each is given modulo 2^64, and must fit the type.
     Ids(Integer, &'a [u64]),
+    /// Unless its ids are integers, each is given as a [`Cell::Text`].
+    Nested(&'static CellType, IdKind, &'a [Cell]),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +29,29 @@ pub enum ColumnKind {
     Text,
     Bytes,
     Ids(Integer),
+    Nested(&'static CellType, IdKind),
+}
+
+/// The type of the ids within a nested column.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IdKind {
+    Integer(Integer),
+    Text,
+    Bytes,
+}
+
+impl IdKind {
+    pub(super) fn parquet_types(self) -> (PhysicalType, Option<LogicalType>) {
+        match self {
+            IdKind::Integer(Integer::I64) => (PhysicalType::INT64, None),
+            IdKind::Integer(integer) => (
+                if integer.bits() == 64 { PhysicalType::INT64 } else { PhysicalType::INT32 },
+                Some(LogicalType::integer(integer.bits() as i8, integer.is_signed())),
+            ),
+            IdKind::Text => (PhysicalType::BYTE_ARRAY, Some(LogicalType::String)),
+            IdKind::Bytes => (PhysicalType::BYTE_ARRAY, None),
+        }
+    }
 }
 
 impl<'a> Column<'a> {
@@ -39,6 +67,7 @@ impl<'a> Column<'a> {
             Column::Text(values) => (ColumnKind::Text, values.len()),
             Column::Bytes(values) => (ColumnKind::Bytes, values.len()),
             Column::Ids(integer, ids) => (ColumnKind::Ids(integer), ids.len()),
+            Column::Nested(of, ids, cells) => (ColumnKind::Nested(of, ids), cells.len()),
         }
     }
 
@@ -50,6 +79,7 @@ impl<'a> Column<'a> {
             Column::Text(values) => Column::Text(&values[rows]),
             Column::Bytes(values) => Column::Bytes(&values[rows]),
             Column::Ids(integer, ids) => Column::Ids(integer, &ids[rows]),
+            Column::Nested(of, ids, cells) => Column::Nested(of, ids, &cells[rows]),
         }
     }
 }

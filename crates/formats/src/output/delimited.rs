@@ -2,13 +2,15 @@
 //!
 //! A float has the fewest digits that read back to its bits, and never looks like an integer: `2.0`,
 //! `1e-7`, `inf`. Text is quoted as in RFC 4180 where it has to be. A list is one field, with spaces between its items.
+//! A nested cell is JSON, unless it is a string or a number, and a null is an empty field.
 
 use std::io::{self, Write};
 use std::ops::Range;
 
 pub use lockstep_program::as_list_item;
+use lockstep_program::{Cell, CellType, Json};
 
-use super::column::Column;
+use super::column::{Column, IdKind};
 use super::row_groups::ParquetField;
 
 const BUFFER_BYTES: usize = 256 << 10;
@@ -61,8 +63,18 @@ impl<W: Write> DelimitedWriter<W> {
             Column::I64(values) => integer.format(values[nth]),
             Column::F64(values) => float.format(values[nth]),
             Column::Text(values) | Column::Bytes(values) => return self.push_text(&values[nth]),
+            Column::Nested(of, ids, cells) => return self.push_cell(&cells[nth], of, ids),
         };
         self.buffer.extend_from_slice(number.as_bytes());
+    }
+
+    fn push_cell(&mut self, cell: &Cell, of: &CellType, ids: IdKind) {
+        let is_signed = matches!(ids, IdKind::Integer(kind) if kind.is_signed());
+        match of.to_json(cell, &|id| if is_signed { id.cast_signed().into() } else { id.into() }) {
+            Json::Null => {}
+            Json::String(text) => self.push_text(&text),
+            json => self.push_text(&json.to_string()),
+        }
     }
 
     fn push_list(&mut self, column: Column<'_>, entries: Range<usize>) {

@@ -9,13 +9,14 @@ pub(crate) mod export_error;
 mod file_sizes;
 mod isolated;
 pub(crate) mod marker;
+mod nested;
 mod read_back;
 mod row_groups;
 mod shuffled;
 
 use std::io::{self, Write};
 
-pub use self::column::{Column, ColumnKind};
+pub use self::column::{Column, ColumnKind, IdKind};
 use lockstep_protocol::OutputFormat;
 
 use self::delimited::DelimitedWriter;

@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use parquet::basic::{Encoding, LogicalType, Repetition, Type as PhysicalType};
 use parquet::data_type::{ByteArray, ByteArrayType, DoubleType, Int32Type, Int64Type};
-use parquet::errors::{ParquetError, Result};
+use parquet::errors::Result;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::Type;
 
-use super::column::{Column, ColumnKind};
+use super::column::{Column, ColumnKind, IdKind};
+use super::nested::{self, Leaf};
 use crate::Integer;
 
 const GROUP_ROWS: usize = 128 << 10;
@@ -43,14 +44,12 @@ impl ParquetField {
     fn parquet_type(&self) -> Result<Arc<Type>> {
         let (physical, logical) = match self.kind {
             ColumnKind::F64 => (PhysicalType::DOUBLE, None),
-            ColumnKind::U64 => (PhysicalType::INT64, Some(LogicalType::integer(64, false))),
-            ColumnKind::I64 | ColumnKind::Ids(Integer::I64) => (PhysicalType::INT64, None),
-            ColumnKind::Ids(integer) => (
-                if integer.bits() == 64 { PhysicalType::INT64 } else { PhysicalType::INT32 },
-                Some(LogicalType::integer(integer.bits() as i8, integer.is_signed())),
-            ),
-            ColumnKind::Text => (PhysicalType::BYTE_ARRAY, Some(LogicalType::String)),
-            ColumnKind::Bytes => (PhysicalType::BYTE_ARRAY, None),
+            ColumnKind::U64 => IdKind::Integer(Integer::U64).parquet_types(),
+            ColumnKind::I64 => IdKind::Integer(Integer::I64).parquet_types(),
+            ColumnKind::Ids(integer) => IdKind::Integer(integer).parquet_types(),
+            ColumnKind::Text => IdKind::Text.parquet_types(),
+            ColumnKind::Bytes => IdKind::Bytes.parquet_types(),
+            ColumnKind::Nested(of, ids) => return nested::schema(self.name, of, ids, Repetition::REQUIRED),
         };
         let leaf = |name| {
             let builder = Type::primitive_type_builder(name, physical).with_logical_type(logical.clone());
@@ -73,6 +72,7 @@ struct Pending {
     integers: Vec<i64>,
     floats: Vec<f64>,
     texts: Vec<ByteArray>,
+    leaves: Vec<Leaf>,
 }
 
 pub(super) struct ParquetWriter<W: Write + Send> {
@@ -108,7 +108,9 @@ impl<W: Write + Send> ParquetWriter<W> {
     }
 
     pub(super) fn write(&mut self, columns: &[Column<'_>], rows: usize) -> Result<()> {
-        let has_text = columns.iter().any(|column| matches!(column, Column::Text(_) | Column::Bytes(_)));
+        let has_text = columns
+            .iter()
+            .any(|column| matches!(column, Column::Text(_) | Column::Bytes(_) | Column::Nested(..)));
         let mut start = 0;
         while start < rows {
             let count = if has_text { 1 } else { (rows - start).min(self.group_rows - self.pending_rows) };
@@ -121,9 +123,16 @@ impl<W: Write + Send> ParquetWriter<W> {
                     Column::I64(values) => pending.integers.extend_from_slice(values),
                     Column::Bytes(values) => {
                         for text in values {
-                            let refusal = |_| ParquetError::General(format!("the id {text:?} is not binary"));
-                            pending.texts.push(hex::decode(text).map_err(refusal)?.into());
+                            pending.texts.push(nested::binary_id(text)?);
                             self.pending_text_bytes += text.len();
+                        }
+                    }
+                    Column::Nested(of, ids, cells) => {
+                        if pending.leaves.is_empty() {
+                            pending.leaves.resize_with(of.leaves().len(), Leaf::default);
+                        }
+                        for cell in cells {
+                            self.pending_text_bytes += nested::shred(cell, of, ids, &mut pending.leaves)?;
                         }
                     }
                     Column::Text(values) => {
@@ -150,7 +159,15 @@ impl<W: Write + Send> ParquetWriter<W> {
 
     fn write_group(&mut self) -> Result<()> {
         let mut group = self.file.next_row_group()?;
-        for (field, Pending { integers, floats, texts }) in &mut self.pending {
+        for (field, Pending { integers, floats, texts, leaves }) in &mut self.pending {
+            if let ColumnKind::Nested(..) = field.kind {
+                for leaf in leaves.drain(..) {
+                    let mut column = group.next_column()?.expect("the schema has a column for each leaf");
+                    leaf.write(column.untyped())?;
+                    column.close()?;
+                }
+                continue;
+            }
             let mut column = group.next_column()?.expect("the schema has a column for each field");
             // Every item is defined, and all but the first of a list repeat its row.
             let levels = field.list_length.map(|length| {
@@ -170,6 +187,7 @@ impl<W: Write + Send> ParquetWriter<W> {
                 ColumnKind::Text | ColumnKind::Bytes => {
                     column.typed::<ByteArrayType>().write_batch(texts, defined, repeated)?
                 }
+                ColumnKind::Nested(..) => unreachable!("its leaves were written above"),
             };
             column.close()?;
             integers.clear();
