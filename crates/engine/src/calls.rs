@@ -218,8 +218,13 @@ impl Caller {
         self.vertex.store(vertex, Relaxed);
     }
 
+    /// Notes that this thread now waits for another process to compute the `vertex` of its compute scope.
+    pub fn attend(vertex: usize) {
+        Caller::own().turn_to(vertex);
+    }
+
     /// For what the engine does within a call or a call scope that may have to wait for a peer or a disk.
-    pub(crate) fn waiting<T>(wait: impl FnOnce() -> T) -> T {
+    pub fn waiting<T>(wait: impl FnOnce() -> T) -> T {
         let _region = Region::enter(Caller::own(), true, false);
         wait()
     }

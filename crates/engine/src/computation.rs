@@ -24,6 +24,7 @@ pub trait AnyProgram: Send + Sync {
 /// What a program declares.
 pub struct ProgramInfo {
     pub edges: Edges,
+    pub is_undirected: bool,
     pub in_edges: InEdges,
     pub weights: Weights,
     pub properties: Properties,
@@ -61,6 +62,7 @@ impl ProgramInfo {
             declarations;
         ProgramInfo {
             edges,
+            is_undirected: false,
             in_edges,
             weights,
             has_combiner: combines,
@@ -120,7 +122,7 @@ impl ProgramInfo {
     /// The layout on which a job runs best.
     pub fn layout(&self, spec: &JobSpec) -> Layout {
         Layout {
-            both_ways: self.edges == Edges::Both || spec.input.undirected,
+            both_ways: self.edges == Edges::Both || self.is_undirected || spec.input.undirected,
             split_hubs: self.allows_split_hubs(),
             regions: self.may_settle(spec),
             // Whether they are found depends on the memory at hand, and changes the order of sums.

@@ -21,6 +21,7 @@ impl<P: Program> AnyProgram for P {
         CallScope::Building.run(|| ProgramInfo {
             required_vertices: self.required_vertices(),
             columns: self.rows(&[], &P::Aggregator::identity()).columns,
+            is_undirected: self.is_undirected(),
             id_columns: self.id_columns(),
             id_aggregators: self.id_aggregators(),
             properties: self.properties(),

@@ -16,6 +16,7 @@ mod cache;
 mod calls;
 mod change;
 mod change_log;
+pub mod children;
 mod coding;
 mod computation;
 mod contract;

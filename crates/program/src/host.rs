@@ -120,13 +120,25 @@ impl<'a, P: Program> Call<'a, P> {
         self.run(program, Unread::Singly(messages))
     }
 
+    /// Makes the second pass of a [batch](Program::BATCH_VERTICES) for this vertex.
+    pub fn conclude(self, program: &P) -> Outcome<P::Message> {
+        let mut vertex = self.into_vertex();
+        program.conclude(&mut vertex);
+        vertex.outcome
+    }
+
     #[inline(always)]
     fn run(self, program: &P, unread: Unread<P::Message>) -> Outcome<P::Message> {
-        let Call { superstep, host, vertex: index, out_degree, edge, value, aggregate } = self;
-        let outcome = Outcome { to_neighbours: None, halted: false };
-        let mut vertex = Vertex { value, superstep, host, index, out_degree, edge, aggregate, outcome };
+        let mut vertex = self.into_vertex();
         program.compute(&mut vertex, Messages { unread });
         vertex.outcome
+    }
+
+    #[inline(always)]
+    fn into_vertex(self) -> Vertex<'a, P> {
+        let Call { superstep, host, vertex: index, out_degree, edge, value, aggregate } = self;
+        let outcome = Outcome { to_neighbours: None, halted: false };
+        Vertex { value, superstep, host, index, out_degree, edge, aggregate, outcome }
     }
 }
 

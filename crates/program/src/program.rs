@@ -69,11 +69,30 @@ pub trait Program: Sized + Send + Sync + 'static {
     // then hold the changed graph. See journal/changing-the-graph.md.
     const CHANGES_GRAPH: bool = false;
 
+    /// Unless this is 0, strict supersteps call about so many vertices at a time, in two passes. After [`Self::begin_batch`],
+    /// `compute` only notes the arguments of each call. Then [`Self::conclude`] acts for the same vertices, in the same order and
+    /// on the same thread. This is for a program that runs in another process.
+    #[doc(hidden)]
+    const BATCH_VERTICES: usize = 0;
+
     /// Builds the program from the job's options. An option that is not taken is a usage error.
     fn new(parameters: &mut Parameters) -> Result<Self, String>;
 
     /// The per-vertex function. Mark it `#[inline]`, so that it becomes part of the engine's loop.
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>);
+
+    /// See [`Self::BATCH_VERTICES`]. An earlier batch of this thread may have been cut short.
+    #[doc(hidden)]
+    fn begin_batch(&self) {}
+
+    /// See [`Self::BATCH_VERTICES`]. If the engine has failed meanwhile, `compute` may not have been called for the vertex.
+    #[doc(hidden)]
+    fn conclude(&self, _vertex: &mut Vertex<Self>) {}
+
+    /// Whether every edge leads both ways, as with [`Edges::Both`], although the program declares [`Edges::Own`].
+    fn is_undirected(&self) -> bool {
+        false
+    }
 
     /// Runs after each superstep, to read its aggregators, broadcast values, or end the job. Every worker runs
     /// it on the same aggregate, so it must depend on nothing else. It keeps its state in a [`Broadcast`](crate::Broadcast).
@@ -380,6 +399,10 @@ pub trait Host<P: Program> {
     /// Returns what the job gives a vertex at its start, and may be called only in superstep 0.
     fn given(&self, vertex: usize) -> Given;
     fn properties(&self) -> &Rc<dyn PropertySource>;
+    /// Whether the properties that the program has declared can still be read.
+    fn has_properties(&self) -> bool {
+        true
+    }
     fn send(&mut self, to: VertexId, message: P::Message);
     /// For all but the last such message of a call, which is in its [`Outcome`].
     fn send_to_neighbours(&mut self, vertex: usize, message: P::Message);

@@ -141,6 +141,12 @@ impl ProgramSpec {
         self.parameters.get(name).map_or(Ok(false), parse)
     }
 
+    /// Whether Python interprets it. Its calls may then draw random numbers or read the clock, so a call that is made again
+    /// need not give the same result.
+    pub fn is_interpreted(&self) -> bool {
+        self.code.is_some_and(|code| code.kind == CodeKind::Interpreted)
+    }
+
     /// The same program with other `parameters`.
     pub fn with(&self, parameters: BTreeMap<String, String>) -> ProgramSpec {
         ProgramSpec { parameters, ..self.clone() }
@@ -161,6 +167,8 @@ pub enum CodeKind {
     Executable,
     /// A shared library, which the worker's own executor loads.
     Library,
+    /// A pickled function, which Python interprets in processes beside the executor.
+    Interpreted,
 }
 
 /// An input that begins so names a text file, each of whose lines is the URL of one file of edges.

@@ -225,6 +225,10 @@ impl<P: Program> Host<P> for Outbox<'_, P> {
         self.properties.get_or_init(|| Rc::new(PropertyReader::new(self.plan, self.shard.id)))
     }
 
+    fn has_properties(&self) -> bool {
+        self.plan.properties.get().is_some()
+    }
+
     fn given(&self, vertex: usize) -> Given {
         self.settings.initial.get(self.plan.shard_index(self.shard.id).expect("the plan has it"), vertex)
     }

@@ -125,6 +125,47 @@ fn active_senders(active: &[Active], send_indices: &[SendIndex], block: usize) -
     senders.filter(|it| ![0, HUB].contains(&it.degree) && it.number / BLOCK_SENDERS == block).collect()
 }
 
+type Run<'r, P> = dyn FnMut(&P, Call<P>, bool) -> Outcome<<P as Program>::Message> + 'r;
+
+/// Calls the active `vertices` with `run`, and in [batches](Program::BATCH_VERTICES) if the program asks for those.
+#[inline(always)]
+fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
+    program: &P,
+    superstep: &Superstep<P>,
+    shard: &Shard,
+    vertices: Vertices<P>,
+    outbox: &mut Outbox<P>,
+    mut run: R,
+) -> Computed<P> {
+    if const { P::BATCH_VERTICES == 0 } {
+        return call_each(program, superstep, shard, vertices, outbox, run);
+    }
+    let Vertices { values, mut active, awake, senders, outgoing, caller } = vertices;
+    let mut all =
+        Computed::<P> { aggregate: P::Aggregator::identity(), calls: 0, any_awake: false, to_neighbours: 0 };
+    while !active.is_empty() {
+        let mut count = 0;
+        let fills = |&(_, was_awake, has_message): &Active| {
+            count += (was_awake | has_message).count_ones() as usize;
+            count >= P::BATCH_VERTICES
+        };
+        let batch;
+        (batch, active) =
+            active.split_at(active.iter().position(fills).map_or(active.len(), |last| last + 1));
+        let mut pass = |run: &mut Run<P>| {
+            let vertices = Vertices { values, active: batch, awake, senders, outgoing, caller };
+            call_each(program, superstep, shard, vertices, outbox, run)
+        };
+        program.begin_batch();
+        pass(&mut |program, call, has_messages| Outcome { halted: true, ..run(program, call, has_messages) });
+        let Computed { aggregate, calls, to_neighbours, .. } =
+            pass(&mut |program, call, _| call.conclude(program));
+        P::Aggregator::fold(&mut all.aggregate, aggregate);
+        (all.calls, all.to_neighbours) = (all.calls + calls, all.to_neighbours + to_neighbours);
+    }
+    Computed { any_awake: !awake.is_empty(), ..all }
+}
+
 /// The per-vertex loop. `run` makes each call, told whether its vertex has messages. Flags gather in a
 /// register for 64 vertices at a time, and so does the aggregate, which also keeps its rounding small.
 ///
@@ -132,7 +173,7 @@ fn active_senders(active: &[Active], send_indices: &[SendIndex], block: usize) -
 /// do not change, and moves what the program computes from them alone out of the loop.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
 #[inline(never)]
-fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
+fn call_each<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
     program: &P,
     superstep: &Superstep<P>,
     shard: &Shard,

@@ -58,9 +58,9 @@ impl Spare {
     }
 }
 
-/// Returns what files in memory take beyond their place in the fixed bytes.
+/// Returns what files in memory take beyond their place in the fixed bytes, and what the program's other processes take.
 fn file_bytes() -> u64 {
-    files::bytes_in_memory().saturating_sub(Footprint::LEAST_FILE_BYTES)
+    files::bytes_in_memory().saturating_sub(Footprint::LEAST_FILE_BYTES) + super::system::children_bytes()
 }
 
 /// Reports the `need` as this member's footprint, and returns the error that ends its attempt.

@@ -212,7 +212,11 @@ impl Budget {
         let kept_bytes = changed.kept_file_bytes(counts) / counts.partitions;
         // Under other limits, a user's binary may lie in the other place.
         Footprint {
-            fixed_bytes: all.fixed_bytes + self.slack_bytes() + LEAST_PINNED_BYTES + files::binary_bytes(),
+            fixed_bytes: all.fixed_bytes
+                + self.slack_bytes()
+                + LEAST_PINNED_BYTES
+                + files::binary_bytes()
+                + super::system::children_bytes(),
             page_bytes: all.page_bytes + kept_bytes + files::binary_bytes() / counts.partitions,
             ..all
         }

@@ -1,7 +1,9 @@
 //! What the system says of this process's memory, and how the allocator should treat it in each stage.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use lockstep_engine::children;
 
 use super::files;
 
@@ -9,25 +11,34 @@ use super::files;
 pub const ARENA_SLACK_BYTES: u64 = 4 << 20;
 const LEAST_ARENA_SLACK_BYTES: u64 = 512 << 10;
 
+static PEAK_BYTES: AtomicU64 = AtomicU64::new(0);
 static IS_NEAR_LIMIT: AtomicBool = AtomicBool::new(false);
 static KEEPS_FREED_MEMORY: AtomicBool = AtomicBool::new(false);
 
+/// These and the next two include the program's [other processes](children).
 pub fn resident_and_peak_bytes() -> [u64; 2] {
-    status_bytes(["VmRSS:", "VmHWM:"])
+    let [own_bytes, own_peak_bytes] = status_bytes("self", ["VmRSS:", "VmHWM:"]);
+    let bytes = own_bytes + children_bytes();
+    [bytes, PEAK_BYTES.fetch_max(bytes, Ordering::Relaxed).max(bytes).max(own_peak_bytes)]
 }
 
 /// This includes the worker's [files in memory](files).
 pub fn resident_bytes() -> u64 {
-    status_bytes(["VmRSS:"])[0] + files::bytes_in_memory()
+    status_bytes("self", ["VmRSS:"])[0] + children_bytes() + files::bytes_in_memory()
 }
 
 /// The same without the pages of files on disk, which the kernel can take back.
 pub fn private_resident_bytes() -> u64 {
-    status_bytes(["RssAnon:"])[0] + files::bytes_in_memory()
+    status_bytes("self", ["RssAnon:"])[0] + children_bytes() + files::bytes_in_memory()
 }
 
-fn status_bytes<const N: usize>(labels: [&str; N]) -> [u64; N] {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+/// This leaves out the pages of files, which they share.
+pub(super) fn children_bytes() -> u64 {
+    children::all().iter().map(|child| status_bytes(&child.to_string(), ["RssAnon:"])[0]).sum()
+}
+
+fn status_bytes<const N: usize>(process: &str, labels: [&str; N]) -> [u64; N] {
+    let status = std::fs::read_to_string(format!("/proc/{process}/status")).unwrap_or_default();
     labels.map(|label| {
         let kibibytes = status
             .lines()
