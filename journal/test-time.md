@@ -137,5 +137,4 @@ That order has not been timed, and we expect about 19 minutes.
   which a busy disk probably caused. That rule is as in `923f5424`, which was not tried. The test is unchanged, and passed in both whole runs.
 - **Two S3 servers that started together chose the same ports,** and one test used the other's buckets. A server now reserves its ports.
 - **Idle threads are the next saving.** A job of 4,000 edges on three workers took 11.5 s of processor time for 5,000 supersteps with ten threads each, and 1.9 s with one. No case of policy has moved to `control`'s tests yet.
-- **`test_hits_agrees_with_networkx` failed once in four runs of Python's suite,** at `675c7ae8`. Its local cluster of three workers refused the job, saying that it had never had more than two. The third was probably late to join.
-  That would be a bug of admission, since `run` knows how many workers it has started. It is open, and was not traced. The test is unchanged.
+- **`test_hits_agrees_with_networkx` failed once in four runs of Python's suite,** at `675c7ae8`. That was [a bug of admission](bugs/a-local-cluster-refuses-its-own-job.md). The test is unchanged.

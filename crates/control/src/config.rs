@@ -23,6 +23,8 @@ pub struct Config {
     pub failure_timeout: Duration,
     /// The least time after which a member that nobody hears is given up. It is at most the failure timeout.
     pub suspicion_timeout: Duration,
+    /// How many workers were started together with this coordinator. The cluster counts as having had them, however late they are.
+    pub started_workers: u32,
     pub max_queued_jobs: u32,
     pub max_store_transfers: Option<u32>,
     pub store_bytes_per_second: Option<u64>,

@@ -215,7 +215,7 @@ impl Coordinator {
         let leader = ledger.leader.clone();
         if leader.as_ref().is_some_and(|leader| leader.coordinator == self.id) {
             tracing::info!("leading in term {term}, at {}", self.config.address);
-            self.membership.lead(ledger, self.log.most_workers());
+            self.membership.lead(ledger, self.log.most_workers().max(self.config.started_workers));
             self.leader = Some(Leader::new(&self.io, &self.config, self.id, ledger));
         } else {
             self.membership.stand_by();

@@ -256,3 +256,15 @@ fn a_new_leader_gives_the_workers_the_time_to_find_it_before_it_fails_a_job_as_t
     world.run(60 * SECOND);
     world.assert_job(Running, 1, "");
 }
+
+#[test]
+fn a_local_cluster_does_not_refuse_its_job_for_a_worker_that_is_late() {
+    let mut world = World::default();
+    world.add_coordinator_with(|it| it.started_workers = 3);
+    (0..2).for_each(|_| world.add_worker());
+    world.run(2 * TIMEOUT);
+    assert_eq!(world.submit("job", spec("out", 3)), Reply::Submitted);
+    world.run(60 * SECOND);
+    world.assert_job(Running, 1, "");
+    assert_eq!(world.member_names().len(), 2);
+}

@@ -82,6 +82,9 @@ pub struct CoordinatorArgs {
     // store turns it on. journal/local-cluster.md describes that cluster, though not this option.
     #[arg(long, hide = true)]
     pub ephemeral: bool,
+    /// How many workers this coordinator's parent has started
+    #[arg(long, hide = true, default_value = "0")]
+    pub started_workers: u32,
     #[command(flatten)]
     pub policy: PolicyArgs,
 }

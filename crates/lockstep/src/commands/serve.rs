@@ -22,6 +22,7 @@ pub fn coordinator(args: CoordinatorArgs, build: Build) -> Result<()> {
         http: args.policy.http,
         failure_timeout: args.policy.failure_timeout.most,
         suspicion_timeout: args.policy.failure_timeout.least,
+        started_workers: args.started_workers,
         max_queued_jobs: args.policy.max_queued_jobs,
         max_store_transfers: args.policy.max_store_transfers,
         store_bytes_per_second: args.policy.store_bytes_per_second,

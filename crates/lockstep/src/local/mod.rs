@@ -68,6 +68,7 @@ impl LocalCluster {
         // Only a cluster that can be started again on the same store and scratch folder has a use for its old checkpoints.
         let is_ephemeral = !plan.is_resumable || plan.resources.scratch.is_none();
         let mut coordinator_options = plan.coordinator_options;
+        coordinator_options.push(format!("--started-workers={}", plan.workers).into());
         let store_url = plan.store_url.unwrap_or_else(|| {
             coordinator_options.push("--ephemeral".into());
             format!("{folder}/store")

@@ -42,6 +42,8 @@ pub struct CoordinatorOptions {
     /// How long a process or a link may be silent before it is taken for lost.
     pub failure_timeout: Duration,
     pub suspicion_timeout: Duration,
+    /// How many workers a local cluster has started with it.
+    pub started_workers: u32,
     pub max_queued_jobs: u32,
     /// How many workers may save to or restore from the store at once. With `None`, this follows the store's speed.
     pub max_store_transfers: Option<u32>,
@@ -98,6 +100,7 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
         protocol: lockstep_protocol::VERSION,
         failure_timeout: options.failure_timeout,
         suspicion_timeout: options.suspicion_timeout,
+        started_workers: options.started_workers,
         max_queued_jobs: options.max_queued_jobs,
         max_store_transfers: options.max_store_transfers,
         store_bytes_per_second: options.store_bytes_per_second,

@@ -44,6 +44,7 @@ pub fn start(node: &Node, process: &Rc<Process>, address: String) {
         max_store_transfers: world.scenario.max_store_transfers,
         store_bytes_per_second: world.scenario.store_bytes_per_second,
         retention: RETENTION,
+        started_workers: 0,
         ephemeral: None,
         store_id: Default::default(),
         original_url: None,

@@ -96,6 +96,7 @@ impl World {
             max_store_transfers: Some(2),
             store_bytes_per_second: Some(1000),
             retention: 30 * DAY,
+            started_workers: 0,
             ephemeral: None,
             store_id: Default::default(),
             original_url: None,
