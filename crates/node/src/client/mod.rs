@@ -17,8 +17,9 @@ use std::time::{Duration, Instant};
 
 use self::timeouts::{CHANGE_TIMEOUT, STATUS_TIMEOUT};
 use lockstep_protocol::{
-    Beacon, ClusterStatus, CodeKind, CoordinatorId, Finding, Fingerprint, FromCoordinator, JobHistory, JobId,
-    JobRef, JobState, JobStatus, Reply, Request, Submitter, ToCoordinator, VERSION, channel,
+    Beacon, ClusterStatus, CodeKind, CoordinatorId, Finding, Fingerprint, FromCoordinator, InputSpec,
+    JobHistory, JobId, JobRef, JobState, JobStatus, OptionValue, Reply, Request, Submitter, ToCoordinator,
+    VERSION, channel,
 };
 use lockstep_security::{Introduction, Stream};
 use lockstep_store::{Store, cluster, fstab, own_files};
@@ -39,6 +40,9 @@ const FIRST_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 const LONGEST_REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Beyond these, a job that is submitted again may be overlooked, and then its input's first rows are read for nothing.
+const MOST_FILES_OF_OPEN_JOBS: usize = 5000;
 
 /// The remedy for a job that is done, but has not left what the user wants.
 pub const RUN_ANEW: &str =
@@ -74,7 +78,7 @@ impl Client {
     /// Returns once the job is in the log. The same id with the same spec gives that job, not a second.
     pub fn submit(&mut self, submission: Submission) -> Result<Submitted, Error> {
         let Submission { id, mut spec, code, inspector, may_retry, infers_ids } = submission;
-        let id = id.unwrap_or_else(Submission::new_id);
+        let (is_named, id) = (id.is_some(), id.unwrap_or_else(Submission::new_id));
         id.check().map_err(Error::Refused)?;
         let what = format!("the file systems of the output {}, the input and the store", spec.output);
         let store_url = &self.finder.store().url().to_owned();
@@ -90,16 +94,22 @@ impl Client {
         let folder = submitter.folder(&id);
         let pin = match inspector {
             Some(build) => announcing(format!("the listing of the input {}", spec.input.edges), || {
+                let infer = |input: &mut InputSpec| {
+                    let ids = if infers_ids { crate::declared_ids(input, store_url) } else { input.ids };
+                    std::mem::replace(&mut input.ids, ids) != ids
+                };
+                if let Some(open) = is_named.then(|| self.open_job(&id)).flatten() {
+                    if open.options.get("ids") == Some(&Some(OptionValue::Text("string".into()))) {
+                        infer(&mut spec.input);
+                    }
+                    if let Some(pin) = Pin::without_reading(store_url, &spec.input, build) {
+                        return Ok(pin);
+                    }
+                }
                 let take = |input: &_| Pin::take(store_url, (&folder, key), input, build);
                 let pin = take(&spec.input)?;
                 // Asking only after a refusal spares a job of numbers a second listing.
-                match (infers_ids && pin.is_refused()).then(|| crate::declared_ids(&spec.input, store_url)) {
-                    Some(ids) if ids != spec.input.ids => {
-                        spec.input.ids = ids;
-                        take(&spec.input)
-                    }
-                    _ => Ok(pin),
-                }
+                if pin.is_refused() && infer(&mut spec.input) { take(&spec.input) } else { Ok(pin) }
             })?,
             None => Pin::left_to_the_coordinator(&spec.input),
         };
@@ -143,6 +153,13 @@ impl Client {
             ))),
             Err(error) => Err(error),
         }
+    }
+
+    /// Returns the job of this id, if it is known to be open. Only such a job has a folder, so a new one waits for no leader here.
+    fn open_job(&mut self, id: &JobId) -> Option<JobStatus> {
+        let folders = self.finder.store().sample_names(JobId::FOLDER, MOST_FILES_OF_OPEN_JOBS).ok()?;
+        folders.iter().find(|name| JobId::of_folder(name) == *id)?;
+        self.status(id).ok().filter(|status| !status.state.has_ended())
     }
 
     pub fn cluster_status(&mut self) -> Result<ClusterStatus, Error> {

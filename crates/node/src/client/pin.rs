@@ -33,6 +33,16 @@ impl Pin {
         }
     }
 
+    /// Finds the files and opens none, which is enough to compare them with those of a job that exists. Should the submission start
+    /// a job after all, the coordinator lists them again.
+    pub fn without_reading(store_url: &str, spec: &InputSpec, build: Build) -> Option<Pin> {
+        let find = Question::Find { input: spec.clone(), ignore_fstab: fstab::is_ignored() };
+        let Finding::Found(files) = inspector::examine(&find, store_url) else { return None };
+        let pinned = PinnedInput { files: fingerprint_of(&files), build, ..PinnedInput::default() };
+        let input = SubmittedInput::Pinned(Box::new(pinned));
+        (!files.is_empty()).then(|| Pin { spec: spec.clone(), input, listing: None })
+    }
+
     /// Lists the input. It fails only if a disk of this machine is missing or does not answer, since the coordinator's may hold other files.
     pub fn take(
         store_url: &str,

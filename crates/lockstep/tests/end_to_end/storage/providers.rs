@@ -41,6 +41,26 @@ fn a_run_whose_token_expires_ends_with_that_reason_and_the_same_command_finishes
 }
 
 #[test]
+fn an_open_job_that_is_submitted_again_reads_none_of_its_input_and_still_notices_a_change() {
+    let ((site, bucket), tap) = (Storage::Bucket.site(), Tap::new(Storage::Bucket));
+    let bucket = bucket.unwrap();
+    let write = |part: u32, row: &str| {
+        site.store(&bucket).put(&format!("in/part-{part}.csv"), format!("src,dst\n{row}\n").into()).unwrap()
+    };
+    (0..4).for_each(|part| write(part, "1,2"));
+    let cluster = Cluster::start(&site, 0);
+    for (id, retry) in [("plain", ""), ("retried", "--retry")] {
+        let line = format!("submit wcc --input {bucket}/in --output {id} --job-id {id} {retry}");
+        cluster.lockstep(&line).succeeded();
+        cluster.spawn_in(&line, &tap.bucket_env()).finish().exited_with(0, &["is an earlier job"]);
+        write(3, &format!("1,{}", id.len()));
+        cluster.spawn_in(&line, &tap.bucket_env()).finish().exited_with(1, &["its input has changed"]);
+    }
+    let requests = tap.proxy().requests();
+    assert!(!requests.is_empty() && !requests.iter().any(|it| it.contains("/in/part-")), "{requests:?}");
+}
+
+#[test]
 fn a_worker_that_is_throttled_in_all_that_it_asks_stays_in_its_job() {
     in_each([BUCKET], |rig| {
         let tap = Tap::new(rig.storage);
