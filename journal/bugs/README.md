@@ -126,6 +126,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Wrong answers
 
+- [Beside inferred string ids, an id that was written as `1.0` did not match `1`](an-id-written-as-a-float-misses-its-string.md)
 - [Ids that were rounded to a few digits and an exponent are merged](rounded-ids-with-an-exponent-are-merged.md)
 - [A list of vertices, or a weight in the path, goes unnoticed under some names](some-names-of-vertices-and-weights-go-unnoticed.md)
 - [A header in a file of its own is ignored, and the parts beside it are read against it](header-in-a-file-of-its-own-is-ignored.md)
@@ -647,6 +648,8 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Other broken promises
 
+- [A local cluster refused its own job, because one of its workers was late](a-local-cluster-refuses-its-own-job.md)
+- [A job that was submitted again read the top of every input file](a-resumed-job-reads-its-headers-again.md)
 - [A late report of a crash cost an attempt](a-late-report-of-a-crash-costs-an-attempt.md)
 - [Writes that had been overtaken stayed in the bucket](overtaken-writes-stay-in-the-bucket.md)
 - [An outage between the workers evicts sound ones](an-outage-between-the-workers-evicts-sound-ones.md)

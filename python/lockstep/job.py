@@ -218,6 +218,7 @@ def staged(
             no_header=header is False,
             quotes=quotes,
             no_quotes=quotes is False,
+            inferred_ids=ids == "string" and not options.get("ids"),
         )
         job_id = options.get("job_id")
         request = Request(

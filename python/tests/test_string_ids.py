@@ -112,6 +112,15 @@ def test_parquet_and_a_prepared_graph_say_that_their_ids_are_strings(tmp_path: P
         lockstep.wcc(file, ids="number", workers=1)
 
 
+def test_an_initial_id_that_was_written_as_a_float_is_not_passed_over(tmp_path: Path) -> None:
+    edges, file, initial = pa.table({"src": ["1"], "dst": ["2"]}), tmp_path / "e.parquet", tmp_path / "i.csv"
+    pyarrow.parquet.write_table(edges, file)
+    initial.write_text("id,value\n1.0,0.9\n2.0,0.1\n")
+    for given in edges, file:
+        with pytest.raises(lockstep.JobError, match="written as a float"):
+            lockstep.pagerank(given, initial=initial, iterations=0, workers=1)
+
+
 def test_two_columns_of_any_names_are_edges_only_where_direction_does_not_matter(tmp_path: Path) -> None:
     edges = pa.table({"u": ["a", "c"], "v": ["b", "b"]})
     assert lockstep.wcc(edges, workers=1).to_dict() == {"a": "a", "b": "a", "c": "a"}

@@ -209,6 +209,9 @@ pub struct InputSpec {
     /// Whether text files start with a header; `None` decides for each file by its first line.
     pub header: Option<bool>,
     pub ids: Ids,
+    /// Whether the edges' types have decided `ids`, so that the user has not said how text spells one.
+    #[serde(default)]
+    pub are_ids_inferred: bool,
     /// Whether the program gives the same answer if every edge is reversed, so that no name need say which end is which.
     #[serde(default)]
     pub ignores_direction: bool,

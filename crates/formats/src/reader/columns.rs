@@ -83,6 +83,7 @@ pub(crate) struct Request {
     pub(crate) table: Table,
     pub(crate) weights: Weights,
     pub(crate) ids: Ids,
+    pub(crate) are_ids_inferred: bool,
     /// The names or positions that the user gave, if any.
     pub(crate) names: Vec<String>,
     pub(crate) header: Option<bool>,
@@ -130,6 +131,7 @@ impl Request {
             table,
             weights,
             ids: input.ids,
+            are_ids_inferred: input.are_ids_inferred,
             names,
             header,
             delimiter: input.delimiter,

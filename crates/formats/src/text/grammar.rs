@@ -29,6 +29,8 @@ pub(super) struct Grammar {
     pub(super) full_width: usize,
     has_strings: bool,
     pub(super) has_binary_ids: bool,
+    /// Whether a string id such as `1.0` is an error, as its writer may have taken the id `1` for a number.
+    pub(super) refuses_floats: bool,
     has_given_positions: bool,
     /// Whether a row of string ids that has only well-known names is an error.
     pub(super) refuses_late_headers: bool,
@@ -88,6 +90,7 @@ impl Grammar {
             full_width: first_width,
             has_strings,
             has_binary_ids: request.ids == lockstep_protocol::Ids::Binary,
+            refuses_floats: request.are_ids_inferred && !is_output,
             has_given_positions: request.positions().is_some(),
             refuses_late_headers: request.positions().is_none() && request.header != Some(false),
             refuses_tabs: !is_named && first_width == 1,

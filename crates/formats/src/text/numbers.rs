@@ -48,6 +48,11 @@ pub(super) fn id_with_point(cell: &[u8]) -> Option<i128> {
     whole.parse().ok().filter(|&id| is_whole && !may_be_thousands && fits_a_float(id))
 }
 
+/// Whether this is how some writer spells a whole number that it has held as a float. A hash such as `12e45` is not.
+pub(super) fn is_a_whole_float(text: &str) -> bool {
+    text.contains(['.', '+']) && !text.starts_with('+') && as_whole(text.trim_ascii()).is_some()
+}
+
 /// Whether no other whole number is rounded to this one as a float.
 fn fits_a_float(id: i128) -> bool {
     id.unsigned_abs() < 1 << f64::MANTISSA_DIGITS

@@ -13,6 +13,11 @@ pub(super) enum LineProblem {
     NotAnId(String),
     #[error("{0:?} is not bytes in hexadecimal, as an id in text must be with --ids binary")]
     NotHexadecimal(String),
+    #[error(
+        "the edges' ids are strings, and {0:?} could be that string or a whole number that was written as a float; write \
+         it as the edges do, or pass --ids string to take it as it stands"
+    )]
+    FloatOrString(String),
     #[error("{0:?} is not a vertex id, but stands for a missing one; correct or remove the line")]
     NullId(String),
     #[error(

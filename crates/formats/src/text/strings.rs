@@ -8,6 +8,7 @@ use lockstep_protocol::Delimiter;
 use super::fields::{Field, Quoting};
 use super::grammar::{Grammar, WantedFields, checked_line};
 use super::lines::BYTE_ORDER_MARK;
+use super::numbers::is_a_whole_float;
 use super::problem::{LineProblem, excerpt};
 use crate::reader::batch::{NumberOf, Rows};
 use crate::reader::names;
@@ -78,6 +79,9 @@ impl Grammar {
                 Ok(bytes) if !bytes.is_empty() => Ok(number_of(&hex::encode(bytes))),
                 _ => Err(LineProblem::NotHexadecimal(excerpt(text))),
             },
+            id if self.refuses_floats && is_a_whole_float(id) => {
+                Err(LineProblem::FloatOrString(excerpt(text)))
+            }
             "#" | "%" if !is_quoted && self.dialect.delimiter == b' ' => {
                 Err(LineProblem::LateComment(excerpt(line)))
             }

@@ -1,9 +1,11 @@
 //! Tables that have only one meaning are read without an option, and their ambiguous neighbours are not.
 
 use lockstep_formats::{Listing, Weights, declared_ids};
-use lockstep_protocol::{Ids, InputSpec};
+use lockstep_protocol::{IdTable, Ids, InputSpec, VertexTable};
 
-use crate::support::{Folder, assert_bad_input, edges, read, string_edges, with_columns};
+use crate::support::{
+    Folder, assert_bad_input, edges, read, spelled, string_edges, table_rows, with_columns,
+};
 
 /// Reads one row whose cells are their own positions, from 1.
 fn ends(header: &str, ignores_direction: bool) -> lockstep_formats::Result<(u64, u64)> {
@@ -115,5 +117,33 @@ pq.write_table(pa.table({'src': ['a'], 'dst': [1]}), 'mixed.parquet')",
         [chosen, folder.input("bytes.parquet"), folder.input("mixed.parquet"), folder.write("text", "a b\n")]
     {
         assert_eq!(declared_ids(&input), Ok(Ids::Number), "{}", input.edges);
+    }
+}
+
+#[test]
+fn beside_inferred_strings_a_whole_float_is_refused_in_every_table_and_other_ids_are_read() {
+    let folder = Folder::new();
+    folder.python("pq.write_table(pa.table({'src': ['1'], 'dst': ['100000']}), 'edges.parquet')");
+    let edges = InputSpec { ids: Ids::String, are_ids_inferred: true, ..folder.input("edges.parquet") };
+    let read_beside = |edges: &InputSpec, id: &str| {
+        let ids = folder.write("ids.csv", format!("id\n7\n{id}\n")).edges;
+        let values = Some(folder.write("values.csv", format!("id,value\n7,7\n{id},7\n")).edges);
+        let table = || Some(IdTable { url: ids.clone(), columns: Vec::new(), may_have_weights: false });
+        [
+            table_rows(&InputSpec { initial: values.clone(), ..edges.clone() }, VertexTable::Initial)
+                .map(drop),
+            table_rows(&InputSpec { seeds: table(), ..edges.clone() }, VertexTable::Seeds).map(drop),
+            table_rows(&InputSpec { targets: table(), ..edges.clone() }, VertexTable::Targets).map(drop),
+            spelled(&InputSpec { vertices: Some(ids.clone()), ..edges.clone() }).map(drop),
+            spelled(&InputSpec { labels: values.clone(), ..edges.clone() }).map(drop),
+        ]
+    };
+    let declared = InputSpec { are_ids_inferred: false, ..edges.clone() };
+    for id in ["1.0", "\"1.0\"", "-3.00", "1e+05", "1.000000000000000000e+00", "1.2E+11"] {
+        read_beside(&edges, id).into_iter().for_each(|it| assert_bad_input(it, &["pass --ids string"]));
+        assert!(read_beside(&declared, id).iter().all(Result::is_ok), "{id}");
+    }
+    for id in ["1", "007", "1.10", "12e45", "+4930123", "1.0.0", "example.com"] {
+        assert!(read_beside(&edges, id).iter().all(Result::is_ok), "{id}");
     }
 }

@@ -75,6 +75,9 @@ pub struct InputArgs {
     /// Quotes in text are characters like any other
     #[arg(long)]
     no_quotes: bool,
+    /// Python has taken --ids from the types of its tables
+    #[arg(long, hide = true)]
+    inferred_ids: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -148,6 +151,7 @@ impl InputArgs {
             quotes: (self.quotes || self.no_quotes).then_some(self.quotes),
             header: (self.header || self.no_header).then_some(self.header),
             ids,
+            are_ids_inferred: self.ids.is_none() || self.inferred_ids,
             ignores_direction: false,
         }
     }

@@ -62,6 +62,8 @@ fn asks_for_the_same(record: &JobRecord, spec: &JobSpec) -> bool {
     let mut spec = spec.clone();
     // This follows from the program, and earlier releases did not record it.
     spec.input.ignores_direction = record.spec.input.ignores_direction;
+    // This only ever refuses an input.
+    spec.input.are_ids_inferred = record.spec.input.are_ids_inferred;
     let directions = |spec: &JobSpec| spec.prepare.map(|layout| layout.both_ways);
     match record.legacy.is_some() && directions(&record.spec) == directions(&spec) {
         true => record.spec == JobSpec { prepare: record.spec.prepare, ..spec },

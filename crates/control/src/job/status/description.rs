@@ -50,6 +50,7 @@ fn options(spec: &JobSpec) -> BTreeMap<String, Option<OptionValue>> {
                 quotes,
                 header,
                 ids,
+                are_ids_inferred: _,
                 ignores_direction: _,
             },
         output: _,
