@@ -132,7 +132,7 @@ impl Operations {
                 call_store(&self.store(&place.url)?.proving(&place), &path, call, on_progress)
             }
             Operation::ListInput { input, ignore_fstab, earlier, files } => {
-                ask(Question::List { input, ignore_fstab, earlier: earlier.into(), files })
+                ask(Question::List { input: *input, ignore_fstab, earlier: earlier.into(), files })
             }
             Operation::FindInput { input, ignore_fstab } => ask(Question::Find { input, ignore_fstab }),
             Operation::CheckInput { listing, ignore_fstab } => {

@@ -23,7 +23,7 @@ pub enum Operation {
     /// Lists a job's input files. Gives [`Answer::Input`], or [`Answer::Denied`] if this machine does not have them.
     /// It keeps to the files of the `earlier` listing, unless that is empty or cannot be read. If it is empty, and the job is
     /// known to have a number of `files`, it keeps to that many of the oldest.
-    ListInput { input: InputSpec, ignore_fstab: bool, earlier: Bytes, files: Option<NonZeroU32> },
+    ListInput { input: Box<InputSpec>, ignore_fstab: bool, earlier: Bytes, files: Option<NonZeroU32> },
     /// Gives [`Answer::Objects`]: the files that `ListInput` would give, even if it would refuse them.
     FindInput { input: InputSpec, ignore_fstab: bool },
     /// Refuses if a file in this encoded listing has changed. Gives [`Error::Corrupt`] if the listing is damaged.

@@ -119,8 +119,12 @@ impl Lister<'_> {
     async fn list_once(&self, earlier: &Bytes, least_files: u64) -> Result<Listed, Failure> {
         let Lister { io, input, ignore_fstab, .. } = *self;
         let files = least_files.try_into().ok().and_then(NonZeroU32::new);
-        let list =
-            Operation::ListInput { input: input.clone(), ignore_fstab, earlier: earlier.clone(), files };
+        let list = Operation::ListInput {
+            input: input.clone().into(),
+            ignore_fstab,
+            earlier: earlier.clone(),
+            files,
+        };
         let (found, outcome) = match io.persist(|| io.start(list.clone())).await {
             Ok(Answer::Input { listing, pinned }) => (pinned.files.files, Ok((listing, pinned))),
             Ok(Answer::Denied(why)) => return Err(Failure::Unseen(why)),

@@ -172,7 +172,7 @@ impl Request {
             }
             // An input is one object. Its listing is its path and the time at which it last changed.
             Operation::ListInput { input, .. } => {
-                let job = world.scenario.jobs.iter().find(|job| job.spec.input == *input);
+                let job = world.scenario.jobs.iter().find(|job| job.spec.input == **input);
                 let prepared = job.expect("each input is some job's").prepared;
                 Ok(Answer::Input {
                     listing: self.listing(&input.edges),
