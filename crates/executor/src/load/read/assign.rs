@@ -9,7 +9,7 @@ use std::collections::BinaryHeap;
 use lockstep_protocol::Rank;
 
 /// Returns the splits that `own` answers for, ascending: those that it has `spooled` (unless a lower rank has too),
-/// and an even share of those that nobody has. The `owners` are those of the partitions.
+/// and a share of those that nobody has, in proportion to its partitions. The `owners` are those of the partitions.
 pub fn splits_for(own: Rank, costs: &[u64], spooled: &[&[usize]], owners: &[Rank]) -> Vec<usize> {
     let mut readers = vec![None; costs.len()];
     for (member, splits) in spooled.iter().enumerate().rev() {
@@ -20,7 +20,9 @@ pub fn splits_for(own: Rank, costs: &[u64], spooled: &[&[usize]], owners: &[Rank
     let unread: Vec<usize> = (0..costs.len()).filter(|&split| readers[split].is_none()).collect();
     let (unread_costs, preferred): (Vec<_>, _) =
         unread.iter().map(|&split| (costs[split], likely_owners[split])).unzip();
-    for (split, member) in unread.into_iter().zip(assign(&unread_costs, preferred, spooled.len())) {
+    let mut weights = vec![0; spooled.len()];
+    owners.iter().for_each(|owner| weights[owner.index()] += 1);
+    for (split, member) in unread.into_iter().zip(assign(&unread_costs, preferred, &weights)) {
         readers[split] = Some(member);
     }
     (0..costs.len()).filter(|&split| readers[split] == Some(own.index())).collect()
@@ -36,22 +38,30 @@ fn likely_owners(costs: &[u64], owners: &[Rank]) -> Vec<usize> {
     costs.iter().map(owner_at_middle).collect()
 }
 
-/// Returns a member for each split. It departs from the `preferred` ones only until the loads are about as even as they can be.
-fn assign(costs: &[u64], preferred: Vec<usize>, members: usize) -> Vec<usize> {
+/// Returns a member for each split. It departs from the `preferred` ones only until the loads follow the members' `weights` about
+/// as well as they can.
+fn assign(costs: &[u64], preferred: Vec<usize>, weights: &[u64]) -> Vec<usize> {
     let heaviest_load = |readers: &[usize]| {
-        let mut loads = vec![0; members];
+        let mut loads = vec![0; weights.len()];
         readers.iter().zip(costs).for_each(|(&member, cost)| loads[member] += cost);
-        loads.into_iter().max().unwrap_or(0)
+        loads.into_iter().zip(weights).map(|(load, &weight)| relative(load, weight)).max().unwrap_or(0)
     };
-    let (levelled, largest_first) = (levelled(costs, &preferred, members), largest_first(costs, members));
+    let (levelled, largest_first) = (levelled(costs, &preferred, weights), largest_first(costs, weights));
     let is_even = |readers: &Vec<usize>| heaviest_load(readers) <= heaviest_load(&largest_first) / 10 * 11;
     [preferred, levelled].into_iter().find(is_even).unwrap_or(largest_first)
 }
 
-/// Each member keeps its `preferred` splits up to the mean load. The others fill the remaining room in runs, so that few members
-/// open each file.
-fn levelled(costs: &[u64], preferred: &[usize], members: usize) -> Vec<usize> {
-    let mut rooms = vec![costs.iter().sum::<u64>().div_ceil(members as u64); members];
+/// Returns a `load` for each unit of `weight`, in fixed point.
+fn relative(load: u64, weight: u64) -> u128 {
+    (u128::from(load) << 32) / u128::from(weight.max(1))
+}
+
+/// Each member keeps its `preferred` splits up to its share of the load. The others fill the remaining room in runs, so that few
+/// members open each file.
+fn levelled(costs: &[u64], preferred: &[usize], weights: &[u64]) -> Vec<usize> {
+    let [all_costs, all_weights] = [costs, weights].map(|it| u128::from(it.iter().sum::<u64>()));
+    let share_of = |&weight: &u64| (all_costs * u128::from(weight)).div_ceil(all_weights) as u64;
+    let mut rooms = Vec::from_iter(weights.iter().map(share_of));
     let mut fits = |split: usize| {
         let room = &mut rooms[preferred[split]];
         room.checked_sub(costs[split]).map(|rest| *room = rest).is_some()
@@ -71,14 +81,15 @@ fn levelled(costs: &[u64], preferred: &[usize], members: usize) -> Vec<usize> {
     readers
 }
 
-fn largest_first(costs: &[u64], members: usize) -> Vec<usize> {
+fn largest_first(costs: &[u64], weights: &[u64]) -> Vec<usize> {
     let mut order: Vec<usize> = (0..costs.len()).collect();
     order.sort_by_key(|&split| Reverse(costs[split]));
-    let mut loads: BinaryHeap<_> = (0..members).map(|member| Reverse((0, member))).collect();
+    let members = (0..weights.len()).filter(|&member| weights[member] > 0);
+    let mut loads = BinaryHeap::from_iter(members.map(|it| Reverse((0, Reverse(weights[it]), it))));
     let mut assign = vec![0; costs.len()];
     for split in order {
-        let Reverse((load, member)) = &mut *loads.peek_mut().expect("there is a member");
-        (*load, assign[split]) = (*load + costs[split], *member);
+        let Reverse((load, Reverse(weight), member)) = &mut *loads.peek_mut().expect("there is a member");
+        (*load, assign[split]) = (*load + relative(costs[split], *weight), *member);
     }
     assign
 }
@@ -123,6 +134,13 @@ mod tests {
             splits.sort_unstable();
             assert!(splits.into_iter().eq(0..costs.len()));
         }
+    }
+
+    #[test]
+    fn a_member_with_fewer_partitions_reads_less_of_what_is_left() {
+        let owners = [0, 1, 1, 1, 2, 2, 2, 2].map(Rank);
+        let splits = with_owners(&[50; 12], &[&[0, 1], &[4], &[8]], &owners);
+        assert_eq!(splits, [vec![0, 1, 11], vec![2, 3, 4, 5], vec![6, 7, 8, 9, 10]]);
     }
 
     #[test]
