@@ -12,6 +12,8 @@ use crate::{Numbering, Packed, Partition, Partitioning, Record};
 
 const LONGEST_RANGE: u64 = 1 << 22;
 const MOST_EDGES: usize = u32::MAX as usize - 1;
+/// A bin with so many edges always leaves its buffers to the next.
+const ALWAYS_REUSED_EDGES: usize = 3 << 19;
 /// So many listed vertices may always wait with their repeats.
 const LEAST_WAITING_VERTICES: usize = 1 << 16;
 
@@ -63,6 +65,9 @@ impl Builder {
         partitioning: &Partitioning,
         [own, from_hubs]: [P; 2],
     ) -> Result<Partition, P::Error> {
+        // A bin that is far larger than the others, such as that of a whole hub, has a budget in which its buffers do not fit all at
+        // once. The margin is for the error of the sample by which that budget was set.
+        let most_reused_edges = ALWAYS_REUSED_EDGES.max(partitioning.most_even_edges() as usize / 3 * 2);
         self.gather(partitioning, own, false)?;
         self.numbering.number(&self.vertices);
         let listed = Packed::new(&self.numbering.distinct);
@@ -72,7 +77,8 @@ impl Builder {
         self.vertices.extend(self.order.iter().map(|&sender| self.edges.senders.id(sender)));
         let senders = Packed::new(&self.vertices);
         let degrees = self.order.iter().map(|&sender| self.degrees[sender as usize]).collect();
-        let blocks = self.transposer.blocks(&mut self.edges, &self.order);
+        let is_large = self.edges.len() > most_reused_edges;
+        let blocks = self.transposer.blocks(&mut self.edges, &self.order, is_large);
 
         self.gather(partitioning, from_hubs, true)?;
         self.edges.count_degrees(&mut self.degrees);
@@ -80,11 +86,13 @@ impl Builder {
         if hub_degrees.len() > partitioning.hubs().ids().len() {
             return Err(BuildError::Malformed.into());
         }
+        let (hubs, is_large) =
+            (Vec::from_iter(0..hub_degrees.len() as u32), self.edges.len() > most_reused_edges);
         Ok(Partition {
             senders,
             degrees,
             blocks,
-            hub_blocks: self.transposer.blocks(&mut self.edges, &Vec::from_iter(0..hub_degrees.len() as u32)),
+            hub_blocks: self.transposer.blocks(&mut self.edges, &hubs, is_large),
             hub_degrees: Packed::new(&hub_degrees),
             listed,
             original_ids: None,

@@ -12,9 +12,6 @@ use crate::compact::numbering::bounds;
 use crate::compact::radix_sort::sort_by_key;
 use crate::{BLOCK_SENDERS, Block};
 
-/// A bin with more edges, such as that of a whole hub, frees its buffers as it goes. All at once would pass a builder's budget.
-const MOST_REUSED_EDGES: usize = 3 << 19;
-
 /// A far edge as it is sorted. Its target is counted from the least of its bin.
 trait FarEdge: Pod {
     const IS_WEIGHTED: bool = false;
@@ -96,24 +93,30 @@ struct RowWriter {
 }
 
 impl Transposer {
-    /// Lays out the `edges`, whose degrees have been counted, with their senders in this `order`.
-    pub fn blocks(&mut self, edges: &mut Edges, order: &[u32]) -> Vec<Block> {
+    /// Lays out the `edges`, whose degrees have been counted, with their senders in this `order`. If their bin `is_large`, the
+    /// buffers are freed as it goes.
+    pub fn blocks(&mut self, edges: &mut Edges, order: &[u32], is_large: bool) -> Vec<Block> {
         let (least, most) = bounds(edges.far.targets.iter().copied());
         if !edges.weights.is_empty() {
-            self.blocks_with::<Wide<[f64; 1]>>(edges, order, least)
+            self.blocks_with::<Wide<[f64; 1]>>(edges, order, least, is_large)
         } else if most.saturating_sub(least) >> 48 == 0 {
-            self.blocks_with::<u64>(edges, order, least)
+            self.blocks_with::<u64>(edges, order, least, is_large)
         } else {
-            self.blocks_with::<Wide<[f64; 0]>>(edges, order, least)
+            self.blocks_with::<Wide<[f64; 0]>>(edges, order, least, is_large)
         }
     }
 
-    fn blocks_with<Far: FarEdge>(&mut self, edges: &mut Edges, order: &[u32], least: u64) -> Vec<Block> {
+    fn blocks_with<Far: FarEdge>(
+        &mut self,
+        edges: &mut Edges,
+        order: &[u32],
+        least: u64,
+        is_large: bool,
+    ) -> Vec<Block> {
         let near = first_items(&mut self.near, edges.near.targets.len());
         edges.near.group(order, near, |run, targets, _, _| run.copy_from_slice(targets));
         let far = first_edges::<Far>(&mut self.far, edges.far.targets.len());
         group_far(edges, order, least, far, &mut self.numbers_in_block);
-        let is_large = edges.len() > MOST_REUSED_EDGES;
         if is_large {
             edges.free_runs();
         }
