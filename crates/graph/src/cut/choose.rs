@@ -53,6 +53,28 @@ impl Mark {
     }
 }
 
+/// What one member's range of the marks adds up to.
+#[derive(Serialize, Deserialize)]
+struct Totals {
+    cost: u64,
+    edges: u64,
+    /// So many marks have an edge.
+    sources: u64,
+    most_edges: u64,
+}
+
+impl Totals {
+    fn of(marks: &[Mark]) -> Totals {
+        let edges = || marks.iter().map(|mark| mark.edges);
+        Totals {
+            cost: marks.iter().map(Mark::cost).sum(),
+            edges: edges().sum(),
+            sources: edges().filter(|&edges| edges > 0).count() as u64,
+            most_edges: edges().max().unwrap_or(0),
+        }
+    }
+}
+
 /// The marks of one member that fall in one partition.
 #[derive(Serialize, Deserialize)]
 struct Share {
@@ -75,20 +97,30 @@ impl Partitioning {
         partitions: u32,
         resample: Option<Resample<T::Error>>,
     ) -> Result<Partitioning, T::Error> {
+        // Most graphs have no hubs, so the marks that would show them are also those by which the graph is cut without.
+        let sources = sort_marks(communicator, own, &Hubs::new(Vec::new()))?;
+        let totals = communicator.gather(Totals::of(&sources))?;
+        let cut_without_hubs = || {
+            let costs = Vec::from_iter(totals.iter().map(|it| it.cost));
+            cut_at(communicator, &sources, &costs, stride, partitions, Hubs::new(Vec::new()))
+        };
+        let Some(resample) = resample else { return cut_without_hubs() };
         let cut_around = |hubs| cut(communicator, own, stride, partitions, Hubs::new(hubs));
-        let Some(resample) = resample else { return cut_around(Vec::new()) };
-        let samples = sum(communicator, own.edges.len() as u64)?;
-        let sources = sources_of(communicator, own)?;
+        let samples: u64 = totals.iter().map(|it| it.edges).sum();
         let half_a_partition = samples / (2 * u64::from(partitions));
-        let partitioning =
-            cut_around(gather_hubs(communicator, &sources, half_a_partition.max(LEAST_HUB_SAMPLES))?)?;
+        let least = half_a_partition.max(LEAST_HUB_SAMPLES);
+        let partitioning = match totals.iter().any(|it| it.most_edges >= least) {
+            true => cut_around(gather_hubs(communicator, &sources, least)?)?,
+            false => cut_without_hubs()?,
+        };
 
         let is_local = |&&(source, target): &&(u64, u64)| {
             partitioning.partition_of(source) == partitioning.partition_of(target)
         };
-        let local = sum(communicator, own.edges.iter().filter(is_local).count() as u64)?;
-        let repeated = sum(communicator, sources.iter().map(|mark| mark.edges - 1).sum())?;
-        if local * 4 > samples || repeated * 10 < samples {
+        let repeated = samples - totals.iter().map(|it| it.sources).sum::<u64>();
+        if repeated * 10 < samples
+            || sum(communicator, own.edges.iter().filter(is_local).count() as u64)? * 4 > samples
+        {
             return Ok(partitioning);
         }
         let fine_stride =
@@ -144,17 +176,32 @@ fn cut<T: Communicator>(
     partitions: u32,
     hubs: Hubs,
 ) -> Result<Partitioning, T::Error> {
+    let marks = sort_marks(communicator, own, &hubs)?;
+    let costs = communicator.gather(marks.iter().map(Mark::cost).sum::<u64>())?;
+    cut_at(communicator, &marks, &costs, stride, partitions, hubs)
+}
+
+/// Marks each sampled vertex, and the holder of each sampled edge. Returns this member's range of all members' marks.
+fn sort_marks<T: Communicator>(communicator: &T, own: &Sample, hubs: &Hubs) -> Result<Vec<Mark>, T::Error> {
     let is_hub = |id| hubs.ids().binary_search(&id).is_ok();
     let holder = |&(source, target): &(u64, u64)| if is_hub(source) { target } else { source };
     let vertices = own.vertices.iter().map(|&id| Mark { id, edges: 0, is_vertex: true });
-    let marks =
-        sort_together(communicator, own.edges.iter().map(holder).map(Mark::edge).chain(vertices).collect())?;
+    sort_together(communicator, own.edges.iter().map(holder).map(Mark::edge).chain(vertices).collect())
+}
 
-    let costs = communicator.gather(marks.iter().map(Mark::cost).sum::<u64>())?;
+/// Takes this member's sorted `marks`, and what those of each member cost.
+fn cut_at<T: Communicator>(
+    communicator: &T,
+    marks: &[Mark],
+    costs: &[u64],
+    stride: u64,
+    partitions: u32,
+    hubs: Hubs,
+) -> Result<Partitioning, T::Error> {
     let (total, mut before): (u64, u64) =
         (costs.iter().sum(), costs[..communicator.own_index()].iter().sum());
     let mut shares: Vec<Share> = Vec::new();
-    for mark in &marks {
+    for mark in marks {
         before += mark.cost();
         // An id joins the partition in which the middle of its cost falls.
         let partition = ((before - mark.cost().div_ceil(2)) * u64::from(partitions) / total) as usize;
