@@ -134,7 +134,11 @@ impl Loader {
                 if self.budget.contracts && !assignment.resumes_midway() {
                     (inventory.missing, inventory.missing_but_saved) = (assignment.partitions().collect(), 0);
                 }
-                return Ok(Event::Inventories(assignment.mesh.all_gather(inventory)?.into()));
+                let piece = if self.uses_prepared { None } else { self.spools.piece_of_listing(assignment) };
+                let (inventories, pieces): (Vec<_>, Vec<_>) =
+                    assignment.mesh.all_gather((inventory, piece))?.into_iter().unzip();
+                self.spools.join_listing(pieces);
+                return Ok(Event::Inventories(inventories.into()));
             }
             Task::Build(inventories) => return self.build_missing(assignment, &inventories),
             _ => unreachable!("this task is no part of loading"),
@@ -308,11 +312,13 @@ impl Loader {
                 let (survey, sample) = surveyor.of_input()?;
                 let saved = match &surveyor.assignment.plan.resume_from {
                     Some(from) => {
-                        self.segments.read_renumbering_method(surveyor.assignment, &self.budget, from)?
+                        let own =
+                            self.segments.read_renumbering_method(surveyor.assignment, &self.budget, from)?;
+                        mesh.all_reduce(own, Option::or)?
                     }
                     None => None,
                 };
-                match mesh.all_reduce(saved, Option::or)? {
+                match saved {
                     Some(method) => (survey, method, true),
                     None => {
                         let (layout, supersteps) = (self.layout, self.supersteps);

@@ -13,10 +13,10 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use lockstep_engine::{Extent, Result, Scratch, parallel_map};
-use lockstep_formats::ReadAhead;
+use lockstep_formats::{Listing, ReadAhead};
 use lockstep_graph::{Chunk, Demand, Encoder, Partitioning, Record, Sample, Sampler, SourceBounds};
 use lockstep_program::{Weights, split_mix};
-use lockstep_protocol::{InputWeights, JobSetup, PartitionId};
+use lockstep_protocol::{Attempt, InputWeights, JobSetup, PartitionId};
 use lockstep_recovery::InputCosts;
 use lockstep_store::Store;
 use parking_lot::Mutex;
@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use super::adopted::{Adopted, SpooledChunk, free_unshared};
 use super::assign;
 use super::input::{IdOf, Input, UseChunk};
+use super::listing::{self, MOST_WHOLE_READERS, read_listing};
 use super::speed;
 use super::spooled_strings::SpooledStrings;
 use crate::load::progress::{ProgressRange, READING};
@@ -56,6 +57,8 @@ pub struct Spools {
     budget: Budget,
     /// Opened when first needed, which a member that finds its partitions saved never does.
     input: Option<Input>,
+    /// This waits here from when it is gathered until the input is opened.
+    listing: Option<Listing>,
     by_split: SpoolMap,
     /// The time that filling them has taken, in all attempts.
     reading: Duration,
@@ -186,6 +189,7 @@ impl Spools {
             both_ways,
             budget,
             input: None,
+            listing: None,
             by_split: Arc::default(),
             reading: Duration::ZERO,
         }
@@ -214,10 +218,28 @@ impl Spools {
         self.fill_one_in(1, assignment, spooled)
     }
 
+    /// Returns this member's piece of the list of input files, if all members lack that and are too many to fetch it whole.
+    pub fn piece_of_listing(&self, assignment: &Assignment) -> Option<Vec<u8>> {
+        let mesh = &assignment.mesh;
+        let is_shared =
+            mesh.attempt() == Attempt(1) && mesh.members() > MOST_WHOLE_READERS && self.input.is_none();
+        is_shared.then(|| {
+            listing::read_piece(&self.store, &self.job.listing, mesh.rank().index(), mesh.members())
+        })?
+    }
+
+    /// Takes the `pieces` of all members.
+    pub fn join_listing(&mut self, pieces: Vec<Option<Vec<u8>>>) {
+        self.listing = listing::join(pieces);
+    }
+
     pub fn open(&mut self, assignment: &Assignment) -> Result<&Input> {
         if self.input.is_none() {
-            let open =
-                || Input::open(assignment, &self.store, &self.job, self.budget, self.weights, self.both_ways);
+            let open = || {
+                let read = || read_listing(assignment, &self.store, &self.job);
+                let listing = self.listing.take().map_or_else(read, Ok)?;
+                Input::open(listing, &self.job, self.budget, self.weights, self.both_ways)
+            };
             self.input = Some(assignment.retry(Need::Essential, open)?);
         }
         Ok(self.input())
