@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use lockstep_protocol::TransferFailure;
@@ -14,12 +14,9 @@ use parking_lot::Mutex;
 use crate::disk::{Files, Location};
 use crate::keeper::{Action, DiskRoom, Event, TransferId};
 use crate::net::client::FileClient;
-use crate::net::server;
+use crate::net::pool::Pool;
+use crate::net::server::Session;
 use crate::transfer::Transfer;
-
-/// Each connection has a thread, which a hung disk never gives back. Callers beyond this number are hung up on.
-/// After a loss, every member of a job may read from one worker at once, and their workers too.
-const MOST_CONNECTIONS: usize = 2048;
 
 /// A transfer gives up on a target that is silent for the failure timeout, or for this long if that is more.
 /// A hung disk at the target is noticed sooner.
@@ -33,7 +30,7 @@ pub struct Service {
     worker_name: String,
     /// Each running transfer has a flag that cancels it.
     transfers: Arc<Mutex<BTreeMap<TransferId, Arc<AtomicBool>>>>,
-    connections: Arc<AtomicUsize>,
+    pool: Arc<Pool>,
     sent_bytes: Arc<AtomicU64>,
     peer_timeout: Duration,
 }
@@ -46,13 +43,13 @@ impl Service {
         worker_name: String,
         tell: impl Fn(Event) + Send + Sync + 'static,
     ) -> io::Result<Service> {
-        let (files, (transfers, connections)) = (Files::start(location, Box::new(tell))?, Default::default());
+        let files = Files::start(location, Box::new(tell))?;
         Ok(Service {
             files,
             store,
             worker_name,
-            transfers,
-            connections,
+            transfers: Arc::default(),
+            pool: Pool::new()?,
             sent_bytes: Arc::default(),
             peer_timeout: LEAST_PEER_TIMEOUT,
         })
@@ -101,19 +98,17 @@ impl Service {
         (self.files.tell)(Event::Ended(id, outcome));
     }
 
-    /// Answers an authenticated caller until it hangs up.
+    /// Has an authenticated caller answered until it hangs up, and returns at once.
     pub fn serve(&self, stream: Stream) {
-        if self.connections.fetch_add(1, Relaxed) < MOST_CONNECTIONS
-            && let Ok(stream) = server::prepare(stream)
-        {
-            self.answer(&stream);
+        if let Err(error) = self.pool.admit(stream, Session::new(self.files.clone())) {
+            tracing::debug!("cannot serve a caller's files: {error}");
         }
-        self.connections.fetch_sub(1, Relaxed);
     }
 
     /// Answers the requests on any stream until it ends or breaks the protocol.
-    pub fn answer(&self, stream: impl Read + Write) {
-        server::serve(&self.files, stream).ok();
+    pub fn answer(&self, mut stream: impl Read + Write) {
+        let mut session = Session::new(self.files.clone());
+        while session.step(&mut stream).is_ok() {}
     }
 
     /// Returns the size of the files that are in memory because the disk has failed.
@@ -131,9 +126,10 @@ impl Service {
         self.sent_bytes.load(Relaxed)
     }
 
-    /// Tells of the files on which the disk hangs as unreadable. Call it about once a second.
-    pub fn look_for_hung_files(&self, now: Instant) {
+    /// Tells of the files on which the disk hangs or whose sync is late. Call it about once a second.
+    pub fn tick(&self, now: Instant) {
         self.files.doubt_hung_files(now);
+        self.files.announce_late_syncs(now);
     }
 
     /// Sets whether an executor that asks for room is told that none will come.

@@ -171,7 +171,7 @@ impl Transfer {
             self.copy(name, object.bytes, pace, read)
         };
         let file = from_workers().or_else(|error| sources.stored.as_deref().map_or(Err(error), from_store));
-        self.files.keep(file.map_err(unavailable)?, || ());
+        self.files.keep(file.map_err(unavailable)?);
         self.files.get(name.into()).ok_or_else(|| unavailable("its file cannot be read"))
     }
 

@@ -1,7 +1,7 @@
 //! The files that one worker keeps, by name.
 //!
 //! Every change to the set is told as a [keeper's event](Event), in the order in which it happened. Only [`Files::delete`],
-//! [`Files::note`], [`Files::doubt_hung_files`] and the methods on room may be called from an event loop, since all others can wait
+//! [`Files::note`], [`Files::doubt_hung_files`], [`Files::announce_late_syncs`] and the methods on room may be called from an event loop, since all others can wait
 //! for the disk.
 //!
 //! Invariant: a look at a file finds it sound, lost or neither, and only an order or a proof of its loss deletes it.
@@ -45,6 +45,8 @@ pub(crate) struct Files {
     index: Mutex<Index>,
     /// One thread syncs and deletes files, so that a hung disk holds up nobody who asks for that.
     tasks: Sender<Task>,
+    /// The fragments that await their sync, each with the time at which that is late.
+    syncing: Mutex<BTreeMap<FileName, Instant>>,
     /// Notes have a thread of their own, so that they wait for no sync.
     notes: SyncSender<Reached>,
     /// Whether the leader has said that it will shed nothing.
@@ -80,6 +82,7 @@ impl Files {
             space: space.clone(),
             index: Mutex::default(),
             tasks,
+            syncing: Mutex::default(),
             notes,
             is_denied_room: AtomicBool::default(),
             tell,
@@ -101,11 +104,11 @@ impl Files {
     }
 
     /// Starts a file, which nobody sees until it is given to [`Files::keep`].
-    pub fn create(&self, name: FileName) -> io::Result<FileWriter<'_>> {
+    pub fn create(self: &Arc<Self>, name: FileName) -> io::Result<FileWriter> {
         let fragment = name.fragment.map_or(String::new(), |it| format!("-fragment{}", it.index));
         let blob = BlobWriter::create(&self.space, &format!("{}{fragment}", name.segment));
         let blob = blob.inspect_err(|error| self.refuse(error))?;
-        Ok(FileWriter { files: self, name, blob, page: Vec::new(), pages: 0 })
+        Ok(FileWriter { files: self.clone(), name, blob, page: Vec::new(), pages: 0 })
     }
 
     fn refuse(&self, error: &io::Error) {
@@ -124,24 +127,27 @@ impl Files {
 
     /// Takes a new file, unless there is one of its name already. A segment is told of before its sender gets the acknowledgement, since the leader may
     /// be choosing a checkpoint, and again once it is synced. A fragment is told of only then, unless its sync is late.
-    pub fn keep<T>(self: &Arc<Self>, file: KeptFile, acknowledge: impl FnOnce() -> T) -> T {
-        let Some(file) = self.insert(file) else { return acknowledge() };
-        let awaits_sync = file.trailer.name.fragment.is_some() && file.blob.outlives_process();
-        if !awaits_sync {
+    pub fn keep(self: &Arc<Self>, file: KeptFile) {
+        let Some(file) = self.insert(file) else { return };
+        let Trailer { name, content_bytes, .. } = file.trailer;
+        if name.fragment.is_some() && file.blob.outlives_process() {
+            self.syncing.lock().insert(name, Instant::now() + space::call_timeout(content_bytes));
+        } else {
             self.announce(&file);
         }
-        let (synced, acknowledged) = (file.blob.outlives_process().then(|| self.sync(&file)), acknowledge());
-        let timeout = space::call_timeout(file.trailer.content_bytes);
-        if awaits_sync && synced.is_some_and(|it| it.recv_timeout(timeout) == Err(RecvTimeoutError::Timeout))
-        {
-            self.announce(&file);
+        if file.blob.outlives_process() {
+            self.sync(file);
         }
-        acknowledged
     }
 
-    /// Has the file synced in the background. The channel closes when that has ended.
-    fn sync(self: &Arc<Self>, file: &Arc<KeptFile>) -> Receiver<()> {
-        let ((done, outcome), files, own) = (mpsc::channel::<()>(), self.clone(), file.clone());
+    pub fn announce_late_syncs(&self, now: Instant) {
+        let late = Vec::from_iter(self.syncing.lock().extract_if(.., |_, deadline| *deadline <= now));
+        late.into_iter().filter_map(|(name, _)| self.get(name)).for_each(|file| self.announce(&file));
+    }
+
+    /// Has the file synced in the background.
+    fn sync(self: &Arc<Self>, own: Arc<KeptFile>) {
+        let files = self.clone();
         let sync = move || {
             // A slow disk catches up, because it is spared the files that have been released meanwhile.
             let is_kept = files.index_with(&own).is_some();
@@ -151,10 +157,9 @@ impl Files {
                 Some(Err(error)) => files.announce_unsynced(&own, &error),
                 None => {}
             }
-            drop(done);
+            files.syncing.lock().remove(&own.trailer.name);
         };
         self.tasks.send(Box::new(sync)).ok();
-        outcome
     }
 
     fn announce_synced(&self, file: &Arc<KeptFile>) {
@@ -219,8 +224,8 @@ impl Files {
     }
 
     /// Opens a file for reading. A file that turns out to be damaged or gone is discarded, and any other that fails is doubted.
-    pub fn open(self: &Arc<Self>, file: Arc<KeptFile>) -> FileReader<'_> {
-        FileReader { files: self, file, handle: None, page: Vec::new() }
+    pub fn open(self: &Arc<Self>, file: Arc<KeptFile>) -> FileReader {
+        FileReader { files: self.clone(), file, handle: None, page: Vec::new() }
     }
 
     pub fn memory_bytes(&self) -> u64 {
@@ -264,8 +269,8 @@ fn pauses() -> impl Iterator<Item = Duration> {
 }
 
 /// Writes a file, and deletes it if dropped.
-pub(crate) struct FileWriter<'a> {
-    files: &'a Files,
+pub(crate) struct FileWriter {
+    files: Arc<Files>,
     name: FileName,
     blob: BlobWriter,
     page: Vec<u8>,
@@ -273,7 +278,7 @@ pub(crate) struct FileWriter<'a> {
     pages: u64,
 }
 
-impl FileWriter<'_> {
+impl FileWriter {
     pub fn write(&mut self, mut bytes: &[u8]) -> io::Result<()> {
         while !bytes.is_empty() {
             let (first, rest) = bytes.split_at(bytes.len().min(PAGE_BYTES - self.page.len()));
@@ -308,14 +313,14 @@ impl FileWriter<'_> {
     }
 }
 
-pub(crate) struct FileReader<'a> {
-    files: &'a Arc<Files>,
+pub(crate) struct FileReader {
+    files: Arc<Files>,
     file: Arc<KeptFile>,
     handle: Option<Arc<File>>,
     page: Vec<u8>,
 }
 
-impl FileReader<'_> {
+impl FileReader {
     /// Hands `take` the verified bytes of the part of `range` that the file has, at most a page at a time.
     pub fn read(
         &mut self,

@@ -11,6 +11,7 @@
 //! that is cut off never passes for a whole one. Streams are encrypted, so chunks need no checksums.
 
 pub(crate) mod client;
+pub(crate) mod pool;
 pub(crate) mod server;
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
@@ -25,11 +26,13 @@ use crate::disk::PAGE_BYTES;
 /// An encrypted stream holds about this much in each direction.
 const STREAM_BUFFER_BYTES: usize = PAGE_BYTES + 1024;
 
+const LENGTH_BYTES: usize = size_of::<u32>();
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum FileRequest {
     /// The range is cut short at the end of the file.
     Get(FileName, Range<u64>),
-    /// A fragment comes with the size of its segment. A put is the last request on its connection.
+    /// A fragment comes with the size of its segment.
     Put(FileName, Option<u64>),
     /// The worker's own executor needs the disk for the job's messages.
     WantRoom,
@@ -63,12 +66,12 @@ fn send_chunks(mut stream: impl Write, bytes: &[u8]) -> io::Result<()> {
 }
 
 fn end_chunks(mut stream: impl Write) -> io::Result<()> {
-    stream.write_all(&[0; 4])?;
+    stream.write_all(&[0; LENGTH_BYTES])?;
     stream.flush()
 }
 
 fn receive_chunks(mut stream: impl Read, mut take: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
-    let (mut length, mut chunk) = ([0; 4], Vec::new());
+    let (mut length, mut chunk) = ([0; LENGTH_BYTES], Vec::new());
     loop {
         stream.read_exact(&mut length)?;
         match u32::from_le_bytes(length) as usize {

@@ -252,7 +252,7 @@ fn a_file_on_which_the_disk_hangs_is_reported_as_unreadable() {
     let service = worker.service.clone();
     let watch = move || {
         for _ in 0..300 {
-            service.look_for_hung_files(Instant::now() + 600 * MOMENT);
+            service.tick(Instant::now() + 600 * MOMENT);
             std::thread::sleep(MOMENT);
         }
     };

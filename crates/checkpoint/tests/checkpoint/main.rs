@@ -1,6 +1,7 @@
 //! Tests of the files that workers keep. Those of disks and transfers use real folders and sockets.
 
 mod census;
+mod connections;
 mod disks;
 mod keeper;
 mod transfers;

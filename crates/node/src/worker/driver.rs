@@ -150,7 +150,7 @@ impl Driver<Worker> for WorkerDriver {
                 match event {
                     Event::Closed(id) => self.connection_table.close(id),
                     // A leader speaks several times within a failure timeout, whatever the disk does.
-                    Event::Received(..) => self.files.look_for_hung_files(Instant::now()),
+                    Event::Received(..) => self.files.tick(Instant::now()),
                     Event::Progress(id, _) => {
                         self.update_credentials(id);
                         if let Some(executor) = self.executors.get_mut(&id) {

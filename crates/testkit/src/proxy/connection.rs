@@ -27,6 +27,7 @@ const CHUNKS_ON_THE_WIRE: usize = 32;
 pub(super) async fn accept(listener: TcpListener, target: SocketAddr, shared: Arc<Shared>) {
     loop {
         if let Ok((client, _)) = listener.accept().await {
+            shared.connections.fetch_add(1, Ordering::Relaxed);
             tokio::spawn(serve(client, target, shared.clone()));
         }
     }

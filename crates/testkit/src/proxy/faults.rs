@@ -55,6 +55,7 @@ pub(super) struct Shared {
     pub(super) faults: watch::Sender<Faults>,
     pub(super) cuts: watch::Sender<()>,
     pub(super) requests: Mutex<Vec<String>>,
+    pub(super) connections: AtomicU64,
     /// Indexed by one-way [`Direction`].
     pub(super) bytes_carried: [AtomicU64; 2],
 }

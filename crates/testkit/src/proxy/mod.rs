@@ -144,6 +144,11 @@ impl Proxy {
         self.shared.requests.lock().unwrap().clone()
     }
 
+    /// How many connections have been made so far.
+    pub fn connections(&self) -> u64 {
+        self.shared.connections.load(Ordering::Relaxed)
+    }
+
     /// How many bytes have been delivered so far, in one direction.
     pub fn bytes_carried(&self, direction: Direction) -> u64 {
         self.shared.bytes_carried[direction as usize].load(Ordering::Relaxed)
