@@ -8,9 +8,9 @@ use lockstep_engine::{Error, Result, parallel_map_on};
 use lockstep_graph::{BuildError, Builder, OriginalIds, Pages, Partition, Partitioning, Strings};
 use lockstep_protocol::PartitionId;
 
+use super::arrivals::{Arrivals, Shuffled};
 use super::progress::{BUILDING, ProgressRange};
 use super::read::Spools;
-use super::shuffle::Shuffled;
 use crate::member::Assignment;
 
 /// What some partitions keep so that the output has the user's ids.
@@ -62,7 +62,7 @@ pub fn run(
     partitioning: &Partitioning,
     builders: usize,
     spools: Option<&Spools>,
-    shuffled: Vec<(PartitionId, [Shuffled; 2])>,
+    shuffled: Arrivals,
     UsersIds { mut original_ids, mut strings }: UsersIds,
     keep: impl Fn(&mut Builder, PartitionId, Partition) -> Result<()> + Sync,
 ) -> Result<()> {

@@ -102,7 +102,8 @@ impl GraphLoader for ChangedGraphLoader {
                 has_new_ids: true,
             };
             let wanted = vec![true; partitioning.partitions()];
-            let shuffled = shuffle::run(assignment, budget.pager, &room, outgoing, &partitioning, &wanted)?;
+            let shuffled =
+                shuffle::run(assignment, budget.pager, &room, outgoing, &partitioning, &wanted, None)?;
 
             let partitions = Mutex::new(Vec::new());
             build::run(

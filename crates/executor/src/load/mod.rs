@@ -11,6 +11,7 @@
 //! Invariant: once the partitions are loaded, all members have the same survey. The state machine is told whenever
 //! a member's survey changes, and drops the partitions of another numbering.
 
+mod arrivals;
 mod build;
 mod changed;
 mod contract;
@@ -26,6 +27,7 @@ mod shuffle;
 mod string_survey;
 mod survey;
 pub mod tables;
+mod waves;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -50,6 +52,7 @@ use self::share::{Share, TakeChunk};
 use self::shuffle::Outgoing;
 use self::survey::Surveyor;
 pub use self::survey::{RenumberingMethod, Survey};
+use self::waves::Waves;
 use crate::member::{Assignment, Event, Task};
 use crate::memory::{self, Budget};
 use crate::replicas::{self, Replica};
@@ -67,6 +70,7 @@ pub struct Loader {
     uses_prepared: bool,
     spools: Spools,
     survey: Option<Arc<Survey>>,
+    waves: Waves,
     /// If this attempt has contracted the input, these wait for its superstep 0.
     pub links: Links,
 }
@@ -96,6 +100,7 @@ impl Loader {
             uses_prepared: false,
             spools,
             survey: None,
+            waves: Waves::default(),
             links: Links::default(),
         }
     }
@@ -135,9 +140,11 @@ impl Loader {
                     (inventory.missing, inventory.missing_but_saved) = (assignment.partitions().collect(), 0);
                 }
                 let piece = if self.uses_prepared { None } else { self.spools.piece_of_listing(assignment) };
-                let (inventories, pieces): (Vec<_>, Vec<_>) =
-                    assignment.mesh.all_gather((inventory, piece))?.into_iter().unzip();
+                let waves = self.waves.announce(&inventory.missing);
+                let (inventories, pieces, waves): (Vec<_>, _, _) =
+                    assignment.mesh.all_gather((inventory, piece, waves))?.into_iter().collect();
                 self.spools.join_listing(pieces);
+                self.waves.hear(waves);
                 return Ok(Event::Inventories(inventories.into()));
             }
             Task::Build(inventories) => return self.build_missing(assignment, &inventories),
@@ -265,8 +272,13 @@ impl Loader {
         };
         let outgoing =
             Outgoing { spools: Some(spools), share: Share { replay: &replay, ..share }, has_new_ids };
+        // New ids may come out differently in the next attempt.
+        if has_new_ids {
+            self.waves = Waves::default();
+        }
+        let waves = (!has_new_ids).then_some(&mut self.waves);
         let shuffled =
-            shuffle::run(assignment, budget.pager, &room, outgoing, &survey.partitioning, &wanted)?;
+            shuffle::run(assignment, budget.pager, &room, outgoing, &survey.partitioning, &wanted, waves)?;
         // Building needs their memory.
         drop(replay);
         drop(numbers);

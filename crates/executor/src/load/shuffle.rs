@@ -9,15 +9,17 @@ use std::sync::Arc;
 use lockstep_engine::{Error, Pager, Result, parallel_map};
 use lockstep_graph::bytes::{take_bytes, take_count};
 use lockstep_graph::{Bin, Demand, Partitioning, Router};
-use lockstep_protocol::PartitionId;
+use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
 use super::Share;
+use super::arrivals::{Arrivals, Shuffled};
 use super::progress::{ProgressRange, SHUFFLING};
-use super::read::{Adopted, Replayed, Spools};
+use super::read::{Replayed, Spools};
+use super::waves::{self, Waves};
 use crate::all_to_all::Frames;
 use crate::member::Assignment;
-use crate::memory::{LoadingRoom, PagedRecords};
+use crate::memory::LoadingRoom;
 
 /// The edges that one member sends.
 #[derive(Clone, Copy)]
@@ -29,22 +31,42 @@ pub struct Outgoing<'a> {
     pub has_new_ids: bool,
 }
 
-/// The records of one [bin](Bin).
-#[derive(Default)]
-pub struct Shuffled {
-    pub received: PagedRecords,
-    pub adopted: Adopted,
-}
-
-/// Returns the edges of each `wanted` partition of this member.
+/// Returns the edges of each `wanted` partition of this member. Given `waves`, it goes on from what earlier attempts have left
+/// there, and may leave more for later ones.
 pub fn run(
     assignment: &Assignment,
     pager: &Arc<Pager>,
     room: &LoadingRoom,
+    outgoing: Outgoing,
+    partitioning: &Arc<Partitioning>,
+    wanted: &[bool],
+    waves: Option<&mut Waves>,
+) -> Result<Arrivals> {
+    let (splits, members) = (outgoing.share.splits, assignment.mesh.members());
+    let progress_range = ProgressRange::new(assignment, SHUFFLING, splits.len());
+    let send = |splits: &[usize], wanted: &[bool], is_in_waves| {
+        let outgoing = Outgoing { share: Share { splits, ..outgoing.share }, ..outgoing };
+        send_once(assignment, (pager, room), outgoing, partitioning, wanted, &progress_range, is_in_waves)
+    };
+    let Some((waves, spools)) = waves.zip(outgoing.spools) else { return Ok(send(splits, wanted, false)?.0) };
+    if let (Rank(0), kept @ 1..) = (assignment.mesh.rank(), waves.kept()) {
+        tracing::info!(kept, "the workers have kept waves of the last shuffle");
+    }
+    let prefers_waves =
+        waves::would_pay(splits.len(), members, wanted) && spools.are_scattered(splits, partitioning);
+    waves.shuffle(partitioning, (splits, prefers_waves), (wanted, members), &send)
+}
+
+/// Runs one round. It also returns how many members have said that they send [in waves](waves).
+fn send_once(
+    assignment: &Assignment,
+    (pager, room): (&Arc<Pager>, &LoadingRoom),
     Outgoing { spools, share: Share { splits, replay }, has_new_ids }: Outgoing,
     partitioning: &Partitioning,
     wanted: &[bool],
-) -> Result<Vec<(PartitionId, [Shuffled; 2])>> {
+    progress_range: &ProgressRange,
+    is_in_waves: bool,
+) -> Result<(Arrivals, usize)> {
     let missing = Vec::from_iter(assignment.partitions().filter(|id| wanted[id.index()]));
     let shuffled: Vec<Mutex<[Shuffled; 2]>> = missing.iter().map(|_| Mutex::default()).collect();
     let bins_of = |partition| match missing.binary_search(&partition) {
@@ -61,8 +83,7 @@ pub fn run(
     };
     let round = assignment.mesh.round(&receive);
 
-    let (queue, progress_range) =
-        (Mutex::new(splits.iter()), ProgressRange::new(assignment, SHUFFLING, splits.len()));
+    let queue = Mutex::new(splits.iter());
     let (next_split, demand) = (|| queue.lock().next().copied(), Demand::new(partitioning, wanted));
     parallel_map(0..rayon::current_num_threads(), |(), _| {
         let mut router = Router::new(partitioning, wanted, room.router_bytes);
@@ -90,11 +111,12 @@ pub fn run(
         router.finish(assignment.partitions().next().unwrap_or(PartitionId(0)), &mut send)?;
         frames.finish()
     })?;
-    round.finish()?;
+    let (second_hop, row) = round.turn(usize::from(is_in_waves))?;
+    let members_in_waves = second_hop.finish(row.iter().sum::<usize>())?.0.iter().sum();
     for bins in &shuffled {
         bins.lock().iter_mut().try_for_each(|bin| bin.received.close_page(pager))?;
     }
-    Ok(missing.iter().copied().zip(shuffled.into_iter().map(Mutex::into_inner)).collect())
+    Ok((missing.iter().copied().zip(shuffled.into_iter().map(Mutex::into_inner)).collect(), members_in_waves))
 }
 
 fn take_record<'a>(input: &mut &'a [u8]) -> Option<(Bin, &'a [u8])> {

@@ -35,6 +35,12 @@ impl PagedRecords {
         Ok(())
     }
 
+    /// Takes over the records of `more`, whose last page must have been [closed](Self::close_page).
+    pub fn append_pages(&mut self, more: PagedRecords) {
+        assert!(more.open.is_empty());
+        self.full.extend(more.full);
+    }
+
     pub fn bytes(&self) -> u64 {
         self.full.iter().map(Page::len).chain([self.open.len()]).sum::<usize>() as u64
     }

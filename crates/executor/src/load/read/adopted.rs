@@ -26,6 +26,10 @@ impl Adopted {
         self.0.push(chunk);
     }
 
+    pub fn append(&mut self, mut more: Adopted) {
+        self.0.append(&mut more.0);
+    }
+
     pub fn bytes(&self) -> u64 {
         self.0.iter().map(|chunk| chunk.bytes).sum()
     }

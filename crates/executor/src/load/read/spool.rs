@@ -336,6 +336,13 @@ impl Spools {
         InputCosts { reading: self.reading, rereading: self.reading.mul_f64(fraction) }
     }
 
+    /// Whether most chunks of some spooled `splits` have edges of several partitions.
+    pub fn are_scattered(&self, splits: &[usize], partitioning: &Partitioning) -> bool {
+        let spools = Vec::from_iter(splits.iter().map(|&split| self.of(split)));
+        let chunks = || spools.iter().flat_map(|spool| &spool.bounds);
+        2 * chunks().filter(|it| it.only_partition(partitioning).is_none()).count() > chunks().count()
+    }
+
     /// Notes that the shuffle has sent a split's edges, so that its spool is among the first to be evicted.
     pub fn mark_shuffled(&self, split: usize) {
         self.of(split).is_shuffled.store(true, Ordering::Relaxed);

@@ -26,6 +26,7 @@ mod settling;
 mod shared_memory;
 mod silence;
 mod slow_links;
+mod waves;
 pub mod writing;
 mod yielding;
 mod zombies;
