@@ -6,34 +6,36 @@ Jobs run on a cluster of local processes, or on a real one after `lockstep.conne
 """
 
 import importlib as _importlib
-import types as _types
+import typing as _typing
 
-from . import client as _client
-from .client import Client, Connection, SearchOptions, connect, local
 from .decorator import Program, program
 from .errors import Error, JobError, QueueFullError, UnavailableError, UsageError
 from .folds import Broadcast, Fold, Max, Min, Sum
-from .handle import Job
-from .job import Options
 from .layout import Array, VertexId
-from .result import PreparedGraph, Result
 from .source import CompileError
 from .vertex import Edge, InEdge, Master, Messages, Vertex
 
-bfs = _client.default.bfs
-cdlp = _client.default.cdlp
-harmonic = _client.default.harmonic
-kcore = _client.default.kcore
-lcc = _client.default.lcc
-louvain = _client.default.louvain
-pagerank = _client.default.pagerank
-prepare = _client.default.prepare
-run = _client.default.run
-scc = _client.default.scc
-shortest_path = _client.default.shortest_path
-sssp = _client.default.sssp
-triangles = _client.default.triangles
-wcc = _client.default.wcc
+if _typing.TYPE_CHECKING:
+    from .client import Client, Connection, SearchOptions, connect, local
+    from .client import default as _default
+    from .handle import Job
+    from .job import Options
+    from .result import PreparedGraph, Result
+
+    bfs = _default.bfs
+    cdlp = _default.cdlp
+    harmonic = _default.harmonic
+    kcore = _default.kcore
+    lcc = _default.lcc
+    louvain = _default.louvain
+    pagerank = _default.pagerank
+    prepare = _default.prepare
+    run = _default.run
+    scc = _default.scc
+    shortest_path = _default.shortest_path
+    sssp = _default.sssp
+    triangles = _default.triangles
+    wcc = _default.wcc
 
 __all__ = [
     "Array",
@@ -82,8 +84,19 @@ __all__ = [
 ]
 
 
-def __getattr__(name: str) -> _types.ModuleType:
-    """Imports `lockstep.ray` on first use, as Ray is optional and slow to import."""
-    if name != "ray":
+def __getattr__(name: str) -> _typing.Any:
+    """Imports the client on first use, since a worker's interpreter needs neither that nor pyarrow.
+
+    Ray is optional, and slow to import too.
+    """
+    if name == "ray":
+        return _importlib.import_module(".ray", __name__)
+    if name not in __all__:
         raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
-    return _importlib.import_module(".ray", __name__)
+    client = _importlib.import_module(".client", __name__)
+    globals()[name] = found = getattr(client.default if hasattr(client.Client, name) else client, name)
+    return found
+
+
+def __dir__() -> list[str]:
+    return [*{*globals(), *__all__}]

@@ -6,15 +6,17 @@ import tempfile
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from pathlib import Path
 from typing import Any, Self, Unpack, cast
 
-from . import graphs, inputs, job, networkx_graphs
+from . import building, graphs, inputs, job, networkx_graphs, shipping
 from .arguments import distinct_ids, flag, flag_words, option_words, parameter_words
 from .cluster import Cluster, LocalCluster, Request, RunningCluster
 from .decorator import Program
 from .errors import JobError, UsageError
 from .handle import Job
 from .job import Data, LoadOptions, Options, OwnTable
+from .needs import property_names
 from .result import PreparedGraph, Result, finished
 from .storage import Location, Scratch, absolute_url, output_url
 
@@ -169,25 +171,32 @@ class Client:
 
         Takes the program's parameters by name, and `Options` too, unless the function has such a parameter.
         For a program in a file, as for those that are built in, None stands for a parameter's default.
-        A function that cannot be compiled raises `CompileError`, and no job is started.
+        With `compile="auto"`, a function that cannot be compiled is interpreted, and a warning names the
+        line. With "always" it raises `CompileError`, and no job is started. "never" is for debugging.
         """
         if not isinstance(program, Program | str | os.PathLike):
             raise UsageError(f"{program!r} is no program; put `@lockstep.program()` above the function")
-        declared = {it.name for it in program.parameters} if isinstance(program, Program) else set()
+        declared = {it.name for it in program.all_parameters} if isinstance(program, Program) else set()
         names = parameters.keys() & Options.__annotations__.keys() - declared
         options = cast(Options, {name: parameters.pop(name) for name in names})
-        if isinstance(program, Program):
-            parameters = {name: it for name, it in program.take(parameters).items() if name in parameters}
-        words = parameter_words(parameters)
+        if not isinstance(program, Program):
+            # Only the command learns a file's parameters. It refuses one that is named like these.
+            words = [f"--taken-by-caller={name.replace('_', '-')}" for name in sorted(names)]
+            return self._run([os.fspath(program), *parameter_words(parameters), *words], edges, options)
+        mode = "auto" if "compile" in declared else parameters.pop("compile", "auto")
+        parameters = {name: it for name, it in program.take(parameters).items() if name in parameters}
+        # An object travels with the program, and only its ids are options, for the engine to look up.
+        objects = {}
+        for it in program.object_parameters:
+            if it.name in parameters or it.ids_in(it.default):
+                objects[it.name] = parameters.get(it.name, it.default)
+                parameters[it.name] = it.ids_in(objects[it.name]) or None
         with tempfile.TemporaryDirectory(prefix="lockstep-") as folder:
-            if isinstance(program, Program):
-                program.compile(file := os.path.join(folder, "program.so"))
-            else:
-                # Only the command learns a file's parameters. It refuses one that is named like these.
-                file = os.fspath(program)
-                words += [f"--taken-by-caller={name.replace('_', '-')}" for name in sorted(names)]
-            properties = program.property_names if isinstance(program, Program) else inputs.NO_PROPERTIES
-            return self._run([file, *words], edges, options, properties=properties)
+            code = building.build(program, mode, objects)
+            file = Path(folder, "program.pickle" if code.startswith(shipping.MAGIC) else "program.so")
+            file.write_bytes(code)
+            words = [str(file), *parameter_words(parameters)]
+            return self._run(words, edges, options, properties=property_names(program))
 
     # The choice of `program` is explained in crates/lockstep/src/args/prepare.rs.
     def prepare(
@@ -327,7 +336,7 @@ class Connection(Client):
 _attached: list[Cluster] = [LocalCluster()]
 """After the local cluster come those of the open connections. `default` uses the last."""
 _attaching = threading.Lock()
-default = Client(_attached[-1])
+default: Client = Client(_attached[-1])
 
 
 def connect(store: Location) -> Connection:

@@ -167,6 +167,8 @@ def _follow(process: "subprocess.Popen[str]", progress: Progress) -> tuple[str, 
         for line in cast(IO[str], process.stderr):
             if line.startswith('{"progress":'):
                 progress.show(**json.loads(line)["progress"])
+            elif line.startswith('{"printed":'):
+                progress.print(json.loads(line)["printed"])
             elif line.startswith('{"error":"'):
                 code = line.split('"')[3]
             elif complaint or line.startswith("error: "):

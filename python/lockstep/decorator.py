@@ -3,16 +3,18 @@
 import inspect
 import os
 from collections.abc import Callable
-from typing import Any, get_args, get_origin, get_type_hints
+from typing import TYPE_CHECKING, Any, get_args, get_origin, get_type_hints
 
-from . import uncompiled
 from .changes import PARALLEL_EDGES
-from .definition import COMBINERS, Definition, Function, Parameter
+from .datatypes import datatype_of
+from .definition import COMBINERS, Definition, Function, ObjectParameter, Parameter
 from .folds import Fold, Sum
-from .inputs import Table
 from .layout import ID, Layout
 from .source import CompileError, Place
 from .vertex import Vertex
+
+if TYPE_CHECKING:
+    from .inputs import Table
 
 
 class Program(Definition):
@@ -20,19 +22,26 @@ class Program(Definition):
 
     def compile(self, library: str | os.PathLike[str]) -> None:
         """Writes the shared library that workers load, or raises `CompileError`."""
-        from .compile.library import write_library  # Importing numba takes a third of a second.
+        from .building import write_library
 
         write_library(self, library)
 
     def run_uncompiled(
-        self, edges: Table, /, vertices: Table | None = None, initial: Table | None = None, **parameters: Any
+        self,
+        edges: "Table",
+        /,
+        vertices: "Table | None" = None,
+        initial: "Table | None" = None,
+        **parameters: Any,
     ) -> dict[Any, Any]:
-        """Runs the function as plain Python in this process, and gives each vertex's value by its id.
+        """Interprets the function in this process, and gives each vertex's value by its id.
 
         It takes the same tables and graphs as `lockstep.run`, but no files. Beside the
         program's parameters it takes `undirected` and the options that choose columns.
         """
-        names = parameters.keys() & uncompiled.OPTIONS - {parameter.name for parameter in self.parameters}
+        from . import uncompiled  # That imports pyarrow, which a worker does without.
+
+        names = parameters.keys() & uncompiled.OPTIONS - {it.name for it in self.all_parameters}
         options = {name: parameters.pop(name) for name in names}
         return uncompiled.Job(self, edges, vertices, initial, options).run(self.take(parameters))
 
@@ -112,9 +121,9 @@ def program(
             fold = (
                 combiner if combiner is None or isinstance(combiner, Fold) else COMBINERS[combiner](message)
             )
-            if fold and vars(fold.layout) != vars(Layout(message)):
+            if fold and fold.datatype != datatype_of(message):
                 raise TypeError("the combiner is for another type than the messages have")
-            if "id" in Layout(value).names:
+            if "id" in getattr(value, "_fields", ()):
                 raise TypeError(
                     "the output's column `id` holds the vertex, so rename that field of the value"
                 )
@@ -128,9 +137,11 @@ def program(
                 raise TypeError("a relative error is only for messages that are floats, with combiner=sum")
             return Program(
                 function=function,
-                value=Layout(value),
-                message=Layout(message),
-                parameters=parameters,
+                value_type=datatype_of(value, is_output=True),
+                message_type=datatype_of(message),
+                layouts=layouts_of(value, message),
+                parameters=[it for it in parameters if isinstance(it, Parameter)],
+                object_parameters=[it for it in parameters if isinstance(it, ObjectParameter)],
                 combiner=fold,
                 undirected=undirected,
                 vertex_properties=properties_layout(vertex_properties, []),
@@ -154,6 +165,13 @@ def program(
     return decorate
 
 
+def layouts_of(value: Any, message: Any) -> tuple[Layout, Layout] | str:
+    try:
+        return Layout(value), Layout(message)
+    except TypeError as error:
+        return str(error)
+
+
 def properties_layout(record: type | None, ids: list[str]) -> Layout | None:
     """The record must begin with the fields `ids`, and the rest are columns."""
     if record is None:
@@ -166,7 +184,7 @@ def properties_layout(record: type | None, ids: list[str]) -> Layout | None:
     return layout
 
 
-def read_signature(function: Function) -> tuple[Any, Any, list[Parameter]]:
+def read_signature(function: Function) -> tuple[Any, Any, list[Parameter | ObjectParameter]]:
     """The types of the value and the messages, and the parameters."""
     arguments = list(inspect.signature(function).parameters.values())
     hints = get_type_hints(function, include_extras=True)

@@ -1,20 +1,22 @@
-"""The decorator that makes a function a vertex program, and what it reads from the function's signature."""
+"""What a vertex program declares, in its decorator and in its signature."""
 
 import inspect
 import math
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
+from enum import Enum
 from typing import Any
 
-from .arguments import values_of
+from .datatypes import DataType, datatype_of
 from .errors import UsageError
 from .folds import Fold, Max, Min, Sum
-from .inputs import EDGES, VERTICES, PropertyNames
 from .layout import FLOAT, ID, INT, WORDS, Layout, VertexId, Word
 from .source import CompileError, Place
 
 Function = Callable[..., Any]
 COMBINERS: dict[Any, Callable[[Any], Fold[Any]]] = {sum: Sum, min: Min, max: Max}
+NUMBERED = "source", "personalise"
+"""Among string ids, a parameter of these names is a vertex even if it is declared as an int."""
 ABSENT = {FLOAT: math.nan, INT: INT.least}
 """What the executor passes for a parameter that is None."""
 
@@ -28,6 +30,8 @@ class AscendingIds(frozenset[Any]):
 
 @dataclass(frozen=True)
 class Parameter:
+    """A number or a set of ids, which a compiled program can take too."""
+
     name: str
     word: Word
     is_set: bool
@@ -35,8 +39,12 @@ class Parameter:
     """`inspect.Parameter.empty` if it is required."""
 
     @staticmethod
-    def read(parameter: inspect.Parameter, hint: Any) -> "Parameter":
+    def read(parameter: inspect.Parameter, hint: Any) -> "Parameter | ObjectParameter":
         name, default = parameter.name, parameter.default
+        if parameter.kind in (parameter.VAR_POSITIONAL, parameter.VAR_KEYWORD):
+            raise TypeError(f"a program names each of its parameters, and takes no {parameter}")
+        if hint is None and name == "source" and default is parameter.empty:
+            hint = VertexId
         if hint in (set[VertexId], frozenset[VertexId]) and default is parameter.empty:
             return Parameter(name, WORDS[VertexId], True, default)
         if default is None:
@@ -47,13 +55,14 @@ class Parameter:
             return Parameter(
                 name, word, False, default if default is parameter.empty else word.convert(default)
             )
-        raise TypeError(
-            f"parameter {name} needs a type or a default that is float, int, bool or VertexId. It may "
-            "also be `float | None = None`, `int | None = None`, or `set[VertexId]` without a default"
-        )
+        if hint is None:
+            hint = type(default) if isinstance(default, str | Enum) else Any
+        return ObjectParameter(name, datatype_of(hint), default)
 
     def convert(self, given: Any) -> Any:
         """Gives the value that the function receives, whether it is compiled or not."""
+        from .arguments import values_of  # That imports pyarrow, which a worker does without.
+
         if given is None and self.default is None:
             return None
         values = values_of(self.name, given) if self.is_set else [given]
@@ -69,14 +78,45 @@ class Parameter:
         return AscendingIds(values) if self.is_set else values[0]
 
 
+@dataclass(frozen=True)
+class ObjectParameter:
+    """A parameter of any other type. The function receives the caller's object, with numbers for its ids."""
+
+    name: str
+    datatype: DataType
+    default: Any
+
+    def convert(self, given: Any) -> Any:
+        self.ids_in(given)
+        return given
+
+    def ids_in(self, given: Any) -> list[Any]:
+        ids: list[Any] = []
+        if given is not None and self.datatype.has_ids():
+            try:
+                self.datatype.renamed(self.datatype.pack(given), ids.append)
+            except (TypeError, OverflowError) as error:
+                raise UsageError(f"`{self.name}`: {error}") from None
+        return ids
+
+    def with_ids(self, given: Any, ids: list[int]) -> Any:
+        """Puts `ids` in the place of those that `ids_in` gives."""
+        unused = iter(ids)
+        plain = self.datatype.renamed(self.datatype.pack(given), lambda _: next(unused)) if ids else None
+        return self.datatype.unpack(plain) if ids else given
+
+
 @dataclass(kw_only=True)
 class Definition:
-    """What a program declares. The compiler and the uncompiled runner both work from this."""
+    """The compiler and the interpreter both work from this."""
 
     function: Function
-    value: Layout
-    message: Layout
+    value_type: DataType
+    message_type: DataType
+    layouts: tuple[Layout, Layout] | str
+    """These are of the value and the message, or else this says why those cannot be compiled."""
     parameters: list[Parameter]
+    object_parameters: list[ObjectParameter]
     combiner: Fold[Any] | None
     undirected: bool
     vertex_properties: Layout | None
@@ -101,25 +141,44 @@ class Definition:
     @property
     def seed(self) -> Parameter | None:
         """The parameter from which its random numbers start. Without one they start from 0."""
-        seed = next((it for it in self.parameters if it.name == "seed"), None)
-        if seed and (seed.word is not INT or seed.default is None):
-            raise CompileError(Place.of(self.function), "the `seed` of a program's random numbers is an int")
-        return seed
+        seed = next((it for it in self.all_parameters if it.name == "seed"), None)
+        if seed is None or isinstance(seed, Parameter) and seed.word is INT and seed.default is not None:
+            return seed
+        raise CompileError(Place.of(self.function), "the `seed` of a program's random numbers is an int")
 
     @property
-    def property_names(self) -> PropertyNames:
-        """The columns that it reads of each table."""
+    def all_parameters(self) -> list[Parameter | ObjectParameter]:
+        return [*self.parameters, *self.object_parameters]
+
+    @property
+    def value(self) -> Layout:
+        return self._layouts()[0]
+
+    @property
+    def message(self) -> Layout:
+        return self._layouts()[1]
+
+    def _layouts(self) -> tuple[Layout, Layout]:
+        if isinstance(self.layouts, str):
+            raise CompileError(Place.of(self.function), self.layouts)
+        return self.layouts
+
+    def declared(self) -> dict[str, Any]:
+        """Gives what the engine is told alike whether the program is compiled or not."""
         return {
-            VERTICES: self.vertex_properties.names if self.vertex_properties else [],
-            EDGES: self.edge_properties.names[1:] if self.edge_properties else [],
+            "name": self.name,
+            "parallel_edges": self.parallel_edges.__name__ if self.parallel_edges else "keep",
+            "vertex_properties": self.vertex_properties.describe() if self.vertex_properties else [],
+            "edge_properties": self.edge_properties.describe()[1:] if self.edge_properties else [],
+            "drops_unknown_ids": self.drops_unknown_ids,
         }
 
     def take(self, given: Mapping[str, Any]) -> dict[str, Any]:
         """Gives every parameter's value: the one given, as its declared type, or else its default."""
-        if unknown := given.keys() - {parameter.name for parameter in self.parameters}:
+        if unknown := given.keys() - {parameter.name for parameter in self.all_parameters}:
             raise UsageError(f"{self.name} does not take {', '.join(sorted(unknown))}")
         taken = {}
-        for parameter in self.parameters:
+        for parameter in self.all_parameters:
             if (argument := given.get(parameter.name, parameter.default)) is inspect.Parameter.empty:
                 raise UsageError(f"{self.name} needs {parameter.name}")
             taken[parameter.name] = parameter.convert(argument)

@@ -1,12 +1,15 @@
 """Aggregators and combiners: ways to merge many data into one."""
 
+import itertools
 import operator
 from collections.abc import Callable
+from functools import cached_property
 from typing import Any, Generic, TypeVar
 
 import numpy
 
-from .layout import BOOL, Layout
+from .datatypes import DataType, FixedArray, Number, Record, datatype_of
+from .layout import BOOL, Layout, layout_of
 
 T = TypeVar("T")
 
@@ -20,46 +23,58 @@ class Fold(Generic[T]):
     """
 
     def __init__(self, of: type[T], function: Callable[[T, T], T], identity: T) -> None:
-        self.layout = Layout(of)
-        self.function = function
-        # A record with an order of its own, which only an uncompiled run accepts, is left to that.
-        if function in (min, max) and self.layout.has_arrays:
-            if self.layout.record:
+        self.of, self.datatype, self.function = of, datatype_of(of), function
+        is_record, has_arrays = isinstance(self.datatype, Record), holds_arrays(self.datatype)
+        # A record with an order of its own, which only the interpreter accepts, is left to that.
+        if function in (min, max) and has_arrays:
+            if is_record:
                 raise TypeError("a record with an array has no order; for its least or greatest write a Fold")
             self.function = least_items if function is min else greatest_items
-        elif function in (min, max) and not (self.layout.record and has_its_own_order(of)):
+        elif function in (min, max) and not (hasattr(of, "_fields") and has_its_own_order(of)):
             self.function = least if function is min else greatest
-        self._identity = self.layout.convert(identity)
+        self._identity = self.datatype.convert(identity)
+        self._layout = layout_of(of)
+
+    @property
+    def layout(self) -> Layout:
+        """Raises `TypeError` for a type that cannot be compiled."""
+        return self._layout or Layout(self.of)
 
     @property
     def identity(self) -> T:
         """It is converted on each use, because the range of an id depends on the graph."""
-        identity: T = self.layout.convert(self._identity)
+        identity: T = self.datatype.convert(self._identity)
         return identity
 
     def merge(self, earlier: T, later: T) -> T:
-        merged: T = self.layout.convert(self.function(earlier, self.layout.convert(later)))
-        return merged
+        return self.function(earlier, later)
+
+    @cached_property
+    def merger(self) -> Callable[[T, T], T]:
+        """This does what `merge` does, with one call less unless a subclass has its own."""
+        return self.function if getattr(self.merge, "__func__", None) is Fold.merge else self.merge
 
 
 class Sum(Fold[T]):
-    """Arrays are added item by item, and records field by field."""
+    """Arrays are added item by item, and tuples field by field. Sets are united, dictionaries go by key."""
 
     def __init__(self, of: type[T]) -> None:
-        if BOOL in (layout := Layout(of)).kinds:
+        datatype = datatype_of(of)
+        if Number(BOOL) in datatype.walk():
             raise TypeError("a sum is of float or int; for others write a Fold")
-        super().__init__(of, add_items if layout.record or layout.has_arrays else operator.add, layout.zero())
+        super().__init__(of, operator.add if isinstance(datatype, Number) else add_items, datatype.zero())
 
 
 class Min(Fold[T]):
     """Records are ordered as tuples, and arrays go item by item. Its identity is the greatest datum."""
 
     def __init__(self, of: type[T]) -> None:
-        super().__init__(of, min, Layout(of).zero())  # type: ignore[arg-type]
+        super().__init__(of, min, datatype_of(of).zero())  # type: ignore[arg-type]
+        self.datatype.extreme(greatest=True)
 
     @property
     def identity(self) -> T:
-        greatest: T = self.layout.build(kind.item.kept_as().most for kind in self.layout.kinds)
+        greatest: T = self.datatype.extreme(greatest=True)
         return greatest
 
 
@@ -67,11 +82,12 @@ class Max(Fold[T]):
     """Records are ordered as tuples, and arrays go item by item. Its identity is the least datum."""
 
     def __init__(self, of: type[T]) -> None:
-        super().__init__(of, max, Layout(of).zero())  # type: ignore[arg-type]
+        super().__init__(of, max, datatype_of(of).zero())  # type: ignore[arg-type]
+        self.datatype.extreme(greatest=False)
 
     @property
     def identity(self) -> T:
-        least: T = self.layout.build(kind.item.kept_as().least for kind in self.layout.kinds)
+        least: T = self.datatype.extreme(greatest=False)
         return least
 
 
@@ -79,7 +95,11 @@ class Broadcast(Fold[T]):
     """What only the master step sets. It starts as zero, and lasts until it is set again."""
 
     def __init__(self, of: type[T]) -> None:
-        super().__init__(of, keep, Layout(of).zero())
+        super().__init__(of, keep, datatype_of(of).zero())
+
+
+def holds_arrays(datatype: DataType) -> bool:
+    return any(isinstance(it, FixedArray) for it in datatype.walk())
 
 
 def has_its_own_order(record: type) -> bool:
@@ -105,14 +125,19 @@ def greatest(earlier: Any, later: Any) -> Any:
 
 
 def add_items(earlier: Any, later: Any) -> Any:
-    """Python's own numbers are added, so that integers do not wrap."""
+    """Python's own numbers are added, so that integers do not wrap. It may change `earlier`."""
     if isinstance(earlier, tuple):
-        return type(earlier)(*map(add_items, earlier, later))
-    return (
-        earlier.astype(object) + later.astype(object)
-        if isinstance(earlier, numpy.ndarray)
-        else earlier + later
-    )
+        return tuple.__new__(type(earlier), itertools.starmap(add_items, zip(earlier, later, strict=True)))
+    if isinstance(earlier, set | frozenset):
+        earlier |= later
+        return earlier
+    if isinstance(earlier, dict):
+        for key, item in later.items():
+            earlier[key] = add_items(earlier[key], item) if key in earlier else item
+        return earlier
+    if isinstance(earlier, numpy.ndarray) and earlier.dtype != float:
+        return earlier.astype(object) + later.astype(object)
+    return later if earlier is None else earlier + later
 
 
 def least_items(earlier: Any, later: Any) -> Any:

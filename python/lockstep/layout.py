@@ -1,11 +1,11 @@
-"""The types of values, messages and aggregators: a number, an array, or a `NamedTuple` of those.
+"""The types that can be compiled: a number, an array, or a `NamedTuple` of those.
 
 Each number is kept in a word of 8 bytes. An integer that does not fit its word is an error, and never wraps.
 """
 
 import math
 import struct
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass
@@ -31,6 +31,10 @@ class Word:
     native: str
     least: float
     most: float
+
+    def __reduce__(self) -> str:
+        """Words are told apart by identity, so they are pickled by name."""
+        return next(name for name, it in globals().items() if it is self)
 
     @property
     def item(self) -> "Word":
@@ -100,10 +104,12 @@ class ArrayOf:
         if items.shape not in ((), self.shape):
             raise ValueError(f"expected {self.name}, found the shape {items.shape}")
         numbers = [self.item.convert(it) for it in numpy.broadcast_to(items, self.shape).flat]
-        kind = {FLOAT: numpy.float64, UNSIGNED_ID: numpy.uint64, ID: object}.get(
-            self.item.kept_as(), numpy.int64
-        )
-        return numpy.array(numbers, dtype=kind).reshape(self.shape)
+        return numpy.array(numbers, dtype=self.dtype).reshape(self.shape)
+
+    @property
+    def dtype(self) -> type:
+        kinds = {FLOAT: numpy.float64, UNSIGNED_ID: numpy.uint64, ID: object}
+        return kinds.get(self.item.kept_as(), numpy.int64)
 
 
 class Array:
@@ -128,6 +134,11 @@ def field_for(hint: Any) -> Word | ArrayOf | None:
     return note if isinstance(note, ArrayOf) else WORDS.get(hint)
 
 
+def spelt(hint: Any) -> str:
+    """Gives a type as it would be annotated."""
+    return hint.__name__ if isinstance(hint, type) else repr(hint).replace(repr(VertexId), "VertexId")
+
+
 class Layout:
     """The words of one type."""
 
@@ -140,7 +151,9 @@ class Layout:
         self.names = list(hints)
         self.kinds = [kind for field in hints.values() if (kind := field_for(field))]
         if not hints or len(self.kinds) < len(hints):
-            raise TypeError(f"{hint!r} is not float, int, VertexId, bool, an Array or a NamedTuple of those")
+            raise TypeError(
+                f"{spelt(hint)} is not float, int, VertexId, bool, an Array or a NamedTuple of those"
+            )
         *self.offsets, self.size = accumulate((math.prod(kind.shape) for kind in self.kinds), initial=0)
         if self.size > MAX_WORDS:
             raise TypeError(f"{hint.__name__} has {self.size} numbers, and may have at most {MAX_WORDS}")
@@ -165,26 +178,42 @@ class Layout:
             for number in (field.ravel().tolist() if kind.shape else [field])
         ]
 
-    def convert(self, datum: Any) -> Any:
-        """What `datum` becomes when it is kept as this type. It shares no array with `datum`."""
-        return self.build(self.fields(datum))
-
-    def with_ids(self, datum: Any, name: Callable[[int], Any]) -> Any:
-        """Gives `datum` with what `name` makes of each id in it."""
-        name_all = numpy.vectorize(name, otypes=[object])
-        return self.join(
-            [
-                it if kind.item is not ID else name_all(it) if kind.shape else name(it)
-                for kind, it in zip(self.kinds, self.fields(datum), strict=True)
-            ]
-        )
-
-    def zero(self) -> Any:
-        return self.build(kind.item.python() for kind in self.kinds)
-
-    def order(self, datum: Any) -> list[tuple[Any, ...]]:
-        """The key by which messages are sorted: as Python sorts, with -0.0 before 0.0 and NaN last."""
-        return [(1,) if math.isnan(it) else (0, it, math.copysign(1, it)) for _, it in self.numbers(datum)]
-
     def bits(self, datum: Any) -> list[int]:
         return [word.bits(number) for word, number in self.numbers(datum)]
+
+    def describe(self) -> list[dict[str, Any]]:
+        """Gives the fields as the engine reads them."""
+        return [
+            {
+                "name": name,
+                "type": kind.item.kept_as().native,
+                "is_vertex": kind.item is ID,
+                "is_bool": kind is BOOL,
+                "length": math.prod(kind.shape) if kind.shape else None,
+            }
+            for name, kind in zip(self.names, self.kinds, strict=True)
+        ]
+
+    def from_bytes(self, rows: bytes) -> list[Any]:
+        """Gives the records whose words the engine has laid one after another."""
+        codes = {"f64": "d", "i64": "q", "u64": "Q"}
+        form = "".join(f"{math.prod(it.shape)}{codes[it.item.kept_as().native]}" for it in self.kinds)
+        return [
+            self.join(
+                [
+                    numpy.array(row[at : at + math.prod(kind.shape)], kind.dtype).reshape(kind.shape)
+                    if isinstance(kind, ArrayOf)
+                    else kind.python(row[at])
+                    for kind, at in zip(self.kinds, self.offsets, strict=True)
+                ]
+            )
+            for row in struct.iter_unpack(f"<{form}", rows)
+        ]
+
+
+def layout_of(hint: Any) -> Layout | None:
+    """Gives None for a type that only an interpreted program can have."""
+    try:
+        return Layout(hint)
+    except TypeError:
+        return None

@@ -6,10 +6,19 @@ from functools import cached_property
 from typing import Any
 
 from .command import call
-from .inputs import NO_PROPERTIES, PropertyNames, Role
+from .definition import Definition
+from .inputs import EDGES, NO_PROPERTIES, VERTICES, PropertyNames, Role
 
 WEIGHTED = {"--weighted", "--param=weighted=true"}
 """These make a built-in program use weights. `run` spells every option as a parameter."""
+
+
+def property_names(program: Definition) -> PropertyNames:
+    """Gives the columns that the program reads of each table."""
+    return {
+        VERTICES: program.vertex_properties.names if program.vertex_properties else [],
+        EDGES: program.edge_properties.names[1:] if program.edge_properties else [],
+    }
 
 
 class Needs:
@@ -33,5 +42,5 @@ class Needs:
     @cached_property
     def _of_file(self) -> dict[str, Any]:
         verb, program, *_ = self._words
-        is_file = verb == "run" and program.endswith((".py", ".so"))
+        is_file = verb == "run" and program.endswith((".py", ".so", ".pickle"))
         return json.loads(call("ask", "program", "--", program)) if is_file else {}

@@ -34,6 +34,11 @@ class Progress:
             level = logging.WARNING if line.startswith("warning: ") else logging.INFO
             logging.getLogger("lockstep").log(level, line)
 
+    def print(self, line: str) -> None:
+        """Shows what the user's program has printed on a worker."""
+        self.erase()
+        print(line, flush=True)
+
     def erase(self) -> None:
         if self._width:
             self._write("\r" + " " * self._width + "\r")

@@ -176,7 +176,7 @@ class Process:
             encoding="utf-8",
             errors="replace",
             # Ray shows the driver every line, of every worker.
-            env={"LOCKSTEP_LOG": "warn", **os.environ, **env},
+            env={"LOCKSTEP_LOG": "warn", "LOCKSTEP_PYTHON": sys.executable, **os.environ, **env},
             preexec_fn=die_with_actor,
         )
         threading.Thread(target=self._follow, daemon=True).start()

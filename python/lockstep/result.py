@@ -60,6 +60,12 @@ class Result:
         return {name: value if name in of_ids else _with_floats(value) for name, value in found.items()}
 
     @property
+    def aggregator_history(self) -> dict[str, list[Any]]:
+        """For a program of your own, each aggregator's value after each superstep, up to 128 KiB in all."""
+        found, of_ids = self.report["remarks"]["aggregator_history"], self.report["string_aggregators"]
+        return {name: values if name in of_ids else _with_floats(values) for name, values in found.items()}
+
+    @property
     def converged(self) -> bool | None:
         """Whether the job has reached its tolerance, or None if it had none."""
         converged: bool | None = self.report["converged"]
@@ -145,7 +151,7 @@ class Result:
             pairs = zip(table["source"].to_pylist(), table["id"].to_pylist(), strict=True)
             return dict(zip(pairs, table["value"].to_pylist(), strict=True))
         values = table[1] if table.num_columns == 2 else table.drop_columns("id")
-        return dict(zip(table["id"].to_pylist(), values.to_pylist(), strict=True))
+        return dict(zip(table["id"].to_pylist(), _as_python(values), strict=True))
 
     def path(self, to: Any) -> list[Any]:
         """Gives the vertices of a shortest path from a source to `to`, or none if `to` was not reached.
@@ -302,6 +308,15 @@ def _as_id(given: object, kind: pa.DataType) -> pa.Scalar:
     raise UsageError(f"{given!r} is no id of this result, whose ids are of type {kind}")
 
 
+def _as_python(values: pa.Table | pa.ChunkedArray) -> list[Any]:
+    """Arrow would give a map as a list of pairs."""
+    if isinstance(values, pa.Table):
+        return list(values.to_pylist(maps_as_pydicts="strict"))
+    return list(
+        values.to_pylist(maps_as_pydicts="strict") if pa.types.is_nested(values.type) else values.to_pylist()
+    )
+
+
 def _html_row(tag: str, cells: Iterable[object]) -> str:
     return "<tr>" + "".join(f"<{tag}>{html.escape(str(cell))}</{tag}>" for cell in cells) + "</tr>"
 
@@ -310,6 +325,8 @@ def _with_floats(value: Any) -> Any:
     """JSON has the floats that are not finite as strings."""
     if isinstance(value, list):
         return [_with_floats(item) for item in value]
+    if isinstance(value, dict):
+        return {key: _with_floats(item) for key, item in value.items()}
     return float(value) if value in ("inf", "-inf", "NaN") else value
 
 

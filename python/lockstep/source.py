@@ -24,9 +24,13 @@ class Place:
 
 
 class CompileError(UsageError):
-    """A program cannot be compiled. Nothing was submitted."""
+    """A program is refused, or cannot be compiled although it must be. Nothing was submitted."""
 
     def __init__(self, place: Place, reason: str) -> None:
         self.file, self.line, self.reason = place.file, place.line, reason
         text = linecache.getline(place.file, place.line).strip()
         super().__init__(f"{place.file}, line {place.line}: {reason}" + (f"\n    {text}" if text else ""))
+
+
+class LastingError(CompileError):
+    """The interpreter would refuse the program too."""

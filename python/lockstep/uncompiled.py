@@ -1,33 +1,28 @@
-"""Runs a program as plain Python, one vertex after another in order of id: for print, pdb and unit tests.
+"""Runs a program in this process, one vertex after another in order of id: for pdb and unit tests.
 
-Whatever is kept or sent is converted to its declared type, as compiled code does. Messages and edges come in
-the same order too. So the two agree, but for the order in which combiners and aggregators merge, and the
-rounding that follows from it.
+This stands in for the engine, and `calls` does the rest as it does on a worker. So the two agree, but for the
+order in which combiners and aggregators merge, and the rounding that follows from it.
 """
 
 import math
-import operator
+from array import array
 from collections.abc import Iterable, Iterator, Mapping
 from functools import cached_property
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from . import graphs, tables
 from .arguments import column_names, flag
+from .calls import Action, Aggregate, Call, Extras, Runner, as_read
 from .changes import Changes
+from .datatypes import Plain, copy_of, order
+from .definition import NUMBERED, Definition
 from .errors import UsageError
-from .folds import Broadcast, Fold, greatest, least
 from .inputs import EDGES, INITIAL, ROLES, VERTICES, Role, Table
 from .layout import FLOAT, ID, INT, Layout, ids_of_graph
-from .randomness import EMPTY_RANGE, random_words
-from .source import Place
-from .vertex import SECOND_PASS, UNDECLARED_PROPERTIES, Edge, InEdge
-
-if TYPE_CHECKING:
-    from .definition import Definition
+from .needs import property_names
+from .vertex import Edge, InEdge
 
 OPTIONS = {"undirected", *(role.option for role in ROLES)}
-NUMBERED = "source", "personalise"
-"""Among string ids, a parameter of these names is a vertex even if it is declared as an int."""
 
 
 def strings_in(edges: list[Any], vertices: list[Any]) -> list[str]:
@@ -42,7 +37,7 @@ def strings_in(edges: list[Any], vertices: list[Any]) -> list[str]:
 class Job:
     def __init__(
         self,
-        program: "Definition",
+        program: Definition,
         edges: Table,
         vertices: Table | None,
         initial: Table | None,
@@ -52,12 +47,12 @@ class Job:
         columns = {role: column_names(role.option, options.get(role.option)) for role in ROLES}
         undirected = flag("undirected", options.get("undirected"))
         graph = graphs.unpack(
-            graphs.Graph(edges, vertices, undirected), columns[EDGES], program.property_names
+            graphs.Graph(edges, vertices, undirected), columns[EDGES], property_names(program)
         )
         rows = {
             role: []
             if data is None
-            else tables.rows_of(data, role, columns[role], program.property_names.get(role, ()))
+            else tables.rows_of(data, role, columns[role], property_names(program).get(role, ()))
             for role, data in zip(ROLES, (graph.edges, graph.vertices, initial), strict=True)
         }
         self.strings = strings_in(rows[EDGES], rows[VERTICES])
@@ -80,14 +75,15 @@ class Job:
         if len(self.initial) < len(rows[INITIAL]) or None in self.initial.values():
             raise UsageError("`initial` must have one row for each id, with a number in it")
         self.sort_edges()
-        self.values = {vertex: program.value.zero() for vertex in sorted(self.edges)}
+        self.values = {
+            vertex: program.value_type.pack(program.value_type.zero()) for vertex in sorted(self.edges)
+        }
         self.awake = set(self.edges)
         self.superstep = 0
         self.sent: dict[int, list[Any]] = {}
         self.requests: dict[int, int] = {}
         self.responses: dict[int, Any] = {}
-        self.aggregates: dict[Fold[Any], Any] = {}
-        self.aggregated: dict[Fold[Any], Any] = {}
+        self.aggregated: Aggregate = []
         self.changes = Changes()
         self.retired: list[list[tuple[int, int, Any]]] = []
         """For each change of the graph, the vertices that left it, with their groups and their values."""
@@ -152,14 +148,12 @@ class Job:
         return properties
 
     def run(self, parameters: dict[str, Any]) -> dict[Any, Any]:
-        self.parameters = parameters = parameters | self.vertices_in(parameters)
-        self.check(parameters)
+        parameters, of = parameters | self.vertices_in(parameters), self.program.value_type
         with ids_of_graph(signed=self.has_signed_ids()):
-            values = self.run_supersteps(parameters)
-        if not self.strings:
-            return values
-        layout = self.program.value
-        return {self.name(vertex): layout.with_ids(value, self.name) for vertex, value in values.items()}
+            self.runner = Runner(self.program, parameters, has_string_ids=bool(self.strings))
+            self.runner.check()
+            values = self.run_supersteps().items()
+            return {self.name(vertex): of.unpack_copy(of.renamed(it, self.name)) for vertex, it in values}
 
     def vertices_in(self, parameters: dict[str, Any]) -> dict[str, Any]:
         """Gives the parameters that name vertices, with numbers for any strings."""
@@ -177,6 +171,10 @@ class Job:
             for it in self.program.parameters
             if it.word is ID or self.strings and it.name in NUMBERED and it.word is INT
             if (given := parameters[it.name]) is not None
+        } | {
+            it.name: it.with_ids(given, [number(it.name, each) for each in it.ids_in(given)])
+            for it in self.program.object_parameters
+            if (given := parameters[it.name]) is not None
         }
 
     def has_signed_ids(self) -> bool:
@@ -185,20 +183,20 @@ class Job:
             raise UsageError(f"no 64-bit type holds both of the ids {least} and {max(ids)}")
         return min(self.values, default=0) < 0
 
-    def run_supersteps(self, parameters: dict[str, Any]) -> dict[int, Any]:
-        program = self.program
+    def run_supersteps(self) -> dict[int, Plain]:
         while self.awake or self.sent:
-            self.compute(parameters)
+            aggregate = self.runner.carry(self.aggregated, self.compute())
             if self.changes and self.requests:
                 raise RuntimeError("a superstep that changes the graph cannot have requests")
             if self.changes:
                 self.awake.update(self.values)
-            requests = self.requests.items()
-            self.responses = {asker: self.values[asked] for asker, asked in requests if self.reaches(asked)}
-            lasting = {fold: item for fold, item in self.aggregated.items() if isinstance(fold, Broadcast)}
-            self.requests, self.aggregated, self.aggregates = {}, self.aggregates | lasting, {}
-            if program.master:
-                program.master(PlainMaster(self), **program.named_by(program.master, parameters))
+            requests, self.requests = self.requests.items(), {}
+            self.responses = {
+                asker: (self.values[asked],) for asker, asked in requests if self.reaches(asked)
+            }
+            self.aggregated, has_ended = self.runner.master(self.superstep, len(self.values), aggregate)
+            if has_ended:
+                self.awake, self.sent = set(), {}
             if self.changes:
                 self.change_graph()
             self.superstep += 1
@@ -217,59 +215,91 @@ class Job:
             for message in sent[vertex]:
                 self.deliver(heirs[vertex], message)
 
-    def expanded_values(self) -> dict[int, Any]:
+    def expanded_values(self) -> dict[int, Plain]:
         """A group has the smallest id of its members, so one that was removed comes before them."""
-        values, expand, convert = self.values, self.program.expand, self.program.value.convert
+        values = self.values
         for retired in reversed(self.retired):
             for vertex, group, own in retired:
-                values[vertex] = own
-                if group != vertex:
-                    of_group = convert(values[group])
-                    values[vertex] = convert(expand(own, of_group)) if expand else of_group
+                values[vertex] = own if group == vertex else self.runner.expand(own, values[group])
         return {vertex: values[vertex] for vertex in sorted(values)}
 
-    def deliver(self, to: int, message: Any) -> None:
-        inbox = self.sent.setdefault(to, [])
-        if combiner := self.program.combiner:
-            inbox[:] = [combiner.merge(inbox[0] if inbox else combiner.identity, message)]
-        else:
-            inbox.append(self.program.message.convert(message))
+    def deliver(self, to: int, message: Plain) -> None:
+        self.sent.setdefault(to, []).append(message)
 
-    def declared(self, properties: Layout | None) -> Layout:
-        """Gives the layout of some properties, if they can be read now."""
-        if not properties:
-            raise TypeError(UNDECLARED_PROPERTIES)
-        if self.retired:
-            raise RuntimeError("properties can be read only until the graph changes")
-        return properties
-
-    def compute(self, parameters: dict[str, Any]) -> None:
+    def compute(self) -> Aggregate:
         received, self.sent = self.sent, {}
         self.awake.update(received)
+        total: Aggregate = []
         for vertex in sorted(self.awake):
-            messages = PlainMessages(sorted(received.get(vertex, ()), key=self.program.message.order))
+            messages = sorted(received.get(vertex, ()), key=order)
+            call: Call = vertex, self.values[vertex], messages, len(self.edges[vertex]), self.extras(vertex)
             try:
-                self.program.function(PlainVertex(self, vertex), messages, **parameters)
+                step = self.superstep, len(self.values), self.aggregated
+                actions, aggregate = self.runner.compute(*step, [copy_of(call)])
+                self.act(vertex, iter(actions))
+                total = self.runner.merge(total, aggregate) if aggregate else total
             except Exception as error:
                 error.add_note(f"in superstep {self.superstep}, at vertex {self.name(vertex)!r}")
                 raise
+        return total
+
+    def extras(self, vertex: int) -> tuple[Any, ...]:
+        program, uses = self.program, self.runner.uses
+        in_edges = self.in_edges[vertex] if "in_degree" in uses else ()
+        own = [self.properties[vertex]] if vertex in self.properties else []
+        extras = Extras(
+            edges=as_words(self.edges[vertex]) if "edges" in uses else None,
+            in_degree=len(in_edges),
+            in_edges=as_words(in_edges),
+            properties=(
+                as_rows(program.vertex_properties, own),
+                as_rows(program.edge_properties, self.edge_properties.get(vertex, ())),
+            )
+            if not self.retired
+            else None,
+            initial=self.initial.get(vertex) if self.superstep == 0 else None,
+            response=self.responses.get(vertex),
+        )
+        return tuple(extras)
+
+    def act(self, vertex: int, actions: Iterator[Plain]) -> None:
+        for action in actions:
+            match action:
+                case Action.END:
+                    if next(actions):
+                        self.awake.discard(vertex)
+                    self.values[vertex] = next(actions)
+                case Action.SEND_TO_NEIGHBOURS | Action.SEND_TO_IN_NEIGHBOURS:
+                    message = next(actions)
+                    edges = self.edges if action == Action.SEND_TO_NEIGHBOURS else self.in_edges
+                    for end, _ in edges[vertex]:
+                        self.deliver(end, message)
+                case Action.SEND:
+                    to, message = next(actions), next(actions)
+                    if self.reaches(to):
+                        self.deliver(to, message)
+                case Action.REQUEST:
+                    self.requests[vertex] = next(actions)
+                case Action.REMOVE_EDGES:
+                    self.changes.removed_edges.add((vertex, next(actions)))
+                case Action.ADD_EDGE:
+                    self.changes.added_edges.append(
+                        (vertex, Edge(self.present(next(actions)), next(actions)))
+                    )
+                case Action.CONTRACT_WITH:
+                    self.changes.contract(vertex, self.present(next(actions)))
+                case Action.REMOVE:
+                    self.changes.removed_vertices.add(vertex)
 
     def reaches(self, vertex: int) -> bool:
-        if ID.convert(vertex) not in self.values and not self.program.drops_unknown_ids:
+        if vertex not in self.values and not self.program.drops_unknown_ids:
             raise LookupError(f"a message or a request was sent to {vertex}, which is no vertex")
         return vertex in self.values
 
-    def check(self, parameters: dict[str, Any]) -> None:
-        program = self.program
-        if program.check and not program.check(**program.named_by(program.check, parameters)):
-            raise UsageError(f"the parameters do not pass the program's check ({Place.of(program.check)})")
-
-
-def as_read(kind: type, cell: Any) -> Any:
-    """Converts a cell as the engine does, for which 2.0 is an int and 1 is a bool."""
-    if isinstance(cell, list):
-        return [as_read(kind, item) for item in cell]
-    return kind(cell) if isinstance(cell, int | float) and kind(cell) == cell else cell
+    def present(self, vertex: int) -> int:
+        if vertex not in self.values:
+            raise LookupError(f"{vertex} is not a vertex of the present graph")
+        return vertex
 
 
 def as_record(layout: Layout, cells: Iterable[Any]) -> Any:
@@ -278,167 +308,11 @@ def as_record(layout: Layout, cells: Iterable[Any]) -> Any:
     )
 
 
-def own_copy(of: Layout, datum: Any) -> Any:
-    """A function may change the arrays that it is handed, which must change nothing else."""
-    return of.convert(datum) if of.has_arrays else datum
+def as_words(edges: Iterable[tuple[int, float]]) -> tuple[bytes, bytes]:
+    ends, weights = [ID.bits(end) for end, _ in edges], [weight for _, weight in edges]
+    return array("Q", ends).tobytes(), array("d", weights).tobytes()
 
 
-class PlainMessages:
-    """`Messages` for the length of one call. It allows what a compiled program allows, and no more."""
-
-    def __init__(self, messages: list[Any]) -> None:
-        self._messages, self._has_begun = messages, False
-
-    def __repr__(self) -> str:
-        return f"Messages({self._messages})"
-
-    def __iter__(self) -> Iterator[Any]:
-        if self._has_begun:
-            raise RuntimeError(SECOND_PASS)
-        self._has_begun = True
-        return iter(self._messages)
-
-    def __bool__(self) -> bool:
-        raise TypeError("messages is neither true nor false; loop over it, or count it")
-
-
-class PlainVertex:
-    """A `Vertex` for the length of one call."""
-
-    __slots__ = ("_job", "_words", "edges", "id", "out_degree", "superstep", "vertex_count")
-
-    def __init__(self, job: Job, vertex: int) -> None:
-        self._job, self.id, self.superstep = job, vertex, job.superstep
-        self._words: Iterator[int] | None = None
-        self.edges = tuple(job.edges[vertex])
-        self.out_degree, self.vertex_count = len(self.edges), len(job.values)
-
-    def __repr__(self) -> str:
-        return f"Vertex(id={self.id}, superstep={self.superstep}, value={self.value})"
-
-    @property
-    def value(self) -> Any:
-        return own_copy(self._job.program.value, self._job.values[self.id])
-
-    @value.setter
-    def value(self, value: Any) -> None:
-        self._job.values[self.id] = self._job.program.value.convert(value)
-
-    @property
-    def in_edges(self) -> tuple[InEdge, ...]:
-        return self._job.in_edges[self.id]
-
-    @property
-    def in_degree(self) -> int:
-        return len(self.in_edges)
-
-    @property
-    def properties(self) -> Any:
-        layout = self._job.declared(self._job.program.vertex_properties)
-        row = self._job.properties.get(self.id)
-        return None if row is None else own_copy(layout, row)
-
-    @property
-    def edge_properties(self) -> tuple[Any, ...]:
-        layout = self._job.declared(self._job.program.edge_properties)
-        rows = sorted(self._job.edge_properties.get(self.id, ()), key=layout.bits)
-        return tuple(own_copy(layout, row) for row in rows)
-
-    @property
-    def initial(self) -> Any:
-        number = self._job.initial.get(self.id) if self.superstep == 0 else None
-        kind = self._job.program.value.kinds[0].item
-        if kind is ID and self._job.strings and self._job.initial:
-            raise UsageError("`initial` gives only numbers, which name no vertex among string ids")
-        return None if number is None else kind.convert(as_read(kind.python, number))
-
-    @property
-    def response(self) -> Any:
-        response = self._job.responses.get(self.id)
-        return None if response is None else own_copy(self._job.program.value, response)
-
-    def random(self) -> float:
-        return (self._next_word() >> 11) / 2**53
-
-    def randrange(self, stop: int) -> int:
-        if not 0 < (stop := operator.index(stop)) < 2**64:
-            raise ValueError(EMPTY_RANGE)
-        return self._next_word() * stop >> 64
-
-    def _next_word(self) -> int:
-        if self._words is None:
-            seed = self._job.parameters["seed"] if self._job.program.seed else 0
-            self._words = random_words(seed, self.id, self.superstep)
-        return next(self._words)
-
-    def request(self, of: int) -> None:
-        self._job.requests[self.id] = ID.convert(of)
-
-    def send_to_neighbours(self, message: Any) -> None:
-        self._send_along(self.edges, message)
-
-    def send_to_in_neighbours(self, message: Any) -> None:
-        self._send_along(self.in_edges, message)
-
-    def _send_along(self, edges: Iterable[tuple[int, float]], message: Any) -> None:
-        program = self._job.program
-        message = program.message.convert(message)
-        if program.combiner and program.combiner.function in (least, greatest):
-            # A compiled program fails for a NaN here, whatever the edges would make of it.
-            program.combiner.merge(program.combiner.identity, message)
-        for target, weight in edges:
-            self.send(
-                target,
-                program.along_edge(own_copy(program.message, message), weight)
-                if program.along_edge
-                else message,
-            )
-
-    def send(self, to: int, message: Any) -> None:
-        if self._job.reaches(to):
-            self._job.deliver(to, message)
-
-    def remove_edges(self, target: int) -> None:
-        self._job.changes.removed_edges.add((self.id, ID.convert(target)))
-
-    def add_edge(self, target: int, weight: float = 1.0) -> None:
-        weight = FLOAT.convert(weight)
-        if math.isnan(weight) or (self._job.program.non_negative_weights and weight < 0):
-            raise ValueError(f"it cannot add an edge of weight {weight}")
-        self._job.changes.added_edges.append((self.id, Edge(self._present(target), weight)))
-
-    def contract_with(self, other: int) -> None:
-        self._job.changes.contract(self.id, self._present(other))
-
-    def remove(self) -> None:
-        self._job.changes.removed_vertices.add(self.id)
-
-    def _present(self, vertex: int) -> int:
-        if (vertex := ID.convert(vertex)) not in self._job.values:
-            raise LookupError(f"{vertex} is not a vertex of the present graph")
-        return vertex
-
-    def aggregate(self, aggregator: Fold[Any], item: Any) -> None:
-        aggregates = self._job.aggregates
-        aggregates[aggregator] = aggregator.merge(aggregates.get(aggregator, aggregator.identity), item)
-
-    def aggregated(self, aggregator: Fold[Any]) -> Any:
-        return own_copy(aggregator.layout, self._job.aggregated.get(aggregator, aggregator.identity))
-
-    def vote_to_halt(self) -> None:
-        self._job.awake.discard(self.id)
-
-
-class PlainMaster:
-    def __init__(self, job: Job) -> None:
-        self._job, self.superstep, self.vertex_count = job, job.superstep, len(job.values)
-
-    def aggregated(self, aggregator: Fold[Any]) -> Any:
-        return own_copy(aggregator.layout, self._job.aggregated.get(aggregator, aggregator.identity))
-
-    def broadcast(self, aggregator: Fold[Any], item: Any) -> None:
-        self._job.aggregated[aggregator] = aggregator.layout.convert(item)
-
-    def end_job(self) -> None:
-        self._job.awake.clear()
-        self._job.sent.clear()
+def as_rows(layout: Layout | None, records: Iterable[Any]) -> bytes:
+    rows = sorted(map(layout.bits, records)) if layout else []
+    return b"".join(array("Q", row).tobytes() for row in rows)

@@ -1,6 +1,6 @@
 """What the per-vertex function sees: its vertex and its messages. And what the master step sees."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import Any, NamedTuple, Protocol, TypeAlias, TypeVar
 
 from .folds import Fold
@@ -11,13 +11,14 @@ Message = TypeVar("Message")
 Sent = TypeVar("Sent", contravariant=True)
 T = TypeVar("T")
 
-Messages: TypeAlias = Iterable[Message]
+Messages: TypeAlias = Sequence[Message]
 """Those sent to a vertex in the superstep before, in ascending order. With a combiner there is one at most.
 
-They need not fit in memory, so they can be read only once in a call. A second pass raises `RuntimeError`.
+An interpreted program gets a list. A compiled one gets a stream that need not fit in memory, and a second
+pass over that raises `RuntimeError`.
 """
 
-SECOND_PASS = "messages can be read only once in a call; gather all that you need in a single loop"
+SECOND_PASS = "a compiled call can read its messages only once; use a single loop, or `list(messages)`"
 UNDECLARED_PROPERTIES = (
     "to read properties, give `program` their type as vertex_properties or edge_properties"
 )
@@ -39,7 +40,10 @@ class Vertex(Protocol[Value, Sent]):
     """`Vertex[float, int]` has a value of type `float`, and sends and receives messages of type `int`."""
 
     value: Value
-    """The vertex's state, and in the end its result. It starts as zero. Reading it copies any array."""
+    """The vertex's state, and in the end its result. It starts as zero, or empty.
+
+    Lists, sets and dataclasses may be changed in place. Reading an `Array`, or a record of them, copies it.
+    """
 
     @property
     def id(self) -> VertexId: ...

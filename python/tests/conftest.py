@@ -14,6 +14,7 @@ BUILD = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve() / "d
 
 os.environ["PATH"] = os.pathsep.join([str(BUILD), str(Path(sys.executable).parent), os.environ["PATH"]])
 os.environ["PYTHONPATH"] = str(ROOT / "python")
+os.environ["XDG_CACHE_HOME"] = str(BUILD.parent / "cache")
 os.environ["LOCKSTEP_CREATE_STORE"] = "1"
 
 
@@ -24,6 +25,18 @@ def pytest_runtest_makereport() -> Generator[None, pytest.TestReport, pytest.Tes
     if os.environ.get("CI") == "true" and report.skipped and not hasattr(report, "wasxfail"):
         report.outcome, report.longrepr = "failed", f"CI may not skip a test: {report.longrepr}"
     return report
+
+
+@pytest.fixture(autouse=True)
+def always_compile(request, monkeypatch):
+    """A test of the compiler would otherwise pass without it, once it refused the test's program."""
+    from lockstep import building
+
+    def build(program, mode, arguments, build=building.build):
+        return build(program, "always" if mode == "auto" else mode, arguments)
+
+    if not request.node.get_closest_marker("interpreted"):
+        monkeypatch.setattr(building, "build", build)
 
 
 @pytest.fixture

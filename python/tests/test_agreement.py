@@ -118,22 +118,21 @@ def twice(vertex: Vertex[int, int], messages, how: int):
 
 
 @pytest.mark.parametrize("combiner, how", [(None, 0), (None, 1), (None, 2), (sum, 0)])
-def test_a_second_pass_over_the_messages_fails_both_ways(combiner, how, cluster):
+def test_a_second_pass_over_the_messages_fails_a_compiled_program(combiner, how, cluster):
     greedy, links = program(combiner=combiner)(twice), [(1, 3), (2, 3)]
-    with pytest.raises(RuntimeError, match="only once"):
-        greedy.run_uncompiled(links, how=how)
+    assert greedy.run_uncompiled(links, how=how)[3] == (3 if combiner or how == 1 else 4)
     with pytest.raises(lockstep.JobError, match=r"RuntimeError: .* only once.*test_agreement.py, line \d+"):
         cluster.run(greedy, links, how=how)
 
 
-def test_messages_are_not_taken_for_true():
+def test_messages_are_true_only_if_there_are_any():
     @program()
     def hopeful(vertex: Vertex[bool, int], messages):
         vertex.value = bool(messages)
+        vertex.send_to_neighbours(0)
         vertex.vote_to_halt()
 
-    with pytest.raises(TypeError, match="neither true nor false"):
-        hopeful.run_uncompiled([(1, 2)])
+    assert hopeful.run_uncompiled([(1, 2)]) == {1: False, 2: True}
 
 
 @pytest.mark.parametrize("merge, route", [(min, "edges"), (max, "id"), (min, "weight"), (max, "aggregator")])

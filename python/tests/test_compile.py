@@ -50,7 +50,7 @@ def command(file, library, **environment):
         ("vertex.send(1)", 13, "missing a required argument: 'message'"),
         ("seen = [1][:1]", 13, "`:1` cannot be compiled"),
         ("n = 'many'", 13, "but not 'many'"),
-        ("print(n)", 13, "print works only in run_uncompiled"),
+        ("print(n)", 13, "print works only in the interpreter"),
         ("n = random.randint(0, n)", 13, "randint cannot be called"),
         ("n = degre", 13, "name 'degre' is not defined"),
         ("n = len(messages)", 13, "messages are a stream"),
@@ -77,7 +77,7 @@ def test_the_command_refuses_in_two_lines(tmp_path):
     (file := tmp_path / "mistaken.py").write_text(HEAD.replace("VertexId, float", "str, float"))
     refusing = command(file, tmp_path / "mistaken.so")
     assert refusing.communicate()[1] == (
-        f"{file}, line 10: <class 'str'> is not float, int, VertexId, bool, an Array or a NamedTuple of "
+        f"{file}, line 10: str is not float, int, VertexId, bool, an Array or a NamedTuple of "
         "those\n    @program()\n"
     )
     assert refusing.returncode == 2

@@ -43,7 +43,7 @@ def both(store, graph):
             assert {vertex: record(**fields) for vertex, fields in compiled.items()} == plain
         else:
             assert compiled == (
-                pytest.approx(plain, rel=1e-12) if isinstance(program.value.zero(), float) else plain
+                pytest.approx(plain, rel=1e-12) if isinstance(program.value_type.zero(), float) else plain
             )
         return plain
 

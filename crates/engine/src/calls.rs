@@ -244,6 +244,15 @@ impl Caller {
         })
     }
 
+    /// Returns the id of the vertex that it is computing, and the superstep.
+    pub fn vertex(&self) -> Option<(i128, u64)> {
+        let Some(ComputeScope::Vertices { superstep, plan, first_shard }) = &self.work.lock().compute_scope
+        else {
+            return None;
+        };
+        Some((plan.original_id(*first_shard, self.vertex.load(Relaxed))?, *superstep))
+    }
+
     /// Says where the program did a `deed`: "the program aborted at vertex 7 in superstep 2".
     pub fn tell(&self, deed: &str) -> Option<String> {
         Some(match self.work.lock().compute_scope.as_ref()? {

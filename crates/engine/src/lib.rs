@@ -34,6 +34,7 @@ mod paged_lists;
 mod parallel;
 mod partition;
 mod plan;
+pub mod printed;
 mod properties;
 mod property_table;
 mod settle;

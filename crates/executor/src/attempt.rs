@@ -23,6 +23,7 @@ use lockstep_protocol::{
 use lockstep_recovery::{InputCosts, Outcome};
 use lockstep_store::Store;
 
+use crate::aggregator_history::AggregatorHistory;
 use crate::aggregators;
 use crate::compute::Running;
 use crate::id_writer::{self, IdWriter};
@@ -67,6 +68,8 @@ pub struct Executor {
     failure: Option<String>,
     /// Why a prepared graph is loaded anew. The first member logs this once.
     note: Option<String>,
+    /// It is kept only for a user's program.
+    aggregator_history: Option<AggregatorHistory>,
 }
 
 impl Executor {
@@ -99,6 +102,7 @@ impl Executor {
             kept_plan: None,
             missing_seeds: None,
             failure: None,
+            aggregator_history: job.spec.program.code.map(|_| AggregatorHistory::default()),
             engine: Engine::Strict,
             holdings: Holdings::new(resources.scratch.clone()),
             spill: Arc::new(Spill::new(resources.scratch)),
@@ -167,11 +171,14 @@ impl Executor {
                 running = Some(started);
                 Ok(restored)
             }
-            Task::Superstep => running
-                .as_mut()
-                .expect(IN_ORDER)
-                .superstep(&self.budget, self.job.spec.max_supersteps)
-                .map_err(|error| self.defer_failure(error)),
+            Task::Superstep => {
+                let running = running.as_mut().expect(IN_ORDER);
+                let stepped = running.superstep(&self.budget, self.job.spec.max_supersteps);
+                if let Some(history) = self.aggregator_history.as_mut().filter(|_| stepped.is_ok()) {
+                    history.record(assignment.plan.attempt, &*running.computation);
+                }
+                stepped.map_err(|error| self.defer_failure(error))
+            }
             Task::Checkpoint(name) => {
                 running.as_mut().expect(IN_ORDER).checkpoint(|computation, on_taken| {
                     let ((plan, _), method) =
@@ -496,8 +503,20 @@ impl Executor {
             false => IdWriter::agree_on_integers(&assignment.mesh, plan, computation, ids, id_columns)?,
         };
         let mut summary = computation.summary();
+        let history = self.aggregator_history.as_ref().filter(|_| !summary.aggregators.is_empty());
+        let join =
+            |it: &AggregatorHistory| it.join(&assignment.mesh, &summary, computation.position().superstep);
+        let mut history = history.map(join).transpose()?;
         if self.has_string_ids() && !self.program_info.id_aggregators.is_empty() {
-            aggregators::spell(&mut summary, &self.program_info.id_aggregators, &assignment.mesh, plan)?;
+            let of_ids = (&self.program_info.id_aggregators[..], self.job.spec.program.is_interpreted());
+            for summary in history.iter_mut().chain([&mut summary]) {
+                aggregators::spell(summary, of_ids, &assignment.mesh, plan)?;
+            }
+        }
+        if let Some(history) = history.filter(|_| assignment.mesh.rank() == Rank(0)) {
+            crate::member::remarks::change(|it| {
+                it.aggregator_history = aggregators::bounded(history).aggregators
+            });
         }
         let staged = output::write(assignment, &self.staging, &self.job.spec, plan, computation, &ids, room)?;
         assignment.turn_to(None);

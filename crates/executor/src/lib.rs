@@ -7,6 +7,7 @@
 //! The stages are `load/`, `compute/` and `output.rs`, with `save/` behind them. A job may instead prepare a
 //! graph (`prepare.rs`) or be a checkup (`checkup/`). The other modules serve all stages.
 
+mod aggregator_history;
 mod aggregators;
 mod all_to_all;
 mod attempt;
@@ -35,8 +36,8 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
 
-pub use lockstep_engine::{AnyProgram, ProgramInfo};
-use lockstep_engine::{CallScope, Error, SCRATCH_USAGE, Watched, erase, erase_component_program};
+pub use lockstep_engine::{AnyProgram, Error as Unbuilt, ProgramInfo};
+use lockstep_engine::{CallScope, SCRATCH_USAGE, Watched, erase, erase_component_program};
 use lockstep_program::{ComponentProgram, Parameters, Program};
 use lockstep_protocol::{CodeKind, JobSetup, ProgramSpec, Resources};
 pub use member::log_context::LogContext;
@@ -66,9 +67,9 @@ pub fn build_component_program<C: ComponentProgram>(
 /// Serves the worker at the other end of standard input, and exits the process when that closes.
 /// Returns only if there is no worker there.
 ///
-/// `find_program` is given the job's library, if it has one, in a file that lasts for the call.
+/// `find_program` is given the job's library or pickle, if it has one, in a file that lasts for the call.
 pub fn serve(
-    find_program: impl Fn(&ProgramSpec, Option<&Path>) -> Result<Arc<dyn AnyProgram>, String>,
+    find_program: impl Fn(&ProgramSpec, Option<&Path>) -> Result<Arc<dyn AnyProgram>, Unbuilt>,
 ) -> io::Result<std::convert::Infallible> {
     let worker = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     memory::decline_huge_pages();
@@ -125,18 +126,16 @@ fn run_program(
     job: &Arc<JobSetup>,
     resources: &Resources,
     pager: &guard::PagerCell,
-    find_program: impl Fn(&ProgramSpec, Option<&Path>) -> Result<Arc<dyn AnyProgram>, String>,
+    find_program: impl Fn(&ProgramSpec, Option<&Path>) -> Result<Arc<dyn AnyProgram>, Unbuilt>,
 ) -> ! {
     let mut executor = None;
     control_channel.run_attempts(|assignment| {
         let build = &|spec: &ProgramSpec| {
             let fetch = |code| CodeFile::fetch(assignment, resources, &job.folder, code);
-            let library = spec.code.filter(|code| code.kind == CodeKind::Library).map(fetch).transpose()?;
+            let library =
+                spec.code.filter(|code| code.kind != CodeKind::Executable).map(fetch).transpose()?;
             let path = library.as_ref().map(CodeFile::path);
-            CallScope::Building
-                .run(|| find_program(spec, path.as_deref()))
-                .map(Watched::new)
-                .map_err(Error::fatal)
+            CallScope::Building.run(|| find_program(spec, path.as_deref())).map(Watched::new)
         };
         let executor = match &mut executor {
             Some(executor) => executor,

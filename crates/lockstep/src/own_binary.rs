@@ -8,7 +8,7 @@ use std::{env, fs};
 
 use anyhow::{Context, Result};
 use clap::{Args, Parser};
-use lockstep_executor::with_stand_ins;
+use lockstep_executor::{Unbuilt, with_stand_ins};
 use lockstep_node::own_program;
 use lockstep_program::{Parameters, Program};
 use lockstep_protocol::{Code, CodeKind, Ids, ProgramSpec};
@@ -148,8 +148,13 @@ impl<P: Program> Choice for Itself<P> {
 fn execute<P: Program>() -> Result<()> {
     // A job that has an executable gets this far only in that executable.
     let Err(error) = lockstep_executor::serve(|spec, _| match spec.code {
-        Some(Code { kind: CodeKind::Executable, .. }) => lockstep_executor::build::<P>(spec),
-        _ => Err(format!("this worker does not have {}; start it with `lockstep worker`", spec.name)),
+        Some(Code { kind: CodeKind::Executable, .. }) => {
+            lockstep_executor::build::<P>(spec).map_err(Unbuilt::fatal)
+        }
+        _ => Err(Unbuilt::fatal(format!(
+            "this worker does not have {}; start it with `lockstep worker`",
+            spec.name
+        ))),
     });
     Err(error).context("`execute`, which is for a worker to start, has failed")
 }

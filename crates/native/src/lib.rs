@@ -1,4 +1,4 @@
-//! Runs a vertex program that was compiled to a shared library, as one written in Python is.
+//! Runs a vertex program in Python, which was compiled to a shared library or else is interpreted (`interpreted/`).
 //!
 //! The library describes itself in a manifest (`manifest.rs`), and has a few functions with a C interface
 //! (`abi.rs`). `program.rs` makes an ordinary [`Program`](lockstep_program::Program) of those, so that it is
@@ -9,7 +9,9 @@
 mod abi;
 mod arena;
 mod callbacks;
+mod interpreted;
 mod library;
+mod loaded;
 mod manifest;
 mod parameters;
 mod program;
@@ -19,7 +21,9 @@ mod shapes;
 mod wide;
 mod words;
 
+pub use interpreted::{Interpreters, python, reason_to_interpret};
 pub use library::Library;
+pub use loaded::Loaded;
 
 #[cfg(test)]
 mod tests;

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use libloading::os::unix::{self as loader, RTLD_LOCAL, RTLD_NOW};
-use lockstep_program::{Parameters, Properties, Signedness, Usage, Weights};
+use lockstep_program::{Parameters, Signedness, Usage};
 
 use crate::manifest::Manifest;
 use crate::parameters::Arguments;
@@ -52,20 +52,8 @@ impl Library {
         unsafe { Library::load(&absolute) }.map_err(refuse)
     }
 
-    pub fn name(&self) -> &str {
-        &self.manifest().name
-    }
-
-    pub fn reads_weights(&self) -> bool {
-        self.manifest().declarations().weights != Weights::Ignored
-    }
-
-    pub fn properties(&self) -> Properties {
-        self.manifest().properties()
-    }
-
     /// Refuses an option that is missing, unknown or bad.
-    pub fn check(&self, options: BTreeMap<String, String>) -> Result<Usage, String> {
+    pub(crate) fn check(&self, options: BTreeMap<String, String>) -> Result<Usage, String> {
         Parameters::check(options, |options| self.arguments(options))
     }
 
@@ -98,7 +86,7 @@ impl Library {
         if let Some(refusal) = self.manifest().refusal.clone().filter(|_| options.is_graph_loaded()) {
             return Err(refusal);
         }
-        arguments.has_initial_values = self.manifest().initial && options.has_initial_values();
+        arguments.has_initial_values = self.manifest().declared.initial && options.has_initial_values();
         if arguments.has_initial_values && options.has_string_ids() && self.manifest().value[0].is_vertex {
             return Err("its initial value is a VertexId, but --initial gives only numbers, and with string ids those \
                         would name other vertices; leave out --initial"
@@ -149,7 +137,7 @@ impl Library {
             Ok(Library {
                 allocates: allocate.is_some(),
                 compute: symbol(&handle, "compute")?,
-                combine: manifest.combiner.map(|_| symbol(&handle, "combine")).transpose()?,
+                combine: manifest.declared.combiner.map(|_| symbol(&handle, "combine")).transpose()?,
                 fold_aggregates: aggregates.then(|| symbol(&handle, "fold_aggregates")).transpose()?,
                 along_edge: symbol(&handle, "along_edge").ok(),
                 priority: symbol(&handle, "priority").ok(),

@@ -14,7 +14,8 @@ use crate::parameters::Parameter;
 
 #[derive(Deserialize)]
 pub struct Manifest {
-    pub name: String,
+    #[serde(flatten)]
+    pub declared: Declared,
     /// The output's columns.
     pub value: Vec<Field>,
     pub message: Vec<Field>,
@@ -23,7 +24,6 @@ pub struct Manifest {
     pub value_words: usize,
     #[serde(skip)]
     pub message_words: usize,
-    pub combiner: Option<Combiner>,
     #[serde(default)]
     pub message_identity: Vec<Word>,
     /// A word for each field of each aggregator.
@@ -37,6 +37,18 @@ pub struct Manifest {
     pub lasting: Vec<usize>,
     #[serde(default)]
     pub parameters: Vec<Parameter>,
+    /// Whether it draws random numbers.
+    #[serde(default)]
+    pub random: bool,
+    /// Why it cannot run on a graph whose ids have this signedness.
+    pub refusal: Option<String>,
+}
+
+/// What a program says of itself, whether it is compiled or interpreted.
+#[derive(Deserialize)]
+pub struct Declared {
+    pub name: String,
+    pub combiner: Option<Combiner>,
     #[serde(default = "out", with = "EdgesName")]
     edges: Edges,
     #[serde(default = "no_in_edges", with = "InEdgesName")]
@@ -62,11 +74,6 @@ pub struct Manifest {
     /// Whether it reads initial values.
     #[serde(default)]
     pub initial: bool,
-    /// Whether it draws random numbers.
-    #[serde(default)]
-    pub random: bool,
-    /// Why it cannot run on a graph whose ids have this signedness.
-    pub refusal: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -136,26 +143,7 @@ pub enum Combiner {
     Custom,
 }
 
-impl Manifest {
-    pub fn parse(json: &[u8]) -> Result<Manifest, String> {
-        #[derive(Deserialize)]
-        struct Versioned {
-            version: u64,
-        }
-        let unreadable = |error| format!("its manifest cannot be read: {error}");
-        let Versioned { version } = serde_json::from_slice(json).map_err(unreadable)?;
-        if version != VERSION {
-            return Err(format!(
-                "it was compiled for interface {version}, and this lockstep has {VERSION}; \
-                 use the same version of lockstep for the client and the workers"
-            ));
-        }
-        let manifest: Manifest = serde_json::from_slice(json).map_err(unreadable)?;
-        let (value_words, message_words) = (Field::words(&manifest.value), Field::words(&manifest.message));
-        let manifest = Manifest { value_words, message_words, ..manifest };
-        manifest.check().map(|()| manifest)
-    }
-
+impl Declared {
     pub fn declarations(&self) -> Declarations {
         Declarations {
             edges: self.edges,
@@ -180,6 +168,27 @@ impl Manifest {
             .map(|fields| fields.iter().map(property).collect());
         Properties { vertex, edge }
     }
+}
+
+impl Manifest {
+    pub fn parse(json: &[u8]) -> Result<Manifest, String> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            version: u64,
+        }
+        let unreadable = |error| format!("its manifest cannot be read: {error}");
+        let Versioned { version } = serde_json::from_slice(json).map_err(unreadable)?;
+        if version != VERSION {
+            return Err(format!(
+                "it was compiled for interface {version}, and this lockstep has {VERSION}; \
+                 use the same version of lockstep for the client and the workers"
+            ));
+        }
+        let manifest: Manifest = serde_json::from_slice(json).map_err(unreadable)?;
+        let (value_words, message_words) = (Field::words(&manifest.value), Field::words(&manifest.message));
+        let manifest = Manifest { value_words, message_words, ..manifest };
+        manifest.check().map(|()| manifest)
+    }
 
     fn check(&self) -> Result<(), String> {
         let (values, messages) = (self.value_words, self.message_words);
@@ -190,7 +199,7 @@ impl Manifest {
                 "a value and a message have 1 to {MOST_WIDE_WORDS} numbers, and all aggregators as many at most"
             ));
         }
-        if self.combiner.is_some() && self.message_identity.len() != messages {
+        if self.declared.combiner.is_some() && self.message_identity.len() != messages {
             return Err("its combiner's identity is not a message".into());
         }
         if Field::words(&self.aggregate) > self.aggregate_identity.len() {
@@ -199,7 +208,7 @@ impl Manifest {
         if self.lasting.iter().any(|&word| word >= self.aggregate_identity.len()) {
             return Err("a word that lasts is no aggregator's".into());
         }
-        if !self.declarations().agree() {
+        if !self.declared.declarations().agree() {
             return Err("to take messages in any order, a program has a combiner, and sends only to all \
                         neighbours"
                 .into());

@@ -10,7 +10,7 @@ use crate::abi::Word;
 
 #[derive(Deserialize)]
 pub struct Parameter {
-    name: String,
+    pub name: String,
     #[serde(rename = "type")]
     kind: ParameterKind,
     /// As it would be written on the command line. Without one, the option is required.

@@ -41,7 +41,7 @@ impl<S: Shape> Program for Native<S> {
         let library = Library::running();
         let arguments = library.arguments(parameters)?;
         let manifest = library.manifest();
-        let mut declarations = manifest.declarations();
+        let mut declarations = manifest.declared.declarations();
         if S::DELIVERY == Delivery::NextSuperstep {
             declarations.delivery = Delivery::NextSuperstep;
         }
@@ -56,7 +56,7 @@ impl<S: Shape> Program for Native<S> {
             shape: S::of(manifest),
             arguments,
             declarations,
-            no_message: Record::of(if manifest.combiner.is_some() {
+            no_message: Record::of(if manifest.declared.combiner.is_some() {
                 &manifest.message_identity
             } else {
                 zeros
@@ -135,7 +135,7 @@ impl<S: Shape> Program for Native<S> {
     }
 
     fn parallel_edges(&self) -> ParallelEdges {
-        self.library.manifest().parallel_edges
+        self.library.manifest().declared.parallel_edges
     }
 
     fn expand(&self, own: &mut S::Value, of_group: &S::Value) {
@@ -146,7 +146,7 @@ impl<S: Shape> Program for Native<S> {
     }
 
     fn drops_unknown_ids(&self) -> bool {
-        self.library.manifest().drops_unknown_ids
+        self.library.manifest().declared.drops_unknown_ids
     }
 
     #[inline]
@@ -197,7 +197,7 @@ impl<S: Shape> Program for Native<S> {
     }
 
     fn properties(&self) -> Properties {
-        self.library.manifest().properties()
+        self.library.manifest().declared.properties()
     }
 
     fn id_columns(&self) -> Vec<&'static str> {

@@ -19,11 +19,11 @@ use crate::words::{Combine, MOST_WORDS, Words};
 
 fn build(manifest: &Manifest, options: BTreeMap<String, String>) -> Result<Arc<dyn AnyProgram>, String> {
     let sizes = (manifest.value_words, manifest.message_words);
-    let build: fn(_) -> _ = match (sizes, manifest.combiner, manifest.message[0].number) {
+    let build: fn(_) -> _ = match (sizes, manifest.declared.combiner, manifest.message[0].number) {
         _ if sizes.0.max(sizes.1).max(manifest.aggregate_identity.len()) > MOST_WORDS => build_as::<Long>,
         ((1, 1), Some(Combiner::Sum), Number::F64) => build_as::<FloatSum<1>>,
         ((..=4, 1), Some(Combiner::Sum), Number::F64)
-            if manifest.declarations().delivery == Delivery::NextSuperstep =>
+            if manifest.declared.declarations().delivery == Delivery::NextSuperstep =>
         {
             build_as::<FloatSum<4>>
         }
@@ -67,7 +67,7 @@ impl<const V: usize> Shape for FloatSum<V> {
 
 /// The least or the greatest of any kind of number, as the least of keys that sort like it.
 #[derive(Clone, Copy)]
-struct Ordered {
+pub struct Ordered {
     /// What to invert in a negative number, because floats count those the other way.
     if_negative: Word,
     /// What to invert then: the sign, and for the greatest everything.
@@ -81,7 +81,7 @@ const SIGN: Word = 1 << 63;
 const POSITIVE_NAN: Word = 0x7ff8 << 48;
 
 impl Ordered {
-    fn new(number: Number, combiner: Option<Combiner>, identity: Option<Word>) -> Ordered {
+    pub fn new(number: Number, combiner: Option<Combiner>, identity: Option<Word>) -> Ordered {
         let sign = if number == Number::U64 { 0 } else { SIGN };
         Ordered {
             if_negative: if number == Number::F64 { !SIGN } else { 0 },
@@ -109,7 +109,7 @@ impl Shape for Ordered {
     fn of(manifest: &Manifest) -> Self {
         Ordered::new(
             manifest.message[0].number,
-            manifest.combiner,
+            manifest.declared.combiner,
             manifest.message_identity.first().copied(),
         )
     }
@@ -144,7 +144,7 @@ impl<const V: usize, const M: usize> Shape for Short<V, M> {
     fn of(manifest: &Manifest) -> Self {
         let mut keys = keys_of(manifest).chain(std::iter::repeat(Ordered::new(Number::U64, None, None)));
         let padded = || std::array::from_fn(|_| keys.next().expect("the padding has no end"));
-        Short { keys: manifest.combiner.is_none().then(padded) }
+        Short { keys: manifest.declared.combiner.is_none().then(padded) }
     }
 
     #[inline]
@@ -195,7 +195,7 @@ impl Shape for Long {
     const DELIVERY: Delivery = Delivery::NextSuperstep;
 
     fn of(manifest: &Manifest) -> Self {
-        Long { keys: manifest.combiner.is_none().then(|| keys_of(manifest).collect()) }
+        Long { keys: manifest.declared.combiner.is_none().then(|| keys_of(manifest).collect()) }
     }
 
     #[inline]
@@ -212,8 +212,8 @@ impl Shape for Long {
 impl Library {
     /// Makes this the one library that the process runs. It may be opened again, for other options.
     pub fn into_program(self, options: BTreeMap<String, String>) -> Result<Arc<dyn AnyProgram>, String> {
-        let name = self.manifest().name.clone();
-        assert_eq!(RUNNING.get_or_init(|| self).name(), name, "a process runs one library");
+        let name = self.manifest().declared.name.clone();
+        assert_eq!(RUNNING.get_or_init(|| self).manifest().declared.name, name, "a process runs one library");
         build(Library::running().manifest(), options)
     }
 }

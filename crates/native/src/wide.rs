@@ -37,7 +37,7 @@ impl Kind for Value {
 
 impl Kind for Message {
     fn start(manifest: &'static Manifest) -> &'static [Word] {
-        if manifest.combiner.is_some() {
+        if manifest.declared.combiner.is_some() {
             &manifest.message_identity
         } else {
             &ZEROS[..manifest.message_words]

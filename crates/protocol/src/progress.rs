@@ -70,6 +70,8 @@ pub struct Progress {
     pub silent_peers: Option<Vec<Rank>>,
     /// Whether it hears no neighbour on another machine, or none at all if the job has only one.
     pub is_isolated: bool,
+    /// If a user's program has made any, these are the executor's process id and the remarks of all its attempts.
+    pub remarks: Option<Box<(u32, crate::Remarks)>>,
 }
 
 /// Some of the bytes of one file.

@@ -128,6 +128,9 @@ pub struct JobStatus {
     #[serde(default, with = "crate::ids::hexadecimal")]
     pub key: SubmissionKey,
     pub program: String,
+    /// Whether the program is machine code. If not, Python interprets it.
+    #[serde(default)]
+    pub compiled: bool,
     /// The URL of the edges. This and the next two fields have no credentials in them.
     pub input: String,
     /// The URL of the output folder.
@@ -180,6 +183,8 @@ pub struct JobStatus {
     pub converged: Option<bool>,
     /// The seeds that were passed over because they are no vertices, once the output is written.
     pub missing_seeds: MissingIds,
+    #[serde(default)]
+    pub remarks: Box<crate::Remarks>,
     pub messages_sent: u64,
     pub messages_received: u64,
     pub network_bytes: u64,

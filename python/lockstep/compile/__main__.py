@@ -1,24 +1,36 @@
-"""`python -m lockstep.compile FILE.py OUT.so` compiles the one program in a file, or exits with 2."""
+"""`python -m lockstep.compile FILE.py OUT.so` compiles or pickles a file's one program, or exits with 2."""
 
 import argparse
-import importlib
 import runpy
 import sys
 import traceback
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
+from ..building import build
 from ..decorator import Program
 from ..errors import Error, UsageError
 from ..source import CompileError, Place
+
+
+@contextmanager
+def importing_from(folder: str) -> Iterator[None]:
+    """Afterwards no file of the folder stands in for a module that the compiler imports."""
+    sys.path.insert(0, folder)
+    try:
+        yield
+    finally:
+        sys.path.remove(folder)
 
 
 def load(file: Path) -> Program:
     """Runs the file as Python would, but not as `__main__`, so that it may hold a trial of its own."""
     if not file.is_file():
         raise UsageError(f"{file}: no such file")
-    sys.path.insert(0, str(file.parent))
     try:
-        names = runpy.run_path(str(file), run_name=file.stem)
+        with importing_from(str(file.parent)):
+            names = runpy.run_path(str(file), run_name=file.stem)
     except CompileError:
         raise
     except SyntaxError as error:
@@ -40,11 +52,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m lockstep.compile", description=__doc__)
     parser.add_argument("file", type=Path)
     parser.add_argument("library", type=Path)
+    parser.add_argument("--compile", default="always", help="auto, always or never")
     arguments = parser.parse_args()
-    # This comes before the program's folder is on the path, so that no file there stands in for a part of it.
-    importlib.import_module(".library", __package__)
     try:
-        load(arguments.file).compile(arguments.library)
+        program = load(arguments.file)
+        is_its_own = any(it.name == "compile" for it in program.all_parameters)
+        arguments.library.write_bytes(build(program, "auto" if is_its_own else arguments.compile, {}))
     except Error as error:
         parser.exit(2, f"{error}\n")
 

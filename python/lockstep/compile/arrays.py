@@ -19,7 +19,7 @@ from numba.core import cgutils, types
 
 from ..layout import MAX_WORDS
 from . import arithmetic, memory, prelude, scalars
-from .emitter import NUMPY_CLASSES, Emitter, Operation, Refusal, Value
+from .emitter import NUMPY_CLASSES, Emitter, LastingRefusal, Operation, Refusal, Value
 from .kinds import (
     AS_PLAIN,
     F64,
@@ -150,7 +150,7 @@ def assign(emitter: Emitter, array: Value, value: Value) -> Value:
 def writable(emitter: Emitter, array: Value) -> Value:
     """Every write of the program's to an array passes here."""
     if array.type.origin == Origin.CONSTANT:
-        raise Refusal(CHANGES_A_CONSTANT)
+        raise LastingRefusal(CHANGES_A_CONSTANT)
     if Origin.CONSTANT in array.type.origin:
         is_constant = cgutils.is_null(emitter.builder, emitter.builder.extract_value(array.ir, 0))
         emitter.fail_if(is_constant, f"ValueError: {CHANGES_A_CONSTANT}")

@@ -52,7 +52,7 @@ class Compiler:
     def operation_for(self, function: Any) -> Operation:
         name = getattr(function, "__name__", repr(function))
         if function is print or function is breakpoint:
-            raise Refusal(f"{name} works only in run_uncompiled; take it out to compile the program")
+            raise Refusal(f"{name} works only in the interpreter; take it out to compile the program")
         if isinstance(function, type) and hasattr(function, "_fields"):
             check_plain(function)
             self.note_defaults(function)

@@ -12,7 +12,7 @@ from llvmlite import ir
 from numba.core import callconv, cgutils, errors, types
 from numba.extending import intrinsic, lower_cast
 
-from ..source import CompileError, Place
+from ..source import CompileError, LastingError, Place
 from . import references
 from .kinds import (
     BOOL,
@@ -60,6 +60,10 @@ Operation = Callable[..., Value]
 
 class Refusal(Exception):
     """An operation cannot take values of these types."""
+
+
+class LastingRefusal(Refusal):
+    """The interpreter would refuse this too."""
 
 
 def check_plain(of: type) -> None:
@@ -278,7 +282,8 @@ class Site:
             try:
                 result = lower(context, scratch, operands, context.get_constant_undef(operands))
             except (Refusal, CompileError) as error:
-                self.refusal = error if isinstance(error, CompileError) else CompileError(place, str(error))
+                kind = LastingError if isinstance(error, LastingRefusal) else CompileError
+                self.refusal = error if isinstance(error, CompileError) else kind(place, str(error))
                 raise errors.TypingError(str(error)) from None
             self.refusal = None
             return result.type(

@@ -291,7 +291,7 @@ class Host:
         return Value(Handle("aggregator", fold), WORDS(None))
 
     def merge(self, emitter: Emitter, fold: Fold[Any], into: Any, item: Any) -> None:
-        if getattr(fold.merge, "__func__", None) is not Fold.merge:
+        if fold.merger is not fold.function:
             raise Refusal(f"{type(fold).__name__} defines its own merge; give that to Fold as its function")
         if of_numbers := ITEM_BY_ITEM.get(fold.function):
             return merge_items(emitter, fold.layout, self.operation_for(of_numbers), into, item)

@@ -3,13 +3,12 @@
 import inspect
 import itertools
 import json
-import math
 from typing import Any
 
 from .. import layout
 from ..definition import ABSENT, Definition, Parameter
 from ..folds import Broadcast, Fold, Max, Min, Sum
-from ..layout import MAX_WORDS, Layout
+from ..layout import MAX_WORDS
 from ..source import CompileError, Place
 from . import syntax
 from .host import CHANGES, ON_IN_EDGES, VERSION, Callback, Host, notes_its_use, words_of_aggregator
@@ -42,11 +41,10 @@ def describe_program(host: Host) -> dict[str, Any]:
     in_edges = "followed" if used & ON_IN_EDGES else "ignored"
     if Callback.IN_EDGE in used:
         in_edges = "followed_and_listed" if Callback.SEND_TO_IN_NEIGHBOURS in used else "listed"
-    return {
+    return program.declared() | {
         "version": VERSION,
-        "name": program.name,
-        "value": describe_fields(program.value),
-        "message": describe_fields(program.message),
+        "value": program.value.describe(),
+        "message": program.message.describe(),
         "combiner": describe_combiner(program),
         "message_identity": combiner.layout.bits(combiner.identity) if combiner else [],
         "aggregate_identity": identities,
@@ -59,12 +57,8 @@ def describe_program(host: Host) -> dict[str, Any]:
         "sends_by_id": Callback.SEND in used,
         "requests": not used.isdisjoint({Callback.REQUEST, Callback.RESPONSE}),
         "changes_graph": bool(used & CHANGES),
-        "parallel_edges": program.parallel_edges.__name__ if program.parallel_edges else "keep",
-        "vertex_properties": describe_fields(program.vertex_properties) if program.vertex_properties else [],
-        "edge_properties": describe_fields(program.edge_properties)[1:] if program.edge_properties else [],
         "initial": Callback.INITIAL in used,
         "random": Callback.RANDOM in used,
-        "drops_unknown_ids": program.drops_unknown_ids,
         "lasting": [
             first + nth
             for fold, first in host.aggregators.items()
@@ -72,19 +66,6 @@ def describe_program(host: Host) -> dict[str, Any]:
             for nth in range(words_of_aggregator(fold))
         ],
     }
-
-
-def describe_fields(of: Layout) -> list[dict[str, Any]]:
-    return [
-        {
-            "name": name,
-            "type": kind.item.kept_as().native,
-            "is_vertex": kind.item is layout.ID,
-            "is_bool": kind is layout.BOOL,
-            "length": math.prod(kind.shape) if kind.shape else None,
-        }
-        for name, kind in zip(of.names, of.kinds, strict=True)
-    ]
 
 
 def describe_aggregators(host: Host) -> list[dict[str, Any]]:
@@ -97,7 +78,7 @@ def describe_aggregators(host: Host) -> list[dict[str, Any]]:
             name = names[fold] if nth == 1 else f"{names[fold]} ({nth})"
             described[fold] = [
                 field | {"name": f"{name}.{field['name']}" if fold.layout.record else name}
-                for field in describe_fields(fold.layout)
+                for field in fold.layout.describe()
             ]
             if taken.isdisjoint(field["name"] for field in described[fold]):
                 break

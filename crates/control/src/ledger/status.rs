@@ -15,13 +15,15 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "JobStatus")]
 pub(super) struct StoredStatus {
-    // The submission has these six.
+    // The submission has these seven.
     #[serde(skip)]
     job: JobId,
     #[serde(skip)]
     key: SubmissionKey,
     #[serde(skip)]
     program: String,
+    #[serde(skip)]
+    compiled: bool,
     #[serde(skip)]
     input: String,
     #[serde(skip)]
@@ -56,6 +58,8 @@ pub(super) struct StoredStatus {
     string_aggregators: Vec<String>,
     converged: Option<bool>,
     missing_seeds: MissingIds,
+    #[serde(default)]
+    remarks: Box<lockstep_protocol::Remarks>,
     messages_sent: u64,
     messages_received: u64,
     network_bytes: u64,

@@ -89,7 +89,9 @@ impl CodeFile {
         drop(draft);
         let mut header = Vec::new();
         (&file.0).take(HEADER_BYTES).read_to_end(&mut header).map_err(unfit)?;
-        compatibility::machine(&header).map_err(Error::fatal)?;
+        if code.kind != CodeKind::Interpreted {
+            compatibility::machine(&header).map_err(Error::fatal)?;
+        }
         if code.kind == CodeKind::Executable {
             compatibility::source(&file.path(), build).map_err(Error::FailureReason)?;
         }

@@ -274,6 +274,7 @@ impl ControlChannel {
             let mut progress = state.member.take_report();
             let (current, last_words) = (state.current.clone(), state.last_words.clone());
             drop(state);
+            progress.remarks = super::remarks::for_report(current.as_ref().map_or(1, |it| it.mesh.members()));
             if let Some(current) = current {
                 (progress.wait, progress.links) = (current.mesh.wait(), current.mesh.measurements());
                 (progress.silent_peers, progress.is_isolated) =

@@ -12,6 +12,7 @@ mod data;
 pub mod fixture;
 pub mod log_context;
 mod peers;
+pub mod remarks;
 
 pub use lockstep_recovery::Need;
 

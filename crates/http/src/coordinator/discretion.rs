@@ -91,6 +91,8 @@ fn public_status(status: JobStatus) -> JobStatus {
         state: status.state,
         reason: status.reason.map(|reason| public_reason(reason, status.reason_audience)),
         reason_audience: status.reason_audience,
+        compiled: status.compiled,
+        remarks: Box::default(),
         submitted_unix_seconds: status.submitted_unix_seconds,
         ended_unix_seconds: status.ended_unix_seconds,
         attempt: status.attempt,

@@ -5,9 +5,9 @@
 
 use clap::{Arg, ArgAction, ArgMatches, Args, Command, FromArgMatches};
 
-/// Each has its name, the name of its value unless it is a flag, and its help. All of them change the question that a
+/// Each has its name, the name of its value unless it is a flag, and its help. All but the last change the question that a
 /// job answers, so they are off by default. journal/searches.md and journal/seeds.md have what they cost.
-const OPTIONS: [(&str, Option<&str>, &str); 12] = [
+const OPTIONS: [(&str, Option<&str>, &str); 13] = [
     (
         "seeds",
         Some("URL"),
@@ -48,6 +48,11 @@ const OPTIONS: [(&str, Option<&str>, &str); 12] = [
         "harmonic: the seed of the counters' hash. louvain: that of the order of moves [default: 0]",
     ),
     ("resolution", Some("R"), "louvain: a higher one gives smaller communities [default: 1]"),
+    (
+        "compile",
+        Some("WHEN"),
+        "FILE.py: auto interprets what cannot be compiled, always makes that an error, and never is for debugging [default: auto]",
+    ),
 ];
 
 pub struct BuiltinOptions;

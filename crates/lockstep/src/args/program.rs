@@ -69,11 +69,9 @@ pub struct ProgramArgs {
 impl Choice for ProgramArgs {
     fn choose(&self, ids: Ids) -> Result<ChosenProgram, UsageError> {
         if compiled::is_file(&self.program) {
-            let parameters = self.parameters(ids)?;
-            let mut chosen = compiled::choose(self.program.as_ref(), with_stand_ins(ids, &parameters))
-                .map_err(UsageError)?;
-            chosen.spec.parameters = parameters;
-            return Ok(chosen);
+            let stand_in = |parameters: &_| with_stand_ins(ids, parameters);
+            return compiled::choose(self.program.as_ref(), self.parameters(ids)?, stand_in)
+                .map_err(UsageError);
         }
         self.choose_builtin(ids)
     }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use lockstep_executor::{AnyProgram, ProgramInfo, build, build_component_program};
-use lockstep_native::Library;
+use lockstep_executor::{AnyProgram, ProgramInfo, Unbuilt, build, build_component_program};
+use lockstep_native::{Interpreters, Library};
 use lockstep_program::{ComponentProgram, DoubleDouble, Parameters, Program, Usage};
 use lockstep_programs::{
     BreadthFirst, Checksum, Clustering, Communities, Components, CoreNumbers, DistanceSearch, EachSource,
@@ -158,8 +158,16 @@ pub fn check(mut spec: ProgramSpec) -> Result<Usage, String> {
 /// The body of an executor process.
 pub fn execute() -> ExitCode {
     let Err(error) = lockstep_executor::serve(|spec, library| match library {
-        Some(path) => Library::open(path)?.into_program(spec.parameters.clone()),
-        None => find(spec),
+        Some(path) if spec.is_interpreted() => {
+            let code = std::fs::read(path).map_err(Unbuilt::refused)?;
+            let interpreters =
+                Interpreters::start(&code, rayon::current_num_threads()).map_err(Unbuilt::refused)?;
+            interpreters.program(spec.parameters.clone()).map_err(Unbuilt::fatal)
+        }
+        Some(path) => Library::open(path)
+            .and_then(|it| it.into_program(spec.parameters.clone()))
+            .map_err(Unbuilt::fatal),
+        None => find(spec).map_err(Unbuilt::fatal),
     });
     display::error(format_args!("`lockstep execute`, which is for a worker to start, has failed: {error}"));
     ExitCode::FAILURE

@@ -1,19 +1,18 @@
-//! Programs in files: `FILE.py`, which is compiled here on the client, and `FILE.so`, which already was.
+//! Programs in files: `FILE.py`, which is compiled or pickled here on the client, and `FILE.so` or `FILE.pickle`, which already was.
 //!
-//! Either is loaded and given its options before it is submitted, so that a mistake starts no job.
+//! Each is loaded and given its options before it is submitted, so that a mistake starts no job.
 
 use std::collections::BTreeMap;
-use std::env;
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::{Command, Stdio};
 
-use lockstep_native::Library;
+use lockstep_native::{Loaded, python};
 use lockstep_protocol::{Code, CodeKind, ProgramSpec};
 
-use crate::args;
 use crate::choice::ChosenProgram;
+use crate::{args, display};
 
 /// How `lockstep.compile` exits when it has said what is wrong with the program.
 const REFUSED: i32 = 2;
@@ -21,43 +20,69 @@ const REFUSED: i32 = 2;
 const DENIED: i32 = 3;
 const IS_RECENT: &str = "import sys; sys.exit(3 * (sys.version_info < (3, 11)))";
 const HAS_COMPILER: &str = "import sys, importlib.util as it; sys.exit(3 * (not it.find_spec('lockstep')))";
+/// This option is the program's own, if that has a parameter of the name.
+pub const COMPILE: &str = "compile";
 
 pub fn is_file(program: &str) -> bool {
-    program.ends_with(".py") || program.ends_with(".so")
+    [".py", ".so", ".pickle"].iter().any(|suffix| program.ends_with(suffix))
 }
 
-pub fn choose(file: &Path, parameters: BTreeMap<String, String>) -> Result<ChosenProgram, String> {
-    let (library, bytes) = load(file)?;
-    let usage = library
-        .check(parameters.clone())
+/// `stand_in` makes the `parameters` fit for a program whose graph has not been loaded.
+pub fn choose(
+    file: &Path,
+    mut parameters: BTreeMap<String, String>,
+    stand_in: impl Fn(&BTreeMap<String, String>) -> BTreeMap<String, String>,
+) -> Result<ChosenProgram, String> {
+    let (loaded, bytes) = load(file, parameters.get(COMPILE).map_or("auto", String::as_str))?;
+    if is_source(file) && !loaded.has_parameter(COMPILE) {
+        parameters.remove(COMPILE);
+    }
+    let usage = loaded
+        .check(stand_in(&parameters))
         .and_then(args::refuse_shadowed)
         .map_err(|why| format!("{}: {why}", file.display()))?;
-    let code = Code { kind: CodeKind::Library, hash: lockstep_store::code::hash(&bytes) };
-    let spec = ProgramSpec { name: library.name().into(), parameters, code: Some(code) };
+    let reason = lockstep_native::reason_to_interpret(&bytes);
+    if let Some(reason) = reason.as_ref().filter(|reason| !reason.is_empty()) {
+        display::note(format_args!(
+            "warning: {} is interpreted, which is many times slower, because it cannot be compiled: {reason}",
+            loaded.name()
+        ));
+    }
+    let kind = if reason.is_some() { CodeKind::Interpreted } else { CodeKind::Library };
+    let code = Code { kind, hash: lockstep_store::code::hash(&bytes) };
+    let spec = ProgramSpec { name: loaded.name().into(), parameters, code: Some(code) };
     Ok(ChosenProgram { spec, usage, code: Some(bytes.into()) })
 }
 
-/// Returns the library and its bytes.
-pub fn load(file: &Path) -> Result<(Library, Vec<u8>), String> {
+/// Returns the program and its bytes. `mode` says whether to compile it, if it is source.
+pub fn load(file: &Path, mode: &str) -> Result<(Loaded, Vec<u8>), String> {
     let unreadable = |error| format!("{} cannot be read: {error}", file.display());
     file.metadata().map_err(unreadable)?;
     let folder = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir();
     let folder = folder.map_err(|error| format!("no temporary folder can be made: {error}"))?;
     let mut path = file.to_owned();
-    if file.extension().is_some_and(|extension| extension == "py") {
+    if is_source(file) {
         path = folder.path().join("program.so");
-        compile(file, &path)?;
+        compile(file, &path, mode)?;
     }
-    Ok((Library::open(&path)?, std::fs::read(&path).map_err(unreadable)?))
+    let bytes = std::fs::read(&path).map_err(unreadable)?;
+    Ok((Loaded::open(&path, &bytes)?, bytes))
 }
 
-fn compile(source: &Path, library: &Path) -> Result<(), String> {
+fn is_source(file: &Path) -> bool {
+    file.extension().is_some_and(|extension| extension == "py")
+}
+
+fn compile(source: &Path, library: &Path, mode: &str) -> Result<(), String> {
     let python = python();
     let advice = "install lockstep's Python package with pip, or set LOCKSTEP_PYTHON to a Python that has it";
     // Without `-P`, Python would import any file of the working folder in place of the module of that name.
     let output = Command::new(&python)
         .args(["-P", "-m", "lockstep.compile"])
+        .arg(format!("--compile={mode}"))
         .args([source, library])
+        // The order of a set of strings would otherwise change the pickle, and with it the job's identity.
+        .env("PYTHONHASHSEED", "0")
         .stdin(Stdio::null())
         .output()
         .map_err(|error| format!("{} cannot be started: {error}; {advice}", python.display()))?;
@@ -77,10 +102,4 @@ fn compile(source: &Path, library: &Path) -> Result<(), String> {
 
 fn denies(python: &Path, question: &[&str]) -> bool {
     Command::new(python).args(question).output().is_ok_and(|it| it.status.code() == Some(DENIED))
-}
-
-/// pip installs this binary beside the Python of its environment, which need not be the one on the path.
-fn python() -> PathBuf {
-    let beside = || Some(env::current_exe().ok()?.with_file_name("python")).filter(|python| python.exists());
-    env::var_os("LOCKSTEP_PYTHON").map(PathBuf::from).or_else(beside).unwrap_or_else(|| "python3".into())
 }

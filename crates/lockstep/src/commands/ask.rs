@@ -19,7 +19,7 @@ pub fn ask(args: AskArgs) -> Result<()> {
             display::result(serde_json::to_string(&naming)?)
         }
         AskArgs::Program { file } => {
-            let (library, _) = compiled::load(&file).map_err(UsageError)?;
+            let (library, _) = compiled::load(&file, "auto").map_err(UsageError)?;
             let Properties { vertex, edge } = library.properties();
             let [vertex, edge] = [vertex, edge].map(|all| Vec::from_iter(all.into_iter().map(|it| it.name)));
             display::result(json!({"weights": library.reads_weights(), "vertices": vertex, "edges": edge}))

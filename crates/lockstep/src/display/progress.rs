@@ -4,12 +4,13 @@ use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use lockstep_node::PageLink;
-use lockstep_protocol::{Attempt, JobState, JobStatus};
+use lockstep_protocol::{Attempt, JobState, JobStatus, Remarks, SlowCall};
 
 use super::{note, state_and_reason, superstep, unsaved};
 use crate::driven;
 
 const PLAIN_LINE_INTERVAL: Duration = Duration::from_secs(5);
+const NOTED_CALL_SECONDS: f64 = 1.0;
 const BAR_STEPS: u64 = 1000;
 
 /// The bar is erased when this is dropped.
@@ -18,6 +19,7 @@ pub struct Progress {
     last_line: Option<(JobState, Attempt, Instant)>,
     link: Option<PageLink>,
     has_shown_reading: bool,
+    shown_lines: usize,
 }
 
 impl Progress {
@@ -27,6 +29,7 @@ impl Progress {
             last_line: None,
             link: None,
             has_shown_reading: false,
+            shown_lines: 0,
         }
     }
 
@@ -44,8 +47,16 @@ impl Progress {
             self.has_shown_reading = !sentences.is_empty();
             sentences.iter().for_each(|sentence| self.bar.suspend(|| note(sentence)));
         }
+        for line in status.remarks.printed.iter().skip(self.shown_lines) {
+            self.shown_lines += 1;
+            match driven::is_on() {
+                true => note(serde_json::json!({ "printed": line })),
+                false => self.bar.suspend(|| note(line)),
+            }
+        }
         if status.state.has_ended() {
-            return;
+            return warnings(&status.remarks)
+                .for_each(|warning| self.bar.suspend(|| note(format!("warning: {warning}"))));
         }
         let (text, fraction) = describe(status);
         let line = format!("[{:6.1} s] {text}", status.seconds.total);
@@ -75,6 +86,26 @@ impl Progress {
     }
 }
 
+fn slow_calls(remarks: &Remarks) -> impl Iterator<Item = &SlowCall> {
+    remarks.slowest_calls.iter().filter(|call| call.seconds >= NOTED_CALL_SECONDS)
+}
+
+fn slow_vertex(status: &JobStatus) -> String {
+    let call = slow_calls(&status.remarks).find(|call| call.superstep == status.superstep);
+    call.map_or(String::new(), |call| format!(", {:.0} s at vertex {}", call.seconds, call.vertex))
+}
+
+/// Returns what a user is told of the remarks when the job has ended.
+fn warnings(remarks: &Remarks) -> impl Iterator<Item = String> {
+    let describe =
+        |it: &SlowCall| format!("{} ({:.1} s in superstep {})", it.vertex, it.seconds, it.superstep);
+    let (slowest, left_out) = (Vec::from_iter(slow_calls(remarks).map(describe)), remarks.lines_left_out);
+    let unprinted = (left_out > 0).then(|| format!("the program has printed {left_out} more lines"));
+    unprinted
+        .into_iter()
+        .chain((!slowest.is_empty()).then(|| format!("the slowest vertices were {}", slowest.join(", "))))
+}
+
 fn time_left(status: &JobStatus) -> String {
     let left = status.seconds_left.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
     left.filter(|left| left.as_secs() > 0)
@@ -89,7 +120,13 @@ fn describe(status: &JobStatus) -> (String, Option<f64>) {
             (format!("{state}, {:.0}%", 100.0 * status.loaded_fraction), Some(status.loaded_fraction))
         }
         JobState::Running if status.reason.is_none() => (
-            format!("{state}, superstep {}{}{}", superstep(status), time_left(status), unsaved(status)),
+            format!(
+                "{state}, superstep {}{}{}{}",
+                superstep(status),
+                time_left(status),
+                slow_vertex(status),
+                unsaved(status)
+            ),
             status.last_superstep.map(|last| status.superstep as f64 / last.max(1) as f64),
         ),
         _ => (state_and_reason(status), None),

@@ -20,6 +20,7 @@ pub fn describe(spec: &JobSpec, mut status: JobStatus) -> JobStatus {
     }
     JobStatus {
         program: spec.program.name.clone(),
+        compiled: !spec.program.is_interpreted(),
         input: Vec::from_iter(spec.input.edge_urls().map(|url| mask_credentials(url))).join(", "),
         output: mask_credentials(&spec.output),
         options: options(spec),

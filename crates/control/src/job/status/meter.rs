@@ -48,6 +48,7 @@ pub(crate) struct Meter {
     since_barrier: [f64; 2],
     /// The superstep that the timeline was last told of, and the seconds of computing until then.
     last_mark: (u64, f64),
+    listener: super::remarks::Listener,
 }
 
 impl Meter {
@@ -67,6 +68,7 @@ impl Meter {
             is_publishing: false,
             since_barrier: [0.0; 2],
             last_mark: (record.tally.status.superstep, record.tally.status.seconds.compute),
+            listener: Default::default(),
         }
     }
 
@@ -259,6 +261,7 @@ impl Meter {
             self.tally.fitted =
                 self.tally.footprint.map(|it| (cut_to_fit(it, attempt), attempt.routes().exchange()));
         }
+        self.listener.hear(attempt, &mut status.remarks);
         status.bottleneck = super::bottleneck::of(attempt.progresses().map(|it| &it.own));
         self.has_halted = attempt.furthest_phase() >= Phase::Halted;
         self.is_publishing = attempt.common_phase() == Phase::Finished;

@@ -7,6 +7,7 @@ mod checkpoint_obstacle;
 mod description;
 pub(crate) mod event_logger;
 mod meter;
+mod remarks;
 mod stall;
 
 pub(super) use self::age::InheritedAge;

@@ -15,13 +15,17 @@ use std::time::Duration;
 use std::{fs, io, thread};
 
 use lockstep_engine::{Caller, Pager};
-use lockstep_protocol::{CodeKind, FailureReason, Footprint, JobSetup, Phase, Progress, Resources, Share};
+use lockstep_protocol::{
+    CodeKind, FailureReason, Footprint, JobSetup, Phase, Progress, Resources, Share, SlowCall,
+};
 
 use self::timer::CallTimer;
-use crate::member::{ControlChannel, Event};
+use crate::member::{ControlChannel, Event, remarks};
 use crate::memory;
 
 const TICK: Duration = Duration::from_millis(25);
+/// The job's status names the vertices whose calls take this long.
+const SLOW_CALL: Duration = Duration::from_millis(100);
 const DEFAULT_VERTEX_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// What a call scope may take beyond the timeout for each of the worker's edges and vertices: many times what the engine needs.
@@ -43,6 +47,9 @@ struct Guard {
     vertex_timeout: Duration,
     limit_bytes: u64,
     is_library: bool,
+    /// Its threads sleep while their interpreters compute.
+    is_interpreted: bool,
+    has_string_ids: bool,
     /// The most edges and vertices that this member has had. A new attempt reports none while the last one's are freed.
     most_items: u64,
     /// By thread.
@@ -65,6 +72,8 @@ pub fn start(
         vertex_timeout,
         limit_bytes: resources.memory_bytes,
         is_library,
+        is_interpreted: job.spec.program.is_interpreted(),
+        has_string_ids: job.spec.input.ids.are_strings(),
         most_items: 0,
         timers: BTreeMap::new(),
     };
@@ -95,7 +104,17 @@ impl Guard {
     fn follow_calls(&mut self, resident_bytes: u64) {
         for caller in Caller::all() {
             match (caller.call(), self.timers.get_mut(&caller.thread)) {
-                (Some(call), Some(timer)) if timer.call == call => timer.extend(caller, TICK),
+                (Some(call), Some(timer)) if timer.call == call => {
+                    timer.extend(caller, TICK);
+                    let vertex = caller
+                        .vertex()
+                        .filter(|_| timer.length() >= SLOW_CALL && caller.call() == Some(call));
+                    if let Some((id, superstep)) = vertex {
+                        let vertex = if self.has_string_ids { format!("#{id}") } else { id.to_string() };
+                        let seconds = timer.length().as_secs_f64();
+                        remarks::change(|it| it.note_call(SlowCall { vertex, superstep, seconds }));
+                    }
+                }
                 (Some(call), _) => {
                     _ = self.timers.insert(caller.thread, CallTimer::new(call, resident_bytes))
                 }
@@ -125,7 +144,7 @@ impl Guard {
         let margin_bytes = self.limit_bytes / MARGINS_IN_LIMIT;
         let is_suspect = |timer: &CallTimer| {
             timer.call.call_scope.is_none()
-                && timer.has_computed()
+                && (timer.has_computed() || self.is_interpreted)
                 && timer.first_resident_bytes + margin_bytes < resident_bytes
         };
         let suspects = self.timers.iter().filter(|(_, timer)| is_suspect(timer));
@@ -205,6 +224,8 @@ mod tests {
             vertex_timeout: Duration::MAX,
             limit_bytes: 1000,
             is_library,
+            is_interpreted: false,
+            has_string_ids: false,
             most_items: 0,
             timers: BTreeMap::new(),
         };

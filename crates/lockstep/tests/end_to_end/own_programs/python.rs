@@ -266,7 +266,7 @@ fn a_program_that_cannot_run_is_refused_before_any_store_is_touched() {
     let submit =
         |program: &str| site.command(&format!("submit {program} --input in --output out --store store"));
     let cases: [(&str, &[&str]); 6] = [
-        ("wrong.py", &["wrong.py", "line 8"]),
+        ("wrong.py --compile always", &["wrong.py", "line 8"]),
         ("absent.py", &["absent.py cannot be read"]),
         ("text.so", &["text.so is no program"]),
         ("sssp.so", &["needs --source"]),

@@ -1,0 +1,59 @@
+//! A user's program in Python, as a client looks into it before it submits a job.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use lockstep_program::{Properties, Usage, Weights};
+
+use crate::Library;
+use crate::interpreted::{Interpreters, reason_to_interpret};
+use crate::manifest::Declared;
+
+pub enum Loaded {
+    Compiled(Box<Library>),
+    Interpreted(&'static Interpreters),
+}
+
+impl Loaded {
+    /// The file at `path` has these `bytes`. A process can load only one program that is interpreted.
+    pub fn open(path: &Path, bytes: &[u8]) -> Result<Loaded, String> {
+        match reason_to_interpret(bytes) {
+            Some(_) => Interpreters::start(bytes, 1).map(Loaded::Interpreted),
+            None => Library::open(path).map(|library| Loaded::Compiled(library.into())),
+        }
+    }
+
+    pub fn name(&self) -> &str {
+        &self.declared().name
+    }
+
+    pub fn reads_weights(&self) -> bool {
+        self.declared().declarations().weights != Weights::Ignored
+    }
+
+    pub fn properties(&self) -> Properties {
+        self.declared().properties()
+    }
+
+    pub fn has_parameter(&self, name: &str) -> bool {
+        match self {
+            Loaded::Compiled(library) => library.manifest().parameters.iter().any(|it| it.name == name),
+            Loaded::Interpreted(interpreters) => interpreters.has_parameter(name),
+        }
+    }
+
+    /// Refuses an option that is missing, unknown or bad.
+    pub fn check(&self, options: BTreeMap<String, String>) -> Result<Usage, String> {
+        match self {
+            Loaded::Compiled(library) => library.check(options),
+            Loaded::Interpreted(interpreters) => interpreters.check(options),
+        }
+    }
+
+    fn declared(&self) -> &Declared {
+        match self {
+            Loaded::Compiled(library) => &library.manifest().declared,
+            Loaded::Interpreted(interpreters) => interpreters.declared(),
+        }
+    }
+}

@@ -1,0 +1,117 @@
+"""Makes the file that workers run: a compiled library if that can be had, and otherwise a pickle.
+
+Libraries are kept on disk, by a hash of all that the program reaches.
+"""
+
+import hashlib
+import os
+import platform
+import sys
+import tempfile
+from contextlib import suppress
+from importlib.machinery import PathFinder
+from pathlib import Path
+from typing import Any
+
+from . import shipping
+from .compile.passes import refuse_second_pass
+from .definition import Definition
+from .errors import UsageError
+from .source import CompileError, LastingError, Place
+from .surroundings import Surroundings
+
+MODES = "auto", "always", "never"
+MOST_KEPT = 256
+CACHED_PACKAGES = {__package__, "numpy", *sys.stdlib_module_names} - {"os", "sys", "time"}
+"""Only the name of an installed package is hashed, so a program is not kept if it uses any other."""
+
+
+def build(program: Definition, mode: str, arguments: dict[str, Any]) -> bytes:
+    """`arguments` are the parameters that are objects, as far as the caller has given them."""
+    if mode not in MODES:
+        raise UsageError(f"`compile` is auto, always or never, and not {mode!r}")
+    reason = ""
+    if mode != "never":
+        try:
+            refuse_types(program, surroundings := Surroundings(program))
+            if mode == "auto":
+                refuse_second_pass(program)
+            return compiled(program, surroundings)
+        except CompileError as error:
+            if mode == "always" or isinstance(error, LastingError):
+                raise
+            reason = f"{Place(error.file, error.line)}: {error.reason}"
+    return shipping.ship(program, arguments, reason)
+
+
+def refuse_types(program: Definition, surroundings: Surroundings) -> None:
+    """Refuses what the compiler has no types for, without the time that importing it takes."""
+    place = Place.of(program.function)
+    if surroundings.rebinding:
+        raise surroundings.rebinding
+    if isinstance(program.layouts, str):
+        raise CompileError(place, program.layouts)
+    if program.object_parameters:
+        reason = "is not float, int, bool, VertexId, `int | None`, `float | None` or set[VertexId]"
+        raise CompileError(place, f"parameter {program.object_parameters[0].name} {reason}")
+    for fold, name in surroundings.aggregators.items():
+        try:
+            _ = fold.layout
+        except TypeError as error:
+            raise CompileError(place, f"{name}: {error}") from None
+
+
+def write_library(program: Definition, library: str | os.PathLike[str]) -> None:
+    refuse_types(program, Surroundings(program))
+    if not shipping.is_importable("numba"):
+        raise CompileError(Place.of(program.function), "numba is not installed")
+    from .compile import library as compiler  # Importing numba takes a third of a second.
+
+    compiler.write_library(program, library)
+
+
+def compiled(program: Definition, surroundings: Surroundings) -> bytes:
+    kept = place_in_cache(program, surroundings)
+    if kept and (code := read_kept(kept)):
+        return code
+    with tempfile.TemporaryDirectory(prefix="lockstep-") as folder:
+        write_library(program, library := Path(folder, "program.so"))
+        code = library.read_bytes()
+    if kept:
+        keep(kept, code)
+    return code
+
+
+def place_in_cache(program: Definition, surroundings: Surroundings) -> Path | None:
+    if not surroundings.packages <= CACHED_PACKAGES:
+        return None
+    try:
+        digest = hashlib.sha256(shipping.dumps((program, shipping.lines_of(surroundings.functions))))
+        home = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
+    except Exception:
+        # Whatever cannot be pickled may still be compiled.
+        return None
+    tools = [it.origin for name in ("numba", "llvmlite", "numpy") if (it := PathFinder.find_spec(name))]
+    for file in sorted(map(str, [*tools, *Path(__file__).parent.rglob("*.py")])):
+        digest.update(repr((file, (status := os.stat(file)).st_mtime_ns, status.st_size)).encode())
+    digest.update(repr((sys.version, platform.machine(), os.confstr("CS_GNU_LIBC_VERSION"))).encode())
+    return home / "lockstep" / "programs" / digest.hexdigest()
+
+
+def read_kept(file: Path) -> bytes | None:
+    """A file ends with its own hash, so that a damaged one is compiled again."""
+    with suppress(OSError):
+        content = file.read_bytes()
+        if file.stat().st_uid == os.getuid() and hashlib.sha256(content[:-32]).digest() == content[-32:]:
+            file.touch()
+            return content[:-32]
+    return None
+
+
+def keep(file: Path, code: bytes) -> None:
+    """A cache that cannot be written costs only time."""
+    with suppress(OSError):
+        file.parent.mkdir(0o700, parents=True, exist_ok=True)
+        file.write_bytes(code + hashlib.sha256(code).digest())
+        for old in sorted(file.parent.iterdir(), key=lambda it: it.stat().st_mtime)[:-MOST_KEPT]:
+            old.unlink()

@@ -1,0 +1,168 @@
+"""The process in which a worker's thread has a program interpreted.
+
+crates/native/src/interpreted/process.rs starts it, and says how requests and replies travel.
+"""
+
+import io
+import json
+import logging
+import marshal
+import mmap
+import os
+import signal
+import sys
+import time
+import traceback
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+from . import shipping
+from .calls import Aggregate, Runner
+from .datatypes import MARSHAL_VERSION, Plain
+from .description import arguments_of, describe
+from .errors import UsageError
+from .layout import ids_of_graph
+from .source import Place
+from .surroundings import DEPENDS_ON_WORKERS
+
+INTERFACE = "1"
+INSPECTION_SHARE = 1 / 32
+"""Looking for changed constants takes at most this share of the time."""
+MOST_ERROR_CHARACTERS = 4000
+MOST_FRAMES = 12
+
+
+class Interpreter:
+    """Its methods are the verbs of the requests."""
+
+    shipment: shipping.Shipment
+    runner: Runner
+
+    def __init__(self, cursor: memoryview) -> None:
+        self.cursor, self.ids = cursor, ExitStack()
+        self.fingerprints: list[tuple[str, bytes]] | None = None
+        self.next_inspection = 0.0
+
+    def load(self, code: bytes) -> str:
+        self.shipment = shipping.receive(code)
+        return json.dumps(describe(self.shipment))
+
+    def configure(self, options: tuple[bool, bool, bool, tuple[Any, ...]]) -> tuple[Plain, list[Plain]]:
+        """Gives what a value starts as, and the aggregators' identities."""
+        (is_signed, has_string_ids, is_graph_loaded, given), program = options, self.shipment.program
+        self.inspect()
+        self.ids.close()
+        # Until then an id may be of either kind.
+        if is_graph_loaded:
+            self.ids.enter_context(ids_of_graph(signed=is_signed))
+        arguments = arguments_of(self.shipment, given, has_string_ids=has_string_ids)
+        self.runner = runner = Runner(program, arguments, has_string_ids=has_string_ids)
+        runner.cursor, self.fingerprints = self.cursor, None
+        runner.check()
+        identities = [fold.datatype.pack(fold.identity) for fold in runner.folds]
+        return program.value_type.pack(program.value_type.zero()), identities
+
+    def compute(self, *arguments: Any) -> tuple[Aggregate, list[Plain]]:
+        actions, aggregate = self._watched(self.runner.compute, arguments)
+        return aggregate, actions
+
+    def master(self, *arguments: Any) -> Any:
+        return self._watched(self.runner.master, arguments)
+
+    def merge(self, *arguments: Any) -> Any:
+        return self._watched(self.runner.merge, arguments)
+
+    def expand(self, *arguments: Any) -> Any:
+        return self._watched(self.runner.expand, arguments)
+
+    def carry(self, *arguments: Any) -> Any:
+        return self.runner.carry(*arguments)
+
+    def inspect(self) -> None:
+        if self.fingerprints is None:
+            return
+        start = time.process_time()
+        for (name, earlier), (_, now) in zip(
+            self.fingerprints, self.runner.surroundings.fingerprints(), strict=True
+        ):
+            if now != earlier:
+                raise UsageError(
+                    f"it has changed `{name}`, which is from outside the call; {DEPENDS_ON_WORKERS}"
+                )
+        self.next_inspection = start + (time.process_time() - start) / INSPECTION_SHARE
+
+    def _watched(self, call: Any, arguments: tuple[Any, ...]) -> Any:
+        if self.fingerprints is None:
+            self.fingerprints = self.runner.surroundings.fingerprints()
+        outcome = call(*arguments)
+        if time.process_time() >= self.next_inspection:
+            self.inspect()
+        return outcome
+
+
+class Printer(io.TextIOBase):
+    """Writes each line at once, and begins it with the call that has printed it."""
+
+    def __init__(self, interpreter: Interpreter) -> None:
+        self._interpreter, self._line = interpreter, ""
+
+    def write(self, text: str) -> int:
+        *lines, self._line = (self._line + text).split("\n")
+        for line in lines:
+            os.write(self.fileno(), f"{self._place()}{line}\n".encode(errors="replace"))
+        return len(text)
+
+    def end_line(self) -> None:
+        if self._line:
+            self.write("\n")
+
+    def fileno(self) -> int:
+        return 2
+
+    def _place(self) -> str:
+        if self._interpreter.cursor[0] < 0:
+            return ""
+        runner = self._interpreter.runner
+        return (
+            f"superstep {runner.vertex.superstep}, vertex {'#' * runner.has_string_ids}{runner.vertex.id}: "
+        )
+
+
+def told(error: BaseException) -> str:
+    """Gives the exception and its place, and then its traceback without Lockstep's own frames."""
+    package = str(Path(__file__).parent)
+    frames = [it for it in traceback.extract_tb(error.__traceback__) if not it.filename.startswith(package)]
+    if isinstance(error, UsageError) and not frames:
+        return str(error)
+    text = "".join(traceback.format_exception_only(error)).strip()[: MOST_ERROR_CHARACTERS // 2]
+    if frames:
+        text += (
+            f" ({Place(frames[-1].filename, frames[-1].lineno or 1)})\nTraceback (most recent call last):\n"
+        )
+        text += "".join(traceback.format_list(frames[-MOST_FRAMES:]))
+    return text[:MOST_ERROR_CHARACTERS].rstrip()
+
+
+def serve(interface: str) -> None:
+    if interface != INTERFACE:
+        sys.exit("its lockstep-graph has another version than the `lockstep` command; install the same")
+    # The worker decides what Ctrl-C means.
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    interpreter = Interpreter(memoryview(mmap.mmap(1, 8)).cast("q"))
+    with open(os.dup(0), "rb") as requests, open(os.dup(0), "wb") as replies, open(os.devnull) as nothing:
+        os.dup2(nothing.fileno(), 0)
+        os.dup2(2, 1)
+        printer: Any = Printer(interpreter)
+        sys.stdout = sys.stderr = printer
+        logging.basicConfig(level=logging.INFO)
+        while length := requests.read(8):
+            interpreter.cursor[0] = -1
+            try:
+                verb, *arguments = marshal.loads(requests.read(int.from_bytes(length, "little")))
+                reply = marshal.dumps(getattr(interpreter, verb)(*arguments), MARSHAL_VERSION), b"\0"
+            except BaseException as error:
+                reply = told(error).encode(errors="replace"), b"\1"
+            printer.end_line()
+            replies.writelines([(len(reply[0]) + 1).to_bytes(8, "little"), *reply])
+            replies.flush()

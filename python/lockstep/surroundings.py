@@ -1,0 +1,227 @@
+"""What a program's functions reach outside their arguments: other functions, aggregators and constants.
+
+The engine must know what a program uses before it lays the graph out. For an interpreted program that is
+taken from the names in its bytecode, which errs towards declaring too much.
+"""
+
+import collections
+import dis
+import functools
+import hashlib
+import io
+import itertools
+import pickle
+import sys
+import sysconfig
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
+from types import CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
+from typing import Any
+
+import numpy
+
+from .definition import Definition
+from .folds import Fold
+from .source import LastingError, Place
+
+MOST_SEARCHED_ITEMS = 4096
+"""A larger container is taken for data, and is not searched for functions and aggregators."""
+CONTAINER = dict | list | tuple | set | frozenset | collections.deque
+CACHED_FUNCTION: Any = type(functools.cache(len))
+DEPENDS_ON_WORKERS = (
+    "no call may change it, since the answer would depend on the workers; keep such state in the vertex's "
+    "value or in an aggregator"
+)
+
+
+def is_installed(module_name: str | None) -> bool:
+    """Whether the module is part of Python, of Lockstep or of a package, which workers have their own of."""
+    module = sys.modules.get(module_name or "")
+    if module is None or module_name == "__main__":
+        return False
+    if not (file := getattr(module, "__file__", None)):
+        return getattr(module, "__spec__", None) is not None
+    return (
+        module.__name__.partition(".")[0] == __package__
+        or not file.endswith(".py")
+        or file.startswith(standard_library())
+        or not {"site-packages", "dist-packages"}.isdisjoint(file.split("/"))
+    )
+
+
+@functools.cache
+def standard_library() -> str:
+    return sysconfig.get_path("stdlib") + "/"
+
+
+class Surroundings:
+    def __init__(self, program: Definition, arguments: Mapping[str, Any] = {}) -> None:
+        self.functions: list[FunctionType] = []
+        self.names: set[str] = set()
+        """These are the attributes and strings that those functions name."""
+        self.imports: set[str] = set()
+        """They import these modules when they run."""
+        self.packages: set[str] = set()
+        """They use something of these installed packages."""
+        self.aggregators: dict[Fold[Any], str] = {}
+        self.rebinding: LastingError | None = None
+        """This is the refusal of a statement that assigns a global, or a variable of a closure."""
+        self._variables: list[tuple[str, Mapping[str, Any], str]] = []
+        self._seen: dict[int, Any] = {}
+        self._home = (program.function.__module__ or "").partition(".")[0]
+        for name in arguments:
+            self._follow(name, arguments, name)
+        for name, part in vars(program).items():
+            if callable(part):
+                self._visit(name, part)
+        if program.combiner:
+            self._visit("combiner", program.combiner.merger)
+        for datatype in *program.value_type.walk(), *program.message_type.walk():
+            self._visit("a type", getattr(datatype, "python", None))
+
+    def fingerprints(self) -> list[tuple[str, bytes]]:
+        """Gives the name of each variable, with a hash of what it now holds."""
+        hashes = []
+        for name, scope, key in self._variables:
+            ContentPickler(content := io.BytesIO()).dump(scope.get(key))
+            hashes.append((name, hashlib.sha1(content.getbuffer(), usedforsecurity=False).digest()))
+        return hashes
+
+    def _is_own(self, module_name: str | None) -> bool:
+        package = (module_name or "").partition(".")[0]
+        if is_installed(module_name):
+            self.packages.add(package)
+            return package == self._home
+        return True
+
+    def _follow(self, name: str, scope: Mapping[str, Any], key: str) -> None:
+        if key in scope:
+            self._variables.append((name, scope, key))
+            self._visit(name, scope[key])
+
+    def _visit(self, name: str, found: Any) -> None:
+        if isinstance(found, int | float | str | bytes | None) or id(found) in self._seen:
+            return
+        self._seen[id(found)] = found
+        if isinstance(found, Fold):
+            taken = self.aggregators.values()
+            spellings = (name if nth == 1 else f"{name} ({nth})" for nth in itertools.count(1))
+            self.aggregators[found] = next(it for it in spellings if it not in taken)
+            self._visit(name, found.merger)
+        elif isinstance(found, FunctionType):
+            if self._is_own(found.__module__):
+                self._read(found)
+        elif isinstance(found, ModuleType):
+            self._is_own(found.__name__)
+        elif isinstance(found, type):
+            for base in found.__mro__:
+                if self._is_own(base.__module__):
+                    self._read_class(base)
+        elif isinstance(found, CONTAINER):
+            pairs: Iterable[Any] = found.items() if isinstance(found, dict) else enumerate(found)
+            for key, item in pairs if len(found) <= MOST_SEARCHED_ITEMS else ():
+                self._visit(f"{name}[{key!r}]", item)
+        else:
+            for part in parts_of(found):
+                self._visit(name, part)
+            self._visit(name, type(found))
+            if has_watched_attributes(found):
+                for key, item in attributes_of(found).items():
+                    self._visit(f"{name}.{key}", item)
+
+    def _read_class(self, kind: type) -> None:
+        for key, member in sorted(vars(kind).items()):
+            if isinstance(member, FunctionType):
+                self._visit(key, member)
+            elif not key.startswith("_") or not key.endswith("_"):
+                self._follow(f"{kind.__name__}.{key}", vars(kind), key)
+
+    def _read(self, function: FunctionType) -> None:
+        self.functions.append(function)
+        enclosed = {}
+        for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
+            with suppress(ValueError):
+                enclosed[name] = cell.cell_contents
+        used = dict.fromkeys(enclosed)
+        attributes: dict[str, None] = {}
+        for step in self._instructions(function.__code__, set(function.__code__.co_freevars)):
+            if step.opname in ("LOAD_GLOBAL", "LOAD_NAME"):
+                used[step.argval] = None
+            elif step.opname in ("LOAD_ATTR", "LOAD_METHOD", "LOAD_CONST") and isinstance(step.argval, str):
+                attributes[step.argval] = None
+            elif step.opname == "IMPORT_NAME":
+                self.imports.add(step.argval)
+        self.names.update(attributes)
+        for name in used:
+            scope = enclosed if name in enclosed else function.__globals__
+            self._follow(name, scope, name)
+            self._read_module(scope.get(name), attributes, ())
+        defaults = {"defaults": (function.__defaults__, function.__kwdefaults__), **vars(function)}
+        for key in defaults:
+            self._follow(f"the {key} of {function.__name__}", defaults, key)
+
+    def _read_module(self, found: Any, attributes: Iterable[str], within: tuple[Any, ...]) -> None:
+        if isinstance(found, ModuleType) and found not in within and self._is_own(found.__name__):
+            for name in attributes:
+                self._follow(name, vars(found), name)
+                self._read_module(vars(found).get(name), attributes, (*within, found))
+
+    def _instructions(self, code: CodeType, enclosed: set[str]) -> Iterator[dis.Instruction]:
+        """`enclosed` has the variables that outlive a call of the outermost function."""
+        for step in dis.get_instructions(code):
+            verb, _, scope = step.opname.partition("_")
+            is_outside = scope == "GLOBAL" or scope == "DEREF" and step.argval in enclosed
+            if verb in ("STORE", "DELETE") and is_outside and not self.rebinding:
+                place = Place(code.co_filename, step.positions and step.positions.lineno or 1)
+                reason = f"{step.argval} is from outside the function, and {DEPENDS_ON_WORKERS}"
+                self.rebinding = LastingError(place, reason)
+            yield step
+        for inner in code.co_consts:
+            if isinstance(inner, CodeType):
+                yield from self._instructions(inner, enclosed.intersection(inner.co_freevars))
+
+
+def parts_of(found: Any) -> tuple[Any, ...]:
+    """Gives the functions and arguments that one of Python's wrappers holds."""
+    if isinstance(found, functools.partial):
+        return found.func, found.args, found.keywords
+    if isinstance(found, MethodType):
+        return found.__func__, found.__self__
+    if isinstance(found, property):
+        return found.fget, found.fset
+    is_wrapper = isinstance(found, staticmethod | classmethod | CACHED_FUNCTION)
+    return (found.__wrapped__,) if is_wrapper else ()
+
+
+def has_watched_attributes(found: Any) -> bool:
+    """A library's object may keep a cache or a random state, which is no change that the program makes."""
+    is_code = isinstance(found, type | FunctionType | ModuleType)
+    return isinstance(found, SimpleNamespace) or not is_code and not is_installed(type(found).__module__)
+
+
+def attributes_of(found: Any) -> dict[str, Any]:
+    slots = [it for base in type(found).__mro__ for it in vars(base).get("__slots__", ())]
+    attributes = {it: getattr(found, it, None) for it in slots} | getattr(found, "__dict__", {})
+    return {
+        name: it
+        for name, it in attributes.items()
+        if not isinstance(getattr(type(found), name, None), functools.cached_property)
+    }
+
+
+class ContentPickler(pickle.Pickler):
+    """Writes what containers and the user's objects hold, and only the identity of anything else."""
+
+    def reducer_override(self, found: Any) -> Any:
+        if found is list:
+            return NotImplemented
+        content: Any = [id(found)]
+        if isinstance(found, numpy.ndarray):
+            content = [found.tobytes()]
+        elif isinstance(found, itertools.count):
+            content = [repr(found)]
+        elif isinstance(found, CONTAINER):
+            content = found.items() if isinstance(found, dict) else found
+        elif has_watched_attributes(found):
+            content = attributes_of(found).items()
+        return list, (), None, iter(content)
