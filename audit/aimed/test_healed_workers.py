@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from rig import BINARY, Rig, Status, eventually, system
 
-NETWORK = "10.77.0"
+NETWORK = "10.201.0"
 WORKERS = [f"w{n}" for n in range(8)]
 # With more than four members, no segment has a partner copy.
 JOB = "checksum --input generated:web?scale=15 --iterations 100000000 --workers 5 --min-workers 2"

@@ -17,8 +17,7 @@ use lockstep_protocol::{Call, PeerHello, Rank};
 use lockstep_security::{Connection, Handshake, Stream};
 use parking_lot::Mutex;
 
-use crate::Dialler;
-use crate::mesh_state::Shared;
+use crate::mesh_state::{Neighbour, Shared};
 
 /// Few, since a thousand members may share a machine, and each call takes a thread at its other end too.
 const FIRST_DIALLERS: usize = 4;
@@ -30,20 +29,19 @@ const WELCOME: u8 = b'L';
 
 /// Returns when all of this member's calls are answered, or the attempt is over.
 pub(crate) fn dial_all(mesh: &Shared) {
-    let peers = mesh.unlinked().filter(|&peer| Dialler::new(mesh.options.rank, peer).dials_first());
-    let queue: Mutex<VecDeque<_>> = Mutex::new(peers.map(|peer| (peer, FIRST_PAUSE)).collect());
+    let links = mesh.unlinked().filter(|&index| mesh.transport.peers[index].dialler.lock().dials_first());
+    let queue: Mutex<VecDeque<_>> = Mutex::new(links.map(|index| (index, FIRST_PAUSE)).collect());
     let (timeout, has_moved) = (mesh.options.failure_timeout, AtomicBool::new(false));
     let next = || queue.lock().pop_front().filter(|_| mesh.is_wanted());
     let dial_some = || {
-        while let Some((peer, pause)) = next() {
-            let index = mesh.index_of(peer).expect("it is a neighbour");
+        while let Some((index, pause)) = next() {
             let is_inheriting = mesh.neighbours[index].is_inheriting.load(Ordering::Acquire);
             let is_linked = mesh.summary(index).is_linked.load(Ordering::Relaxed);
             if !is_linked && (is_inheriting || dial(mesh, index, timeout).is_err()) {
                 // However many peers are not there yet, each has a turn about ten times in a timeout.
                 let turns = 1 + queue.lock().len() / FIRST_DIALLERS;
                 thread::sleep(pause.min(timeout / 10 / turns as u32));
-                queue.lock().push_back((peer, (pause * 2).min(timeout)));
+                queue.lock().push_back((index, (pause * 2).min(timeout)));
             }
             has_moved.store(true, Ordering::Relaxed);
         }
@@ -83,29 +81,30 @@ pub(crate) fn redial(mesh: &Arc<Shared>, index: usize) -> bool {
 
 /// Returns when the attempt is over.
 pub(crate) fn ask_to_wait(mesh: &Shared) {
-    let ask = |to| {
-        let connection = connect(mesh, to, mesh.options.failure_timeout / 4)?;
+    let ask = |to: &Neighbour| {
+        let connection = connect(mesh, to.rank, mesh.options.failure_timeout / 4)?;
         connection.greet(hello(mesh, to, 0))
     };
     while !mesh.interrupt.wait(mesh.timers().ping_interval()) {
         thread::scope(|scope| {
             for share in mesh.neighbours.chunks(mesh.neighbours.len().div_ceil(WAIT_REQUESTERS).max(1)) {
                 // No thread can start while this process is becoming the other program.
-                let ask_all = || share.iter().for_each(|neighbour| drop(ask(neighbour.rank)));
+                let ask_all = || share.iter().for_each(|neighbour| drop(ask(neighbour)));
                 let _left_to_the_next_turn = thread::Builder::new().spawn_scoped(scope, ask_all);
             }
         });
     }
 }
 
-pub(crate) fn hello(mesh: &Shared, to: Rank, number: u64) -> PeerHello {
+pub(crate) fn hello(mesh: &Shared, to: &Neighbour, number: u64) -> PeerHello {
     let options = &mesh.options;
     PeerHello {
         job: options.job,
         attempt: options.attempt,
         author: options.author,
         from: options.rank,
-        to,
+        to: to.rank,
+        hop: to.hop as u8,
         is_ready: options.is_ready,
         number,
     }
@@ -122,7 +121,7 @@ fn dial(mesh: &Shared, index: usize, timeout: Duration) -> io::Result<()> {
     let peer = &mesh.transport.peers[index];
     let connection = connect(mesh, peer.rank, timeout)?;
     let number = peer.dialler.lock().next_number();
-    let stream = connection.call(&mesh.identity(), hello(mesh, peer.rank, number), timeout)?;
+    let stream = connection.call(&mesh.identity(), hello(mesh, &mesh.neighbours[index], number), timeout)?;
     await_welcome(&stream)?;
     // The old connection may have recovered meanwhile, or the peer may have made a new one.
     if !mesh.transport.needs_connection(index) {
@@ -135,10 +134,11 @@ fn dial(mesh: &Shared, index: usize, timeout: Duration) -> io::Result<()> {
 
 /// Answers a call that is meant for this member of this attempt, and drops any other.
 pub(crate) fn answer(mesh: &Shared, call: Call, socket: TcpStream) -> io::Result<()> {
-    let (options, PeerHello { job, attempt, author, from, to, is_ready, number }) =
+    let (options, PeerHello { job, attempt, author, from, to, hop, is_ready, number }) =
         (&mesh.options, call.hello);
     let is_meant = (job, attempt, author, to) == (options.job, options.attempt, options.author, options.rank);
-    let index = mesh.index_of(from).filter(|_| is_meant).ok_or(ErrorKind::InvalidData)?;
+    let index = mesh.neighbours.iter().position(|it| is_meant && (it.rank, it.hop as u8) == (from, hop));
+    let index = index.ok_or(ErrorKind::InvalidData)?;
     if !is_ready {
         mesh.announce();
     } else if !options.is_ready {

@@ -9,14 +9,14 @@ use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use lockstep_protocol::{PeerHello, Rank};
+use lockstep_protocol::PeerHello;
 use rustix::event::{PollFd, PollFlags};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::connect::hello;
 use crate::interrupt::poll_for;
 use crate::link::{Handover, Tokens};
-use crate::mesh_state::Shared;
+use crate::mesh_state::{Neighbour, Shared};
 use crate::transport::Connection;
 
 /// A connection on its way to the link with the neighbour of this `index`.
@@ -35,14 +35,15 @@ pub(crate) fn start(mesh: &Arc<Shared>, earlier: &Shared) {
         return;
     }
     let old_indices = earlier.neighbours.iter().enumerate();
-    let by_address =
-        BTreeMap::from_iter(old_indices.map(|(index, it)| (&earlier.options.addresses[&it.rank], index)));
-    let heir = |(index, rank)| {
-        let old_index = *by_address.get(&mesh.options.addresses[&rank])?;
-        let (connection, handover) = earlier.transport.hand_over(old_index, tokens(mesh, rank))?;
+    let by_address = BTreeMap::from_iter(
+        old_indices.map(|(index, it)| ((&earlier.options.addresses[&it.rank], it.hop), index)),
+    );
+    let heir = |(index, neighbour): (usize, &Neighbour)| {
+        let old_index = *by_address.get(&(&mesh.options.addresses[&neighbour.rank], neighbour.hop))?;
+        let (connection, handover) = earlier.transport.hand_over(old_index, tokens(mesh, neighbour))?;
         Some(Heir { index, connection, handover, is_ready: true })
     };
-    let heirs = Vec::from_iter(mesh.in_turn().map(|(index, it)| (index, it.rank)).filter_map(heir));
+    let heirs = Vec::from_iter(mesh.in_turn().filter_map(heir));
     heirs.iter().for_each(|heir| mesh.neighbours[heir.index].is_inheriting.store(true, Ordering::Release));
     let own = mesh.clone();
     if thread::Builder::new().name("inherit".into()).spawn(move || hand_over_all(&own, heirs)).is_err() {
@@ -50,7 +51,7 @@ pub(crate) fn start(mesh: &Arc<Shared>, earlier: &Shared) {
     }
 }
 
-fn tokens(mesh: &Shared, peer: Rank) -> Tokens {
+fn tokens(mesh: &Shared, peer: &Neighbour) -> Tokens {
     let own = hello(mesh, peer, 0);
     let token = |hello: PeerHello| xxh3_64(&postcard::to_stdvec(&hello).expect("a greeting is plain data"));
     Tokens { own: token(own), peers: token(PeerHello { from: own.to, to: own.from, ..own }) }

@@ -3,6 +3,7 @@
 //! The mesh connects, and keeps its links alive, on threads of its own. So a member that computes for long or
 //! waits for the store does not look dead to its peers, and its frames keep moving meanwhile.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
@@ -19,7 +20,7 @@ use serde::de::DeserializeOwned;
 use crate::mesh_state::{MeshOptions, Neighbour, Shared};
 use crate::receive::{Receive, RelayingReceive};
 use crate::transport::{LEAST_BUFFER_BYTES, Peer, Summary, Transport};
-use crate::{Error, Interrupt, Round, Routes, Timers, connect, fair_share, inheritance};
+use crate::{Error, Hop, Interrupt, Round, Routes, Timers, connect, fair_share, inheritance};
 
 const MOST_BUFFER_BYTES: u64 = 32 << 20;
 
@@ -36,26 +37,23 @@ impl Mesh {
     pub fn start_after(options: MeshOptions, earlier: Option<&Mesh>) -> io::Result<Mesh> {
         earlier.inspect(|earlier| earlier.abandon());
         let (routes, own) = (Routes::new(options.machines.clone(), options.rows), options.rank);
-        let neighbour = |rank| {
-            let hop = routes.hop(own, rank).expect("neighbours have a link");
-            Neighbour {
-                rank,
-                hop,
-                is_awaited: false.into(),
-                awaited_micros: 0.into(),
-                is_inheriting: false.into(),
-            }
+        let neighbour = |(rank, hop)| Neighbour {
+            rank,
+            hop,
+            is_awaited: false.into(),
+            awaited_micros: 0.into(),
+            is_inheriting: false.into(),
         };
-        let peer = |rank| Peer::new(own, rank, !routes.share_a_machine(own, rank));
+        let peer = |(rank, _)| Peer::new(own, rank, !routes.share_a_machine(own, rank));
         let interrupt = Arc::new(Interrupt::new()?);
         let transport = Transport::new(
-            routes.neighbours(own).map(peer).collect(),
+            routes.links(own).map(peer).collect(),
             routes.machine_size(own),
             Timers { failure_timeout: options.failure_timeout },
             &interrupt,
         )?;
         let mesh = Mesh(Arc::new(Shared {
-            neighbours: routes.neighbours(own).map(neighbour).collect(),
+            neighbours: routes.links(own).map(neighbour).collect(),
             routes,
             transport,
             redials: AtomicUsize::new(0),
@@ -99,7 +97,8 @@ impl Mesh {
 
     /// Takes a link that was made elsewhere, as by a fuzzer that plays the peer.
     pub fn adopt(&self, peer: Rank, stream: Stream) -> io::Result<()> {
-        self.0.install(self.0.index_of(peer).ok_or(io::ErrorKind::InvalidInput)?, 0, stream)
+        let index = self.routes().hop(self.rank(), peer).and_then(|hop| self.0.index_of((peer, hop)));
+        self.0.install(index.ok_or(io::ErrorKind::InvalidInput)?, 0, stream)
     }
 
     /// Returns once every link is made. Gives up when, for `TICKS_TO_LINK`, none has been added and no
@@ -114,7 +113,7 @@ impl Mesh {
                 let unlinked = shared.unlinked().count();
                 let is_stuck = || shared.is_wanted() && shared.unlinked().count() == unlinked;
                 if MutexGuard::unlocked(&mut changing, || fair_share::outlasts(self.members(), is_stuck)) {
-                    return Err(Error::Unreachable(missing));
+                    return Err(Error::Unreachable(shared.neighbours[missing].rank));
                 }
                 idle_ticks = 0;
                 continue;
@@ -131,7 +130,11 @@ impl Mesh {
 
     /// The neighbours that this member has no link to yet.
     pub fn unlinked(&self) -> impl Iterator<Item = Rank> {
-        self.0.unlinked()
+        BTreeSet::from_iter(self.0.unlinked().map(|index| self.0.neighbours[index].rank)).into_iter()
+    }
+
+    pub fn links(&self) -> usize {
+        self.0.neighbours.len()
     }
 
     /// Returns how many links have needed no handshake, since they began on a connection of an earlier attempt.
@@ -173,7 +176,17 @@ impl Mesh {
     pub fn wait(&self) -> Option<Wait> {
         let lasted = self.0.waiting_since.lock().as_ref()?.elapsed();
         let awaited = self.0.neighbours.iter().filter(|it| it.is_awaited.load(Ordering::Relaxed));
-        Some(Wait { peers: awaited.map(|it| it.rank).collect(), lasted })
+        Some(Wait { peers: BTreeSet::from_iter(awaited.map(|it| it.rank)).into_iter().collect(), lasted })
+    }
+
+    /// Whether at least half of the other rows' neighbours, or of all if there is one row, have sent a frame of a round that this
+    /// member has yet to begin. Any thread may ask between rounds.
+    pub fn is_behind(&self) -> bool {
+        let hop = if self.routes().rows() > 1 { Hop::Across } else { Hop::Along };
+        let links = self.0.in_turn().filter(|(_, neighbour)| neighbour.hop == hop);
+        let have_sent =
+            Vec::from_iter(links.map(|(index, _)| self.0.summary(index).has_frame.load(Ordering::Relaxed)));
+        2 * have_sent.iter().filter(|has_sent| **has_sent).count() >= have_sent.len().max(1)
     }
 
     /// See [`lockstep_protocol::Progress::silent_peers`]. Any thread may ask.
@@ -186,18 +199,20 @@ impl Mesh {
         self.0.is_wanted() && is_isolated(self.routes(), self.rank(), self.hearing())
     }
 
-    /// Returns each neighbour with whether it is heard.
+    /// Returns each neighbour with whether it is heard on any link.
     fn hearing(&self) -> impl ExactSizeIterator<Item = (Rank, bool)> {
         let is_heard = |link: &Summary| {
             link.is_linked.load(Ordering::Relaxed) && !link.is_silent.load(Ordering::Relaxed)
         };
-        self.0.transport.peers.iter().map(move |peer| (peer.rank, is_heard(&peer.summary)))
+        let by_rank = self.0.transport.peers.chunk_by(|a, b| a.rank == b.rank);
+        Vec::from_iter(by_rank.map(|links| (links[0].rank, links.iter().any(|it| is_heard(&it.summary)))))
+            .into_iter()
     }
 
     /// Returns what this member has measured on its links to other machines. Any thread may ask.
     pub fn measurements(&self) -> Vec<LinkUse> {
         let micros = |index: usize| self.0.neighbours[index].awaited_micros.load(Ordering::Relaxed);
-        self.0.transport.measurements(|peer| Duration::from_micros(self.0.index_of(peer).map_or(0, micros)))
+        self.0.transport.measurements(|index| Duration::from_micros(micros(index)))
     }
 
     /// Begins the count of [`LinkUse::awaited`] again.
@@ -208,7 +223,7 @@ impl Mesh {
     /// Lets the mesh's buffers grow by up to `spare_bytes` in all, instead of what was lent before, and returns how
     /// much of that they will take. With nothing lent they take 12 MiB at most, and up to a frame for each link.
     pub fn lend_memory(&self, spare_bytes: u64) -> u64 {
-        // Two buffers keep what was sent on each hop. Two hold what came from this machine and from the others,
+        // Two buffers keep what was sent, within the row and across. Two hold what came from this machine and from the others,
         // and the standing credits of those two groups can bring as much again. The last is for ciphertext.
         const BUFFERS: u64 = 7;
         let more_bytes = (spare_bytes / BUFFERS).min(MOST_BUFFER_BYTES - LEAST_BUFFER_BYTES);
@@ -326,17 +341,18 @@ impl Shared {
         (below..self.neighbours.len()).chain(0..below).map(|index| (index, &self.neighbours[index]))
     }
 
-    pub fn index_of(&self, rank: Rank) -> Option<usize> {
-        self.neighbours.binary_search_by_key(&rank, |it| it.rank).ok()
+    pub fn index_of(&self, link: (Rank, Hop)) -> Option<usize> {
+        self.neighbours.binary_search_by_key(&link, |it| (it.rank, it.hop)).ok()
     }
 
     pub fn summary(&self, index: usize) -> &Summary {
         &self.transport.peers[index].summary
     }
 
-    pub fn unlinked(&self) -> impl Iterator<Item = Rank> {
-        let is_linked = |index| self.summary(index).is_linked.load(Ordering::Relaxed);
-        self.in_turn().filter(move |&(index, _)| !is_linked(index)).map(|(_, it)| it.rank)
+    /// Returns the indexes of the links that have had no connection yet.
+    pub fn unlinked(&self) -> impl Iterator<Item = usize> {
+        let indexes = self.in_turn().map(|(index, _)| index);
+        indexes.filter(|&index| !self.summary(index).is_linked.load(Ordering::Relaxed))
     }
 
     pub fn is_wanted(&self) -> bool {

@@ -39,7 +39,7 @@ pub(crate) struct Shared {
     pub(crate) identity: Mutex<Identity>,
     pub interrupt: Arc<Interrupt>,
     pub routes: Routes,
-    /// The neighbours are in ascending order of rank.
+    /// There is one for each link, in ascending order of rank and hop.
     pub neighbours: Vec<Neighbour>,
     /// It has a peer for each neighbour, at the same index.
     pub transport: Transport,

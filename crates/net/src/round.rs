@@ -3,12 +3,16 @@
 //! Each hop has a barrier of its own links. A member ends the second only after the first has opened,
 //! so by then it has passed on all that its row gave it, and knows that the whole row has ended. When
 //! the second opens too, every member has ended, and every frame for this one has arrived.
+//!
+//! With trunks, the second hop is three: out to the gateways, across, and in. Each ends in the same way.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lockstep_protocol::Rank;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_bytes::ByteBuf;
 
 use crate::cost::Cost;
 use crate::mesh_state::Shared;
@@ -72,15 +76,42 @@ impl<'a, E: From<Error>> Round<'a, E> {
             self.mesh.interrupt.check()?;
             return Ok(vec![note]);
         }
-        let encoded = Arc::new(postcard::to_stdvec(&note).expect("notes are plain data"));
-        let (mut heard, mut own_note) = (self.traffic.end(hop, encoded)?, Some(note));
-        let note_of = |speaker| match heard.remove(&speaker) {
-            Some(bytes) => postcard::from_bytes(&bytes)
-                .map_err(|error| Error::Mismatch(speaker, format!("sent a bad note: {error}")).into()),
-            None => Ok(own_note.take().expect("an open barrier has heard every neighbour")),
+        let mut heard = match hop == Hop::Across && self.mesh.routes.has_trunks() {
+            true => self.end_over_trunks(encode(&note))?,
+            false => self.traffic.end(hop, encode(&note))?,
+        };
+        let (own, mut own_note) = (self.mesh.options.rank, Some(note));
+        let note_of = |speaker| match own_note.take_if(|_| speaker == own) {
+            Some(note) => Ok(note),
+            None => {
+                let missing = || Error::Mismatch(speaker, "had its note left out".into());
+                Ok(decode(speaker, &heard.remove(&speaker).ok_or_else(missing)?)?)
+            }
         };
         speakers.map(note_of).collect()
     }
+
+    /// Each gateway tells its row the notes of the rows that it has heard. They are returned as if this member's relays had sent them.
+    fn end_over_trunks(&self, row_note: Arc<Vec<u8>>) -> Result<BTreeMap<Rank, Vec<u8>>, E> {
+        self.traffic.end(Hop::Out, Arc::default())?;
+        let across = self.traffic.end(Hop::Across, row_note)?;
+        let mut notes =
+            Vec::from_iter(across.into_iter().map(|(gateway, note)| (gateway, ByteBuf::from(note))));
+        for (gateway, more) in self.traffic.end(Hop::In, encode(&notes))? {
+            notes.extend(decode::<Vec<(Rank, ByteBuf)>>(gateway, &more)?);
+        }
+        let (routes, own) = (&self.mesh.routes, self.mesh.options.rank);
+        let notes = notes.into_iter().filter(|(gateway, _)| gateway.index() < routes.members());
+        Ok(notes.map(|(gateway, note)| (routes.relay(gateway, own), note.into_vec())).collect())
+    }
+}
+
+fn encode(note: &impl Serialize) -> Arc<Vec<u8>> {
+    Arc::new(postcard::to_stdvec(note).expect("notes are plain data"))
+}
+
+fn decode<T: DeserializeOwned>(speaker: Rank, note: &[u8]) -> Result<T, Error> {
+    postcard::from_bytes(note).map_err(|error| Error::Mismatch(speaker, format!("sent a bad note: {error}")))
 }
 
 impl<E: From<Error>> SecondHop<'_, E> {

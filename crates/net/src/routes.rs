@@ -6,6 +6,10 @@
 //! Whole machines are assigned to the rows, each to the row that is shortest so far. With a row for each machine, the
 //! first hop never crosses the network. If all members share one machine, they are assigned as if each had its own.
 //!
+//! Many machines would need a link for each column and each pair of them, and a round costs packets on every link. So each
+//! pair then shares one link, its *trunk*, between two *gateways*. A frame goes out to its row's gateway, across, and in to its
+//! destination. Relays still combine, but pass nothing on. `journal/trunks.md` has the measurements.
+//!
 //! Invariant: each member has exactly one relay in every row, itself in its own. Rows may have any lengths.
 
 use std::cmp::Reverse;
@@ -37,13 +41,18 @@ struct Tables {
     by_row: Vec<Rank>,
     /// Where each row starts in `by_row`, and where the last one ends.
     row_starts: Vec<u32>,
+    has_trunks: bool,
 }
 
-/// Each link serves one hop only. The second never waits for the first, so relays cannot deadlock.
-#[derive(Clone, Copy, Debug, PartialEq)]
+/// Each link serves one hop only. No hop waits for an [earlier](Routes::hops) one, so those who pass frames on cannot deadlock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Hop {
     Along,
     Across,
+    /// Within a row, to a gateway.
+    Out,
+    /// Within a row, from a gateway.
+    In,
 }
 
 fn sizes_of(machines: &[u32]) -> Vec<u32> {
@@ -109,11 +118,21 @@ impl Routes {
         for (rank, &(row, column)) in (0..).zip(&places) {
             by_row[(row_starts[row as usize] + column) as usize] = Rank(rank);
         }
-        Routes(Arc::new(Tables { machines, machine_sizes, places, by_row, row_starts }))
+        // With trunks a member has three links to each other one in its row, and that must leave it fewer in all.
+        let (longest, other_rows) = (lengths.into_iter().max().unwrap_or(0), rows.saturating_sub(1));
+        let has_trunks = machine_sizes.len() == rows as usize
+            && longest > 1
+            && other_rows > 2 * longest
+            && (longest * other_rows) as usize > FEW_LINKS;
+        Routes(Arc::new(Tables { machines, machine_sizes, places, by_row, row_starts, has_trunks }))
     }
 
-    /// Counts the neighbours of the member that has the most, without looking at every pair of members.
+    /// Counts the links of the member that has the most, without looking at every pair of members.
     fn most_links(&self) -> usize {
+        if self.has_trunks() {
+            let links = |length: usize| 3 * (length - 1) + self.rows().div_ceil(length);
+            return (0..self.rows()).map(|row| links(self.members_of(row).len())).max().unwrap_or(0);
+        }
         let mut links = vec![0; self.members()];
         for &member in &self.0.by_row {
             let own_row = self.row_of(member);
@@ -147,6 +166,19 @@ impl Routes {
         self.0.machines[a.index()] == self.0.machines[b.index()]
     }
 
+    pub fn has_trunks(&self) -> bool {
+        self.0.has_trunks
+    }
+
+    /// Returns the hops of a round, in their order.
+    pub fn hops(&self) -> &'static [Hop] {
+        if self.has_trunks() {
+            &[Hop::Along, Hop::Out, Hop::Across, Hop::In]
+        } else {
+            &[Hop::Along, Hop::Across]
+        }
+    }
+
     pub fn exchange(&self) -> Exchange {
         if self.rows() == 1 { Exchange::Direct } else { Exchange::Relayed }
     }
@@ -173,7 +205,7 @@ impl Routes {
         &self.0.by_row[self.0.row_starts[row] as usize..self.0.row_starts[row + 1] as usize]
     }
 
-    /// The member of `from`'s row that hands frames to `to`. It may be either of the two.
+    /// The member of `from`'s row that speaks for it to `to`. It may be either of the two.
     pub fn relay(&self, from: Rank, to: Rank) -> Rank {
         self.relay_in(self.row_of(from), to)
     }
@@ -188,17 +220,60 @@ impl Routes {
         }
     }
 
-    /// The neighbour that `from` gives a frame for `to`.
-    pub fn next_hop(&self, from: Rank, to: Rank) -> Rank {
-        Some(self.relay(from, to)).filter(|&relay| relay != from).unwrap_or(to)
+    /// The member of `row` that has the trunk to `far_row`.
+    fn gateway(&self, row: usize, far_row: usize) -> Rank {
+        let members = self.members_of(row);
+        members[(row + far_row) % members.len()]
     }
 
-    /// Of the link between two members, if they have one.
+    /// The neighbour that `from` gives a frame for `to`.
+    pub fn next_hop(&self, from: Rank, to: Rank) -> Rank {
+        self.next_link(from, from, to).0
+    }
+
+    /// The link on which a frame between two different members goes on, once it has come as far as `own`.
+    pub(crate) fn next_link(&self, from: Rank, own: Rank, to: Rank) -> (Rank, Hop) {
+        let (row, far_row) = (self.row_of(own), self.row_of(to));
+        if row == far_row {
+            return (to, if row == self.row_of(from) { Hop::Along } else { Hop::In });
+        }
+        let (near_end, hop, far_end) = match self.has_trunks() {
+            true => (self.gateway(row, far_row), Hop::Out, self.gateway(far_row, row)),
+            false => (self.relay(own, to), Hop::Along, to),
+        };
+        if near_end == own { (far_end, Hop::Across) } else { (near_end, hop) }
+    }
+
+    /// Whether a frame's way leads from `sender` to `receiver` on their link for `hop`.
+    pub(crate) fn leads_over(
+        &self,
+        from: Rank,
+        to: Rank,
+        (sender, receiver, hop): (Rank, Rank, Hop),
+    ) -> bool {
+        let next = |&own: &Rank| Some(self.next_link(from, own, to).0).filter(|&next| next != to);
+        from != to
+            && from.max(to).index() < self.members()
+            && std::iter::successors(Some(from), next).any(|own| own == sender)
+            && self.next_link(from, sender, to) == (receiver, hop)
+    }
+
+    /// Of the first link between two members, if they have one.
     pub fn hop(&self, a: Rank, b: Rank) -> Option<Hop> {
         if self.row_of(a) == self.row_of(b) {
             return (a != b).then_some(Hop::Along);
         }
-        (self.relay(a, b) == a || self.relay(b, a) == b).then_some(Hop::Across)
+        let is_direct = |from, to| self.next_link(from, from, to) == (to, Hop::Across);
+        (is_direct(a, b) || is_direct(b, a)).then_some(Hop::Across)
+    }
+
+    /// Returns each of a member's links, by its other end and its hop, ascending.
+    pub fn links(&self, own: Rank) -> impl Iterator<Item = (Rank, Hop)> {
+        self.neighbours(own).flat_map(move |other| {
+            let is_across = self.row_of(own) != self.row_of(other);
+            let hops = self.hops().iter().filter(move |&&hop| (hop == Hop::Across) == is_across);
+            hops.map(move |&hop| (other, hop))
+        })
     }
 
     /// The members that `own` has a link to, ascending.
@@ -279,6 +354,31 @@ mod tests {
     }
 
     #[test]
+    fn with_trunks_each_pair_of_machines_has_one_link_and_every_way_leads_through_the_hops_in_order() {
+        for sizes in [vec![8; 18], vec![2; 34], [3, 1, 4, 2].repeat(5)] {
+            let routes = chosen(&sizes, 1 << 40, None);
+            let links = Vec::from_iter(ranks(routes.members()).map(|own| Vec::from_iter(routes.links(own))));
+            let across = links.iter().flatten().filter(|(_, hop)| *hop == Hop::Across).count();
+            assert_eq!(across, sizes.len() * (sizes.len() - 1));
+            assert!(links.iter().all(|own| own.is_sorted() && own.len() <= routes.most_links()));
+            let pairs = ranks(links.len()).flat_map(|from| ranks(links.len()).map(move |to| (from, to)));
+            for (from, to) in pairs {
+                let (mut own, mut hops) = (from, routes.hops().iter());
+                while own != to {
+                    let (next, hop) = routes.next_link(from, own, to);
+                    assert!(hops.any(|it| *it == hop) && routes.leads_over(from, to, (own, next, hop)));
+                    assert!(links[own.index()].contains(&(next, hop)));
+                    assert!(links[next.index()].contains(&(own, hop)));
+                    assert!(!routes.leads_over(from, to, (next, own, hop)));
+                    own = next;
+                }
+            }
+        }
+        let has_trunks = |size, machines| chosen(&vec![size; machines], 1 << 40, None).has_trunks();
+        assert_eq!([has_trunks(8, 17), has_trunks(2, 33), has_trunks(1, 100)], [false; 3]);
+    }
+
+    #[test]
     fn links_grow_with_the_square_root_of_a_large_cluster() {
         for members in [65, 67, 127, 128, 131, 511, 512, 521, 797, 997, 1000, 1025, 2003] {
             let routes = chosen(&[members], 0, None);
@@ -306,11 +406,11 @@ mod tests {
 
     #[test]
     fn a_lone_worker_joins_another_machines_row_unless_its_links_would_be_busy() {
-        let mut sizes = [8; 25];
+        let mut sizes = [8; 17];
         sizes[3] = 7;
-        assert_eq!(chosen(&sizes, 0, None).rows(), 25);
+        assert_eq!(chosen(&sizes, 0, None).rows(), 17);
         sizes[3] = 1;
-        assert_eq!([0, 1 << 34].map(|edges| chosen(&sizes, edges, None).rows()), [24, 25]);
+        assert_eq!([0, 1 << 34].map(|edges| chosen(&sizes, edges, None).rows()), [16, 17]);
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Sends and delivers one round's frames, and passes on those that are for others.
 //!
 //! Memory is bounded in total, not for each peer. A sender waits while its links of one hop keep more than a buffer
-//! of unacknowledged frames. A relay takes no frames from its row while that much waits to go across. No frames are
+//! of unacknowledged frames. A member takes no frames from one hop while that much waits on a later one. No frames are
 //! taken from a link that has ended the round, so a fast peer's next round soon runs out of credit.
 
 use std::collections::BTreeMap;
@@ -23,12 +23,14 @@ const FLUSH_BYTES: u64 = 32 << 10;
 /// After sending this much, a thread also reads, so that its peers' data keeps moving.
 const READ_EVERY_BYTES: u64 = 512 << 10;
 const FLUSH_REFERENCES_EVERY_BYTES: u64 = 1 << 20;
+/// These are in the order of their numbers.
+const HOPS: [Hop; 4] = [Hop::Along, Hop::Across, Hop::Out, Hop::In];
 
 pub(crate) struct Traffic<'a, E> {
     mesh: &'a Shared,
     receive: Receive<'a, E>,
     /// Each hop has a barrier of its own.
-    barriers: [Mutex<Barrier>; 2],
+    barriers: [Mutex<Barrier>; HOPS.len()],
     /// Held by the one thread that reads.
     reader: Mutex<Reader>,
     sent_bytes: AtomicU64,
@@ -40,7 +42,7 @@ pub(crate) struct Traffic<'a, E> {
 #[derive(Default)]
 struct Reader {
     /// The notes that have arrived on each hop.
-    notes: [BTreeMap<Rank, Vec<u8>>; 2],
+    notes: [BTreeMap<Rank, Vec<u8>>; HOPS.len()],
     waited: Duration,
     /// See [`Cost::ending`].
     ending: Duration,
@@ -58,7 +60,7 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
         Traffic {
             mesh,
             receive,
-            barriers: [Hop::Along, Hop::Across].map(barrier),
+            barriers: HOPS.map(barrier),
             reader: Mutex::default(),
             sent_bytes: AtomicU64::new(0),
             bytes_between_machines: AtomicU64::new(0),
@@ -95,7 +97,7 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
             self.take_frames(&mut reader)?;
         }
         let mut took = began.elapsed();
-        let is_full = || self.is_full(Hop::Along) || self.is_full(Hop::Across);
+        let is_full = || self.last_full_hop().is_some();
         if is_full() {
             let mut reader = self.reader.lock();
             took += self.pump_while(&mut reader, Instant::now(), is_full)?;
@@ -157,9 +159,9 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
     }
 
     fn pass_on(&self, path: Path, messages: u64, payload: Vec<u8>) {
-        let hop = self.mesh.routes.next_hop(self.mesh.options.rank, path.to);
-        let index = self.mesh.index_of(hop).expect("routes lead to neighbours");
-        self.enqueue(index, |barrier| barrier.data_for(hop, messages), path, Arc::new(payload), FLUSH_BYTES);
+        let link @ (next, _) = self.mesh.routes.next_link(path.from, self.mesh.options.rank, path.to);
+        let index = self.mesh.index_of(link).expect("routes lead to neighbours");
+        self.enqueue(index, |barrier| barrier.data_for(next, messages), path, Arc::new(payload), FLUSH_BYTES);
     }
 
     fn enqueue(
@@ -193,8 +195,15 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
         links.map(|(index, _)| figure(self.mesh.summary(index)).load(Ordering::Relaxed)).sum()
     }
 
+    /// The hops within the row share one buffer.
     fn is_full(&self, hop: Hop) -> bool {
-        self.total(hop, |link| &link.kept_bytes) > self.mesh.transport.buffer_bytes()
+        let sharers = if hop == Hop::Across { 1 } else { self.mesh.routes.hops().len() as u64 - 1 };
+        self.total(hop, |link| &link.kept_bytes) > self.mesh.transport.buffer_bytes() / sharers
+    }
+
+    /// Returns its place among the round's hops.
+    fn last_full_hop(&self) -> Option<usize> {
+        self.mesh.routes.hops().iter().rposition(|&hop| self.is_full(hop))
     }
 
     /// Delivers the frames that have arrived. If there are none, waits a while for something to happen on the links.
@@ -202,7 +211,7 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
         if !self.take_frames(reader)? {
             self.check_awaited(reader)?;
             // With many links, frames that are each too small to have been written can fill the buffer.
-            if self.is_full(Hop::Along) || self.is_full(Hop::Across) {
+            if self.last_full_hop().is_some() {
                 self.mesh.transport.flush();
             }
             let waited = self.mesh.transport.poll(self.mesh.timers().reply_delay());
@@ -216,7 +225,7 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
 
     /// Notes which neighbours this member is about to wait for, and fails if one that it needs is unreachable.
     fn check_awaited(&self, reader: &Reader) -> Result<(), Error> {
-        let is_full = [Hop::Along, Hop::Across].map(|hop| self.is_full(hop));
+        let is_full = HOPS.map(|hop| self.is_full(hop));
         for (index, neighbour) in self.mesh.neighbours.iter().enumerate() {
             let (link, is_read) = (self.mesh.summary(index), &self.mesh.transport.peers[index].is_read);
             let is_read = is_read.load(Ordering::Relaxed) && !link.has_frame.load(Ordering::Relaxed);
@@ -249,20 +258,24 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
 
     /// Delivers all the frames that have arrived and can be used now. Returns whether there were any.
     fn take_frames(&self, reader: &mut Reader) -> Result<bool, E> {
-        let (mut has_taken, mut is_relay_full) = (false, self.is_full(Hop::Across));
+        // What comes on the last hop has arrived, so there is always room for it.
+        let hops_with_room = || &self.mesh.routes.hops()[self.last_full_hop().unwrap_or(0)..];
+        let (mut has_taken, mut with_room) = (false, hops_with_room());
         for (index, neighbour) in self.mesh.in_turn() {
-            // What comes across has arrived, so there is always room for it.
-            let is_read = |is_relay_full: bool| {
-                (neighbour.hop == Hop::Across || !is_relay_full)
+            let is_read = |with_room: &[Hop]| {
+                with_room.contains(&neighbour.hop)
                     && self.barriers[neighbour.hop as usize].lock().awaits(neighbour.rank)
             };
-            while is_read(is_relay_full)
+            while is_read(with_room)
                 && let Some(frame) = self.mesh.transport.take(index)
             {
                 self.handle(reader, neighbour, frame)?;
-                (has_taken, is_relay_full) = (true, self.mesh.routes.rows() > 1 && self.is_full(Hop::Across));
+                has_taken = true;
+                if self.mesh.routes.rows() > 1 {
+                    with_room = hops_with_room();
+                }
             }
-            self.mesh.transport.peers[index].is_read.store(is_read(is_relay_full), Ordering::Relaxed);
+            self.mesh.transport.peers[index].is_read.store(is_read(with_room), Ordering::Relaxed);
         }
         Ok(has_taken)
     }
@@ -271,25 +284,23 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
         let Frame { header, path, payload } = frame;
         let arrival = self.barriers[from.hop as usize].lock().handle(from.rank, header)?;
         match arrival {
-            Arrival::Data => self.deliver(from.rank, path, header.messages, payload)?,
+            Arrival::Data => self.deliver(from, path, header.messages, payload)?,
             Arrival::Note => drop(reader.notes[from.hop as usize].insert(from.rank, payload)),
             Arrival::Discard => {}
         }
         Ok(())
     }
 
-    fn deliver(&self, neighbour: Rank, path: Path, messages: u64, payload: Vec<u8>) -> Result<(), E> {
-        let (routes, own, Path { from, to }) = (&self.mesh.routes, self.mesh.options.rank, path);
-        if from.max(to).index() < routes.members() {
-            let relay = routes.relay(from, to);
-            if to == own && (neighbour == from || neighbour == relay) {
-                return self.receive(from, messages, payload);
-            }
-            if own == relay && neighbour == from {
-                self.pass_on(path, messages, payload);
-                return Ok(());
-            }
+    fn deliver(&self, neighbour: &Neighbour, path: Path, messages: u64, payload: Vec<u8>) -> Result<(), E> {
+        let (own, Path { from, to }) = (self.mesh.options.rank, path);
+        if !self.mesh.routes.leads_over(from, to, (neighbour.rank, own, neighbour.hop)) {
+            let what = format!("sent a frame from {from} to {to} the wrong way");
+            return Err(Error::Mismatch(neighbour.rank, what).into());
         }
-        Err(Error::Mismatch(neighbour, format!("sent a frame from {from} to {to} the wrong way")).into())
+        if to == own {
+            return self.receive(from, messages, payload);
+        }
+        self.pass_on(path, messages, payload);
+        Ok(())
     }
 }

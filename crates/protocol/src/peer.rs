@@ -13,6 +13,8 @@ pub struct PeerHello {
     pub author: CoordinatorId,
     pub from: Rank,
     pub to: Rank,
+    /// Which hop of a round the link serves, since two members may have one for each of several.
+    pub hop: u8,
     /// If not, the caller wants no link yet. It only says that it is alive, and should be waited for.
     pub is_ready: bool,
     /// Of two connections between the same members in one attempt, the one with the higher number replaces the other.

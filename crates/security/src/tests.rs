@@ -17,6 +17,7 @@ const HELLO: PeerHello = PeerHello {
     author: CoordinatorId(1),
     from: Rank(0),
     to: Rank(1),
+    hop: 0,
     is_ready: true,
     number: 1,
 };

@@ -47,8 +47,7 @@ impl Assignment {
     pub fn link(&self) -> Result<()> {
         self.peers.has_torn_down.store(true, Relaxed);
         self.mesh.wait_until_linked()?;
-        let links = self.mesh.routes().neighbours(self.mesh.rank()).count() as u32;
-        self.report(|progress| progress.own.links = links);
+        self.report(|progress| progress.own.links = self.mesh.links() as u32);
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 mod inheritance;
 mod overload;
 mod replacement;
+mod trunks;
 
 use std::collections::BTreeMap;
 use std::net::TcpListener;
@@ -97,7 +98,10 @@ fn on_each<T: Send>(
     failure_timeout: Duration,
     member: impl Fn(&Mesh) -> T + Sync,
 ) -> Vec<T> {
-    let meshes = Mesh::on_loopback_with(tls, members, exchange, failure_timeout).unwrap();
+    on_all(&Mesh::on_loopback_with(tls, members, exchange, failure_timeout).unwrap(), member)
+}
+
+fn on_all<T: Send>(meshes: &[Mesh], member: impl Fn(&Mesh) -> T + Sync) -> Vec<T> {
     // A member that has failed keeps its links alive, so its peers would wait for it for ever.
     let run = |mesh| {
         catch_unwind(AssertUnwindSafe(|| member(mesh))).unwrap_or_else(|panic| {

@@ -386,20 +386,16 @@ impl Transport {
         self.peers.iter().any(|peer| peer.summary.is_busy.load(Relaxed))
     }
 
-    fn remote_peers(&self) -> impl Iterator<Item = &Peer> {
-        self.peers.iter().filter(|peer| peer.is_remote)
-    }
-
-    pub fn measurements(&self, awaited: impl Fn(Rank) -> Duration) -> Vec<LinkUse> {
-        let measure = |peer: &Peer| {
+    pub fn measurements(&self, awaited: impl Fn(usize) -> Duration) -> Vec<LinkUse> {
+        let measure = |(index, peer): (usize, &Peer)| {
             let mut state = peer.state.lock();
             let State { link, connection, earlier_packets, .. } = state.as_mut()?;
             let now = self.clock.read().apply_to(link);
             let [to_peer, from_peer] = link.transit(now);
             let packets = *earlier_packets + connection.as_ref().map(Connection::packets).unwrap_or_default();
-            Some(LinkUse { peer: peer.rank, to_peer, from_peer, packets, awaited: awaited(peer.rank) })
+            Some(LinkUse { peer: peer.rank, to_peer, from_peer, packets, awaited: awaited(index) })
         };
-        self.remote_peers().filter_map(measure).collect()
+        self.peers.iter().enumerate().filter(|(_, peer)| peer.is_remote).filter_map(measure).collect()
     }
 
     /// Returns `None` if the link has not had its first connection.

@@ -249,7 +249,7 @@ impl Assignment {
 
     fn hello(&self, from: Rank, to: Rank, number: u64) -> PeerHello {
         let (job, attempt, author) = (self.control_channel.job.key, self.plan.attempt, self.plan.author);
-        PeerHello { job, attempt, author, from, to, is_ready: true, number }
+        PeerHello { job, attempt, author, from, to, hop: 0, is_ready: true, number }
     }
 
     pub fn neighbour(&self, rank: Rank) -> Option<&Neighbour> {

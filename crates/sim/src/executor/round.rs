@@ -1,4 +1,5 @@
-//! Rounds of two hops, with a real [`Barrier`] accounting for every frame of each.
+//! Rounds, with a real [`Barrier`] accounting for every frame of each hop. No buffer is ever full here, so with trunks
+//! one link serves all hops within a row, and frames go out to their gateways in the first.
 //!
 //! The real mesh closes an attempt's links when the next begins, which is a first fence against zombies.
 //! This one goes on reading them, and holds each stale frame back until the new attempt is in the same
@@ -21,8 +22,8 @@ struct Round<'a, M, N> {
     member: &'a Assignment,
     number: u32,
     /// By hop, as are the notes that have come by it.
-    barriers: [Barrier; 2],
-    notes: [Vec<N>; 2],
+    barriers: [Barrier; 4],
+    notes: [Vec<N>; 4],
     /// For this member, or to be passed on by it.
     held: Vec<M>,
 }
@@ -45,17 +46,28 @@ impl Assignment {
         self.check()?;
         let number = self.rounds.replace(self.rounds.get() + 1);
         let barrier = |hop| {
-            let peers = self.neighbours.iter().filter(|it| it.hop == hop).map(|it| it.rank);
+            let peers = self.neighbours.iter().filter(|it| self.hops_of(it).contains(&hop)).map(|it| it.rank);
             Barrier::new(self.plan.attempt, number, peers)
         };
-        let barriers = [Hop::Along, Hop::Across].map(barrier);
+        let barriers = [Hop::Along, Hop::Across, Hop::Out, Hop::In].map(barrier);
         let mut round = Round { member: self, number, barriers, notes: Default::default(), held: messages };
         self.neighbours.iter().for_each(|it| it.is_read.set(true));
-        for hop in [Hop::Along, Hop::Across] {
-            round.run(hop, &destination, &note).await?;
-            note = round.notes[hop as usize].drain(..).fold(note, &merge);
+        note = round.run(Hop::Along, &destination, Some(&note)).await?.into_iter().fold(note, &merge);
+        let mut heard = round.run(Hop::Across, &destination, Some(&note)).await?;
+        if self.routes.has_trunks() {
+            let own = heard.iter().cloned().reduce(&merge);
+            heard.extend(round.run(Hop::In, &destination, own.as_ref()).await?);
         }
-        Ok((round.held, note))
+        Ok((round.held, heard.into_iter().fold(note, merge)))
+    }
+
+    /// Returns the hops that a neighbour's link serves, in their order.
+    fn hops_of(&self, neighbour: &Neighbour) -> &'static [Hop] {
+        match neighbour.hop {
+            Hop::Across => &[Hop::Across],
+            _ if self.routes.has_trunks() => &[Hop::Along, Hop::In],
+            _ => &[Hop::Along],
+        }
     }
 
     pub async fn all_reduce<N: Plain>(&self, note: N, merge: impl Fn(N, N) -> N) -> Result<N> {
@@ -83,11 +95,12 @@ impl Assignment {
 }
 
 impl<M: Plain, N: Plain> Round<'_, M, N> {
-    async fn run(&mut self, hop: Hop, destination: impl Fn(&M) -> Rank, note: &N) -> Result<()> {
+    /// Returns the notes that have come by the hop.
+    async fn run(&mut self, hop: Hop, destination: impl Fn(&M) -> Rank, note: Option<&N>) -> Result<Vec<N>> {
         let member = self.member;
         let next_hop = |message: &M| member.routes.next_hop(member.rank, destination(message));
         let mut leaving: Vec<_> = self.held.drain(..).map(|message| (next_hop(&message), message)).collect();
-        for to in member.in_turn().filter(|it| it.hop == hop) {
+        for to in member.in_turn().filter(|it| member.hops_of(it).contains(&hop)) {
             let barrier = &mut self.barriers[hop as usize];
             let batch: Vec<M> =
                 leaving.extract_if(.., |(next_hop, _)| *next_hop == to.rank).map(|(_, it)| it).collect();
@@ -95,30 +108,37 @@ impl<M: Plain, N: Plain> Round<'_, M, N> {
                 send(member, to, barrier.data_for(to.rank, batch.len() as u64), &batch);
             }
             // A member may have links to several in another row, of whom one speaks for it.
-            let speaks = hop == Hop::Along || member.routes.relay(member.rank, to.rank) == member.rank;
-            send(member, to, barrier.end_for(to.rank), &speaks.then_some(note));
+            let speaks = hop == Hop::Along
+                || member.routes.has_trunks()
+                || member.routes.relay(member.rank, to.rank) == member.rank;
+            send(member, to, barrier.end_for(to.rank), &note.filter(|_| speaks));
         }
         self.held.extend(leaving.into_iter().map(|(_, message)| message));
         member.is_in_round.set(true);
         let ended = member.wait_for(|| self.pump(hop).map(|is_over| is_over.then_some(())).transpose()).await;
         member.is_in_round.set(false);
-        ended?
+        ended?.map(|()| std::mem::take(&mut self.notes[hop as usize]))
     }
 
     fn awaits(&self, peer: &Neighbour) -> bool {
-        self.barriers[peer.hop as usize].awaits(peer.rank)
+        self.next_hop_from(peer).is_some()
+    }
+
+    fn next_hop_from(&self, peer: &Neighbour) -> Option<Hop> {
+        self.member.hops_of(peer).iter().copied().find(|&hop| self.barriers[hop as usize].awaits(peer.rank))
     }
 
     fn take(&mut self, from: &Neighbour, Frame { header, payload, .. }: Frame) -> Result<()> {
-        match self.barriers[from.hop as usize].handle(from.rank, header).map_err(broken)? {
+        let hop = self.next_hop_from(from).expect("it is awaited");
+        match self.barriers[hop as usize].handle(from.rank, header).map_err(broken)? {
             Arrival::Data => self.held.extend(decode::<Vec<M>>(&payload)?),
-            Arrival::Note => self.notes[from.hop as usize].extend(decode::<Option<N>>(&payload)?),
+            Arrival::Note => self.notes[hop as usize].extend(decode::<Option<N>>(&payload)?),
             Arrival::Discard => {}
         }
         Ok(())
     }
 
-    /// Returns whether `hop` has opened and all that was sent on it has left. The links of both hops are read in either.
+    /// Returns whether `hop` has opened and all that was sent on it has left. All links are read in any hop.
     fn pump(&mut self, hop: Hop) -> Result<bool> {
         let (member, now) = (self.member, self.member.control_channel.process.now());
         self.read_stale()?;
@@ -137,7 +157,7 @@ impl<M: Plain, N: Plain> Round<'_, M, N> {
             if is_unreachable && (has_backlog || peer.is_read.get()) {
                 return Err(Error::FailureReason(FailureReason::Unreachable(peer.rank)));
             }
-            has_left &= !has_backlog || peer.hop != hop;
+            has_left &= !has_backlog || !member.hops_of(peer).contains(&hop);
         }
         Ok(has_left && self.barriers[hop as usize].is_open())
     }

@@ -133,6 +133,36 @@ fn a_job_that_shrinks_to_64_workers_goes_from_relayed_to_direct_exchange() {
     site.lockstep(&format!("verify {question}")).succeeded();
 }
 
+#[test]
+fn a_job_with_trunks_outlives_a_killed_gateway_and_a_frozen_machine() {
+    let site = Site::new();
+    site.write("edges.tsv", graphs::random(5_000, 40_000).tsv());
+    let mut cluster = Cluster::new(&site, "store");
+    cluster.add_coordinator("");
+    (0..75)
+        .for_each(|it| cluster.add_worker(&format!("w{it}"), &format!("--threads 1 --machine m{}", it / 5)));
+    cluster.await_workers(75);
+    let question = "checksum --iterations 120 --input edges.tsv --output out";
+    let job = cluster.submit(&format!("{question} --workers 75 --checkpoint-every 5"));
+    // A victim runs only in short spells between looks, so that the job cannot end unseen.
+    let hold_until = |cluster: &Cluster, victim, is_due: &dyn Fn(&JobStatus) -> bool| {
+        eventually(|| {
+            cluster.signal(victim, Target::Both, Signal::CONT);
+            thread::sleep(Duration::from_millis(50));
+            cluster.signal(victim, Target::Both, Signal::STOP);
+            Some(cluster.status(&job)).filter(is_due).ok_or("it is too early".into())
+        })
+    };
+    let first = hold_until(&cluster, "w7", &|it| it.checkpoint_superstep > Some(0));
+    cluster.kill("w7", Target::Both);
+    hold_until(&cluster, "w20", &|it| it.attempt > first.attempt && it.superstep > first.superstep + 5);
+    (21..25).for_each(|it| assert!(cluster.signal(&format!("w{it}"), Target::Both, Signal::STOP)));
+    let report = cluster.await_done(&job);
+    // Each has three links to the four others on its machine, and up to three trunks.
+    assert_eq!((most_links(&first), most_links(&report), report.workers.len()), (15, 15, 69));
+    site.lockstep(&format!("verify {question}")).succeeded();
+}
+
 /// As the kernel lists them: a link's name for each socket that is connected over TCP.
 fn established_sockets() -> BTreeSet<String> {
     let table = fs::read_to_string("/proc/net/tcp").unwrap();

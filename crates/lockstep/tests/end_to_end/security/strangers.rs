@@ -54,6 +54,7 @@ fn greetings(rig: &NetworkRig) -> [Vec<u8>; 2] {
         author: leader(rig).coordinator,
         from: Rank(1),
         to: Rank(0),
+        hop: 0,
         is_ready: true,
         number: 1,
     };
