@@ -3,6 +3,7 @@
 //! ```text
 //! in a plan  { partition_and_tape  named  ids } ...
 //! in reply   { partition_and_tape  sink_mask } ...
+//! in a join  { partition_and_lane  numbers } ...
 //! BY_SLOT    { partition_and_lane  messages  entries  length:u32  body } ...
 //! BY_GUEST_MIRROR is the same, from the tape of the sender's guests
 //! body       PLAIN  [mirror:u32 ...]  message ...  |  CODED  or  CODED_ALONE  (see `coding/history.rs`)
@@ -30,7 +31,7 @@ pub const BY_GUEST_MIRROR: u8 = 4;
 /// See `in_edges/frame.rs`.
 pub const ALONG_IN_EDGES: u8 = 9;
 
-/// A member has a tape for the partitions that it had when all members last planned afresh, and one for its [guests](crate::KeptPlan).
+/// A member has a tape for the partitions that it had when it last planned afresh, and one for its [guests](crate::KeptPlan).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Tape {
     Guests,
@@ -74,13 +75,17 @@ pub struct CodedList<'a> {
     pub len: usize,
     /// This is an [`Ascending`].
     pub ids: &'a [u8],
+    /// This is all that was written.
+    pub whole: &'a [u8],
 }
 
 pub fn take_mirror_list<'a>(input: &mut &'a [u8]) -> Option<CodedList<'a>> {
+    let start = *input;
     let ((partition, tape), named): (_, u32) = (take_run(input)?, take_count(input)?.try_into().ok()?);
     let coded = *input;
     let ids = Ascending::borrow(input).filter(|ids| ids.len() <= named as usize)?;
-    Some(CodedList { partition, tape, named, len: ids.len(), ids: &coded[..coded.len() - input.len()] })
+    let (len, [ids, whole]) = (ids.len(), [coded, start].map(|from| &from[..from.len() - input.len()]));
+    Some(CodedList { partition, tape, named, len, ids, whole })
 }
 
 /// Says which of the receiver's mirrors in a partition lead to sinks.
@@ -101,6 +106,25 @@ pub enum Lane {
 }
 
 pub const LANES: [Lane; 2] = [Lane::Main, Lane::Sinks];
+
+fn put_lane(frame: &mut Vec<u8>, (partition, lane): (PartitionId, Lane)) {
+    put_count(frame, u64::from(partition.0) << 1 | lane as u64);
+}
+
+fn take_lane(input: &mut &[u8]) -> Option<(PartitionId, Lane)> {
+    let both = take_count(input)?;
+    Some((PartitionId((both >> 1).try_into().ok()?), LANES[both as usize & 1]))
+}
+
+/// Says how one lane of a run of a kept plan changes. See `plan/joining.rs` for the `numbers`.
+pub fn put_edit(frame: &mut Vec<u8>, run: (PartitionId, Lane), numbers: &Ascending) {
+    put_lane(frame, run);
+    numbers.put_coded(frame);
+}
+
+pub fn take_edit(input: &mut &[u8]) -> Option<((PartitionId, Lane), Ascending)> {
+    Some((take_lane(input)?, Ascending::take(input)?))
+}
 
 /// One member's combined messages for one lane of one partition.
 pub struct MessageBatch {
@@ -127,15 +151,14 @@ pub fn put_batch(
 /// Does what [`put_batch`] does, for a body whose last `later_bytes` the caller will add.
 pub fn begin_batch(
     frame: &mut Vec<u8>,
-    (partition, lane): (PartitionId, Lane),
+    place: (PartitionId, Lane),
     messages: u64,
     entries: usize,
     put_body: impl FnOnce(&mut Vec<u8>) -> Result<()>,
     later_bytes: usize,
 ) -> Result<()> {
-    for count in [u64::from(partition.0) << 1 | lane as u64, messages, entries as u64] {
-        put_count(frame, count);
-    }
+    put_lane(frame, place);
+    [messages, entries as u64].into_iter().for_each(|count| put_count(frame, count));
     let length_at = frame.len();
     0u32.encode(frame);
     put_body(frame)?;
@@ -154,8 +177,7 @@ pub fn batches(frame: &[u8]) -> Option<Vec<MessageBatch>> {
 pub fn batches_from(frame: &[u8], first: usize) -> Option<Vec<MessageBatch>> {
     let (mut input, mut batches) = (frame.get(first..)?, Vec::new());
     while !input.is_empty() {
-        let both = take_count(&mut input)?;
-        let (partition, lane) = (PartitionId((both >> 1).try_into().ok()?), LANES[both as usize & 1]);
+        let (partition, lane) = take_lane(&mut input)?;
         let (messages, entries) = (take_count(&mut input)?, take_count(&mut input)? as usize);
         let length = u32::decode(&mut input)? as usize;
         let start = frame.len() - input.len();

@@ -201,7 +201,7 @@ impl Executor {
             }
             Task::Build(ref inventories) => {
                 let missing = &inventories[assignment.mesh.rank().index()].missing;
-                self.kept_plan.take_if(|kept| kept.partitions().any(|id| missing.contains(&id)));
+                self.kept_plan = self.kept_plan.take().and_then(|it| it.without(|id| missing.contains(&id)));
                 // Loading plans with all the memory that there is.
                 self.holdings.allow_memory(0);
                 self.holdings.shed();
@@ -221,7 +221,7 @@ impl Executor {
 
     fn link(&mut self, assignment: &Assignment) -> Result<Event> {
         let (owners, rank) = (&assignment.plan.owners, assignment.mesh.rank());
-        self.kept_plan.take_if(|kept| kept.partitions().any(|id| owners[id.index()] != rank));
+        self.kept_plan = self.kept_plan.take().and_then(|it| it.without(|id| owners[id.index()] != rank));
         if let Some(footprint) = assignment.footprint() {
             self.holdings.allow_memory(self.budget.room_for_replicas_after(assignment, footprint).copy_bytes);
         }

@@ -35,12 +35,12 @@ pub fn agree(
         .all_reduce(Some(survey.input_digest), |one, other| one.filter(|_| one == other))?
         .ok_or_else(Error::input_changed)?;
     let may_last = matches!(purpose, Purpose::Supersteps { by_mirror: true, may_last: true, .. });
-    kept.take_if(|kept| !kept.fits(&partitions));
+    *kept = kept.take().and_then(|kept| kept.fitted_to(&partitions));
     let succession = match may_last && mesh.attempt() > Attempt(1) {
         true => Succession::agree(mesh, kept.as_ref(), &owners)?,
         false => None,
     };
-    let kept = kept.take().zip(succession);
+    let kept = kept.take().filter(|_| succession.is_some());
     let of_input = |mut plan: Plan| {
         plan.input_digest = input_digest;
         plan
@@ -50,15 +50,16 @@ pub fn agree(
             // The admission undoes this unless the limit has room for it.
             memory::keep_freed_memory();
             let room = budget.admit_built(assignment, survey, partitions.iter().map(|(_, it)| &**it))?;
-            if let Some((kept, succession)) = kept {
-                let guests = succession.guests();
-                let plan = kept.adopt(mesh, succession, partitioning, partitions, &room)?;
+            let lasts = may_last && has_room_to_keep(assignment, budget);
+            if let Some(succession) = succession {
+                let plan = Plan::succeed(mesh, (&succession, kept), partitioning, partitions, lasts, &room)?;
                 if mesh.rank() == Rank(0) {
-                    tracing::info!(guests, "the workers have kept their plans");
+                    let (guests, newcomers) = (succession.guests(), succession.newcomers());
+                    tracing::info!(guests, newcomers, "the workers have kept their plans");
                 }
                 Ok(of_input(plan))
             } else {
-                let mut plan = match may_last && has_room_to_keep(assignment, budget) {
+                let mut plan = match lasts {
                     true => Plan::agree_to_last(mesh, partitioning, owners, partitions, &room),
                     false => Plan::agree(mesh, partitioning, owners, partitions, by_mirror, &room),
                 }?;

@@ -160,14 +160,16 @@ impl MirrorLists {
     }
 }
 
-/// Returns the first place from `start` on whose vertex is not below `id`. That is mostly a few places further.
+/// Returns the first index from `start` on whose item is not below the `wanted` one. The `items` ascend, and that is mostly a few further.
 #[inline]
-fn seek(vertices: &[u64], mut start: usize, id: u64) -> usize {
+pub(crate) fn seek<T: Copy + Ord>(items: &[T], mut start: usize, wanted: T) -> usize {
     const STRIDE: usize = 8;
-    while vertices.get(start + STRIDE).is_some_and(|&vertex| vertex <= id) {
-        start += STRIDE;
+    for stride in [STRIDE * STRIDE * STRIDE, STRIDE * STRIDE, STRIDE] {
+        while items.get(start + stride).is_some_and(|&item| item <= wanted) {
+            start += stride;
+        }
     }
-    start + vertices[start..].iter().take(STRIDE).filter(|&&vertex| vertex < id).count()
+    start + items[start..].iter().take(STRIDE).filter(|&&item| item < wanted).count()
 }
 
 impl MirrorList {
@@ -185,7 +187,7 @@ impl ReceiveMaps {
     }
 
     /// Each of the `runs` has a sender, and its number of the `places`.
-    fn of_runs(
+    pub fn of_runs(
         runs: &[(Origin, usize)],
         mut places: &[u32],
         pager: &Arc<Pager>,
@@ -223,26 +225,13 @@ impl ReceiveMaps {
         Ok(())
     }
 
-    /// Returns these receive maps, and those of the `earlier` ones to which `rename` gives an origin, in the order of their `turn`s.
-    pub fn join(
-        &self,
-        earlier: &ReceiveMaps,
-        rename: impl Fn(Origin) -> Option<Origin>,
-        turn: impl Fn(Rank) -> u64,
-        (pager, lane): (&Arc<Pager>, Lane),
-    ) -> Result<ReceiveMaps> {
-        let mut all = Vec::new();
-        self.visit(|from, places| all.push((from, places.to_vec())))?;
-        earlier.visit(|from, places| all.extend(rename(from).map(|from| (from, places.to_vec()))))?;
-        all.sort_by_key(|&(from, _)| (turn(from.rank), from));
-        let (runs, places): (Vec<_>, Vec<_>) =
-            all.into_iter().map(|(from, places)| ((from, places.len()), places)).unzip();
-        ReceiveMaps::of_runs(&runs, &places.concat(), pager, lane)
+    pub fn origins(&self) -> impl Iterator<Item = Origin> {
+        self.groups.iter().flat_map(|group| &group.receive_maps).map(|receive_map| receive_map.from)
     }
 
     /// Gives each sender its `new_rank`.
-    pub fn rename(&mut self, new_rank: impl Fn(Rank) -> Rank) {
-        self.each_mut().for_each(|receive_map| receive_map.from.rank = new_rank(receive_map.from.rank));
+    pub fn rename(&mut self, new_rank: impl Fn(Origin) -> Rank) {
+        self.each_mut().for_each(|receive_map| receive_map.from.rank = new_rank(receive_map.from));
     }
 
     pub fn forget_histories(&mut self) {

@@ -36,12 +36,29 @@ pub(crate) struct RelayBuffers(Vec<RelayBuffer>);
 /// A partition's owner, and the partition.
 pub(crate) type Key = (Rank, PartitionId);
 
-struct RelayBuffer {
-    key: Key,
-    lane: Lane,
-    receive_maps: ReceiveMaps,
-    mirrors: usize,
+pub(crate) struct RelayBuffer {
+    pub key: Key,
+    pub lane: Lane,
+    pub receive_maps: ReceiveMaps,
+    pub mirrors: usize,
     coding: SenderState,
+}
+
+impl FromIterator<RelayBuffer> for RelayBuffers {
+    fn from_iter<I: IntoIterator<Item = RelayBuffer>>(relay_buffers: I) -> Self {
+        let mut relay_buffers = Vec::from_iter(relay_buffers);
+        relay_buffers.sort_by_key(|relay_buffer| (relay_buffer.key, relay_buffer.lane));
+        RelayBuffers(relay_buffers)
+    }
+}
+
+impl IntoIterator for RelayBuffers {
+    type Item = RelayBuffer;
+    type IntoIter = std::vec::IntoIter<RelayBuffer>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.0.into_iter()
+    }
 }
 
 impl RelayBuffers {
@@ -55,7 +72,7 @@ impl RelayBuffers {
     ) -> Result<RelayBuffers> {
         // From the next rank on, so that a column's relays do not all turn to the same owner first.
         let in_turn = lists.split_off(&(own, PartitionId(0))).into_iter().chain(lists);
-        let mut relay_buffers = parallel_map_on(threads, in_turn, |memory, (key, lists)| {
+        let relay_buffers = parallel_map_on(threads, in_turn, |memory, (key, lists)| {
             let (ids, numbering, buffer): &mut (Vec<u64>, Numbering, _) = memory;
             ids.clear();
             lists.append_to(ids, buffer)?;
@@ -64,27 +81,9 @@ impl RelayBuffers {
             frames::put_mirror_list(&mut frame, (key.1, Tape::Home), ids.len() as u32, &numbering.distinct);
             second_hop.send(key.0, mirrors as u64, frame)?;
             let receive_maps = ReceiveMaps::new(&lists, &numbering.numbers, pager)?;
-            Ok(RelayBuffer { key, lane: Lane::Main, receive_maps, mirrors, coding: SenderState::default() })
+            Ok(RelayBuffer::new(key, Lane::Main, receive_maps, mirrors))
         })?;
-        relay_buffers.sort_by_key(|relay_buffer| relay_buffer.key);
-        Ok(RelayBuffers(relay_buffers))
-    }
-
-    /// Adds those of an `earlier` plan's relay buffers whose partitions have a `new_owner`. Their senders get their `new_rank`s.
-    pub fn take_over(
-        &mut self,
-        earlier: RelayBuffers,
-        new_owner: impl Fn(PartitionId) -> Option<Rank>,
-        new_rank: impl Fn(Rank) -> Rank,
-    ) {
-        for mut relay_buffer in earlier.0 {
-            if let Some(owner) = new_owner(relay_buffer.key.1) {
-                relay_buffer.key.0 = owner;
-                relay_buffer.receive_maps.rename(&new_rank);
-                self.0.push(relay_buffer);
-            }
-        }
-        self.0.sort_by_key(|relay_buffer| (relay_buffer.key, relay_buffer.lane));
+        Ok(relay_buffers.into_iter().collect())
     }
 
     pub fn forget_histories(&mut self) {
@@ -108,13 +107,8 @@ impl RelayBuffers {
             |(), RelayBuffer { key, receive_maps, mirrors, .. }| {
                 let mask = mask_of(masks, (key.1, Tape::Home), mirrors)?;
                 let division = Division::new((0..mirrors).map(|mirror| bits::contains(mask, mirror)));
-                let part = |(lane, receive_maps)| RelayBuffer {
-                    key,
-                    lane,
-                    receive_maps,
-                    mirrors: division.len_of(lane),
-                    coding: SenderState::default(),
-                };
+                let part =
+                    |(lane, receive_maps)| RelayBuffer::new(key, lane, receive_maps, division.len_of(lane));
                 let receive_maps = receive_maps.divide(|mirror| division.place_of(mirror as usize), pager)?;
                 Ok(Vec::from_iter(LANES.into_iter().zip(receive_maps).map(part)))
             },
@@ -231,6 +225,10 @@ struct PooledBuffer<M> {
 }
 
 impl RelayBuffer {
+    pub fn new(key: Key, lane: Lane, receive_maps: ReceiveMaps, mirrors: usize) -> RelayBuffer {
+        RelayBuffer { key, lane, receive_maps, mirrors, coding: SenderState::default() }
+    }
+
     /// Adds one batch for all the `batches` to `frame`, and gives how many messages it stands for.
     fn fold<P: Program>(
         &self,

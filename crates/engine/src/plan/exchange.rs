@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 
 use super::outline::Placement;
 use super::room::{PlanRoom, SMALL_WAVE_ROWS, WAVE_ROWS_A_SENDER};
+use super::sent_lists::SentLists;
 use super::threads::threads_for;
 use super::tiling::Tiling;
 use crate::dense::receive_map::{MirrorLists, Origin, turn_of};
@@ -15,7 +16,7 @@ use crate::dense::relay::{Key, RelayBuffers};
 use crate::dense::stripe::{SendMap, by_relay};
 use crate::dense::wave::Wave;
 use crate::frames::{self, CodedList};
-use crate::{Error, Page, PageKind, Result};
+use crate::{Error, PageKind, Result};
 
 /// What becomes of a tape's mirrors.
 #[derive(Clone, Copy, PartialEq)]
@@ -32,10 +33,9 @@ pub(super) struct Mirrors {
     pub relay_buffers: RelayBuffers,
     /// The ids that other members' mirrors in this member's partitions stand for.
     pub lists: BTreeMap<PartitionId, MirrorLists>,
-    /// How many mirrors those lists stand for, before any relay has merged them.
+    /// For each of the tape's own partitions, this says how many mirrors those lists stand for, before any relay has merged them.
     pub arrivals: BTreeMap<PartitionId, u64>,
-    /// Each page has the lists of one stripe, as they were sent.
-    pub sent_lists: Vec<Page>,
+    pub sent_lists: SentLists,
 }
 
 /// Gives mirrors to the rows that the `placement` wants, and tells their owners. `send_more` may send the lists of another tape.
@@ -46,15 +46,16 @@ pub(super) fn exchange_mirrors(
     send_more: &dyn Fn(&Round<Error>) -> Result<()>,
 ) -> Result<Mirrors> {
     let (mesh, PlanRoom { pager, working_bytes, wave_rows }) = (placement.mesh, room.clone());
-    let (received, arrivals) = (Mutex::new(BTreeMap::<Key, MirrorLists>::new()), Mutex::new(BTreeMap::new()));
+    let received = Mutex::new(BTreeMap::<Key, MirrorLists>::new());
+    let arrivals = Mutex::new(BTreeMap::from_iter(placement.own.iter().map(|&(id, _)| (id, 0))));
     let receive = |rank, _, frame: Vec<u8>| -> Result<()> {
         let mut input = &frame[..];
         while !input.is_empty() {
-            let CodedList { partition, tape, named, len, ids } =
+            let CodedList { partition, tape, named, len, ids, .. } =
                 frames::take_mirror_list(&mut input).ok_or_else(Error::malformed_frame)?;
             let owner = *placement.owners.get(partition.index()).ok_or_else(Error::malformed_frame)?;
             if owner == mesh.rank() {
-                *arrivals.lock().entry(partition).or_default() += u64::from(named);
+                arrivals.lock().entry(partition).and_modify(|count| *count += u64::from(named));
             } else if mesh.routes().relay(rank, owner) != mesh.rank() {
                 return Err(Error::malformed_frame());
             }
@@ -69,7 +70,7 @@ pub(super) fn exchange_mirrors(
         }
         Ok(())
     };
-    let (round, sent_lists) = (mesh.round(&receive), Mutex::new(Vec::new()));
+    let (round, sent_lists) = (mesh.round(&receive), Mutex::new(SentLists::default()));
     send_more(&round)?;
     let announce = |send_maps: &[SendMap], ids: &[u64]| {
         let mut sent = Vec::new();
@@ -92,7 +93,7 @@ pub(super) fn exchange_mirrors(
         if !sent.is_empty() {
             // No superstep reads them, just as none reads a partition's own pages.
             let page = pager.keep::<u8>(PageKind::Partition, sent)?;
-            sent_lists.lock().push(page);
+            sent_lists.lock().push(page, send_maps);
         }
         Ok(())
     };

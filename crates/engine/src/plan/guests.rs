@@ -1,37 +1,40 @@
-//! Keeps a plan from one attempt to the next, so that a loss costs only the planning of the lost partitions.
+//! Keeps a plan from one attempt to the next, so that a loss or a move costs only the planning of the partitions that change hands.
 //!
-//! A member's *home* tape has the partitions that it owned when all members last planned afresh. Any that it has adopted since are
-//! its *guests*, and have a small tape of their own, which is written anew in each attempt. A *run* is the mirrors that one tape or
-//! one relay has in one partition.
+//! A member's *home* tape has the partitions that it owned when it last planned afresh, but for those that it has since
+//! [shed](super::shedding). Any that it has gained since are its *guests*, and have a small tape of their own, which is written anew in
+//! each attempt. A *run* is the mirrors that one tape or one relay has in one partition.
 //!
-//! The home tape never changes. Only its runs may go to other members, so each member keeps their lists of ids, and sends those
-//! again whose route [has changed](Succession::keeps_run). The new runs are planned as any others are, and then joined with those that stay.
-//! The vertices of a partition follow from the graph alone, so the shards at home stay too.
+//! Each member keeps the lists of its home tape's ids, and sends those again whose route [has changed](Succession::keeps_run). A member
+//! without a plan writes a new home tape meanwhile. The new runs are planned as any others are, and then
+//! [joined](super::joining) with those that stay. The vertices of a partition follow from the graph alone, so the shards at home stay too.
 //!
 //! Invariant: the result is a plan that could have been made afresh, but that a member with guests counts as two senders.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lockstep_graph::Partitioning;
+use lockstep_graph::{Ascending, Partitioning};
 use lockstep_net::{Mesh, Round};
 use lockstep_protocol::{PartitionId, Rank};
+use parking_lot::Mutex;
 
 use super::exchange::{Mirroring, Mirrors, exchange_mirrors};
-use super::home::Home;
+use super::home::{Home, Lineage};
+use super::joining::{Edits, OldRuns, Staying};
 use super::outline::{self, Placement};
-use super::shard::{Finding, Sinks};
-use super::succession::UNCOMBINED_GUESTS_SHARE;
+use super::shard::Finding;
+use super::shedding::Shedding;
+use super::succession::{Offer, UNCOMBINED_GUESTS_SHARE};
 use super::threads::threads_for;
 use super::{count_mirrors, hub_degrees, new_shards};
-use crate::dense::receive_map::{MirrorLists, Origin, ReceiveMaps, turn_of};
+use crate::dense::receive_map::{MirrorLists, ReceiveMaps};
 use crate::dense::relay::RelayBuffers;
 use crate::dense::stripe::SendMap;
 use crate::dense::wave::Wave;
-use crate::frames::{self, Lane, Tape};
+use crate::frames::{LANES, Tape};
 use crate::{
-    Error, Page, PageBuffer, PageKind, PagedPartition, Pager, Plan, PlanRoom, Reservation, Result, Shard,
-    Succession, parallel_map, parallel_map_on,
+    Error, PageKind, PagedPartition, Pager, Plan, PlanRoom, Reservation, Result, Shard, Succession,
+    parallel_map_on,
 };
 
 /// Outside its pages, a kept plan takes at most about this much for each run that it sends or receives.
@@ -40,11 +43,10 @@ const RUN_BYTES: usize = 2 * size_of::<SendMap>();
 /// What is left of a [`Plan`] between two attempts. All of its memory counts towards its pager's allowance.
 pub struct KeptPlan {
     home: Home,
-    owners: Vec<Rank>,
     pager: Arc<Pager>,
-    /// These are the shards at home, ascending. Tiles count among them.
+    /// These are the shards at home that the member still has, ascending.
     shards: Vec<Shard>,
-    /// These are the home tape's, by lane.
+    /// These are the home tape's, by lane. Their tiles count among the partitions of `home`.
     waves: [Vec<Wave>; 2],
     relay_buffers: RelayBuffers,
     _outside_pages: Reservation,
@@ -56,9 +58,9 @@ impl Plan {
     pub fn keep(self) -> Option<KeptPlan> {
         let runs =
             self.stripes().map(|stripe| stripe.send_maps.len()).sum::<usize>() + self.receive_maps().count();
-        let Plan { home, owners, pager, mut shards, mut waves, main_waves, mut relay_buffers, .. } = self;
+        let Plan { home, pager, mut shards, mut waves, main_waves, mut relay_buffers, .. } = self;
         let home = home?;
-        let is_at_home = Vec::from_iter(shards.iter().map(|shard| home.lineage.is_at_home[shard.id.index()]));
+        let is_at_home = Vec::from_iter(shards.iter().map(|shard| home.arrivals.contains_key(&shard.id)));
         let new_index =
             Vec::from_iter(is_at_home.iter().scan(0, |count, &is_at_home| {
                 Some(std::mem::replace(count, *count + u32::from(is_at_home)))
@@ -72,8 +74,8 @@ impl Plan {
         let stripes = waves.iter_mut().flatten().flat_map(|wave| &mut wave.stripes);
         stripes.flat_map(|stripe| &mut stripe.send_maps).for_each(SendMap::forget_history);
         relay_buffers.forget_histories();
-        shards.retain(|shard| home.lineage.is_at_home[shard.id.index()]);
-        let mut bytes = runs * RUN_BYTES;
+        shards.retain(|shard| home.arrivals.contains_key(&shard.id));
+        let mut bytes = runs * RUN_BYTES + home.sent_lists.bytes_outside_pages();
         for shard in &mut shards {
             shard.partition.forget_indexes();
             shard.receive_maps.forget_histories();
@@ -82,14 +84,92 @@ impl Plan {
             bytes += shard.ids.heap_bytes() + shard.ids.len() / 2;
         }
         let _outside_pages = pager.reserve(PageKind::Vertices, bytes as u64).ok()??;
-        Some(KeptPlan { home, owners, pager, shards, waves, relay_buffers, _outside_pages })
+        Some(KeptPlan { home, pager, shards, waves, relay_buffers, _outside_pages })
+    }
+
+    /// Does what [`Self::agree`] and [`Self::set_sinks_apart`] do. All members call this together, with all of their `partitions`, and
+    /// with the plan that they have offered to the `succession`. See [`Self::agree_to_last`] for a plan that `lasts`.
+    pub fn succeed(
+        mesh: &Mesh,
+        (succession, kept): (&Succession, Option<KeptPlan>),
+        partitioning: Arc<Partitioning>,
+        partitions: Vec<(PartitionId, Arc<PagedPartition>)>,
+        lasts: bool,
+        room: &PlanRoom,
+    ) -> Result<Plan> {
+        let (own, pager) = (mesh.rank(), &room.pager);
+        let (failed_reads, kept) = (pager.failed_reads(), kept.filter(|_| succession.keeps_own_plan()));
+        let (old_home, Remains { mut shards, waves: [main, to_sinks], relay_buffers, narrowed }) =
+            kept.map_or(Ok(Default::default()), |kept| kept.follow(mesh, succession, &partitions))?;
+        let new = (0..).zip(&partitions).filter(|(_, it)| !succession.stays(it.0));
+        let (new_indices, new): (Vec<u32>, Vec<_>) = new.map(|(index, it)| (index, it.clone())).unzip();
+
+        let is_new_home = old_home.is_none();
+        let placement = Placement {
+            mesh,
+            own: &new,
+            partitioning: &partitioning,
+            owners: &succession.owners,
+            tape: if is_new_home { Tape::Home } else { Tape::Guests },
+            is_combined: is_new_home || succession.combines_guests,
+            wants: &|_, _| true,
+        };
+        let receiver_of = |id| (!succession.keeps_run(own, id)).then(|| succession.relay_of(own, id));
+        let send_again = |round: &Round<Error>| {
+            old_home.iter().try_for_each(|home: &Home| home.sent_lists.send_again(round, receiver_of))
+        };
+        let mirroring = if is_new_home && lasts { Mirroring::Lasting } else { Mirroring::ForThisAttempt };
+        let Mirrors { mut waves, relay_buffers: new_relay_buffers, mut lists, mut arrivals, sent_lists } =
+            exchange_mirrors(&placement, mirroring, room, &send_again)?;
+        waves.iter_mut().for_each(|wave| wave.renumber_shards(&new_indices));
+        let hub_degrees = &hub_degrees(&Placement { own: &partitions, ..placement })?;
+        let finding = Finding { partitioning: &partitioning, hub_degrees, pager, by_mirror: true };
+        let new = new_shards(mesh, new, &mut lists, &finding, room)?;
+        arrivals.extend(old_home.iter().flat_map(|home| home.arrivals.clone()));
+
+        // For now, the plan has only what is new. So its lanes are divided as those of a fresh plan are.
+        let at_shards = exchange_runs(&mut shards, lists, room)?;
+        shards.extend(new);
+        shards.sort_by_key(|shard| shard.id);
+        let lineage = || Lineage::new(mesh, succession.combines_guests);
+        let mut plan = Plan {
+            main_waves: waves.len(),
+            waves,
+            relay_buffers: new_relay_buffers,
+            arrivals: arrivals.values().sum(),
+            home: (mirroring == Mirroring::Lasting).then(|| Home {
+                lineage: lineage(),
+                sent_lists,
+                arrivals,
+                failed_reads,
+            }),
+            ..Plan::of_shards(mesh, partitioning, succession.owners.clone(), shards, pager)?
+        };
+        if let Some(any_sink) = succession.any_sink {
+            plan.set_sinks_apart_anyway(mesh, any_sink)?;
+        }
+
+        let relay_buffers = relay_buffers.into_iter().collect();
+        Staying { at_shards, relay_buffers, narrowed }.join(&mut plan, mesh, succession)?;
+        // The guests come first in each lane, since every relay buffer that combines them waits for them.
+        let new_to_sinks = plan.waves.split_off(plan.main_waves);
+        plan.waves.extend(main);
+        plan.main_waves = plan.waves.len();
+        plan.waves.extend(new_to_sinks.into_iter().chain(to_sinks));
+        plan.mirrors = count_mirrors(&plan.waves);
+        if let Some(home) = old_home.filter(|_| lasts) {
+            plan.home = Some(Home { lineage: lineage(), ..home });
+        }
+        Ok(plan)
     }
 }
 
 impl Succession {
-    /// Returns `None`, to all members, if they had better plan afresh. All call this together, and offer only a plan that
-    /// [fits](KeptPlan::fits).
+    /// Returns `None`, to all members, if they had better plan afresh. All call this together, and offer only a plan that is
+    /// [fitted](KeptPlan::fitted_to) to their partitions. A member that would have mostly guests writes a new home tape instead, since
+    /// guests are planned again in every attempt.
     pub fn agree(mesh: &Mesh, kept: Option<&KeptPlan>, owners: &[Rank]) -> Result<Option<Succession>> {
+        let kept = kept.filter(|kept| kept.guests(mesh.rank(), owners).len() <= kept.shards.len());
         let succession = Succession::propose(mesh, kept, owners, UNCOMBINED_GUESTS_SHARE)?;
         Ok(succession.filter(Succession::pays))
     }
@@ -101,127 +181,98 @@ impl Succession {
         owners: &[Rank],
         uncombined_share: usize,
     ) -> Result<Option<Succession>> {
-        Succession::gather(mesh, kept.map(|kept| (&kept.home, &kept.owners[..])), owners, uncombined_share)
+        Succession::gather(
+            mesh,
+            kept.map(|it| (&it.home.lineage, it.offer(mesh.rank(), owners))),
+            owners,
+            uncombined_share,
+        )
     }
+}
+
+/// What a member brings to the new plan. Its waves and relay buffers have their new routes.
+#[derive(Default)]
+struct Remains {
+    shards: Vec<Shard>,
+    waves: [Vec<Wave>; 2],
+    relay_buffers: RelayBuffers,
+    narrowed: Edits,
 }
 
 impl KeptPlan {
-    /// Returns the partitions at home, ascending. The plan is of use only to a member that still owns them all.
-    pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
-        self.shards.iter().map(|shard| shard.id)
+    /// Lets go of the partitions that `is_gone` names. Returns `None` if none is left.
+    pub fn without(mut self, is_gone: impl Fn(PartitionId) -> bool) -> Option<KeptPlan> {
+        self.shards.retain(|shard| !is_gone(shard.id));
+        (!self.shards.is_empty()).then_some(self)
     }
 
-    /// Whether its pages are sound, and were made from the very same partitions as are among these, which ascend.
-    pub fn fits(&self, partitions: &[(PartitionId, Arc<PagedPartition>)]) -> bool {
-        let is_held = |shard: &Shard| {
+    /// Keeps only what was made from the very same partitions as are among these, which ascend. Returns `None` if that is
+    /// nothing, or if its pages are unsound.
+    pub fn fitted_to(mut self, partitions: &[(PartitionId, Arc<PagedPartition>)]) -> Option<KeptPlan> {
+        self.shards.retain(|shard| {
             let found = partitions.binary_search_by_key(&shard.id, |&(id, _)| id);
             found.is_ok_and(|nth| Arc::ptr_eq(&partitions[nth].1, &shard.partition))
-        };
-        self.home.failed_reads == self.pager.failed_reads() && self.shards.iter().all(is_held)
+        });
+        let is_sound = self.home.failed_reads == self.pager.failed_reads();
+        (is_sound && !self.shards.is_empty()).then_some(self)
     }
 
-    /// Does what [`Plan::agree`] and [`Plan::set_sinks_apart`] do. All members call this together, with all of their `partitions`.
-    pub fn adopt(
+    fn guests(&self, own: Rank, owners: &[Rank]) -> Vec<PartitionId> {
+        let owned = (0..).map(PartitionId).zip(owners).filter(|&(_, &owner)| owner == own).map(|(id, _)| id);
+        owned.filter(|id| self.shards.binary_search_by_key(id, |shard| shard.id).is_err()).collect()
+    }
+
+    fn offer(&self, own: Rank, owners: &[Rank]) -> Offer {
+        Offer {
+            attempt: self.home.lineage.attempt,
+            rank: self.home.lineage.rank,
+            guests: self.guests(own, owners),
+            sheds: self.shards.len() < self.home.arrivals.len(),
+            any_sink: self.shards.iter().find_map(|shard| Some(shard.sinks.as_ref()?.addressee)),
+        }
+    }
+
+    /// Does the part of the `succession` that needs no peer. The new plan will have a shard for each of the `partitions`.
+    fn follow(
         self,
         mesh: &Mesh,
-        succession: Succession,
-        partitioning: Arc<Partitioning>,
-        partitions: Vec<(PartitionId, Arc<PagedPartition>)>,
-        room: &PlanRoom,
-    ) -> Result<Plan> {
-        let KeptPlan { home, pager, mut shards, mut waves, relay_buffers: old_relay_buffers, .. } = self;
-        let (own, owners) = (mesh.rank(), succession.owners());
-        let (at_home, guests): (Vec<_>, Vec<_>) =
-            (0..).zip(&partitions).partition(|(_, it)| succession.is_at_home(it.0));
-        let home_indices = Vec::from_iter(at_home.into_iter().map(|(index, _)| index));
-        let (guest_indices, guests): (Vec<u32>, Vec<_>) =
-            guests.into_iter().map(|(index, guest)| (index, guest.clone())).unzip();
-
-        let placement = Placement {
-            mesh,
-            own: &guests,
-            partitioning: &partitioning,
-            owners,
-            tape: Tape::Guests,
-            is_combined: succession.lineage.combines_guests,
-            wants: &|_, _| true,
-        };
-        let send_again = |round: &Round<Error>| send_again(own, &succession, &home.sent_lists, round);
-        let Mirrors { waves: mut guest_waves, relay_buffers, mut lists, arrivals, .. } =
-            exchange_mirrors(&placement, Mirroring::ForThisAttempt, room, &send_again)?;
-        guest_waves.iter_mut().for_each(|wave| wave.renumber_shards(&guest_indices));
-        let hub_degrees = &hub_degrees(&Placement { own: &partitions, ..placement })?;
-        let finding = Finding { partitioning: &partitioning, hub_degrees, pager: &pager, by_mirror: true };
-        let guests = new_shards(mesh, guests, &mut lists, &finding, room)?;
-
-        // For now, the plan has only what is new. So its lanes are divided as those of a fresh plan are.
-        let any_sink = shards.iter().find_map(|shard| Some(shard.sinks.as_ref()?.addressee));
-        let old_runs = exchange_runs(&mut shards, lists, room)?;
-        shards.extend(guests);
-        shards.sort_by_key(|shard| shard.id);
-        let mut plan = Plan {
-            main_waves: guest_waves.len(),
-            waves: guest_waves,
-            relay_buffers,
-            ..Plan::of_shards(mesh, partitioning, owners.to_vec(), shards, &pager)?
-        };
-        if let Some(any_sink) = any_sink {
-            plan.set_sinks_apart_anyway(mesh, any_sink)?;
-        }
-
-        let at_home = plan.shards.iter_mut().filter(|shard| succession.is_at_home(shard.id));
-        parallel_map(at_home.zip(old_runs), |(), (shard, old)| old.join(shard, own, &succession, &pager))?;
-        plan.relay_buffers.take_over(
-            old_relay_buffers,
-            |partition| succession.keeps_run(own, partition).then(|| owners[partition.index()]),
-            |old_rank| succession.new_rank(old_rank).expect("a relay buffer stays only if its row does"),
-        );
-        waves.iter_mut().flatten().for_each(|wave| reroute(wave, &home_indices, own, &succession));
-        // The guests come first in each lane, since every relay buffer that combines them waits for them.
-        let ([main, to_sinks], guests_to_sinks) = (waves, plan.waves.split_off(plan.main_waves));
-        plan.waves.extend(main);
-        plan.main_waves = plan.waves.len();
-        plan.waves.extend(guests_to_sinks.into_iter().chain(to_sinks));
-        plan.mirrors = count_mirrors(&plan.waves);
-        let of_guests = arrivals.into_iter().filter(|&(id, _)| !succession.is_at_home(id));
-        plan.arrivals = home.arrivals + of_guests.map(|(_, arrivals)| arrivals).sum::<u64>();
-        plan.home = Some(Home { lineage: succession.lineage, rank: own, ..home });
-        Ok(plan)
-    }
-}
-
-/// Sends those of the home tape's `lists` whose runs do not stay.
-fn send_again(own: Rank, succession: &Succession, lists: &[Page], round: &Round<Error>) -> Result<()> {
-    let mut buffer = PageBuffer::default();
-    for page in lists {
-        let (mut input, mut by_relay) = (page.read(&mut buffer)?, BTreeMap::<Rank, Vec<u8>>::new());
-        while !input.is_empty() {
-            let whole = input;
-            let partition = frames::take_mirror_list(&mut input).expect("this member wrote it").partition;
-            if !succession.keeps_run(own, partition) {
-                let frame = by_relay.entry(succession.relay_of(own, partition)).or_default();
-                frame.extend(&whole[..whole.len() - input.len()]);
+        succession: &Succession,
+        partitions: &[(PartitionId, Arc<PagedPartition>)],
+    ) -> Result<(Option<Home>, Remains)> {
+        let KeptPlan { mut home, pager, shards, mut waves, relay_buffers, .. } = self;
+        let (own, on_tape) = (mesh.rank(), Vec::from_iter(home.arrivals.keys().copied()));
+        home.arrivals.retain(|id, _| shards.binary_search_by_key(id, |shard| shard.id).is_ok());
+        let is_shed = &Vec::from_iter(on_tape.iter().map(|id| !home.arrivals.contains_key(id)));
+        let (sent_lists, narrowed) = (Mutex::new(&mut home.sent_lists), Mutex::new(Edits::new()));
+        for (lane, waves) in LANES.into_iter().zip(&mut waves).filter(|_| is_shed.contains(&true)) {
+            let on_narrowed = &|id, numbers: &[u64]| {
+                sent_lists.lock().narrow(id, lane, numbers);
+                if succession.keeps_run(own, id) {
+                    narrowed.lock().insert((succession.relay_of(own, id), id, lane), Ascending::new(numbers));
+                }
+            };
+            for wave in std::mem::take(waves) {
+                mesh.interrupt().check()?;
+                waves.extend(Shedding { is_shed, lane, pager: &pager, on_narrowed }.narrow(wave)?);
             }
         }
-        by_relay.into_iter().try_for_each(|(relay, frame)| round.send(relay, 0, frame))?;
-    }
-    Ok(())
-}
 
-/// Makes a wave of the home tape fit the new plan, in which its shards have these `indices`.
-fn reroute(wave: &mut Wave, indices: &[u32], own: Rank, succession: &Succession) {
-    wave.renumber_shards(indices);
-    for stripe in &mut wave.stripes {
-        stripe.send_maps.iter_mut().for_each(|it| it.relay = succession.relay_of(own, it.partition));
-        stripe.send_maps.sort_by_key(|send_map| outline::turn_of(own, send_map.relay));
+        let indices =
+            Vec::from_iter(on_tape.iter().map(|id| partitions.partition_point(|it| it.0 < *id) as u32));
+        for wave in waves.iter_mut().flatten() {
+            wave.renumber_shards(&indices);
+            for stripe in &mut wave.stripes {
+                stripe.send_maps.iter_mut().for_each(|it| it.relay = succession.relay_of(own, it.partition));
+                stripe.send_maps.sort_by_key(|send_map| outline::turn_of(own, send_map.relay));
+            }
+        }
+        let relay_buffers = relay_buffers.into_iter().filter(|it| succession.keeps_run(own, it.key.1));
+        let relay_buffers = RelayBuffers::from_iter(relay_buffers.map(|mut it| {
+            it.key.0 = succession.owners[it.key.1.index()];
+            it
+        }));
+        Ok((Some(home), Remains { shards, waves, relay_buffers, narrowed: narrowed.into_inner() }))
     }
-}
-
-/// What led to a shard at home in the kept plan.
-struct OldRuns {
-    receive_maps: ReceiveMaps,
-    reached: Vec<u64>,
-    sinks: Option<Sinks>,
 }
 
 /// Leaves each of the `shards` with only the runs of its new `lists`, and returns what it had.
@@ -244,26 +295,4 @@ fn exchange_runs(
             sinks: shard.sinks.take(),
         })
     })
-}
-
-impl OldRuns {
-    /// Gives those that stay back to the `shard`. Together with its new runs they reach the same vertices as before, since the graph
-    /// has the same edges.
-    fn join(self, shard: &mut Shard, own: Rank, succession: &Succession, pager: &Arc<Pager>) -> Result<()> {
-        let id = shard.id;
-        let rename = |from: Origin| {
-            let rank = succession.new_rank(from.rank).filter(|_| from.tape == Tape::Home)?;
-            succession.keeps_run(rank, id).then_some(rank.into())
-        };
-        let turn = |from| turn_of(&succession.lineage.routes, from, own);
-        shard.receive_maps =
-            shard.receive_maps.join(&self.receive_maps, rename, turn, (pager, Lane::Main))?;
-        shard.reached = self.reached;
-        if let Some((new, old)) = shard.sinks.take().zip(self.sinks) {
-            let receive_maps =
-                new.receive_maps.join(&old.receive_maps, rename, turn, (pager, Lane::Sinks))?;
-            shard.sinks = Some(Sinks { receive_maps, ..old });
-        }
-        Ok(())
-    }
 }

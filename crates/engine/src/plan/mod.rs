@@ -3,15 +3,18 @@
 //! Each member gives every distinct target of its edges a mirror, and sends the targets' ids to their
 //! relay, which does the same for its row. From those lists an owner learns which vertices it has, and
 //! what each peer's mirrors mean.
-//! After a loss the survivors keep their plans where they can, and add the lost partitions as guests (`guests.rs`).
+//! After a loss or a move the members keep their plans where they can, and add the partitions that they gain as guests (`guests.rs`).
 
 mod exchange;
 pub(crate) mod guests;
 mod home;
+mod joining;
 mod lanes;
 mod outline;
 mod room;
+mod sent_lists;
 pub(crate) mod shard;
+mod shedding;
 mod sinks;
 pub(crate) mod succession;
 mod threads;
@@ -30,7 +33,7 @@ use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
 use self::exchange::{Mirroring, Mirrors, exchange_mirrors};
-use self::home::Home;
+use self::home::{Home, Lineage};
 use self::outline::Placement;
 pub use self::room::PlanRoom;
 pub(crate) use self::room::{SMALL_WAVE_ROWS, WAVE_ROWS_A_SENDER};
@@ -129,15 +132,18 @@ impl Plan {
         let hub_degrees = &hub_degrees(&placement)?;
         let finding = Finding { partitioning: &partitioning, hub_degrees, pager: &room.pager, by_mirror };
         let shards = new_shards(mesh, partitions, &mut lists, &finding, room)?;
-        let arrivals = arrivals.values().sum();
-        let home = Home::new(mesh, owners.len(), sent_lists, arrivals, failed_reads);
         Ok(Plan {
             main_waves: waves.len(),
             mirrors: count_mirrors(&waves),
             waves,
             relay_buffers,
-            arrivals,
-            home: (mirroring == Mirroring::Lasting).then_some(home),
+            arrivals: arrivals.values().sum(),
+            home: (mirroring == Mirroring::Lasting).then(|| Home {
+                lineage: Lineage::new(mesh, false),
+                sent_lists,
+                arrivals,
+                failed_reads,
+            }),
             ..Plan::of_shards(mesh, partitioning, owners, shards, &room.pager)?
         })
     }

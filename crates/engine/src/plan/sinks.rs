@@ -80,6 +80,7 @@ impl Plan {
             })?;
         self.relay_buffers.divide(&masks, &self.pager)?;
         masks.extend(exchange(mesh, to_row)?);
+        self.home.iter_mut().try_for_each(|home| home.sent_lists.divide(&masks))?;
         let mut sink_waves = Vec::new();
         for wave in std::mem::take(&mut self.waves) {
             mesh.interrupt().check()?;

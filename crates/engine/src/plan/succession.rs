@@ -1,117 +1,154 @@
-//! Whether the members of an attempt keep the plans of an earlier one, and which runs of mirrors stay as they are.
+//! Which members of an attempt keep the plans of an earlier one, and which runs of mirrors stay.
 //!
-//! Invariant: all of this follows from the two attempts' routes and owners, which all members know alike. So both ends of a run
-//! judge it alike, without a word about it.
+//! Invariant: all of this follows from the two attempts' routes, the owners, and one offer from each member. So both ends of a run
+//! judge it alike, without a word about it. A member that keeps no plan lacks the earlier routes, but none of its runs stays.
+
+use std::collections::BTreeMap;
 
 use lockstep_net::{Mesh, Routes};
-use lockstep_protocol::{PartitionId, Rank};
+use lockstep_protocol::{Attempt, CoordinatorId, PartitionId, Rank};
+use serde::{Deserialize, Serialize};
 
-use super::home::{Home, Lineage};
+use super::home::Lineage;
 use super::outline::relay_between;
 use crate::Result;
+use crate::dense::receive_map::Origin;
+use crate::frames::Tape;
 
 /// Guests are planned anew in each attempt, so keeping the rest gains little once they are over one part in this many.
 const MOST_GUESTS_SHARE: usize = 4;
 /// Guests that are not combined with their row add about twice their share of the graph to the bytes of each superstep. Up to one
-/// part in this many, that costs a job less than merging and sending all lists again does. `journal/guests.md` has the measurements.
+/// part in this many, relays pass them on unread. `journal/guests.md` has the measurements.
 pub(super) const UNCOMBINED_GUESTS_SHARE: usize = 64;
+
+/// What a member says of its kept plan.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Offer {
+    pub attempt: (Attempt, CoordinatorId),
+    pub rank: Rank,
+    /// These are the member's partitions that are not on its home tape, ascending.
+    pub guests: Vec<PartitionId>,
+    /// Whether the tape has partitions that the member no longer has.
+    pub sheds: bool,
+    /// This is there if the plan has set sinks apart.
+    pub any_sink: Option<u64>,
+}
 
 /// How the members of this attempt follow on from those of their kept plans.
 pub struct Succession {
-    pub(super) lineage: Lineage,
-    owners: Vec<Rank>,
-    old_routes: Routes,
-    /// This is by new rank.
-    old_ranks: Vec<Rank>,
-    /// This is by old rank, and has none for a member that is gone.
-    new_ranks: Vec<Option<Rank>>,
-    /// By row, whether its relays get mirrors from the same tapes as before.
-    is_row_unchanged: Vec<bool>,
+    pub(super) routes: Routes,
+    pub(super) owners: Vec<Rank>,
+    pub(super) any_sink: Option<u64>,
+    pub(super) combines_guests: bool,
+    /// Whether a relay buffer or a run that stays may lose mirrors, and whether it may gain any.
+    pub(super) narrows: bool,
+    pub(super) widens: bool,
+    /// This is there if this member keeps its plan.
+    old_routes: Option<Routes>,
+    /// This is by new rank, and has none for a member that keeps no plan.
+    old_ranks: Vec<Option<Rank>>,
+    new_ranks: BTreeMap<Rank, Rank>,
+    /// By partition, whether it stays on its owner's home tape.
+    stays: Vec<bool>,
+    guests: usize,
 }
 
 impl Succession {
-    /// The `kept` plan comes with its owners.
+    /// The plans of the attempt that most members have are kept.
     /// Relays combine the guests' mirrors if guests are over one part in `uncombined_share` of the partitions.
     pub(super) fn gather(
         mesh: &Mesh,
-        kept: Option<(&Home, &[Rank])>,
+        kept: Option<(&Lineage, Offer)>,
         owners: &[Rank],
         uncombined_share: usize,
     ) -> Result<Option<Succession>> {
-        let offers = mesh.all_gather(kept.map(|(home, _)| (home.lineage.attempt, home.rank)))?;
-        let Some((home, old_owners)) = kept else { return Ok(None) };
-        let old = &home.lineage;
-        let old_rank = |offer: Option<(_, Rank)>| Some(offer.filter(|it| it.0 == old.attempt)?.1);
-        let Some(old_ranks) = offers.into_iter().map(old_rank).collect::<Option<Vec<Rank>>>() else {
-            return Ok(None);
-        };
-        let mut new_ranks = vec![None; old.routes.members()];
-        (0..).zip(&old_ranks).for_each(|(new, old)| new_ranks[old.index()] = Some(Rank(new)));
+        let (lineage, offer) = kept.unzip();
+        let (mut offers, mut counts) = (mesh.all_gather(offer)?, BTreeMap::new());
+        offers.iter().flatten().for_each(|offer| *counts.entry(offer.attempt).or_insert(0) += 1);
+        let Some((attempt, _)) = counts.into_iter().max_by_key(|&(_, count)| count) else { return Ok(None) };
+        offers.iter_mut().for_each(|offer| drop(offer.take_if(|it| it.attempt != attempt)));
+        let (routes, old) = (mesh.routes(), lineage.filter(|it| it.attempt == attempt));
 
-        let stays =
-            |nth: usize| old.is_at_home[nth] && new_ranks[old_owners[nth].index()] == Some(owners[nth]);
-        let (routes, is_at_home) = (mesh.routes(), Vec::from_iter((0..owners.len()).map(stays)));
-        let guests = is_at_home.iter().filter(|&&is_at_home| !is_at_home).count();
-        let combines_guests = guests * uncombined_share > owners.len();
-        let is_unchanged = |row| {
-            let mut old_rows = routes.row(row).map(|member| old.routes.row_of(old_ranks[member.index()]));
-            let (length, first) = (old_rows.len(), old_rows.next().expect("a row has a member"));
-            !(combines_guests || old.combines_guests)
-                && old.routes.row(first).len() == length
-                && old_rows.all(|old_row| old_row == first)
+        let has_on_tape = |(partition, owner): (u32, &Rank)| {
+            let offer = offers[owner.index()].as_ref()?;
+            Some(offer.guests.binary_search(&PartitionId(partition)).is_err())
         };
+        let on_tape = Vec::from_iter((0..).zip(owners).map(has_on_tape));
+        let guests = on_tape.iter().filter(|&&it| it == Some(false)).count();
+        let combines_guests = guests * uncombined_share > owners.len();
+        let old_ranks = Vec::from_iter(offers.iter().map(|offer| Some(offer.as_ref()?.rank)));
+        let with_same_rows = old.filter(|old| has_same_rows(&old.routes, routes, &old_ranks));
         Ok(Some(Succession {
-            is_row_unchanged: (0..routes.rows()).map(is_unchanged).collect(),
-            lineage: Lineage {
-                attempt: (mesh.attempt(), mesh.author()),
-                routes: routes.clone(),
-                is_at_home,
-                combines_guests,
-            },
+            routes: routes.clone(),
             owners: owners.to_vec(),
-            old_routes: old.routes.clone(),
+            any_sink: offers.iter().flatten().find_map(|offer| offer.any_sink),
+            combines_guests,
+            narrows: with_same_rows.is_none_or(|old| old.combines_guests)
+                || offers.iter().flatten().any(|offer| offer.sheds),
+            widens: with_same_rows.is_none() || combines_guests,
+            old_routes: old.map(|old| old.routes.clone()),
+            new_ranks: (0..).zip(&old_ranks).filter_map(|(new, &old)| Some((old?, Rank(new)))).collect(),
             old_ranks,
-            new_ranks,
+            stays: on_tape.into_iter().map(|it| it == Some(true)).collect(),
+            guests,
         }))
     }
 
     /// Many guests need relays to combine them, unless no frame crosses the network.
     pub(super) fn pays(&self) -> bool {
-        let Lineage { routes, combines_guests, .. } = &self.lineage;
-        let has_relays = (2..routes.members()).contains(&routes.rows());
-        self.guests() * MOST_GUESTS_SHARE <= self.owners.len()
-            && (!combines_guests || has_relays || routes.is_one_machine())
+        let has_relays = (2..self.routes.members()).contains(&self.routes.rows());
+        self.guests * MOST_GUESTS_SHARE <= self.owners.len()
+            && (!self.combines_guests || has_relays || self.routes.is_one_machine())
     }
 
     /// Returns how many of the graph's partitions are guests.
     pub fn guests(&self) -> usize {
-        self.lineage.is_at_home.iter().filter(|&&is_at_home| !is_at_home).count()
+        self.guests
     }
 
-    pub(super) fn owners(&self) -> &[Rank] {
-        &self.owners
+    /// Returns how many members keep no plan, and so write a new home tape.
+    pub fn newcomers(&self) -> usize {
+        self.old_ranks.len() - self.new_ranks.len()
     }
 
-    pub(super) fn is_at_home(&self, partition: PartitionId) -> bool {
-        self.lineage.is_at_home[partition.index()]
+    pub(super) fn keeps_own_plan(&self) -> bool {
+        self.old_routes.is_some()
     }
 
-    pub(super) fn new_rank(&self, old_rank: Rank) -> Option<Rank> {
-        self.new_ranks[old_rank.index()]
+    /// Whether the `partition` stays on its owner's home tape, and so keeps its shard.
+    pub(super) fn stays(&self, partition: PartitionId) -> bool {
+        self.stays[partition.index()]
     }
 
     /// Returns the member that now folds the mirrors which the home tape of a `sender` has in a `partition`.
     pub(super) fn relay_of(&self, sender: Rank, partition: PartitionId) -> Rank {
-        relay_between(&self.lineage.routes, sender, self.owners[partition.index()])
+        relay_between(&self.routes, sender, self.owners[partition.index()])
     }
 
     /// Whether those mirrors reach the partition as they did before, so that the relay and the owner keep what they have for them.
-    /// If they pass a relay, the answer is the same for all of its row.
+    /// If the sender is their relay, this also says whether its relay buffer stays.
     pub(super) fn keeps_run(&self, sender: Rank, partition: PartitionId) -> bool {
         let (owner, relay) = (self.owners[partition.index()], self.relay_of(sender, partition));
-        let old = |rank: Rank| self.old_ranks[rank.index()];
-        self.is_at_home(partition)
-            && relay_between(&self.old_routes, old(sender), old(owner)) == old(relay)
-            && (relay == owner || self.is_row_unchanged[self.lineage.routes.row_of(sender)])
+        match (&self.old_routes, [sender, owner, relay].map(|rank| self.old_ranks[rank.index()])) {
+            (Some(routes), [Some(sender), Some(owner), Some(relay)]) => {
+                self.stays(partition) && relay_between(routes, sender, owner) == relay
+            }
+            _ => false,
+        }
     }
+
+    /// Returns the new rank of the sender of a run that this member received `from` an origin of the earlier attempt, if the run stays.
+    pub(super) fn sender_of(&self, from: Origin, partition: PartitionId) -> Option<Rank> {
+        let rank = *self.new_ranks.get(&from.rank).filter(|_| from.tape == Tape::Home)?;
+        self.keeps_run(rank, partition).then_some(rank)
+    }
+}
+
+/// Whether all members keep their plans, and each row has just the members of an `old` one.
+fn has_same_rows(old: &Routes, new: &Routes, old_ranks: &[Option<Rank>]) -> bool {
+    (0..new.rows()).all(|row| {
+        let mut old_rows = new.row(row).map(|member| Some(old.row_of(old_ranks[member.index()]?)));
+        let (length, first) = (old_rows.len(), old_rows.next().flatten());
+        first.is_some_and(|first| old.row(first).len() == length) && old_rows.all(|old_row| old_row == first)
+    })
 }

@@ -1,6 +1,7 @@
-//! Plans that are kept from one attempt to the next, while members are lost and guests come and go.
+//! Plans that are kept from one attempt to the next, while members come and go, and partitions move.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -32,6 +33,14 @@ struct Worker {
     kept: Option<KeptPlan>,
 }
 
+impl Worker {
+    fn new(name: usize, machine: usize, scratch: &Path, page_bytes: u64) -> Worker {
+        let pager = Pager::new(scratch.into());
+        pager.allow(page_bytes).unwrap();
+        Worker { name, machine, pager, partitions: BTreeMap::new(), kept: None }
+    }
+}
+
 /// A job's workers, by rank, and all that they have computed.
 struct Job {
     program: Arc<dyn AnyProgram>,
@@ -44,7 +53,8 @@ struct Job {
     attempt: Attempt,
     /// There are no more rows than machines, whatever this says.
     most_rows: u32,
-    uncombined_share: usize,
+    /// Plans are kept whether or not that pays, unless this is `None`.
+    uncombined_share: Option<usize>,
     outcome: Outcome,
     scratch: tempfile::TempDir,
 }
@@ -53,7 +63,11 @@ struct Job {
 #[derive(Debug)]
 struct Planning {
     were_kept: bool,
+    /// So many members wrote a new home tape while others kept theirs.
+    newcomers: usize,
     sent_bytes: u64,
+    /// These are the mirrors of all relay buffers.
+    relayed_mirrors: usize,
 }
 
 impl Job {
@@ -72,11 +86,7 @@ impl Job {
             partition.put(&mut bytes);
             bytes
         };
-        let worker = |name| {
-            let pager = Pager::new(scratch.path().into());
-            pager.allow(page_bytes).unwrap();
-            Worker { name, machine: name / 3, pager, partitions: BTreeMap::new(), kept: None }
-        };
+        let worker = |name| Worker::new(name, name / 3, scratch.path(), page_bytes);
         Job {
             program,
             graph: Alone::build(&chunk, &partitioning).iter().map(save).collect(),
@@ -85,7 +95,7 @@ impl Job {
             owners: (0..PARTITIONS as usize).map(|partition| partition / 4).collect(),
             attempt: Attempt(0),
             most_rows: u32::MAX,
-            uncombined_share: 1,
+            uncombined_share: Some(1),
             outcome: Outcome::default(),
             scratch,
         }
@@ -110,6 +120,58 @@ impl Job {
         for (partition, owner) in self.owners.iter_mut().enumerate().filter(|(nth, owner)| **owner != nth / 4)
         {
             *owner = self.workers[scramble(seed + partition as u64) as usize % self.workers.len()].name;
+        }
+    }
+
+    /// Gives about half of the partitions of each worker that `sheds` to workers that the `seed` chooses.
+    fn shed(&mut self, sheds: impl Fn(&Worker) -> bool, seed: u64) {
+        let names = Vec::from_iter(self.workers.iter().filter(|it| sheds(it)).map(|it| it.name));
+        for (nth, owner) in (seed..).zip(&mut self.owners) {
+            if names.contains(owner) && scramble(!nth).is_multiple_of(2) {
+                *owner = self.workers[scramble(nth) as usize % self.workers.len()].name;
+            }
+        }
+    }
+
+    /// Gives each partition back to its first owner, if that is still there.
+    fn take_back(&mut self) {
+        for (partition, owner) in self.owners.iter_mut().enumerate() {
+            if self.workers.iter().any(|worker| worker.name == partition / 4) {
+                *owner = partition / 4;
+            }
+        }
+    }
+
+    /// Adds a worker on the `machine`, which gets up to three partitions that the `seed` chooses. Returns its name.
+    fn join(&mut self, machine: usize, seed: u64) -> usize {
+        let name = 100 * self.attempt.0 as usize + self.workers.len();
+        let page_bytes = self.workers[0].pager.allowance_bytes();
+        self.workers.push(Worker::new(name, machine, self.scratch.path(), page_bytes));
+        (0..3).for_each(|nth| self.owners[scramble(seed + nth) as usize % PARTITIONS as usize] = name);
+        name
+    }
+
+    /// A spare on the same machine takes the rank and the partitions of the worker at this `rank`.
+    fn replace(&mut self, rank: usize) {
+        let Worker { machine, name, ref pager, .. } = self.workers[rank];
+        self.workers[rank] = Worker::new(name, machine, self.scratch.path(), pager.allowance_bytes());
+    }
+
+    /// Makes one of the first so many `kinds` of change, which the `draw` chooses.
+    fn change(&mut self, draw: u64, kinds: u64) {
+        let (rank, workers) = (draw as usize % self.workers.len(), self.workers.len());
+        let Worker { name, machine, .. } = self.workers[rank];
+        match (draw >> 8) % kinds {
+            0 | 1 if workers > 6 => self.lose(|worker| worker.machine == machine, draw),
+            0..=2 => self.lose(|worker| worker.name == name, draw),
+            3 => self.move_guests(draw),
+            4 => self.workers.rotate_left(1),
+            5 | 6 => self.shed(|worker| worker.name == name, draw),
+            7 | 8 => self.shed(|worker| worker.machine == machine, draw),
+            9 => self.take_back(),
+            10 => drop(self.join(machine, draw)),
+            11 => (0..2).for_each(|nth| _ = self.join(100 + self.attempt.0 as usize, draw ^ nth)),
+            _ => self.replace(rank),
         }
     }
 
@@ -141,12 +203,14 @@ impl Job {
         let errors = Vec::from_iter(results.iter().filter_map(|result| result.as_ref().err()));
         assert!(errors.is_empty(), "{errors:?}");
         (self.workers, self.outcome) = (workers, Outcome::default());
-        let mut all = Planning { were_kept: true, sent_bytes: 0 };
+        let mut all = Planning { were_kept: true, newcomers: 0, sent_bytes: 0, relayed_mirrors: 0 };
         for (outcome, planning) in results.into_iter().flatten() {
             self.outcome.values.extend(outcome.values);
             self.outcome.snapshots.extend(outcome.snapshots);
             self.outcome.totals = outcome.totals;
             all.were_kept &= planning.were_kept;
+            all.newcomers = planning.newcomers;
+            all.relayed_mirrors += planning.relayed_mirrors;
             all.sent_bytes += planning.sent_bytes;
         }
         all
@@ -166,11 +230,15 @@ impl Job {
         }
         let (own, partitioning) = (Vec::from_iter(worker.partitions.clone()), self.partitioning.clone());
         let room = PlanRoom { pager: worker.pager.clone(), working_bytes: 1 << 30, wave_rows: 400 };
-        let kept = worker.kept.take().filter(|kept| kept.fits(&own));
-        let succession = Succession::propose(mesh, kept.as_ref(), owners, self.uncombined_share)?;
-        let were_kept = succession.is_some();
-        let mut plan = match kept.zip(succession) {
-            Some((kept, succession)) => kept.adopt(mesh, succession, partitioning, own, &room)?,
+        let kept = worker.kept.take().and_then(|kept| kept.fitted_to(&own));
+        let succession = match self.uncombined_share {
+            Some(share) => Succession::propose(mesh, kept.as_ref(), owners, share)?,
+            None => Succession::agree(mesh, kept.as_ref(), owners)?,
+        };
+        let (were_kept, newcomers) =
+            (succession.is_some(), succession.as_ref().map_or(0, Succession::newcomers));
+        let mut plan = match succession {
+            Some(succession) => Plan::succeed(mesh, (&succession, kept), partitioning, own, true, &room)?,
             None => {
                 let mut plan = Plan::agree_to_last(mesh, partitioning, owners.to_vec(), own, &room)?;
                 // A program that lumps its sinks has no weights, so a divided tape keeps none.
@@ -178,7 +246,8 @@ impl Job {
                 plan.set_sinks_apart(mesh, if may_lump { u64::MAX } else { 0 }).map(|()| plan)?
             }
         };
-        let planning = Planning { were_kept, sent_bytes: mesh.sent_bytes() };
+        let relayed_mirrors = plan.relay_buffers.send_map_mirrors().map(|(_, mirrors)| mirrors).sum();
+        let planning = Planning { were_kept, newcomers, sent_bytes: mesh.sent_bytes(), relayed_mirrors };
         plan.share_memory_from(mesh, 8, usize::MAX, 0).map(|_| (plan, planning))
     }
 
@@ -234,23 +303,19 @@ impl Job {
     }
 }
 
-/// Runs a job to its end through five changes that the `seed` chooses. All plans must be kept.
-fn run_with_changes(program: Arc<dyn AnyProgram>, edges: &[Edge], seed: u64) -> Outcome {
+/// The first kinds of [change](Job::change) leave all home tapes as they are.
+const LOSSES: u64 = 5;
+const ALL_CHANGES: u64 = 13;
+
+/// Runs a job to its end through five changes that the `seed` chooses among so many `kinds`. Plans must be kept in each.
+fn run_with_changes(program: Arc<dyn AnyProgram>, edges: &[Edge], (kinds, seed): (u64, u64)) -> Outcome {
     let mut job = Job::new(program, edges, [u64::MAX, 400_000][seed as usize / 6 % 2]);
     job.most_rows = [u32::MAX, 2, 1][seed as usize % 3];
     job.run(2);
     for change in 0..5 {
         let draw = scramble(seed * 100 + change);
-        let (Worker { name, machine, .. }, workers) =
-            (&job.workers[draw as usize % job.workers.len()], job.workers.len());
-        let (name, machine) = (*name, *machine);
-        match (draw >> 8) % 5 {
-            0 | 1 if workers > 6 => job.lose(|worker| worker.machine == machine, draw),
-            0..=2 => job.lose(|worker| worker.name == name, draw),
-            3 => job.move_guests(draw),
-            _ => job.workers.rotate_left(1),
-        }
-        job.uncombined_share = if (draw >> 16).is_multiple_of(3) { PARTITIONS as usize } else { 1 };
+        job.change(draw, kinds);
+        job.uncombined_share = Some(if (draw >> 16).is_multiple_of(3) { PARTITIONS as usize } else { 1 });
         // An attempt without a superstep is one that a second loss has cut short.
         let supersteps = if change == 4 { u64::MAX } else { (draw >> 24) % 3 };
         assert!(job.run(supersteps).were_kept, "seed {seed}, change {change}");
@@ -258,13 +323,17 @@ fn run_with_changes(program: Arc<dyn AnyProgram>, edges: &[Edge], seed: u64) -> 
     job.outcome
 }
 
+fn with_all_kinds(seeds: impl Iterator<Item = u64>) -> impl Iterator<Item = (u64, u64)> {
+    seeds.flat_map(|seed| [(LOSSES, seed), (ALL_CHANGES, seed)])
+}
+
 fn assert_exact_through_changes<P: Program>(options: &[(&str, &str)], seeds: std::ops::Range<u64>) {
     for (edges, parity) in graphs().iter().zip(0..) {
         let (values, messages) = serial::run(program::<P>(options), edges);
-        for seed in seeds.clone().filter(|seed| seed % 2 == parity) {
-            let outcome = run_with_changes(erase(program::<P>(options)), edges, seed);
-            assert!(outcome.values == values, "seed {seed}");
-            assert_eq!(outcome.totals.messages_received, messages, "seed {seed}");
+        for changes in with_all_kinds(seeds.clone().filter(|seed| seed % 2 == parity)) {
+            let outcome = run_with_changes(erase(program::<P>(options)), edges, changes);
+            assert!(outcome.values == values, "{changes:?}");
+            assert_eq!(outcome.totals.messages_received, messages, "{changes:?}");
         }
     }
 }
@@ -289,9 +358,9 @@ fn sparse_and_addressed_messages_are_exact_through_losses_and_moves() {
 fn pagerank_stays_within_its_error_through_losses_and_moves() {
     let ([edges, _], new) = (graphs(), || program::<PageRank>(&[("iterations", "20")]));
     let (exact, _) = serial::run(new(), &edges);
-    for seed in 32..38 {
-        let error = worst_error(&run_with_changes(erase(new()), &edges, seed), exact.clone());
-        assert!(error <= 5e-10, "seed {seed}: {error:e}");
+    for changes in with_all_kinds(32..38) {
+        let error = worst_error(&run_with_changes(erase(new()), &edges, changes), exact.clone());
+        assert!(error <= 5e-10, "{changes:?}: {error:e}");
     }
 }
 
@@ -299,11 +368,40 @@ fn checksum_job() -> Job {
     Job::new(erase(program::<Checksum>(&[("iterations", "12")])), &graphs()[1], u64::MAX)
 }
 
-#[test]
-fn only_the_lists_of_runs_that_have_changed_are_sent_again() {
+fn job_on_random_edges() -> Job {
     let ids = 20_000;
     let edges = Vec::from_iter((0..300_000).map(|edge| (scramble(edge) % ids, scramble(!edge) % ids, 1.0)));
-    let mut job = Job::new(erase(program::<Checksum>(&[])), &edges, u64::MAX);
+    Job::new(erase(program::<Checksum>(&[])), &edges, u64::MAX)
+}
+
+#[test]
+fn a_move_whose_guests_are_combined_sends_a_small_part_of_a_fresh_plan() {
+    let mut job = job_on_random_edges();
+    job.uncombined_share = Some(2 * PARTITIONS as usize);
+    let afresh = job.run(1).sent_bytes;
+    job.owners[0] = 7;
+    let moved = job.run(1).sent_bytes;
+    assert!(moved < afresh / 3, "{afresh}, {moved}");
+}
+
+#[test]
+fn relays_that_combine_guests_have_just_the_mirrors_of_a_fresh_plan() {
+    for seed in 0..8 {
+        let mut job = Job::new(erase(program::<Linear>(&[("updates", "12")])), &graphs()[seed % 2], u64::MAX);
+        job.uncombined_share = Some(2 * PARTITIONS as usize);
+        let mut kept = job.run(0);
+        for change in 0..4 {
+            job.change(scramble(seed as u64 * 100 + change), ALL_CHANGES);
+            kept = job.run(0);
+        }
+        job.workers.iter_mut().for_each(|worker| worker.kept = None);
+        assert!(kept.were_kept && kept.relayed_mirrors == job.run(0).relayed_mirrors, "seed {seed}");
+    }
+}
+
+#[test]
+fn only_the_lists_of_runs_that_have_changed_are_sent_again() {
+    let mut job = job_on_random_edges();
     let afresh = job.run(1).sent_bytes;
     let without_a_loss = job.run(1).sent_bytes;
     job.lose(|worker| worker.machine == 1, 0);
@@ -327,25 +425,32 @@ fn a_kept_plan_without_guests_gives_the_bits_of_a_fresh_one() {
 }
 
 #[test]
-fn all_plan_afresh_if_one_has_no_plan_or_an_older_one_or_has_other_partitions() {
-    let changes: [fn(&mut Job); 4] = [
-        |job| job.workers[5].kept = None,
-        |job| drop(job.workers[5].partitions.pop_first()),
-        |job| job.owners.swap(0, 47),
-        |job| {
-            let zombie = job.workers.remove(11);
-            job.lose(|_| false, 0);
-            assert!(job.run(1).were_kept);
-            job.owners[44..].fill(zombie.name);
-            job.workers.push(zombie);
-        },
+fn only_a_member_that_has_no_plan_or_an_older_one_or_mostly_other_partitions_plans_afresh() {
+    type Change = fn(&mut Job);
+    let changes: [(Change, usize); 5] = [
+        (|job| job.workers[5].kept = None, 1),
+        (|job| drop(job.workers[5].partitions.pop_first()), 0),
+        (|job| job.owners.swap(0, 47), 0),
+        (|job| (0..3).for_each(|nth| job.owners.swap(nth, 47 - nth)), 2),
+        (
+            |job| {
+                let zombie = job.workers.remove(11);
+                job.lose(|_| false, 0);
+                assert!(job.run(1).were_kept);
+                job.owners[44..].fill(zombie.name);
+                job.workers.push(zombie);
+            },
+            1,
+        ),
     ];
     let (values, _) = serial::run(program::<Checksum>(&[("iterations", "12")]), &graphs()[1]);
-    for change in changes {
-        let mut job = checksum_job();
+    for (change, newcomers) in changes {
+        let mut job = Job { uncombined_share: None, ..checksum_job() };
         job.run(2);
         change(&mut job);
-        assert!(!job.run(2).were_kept && job.run(u64::MAX).were_kept && job.outcome.values == values);
+        let [first, second] = [2, u64::MAX].map(|supersteps| job.run(supersteps));
+        assert_eq!((first.newcomers, second.newcomers), (newcomers, 0));
+        assert!(first.were_kept && second.were_kept && job.outcome.values == values);
     }
 }
 

@@ -39,13 +39,16 @@ impl Scale {
 
     /// The `ids` need only ascend in their high parts. They are read back in the same order.
     pub fn put(self, ids: &[u64], out: &mut Vec<u8>) {
-        put_count(out, ids.len() as u64);
-        let Some(&last) = ids.last() else { return };
+        let Some(&last) = ids.last() else { return put_count(out, 0) };
         let high_bytes = (ids.len() + self.high(last)).div_ceil(8);
-        for count in [self.least, self.low_width.into(), (self.low_bytes(ids.len()) + high_bytes) as u64] {
+        self.put_head(ids.len(), self.low_bytes(ids.len()) + high_bytes, out);
+        encode(self, ids, high_bytes, out);
+    }
+
+    fn put_head(self, count: usize, bytes: usize, out: &mut Vec<u8>) {
+        for count in [count as u64, self.least, self.low_width.into(), bytes as u64] {
             put_count(out, count);
         }
-        encode(self, ids, high_bytes, out);
     }
 
     fn low_bytes(self, count: usize) -> usize {
@@ -64,6 +67,15 @@ impl Ascending {
         let mut bytes = Vec::new();
         Ascending::put(ids, &mut bytes);
         Ascending::take(&mut &bytes[..]).expect("it was just written")
+    }
+
+    /// Appends this list as [`Self::put`] would.
+    pub fn put_coded(&self, out: &mut Vec<u8>) {
+        if self.is_empty() {
+            return put_count(out, 0);
+        }
+        self.scale.put_head(self.len, self.bytes.len(), out);
+        out.extend(&self.bytes);
     }
 
     pub fn take(input: &mut &[u8]) -> Option<Ascending> {
