@@ -2,7 +2,7 @@
 //! that the state machine of `lockstep-recovery` gives.
 //!
 //! An attempt links to its peers, loads the partitions that it lacks, plans the mirrors, restores the state, computes and writes.
-//! Between supersteps it takes checkpoints, and copies partitions to peers. If it resumes from the final checkpoint, it only writes.
+//! Between supersteps it takes checkpoints, and hands its partitions over if it leaves. If it resumes from the final checkpoint, it only writes.
 //!
 //! The engine's [`Plan`] is the routing of messages, while `assignment.plan` is what the leader has decided for the attempt.
 //! The *survey* is the sample that chose the partitions. A *spool* is a split's parsed edges, cached on scratch.
@@ -58,7 +58,7 @@ pub struct Executor {
     loader: Loader,
     /// Whether the job's supersteps are strict or settle. This is known once there is a plan.
     engine: Engine,
-    /// The copies of peers' partitions that this executor keeps for their recovery.
+    /// The copies of peers' partitions that leavers have handed to this executor.
     holdings: Holdings,
     /// The plan of an earlier attempt, until this one plans.
     kept_plan: Option<KeptPlan>,
@@ -195,7 +195,7 @@ impl Executor {
             }
             Task::Conclude(outcome) => {
                 let outcome = assignment.mesh.all_reduce(outcome, Outcome::merge)?;
-                tracing::debug!(?outcome, "a checkpoint or a round of copies has ended");
+                tracing::debug!(?outcome, "a checkpoint has ended");
                 running.iter_mut().for_each(Running::resume);
                 Ok(Event::Concluded(outcome))
             }

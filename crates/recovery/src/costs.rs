@@ -1,4 +1,4 @@
-//! What it takes to get a lost member's partitions back without a copy, going by what loading and saving took.
+//! What it takes to get a lost member's partitions back, going by what loading and saving took.
 
 use std::time::Duration;
 
@@ -7,20 +7,19 @@ use serde::{Deserialize, Serialize};
 /// A read that is this short is not worth the scratch space of the spools, nor a rebuild.
 const NEGLIGIBLE_READ: Duration = Duration::from_millis(250);
 
-/// Most jobs lose no worker, so the graph is copied only if a loss would cost this many times as much without copies.
-const COPY_PAYOFF: u32 = 4;
+/// Most jobs lose no worker, so renumbering is a reason to save the graph only if it takes this many times as long as a shuffle.
+const SAVING_PAYOFF: u32 = 4;
 
 /// As measured by one member, or the worst over all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct GraphCosts {
     /// The last renumbering and shuffle. A rebuild repeats them on all members, however few partitions are lost.
     pub rebuilding: Duration,
-    /// The longest shuffle so far. It moved about as many bytes as a copy of the graph would.
+    /// The longest shuffle so far. It moved about as many bytes as saving the graph would.
     pub shuffling: Duration,
     pub input: InputCosts,
     /// The time spent on saving the graph so far, waits for the store's permits and its bandwidth included.
     pub saving: Duration,
-    pub has_unsaved: bool,
 }
 
 /// The time that the input takes.
@@ -48,7 +47,6 @@ impl GraphCosts {
             shuffling: self.shuffling.max(other.shuffling),
             input: self.input.merge(other.input),
             saving: self.saving.max(other.saving),
-            has_unsaved: self.has_unsaved || other.has_unsaved,
         }
     }
 
@@ -58,10 +56,9 @@ impl GraphCosts {
         !self.rebuilding.is_zero() && self.saving.mul_f64(share) > rebuilding.max(NEGLIGIBLE_READ)
     }
 
-    /// Whether to copy the graph to the holders, which takes about as long as a shuffle.
-    pub fn favours_copying(self, members: u32) -> bool {
-        let reading = if self.has_unsaved { Duration::MAX } else { self.saving / members };
-        self.shuffling * COPY_PAYOFF < self.rebuilding.min(reading)
+    /// Returns the time that any rebuild would take, if that is mostly for new ids, and otherwise none.
+    pub fn slow_renumbering(self) -> Duration {
+        if self.shuffling * SAVING_PAYOFF < self.rebuilding { self.rebuilding } else { Duration::ZERO }
     }
 }
 
@@ -78,21 +75,5 @@ mod tests {
             GraphCosts { rebuilding, saving, input, ..GraphCosts::default() }.favours_rebuilding(0.25)
         };
         assert_eq!([[200, 0], [200, 200], [300, 0]].map(rebuilds_a_quarter), [true, false, false]);
-    }
-
-    #[test]
-    fn the_graph_is_copied_only_if_both_a_rebuild_and_the_store_are_much_slower() {
-        let seconds = Duration::from_secs;
-        let plain = GraphCosts {
-            rebuilding: seconds(10),
-            shuffling: seconds(9),
-            has_unsaved: true,
-            ..GraphCosts::default()
-        };
-        assert!(!plain.favours_copying(16));
-        let renumbered = GraphCosts { rebuilding: seconds(60), ..plain };
-        assert!(renumbered.favours_copying(16));
-        let saved = |saving| GraphCosts { saving: seconds(saving), has_unsaved: false, ..renumbered };
-        assert!(saved(640).favours_copying(16) && !saved(160).favours_copying(16));
     }
 }

@@ -21,9 +21,8 @@ pub struct Inventory {
     pub missing_but_saved: usize,
     /// The partitions that it has laid out. It is about to drop those that it no longer owns.
     pub graph: Vec<PartitionId>,
+    /// The partitions that leavers have handed to it.
     pub graph_copies: Vec<PartitionId>,
-    /// Whether the members have decided that the graph is worth copying to the holders.
-    pub copies_graph: bool,
     pub graph_costs: GraphCosts,
     /// Whether a rebuild has failed on this member for a reason that the next one can avoid.
     pub has_failed_to_rebuild: bool,

@@ -75,9 +75,9 @@ impl<D: Data> Kept<D> {
                 self.partitions.mark_saved(&file.partitions, attempt);
                 self.announce().graph.push(file.clone());
             }
-            Event::InputTimed(costs) => self.partitions.times.input = *costs,
+            Event::InputTimed(costs) => self.partitions.costs.input = *costs,
             Event::SpoolsDropped => {
-                self.partitions.times.input.rereading = self.partitions.times.input.reading
+                self.partitions.costs.input.rereading = self.partitions.costs.input.reading
             }
             _ => {}
         }
@@ -108,24 +108,23 @@ impl<D: Data> Kept<D> {
             numbering: self.partitions.numbering(),
             graph: self.partitions.ids().collect(),
             graph_copies: self.replicas.copies.keys().filter_map(partition).collect(),
-            copies_graph: self.replicas.copies_graph,
-            graph_costs: self.partitions.costs(),
+            graph_costs: self.partitions.costs,
             has_failed_to_rebuild: self.has_failed_to_rebuild,
             graph_missed_by: self.progress.graph_missed_by,
             ..Inventory::default()
         }
     }
 
-    /// `item` must be in this member's inventory.
-    pub fn outgoing(&self, item: Item, to: Rank) -> Outgoing<D> {
+    /// Each of the `sends` has an item of this member's inventory, and its receiver.
+    pub fn outgoing(&self, sends: &[(Item, Rank)]) -> Vec<Outgoing<D>> {
+        sends.iter().map(|&(item, to)| Outgoing { item, to, source: self.source_of(item) }).collect()
+    }
+
+    fn source_of(&self, item: Item) -> Source<D> {
         let own = match item {
             Item::Survey => Some(Source::Survey),
             Item::Graph(id) => self.partitions.get(id).cloned().map(Source::Partition),
         };
-        Outgoing {
-            item,
-            to,
-            source: own.unwrap_or_else(|| Source::Copy(self.replicas.copies[&item].clone())),
-        }
+        own.unwrap_or_else(|| Source::Copy(self.replicas.copies[&item].clone()))
     }
 }

@@ -16,8 +16,7 @@ pub struct Partitions<D: Data> {
     /// This is `None` until the member has a survey.
     numbering: Option<Numbering>,
     held: BTreeMap<PartitionId, Held<D>>,
-    /// These are the times alone, which [`Self::costs`] completes.
-    pub times: GraphCosts,
+    pub costs: GraphCosts,
     /// When the upload of the graph that is under way began.
     saving_since: Option<Duration>,
     /// Those that are no longer needed, until the driver frees them.
@@ -35,7 +34,7 @@ impl<D: Data> Partitions<D> {
         Partitions {
             numbering: None,
             held: BTreeMap::new(),
-            times: GraphCosts::default(),
+            costs: GraphCosts::default(),
             saving_since: None,
             released: Vec::new(),
         }
@@ -86,10 +85,6 @@ impl<D: Data> Partitions<D> {
         self.held.get(&id).map(|held| &held.partition)
     }
 
-    pub fn costs(&self) -> GraphCosts {
-        GraphCosts { has_unsaved: self.unsaved().next().is_some(), ..self.times }
-    }
-
     fn unsaved(&self) -> impl Iterator<Item = (PartitionId, &D::Partition)> {
         self.held.iter().filter_map(|(&id, held)| held.unsaved_since.map(|_| (id, &held.partition)))
     }
@@ -97,7 +92,7 @@ impl<D: Data> Partitions<D> {
     /// Counts the time of the upload of the graph that was under way, if any, and notes whether another begins.
     pub fn time_saving(&mut self, now: Duration, begins: bool) {
         let since = std::mem::replace(&mut self.saving_since, begins.then_some(now));
-        self.times.saving += since.map_or(Duration::ZERO, |since| now - since);
+        self.costs.saving += since.map_or(Duration::ZERO, |since| now - since);
     }
 
     pub fn missing(&self, wanted: &[PartitionId]) -> Vec<PartitionId> {

@@ -31,13 +31,6 @@ impl Stopping {
         self.leavers.binary_search(&rank).is_ok()
     }
 
-    /// Whether no leaver holds a copy for another. A copy is on another machine than its original, if there is one.
-    pub(crate) fn spares_all_copies(&self, machines: &[u32]) -> bool {
-        let is_on_one = |rank: &Rank| machines[rank.index()] == machines[self.leavers[0].index()];
-        let has_several = machines.iter().any(|&machine| machine != 0);
-        self.leavers.len() <= 1 || (has_several && self.leavers.iter().all(is_on_one))
-    }
-
     /// Returns the member that is to keep each of a leaver's `own` partitions. That is its holder, which is also the
     /// likeliest next owner, unless the holder leaves too. Returns none if no member stays.
     pub(crate) fn recipients(&self, own: &[PartitionId], holders: &[Rank], members: u32) -> Vec<Rank> {
@@ -70,8 +63,5 @@ mod tests {
         let (own, holders) = ([0, 1, 2].map(PartitionId), [1, 1, 2].map(Rank));
         assert_eq!(leaving(7, &[0, 1]).recipients(&own, &holders, 4), [2, 3, 2].map(Rank));
         assert_eq!(leaving(7, &[0, 1, 2]).recipients(&own, &holders, 3), []);
-        let spares = |ranks, machines: &[u32]| leaving(7, ranks).spares_all_copies(machines);
-        assert!(spares(&[0], &[0, 0, 0]) && spares(&[0, 1], &[0, 0, 1]));
-        assert!(!spares(&[0, 1], &[0, 0, 0]) && !spares(&[1, 2], &[0, 0, 1]));
     }
 }

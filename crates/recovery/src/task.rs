@@ -47,7 +47,7 @@ pub enum Task<D: Data> {
     /// Send these to their owners, and keep all that arrives. Collective. It may give [`Event::Adopted`] for a partition as soon
     /// as that is whole, and ends with [`Event::Received`].
     Transfer(Vec<Outgoing<D>>),
-    /// Send these to their holders, and keep what arrives if there is room. Collective; ends with [`Event::Received`].
+    /// Hand these over to members that stay, and keep what arrives if there is room. Collective; ends with [`Event::Received`].
     Copy(Vec<Outgoing<D>>),
     /// Merge this outcome with those of all members. Collective; ends with [`Event::Concluded`].
     Conclude(Outcome),
@@ -109,7 +109,7 @@ pub enum Event<D: Data> {
     Linked {
         /// Whether partitions come from the prepared input as they are, so that none is ever built or saved.
         uses_prepared: bool,
-        /// The member that keeps a copy of each of this one's partitions, in their order. A lone member has none.
+        /// The member that is handed each of this one's partitions if it leaves, in their order. A lone member has none.
         holders: Vec<Rank>,
         /// How many partitions fit this member's memory at once.
         capacity: usize,
@@ -123,8 +123,6 @@ pub enum Event<D: Data> {
     Received {
         /// The items that have arrived whole, and were kept.
         copies: Vec<(Item, D::Copy)>,
-        /// Whether those are all that were sent to this member.
-        has_kept_all: bool,
         /// The copies that this member could not send, because they are damaged.
         damaged: Vec<Item>,
     },

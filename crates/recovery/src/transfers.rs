@@ -21,54 +21,37 @@ pub struct Transfer {
     pub to: Rank,
 }
 
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Arrangement {
-    /// These bring each owner whatever it lacks and another member has.
-    pub transfers: Vec<Transfer>,
-    /// The partitions of which a member that can fail apart from their owner has a copy.
-    pub replicated: Vec<PartitionId>,
-}
-
+/// Returns the transfers that bring each owner whatever it lacks and another member has.
 /// `inventories` are by rank. Of the `plan`, only what is the same for all members is read.
 ///
 /// A partition comes from the owner's own machine if it can, and otherwise from the lowest rank that has it.
-pub fn arrange(plan: &AttemptPlan, inventories: &[Inventory]) -> Arrangement {
+pub fn arrange(plan: &AttemptPlan, inventories: &[Inventory]) -> Vec<Transfer> {
     let numbering = inventory::survey_holder(inventories).and_then(|rank| inventories[rank].numbering);
     let members = || (0..).map(Rank).zip(inventories);
     let with_survey = || members().filter(|(_, it)| numbering.is_some() && it.numbering == numbering);
     let without_survey = members().filter(|(_, it)| it.numbering.is_none());
     let pairs = without_survey.zip(with_survey().cycle());
     let surveys = pairs.map(|((to, _), (from, _))| Transfer { item: Item::Survey, from, to });
-    let mut arrangement = Arrangement { transfers: surveys.collect(), replicated: Vec::new() };
+    let mut transfers = Vec::from_iter(surveys);
 
-    let is_one_machine = plan.machines.iter().all(|&machine| machine == 0);
     let mut nearest: Vec<Option<(bool, bool, Rank)>> = vec![None; plan.owners.len()];
-    let mut is_replicated = vec![false; plan.owners.len()];
     for (rank, inventory) in with_survey() {
-        // An old owner is about to drop the partitions that it has laid out, so those are no copies.
-        let laid_out = inventory.graph.iter().map(|it| (it.index(), false));
-        let copies = inventory.graph_copies.iter().map(|it| (it.index(), true));
-        for (index, stays) in laid_out.chain(copies).filter(|&(index, _)| index < plan.owners.len()) {
+        let held = inventory.graph.iter().chain(&inventory.graph_copies).map(|id| id.index());
+        for index in held.filter(|&index| index < plan.owners.len()) {
             let owner = plan.owners[index];
-            let (is_other, is_remote) =
-                (rank != owner, plan.machines[rank.index()] != plan.machines[owner.index()]);
-            is_replicated[index] |= stays && (is_remote || (is_one_machine && is_other));
-            let source = (is_other, is_remote, rank);
+            let source = (rank != owner, plan.machines[rank.index()] != plan.machines[owner.index()], rank);
             nearest[index] = Some(nearest[index].map_or(source, |other| other.min(source)));
         }
     }
     for (partition, &to) in (0..).map(PartitionId).zip(&*plan.owners) {
-        if is_replicated[partition.index()] {
-            arrangement.replicated.push(partition);
-        }
         // An owner whose graph has other ids builds all of its partitions again.
         if let Some((true, _, from)) = nearest[partition.index()]
             && [None, numbering].contains(&inventories[to.index()].numbering)
         {
-            arrangement.transfers.push(Transfer { item: Item::Graph(partition), from, to });
+            transfers.push(Transfer { item: Item::Graph(partition), from, to });
         }
     }
-    arrangement
+    transfers
 }
 
 #[cfg(test)]
@@ -94,17 +77,11 @@ mod tests {
     }
 
     #[test]
-    fn a_copy_on_the_owners_machine_is_the_first_source_and_does_not_count_as_a_replica() {
+    fn a_copy_on_the_owners_machine_is_the_first_source() {
         let holding =
             |copies| Inventory { numbering: USUAL, graph_copies: ids(copies), ..Inventory::default() };
-        let transfers =
-            arrange(&plan(&[0, 1, 1]), &[holding(&[0, 1]), holding(&[]), holding(&[1, 2])]).transfers;
+        let transfers = arrange(&plan(&[0, 1, 1]), &[holding(&[0, 1]), holding(&[]), holding(&[1, 2])]);
         assert_eq!(transfers, [Transfer { item: Item::Graph(PartitionId(1)), from: Rank(2), to: Rank(1) }]);
-        assert!(
-            arrange(&plan(&[0, 1, 1]), &[holding(&[0]), holding(&[]), holding(&[1, 2])])
-                .replicated
-                .is_empty()
-        );
     }
 
     #[test]
@@ -112,7 +89,7 @@ mod tests {
         let member = |numbering, graph| Inventory { numbering, graph: ids(graph), ..Inventory::default() };
         let other = Some(Numbering(Some(7)));
         let all = [member(USUAL, &[0, 2]), member(USUAL, &[1]), member(other, &[3]), member(None, &[])];
-        let transfers = arrange(&plan(&[0; 4]), &all).transfers;
+        let transfers = arrange(&plan(&[0; 4]), &all);
         assert_eq!(transfers, [Transfer { item: Item::Survey, from: Rank(0), to: Rank(3) }]);
     }
 }

@@ -15,7 +15,7 @@ const NUMBERING: Numbering = Numbering(None);
 const REBUILDING: Duration = Duration::from_secs(1);
 const PARTITIONS_A_MEMBER: u32 = 4;
 
-/// Two members that hold each other's copies. Their tasks succeed at once, unless a field says otherwise.
+/// Two members. Their tasks succeed at once, unless a field says otherwise.
 struct Cluster {
     job: Arc<JobSetup>,
     members: [Member<Cluster>; 2],
@@ -27,7 +27,6 @@ struct Cluster {
     written: Option<CheckpointName>,
     capacity: usize,
     has_room_for_copies: bool,
-    shuffling: Duration,
 }
 
 thread_local! {
@@ -60,11 +59,6 @@ fn is_loading(task: &Task<Cluster>) -> bool {
 impl Cluster {
     /// The job takes a checkpoint after every superstep, and is about to run its first.
     fn start() -> Cluster {
-        Cluster::with_shuffle(REBUILDING)
-    }
-
-    /// The graph is copied if its shuffle takes much less time than a rebuild.
-    fn with_shuffle(shuffling: Duration) -> Cluster {
         let spec = JobSpec::new(ProgramSpec::named("wcc"), InputSpec::default(), "out".into());
         let job = Arc::new(JobSetup {
             id: JobId("job".into()),
@@ -93,7 +87,6 @@ impl Cluster {
             written: None,
             capacity: usize::MAX,
             has_room_for_copies: true,
-            shuffling,
         };
         cluster.begin();
         cluster.run_until(is_superstep);
@@ -173,7 +166,6 @@ impl Cluster {
                     .map(|it| (it.item, ()))
                     .filter(|_| self.has_room_for_copies)
                     .collect(),
-                has_kept_all: self.has_room_for_copies || outgoing.is_empty(),
                 damaged: Vec::new(),
             },
             (Task::Conclude(own), Task::Conclude(other)) => {
@@ -184,7 +176,7 @@ impl Cluster {
                 for id in own(rank).into_iter().filter(|id| wanted[id.index()]) {
                     self.tell(rank, Event::PartitionBuilt(id, ()));
                 }
-                Event::Built { rebuilding: REBUILDING, shuffling: self.shuffling }
+                Event::Built { rebuilding: REBUILDING, shuffling: REBUILDING }
             }
             // The store shows these members no files.
             (Task::ReadGraph { files, .. }, _) => {
@@ -420,10 +412,13 @@ fn members_that_have_no_room_for_a_leavers_partitions_stop_all_the_same() {
 }
 
 #[test]
-fn copies_of_the_graph_give_way_when_scratch_is_full() {
+fn partitions_that_were_handed_over_for_a_move_that_is_called_off_give_way_when_scratch_is_full() {
     let graph_copies_after = |take_scratch| {
-        let mut cluster = Cluster::with_shuffle(Duration::ZERO);
+        let mut cluster = Cluster::start();
+        cluster.order(|orders| orders.stop = Some(Stop { id: 7, is_leaving: false }));
         cluster.run(1);
+        cluster.order(|orders| orders.stop = None);
+        cluster.run_until(is_superstep);
         assert!(cluster.members[0].shed_scratch(cluster.plan.attempt, |()| take_scratch));
         cluster.next_inventory().graph_copies
     };
@@ -516,6 +511,26 @@ fn a_large_graph_is_saved_at_once_and_to_the_end_if_a_rebuild_would_read_the_who
     };
     assert_eq!(saved_files(400, [450, 350, 250, 150]), 4);
     assert_eq!([saved_files(1, [450; 4]), saved_files(400, [350; 4])], [0, 0]);
+    PARTITION_BYTES.set(1);
+}
+
+#[test]
+fn a_large_graph_is_saved_at_once_if_it_took_long_to_renumber() {
+    PARTITION_BYTES.set(1 << 30);
+    let is_saved = |seconds: [u64; 2], supersteps: u64| {
+        let (mut cluster, [rebuilding, shuffling]) = (Cluster::start(), seconds.map(Duration::from_secs));
+        cluster.lose(1);
+        cluster.run_until(is_loading);
+        own(1).into_iter().for_each(|id| cluster.tell(1, Event::PartitionBuilt(id, ())));
+        (0..2).for_each(|rank| cluster.tell(rank, Event::Built { rebuilding, shuffling }));
+        cluster.run_until(is_superstep);
+        let progress = cluster.members[1].progress_of(cluster.plan.attempt).unwrap();
+        (progress.own.timing.supersteps, progress.own.timing.superstep_micros) = (1, 1_000_000);
+        progress.last_superstep = Some(supersteps - 1);
+        cluster.next_upload(1).is_some()
+    };
+    assert!(is_saved([60, 9], 20));
+    assert_eq!([is_saved([60, 9], 8), is_saved([10, 9], 20), is_saved([4, 0], 20)], [false; 3]);
     PARTITION_BYTES.set(1);
 }
 

@@ -2,7 +2,7 @@
 //! graph, or from the input by way of its peers' spools.
 //!
 //! A *spool* is a split's parsed edges, cached on scratch. The *survey* is the sampling of edges that chooses the partitioning.
-//! *Holders* are the peers that keep copies of this member's partitions, and to *adopt* a copy is to decode it for use.
+//! *Holders* are the peers that get copies of this member's partitions if it leaves, and to *adopt* a copy is to decode it for use.
 //!
 //! The first load is no special case: it is the attempt in which every partition is missing.
 //! [`Loader::build_missing`] has its stages in order: `read/`, `survey.rs`, perhaps `renumber/`,
@@ -282,7 +282,7 @@ impl Loader {
         // Building needs their memory.
         drop(replay);
         drop(numbers);
-        // A sorted input is hardly shuffled. Unless it needs new ids, a copy of it would take at least as long as a rebuild.
+        // A sorted input is hardly shuffled. Unless it needs new ids, saving it would take at least as long as a rebuild.
         let shuffling = if has_new_ids { shuffle_begun } else { begun }.elapsed();
         let built = Event::Built { rebuilding: begun.elapsed(), shuffling };
 

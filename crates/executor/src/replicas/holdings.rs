@@ -207,9 +207,9 @@ impl Arrivals {
         Ok(())
     }
 
-    /// Returns the items that have been kept, and whether those are all.
-    pub fn finish(self) -> (Vec<(Item, Arc<Replica>)>, bool) {
-        (self.whole, self.partial.is_empty())
+    /// Returns the items that have been kept.
+    pub fn finish(self) -> Vec<(Item, Arc<Replica>)> {
+        self.whole
     }
 }
 
@@ -254,9 +254,7 @@ mod tests {
     fn deliver(holdings: &mut Holdings) -> Option<Arc<Replica>> {
         let mut arrivals = holdings.arrivals();
         send_content(&mut arrivals);
-        let (mut copies, has_kept_all) = arrivals.finish();
-        assert_eq!(has_kept_all, copies.len() == 1);
-        copies.pop().map(|(_, copy)| copy).inspect(|copy| holdings.count(copy))
+        arrivals.finish().pop().map(|(_, copy)| copy).inspect(|copy| holdings.count(copy))
     }
 
     #[test]
@@ -278,7 +276,7 @@ mod tests {
         let mut arrivals = Arrivals::for_owner(pager.clone());
         send_content(&mut arrivals);
         assert!(pager.held_bytes() <= 1 << 20 && pager.scratch_bytes() > 400_000);
-        assert_eq!(arrivals.finish().0[0].1.read(), Some(content()));
+        assert_eq!(arrivals.finish()[0].1.read(), Some(content()));
     }
 
     #[test]

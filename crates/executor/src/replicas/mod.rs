@@ -1,4 +1,4 @@
-//! Performs the rounds in which members send each other partitions: to the holders if copies pay, and to the owners at the
+//! Performs the rounds in which members send each other partitions: from leavers to their holders, and to the owners at the
 //! start of an attempt. The state machine decides what goes where, and keeps what arrives.
 //!
 //! `frames` says how an item is encoded, and `holdings` where a holder keeps it.
@@ -92,8 +92,8 @@ fn exchange(
             encode(item, source, survey, buffer, &mut |frame| round.send(to, 0, frame))
         })?;
     round.finish()?;
-    let (copies, has_kept_all) = arrivals.into_inner().finish();
-    Ok(Event::Received { copies, has_kept_all, damaged: damaged.into_iter().flatten().collect() })
+    let copies = arrivals.into_inner().finish();
+    Ok(Event::Received { copies, damaged: damaged.into_iter().flatten().collect() })
 }
 
 /// Returns `None`, with a warning, if the copy is damaged or `take` refuses its bytes.

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use lockstep_protocol::{CheckpointId, FailureReason, PartitionId};
 
 use super::Course;
-use super::stage::{Purpose, Rebuild, Stage};
+use super::stage::{Rebuild, Stage};
 use crate::inventory::{self, Inventory};
 use crate::kept::Kept;
 use crate::task::Data;
-use crate::transfers::{Arrangement, Item, arrange};
+use crate::transfers::{Item, Transfer, arrange};
 
 /// Each transfer after the first two is for a copy that turned out damaged, so this many have some other cause.
 const MOST_TRANSFERS: u32 = 5;
@@ -28,21 +28,18 @@ impl<D: Data> Course<D> {
         }
         if !has_read {
             self.only_writes = inventory::only_writing_is_left(&all);
-            let mut arrangement = arrange(&self.plan, &all);
+            let mut transfers = arrange(&self.plan, &all);
             // Surveys have a round of their own, so that each partition can be adopted as it arrives.
-            if self.only_writes || arrangement.transfers.iter().any(|transfer| transfer.item == Item::Survey)
-            {
-                arrangement.transfers.retain(|transfer| transfer.item == Item::Survey);
+            if self.only_writes || transfers.iter().any(|transfer| transfer.item == Item::Survey) {
+                transfers.retain(|transfer| transfer.item == Item::Survey);
             }
-            if !arrangement.transfers.is_empty() {
-                return self.transfer(&arrangement, kept);
+            if !transfers.is_empty() {
+                return self.transfer(&transfers, kept);
             }
-            self.follow(arrangement, &all, kept);
+            self.end_transfers(kept);
         }
-        if self.only_writes {
+        if self.only_writes || inventory::is_complete(&all) {
             Stage::Plan
-        } else if inventory::is_complete(&all) {
-            self.repair_graph(kept)
         } else if !has_read && kept.progress.uses_prepared_partitions {
             Stage::ReadPrepared
         } else if !has_read && inventory::is_worth_reading(&all, self.plan.owners.len()) {
@@ -73,7 +70,6 @@ impl<D: Data> Course<D> {
     /// lost ones, and sorting strings and renumbering take memory for each. A spool is still used if its split stays.
     fn drop_graph(&self, all: &[Inventory], kept: &mut Kept<D>) -> Arc<[Inventory]> {
         kept.partitions.keep_only(&[]);
-        kept.replicas.forget_graph();
         let afresh = |it: &Inventory| Inventory { missing: Vec::new(), spooled: Vec::new(), ..it.clone() };
         let mut all = Vec::from_iter(all.iter().map(afresh));
         for (partition, owner) in (0..).map(PartitionId).zip(&*self.plan.owners) {
@@ -83,27 +79,22 @@ impl<D: Data> Course<D> {
     }
 
     /// The members exchange inventories again afterwards, which show what has arrived sound.
-    fn transfer(&mut self, arrangement: &Arrangement, kept: &mut Kept<D>) -> Stage {
+    fn transfer(&mut self, transfers: &[Transfer], kept: &mut Kept<D>) -> Stage {
         self.transfers += 1;
         if self.transfers > MOST_TRANSFERS {
             self.give_up(FailureReason::Broken("what its peers send keeps arriving damaged".into()), kept);
             return Stage::Finished;
         }
-        let own = arrangement.transfers.iter().filter(|transfer| transfer.from == self.rank);
+        let own = transfers.iter().filter(|transfer| transfer.from == self.rank);
         Stage::Transfer(own.map(|transfer| (transfer.item, transfer.to)).collect())
     }
 
-    fn follow(&mut self, arrangement: Arrangement, all: &[Inventory], kept: &mut Kept<D>) {
+    /// Each owner now has whatever this member had for it.
+    fn end_transfers(&mut self, kept: &mut Kept<D>) {
         kept.partitions.keep_only(&self.own);
+        kept.replicas.release(|_, _| true);
         kept.announce().resumed_superstep = Some(self.resumed_from().map_or(0, |id| id.superstep));
-        let is_own = |id: &PartitionId| self.own.binary_search(id).is_ok();
-        kept.replicas.replicated = arrangement.replicated.into_iter().filter(is_own).collect();
-        kept.replicas.copies_graph = all.iter().any(|inventory| inventory.copies_graph);
         self.has_arranged = true;
-    }
-
-    pub(super) fn repair_graph(&self, kept: &Kept<D>) -> Stage {
-        if kept.replicas.copies_graph { self.copy_graph(Purpose::Repair, kept) } else { Stage::Plan }
     }
 
     pub(super) fn resumed_from(&self) -> Option<CheckpointId> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use lockstep_protocol::{CheckpointName, Orders, SegmentName};
 
 use super::Course;
-use super::stage::{Purpose, Stage};
+use super::stage::Stage;
 use crate::kept::Kept;
 use crate::outcome::Outcome;
 use crate::stop::Stopping;
@@ -41,12 +41,10 @@ impl<D: Data> Course<D> {
     }
 
     /// Returns what this member has to tell the others of the checkpoint that it has just written.
-    pub(super) fn review_checkpoint(&self, now: Duration, orders: &Orders, kept: &Kept<D>) -> Outcome {
+    pub(super) fn review_checkpoint(&self, now: Duration, orders: &Orders) -> Outcome {
         Outcome {
             stopping: self.pending_stop(orders).map(|order| Stopping::of(order, self.rank)),
             cost: (now - self.task_began).max(LEAST_COST),
-            graph_costs: kept.partitions.costs(),
-            ..Outcome::default()
         }
     }
 
@@ -68,13 +66,6 @@ impl<D: Data> Course<D> {
             }
         } else if let Some(stopping) = outcome.stopping {
             self.stop(now, &stopping, kept)
-        } else if !kept.replicas.copies_graph
-            && self.job.spec.saves_anything()
-            && !self.holders.is_empty()
-            && outcome.graph_costs.favours_copying(self.plan.members)
-        {
-            kept.replicas.copies_graph = true;
-            self.copy_graph(Purpose::First, kept)
         } else {
             Stage::Superstep
         }

@@ -1,9 +1,9 @@
 //! The course of one attempt: which task follows which.
 //!
 //! ```text
-//! link ─▶ adopt ─▶ exchange ─▶ (read ─▶ exchange) ─▶ (build) ─▶ (copy) ─▶ plan ─▶ restore ─▶ superstep ─▶ write
-//!           ▲         │                                                                       ▲     │
-//!           └─ transfer                                                                  (copy) ◀─ checkpoint ─▶ (copy) ─▶ stop
+//! link ─▶ adopt ─▶ exchange ─▶ (read ─▶ exchange) ─▶ (build) ─▶ plan ─▶ restore ─▶ superstep ─▶ write
+//!           ▲         │                                                             ▲     │
+//!           └─ transfer                                                             └ checkpoint ─▶ (hand over) ─▶ stop
 //! ```
 //!
 //! Invariant: whether a collective task comes next depends only on what all members know alike, which is the
@@ -12,7 +12,6 @@
 
 mod acquire;
 mod checkpoints;
-mod copies;
 mod moves;
 mod stage;
 mod uploads;
@@ -28,7 +27,6 @@ use stage::Stage;
 
 use crate::inventory::Inventory;
 use crate::kept::Kept;
-use crate::outcome::Outcome;
 use crate::task::{Data, Event, Next, Task};
 use crate::transfers::Item;
 
@@ -38,7 +36,7 @@ pub struct Course<D: Data> {
     rank: Rank,
     /// This member's partitions, ascending.
     pub own: Vec<PartitionId>,
-    /// The holder of each of those, unless this is the only member.
+    /// The member that is handed each of those if this one leaves, unless this is the only member.
     holders: Vec<Rank>,
     stage: Stage,
     transfers: u32,
@@ -103,9 +101,7 @@ impl<D: Data> Course<D> {
                 let resumes_at_end = self.resumed_from().is_some_and(|id| Some(id) == kept.final_checkpoint);
                 Task::Exchange(Inventory { missing, missing_but_saved, resumes_at_end, ..kept.inventory() })
             }
-            Stage::Transfer(sends) => {
-                Task::Transfer(sends.iter().map(|&(item, to)| kept.outgoing(item, to)).collect())
-            }
+            Stage::Transfer(sends) => Task::Transfer(kept.outgoing(sends)),
             Stage::ReadGraph => {
                 let missing = kept.partitions.missing(&self.own);
                 Task::ReadGraph { files: files_with(self.plan.graph.iter().rev(), &missing), missing }
@@ -132,11 +128,9 @@ impl<D: Data> Course<D> {
                     (Stage::Superstep, None, self.last_stop);
                 Task::Superstep
             }
-            Stage::Copy(copying) => Task::Copy(copying.outgoing(kept)),
+            Stage::HandOver(sends) => Task::Copy(kept.outgoing(sends)),
             Stage::Checkpoint => Task::Checkpoint(self.segment()),
-            Stage::ConcludeCopy(_, outcome) | Stage::ConcludeCheckpoint(outcome) => {
-                Task::Conclude(outcome.clone())
-            }
+            Stage::ConcludeCheckpoint(outcome) => Task::Conclude(outcome.clone()),
             &Stage::AwaitLastCheckpoint { id, deadline }
                 if orders.complete.max(orders.safe) != Some(id) && now < deadline =>
             {
@@ -159,7 +153,7 @@ impl<D: Data> Course<D> {
             && orders.complete.is_some()
             && orders.is_graph_saved
             && !self.has_dropped_spools
-            && !kept.partitions.costs().favours_rebuilding(1.0 / f64::from(self.plan.members))
+            && !kept.partitions.costs.favours_rebuilding(1.0 / f64::from(self.plan.members))
     }
 
     /// In these stages the task that runs has all that it needs, and no later one counts on a copy.
@@ -191,31 +185,22 @@ impl<D: Data> Course<D> {
             }
             Event::GraphRead { .. } => self.stage = Stage::Exchange,
             Event::Inventories(all) => self.stage = self.take_stock(all, kept),
-            Event::Received { copies, has_kept_all, damaged } => {
+            Event::Received { copies, damaged } => {
                 kept.replicas.release(|item, _| damaged.contains(&item));
                 kept.replicas.keep(copies);
-                let outcome = Outcome { is_copied: has_kept_all, ..Outcome::default() };
-                self.stage = match std::mem::replace(&mut self.stage, Stage::Finished) {
-                    Stage::Copy(copying) => Stage::ConcludeCopy(copying, outcome),
+                self.stage = match self.stage {
+                    Stage::HandOver(_) => self.await_move(now, kept),
                     _ => Stage::Adopt,
                 };
             }
-            Event::Concluded(outcome) => {
-                self.stage = match std::mem::replace(&mut self.stage, Stage::Finished) {
-                    Stage::ConcludeCheckpoint(_) => self.follow_checkpoint(now, outcome, orders, kept),
-                    Stage::ConcludeCopy(copying, _) => {
-                        self.follow_copies(now, copying, outcome.is_copied, kept)
-                    }
-                    _ => unreachable!("an event ends the task that was given"),
-                };
-            }
+            Event::Concluded(outcome) => self.stage = self.follow_checkpoint(now, outcome, orders, kept),
             Event::Built { rebuilding, shuffling } => {
-                let times = &mut kept.partitions.times;
-                (times.rebuilding, times.shuffling) = (rebuilding, times.shuffling.max(shuffling));
+                let costs = &mut kept.partitions.costs;
+                (costs.rebuilding, costs.shuffling) = (rebuilding, costs.shuffling.max(shuffling));
                 if let Stage::Build(rebuild) = &self.stage {
                     kept.partitions.mark_saved(&rebuild.saved, self.plan.attempt);
                 }
-                self.stage = self.repair_graph(kept);
+                self.stage = Stage::Plan;
             }
             Event::Planned => {
                 kept.progress.loaded_fraction = 1.0;
@@ -251,7 +236,7 @@ impl<D: Data> Course<D> {
             }
             Event::CheckpointWritten => {
                 kept.final_checkpoint = self.position().finished.then(|| self.segment().checkpoint.id());
-                self.stage = Stage::ConcludeCheckpoint(self.review_checkpoint(now, orders, kept))
+                self.stage = Stage::ConcludeCheckpoint(self.review_checkpoint(now, orders))
             }
             Event::SpoolsDropped => self.has_dropped_spools = true,
             Event::Staged(staged) => {

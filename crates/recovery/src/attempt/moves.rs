@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{Orders, PartitionId, STOP_TIMEOUT, Stop, Stopped};
+use lockstep_protocol::{Orders, STOP_TIMEOUT, Stop, Stopped};
 
 use super::Course;
-use super::stage::{Copying, Purpose, Stage};
+use super::stage::Stage;
 use crate::kept::Kept;
 use crate::stop::Stopping;
 use crate::task::Data;
+use crate::transfers::Item;
 
 impl<D: Data> Course<D> {
     pub(super) fn pending_stop(&self, orders: &Orders) -> Option<Stop> {
@@ -22,17 +23,9 @@ impl<D: Data> Course<D> {
         if stopping.leavers.is_empty() {
             return self.await_move(now, kept);
         }
-        let spares_all_copies = stopping.spares_all_copies(&self.plan.machines);
-        let would_leave = |partition: &PartitionId| {
-            stopping.is_leaving(self.rank)
-                && !(spares_all_copies && kept.replicas.replicated.contains(partition))
-        };
-        let sends =
-            self.own.iter().copied().zip(stopping.recipients(&self.own, &self.holders, self.plan.members));
-        Stage::Copy(Copying {
-            purpose: Purpose::HandOver,
-            sends: sends.filter(|(it, _)| would_leave(it)).collect(),
-        })
+        let own = if stopping.is_leaving(self.rank) { &self.own[..] } else { &[] };
+        let recipients = stopping.recipients(own, &self.holders, self.plan.members);
+        Stage::HandOver(own.iter().copied().map(Item::Graph).zip(recipients).collect())
     }
 
     pub(super) fn await_move(&self, now: Duration, kept: &mut Kept<D>) -> Stage {

@@ -8,7 +8,7 @@ use lockstep_protocol::{CheckpointId, FailureReason, PartitionId, Rank};
 use crate::inventory::Inventory;
 use crate::kept::Kept;
 use crate::outcome::Outcome;
-use crate::task::{Data, Outgoing};
+use crate::task::Data;
 use crate::transfers::Item;
 
 /// What the computing thread does next, or is doing.
@@ -27,8 +27,8 @@ pub(super) enum Stage {
     Superstep,
     Checkpoint,
     ConcludeCheckpoint(Outcome),
-    Copy(Copying),
-    ConcludeCopy(Copying, Outcome),
+    /// Members that are leaving send their partitions to members that stay.
+    HandOver(Vec<(Item, Rank)>),
     AwaitMove {
         deadline: Duration,
     },
@@ -71,27 +71,5 @@ impl Rebuild {
         FailureReason::RebuildFailed(format!(
             "it could not rebuild the lost partitions, and will get them another way: {why}"
         ))
-    }
-}
-
-pub(super) struct Copying {
-    pub purpose: Purpose,
-    /// Each partition to send, and the member that is to keep it.
-    pub sends: Vec<(PartitionId, Rank)>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Purpose {
-    /// The members have just found that copies pay.
-    First,
-    /// A new attempt replaces the copies that were lost.
-    Repair,
-    /// Members that are leaving copy whatever would leave with them.
-    HandOver,
-}
-
-impl Copying {
-    pub fn outgoing<D: Data>(&self, kept: &Kept<D>) -> Vec<Outgoing<D>> {
-        self.sends.iter().map(|&(partition, to)| kept.outgoing(Item::Graph(partition), to)).collect()
     }
 }

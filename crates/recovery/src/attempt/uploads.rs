@@ -5,13 +5,14 @@
 //! the more its links are idle. Until then a lost share is built from the input again.
 //!
 //! That is cheap only if the input is sorted or the survivors have their spools. Otherwise any loss would mean reading the whole
-//! input again, so the graph is saved at once.
+//! input again, so the graph is saved at once. So is one whose vertices took long to renumber, since any rebuild would repeat that.
 
 use std::time::Duration;
 
 use lockstep_protocol::{Orders, PartitionId, SavedFile, Share};
 
 use super::Course;
+use crate::costs::{GraphCosts, InputCosts};
 use crate::kept::Kept;
 use crate::task::{Data, Next, Upload};
 
@@ -24,8 +25,8 @@ const SMALL_GRAPH_BYTES: u64 = 256 << 20;
 /// Saving a larger one may delay the supersteps by this share of their time.
 const BUDGET: f64 = 0.05;
 
-/// A graph is saved at once if any rebuild would read the input for longer than this.
-const MOST_REREADING: Duration = Duration::from_secs(5);
+/// A graph is saved at once if any rebuild would read the input, or renumber the vertices, for longer than this.
+const MOST_REPEATED: Duration = Duration::from_secs(5);
 
 /// A member that does not save its partitions yet thinks again after this time.
 const REVIEW_GAP: Duration = Duration::from_secs(1);
@@ -64,8 +65,10 @@ impl<D: Data> Course<D> {
         let link_share = (on_links + blocked).div_duration_f64(busy + blocked).min(1.0);
         // A rebuild has no use for part of the graph, so the time that is left need only suffice for what is unsaved.
         let has_time_for = |whole: Duration| remaining > whole.mul_f64(kept.partitions.unsaved_fraction());
-        let rereading = kept.partitions.times.input.rereading;
-        let is_urgent = rereading > MOST_REREADING && has_time_for(rereading);
+        let GraphCosts { input: InputCosts { rereading, .. }, shuffling, .. } = kept.partitions.costs;
+        // Saving moves about as many bytes as the shuffle did.
+        let is_urgent = (rereading > MOST_REPEATED && has_time_for(rereading))
+            || (kept.partitions.costs.slow_renumbering() > MOST_REPEATED && has_time_for(shuffling));
         let is_cheap = now - loading > loading
             && has_time_for(loading)
             && loading.mul_f64(link_share) < (now - loading + remaining).mul_f64(BUDGET);

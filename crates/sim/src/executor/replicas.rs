@@ -35,10 +35,9 @@ async fn exchange(
     let (mut arrived, ()) = arrived.await.inspect_err(|_| world.see(Seen::CopyInterrupted))?;
     let count = arrived.len();
     arrived.retain(|_| has_room());
-    let has_kept_all = arrived.len() == count;
-    if !has_kept_all {
+    if arrived.len() < count {
         world.see(Seen::NoRoomForCopy);
     }
     let copies = arrived.into_iter().map(|(_, item, content)| (item, content)).collect();
-    Ok(Event::Received { copies, has_kept_all, damaged: Vec::new() })
+    Ok(Event::Received { copies, damaged: Vec::new() })
 }

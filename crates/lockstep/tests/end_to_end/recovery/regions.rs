@@ -90,9 +90,7 @@ fn a_checkpoint_outlives_a_lost_worker_and_any_part_of_the_saved_graph() {
         assert!(resumed.superstep >= 10 && resumed.checkpoint_superstep >= before.checkpoint_superstep);
         let report = job.finish();
         assert_eq!(report.workers.len(), 2);
-        // One worker alone may leave copies of its partitions behind, and then nothing is renumbered again.
-        let is_renumbered = report.phases.regions > before.phases.regions;
-        assert!(is_renumbered == (files > 0) || (victims.len() == 1 && !is_renumbered), "{report:?}");
+        assert_eq!(report.phases.regions > before.phases.regions, files > 0, "{report:?}");
     });
 }
 

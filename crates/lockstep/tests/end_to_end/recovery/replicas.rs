@@ -82,14 +82,17 @@ fn a_spare_is_sent_the_copies_and_pagerank_keeps_its_bits() {
 }
 
 #[test]
-fn a_renumbered_graph_is_copied_so_that_a_loss_does_not_renumber_it_again() {
+fn a_renumbered_graph_is_saved_so_that_a_loss_does_not_renumber_it_again() {
     side_by_side([3, 4], |workers| {
         let mut rig = NetworkRig::with_timeout(Bucket, workers, FAILURE_TIMEOUT);
         rig.put_edges(long_road().tsv());
-        block_saving(&rig);
+        rig.names()
+            .iter()
+            .filter(|it| it.starts_with('w'))
+            .for_each(|it| rig.hold_writes(it, "/checkpoints/"));
         let mut job = rig.submit("job", ("sssp --source 0", ""), [2, 3], "");
-        // The graph is copied right after the first checkpoint.
         job.advance_until(|status| status.superstep >= 2);
+        job.until(|status| status.saving.graph_bytes > 0);
         let before = job.until(|status| status.superstep >= 2 && status.peer_checkpoint_superstep.is_some());
         assert!(before.phases.regions > 0.0 && before.state == JobState::Running);
         rig.kill(&before.workers[1].name, Target::Both);
