@@ -96,7 +96,8 @@ mod tests {
     fn lost_partitions_are_read_unless_one_is_unsaved_or_the_store_is_slower_than_a_rebuild() {
         let is_read = |missing_but_saved, saving_seconds| {
             let [rebuilding, saving] = [2, saving_seconds].map(Duration::from_secs);
-            let graph_costs = GraphCosts { rebuilding, saving, ..GraphCosts::default() };
+            let graph_costs =
+                GraphCosts { rebuilding, saving, saved_bytes: 1 << 30, ..GraphCosts::default() };
             let spare = Inventory {
                 missing: vec![PartitionId(0), PartitionId(1)],
                 missing_but_saved,

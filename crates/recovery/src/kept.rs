@@ -73,6 +73,7 @@ impl<D: Data> Kept<D> {
             Event::PartitionBuilt(id, it) => self.partitions.insert(*id, it.clone(), Some(attempt)),
             Event::GraphSaved(file) => {
                 self.partitions.mark_saved(&file.partitions, attempt);
+                self.partitions.costs.saved_bytes += file.bytes;
                 self.announce().graph.push(file.clone());
             }
             Event::InputTimed(costs) => self.partitions.costs.input = *costs,

@@ -225,7 +225,7 @@ impl Cluster {
         for rank in 0..2 {
             while let Some(Upload { path, partitions }) = self.next_upload(rank) {
                 let partitions = partitions.into_iter().map(|(id, ())| id).collect();
-                let file = SavedFile { path, partitions, bytes: 1 };
+                let file = SavedFile { path, partitions, bytes: 1 << 30 };
                 Arc::make_mut(&mut self.plan).graph.push(file.clone());
                 self.now += Duration::from_secs(1000);
                 self.tell(rank, Event::GraphSaved(file));
