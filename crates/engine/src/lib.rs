@@ -64,7 +64,7 @@ pub use parallel::{parallel_map, parallel_map_on};
 pub use partition::PagedPartition;
 pub use plan::guests::KeptPlan;
 pub use plan::shard::Shard;
-pub use plan::succession::Succession;
+pub use plan::succession::{OwnGraph, Succession};
 pub use plan::vertices::VertexList;
 pub use plan::{Plan, PlanRoom};
 pub use properties::RowSender;

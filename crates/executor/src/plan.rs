@@ -1,6 +1,6 @@
 //! Makes the kind of [`Plan`] that an attempt needs, within the memory budget.
 
-use lockstep_engine::{Error, KeptPlan, Plan, Result, Succession};
+use lockstep_engine::{Error, KeptPlan, OwnGraph, Plan, Result, Succession};
 use lockstep_protocol::{Attempt, Footprint, Rank, ResumeFrom};
 
 use crate::load::{Partitions, Survey};
@@ -31,14 +31,24 @@ pub fn agree(
     let (mesh, partitioning, owners) =
         (&assignment.mesh, survey.partitioning.clone(), assignment.plan.owners.to_vec());
     // A member that has missed an attempt may have its graph from an earlier reading of the input than the others.
-    let input_digest = mesh
-        .all_reduce(Some(survey.input_digest), |one, other| one.filter(|_| one == other))?
-        .ok_or_else(Error::input_changed)?;
+    let input_digest = survey.input_digest;
+    let check_same_input = || {
+        let common = mesh.all_reduce(Some(input_digest), |one, other| one.filter(|_| one == other))?;
+        common.map(drop).ok_or_else(Error::input_changed)
+    };
     let may_last = matches!(purpose, Purpose::Supersteps { by_mirror: true, may_last: true, .. });
     *kept = kept.take().and_then(|kept| kept.fitted_to(&partitions));
-    let succession = match may_last && mesh.attempt() > Attempt(1) {
-        true => Succession::agree(mesh, kept.as_ref(), &owners)?,
-        false => None,
+    let is_first = mesh.attempt() <= Attempt(1);
+    let succession = match (is_first, may_last) {
+        // The check comes last then, so that a member can write its tape while others still build.
+        (true, _) => None,
+        (false, true) => Succession::agree(
+            mesh,
+            kept.as_ref(),
+            OwnGraph { input_digest, partitions: &partitions },
+            &owners,
+        )?,
+        (false, false) => check_same_input().map(|()| None)?,
     };
     let kept = kept.take().filter(|_| succession.is_some());
     let of_input = |mut plan: Plan| {
@@ -74,6 +84,9 @@ pub fn agree(
             Plan::agree_on_listed(mesh, partitioning, owners, partitions, budget.pager).map(of_input)
         }
     }?;
+    if is_first {
+        check_same_input()?;
+    }
     plan.signedness = survey.ids.signedness();
     Ok(plan)
 }

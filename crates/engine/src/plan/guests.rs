@@ -18,13 +18,14 @@ use lockstep_net::{Mesh, Round};
 use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
+use super::census::Census;
 use super::exchange::{Mirroring, Mirrors, exchange_mirrors};
 use super::home::{Home, Lineage};
 use super::joining::{Edits, OldRuns, Staying};
 use super::outline::{self, Placement};
 use super::shard::Finding;
 use super::shedding::Shedding;
-use super::succession::{Offer, UNCOMBINED_GUESTS_SHARE};
+use super::succession::{Heritage, Offer, OwnGraph, UNCOMBINED_GUESTS_SHARE};
 use super::threads::threads_for;
 use super::{count_mirrors, hub_degrees, new_shards};
 use crate::dense::receive_map::{MirrorLists, ReceiveMaps};
@@ -43,6 +44,7 @@ const RUN_BYTES: usize = 2 * size_of::<SendMap>();
 /// What is left of a [`Plan`] between two attempts. All of its memory counts towards its pager's allowance.
 pub struct KeptPlan {
     home: Home,
+    heritage: Heritage,
     pager: Arc<Pager>,
     /// These are the shards at home that the member still has, ascending.
     shards: Vec<Shard>,
@@ -58,6 +60,14 @@ impl Plan {
     pub fn keep(self) -> Option<KeptPlan> {
         let runs =
             self.stripes().map(|stripe| stripe.send_maps.len()).sum::<usize>() + self.receive_maps().count();
+        let heritage = Heritage {
+            census: Census {
+                vertices: self.vertices,
+                edges: self.edges,
+                first_occupied: self.first_occupied,
+            },
+            any_sink: self.shards.iter().find_map(|shard| Some(shard.sinks.as_ref()?.addressee)),
+        };
         let Plan { home, pager, mut shards, mut waves, main_waves, mut relay_buffers, .. } = self;
         let home = home?;
         let is_at_home = Vec::from_iter(shards.iter().map(|shard| home.arrivals.contains_key(&shard.id)));
@@ -84,7 +94,7 @@ impl Plan {
             bytes += shard.ids.heap_bytes() + shard.ids.len() / 2;
         }
         let _outside_pages = pager.reserve(PageKind::Vertices, bytes as u64).ok()??;
-        Some(KeptPlan { home, pager, shards, waves, relay_buffers, _outside_pages })
+        Some(KeptPlan { home, heritage, pager, shards, waves, relay_buffers, _outside_pages })
     }
 
     /// Does what [`Self::agree`] and [`Self::set_sinks_apart`] do. All members call this together, with all of their `partitions`, and
@@ -143,9 +153,15 @@ impl Plan {
                 arrivals,
                 failed_reads,
             }),
-            ..Plan::of_shards(mesh, partitioning, succession.owners.clone(), shards, pager)?
+            ..Plan::with_census(
+                succession.heritage.census,
+                partitioning,
+                succession.owners.clone(),
+                shards,
+                pager,
+            )?
         };
-        if let Some(any_sink) = succession.any_sink {
+        if let Some(any_sink) = succession.heritage.any_sink {
             plan.set_sinks_apart_anyway(mesh, any_sink)?;
         }
 
@@ -168,9 +184,14 @@ impl Succession {
     /// Returns `None`, to all members, if they had better plan afresh. All call this together, and offer only a plan that is
     /// [fitted](KeptPlan::fitted_to) to their partitions. A member that would have mostly guests writes a new home tape instead, since
     /// guests are planned again in every attempt.
-    pub fn agree(mesh: &Mesh, kept: Option<&KeptPlan>, owners: &[Rank]) -> Result<Option<Succession>> {
-        let kept = kept.filter(|kept| kept.guests(mesh.rank(), owners).len() <= kept.shards.len());
-        let succession = Succession::propose(mesh, kept, owners, UNCOMBINED_GUESTS_SHARE)?;
+    pub fn agree(
+        mesh: &Mesh,
+        kept: Option<&KeptPlan>,
+        graph: OwnGraph,
+        owners: &[Rank],
+    ) -> Result<Option<Succession>> {
+        let kept = kept.filter(|kept| graph.partitions.len() <= 2 * kept.shards.len());
+        let succession = Succession::propose(mesh, kept, graph, owners, UNCOMBINED_GUESTS_SHARE)?;
         Ok(succession.filter(Succession::pays))
     }
 
@@ -178,15 +199,12 @@ impl Succession {
     pub(crate) fn propose(
         mesh: &Mesh,
         kept: Option<&KeptPlan>,
+        graph: OwnGraph,
         owners: &[Rank],
         uncombined_share: usize,
     ) -> Result<Option<Succession>> {
-        Succession::gather(
-            mesh,
-            kept.map(|it| (&it.home.lineage, it.offer(mesh.rank(), owners))),
-            owners,
-            uncombined_share,
-        )
+        let kept = kept.map(|it| (&it.home.lineage, it.heritage, it.offer(mesh.rank(), graph)));
+        Succession::gather(mesh, kept, graph, owners, uncombined_share)
     }
 }
 
@@ -217,18 +235,12 @@ impl KeptPlan {
         (is_sound && !self.shards.is_empty()).then_some(self)
     }
 
-    fn guests(&self, own: Rank, owners: &[Rank]) -> Vec<PartitionId> {
-        let owned = (0..).map(PartitionId).zip(owners).filter(|&(_, &owner)| owner == own).map(|(id, _)| id);
-        owned.filter(|id| self.shards.binary_search_by_key(id, |shard| shard.id).is_err()).collect()
-    }
-
-    fn offer(&self, own: Rank, owners: &[Rank]) -> Offer {
+    fn offer(&self, own: Rank, graph: OwnGraph) -> Offer {
+        let is_guest = |id: &PartitionId| self.shards.binary_search_by_key(id, |shard| shard.id).is_err();
         Offer {
-            attempt: self.home.lineage.attempt,
-            rank: self.home.lineage.rank,
-            guests: self.guests(own, owners),
+            ranks: [self.home.lineage.rank, own],
+            guests: graph.partitions.iter().map(|&(id, _)| id).filter(is_guest).collect(),
             sheds: self.shards.len() < self.home.arrivals.len(),
-            any_sink: self.shards.iter().find_map(|shard| Some(shard.sinks.as_ref()?.addressee)),
         }
     }
 

@@ -5,6 +5,7 @@
 //! what each peer's mirrors mean.
 //! After a loss or a move the members keep their plans where they can, and add the partitions that they gain as guests (`guests.rs`).
 
+mod census;
 mod exchange;
 pub(crate) mod guests;
 mod home;
@@ -32,6 +33,7 @@ use lockstep_program::Signedness;
 use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
+use self::census::Census;
 use self::exchange::{Mirroring, Mirrors, exchange_mirrors};
 use self::home::{Home, Lineage};
 use self::outline::Placement;
@@ -156,7 +158,20 @@ impl Plan {
         shards: Vec<Shard>,
         pager: &Arc<Pager>,
     ) -> Result<Plan> {
-        let (vertices, edges, first_occupied) = count_and_check(mesh, &shards)?;
+        Plan::with_census(Census::take(mesh, &shards)?, partitioning, owners, shards, pager)
+    }
+
+    /// As [`Self::of_shards`], without a round.
+    fn with_census(
+        Census { vertices, edges, first_occupied }: Census,
+        partitioning: Arc<Partitioning>,
+        owners: Vec<Rank>,
+        shards: Vec<Shard>,
+        pager: &Arc<Pager>,
+    ) -> Result<Plan> {
+        if let Some(shard) = shards.iter().find(|shard| shard.original_ids().len() != shard.ids.len()) {
+            return Err(Error::broken(format!("partition {} has not one name for each vertex", shard.id)));
+        }
         Ok(Plan {
             partitioning,
             owners,
@@ -303,26 +318,6 @@ fn new_shards(
 
 fn count_mirrors(waves: &[Wave]) -> u64 {
     waves.iter().flat_map(|wave| &wave.stripes).map(|stripe| stripe.mirrors as u64).sum()
-}
-
-/// Returns the vertices and edges of the whole graph, and its first partition that has a vertex. The same round checks
-/// that all partitions are of one renumbering, since otherwise there would be wrong answers and no other sign.
-fn count_and_check(mesh: &Mesh, shards: &[Shard]) -> Result<(u64, u64, Option<PartitionId>)> {
-    let vertices: u64 = shards.iter().map(|shard| shard.ids.len() as u64).sum();
-    let edges: u64 = shards.iter().map(|shard| shard.edges).sum();
-    let renumberings: BTreeSet<_> = shards.iter().map(|shard| shard.partition.renumbering()).collect();
-    let first_occupied = shards.iter().find(|shard| !shard.ids.is_empty()).map(|shard| shard.id);
-    let (vertices, edges, renumberings, first_occupied) = mesh
-        .all_reduce((vertices, edges, renumberings, first_occupied), |a, b| {
-            (a.0 + b.0, a.1 + b.1, &a.2 | &b.2, a.3.into_iter().chain(b.3).min())
-        })?;
-    if renumberings.len() > 1 {
-        return Err(Error::broken("the partitions' vertices are not all numbered in the same way"));
-    }
-    match shards.iter().find(|shard| shard.original_ids().len() != shard.ids.len()) {
-        Some(shard) => Err(Error::broken(format!("partition {} has not one name for each vertex", shard.id))),
-        None => Ok((vertices, edges, first_occupied)),
-    }
 }
 
 /// Returns how many ids are numbered to find the vertices of a `partition`, apart from its inner rows.

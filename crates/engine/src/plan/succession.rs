@@ -3,17 +3,19 @@
 //! Invariant: all of this follows from the two attempts' routes, the owners, and one offer from each member. So both ends of a run
 //! judge it alike, without a word about it. A member that keeps no plan lacks the earlier routes, but none of its runs stays.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use lockstep_net::{Mesh, Routes};
 use lockstep_protocol::{Attempt, CoordinatorId, PartitionId, Rank};
 use serde::{Deserialize, Serialize};
 
+use super::census::{Census, Renumberings, check_renumberings};
 use super::home::Lineage;
 use super::outline::relay_between;
-use crate::Result;
 use crate::dense::receive_map::Origin;
 use crate::frames::Tape;
+use crate::{Error, PagedPartition, Result};
 
 /// Guests are planned anew in each attempt, so keeping the rest gains little once they are over one part in this many.
 const MOST_GUESTS_SHARE: usize = 4;
@@ -24,21 +26,56 @@ pub(super) const UNCOMBINED_GUESTS_SHARE: usize = 64;
 /// What a member says of its kept plan.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Offer {
-    pub attempt: (Attempt, CoordinatorId),
-    pub rank: Rank,
-    /// These are the member's partitions that are not on its home tape, ascending.
+    /// These are its ranks in that plan's attempt, and in this one.
+    pub ranks: [Rank; 2],
+    /// These are the member's partitions that are not on its home tape.
     pub guests: Vec<PartitionId>,
     /// Whether the tape has partitions that the member no longer has.
     pub sheds: bool,
-    /// This is there if the plan has set sinks apart.
+}
+
+/// What all plans of one attempt say alike, and a member that has none needs to know.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Heritage {
+    pub census: Census,
+    /// This is there if the plans have set sinks apart.
     pub any_sink: Option<u64>,
+}
+
+/// What some members tell all others.
+#[derive(Serialize, Deserialize)]
+struct Note {
+    by_attempt: BTreeMap<(Attempt, CoordinatorId), (Heritage, Vec<Offer>)>,
+    /// This is there if they all have the same.
+    input_digest: Option<u64>,
+    renumberings: Renumberings,
+}
+
+impl Note {
+    fn merge(mut self, other: Note) -> Note {
+        for (attempt, (heritage, offers)) in other.by_attempt {
+            self.by_attempt.entry(attempt).or_insert((heritage, Vec::new())).1.extend(offers);
+        }
+        self.input_digest.take_if(|digest| Some(*digest) != other.input_digest);
+        self.renumberings.extend(other.renumberings);
+        self
+    }
+}
+
+/// What a member has of the graph in this attempt.
+#[derive(Clone, Copy)]
+pub struct OwnGraph<'a> {
+    /// This is the digest of the input from which it was built.
+    pub input_digest: u64,
+    /// These ascend.
+    pub partitions: &'a [(PartitionId, Arc<PagedPartition>)],
 }
 
 /// How the members of this attempt follow on from those of their kept plans.
 pub struct Succession {
     pub(super) routes: Routes,
     pub(super) owners: Vec<Rank>,
-    pub(super) any_sink: Option<u64>,
+    pub(super) heritage: Heritage,
     pub(super) combines_guests: bool,
     /// Whether a relay buffer or a run that stays may lose mirrors, and whether it may gain any.
     pub(super) narrows: bool,
@@ -54,43 +91,53 @@ pub struct Succession {
 }
 
 impl Succession {
-    /// The plans of the attempt that most members have are kept.
+    /// The plans of the attempt that most members have are kept. This fails unless all members have parts of the same graph.
     /// Relays combine the guests' mirrors if guests are over one part in `uncombined_share` of the partitions.
     pub(super) fn gather(
         mesh: &Mesh,
-        kept: Option<(&Lineage, Offer)>,
+        kept: Option<(&Lineage, Heritage, Offer)>,
+        OwnGraph { input_digest, partitions }: OwnGraph,
         owners: &[Rank],
         uncombined_share: usize,
     ) -> Result<Option<Succession>> {
-        let (lineage, offer) = kept.unzip();
-        let (mut offers, mut counts) = (mesh.all_gather(offer)?, BTreeMap::new());
-        offers.iter().flatten().for_each(|offer| *counts.entry(offer.attempt).or_insert(0) += 1);
-        let Some((attempt, _)) = counts.into_iter().max_by_key(|&(_, count)| count) else { return Ok(None) };
-        offers.iter_mut().for_each(|offer| drop(offer.take_if(|it| it.attempt != attempt)));
+        let lineage = kept.as_ref().map(|&(lineage, ..)| lineage);
+        let own = Note {
+            by_attempt: kept
+                .map(|(it, heritage, offer)| (it.attempt, (heritage, vec![offer])))
+                .into_iter()
+                .collect(),
+            input_digest: Some(input_digest),
+            renumberings: partitions.iter().map(|(_, partition)| partition.renumbering()).collect(),
+        };
+        let all = mesh.all_reduce(own, Note::merge)?;
+        all.input_digest.ok_or_else(Error::input_changed)?;
+        check_renumberings(&all.renumberings)?;
+        let most = all.by_attempt.into_iter().max_by_key(|(_, (_, offers))| offers.len());
+        let Some((attempt, (heritage, offers))) = most else { return Ok(None) };
         let (routes, old) = (mesh.routes(), lineage.filter(|it| it.attempt == attempt));
 
-        let has_on_tape = |(partition, owner): (u32, &Rank)| {
-            let offer = offers[owner.index()].as_ref()?;
-            Some(offer.guests.binary_search(&PartitionId(partition)).is_err())
+        let mut old_ranks = vec![None; routes.members()];
+        for &Offer { ranks: [old, new], .. } in &offers {
+            *old_ranks.get_mut(new.index()).ok_or_else(Error::malformed_frame)? = Some(old);
+        }
+        let guests = BTreeSet::from_iter(offers.iter().flat_map(|offer| &offer.guests));
+        let stays = |(id, owner): (u32, &Rank)| {
+            old_ranks[owner.index()].is_some() && !guests.contains(&PartitionId(id))
         };
-        let on_tape = Vec::from_iter((0..).zip(owners).map(has_on_tape));
-        let guests = on_tape.iter().filter(|&&it| it == Some(false)).count();
-        let combines_guests = guests * uncombined_share > owners.len();
-        let old_ranks = Vec::from_iter(offers.iter().map(|offer| Some(offer.as_ref()?.rank)));
+        let combines_guests = guests.len() * uncombined_share > owners.len();
         let with_same_rows = old.filter(|old| has_same_rows(&old.routes, routes, &old_ranks));
         Ok(Some(Succession {
             routes: routes.clone(),
             owners: owners.to_vec(),
-            any_sink: offers.iter().flatten().find_map(|offer| offer.any_sink),
+            heritage,
             combines_guests,
-            narrows: with_same_rows.is_none_or(|old| old.combines_guests)
-                || offers.iter().flatten().any(|offer| offer.sheds),
+            narrows: with_same_rows.is_none_or(|old| old.combines_guests) || offers.iter().any(|it| it.sheds),
             widens: with_same_rows.is_none() || combines_guests,
             old_routes: old.map(|old| old.routes.clone()),
-            new_ranks: (0..).zip(&old_ranks).filter_map(|(new, &old)| Some((old?, Rank(new)))).collect(),
+            new_ranks: offers.iter().map(|&Offer { ranks: [old, new], .. }| (old, new)).collect(),
+            stays: (0..).zip(owners).map(stays).collect(),
+            guests: guests.len(),
             old_ranks,
-            stays: on_tape.into_iter().map(|it| it == Some(true)).collect(),
-            guests,
         }))
     }
 

@@ -18,8 +18,8 @@ use super::sinks::{Linear, graphs};
 use super::snapshot::Snapshot;
 use super::{Components, Erratic, program, scramble, serial};
 use crate::{
-    AnyProgram, Compression, KeptPlan, PagedPartition, Pager, Plan, PlanRoom, Result, Settings, Spill,
-    Succession, erase,
+    AnyProgram, Compression, Error, KeptPlan, OwnGraph, PagedPartition, Pager, Plan, PlanRoom, Result,
+    Settings, Spill, Succession, erase,
 };
 
 const PARTITIONS: u32 = 48;
@@ -231,9 +231,10 @@ impl Job {
         let (own, partitioning) = (Vec::from_iter(worker.partitions.clone()), self.partitioning.clone());
         let room = PlanRoom { pager: worker.pager.clone(), working_bytes: 1 << 30, wave_rows: 400 };
         let kept = worker.kept.take().and_then(|kept| kept.fitted_to(&own));
+        let graph = OwnGraph { input_digest: 0, partitions: &own };
         let succession = match self.uncombined_share {
-            Some(share) => Succession::propose(mesh, kept.as_ref(), owners, share)?,
-            None => Succession::agree(mesh, kept.as_ref(), owners)?,
+            Some(share) => Succession::propose(mesh, kept.as_ref(), graph, owners, share)?,
+            None => Succession::agree(mesh, kept.as_ref(), graph, owners)?,
         };
         let (were_kept, newcomers) =
             (succession.is_some(), succession.as_ref().map_or(0, Succession::newcomers));
@@ -463,4 +464,18 @@ fn a_kept_plan_counts_towards_the_allowance_until_it_is_dropped() {
     assert!(pager.held_bytes() > 0);
     drop(kept);
     assert_eq!(pager.held_bytes(), 0);
+}
+
+#[test]
+fn members_whose_graphs_are_from_different_readings_of_the_input_keep_no_plan() {
+    let meshes = Mesh::on_loopback_as([0, 1].into(), 1, Attempt(2), Duration::from_secs(60)).unwrap();
+    thread::scope(|scope| {
+        for (mesh, input_digest) in meshes.iter().zip([7, 8]) {
+            scope.spawn(move || {
+                let error =
+                    Succession::agree(mesh, None, OwnGraph { input_digest, partitions: &[] }, &[]).err();
+                assert_eq!(format!("{error:?}"), format!("{:?}", Some(Error::input_changed())));
+            });
+        }
+    });
 }

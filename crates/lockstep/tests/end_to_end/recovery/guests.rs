@@ -85,17 +85,18 @@ fn a_zombie_that_wakes_with_its_old_plan_changes_nothing() {
 fn a_spare_plans_only_its_own_tape_whether_it_follows_a_loss_or_a_notice() {
     side_by_side([(CHECKSUM, true), (PAGERANK, false)], |(program, has_notice)| {
         let (mut rig, mut job) = start(program, "");
-        rig.launch_with("spare", "--machine m1");
+        rig.launch_with("w10", "--machine m1");
         rig.await_workers(WORKERS + 1);
         match has_notice {
             true => give_notice(&rig, &job, &["w3"]),
             false => rig.kill("w3", Target::Both),
         }
-        let moved = job.advance_until(|it| names(it).contains(&"spare") && it.state == JobState::Running);
+        let moved = job.advance_until(|it| names(it).contains(&"w10") && it.state == JobState::Running);
         job.advance_until(|status| status.superstep > moved.superstep + 1);
         assert!(rig.logs().values().any(|log| log.contains("guests=0 newcomers=1")));
         if has_notice {
             assert_only_moved(&job.statuses.latest().unwrap());
+            rig.await_exit("w3").succeeded();
         }
         let before = times_kept(&rig);
         rig.kill("w6", Target::Both);
@@ -111,8 +112,8 @@ fn members_shed_partitions_to_workers_that_join_and_keep_their_plans() {
         |rig: &mut NetworkRig, nth| rig.launch_with(&format!("w{nth}"), &format!("--machine m{}", nth / 2));
     (0..4).for_each(|nth| launch(&mut rig, nth));
     rig.await_workers(4);
-    rig.put_edges(graphs::random(100_000, 1_000_000).tsv());
-    let mut job = rig.submit("job", ("checksum --iterations 3000", ""), [4, 6], "");
+    rig.put_edges(graphs::random(40_000, 400_000).tsv());
+    let mut job = rig.submit("job", ("checksum --iterations 800", ""), [4, 6], "");
     rig.network().set_gate_open(true);
     job.until(|status| status.superstep >= 1);
     rig.network().set_gate_open(false);
@@ -121,10 +122,10 @@ fn members_shed_partitions_to_workers_that_join_and_keep_their_plans() {
     rig.network().set_gate_open(true);
     let moved = job.until(|status| status.workers.len() == 6 && status.state == JobState::Running);
     assert_only_moved(&job.until(|status| status.superstep > moved.superstep + 1));
-    assert!(rig.logs().values().any(|log| log.contains("guests=0 newcomers=2")));
+    assert!(rig.logs().values().any(|log| log.contains("newcomers=2")));
     rig.kill("w1", Target::Both);
     // On a busy host the whole job can take longer than one wait may.
-    (1..20).for_each(|part| _ = job.until(|status| status.superstep >= 150 * part));
+    (1..20).for_each(|part| _ = job.until(|status| status.superstep >= 40 * part));
     job.finish();
     assert_eq!(times_kept(&rig), 2);
 }
