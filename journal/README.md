@@ -109,6 +109,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [after-a-loss](after-a-loss.md): A new attempt keeps the last one's pages, a rebuild skips most of the spools, and an attempt that only writes plans no slots.
 - [guests](guests.md): After a loss the survivors keep their tapes and their connections, and the lost partitions get a small tape of their own.
 - [confined-recovery](confined-recovery.md): Replaying only the lost partitions from local logs was faster on PageRank, but replicas serve every program, so we keep those.
+- [replay](replay.md): Survivors log their vertices' messages in memory, and a fingerprint at each barrier decides whether a replay stands.
 - [checkpoint-interval](checkpoint-interval.md): The interval follows Young's rule from the measured cost, and shortens when failures outrun it.
 - [checkpoints-outlive-processes](checkpoints-outlive-processes.md): Checkpoints are files that workers keep, which replaces donors, reserves and salvage. It lists the steps that are left.
 - [scheduler](scheduler.md): One function serves jobs by priority, and backfills by preemption. A machine is lost in one attempt.

@@ -8,10 +8,11 @@ use lockstep_program::{
     Declarations, Delivery, Edges, InEdges, NamedColumn, Output, ParallelEdges, Program, Properties,
     PropertyOwner, Rows, VertexId, Weights,
 };
-use lockstep_protocol::{JobSpec, Layout, Position, Span, Summary};
+use lockstep_protocol::{CheckpointId, CodeKind, JobSpec, Layout, Position, Span, Summary};
 
 use crate::{
-    Compression, GraphLoader, InitialValues, Links, Plan, ReadPieces, Result, Spent, Spill, WritePieces,
+    Compression, GraphLoader, InitialValues, Links, Plan, ReadPieces, ReplayLog, Result, Spent, Spill,
+    WritePieces,
 };
 
 pub trait AnyProgram: Send + Sync {
@@ -99,6 +100,20 @@ impl ProgramInfo {
         self.any_order && self.properties.is_empty() && spec.combine && !spec.strict
     }
 
+    /// Whether a job's strict supersteps can be [replayed](Computation::replay). Its code must be known to be deterministic, and its
+    /// vertices must talk only by combined messages to all their neighbours.
+    pub fn may_replay(&self, spec: &JobSpec) -> bool {
+        let is_deterministic = spec.program.code.is_none_or(|code| code.kind == CodeKind::Library);
+        let only_broadcasts = self.in_edges == InEdges::Ignored
+            && !(self.sends_by_id || self.views_neighbours || self.changes_graph || self.contracts);
+        let combines = self.has_combiner && spec.combine;
+        is_deterministic
+            && only_broadcasts
+            && combines
+            && !spec.repeatable
+            && spec.checkpoint_every != Some(0)
+    }
+
     /// Whether no id is used as an address, so that the vertices may have others than the user's.
     pub fn allows_renumbering(&self) -> bool {
         !self.sends_by_id
@@ -178,6 +193,20 @@ pub trait Computation: Send + Sync {
     /// Takes up the state of snapshots that any members took of the same superstep. It does not wait for peers: if
     /// the snapshots left their inboxes out, the next step first sends those messages again.
     fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()>;
+
+    /// Catches up with the members' logs, and then logs each superstep until it is dropped. The job must [allow
+    /// that](ProgramInfo::may_replay), and the computation must just have `resumed` from that checkpoint or from the start.
+    ///
+    /// Returns the supersteps that it has replayed, which may be none. If one has turned out otherwise than it first did, all members get
+    /// `None`. They must then drop their computations and clear their logs, but their plans can serve others.
+    fn replay(
+        &mut self,
+        _mesh: &Mesh,
+        _log: &Arc<ReplayLog>,
+        _resumed: Option<CheckpointId>,
+    ) -> Result<Option<Vec<Span>>> {
+        Ok(Some(Vec::new()))
+    }
 
     /// The results of some vertices of one of the plan's shards.
     fn results(&self, shard: usize, vertices: Range<usize>) -> Rows;

@@ -8,7 +8,7 @@
 //! BY_GUEST_MIRROR is the same, from the tape of the sender's guests
 //! body       PLAIN  [mirror:u32 ...]  message ...  |  CODED  or  CODED_ALONE  (see `coding/history.rs`)
 //! LENT       ticket                        of a BY_SLOT frame in shared memory
-//! ADDRESSED  partition  ids  message ...   in a synchronous superstep, several of these may share a frame
+//! ADDRESSED  partition  ids  message ...   in a strict superstep several may share a frame, each but the last followed by its count of messages
 //! REQUESTS   partition  asking_partition  first  ids
 //! responses  asking_partition  first  value ...
 //! ```

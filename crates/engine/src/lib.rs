@@ -7,7 +7,7 @@
 //! (`dense/`), compressed if that pays (`coding/`). A program that takes its messages in any order may *settle*
 //! instead (`settle/`). Both count messages and end a superstep alike (`barrier/`), and are saved by partition (`snapshot/`).
 //! So do the supersteps that *contract* a graph to its connected components (`contract/`), which call no vertex.
-//! A program may also change its graph between strict supersteps (`change/`).
+//! A program may also change its graph between strict supersteps (`change/`). After a loss, those may be replayed (`replay.rs`).
 
 mod barrier;
 mod batching;
@@ -37,6 +37,7 @@ mod plan;
 pub mod printed;
 mod properties;
 mod property_table;
+mod replay;
 mod settle;
 mod snapshot;
 mod spill;
@@ -69,6 +70,7 @@ pub use plan::vertices::VertexList;
 pub use plan::{Plan, PlanRoom};
 pub use properties::RowSender;
 pub use property_table::PropertyTable;
+pub use replay::ReplayLog;
 pub use settle::settling_pays;
 pub use snapshot::{ReadPieces, WritePieces};
 pub use spill::folder::MakeRoom;

@@ -7,16 +7,18 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use lockstep_net::Mesh;
 use lockstep_program::host::report_aggregators;
 use lockstep_program::{Datum, Program, Rows};
-use lockstep_protocol::{Span, Summary};
+use lockstep_protocol::{CheckpointId, Span, Summary};
 
 use crate::barrier::GlobalState;
+use crate::replay::Barrier;
 use crate::snapshot::{Rounding, Snapshotter};
 use crate::{
-    CallScope, Computation, Error, Plan, Position, ReadPieces, Result, Step, Watched, WritePieces,
+    CallScope, Computation, Error, Plan, Position, ReadPieces, ReplayLog, Result, Step, Watched, WritePieces,
     parallel_map, snapshot,
 };
 
@@ -46,6 +48,21 @@ pub(crate) trait Engine<P: Program>: Send + Sync {
     /// sent.
     fn resend(&mut self, _mesh: &Mesh, _superstep: u64) -> Result<u64> {
         Ok(0)
+    }
+
+    /// Agrees with all members on a replay, and logs from then on. Returns the barriers of the supersteps to replay.
+    fn begin_logging(
+        &mut self,
+        _: &Mesh,
+        _: &Arc<ReplayLog>,
+        _resumed: Option<CheckpointId>,
+    ) -> Result<Vec<Barrier>> {
+        Ok(Vec::new())
+    }
+
+    /// Runs the next superstep for the shards that have yet to, and returns whether it has come to the same `barrier` as before.
+    fn replay(&mut self, _: &Mesh, _: &GlobalState<P>, _barrier: &Barrier) -> Result<bool> {
+        Ok(false)
     }
 
     /// `header` is what follows the global state's part.
@@ -154,6 +171,44 @@ impl<P: Program, E: Engine<P> + ?Sized> Computation for Supersteps<P, E> {
             snapshot::read_shard(read, shard, take, |_| Ok(None))
         })
         .map(drop)
+    }
+
+    fn replay(
+        &mut self,
+        mesh: &Mesh,
+        log: &Arc<ReplayLog>,
+        resumed: Option<CheckpointId>,
+    ) -> Result<Option<Vec<Span>>> {
+        let mut spans = Vec::<Span>::new();
+        for barrier in self.engine.begin_logging(mesh, log, resumed)? {
+            let (began, before) = (Instant::now(), self.global.position);
+            self.resend_if_restored(mesh)?;
+            if !self.engine.replay(mesh, &self.global, &barrier)? {
+                // The plan's histories stay equal at both ends only if every batch is read.
+                return self.engine.take_in().map(|_| None);
+            }
+            self.global.restore(&barrier.header)?;
+            let totals = self.global.position.totals;
+            // A superstep's bytes are told at the next barrier.
+            if let Some(last) = spans.last_mut() {
+                last.network_bytes = totals.network_bytes - before.totals.network_bytes;
+            }
+            spans.push(Span {
+                attempt: mesh.attempt(),
+                first: before.superstep,
+                count: 1,
+                computing_seconds: began.elapsed().as_secs_f64(),
+                slowest_computing_seconds: began.elapsed().as_secs_f64(),
+                active_vertices: barrier.calls,
+                messages: totals.messages_sent - before.totals.messages_sent,
+                aggregators: self.aggregators().into_iter().map(|(_, value)| value).collect(),
+                ..Span::default()
+            });
+            if self.global.position.finished {
+                self.reconcile(mesh)?;
+            }
+        }
+        Ok(Some(spans))
     }
 
     fn results(&self, shard: usize, vertices: Range<usize>) -> Rows {

@@ -1,7 +1,7 @@
 //! One attempt at running a program, from links to parts of the output. [`Executor::run`] performs each task
 //! that the state machine of `lockstep-recovery` gives.
 //!
-//! An attempt links to its peers, loads the partitions that it lacks, plans the mirrors, restores the state, computes and writes.
+//! An attempt links to its peers, loads the partitions that it lacks, plans the mirrors, restores the state, replays, computes and writes.
 //! Between supersteps it takes checkpoints, and hands its partitions over if it leaves. If it resumes from the final checkpoint, it only writes.
 //!
 //! The engine's [`Plan`] is the routing of messages, while `assignment.plan` is what the leader has decided for the attempt.
@@ -13,19 +13,19 @@ use std::thread;
 
 use lockstep_engine::{
     AnyProgram, Compression, Computation, Counts, Error, InitialValues, KeptPlan, Links, Plan, ProgramInfo,
-    Result, Settings, Spill, Watched, settling_pays,
+    ReplayLog, Result, Settings, Spill, Watched, settling_pays,
 };
 use lockstep_program::{Parameters, Signedness};
 use lockstep_protocol::{
-    Activity, Engine, FailureReason, JobSetup, Layout, MissingIds, ProgramSpec, Rank, Resources, Staged,
-    Summary,
+    Activity, Engine, FailureReason, JobSetup, Layout, MissingIds, ProgramSpec, Rank, Resources, Span,
+    Staged, Summary,
 };
 use lockstep_recovery::{InputCosts, Outcome};
 use lockstep_store::Store;
 
 use crate::aggregator_history::AggregatorHistory;
 use crate::aggregators;
-use crate::compute::Running;
+use crate::compute::{Running, record_replay};
 use crate::id_writer::{self, IdWriter};
 use crate::load::tables::{Tables, foresee_tables};
 use crate::load::{ChangedGraphLoader, Loader, Partitions};
@@ -62,6 +62,7 @@ pub struct Executor {
     holdings: Holdings,
     /// The plan of an earlier attempt, until this one plans.
     kept_plan: Option<KeptPlan>,
+    replay_log: Arc<ReplayLog>,
     /// The seeds that are passed over, once this executor has read them.
     missing_seeds: Option<MissingIds>,
     /// Why the program has failed at a vertex whose string id only a peer knows.
@@ -100,6 +101,7 @@ impl Executor {
             note: loader.consider_prepared(&program_info),
             loader,
             kept_plan: None,
+            replay_log: ReplayLog::new(budget.pager),
             missing_seeds: None,
             failure: None,
             aggregator_history: job.spec.program.code.map(|_| AggregatorHistory::default()),
@@ -121,12 +123,15 @@ impl Executor {
         let mut planned = None;
         let outcome = self.perform_tasks(assignment, build, &mut planned);
         let plan = planned.and_then(|(plan, _)| Arc::into_inner(plan));
-        // A failure of this member's own may be due to the plan, or to the memory that it takes.
+        // A failure of this member's own may be due to the plan or the log, or to the memory that they take.
         self.kept_plan = match outcome {
             Ok(()) | Err(Error::Interrupted | Error::FailureReason(FailureReason::Unreachable(_))) => {
                 plan.and_then(Plan::keep).or(self.kept_plan.take())
             }
-            Err(_) => None,
+            Err(_) => {
+                self.replay_log.clear();
+                None
+            }
         };
         outcome
     }
@@ -160,18 +165,19 @@ impl Executor {
                 let spills_as_a_rule = !self.combine || self.program_info.sends_by_id;
                 let warden = Warden::start(assignment, folder, spools, spills_as_a_rule)?;
                 self.spill.when_full(Arc::new(warden.clone()));
-                let computation =
-                    self.restore(assignment, plan, room, prefetched.take().expect(IN_ORDER), computes)?;
+                let (computation, replayed) =
+                    self.resume(assignment, plan, room, prefetched.take().expect(IN_ORDER), computes)?;
                 if self.program_info.changes_graph {
                     // The computation frees the rest of the plan at its first change.
                     *plan = Arc::new(plan.only_vertices()?);
                 }
-                let (started, restored) = self.start(assignment, computation)?;
+                let (started, restored) = self.start(assignment, computation, replayed)?;
                 warden.include(self.loader.segments.clone());
                 running = Some(started);
                 Ok(restored)
             }
             Task::Superstep => {
+                assignment.prune(&self.replay_log);
                 let running = running.as_mut().expect(IN_ORDER);
                 let stepped = running.superstep(&self.budget, self.job.spec.max_supersteps);
                 if let Some(history) = self.aggregator_history.as_mut().filter(|_| stepped.is_ok()) {
@@ -288,6 +294,10 @@ impl Executor {
             && self.program_info.may_settle(&self.job.spec)
             && settling_pays(&assignment.mesh, &partitions)?;
         self.budget.settles = settles;
+        // A job on one machine would pay more for a log than its losses cost, but the last machine of several still has a use for its own.
+        let spans_machines = self.budget.logs || !assignment.mesh.routes().is_one_machine();
+        self.budget.logs =
+            spans_machines && !settles && !only_writes && self.program_info.may_replay(&self.job.spec);
         // The report names the engine that ran the supersteps, which a member that has only come to write learns from its peers.
         let has_settled = match only_writes {
             true => assignment.mesh.all_reduce(self.engine == Engine::Settling, |a, b| a || b)?,
@@ -402,12 +412,45 @@ impl Executor {
         self.job.spec.input.ids.are_strings()
     }
 
-    fn restore(
+    /// Restores the checkpoint, and replays as far as the members' logs reach. Also returns the replayed supersteps.
+    fn resume(
         &mut self,
         assignment: &Arc<Assignment>,
         plan: &Arc<Plan>,
         room: &mut Room,
         segments: Segments,
+        computes: bool,
+    ) -> Result<(Box<dyn Computation>, Vec<Span>)> {
+        let (mesh, resumed) = (&assignment.mesh, assignment.plan.resumed_from());
+        loop {
+            let mut computation = self.restore(assignment, plan, room, &segments, computes)?;
+            // Nobody is running until everybody is. Values that grow are admitted superstep by superstep, which a replay would pass over.
+            let may_log = room.for_log && computation.growth(0).is_none();
+            if !mesh.all_reduce(may_log, |a, b| a || b)? {
+                self.replay_log.clear();
+                return Ok((computation, Vec::new()));
+            }
+            let replay = || computation.replay(mesh, &self.replay_log, resumed);
+            match self.budget.granting_calls(assignment, replay).map_err(|it| self.defer_failure(it))? {
+                Some(replayed) => return Ok((computation, replayed)),
+                None if mesh.rank() == Rank(0) => {
+                    tracing::info!(
+                        "a replayed superstep has differed from its first run, so all workers roll back"
+                    )
+                }
+                None => {}
+            }
+            drop(computation);
+            self.replay_log.clear();
+        }
+    }
+
+    fn restore(
+        &mut self,
+        assignment: &Arc<Assignment>,
+        plan: &Arc<Plan>,
+        room: &mut Room,
+        segments: &Segments,
         computes: bool,
     ) -> Result<Box<dyn Computation>> {
         assignment.begin(Activity::Restore);
@@ -445,8 +488,6 @@ impl Executor {
         if let Some(from) = &assignment.plan.resume_from {
             segments.restore(assignment, &self.budget, from, &mut *computation)?;
         }
-        // Nobody is running until everybody is.
-        assignment.mesh.barrier()?;
         Ok(computation)
     }
 
@@ -479,10 +520,13 @@ impl Executor {
         &self,
         assignment: &'a Arc<Assignment>,
         computation: Box<dyn Computation>,
+        replayed: Vec<Span>,
     ) -> Result<(Running<'a>, Event)> {
         assignment.begin(Activity::Supersteps);
         save::start_uploads(assignment.clone(), self.store.clone(), self.loader.survey().clone())?;
-        Ok(Running::start(assignment, computation, self.engine, self.loader.copies_of_edge()))
+        let started = Running::start(assignment, computation, self.engine, self.loader.copies_of_edge());
+        record_replay(assignment, replayed);
+        Ok(started)
     }
 
     fn write(

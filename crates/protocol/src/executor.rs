@@ -111,6 +111,12 @@ pub struct AttemptPlan {
     pub resume_from: Option<ResumeFrom>,
 }
 
+impl AttemptPlan {
+    pub fn resumed_from(&self) -> Option<CheckpointId> {
+        Some(self.resume_from.as_ref()?.checkpoint.id())
+    }
+}
+
 /// One member's part of the checkpoint that an attempt resumes from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ResumeFrom {

@@ -34,6 +34,8 @@ pub struct Progress {
     pub holds_copies: bool,
     /// The superstep from which this attempt has resumed.
     pub resumed_superstep: Option<u64>,
+    /// How far a replay has come from there, once it is over.
+    pub replayed_supersteps: u64,
     /// Set while this member waits at a barrier for a move.
     pub stopped: Option<Stopped>,
     /// The id of the last order to stop after which this member has computed on.

@@ -161,6 +161,9 @@ pub struct JobStatus {
     /// Of the newest checkpoint that the workers keep among themselves, in two places for each partition.
     pub peer_checkpoint_superstep: Option<u64>,
     pub supersteps_redone: u64,
+    /// Those of them that only a lost share has computed again.
+    #[serde(default)]
+    pub supersteps_replayed: u64,
     /// How much of loading is behind, from 0 to 1.
     pub loaded_fraction: f64,
     /// Bytes of input files read, over all attempts.

@@ -20,6 +20,7 @@ mod kept;
 mod member;
 mod outcome;
 mod partitions;
+pub mod replay;
 mod replicas;
 mod retry;
 mod schedule;

@@ -128,6 +128,16 @@ impl<D: Data> Member<D> {
         self.course_of(attempt).is_some_and(|course| course.vote(now, &self.orders_for(attempt), &self.kept))
     }
 
+    /// A [log](crate::replay) need not reach back further than this superstep.
+    pub fn safe_superstep(&self, attempt: Attempt) -> u64 {
+        self.orders_for(attempt).safe.map_or(0, |id| id.superstep)
+    }
+
+    /// Before each superstep, the driver says whether it keeps a log that `can_double` in size.
+    pub fn handle_log_room(&mut self, can_double: bool) {
+        self.kept.schedule.counts_on_replay = can_double;
+    }
+
     /// The uploader calls this whenever it has ended an upload.
     pub fn poll_upload(&mut self, now: Duration, attempt: Attempt) -> Next<Upload<D>> {
         let is_live = self.is_live(attempt);

@@ -6,6 +6,9 @@
 //!
 //! A checkpoint stops the members while they write it, and then slows their supersteps while the workers protect it.
 //! Young's interval goes by both. The budget covers only the stop, so that slow links do not leave a job unprotected.
+//!
+//! A superstep that is [replayed](crate::replay) costs a fraction of one that is rolled back, so a job that logs takes fewer checkpoints.
+//! It goes back to the usual interval once its log is half full, since the log must last until the next one is protected.
 
 use std::time::Duration;
 
@@ -32,16 +35,22 @@ const PROTECTION_SECONDS_A_VERTEX: f64 = 300e-9;
 /// A protection that takes this many times as long as that was held up by a fault, and not by its bytes.
 const MOST_PROTECTION_FACTOR: u32 = 10;
 
+/// A replay is taken to be nine times as quick as a rollback, and Young's interval grows by the root of that. See journal/replay.md.
+const REPLAY_FACTOR: u32 = 3;
+
 /// Times are the age of the member's executor. The members vote, so the one that waits longest decides.
 #[derive(Clone, Debug, Default)]
 pub struct Schedule {
     /// For how long the latest two checkpoints stopped the members. The lesser counts, so that one stall does not put the next off for long.
+    /// Until there are two, the estimate stands for the earlier one.
     costs: [Option<Duration>; 2],
     /// When this attempt last took a checkpoint, or resumed from one.
     saved_at: Option<Duration>,
     failures: u32,
     /// The expected times of the stop and of the protection, if the state is large.
     estimates: Option<[Duration; 2]>,
+    /// Whether the member has a log with room to spare.
+    pub counts_on_replay: bool,
 }
 
 impl Schedule {
@@ -53,6 +62,11 @@ impl Schedule {
         (self.saved_at, self.failures) = ((resumes || is_large).then_some(now), failures);
     }
 
+    /// This is for after a replay, whose checkpoint is old and has lost some of its files.
+    pub fn fall_due(&mut self) {
+        self.saved_at = None;
+    }
+
     /// `remaining` is how long the supersteps will still take, if that is known. The last one is followed by a checkpoint anyway.
     pub fn is_due(
         &self,
@@ -60,7 +74,8 @@ impl Schedule {
         remaining: Option<Duration>,
         protection_time: Option<Duration>,
     ) -> bool {
-        let stop = self.costs.into_iter().flatten().min().or(self.estimates.map(|[stop, _]| stop));
+        let [latest, earlier] = self.costs;
+        let stop = latest.into_iter().chain(earlier.or(self.estimates.map(|[stop, _]| stop))).min();
         let Some((saved_at, stop)) = self.saved_at.zip(stop) else { return true };
         let cost = stop + self.protection_time(protection_time) / PROTECTION_SHARE;
         let ahead = self.estimates.and(remaining).unwrap_or_default().min(now * MOST_AGES_AHEAD);
@@ -68,6 +83,8 @@ impl Schedule {
         let young =
             Duration::from_secs_f64((2.0 * cost.as_secs_f64() * between_failures.as_secs_f64()).sqrt());
         let interval = young.max(stop.div_f64(BUDGET + BUDGET_A_FAILURE * f64::from(self.failures)));
+        let interval =
+            interval * if self.counts_on_replay && self.estimates.is_some() { REPLAY_FACTOR } else { 1 };
         now >= saved_at + interval && remaining.is_none_or(|remaining| remaining > interval / 2)
     }
 
@@ -123,11 +140,31 @@ mod tests {
     fn a_large_state_is_spaced_by_the_whole_length_of_its_job() {
         let (mut schedule, seconds) = (Schedule::default(), Duration::from_secs);
         schedule.begin_attempt(seconds(200), 0, false, 60_000_000);
+        schedule.count_checkpoint(seconds(250), seconds(3));
         schedule.count_checkpoint(seconds(300), seconds(3));
         let interval = |remaining: Option<u64>| {
             (0..).find(|it| schedule.is_due(seconds(300 + it), remaining.map(seconds), Some(seconds(21))))
         };
         assert_eq!([None, Some(1200), Some(1_000_000)].map(interval), [48, 103, 117].map(Some));
+    }
+
+    #[test]
+    fn a_stall_in_the_first_checkpoint_of_a_large_state_does_not_put_off_the_second() {
+        let (mut schedule, seconds) = (Schedule::default(), Duration::from_secs);
+        schedule.begin_attempt(seconds(90), 0, false, 5_000_000);
+        schedule.count_checkpoint(seconds(110), seconds(6));
+        assert_eq!(due_after(&schedule, 110), 7);
+    }
+
+    #[test]
+    fn a_log_with_room_lengthens_the_interval_of_a_large_state_until_a_replay_has_used_it() {
+        let (mut schedule, seconds) = (Schedule::default(), Duration::from_secs);
+        schedule.begin_attempt(seconds(1000), 0, false, 5_000_000);
+        assert_eq!(due_after(&schedule, 1000), 19);
+        schedule.counts_on_replay = true;
+        assert_eq!(due_after(&schedule, 1000), 58);
+        schedule.fall_due();
+        assert_eq!(due_after(&schedule, 1000), 0);
     }
 
     #[test]

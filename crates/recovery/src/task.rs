@@ -70,7 +70,7 @@ pub enum Task<D: Data> {
         only_writes: bool,
     },
     /// Bring the computation to the checkpoint that the plan names, or else to superstep 0, and wait until all members have.
-    /// Collective; ends with [`Event::Restored`].
+    /// Then [replay](crate::replay) as far as their logs allow. Collective; ends with [`Event::Restored`].
     Restore,
     /// Run one superstep, and ask [`crate::Member::vote`] just before its barrier. Collective; ends with [`Event::Stepped`].
     Superstep,

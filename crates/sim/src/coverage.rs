@@ -36,6 +36,7 @@ sightings! {
     CheckpointOrderedWhileLeaving, Takeover, Rollback, SpareTookOver, SpreadOverSurvivors, Paused, StoredWhilePaused, Yielded, Preempted, BackfillPreempted, OutOfMemory,
     RestoredFromMemory, RestoredFromStore, DamagedGraphRead, FellBackOneCheckpoint, FellBackToStart,
     StaleFrameInItsRound, ZombieLeftFile,
+    Replayed, ReplayedToATornBarrier, ReplayedToTheEnd, ReplayCutShort, ReplayDiffered,
     // Copies on peers.
     CopyBegun, GraphCopyBegun, TransferBegun, CopyInterrupted, NoRoomForCopy, CheckpointShed, DamagedCopyFound, PartitionAdopted,
     PeerCheckpointComplete, PeerCheckpointShown, ResumedFromPeers,

@@ -319,6 +319,9 @@ pub struct Tally {
     /// The latest attempt that has ended to make room for another job, which is no error.
     #[serde(default)]
     pub preempted: Option<Attempt>,
+    /// So many supersteps counted as redone when the members last computed. A replay may yet account for any others.
+    #[serde(default)]
+    pub redone_when_running: u64,
 }
 
 /// What a job has spent on leaving out workers that seemed slow.

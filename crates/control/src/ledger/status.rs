@@ -45,6 +45,8 @@ pub(super) struct StoredStatus {
     checkpoint_superstep: Option<u64>,
     peer_checkpoint_superstep: Option<u64>,
     supersteps_redone: u64,
+    #[serde(default)]
+    supersteps_replayed: u64,
     loaded_fraction: f64,
     input_bytes_read: u64,
     reading: Box<Reading>,

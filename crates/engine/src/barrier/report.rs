@@ -21,6 +21,9 @@ pub(crate) struct StepReport {
     pub sent: u64,
     pub late: Late,
     pub spilled_bytes: u64,
+    /// This sums up what the shards have sent, if they [log](crate::ReplayLog) that.
+    #[serde(with = "postcard::fixint::le")]
+    pub fingerprint: u64,
     /// Against a snapshot.
     pub veto: bool,
     /// An encoded [`Aggregate`].
@@ -73,6 +76,7 @@ impl StepReport {
             all.sent += report.sent;
             all.late = all.late.add(report.late);
             all.spilled_bytes += report.spilled_bytes;
+            all.fingerprint = all.fingerprint.wrapping_add(report.fingerprint);
             all.veto |= report.veto;
             // There can be megabytes of these, and a direct exchange has them all in its one row's report.
             match all.from_hubs.is_empty() {

@@ -66,6 +66,9 @@ pub(crate) struct Sending<'a, P: Program> {
     pub round: &'a Round<'a, Error>,
     pub shared_memory: &'a SharedMemory,
     pub encoder: Encoder<'a>,
+    pub superstep: u64,
+    /// In a replay this has, by partition, the superstep that it computes next. Otherwise it is empty.
+    pub next_supersteps: &'a [u64],
 }
 
 impl<'a, P: Program> Sending<'a, P> {
@@ -114,6 +117,21 @@ impl<'a, P: Program> Sending<'a, P> {
             Caller::waiting(|| self.round.send(to, messages, pieces.concat()))?;
         }
         Ok(())
+    }
+
+    /// A partition that is ahead in a replay has read this superstep's messages already.
+    fn is_awaited(&self, send_map: &SendMap) -> bool {
+        self.next_supersteps.get(send_map.partition.index()).is_none_or(|&next| next <= self.superstep + 1)
+    }
+
+    /// Returns whether any partition awaits the `stripe`'s mirrors.
+    pub fn needs(&self, stripe: &Stripe) -> bool {
+        self.next_supersteps.is_empty() || stripe.send_maps.iter().any(|send_map| self.is_awaited(send_map))
+    }
+
+    /// Returns those of the `send_maps` that are awaited, in runs that each have one relay.
+    fn awaited<'m>(&self, send_maps: &'m [SendMap]) -> impl Iterator<Item = (Rank, &'m [SendMap])> {
+        send_maps.split(|send_map| !self.is_awaited(send_map)).flat_map(by_relay)
     }
 
     /// Returns whether a pass of this kind goes over the tile.
@@ -172,7 +190,7 @@ impl SendMap {
 impl Stripe {
     /// Sends the mirrors' `totals`, in a superstep in which every sender sent.
     pub fn send_all<P: Program>(&self, sending: &Sending<P>, totals: &[P::Message]) -> Result<()> {
-        for (relay, send_maps) in by_relay(&self.send_maps) {
+        for (relay, send_maps) in sending.awaited(&self.send_maps) {
             let messages = send_maps.iter().map(|send_map| send_map.edges).sum();
             if !sending.encoder.codes_for(relay) {
                 sending.send_plain(relay, messages, send_maps, totals)?;
@@ -202,7 +220,7 @@ impl Stripe {
         totals: &mut [(P::Message, u64)],
     ) -> Result<()> {
         let (mut mirrors, mut entries) = (Vec::new(), Vec::new());
-        for (relay, send_maps) in by_relay(&self.send_maps) {
+        for (relay, send_maps) in sending.awaited(&self.send_maps) {
             let (mut frame, mut frame_messages) = (vec![send_maps[0].tape.frame_kind()], 0);
             for send_map in send_maps {
                 let mut messages = 0;

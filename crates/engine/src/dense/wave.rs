@@ -22,6 +22,8 @@ use crate::{Page, PageBuffer, Pager, ReadAhead, Result, parallel_calls};
 const CHUNK_BINS: usize = 128;
 /// A stripe's bins lie in many short runs, which the processor's own prefetching cannot follow.
 const CHUNKS_AHEAD: usize = 8;
+/// A replay needs only some of a wave's stripes. Filling the bins of all pays if those are over one part in this many.
+const BINNED_SHARE: usize = 4;
 
 pub(crate) struct Wave {
     /// These have the sparse rows, in the order of their blocks. In a stripe's map they are the first sources, and the stripe's own tiles follow.
@@ -50,12 +52,17 @@ pub fn run_all<P: Program, K: Pass<P>>(
     let window_bytes = pager.open_window()? as usize / 5 * 4;
     let ahead = ReadAhead::within(window_bytes, pages_of(waves, &included));
     for wave in waves {
-        let mut buffers = Vec::new();
-        let sparse = match bins.get_mut(..wave.bins()) {
+        let (mut buffers, stripes) =
+            (Vec::new(), Vec::from_iter(wave.stripes.iter().filter(|it| sending.needs(it))));
+        if stripes.is_empty() {
+            continue;
+        }
+        let fills_bins = stripes.len() * BINNED_SHARE > wave.stripes.len();
+        let sparse = match bins.get_mut(..wave.bins()).filter(|_| fills_bins) {
             Some(bins) => Sparse::Binned(wave.fill::<P, K>(sending, &ahead, bins)?),
             None => Sparse::Held(wave.hold(&included, &ahead, &mut buffers)?),
         };
-        parallel_calls(&wave.stripes, |(totals, buffers): &mut (Vec<K::Total>, _), stripe| {
+        parallel_calls(stripes, |(totals, buffers): &mut (Vec<K::Total>, _), stripe| {
             totals.clear();
             totals.resize(stripe.mirrors, K::Combiner::empty());
             wave.fold::<P, K>(sending, stripe, &sparse, (&ahead, buffers), totals)?;

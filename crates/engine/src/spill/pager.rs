@@ -94,6 +94,12 @@ impl Codec for ListPlace {
     }
 }
 
+/// Holds [reservations](Reservation) that it can do without.
+pub(crate) trait GiveWay: Send + Sync {
+    /// Lets go of some, and returns whether it had any.
+    fn give_way(&self) -> bool;
+}
+
 pub struct Pager {
     folder: Folder,
     allowance_bytes: AtomicU64,
@@ -104,6 +110,7 @@ pub struct Pager {
     /// See [`Self::open_window`].
     window_bytes: AtomicU64,
     trim: OnceLock<fn()>,
+    first_to_go: OnceLock<Weak<dyn GiveWay>>,
     /// This much has been evicted since the heap was last trimmed.
     untrimmed_bytes: AtomicU64,
     peak_scratch_bytes: AtomicU64,
@@ -189,6 +196,7 @@ impl Pager {
             prefetcher: Arc::default(),
             window_bytes: 0.into(),
             trim: OnceLock::new(),
+            first_to_go: OnceLock::new(),
             untrimmed_bytes: 0.into(),
             peak_scratch_bytes: 0.into(),
             serials: 0.into(),
@@ -248,6 +256,11 @@ impl Pager {
     /// Evicted pages leave holes in the heap, which what replaces them may not fit. `trim` is to return those to the system.
     pub fn after_evictions(&self, trim: fn()) {
         self.trim.get_or_init(|| trim);
+    }
+
+    /// No page is evicted while this `holder` can give way.
+    pub(crate) fn before_evictions(&self, holder: Weak<dyn GiveWay>) {
+        self.first_to_go.get_or_init(|| holder);
     }
 
     pub fn folder(&self) -> &Path {
@@ -373,6 +386,11 @@ impl Pager {
 
     /// Returns whether there was a page of a lower kind in memory. One that cannot be written stays there.
     fn evict_one_below(&self, kind: PageKind) -> Result<bool> {
+        let held_bytes = self.held_bytes();
+        if self.first_to_go.get().and_then(Weak::upgrade).is_some_and(|holder| holder.give_way()) {
+            self.count_eviction(held_bytes.saturating_sub(self.held_bytes()));
+            return Ok(true);
+        }
         let first = self.held.lock().first_entry().filter(|first| first.key().0 < kind).map(|it| it.remove());
         let Some(victim) = first else { return Ok(false) };
         if let Some(entry) = victim.upgrade()

@@ -9,6 +9,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use lockstep_graph::bytes::take_count;
 use lockstep_net::Forward;
 use lockstep_program::{Combiner, Datum, Program, combine_all, host};
 use lockstep_protocol::Rank;
@@ -232,20 +233,19 @@ impl<'a, M: Datum> Arrivals<'a, M> {
             let shard = shard.ok_or_else(Error::malformed_frame)?;
             return Caller::waiting(|| self.requests.lock()[shard].push(frame));
         }
-        // Only the member's total of messages matters, so the first partition counts them all.
-        let mut rest = self.receive_addressed(messages, &frame)?;
+        let mut uncounted = messages;
+        let mut rest = self.receive_addressed(&mut uncounted, &frame)?;
         while !rest.is_empty() {
-            rest = self.receive_addressed(0, rest)?;
+            rest = self.receive_addressed(&mut uncounted, rest)?;
         }
         Ok(())
     }
 
-    /// Takes one partition's messages from the front of a `frame`, and returns the rest.
-    fn receive_addressed<'f>(&self, messages: u64, frame: &'f [u8]) -> Result<&'f [u8]> {
+    /// Takes one partition's messages from the front of a `frame`, and returns the rest. The last partition gets the `uncounted` ones.
+    fn receive_addressed<'f>(&self, uncounted: &mut u64, frame: &'f [u8]) -> Result<&'f [u8]> {
         let (partition, ids, mut input) = frames::open_addressed(frame).ok_or_else(Error::malformed_frame)?;
         let index = self.plan.shard_index(partition).ok_or_else(Error::malformed_frame)?;
         let (shard, mut arrived) = (&self.plan.shards[index], self.lock(index));
-        arrived.addressed += messages;
         let mut vertex = 0;
         for id in ids {
             let message = M::decode(&mut input).ok_or_else(Error::malformed_frame)?;
@@ -261,6 +261,11 @@ impl<'a, M: Datum> Arrivals<'a, M> {
             };
             arrived.push(shard, vertex as u32, message)?;
         }
+        let messages = if input.is_empty() { Some(*uncounted) } else { take_count(&mut input) };
+        let messages =
+            messages.filter(|messages| messages <= uncounted).ok_or_else(Error::malformed_frame)?;
+        *uncounted -= messages;
+        arrived.addressed += messages;
         Ok(input)
     }
 

@@ -29,6 +29,7 @@ mod computed;
 mod hub_batches;
 mod hubs;
 mod inbox;
+mod logging;
 mod neighbours;
 mod outbox;
 mod received;
@@ -50,11 +51,13 @@ use self::unknown_ids::UnknownIds;
 use lockstep_net::{Cost, Forward, Mesh, Round};
 use lockstep_program::host::{Neighbourhoods, REQUEST_WITH_CHANGE, Superstep, lumps_sinks_until};
 use lockstep_program::{Datum, Declarations, Edges, Fold, InEdges, Program};
+use lockstep_protocol::CheckpointId;
 
 use self::computed::Computed;
 use self::hub_batches::HubBatches;
 use self::hubs::FromHubs;
 use self::inbox::{Arrivals, BufferPool};
+use self::logging::Logging;
 use self::outbox::{Outbox, Sent};
 use self::resend::Rule;
 use self::sinks::Schedule;
@@ -72,12 +75,13 @@ use crate::dense::wave;
 use crate::frames::ALONG_IN_EDGES;
 use crate::in_edges::{InEdgeFrames, InEdgeIndex, InEdgeMessages, InEdgeOutbox};
 use crate::plan::shard::{HUB, SendIndex};
+use crate::replay::Barrier;
 use crate::snapshot::{Snapshotter, Writer};
 use crate::spill::sorter::Sorter;
 use crate::supersteps::Engine;
 use crate::{
-    CallScope, Error, InitialValues, Page, PageBuffer, Plan, ReadPieces, Result, Settings, Shard, Step,
-    Watched, bits, parallel_calls, parallel_map,
+    CallScope, Error, InitialValues, Page, PageBuffer, Plan, ReadPieces, ReplayLog, Result, Settings, Shard,
+    Step, Watched, parallel_calls, parallel_map,
 };
 
 /// Work is counted in passes over one edge, and the leader compares workers' speeds by it. These are the costs of a call of the
@@ -113,6 +117,7 @@ pub(crate) struct Strict<P: Program> {
     /// Whether the `broadcasts` hold all that this member sent in the last superstep. Only then can a checkpoint leave
     /// the inboxes out.
     only_broadcast: bool,
+    logging: Option<Logging>,
 }
 
 /// The result of computing one shard.
@@ -132,6 +137,11 @@ impl<P: Program> ShardOutcome<P> {
         let computed =
             Computed { aggregate: P::Aggregator::identity(), calls: 0, any_awake: false, to_neighbours };
         ShardOutcome { received: Received::default(), computed, sent: Sent::default(), by_mirror: 0 }
+    }
+
+    /// This holds from the end of the shard's calls until its broadcast is sent.
+    fn has_only_broadcast(&self) -> bool {
+        self.sent.addressed + self.sent.along_in_edges == 0 && self.sent.from_hubs.is_empty()
     }
 }
 
@@ -158,7 +168,7 @@ impl<P: Program> Engine<P> for Strict<P> {
             )));
         }
         if global.wakes_all {
-            self.states.iter_mut().for_each(|state| state.awake = bits::all(state.values.len()).into());
+            self.states.iter_mut().for_each(ShardState::wake_all);
         }
         if global.position.finished {
             self.lumping.check_end(superstep.number)?;
@@ -166,6 +176,10 @@ impl<P: Program> Engine<P> for Strict<P> {
         global.latest_costs.iter().for_each(|superstep| self.coding.observe(superstep, mesh.members()));
         CallScope::Data
             .run(|| self.from_hubs.replace(&mut self.hub_batches, &self.plan.partitioning, &all.from_hubs))?;
+        if let Some(logging) = &mut self.logging {
+            logging.add_barrier(global, &all);
+            logging.next_supersteps = Vec::new();
+        }
         Ok(step)
     }
 
@@ -182,6 +196,7 @@ impl<P: Program> Engine<P> for Strict<P> {
             }
             Ok(received)
         })?;
+        self.logging.iter_mut().for_each(|logging| logging.count_early(&received));
         Ok(received.iter().map(|received| received.messages).sum())
     }
 
@@ -228,11 +243,33 @@ impl<P: Program> Engine<P> for Strict<P> {
             };
             CallScope::Aggregating.run(|| shards.map(outcome).collect())
         };
-        let (reports, ..) = self.exchange(mesh, superstep, &regenerated, &StepReport::default)?;
-        let (all, _) = StepReport::merge::<P>(reports)?;
-        CallScope::Data
-            .run(|| self.from_hubs.replace(&mut self.hub_batches, &self.plan.partitioning, &all.from_hubs))?;
-        Ok(all.sent)
+        Ok(self.exchange_again(mesh, superstep, &regenerated)?.sent)
+    }
+
+    fn begin_logging(
+        &mut self,
+        mesh: &Mesh,
+        log: &Arc<ReplayLog>,
+        resumed: Option<CheckpointId>,
+    ) -> Result<Vec<Barrier>> {
+        // Only a program that declares a relative error has a budget for it.
+        let is_exact = self.coding.budget.is_none();
+        let (logging, barriers) =
+            Logging::begin((mesh, &self.plan), log, resumed, &mut self.states, is_exact)?;
+        self.logging = Some(logging);
+        Ok(barriers)
+    }
+
+    fn replay(&mut self, mesh: &Mesh, global: &GlobalState<P>, barrier: &Barrier) -> Result<bool> {
+        let superstep = global.superstep();
+        let compute = |engine: &mut Self, round: &Round<Error>| engine.compute(mesh, &superstep, round);
+        let all = self.exchange_again(mesh, superstep.number, &compute)?;
+        if let Some(logging) = self.logging.as_mut().filter(|_| barrier.wakes_all) {
+            logging.wake_all(&mut self.states);
+        }
+        // A checkpoint that has inboxes has counted their messages already.
+        let has_all_messages = [0, all.late.received].contains(&global.in_flight());
+        Ok(has_all_messages && all.fingerprint == barrier.fingerprint)
     }
 
     fn values(&self, shard: usize) -> &[P::Value] {
@@ -241,6 +278,15 @@ impl<P: Program> Engine<P> for Strict<P> {
 
     fn values_mut(&mut self) -> Vec<&mut [P::Value]> {
         self.states.iter_mut().map(|state| &mut state.values[..]).collect()
+    }
+}
+
+impl<P: Program> Drop for Strict<P> {
+    fn drop(&mut self) {
+        if let Some(logging) = self.logging.take().filter(|_| !std::thread::panicking()) {
+            self.broadcasts.clear();
+            logging.suspend(&self.plan, std::mem::take(&mut self.states));
+        }
     }
 }
 
@@ -276,6 +322,7 @@ impl<P: Program> Strict<P> {
             buffer_pool: BufferPool::default(),
             hub_batches: HubBatches::default(),
             only_broadcast: true,
+            logging: None,
         })
     }
 
@@ -323,6 +370,15 @@ impl<P: Program> Strict<P> {
         .map(drop)
     }
 
+    /// Runs the round of a `superstep` whose barrier the job has passed before. Returns all members' reports in one.
+    fn exchange_again(&mut self, mesh: &Mesh, superstep: u64, compute: Compute<P>) -> Result<StepReport> {
+        let (reports, ..) = self.exchange(mesh, superstep, compute, &StepReport::default)?;
+        let (all, _) = StepReport::merge::<P>(reports)?;
+        CallScope::Data
+            .run(|| self.from_hubs.replace(&mut self.hub_batches, &self.plan.partitioning, &all.from_hubs))?;
+        Ok(all)
+    }
+
     /// Runs the round of a `superstep`, and leaves what arrives in the inboxes, except for the hubs' messages. Returns
     /// the reports of all worker rows, of which this member's begins as `report`, then what the round cost, and this member's work.
     fn exchange(
@@ -348,15 +404,14 @@ impl<P: Program> Strict<P> {
 
         let mut shards = Watched::new(compute(self, &round)?);
         arrivals.begin_folding();
-        self.only_broadcast = shards
-            .iter()
-            .all(|it| it.sent.addressed + it.sent.along_in_edges == 0 && it.sent.from_hubs.is_empty());
+        self.only_broadcast = shards.iter().all(ShardOutcome::has_only_broadcast);
         self.settings.initial = InitialValues::default();
         self.send_to_neighbours(&mut shards, &round)?;
         self.send_by_mirror(&shards, &round, encoder, superstep)?;
         let work = self.work(&shards);
         let from_hubs = CallScope::Data.run(|| self.batch_hubs(&mut shards, &encoder))?;
-        let start = StepReport { from_hubs, ..report() };
+        let fingerprint = self.logging.as_ref().map_or(0, Logging::take_fingerprint);
+        let start = StepReport { from_hubs, fingerprint, ..report() };
         // The first hop ends within the worker row. The second crosses the rows, and its end is the barrier.
         let (second_hop, own_worker_row) =
             round.turn(CallScope::Aggregating.run(|| self.report(shards.into_inner(), start)))?;
@@ -394,6 +449,12 @@ impl<P: Program> Strict<P> {
              ((first_shard, ((shard, state), broadcast)), next_pages, published)| {
                 mesh.interrupt().check()?;
                 next_pages.into_iter().for_each(|page| _ = page.read_ahead());
+                if let Some(logging) = &self.logging
+                    && let Some((received, computed)) =
+                        logging.recall((first_shard, shard), state, broadcast, &mut buffers[0])?
+                {
+                    return Ok(ShardOutcome { received, computed, sent: Sent::default(), by_mirror: 0 });
+                }
                 let shared = (&self.from_hubs, self.along_in_edges.as_ref());
                 let received = state.inbox.open(program, shard, shared, &self.buffer_pool, buffers)?;
                 let send_indices =
@@ -424,7 +485,13 @@ impl<P: Program> Strict<P> {
                 let mut sent = outbox.finish()?;
                 state.changes = std::mem::take(&mut sent.changes);
                 state.responses = std::mem::take(&mut sent.requests).send(shard.id, plan, round)?;
-                Ok(ShardOutcome { received, computed, sent, by_mirror: 0 })
+                let outcome = ShardOutcome { received, computed, sent, by_mirror: 0 };
+                if let Some(logging) = &self.logging {
+                    let (broadcast, counts) =
+                        (outcome.has_only_broadcast().then_some(&*broadcast), (received, &outcome.computed));
+                    logging.add(superstep.number, (first_shard, shard), send_indices, broadcast, counts);
+                }
+                Ok(outcome)
             },
         )
     }
@@ -489,6 +556,8 @@ impl<P: Program> Strict<P> {
             round,
             shared_memory: &plan.shared_memory,
             encoder,
+            superstep,
+            next_supersteps: self.logging.as_ref().map_or(&[], |logging| &logging.next_supersteps),
         };
         if !all_sent {
             return wave::run_all::<P, Masked>(
@@ -504,9 +573,10 @@ impl<P: Program> Strict<P> {
             stripe.send_all(&sending, totals)
         })?;
         let lumped = plan.shards.iter().zip(&self.broadcasts).filter(|_| lumps);
-        let lumped =
-            lumped.filter_map(|(shard, broadcast)| Some((shard.sinks.as_ref()?, &broadcast.messages)));
-        parallel_calls(lumped, |buffer, (sinks, messages)| {
+        let lumped = lumped
+            .filter_map(|(shard, broadcast)| Some((shard.id, shard.sinks.as_ref()?, &broadcast.messages)));
+        parallel_calls(lumped, |buffer, (partition, sinks, messages)| {
+            self.logging.iter().for_each(|logging| logging.count_lump(partition));
             sinks::send_lump::<P>(plan, sinks, messages, round, buffer)
         })
         .map(drop)

@@ -3,6 +3,7 @@
 use std::cell::OnceCell;
 use std::rc::Rc;
 
+use lockstep_graph::bytes::put_count;
 use lockstep_graph::{EdgeOrder, Numbering, OutEdges, Sender};
 use lockstep_net::Round;
 use lockstep_program::host::{Change, Given, Host, Neighbourhoods, PropertySource};
@@ -183,7 +184,7 @@ impl<'a, P: Program> Outbox<'a, P> {
         let mut take = |&nth: &u32| std::mem::take(&mut self.batch[nth as usize].1);
         let (mut ids, mut messages) = (Vec::new(), Vec::new());
         // Consecutive partitions of one member share a frame.
-        let (mut frame, mut count) = (Vec::new(), 0);
+        let (mut frame, mut count, mut counted) = (Vec::new(), 0, 0);
         let owner_of = |id| self.plan.owners[self.plan.partitioning.partition_of(id).index()];
         while let Some(&(first, _)) = targets.peek() {
             let partition = self.plan.partitioning.partition_of(first);
@@ -206,7 +207,10 @@ impl<'a, P: Program> Outbox<'a, P> {
                     self.round.send(owner_of(first), std::mem::take(&mut count), frame.clone())
                 })?;
                 frame.clear();
+            } else {
+                put_count(&mut frame, count - counted);
             }
+            counted = count;
             ids.clear();
             messages.clear();
         }

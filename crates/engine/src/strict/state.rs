@@ -46,6 +46,10 @@ impl<P: Program> ShardState<P> {
         }
     }
 
+    pub fn wake_all(&mut self) {
+        self.awake = bits::all(self.values.len()).into();
+    }
+
     /// Returns whether any vertex will be called, once the inbox is open.
     pub fn has_active(&self) -> bool {
         !self.awake.is_empty() || !self.inbox.has_message.is_empty()

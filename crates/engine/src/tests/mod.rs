@@ -17,6 +17,7 @@ mod paging;
 #[path = "../../../lockstep/examples/components/program.rs"]
 mod plain_components;
 mod properties;
+mod replay;
 mod requests;
 mod resending;
 mod serial;

@@ -14,6 +14,7 @@ use lockstep_program::host::not_halted;
 use lockstep_protocol::{Activity, Engine};
 
 use self::meter::Meter;
+pub use self::recorder::record_replay;
 use crate::member::{Assignment, Event};
 use crate::memory::{self, Budget, GrowingValues};
 

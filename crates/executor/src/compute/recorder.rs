@@ -8,6 +8,20 @@ use lockstep_protocol::{Engine, Rank, Series, Span};
 
 use crate::member::Assignment;
 
+/// Begins the series with the supersteps that the attempt has `replayed`, if this member keeps it.
+pub fn record_replay(assignment: &Assignment, replayed: Vec<Span>) {
+    assignment.report(|progress| {
+        let Some(series) = &mut progress.series else { return };
+        if let Some(first) = replayed.first() {
+            tracing::info!(from = first.first, supersteps = replayed.len(), "the workers have replayed");
+        }
+        for mut superstep in replayed {
+            let aggregators = std::mem::take(&mut superstep.aggregators);
+            series.push(superstep, || aggregators);
+        }
+    });
+}
+
 pub struct Recorder<'a>(&'a Assignment);
 
 impl<'a> Recorder<'a> {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use lockstep_engine::{Error, Result};
+use lockstep_engine::{Error, ReplayLog, Result};
 use lockstep_net::Mesh;
 use lockstep_protocol::{Activity, Attempt, AttemptPlan, Footprint, PartitionId, Progress};
 use lockstep_recovery::{Need, Next};
@@ -128,6 +128,13 @@ impl Assignment {
     /// Waits for the next upload. Returns `None` if the attempt will have no more.
     pub fn next_upload(&self) -> Option<Upload> {
         self.wait_for(Member::poll_upload)
+    }
+
+    /// Drops from the `log` what is older than the newest safe checkpoint, and tells the state machine what room that leaves.
+    pub fn prune(&self, log: &ReplayLog) {
+        let safe_superstep = self.control_channel.state.lock().member.safe_superstep(self.plan.attempt);
+        log.forget_before(safe_superstep);
+        self.control_channel.state.lock().member.handle_log_room(log.can_double());
     }
 
     pub fn vote(&self) -> bool {

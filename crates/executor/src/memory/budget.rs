@@ -95,6 +95,8 @@ pub struct Budget {
     /// Whether addressed messages are the rule.
     pub(super) sends_singly: bool,
     pub(super) may_settle: bool,
+    /// Whether the supersteps are logged for a replay. This is known once the graph is built.
+    pub logs: bool,
     /// Known once the graph is built.
     pub settles: bool,
     /// Whether the graph is contracted rather than laid out.
@@ -187,6 +189,7 @@ impl Budget {
             combine: false,
             sends_singly: false,
             may_settle: false,
+            logs: false,
             settles: false,
             contracts: false,
             reads_edges: false,

@@ -23,6 +23,8 @@ const HOLES_SHARE: u64 = 16;
 const PLANNING_HOLES_SHARE: u64 = 4;
 /// Where memory is plentiful, pages are allowed this much more than they are thought to take, and a quarter.
 const PAGE_SLACK_BYTES: u64 = 16 * MIB;
+/// Once all else has its memory, the log of supersteps may take all but one part in this many of the rest.
+const UNLOGGED_SHARE: u64 = 4;
 
 /// What a plan leaves room for.
 pub struct Room {
@@ -30,6 +32,8 @@ pub struct Room {
     /// How many parts of the output can go to a bucket at once.
     pub uploads: usize,
     pub for_index: bool,
+    /// See [`ReplayLog`](lockstep_engine::ReplayLog).
+    pub for_log: bool,
     /// This is the job's, unless that is `auto` and any member lacks the memory for it.
     pub compression: Compression,
     pub replicas: ReplicaRoom,
@@ -133,6 +137,9 @@ impl Budget {
 
         let all_bytes = need.all_page_bytes;
         let beyond_bytes = spare.beyond(all_bytes + all_bytes / 4 + PAGE_SLACK_BYTES);
+        // The log's part stays in the pager's allowance.
+        let log_bytes = if self.logs { beyond_bytes - beyond_bytes / UNLOGGED_SHARE } else { 0 };
+        let beyond_bytes = beyond_bytes - log_bytes;
         let replicas = self.room_for_replicas(self.limit_bytes - beyond_bytes - message_bytes);
         message_bytes += spare.take(beyond_bytes);
         // An attempt that restores nothing decodes no fragments. That memory first makes up for any slack that is lacking.
@@ -150,6 +157,7 @@ impl Budget {
             message_bytes: (LEAST_MESSAGE_BYTES + message_bytes) as usize,
             uploads: 1 + (message_bytes / BUCKET_WRITER_BYTES) as usize,
             for_index,
+            for_log: log_bytes > 0,
             compression,
             replicas,
         })

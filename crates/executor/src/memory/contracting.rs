@@ -82,6 +82,7 @@ impl Budget {
             message_bytes: 0,
             uploads: 1 + (spare.free_bytes / 2 / BUCKET_WRITER_BYTES) as usize,
             for_index: true,
+            for_log: false,
             compression: Compression::NONE,
             replicas: Default::default(),
         })

@@ -74,9 +74,10 @@ impl GrowingValues {
 
     /// Runs `save`. It takes in the last superstep's messages, for which a combiner may need memory.
     pub fn checkpoint(&self, assignment: &Assignment, save: impl FnOnce() -> Result<()>) -> Result<()> {
-        let Some(budget) = self.checkpoint_budget else { return save() };
-        guarded(budget, assignment, 0, save)
-            .unwrap_or_else(|refused| Err(refuse(assignment, refused.need(&budget, assignment))))
+        match self.checkpoint_budget {
+            Some(budget) => budget.granting_calls(assignment, save),
+            None => save(),
+        }
     }
 
     /// Makes room for saving the values. The coordinator is told, so that a recovery gives nobody more partitions than fit as
@@ -158,6 +159,12 @@ fn guarded<T>(
 }
 
 impl Budget {
+    /// Runs `work` that calls the program, and refuses the job if a call wants more memory than is free.
+    pub fn granting_calls<T>(&self, assignment: &Assignment, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        guarded(*self, assignment, 0, work)
+            .unwrap_or_else(|refused| Err(refuse(assignment, refused.need(self, assignment))))
+    }
+
     /// The process would have had to hold `all_bytes`, of which one call's collections take `call_bytes`.
     fn advice_for_call(&self, all_bytes: u64, call_bytes: u64) -> String {
         let advised_bytes = self.fixed_bytes() + all_bytes + (ADVISED_CALL_COPIES - 1) * call_bytes;

@@ -103,6 +103,7 @@ fn public_status(status: JobStatus) -> JobStatus {
         checkpoint_superstep: status.checkpoint_superstep,
         peer_checkpoint_superstep: status.peer_checkpoint_superstep,
         supersteps_redone: status.supersteps_redone,
+        supersteps_replayed: status.supersteps_replayed,
         loaded_fraction: status.loaded_fraction,
         input_bytes_read: status.input_bytes_read,
         reading: Box::new(Reading {

@@ -92,7 +92,13 @@ fn facts(status: &JobStatus) -> Vec<String> {
     facts.extend(exchange(status));
     if status.attempt.0 > 1 {
         let (attempts, redone) = (status.attempt, status.supersteps_redone);
-        facts.push(format!("recovery\t{recovery:.2} s\t{attempts} attempts, {redone} supersteps redone"));
+        let replayed = match status.supersteps_replayed {
+            0 => String::new(),
+            replayed => format!(", {replayed} of them only by the lost share"),
+        };
+        facts.push(format!(
+            "recovery\t{recovery:.2} s\t{attempts} attempts, {redone} supersteps redone{replayed}"
+        ));
     }
     if status.moves > 0 {
         facts.push(format!("moves\t{}", status.moves));

@@ -98,6 +98,6 @@ impl<D: Data> Course<D> {
     }
 
     pub(super) fn resumed_from(&self) -> Option<CheckpointId> {
-        Some(self.plan.resume_from.as_ref()?.checkpoint.id())
+        self.plan.resumed_from()
     }
 }

@@ -207,7 +207,9 @@ impl<D: Data> Course<D> {
                 self.stage = if self.job.spec.prepare.is_some() { Stage::Write } else { Stage::Restore };
             }
             Event::Restored(position) => {
-                kept.final_checkpoint = self.resumed_from().filter(|_| position.finished);
+                let first = self.resumed_from().map_or(0, |id| id.superstep);
+                let has_replayed = position.superstep > first;
+                kept.final_checkpoint = self.resumed_from().filter(|_| position.finished && !has_replayed);
                 self.checkpoint_at = now;
                 self.reach(position, kept);
                 kept.first_load.get_or_insert(now);
@@ -217,9 +219,16 @@ impl<D: Data> Course<D> {
                     self.plan.resume_from.is_some(),
                     self.mean_vertices(),
                 );
-                kept.announce();
-                // A computation that is restored at its end has its last checkpoint already.
-                self.stage = if position.finished { Stage::Write } else { Stage::Superstep };
+                if has_replayed {
+                    kept.schedule.fall_due();
+                }
+                kept.announce().replayed_supersteps = position.shown_superstep().saturating_sub(first);
+                self.stage = match position.finished {
+                    false => Stage::Superstep,
+                    true if has_replayed => Stage::Checkpoint,
+                    // A computation that is restored at its end has its last checkpoint already.
+                    true => Stage::Write,
+                };
             }
             Event::Stepped { position, is_unanimous } => {
                 self.reach(position, kept);

@@ -98,6 +98,10 @@ impl ReplyChecker {
         ensure!(status.moves as usize <= moves, "the log has only {moves} moves");
         let redoes_nothing = world.scenario.theme == Theme::Moves && status.attempt.0 == 1;
         ensure!(!redoes_nothing || status.supersteps_redone == 0, "supersteps are redone without a rollback");
+        ensure!(
+            status.supersteps_replayed <= status.supersteps_redone,
+            "more supersteps are replayed than redone"
+        );
         segments::check_status(world, job, status)?;
         let needs_reason = {
             use JobState::*;

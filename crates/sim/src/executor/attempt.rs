@@ -10,6 +10,7 @@ use lockstep_recovery::{Item, Member, Need, Outcome, Task};
 use lockstep_store::Error as StoreError;
 
 use super::error::of_store;
+use super::replay::Replayer;
 use super::{Assignment, ControlChannel, Data, Error, Event, Result, replicas, save};
 use crate::checks;
 use crate::coverage::Seen;
@@ -31,6 +32,7 @@ pub struct Executor {
     numbering: Option<Numbering>,
     /// Whether it has said of the present plan that it need not serve any superstep.
     only_writes: bool,
+    replayer: Replayer,
 }
 
 impl Executor {
@@ -39,14 +41,25 @@ impl Executor {
         let job = world.scenario.job_of(&setup.spec);
         let last_superstep = world.scenario.jobs[job].last_superstep;
         let graph = Graph { job: setup.key, vertices: setup.partitions, last_superstep };
-        Executor { world, job, graph, numbering: None, only_writes: false }
+        Executor { world, job, graph, numbering: None, only_writes: false, replayer: Replayer::default() }
     }
 
     pub async fn run(&mut self, assignment: &Rc<Assignment>) -> Result<()> {
-        let (began, mut state) =
-            (assignment.control_channel.process.now(), File { superstep: 0, vertices: Vec::new() });
+        let mut state = File { superstep: 0, vertices: Vec::new() };
+        let outcome = self.perform_tasks(assignment, &mut state).await;
+        match outcome {
+            Ok(()) | Err(Error::Interrupted | Error::FailureReason(FailureReason::Unreachable(_))) => {
+                self.replayer.suspend(assignment, self.graph, &state)
+            }
+            Err(_) => self.replayer = Replayer::default(),
+        }
+        outcome
+    }
+
+    async fn perform_tasks(&mut self, assignment: &Rc<Assignment>, state: &mut File) -> Result<()> {
+        let began = assignment.control_channel.process.now();
         while let Some(task) = assignment.next(Member::poll_task).await {
-            let event = self.perform(assignment, task, &mut state).await?;
+            let event = self.perform(assignment, task, state).await?;
             if let Event::Restored(_) = event {
                 let micros = (assignment.control_channel.process.now() - began).as_micros() as u64;
                 assignment
@@ -107,7 +120,11 @@ impl Executor {
                 Event::Planned
             }
             Task::Restore => {
+                let superstep_time = self.plan().superstep_time;
                 *state = self.restore(assignment).await?;
+                while !self.replayer.catch_up(assignment, self.graph, superstep_time, state).await? {
+                    *state = self.restore(assignment).await?;
+                }
                 self.world.see(Seen::MemberRunning);
                 assignment.control_channel.process.spawn(save::run_uploads(assignment.clone(), self.graph));
                 Event::Restored(self.position(assignment, state))
@@ -227,31 +244,22 @@ impl Executor {
             assignment.plan.attempt,
             resumed_from,
         );
-        let state = match &assignment.plan.resume_from {
-            Some(from) => save::fetch(assignment, from).await?,
-            None => File {
+        match &assignment.plan.resume_from {
+            Some(from) => save::fetch(assignment, from).await,
+            None => Ok(File {
                 superstep: 0,
                 vertices: assignment.partitions().map(|id| self.graph.initial(id)).collect(),
-            },
-        };
-        assignment.barrier().await?;
-        Ok(state)
+            }),
+        }
     }
 
-    async fn step(&self, assignment: &Assignment, state: &mut File) -> Result<Event> {
+    async fn step(&mut self, assignment: &Assignment, state: &mut File) -> Result<Event> {
         let began = assignment.control_channel.process.now();
         self.work_on_superstep(assignment).await?;
         assignment.send_bulk().await?;
-        let sent = state.vertices.iter_mut().flat_map(|vertex| self.graph.compute(state.superstep, vertex));
-        let vote = assignment.control_channel.drive(|member, now| member.vote(now, assignment.plan.attempt));
-        let owner = |&(target, _): &(PartitionId, u64)| assignment.plan.owners[target.index()];
-        let (messages, is_unanimous) = assignment.round(sent.collect(), owner, vote, |a, b| a && b).await?;
-        for (target, message) in messages {
-            if let Ok(index) = state.vertices.binary_search_by_key(&target, |vertex| vertex.id) {
-                state.vertices[index].inbox = state.vertices[index].inbox.wrapping_add(message);
-            }
-        }
-        state.superstep += 1;
+        let vote =
+            || assignment.control_channel.drive(|member, now| member.vote(now, assignment.plan.attempt));
+        let is_unanimous = self.replayer.step(assignment, self.graph, state, vote).await?;
         assignment.blocked_since.set(None);
         self.world.see(Seen::Superstep);
         assignment.report(|progress| {
@@ -280,7 +288,11 @@ impl Executor {
     }
 
     fn position(&self, assignment: &Assignment, state: &File) -> Position {
-        checks::state_reached(&assignment.control_channel.process, self.graph.job, state);
+        checks::state_reached(
+            &assignment.control_channel.process,
+            self.graph.job,
+            &self.replayer.caught_up(state),
+        );
         let finished = state.superstep > self.graph.last_superstep;
         let totals = Totals { vertices: self.graph.vertices.into(), ..Totals::default() };
         Position { superstep: state.superstep, finished, totals }

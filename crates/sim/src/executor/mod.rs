@@ -12,6 +12,7 @@ mod holdings;
 mod mesh;
 mod neighbour;
 mod probe;
+mod replay;
 mod replicas;
 mod round;
 mod save;

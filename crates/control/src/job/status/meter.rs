@@ -206,6 +206,12 @@ impl Meter {
             (status.network_bytes, status.spilled_bytes) = (totals.network_bytes, totals.spilled_bytes);
             status.network_bytes_between_machines = totals.network_bytes_between_machines;
         }
+        if let Some(progress) = attempt.furthest().filter(|_| !awaits_log) {
+            // The members may have been further than any leader has heard, and those supersteps do not count as redone.
+            let counted = std::mem::replace(&mut self.tally.redone_when_running, status.supersteps_redone);
+            status.supersteps_replayed +=
+                progress.replayed_supersteps.min(status.supersteps_redone - counted);
+        }
         // The members may have taken a checkpoint beyond the superstep that they last reported. A paused job stands still.
         if let Some(superstep) = attempt.local_superstep().filter(|_| !is_halted) {
             status.superstep = status.superstep.max(status.shown_superstep(superstep));

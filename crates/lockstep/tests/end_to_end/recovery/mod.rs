@@ -21,6 +21,7 @@ mod real_ids;
 mod rebuilds;
 mod regions;
 mod relays;
+mod replay;
 mod replicas;
 mod settling;
 mod shared_memory;
