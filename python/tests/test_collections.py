@@ -141,6 +141,44 @@ def test_arrays(tmp_path):
     assert_agrees(on_arrays, tmp_path, cases(7))
 
 
+def last_digit(number):
+    return number % 10
+
+
+def by_keys(c, _):
+    squares = [(k * k) % 17 for k in range(c.n)]
+    counts = Counter(k % 5 for k in squares)
+    if c.which == 0:
+        numbers = [
+            nth * k + j for nth, (k, j) in enumerate(zip(squares, range(9, 40), strict=False), start=c.n)
+        ]
+        return c._replace(n=digest(numbers), x=sum(nth * x for nth, x in enumerate((c.x, c.y))))
+    if c.which == 1:
+        for one, other in zip(squares, MIXING[0], strict=True):
+            c = c._replace(x=c.x + one * other)
+    if c.which == 2:
+        return c._replace(n=max(counts, key=counts.get) * 100 + min(squares, key=lambda k: (k - c.y) ** 2))
+    if c.which == 3:
+        least = min((k + 1 for k in squares), key=last_digit, default=-1)
+        return c._replace(n=least * 100 + max([k + 2 for k in squares], default=5, key=lambda k: (k % 3, -k)))
+    if c.which == 4:
+        upwards = digest(sorted(squares, key=lambda k: k % 4 * c.x))
+        return c._replace(n=upwards - digest(sorted(squares, reverse=c.n > 2, key=last_digit)))
+    if c.which == 5:
+        alias = squares
+        squares.sort(key=lambda k: counts[k % 5], reverse=True)
+        return c._replace(n=digest(alias))
+    if c.which == 6:
+        return c._replace(n=digest([k * 100 + n for k, n in counts.most_common()]))
+    if c.which == 7:
+        return c._replace(n=digest([k * 100 + n for k, n in counts.most_common(int(c.y))]))
+    return c
+
+
+def test_zip_enumerate_keys_and_the_commonest(tmp_path):
+    assert_agrees(by_keys, tmp_path, cases(8))
+
+
 def accumulates(c, _):
     total = numpy.zeros((8, 8))
     for k in range(c.n):
@@ -168,6 +206,9 @@ def test_arrays_in_a_loop_take_no_memory_that_lasts_for_the_call(tmp_path):
         (lambda c, _: c._replace(n=numpy.ones(2) > 0), "expected a number"),
         (lambda c, _: c._replace(n=len([[c.n]])), "holds numbers and tuples, not list"),
         (lambda c, _: c._replace(n=len([c.n, (1, 2)])), "would hold both int and tuple"),
+        (lambda c, _: c._replace(n=len(zip(MIXING, strict=True))), "zip cannot be called like this"),
+        (lambda c, _: c._replace(n=max((c for c in (1, 2)), key=lambda k: c.n)), "one name for two"),
+        (lambda c, _: c._replace(n={1: 2}.most_common()[0][0]), "expected a Counter"),
         (lambda c, _: c._replace(n=[][c.n]), "nothing is ever put in this list"),
         (lambda c, _: c._replace(n=set(range(c.n))[0]), "set cannot be indexed"),
         (lambda c, _: c._replace(x=numpy.ones(2)[c.n > 0]), "takes a bool in brackets for a mask"),

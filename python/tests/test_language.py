@@ -74,7 +74,7 @@ def compiled(function, folder):
         try:
             # A library takes ids for unsigned until an executor tells it otherwise.
             with ids_of_graph(signed=False):
-                return carrier.message.convert(function(case, 1.0))
+                return carrier.message_type.convert(function(case, 1.0))
         except Exception as error:
             return f"{type(error).__name__}: {error}"
 

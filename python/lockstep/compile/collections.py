@@ -74,6 +74,12 @@ def is_collection(value: Value, *kinds: str) -> bool:
     return isinstance(value.type, Collection) and (not kinds or value.type.name in kinds)
 
 
+def expect(kind: str, emitter: Emitter, value: Value) -> Value:
+    if not is_collection(value := emitter.present(value), kind):
+        raise Refusal(f"expected a {kind}, found {describe(value.type)}")
+    return value
+
+
 def new(kind: str, place: Hashable, emitter: Emitter, *items: Value) -> Value:
     """The `items` of a dictionary are its keys and values in turn."""
     made = Value(Collection(kind, place, emitter.context), memory.allocate(emitter, I64(len(Header))))

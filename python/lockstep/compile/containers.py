@@ -4,7 +4,8 @@ A `set` that is a `Handle` is a parameter's. `arrays` and `collections` have the
 """
 
 import inspect
-from functools import partial
+from collections import namedtuple
+from functools import cache, partial, reduce
 from types import FunctionType
 from typing import Any
 
@@ -262,11 +263,42 @@ def nth_item(emitter: Emitter, iterable: Value, nth: Any) -> tuple[Any, Value]:
     return exists, item
 
 
+@cache
+def zip_of(count: int, is_strict: bool) -> Any:
+    """Gives the class of a record that stands for `zip`, whose fields are what it loops over."""
+    fields = namedtuple("fields", [f"items{nth}" for nth in range(count)])  # type: ignore[misc]
+    return type("strict_zip" if is_strict else "zip", (fields,), {"zips_strictly": is_strict})
+
+
+def zipped(is_strict: bool, emitter: Emitter, *iterables: Value) -> Value:
+    return emitter.pack(map(emitter.present, iterables), zip_of(len(iterables), is_strict))
+
+
+def enumerated(emitter: Emitter, iterable: Value, start: Value | None = None) -> Value:
+    first = Value(INT, as_int(emitter, start or emitter.constant(0)))
+    numbers = emitter.context.operation_for(range)(emitter, first, Value(INT, I128(2**124)))
+    return zipped(False, emitter, numbers, iterable)
+
+
+def next_of_all(emitter: Emitter, zip: Value, position: Value) -> tuple[Any, Value]:
+    builder = emitter.builder
+    turns = [emitter.unpack(next_item(emitter, it, position)) for it in emitter.unpack(zip)]
+    all_exist, any_exists = (reduce(it, (turn[0].ir for turn in turns)) for it in (builder.and_, builder.or_))
+    if zip.type.instance_class.zips_strictly:
+        emitter.fail_if(
+            builder.xor(all_exist, any_exists), "ValueError: zip() has arguments of unequal length"
+        )
+    return all_exist, emitter.pack(turn[1] for turn in turns)
+
+
 def next_item(emitter: Emitter, iterable: Value, position: Value) -> Value:
     """A turn of a `for` loop: whether it goes on, the item, and the position for the next turn."""
     if isinstance((iterable := emitter.present(iterable)).type, OneOf):
         return cases(emitter, lambda it: next_item(emitter, it, position), iterable)
-    exists, item = nth_item(emitter, iterable, position.ir)
+    if hasattr(getattr(iterable.type, "instance_class", None), "zips_strictly"):
+        exists, item = next_of_all(emitter, iterable, position)
+    else:
+        exists, item = nth_item(emitter, iterable, position.ir)
     return emitter.pack([Value(BOOL, exists), item, Value(INT, emitter.builder.add(position.ir, I128(1)))])
 
 

@@ -94,7 +94,9 @@ def describe_combiner(program: Definition) -> str | None:
     """The executor merges plain numbers itself, but for a sum of integers, which it would let wrap."""
     if program.combiner is None:
         return None
-    names = {Min: "min", Max: "max"} | ({Sum: "sum"} if program.message.kinds == [layout.FLOAT] else {})
+    names: dict[Any, str] = {Min: "min", Max: "max"} | (
+        {Sum: "sum"} if program.message.kinds == [layout.FLOAT] else {}
+    )
     return (
         "custom"
         if program.message.record or program.message.has_arrays

@@ -4,6 +4,7 @@ import __future__
 
 import ast
 import contextlib
+import copy
 import linecache
 import sys
 import warnings
@@ -146,6 +147,36 @@ def summing(start: str) -> tuple[str, str, str]:
     return f"total = {start}\nlost = 0.0", turn, last
 
 
+def extreme_by_key(symbol: str, if_empty: str) -> tuple[str, str, str]:
+    turn = (
+        f"rank = key\nif is_empty or rank {symbol} best_rank: best, best_rank = item, rank\nis_empty = False"
+    )
+    return "best = best_rank = None\nis_empty = True", turn, f"if is_empty: {if_empty}\nreturn best"
+
+
+def sorting_by_key(
+    reverse: str, *, into: str = "result.copy()", then: str = "return ordered"
+) -> tuple[str, str, str]:
+    """Each rank is paired with its item's position, which keeps the sort stable in either direction."""
+    last = f"""
+ranks, step, position = [], -1 if {reverse} else 1, 0
+for item in result:
+    ranks.append((key, position))
+    position += step
+ranks.sort(reverse={reverse})
+ordered, position = {into}, 0
+for rank in ranks:
+    ordered[position] = result[rank[1] * step]
+    position += 1
+{then}"""
+    return "result = []", "result.append(item)", last
+
+
+def commonest(then: str) -> tuple[str, str, str]:
+    first, _, last = sorting_by_key("True", then=then)
+    return first, "result.append((item, items[item]))", last.replace("(key,", "(item[1],")
+
+
 EMPTY = "raise ValueError('there is nothing to choose from; give a default')"
 REDUCTIONS: dict[tuple[Any, ...], tuple[str, str, str]] = {
     (sum,): summing("0"),
@@ -154,6 +185,12 @@ REDUCTIONS: dict[tuple[Any, ...], tuple[str, str, str]] = {
     (max,): extreme(">", EMPTY),
     (min, "default"): extreme("<", "return given"),
     (max, "default"): extreme(">", "return given"),
+    (min, "key"): extreme_by_key("<", EMPTY),
+    (max, "key"): extreme_by_key(">", EMPTY),
+    (min, "default", "key"): extreme_by_key("<", "return given"),
+    (max, "default", "key"): extreme_by_key(">", "return given"),
+    (sorted, "key"): sorting_by_key("False"),
+    (sorted, "key", "reverse"): sorting_by_key("given"),
     (any,): ("pass", "if item: return True", "return False"),
     (all,): ("pass", "if not item: return False", "return True"),
     (list,): ("result = []", "result.append(item)", "return result"),
@@ -162,7 +199,23 @@ REDUCTIONS: dict[tuple[Any, ...], tuple[str, str, str]] = {
     (set,): ("result = set()", "result.add(item)", "return result"),
     (Counter,): ("result = Counter()", "result[item] += 1", "return result"),
 }
-"""By function and keyword: what to do first, for each `item`, and last. The keyword is `given`."""
+"""By function and sorted keywords: what to do first, for each `item`, and last.
+
+`key` stands for the item's key, and any other keyword is `given`.
+"""
+
+METHODS: dict[tuple[Any, ...], tuple[str, tuple[str, str, str]]] = {
+    ("sort", 0, "key"): ("list", sorting_by_key("False", into="items", then="")),
+    ("sort", 0, "key", "reverse"): ("list", sorting_by_key("given", into="items", then="")),
+    ("most_common", 0): ("Counter", commonest("return ordered")),
+    ("most_common", 1): (
+        "Counter",
+        commonest(
+            "while ordered and position > given:\n    ordered.pop()\n    position -= 1\nreturn ordered"
+        ),
+    ),
+}
+"""By name, number of arguments and sorted keywords: the kind of collection that has it, and its steps."""
 
 COUNTER = "result = Counter()", "result[item] = count_of(result, items, item)", "return result"
 """For what is no comprehension, and so may be a dictionary."""
@@ -182,7 +235,25 @@ def hidden(name: str) -> str:
     return name + "\N{FEMININE ORDINAL INDICATOR}"
 
 
-def spell_out(steps: tuple[str, str, str], over: ast.expr, at: ast.expr) -> list[ast.stmt]:
+def key_of_item(key: ast.expr) -> ast.expr | None:
+    """Gives what calling a `key=` on the hidden `item` comes to, if that can be written out."""
+    item = ast.Name(hidden("item"), ast.Load())
+    if all(isinstance(it, ast.Name | ast.Attribute | ast.Load) for it in ast.walk(key)):
+        return ast.fix_missing_locations(ast.copy_location(ast.Call(key, [item], []), key))
+    if not isinstance(key, ast.Lambda) or not (name := ast.unparse(key.args)).isidentifier():
+        return None
+    body = copy.deepcopy(key.body)
+    for node in ast.walk(body):
+        if isinstance(node, ast.Lambda) or name in variables_of(node):
+            return None
+        if isinstance(node, ast.Name) and node.id == name:
+            node.id = item.id
+    return body
+
+
+def spell_out(
+    steps: tuple[str, str, str], over: ast.expr, at: ast.expr, key: ast.expr | None
+) -> list[ast.stmt]:
     """The body of a function that does a reduction. Its outermost loop is over the hidden `items`."""
 
     def parse(text: str) -> list[Any]:
@@ -191,9 +262,16 @@ def spell_out(steps: tuple[str, str, str], over: ast.expr, at: ast.expr) -> list
             ast.copy_location(node, at)
             if isinstance(node, ast.Name) and node.id != "ValueError":
                 node.id = hidden(node.id)
-        return module.body
+        return WithKey().visit(module).body
+
+    class WithKey(ast.NodeTransformer):
+        def visit_Name(self, node: ast.Name) -> Any:
+            return key if node.id == hidden("key") else node
 
     first, turn, last = map(parse, steps)
+    # A collection's type goes by its place, and these lists hold other items than the first step's.
+    for made in (it for statement in last for it in ast.walk(statement) if isinstance(it, ast.List)):
+        made.end_col_offset = -1 - (made.end_col_offset or 0)
     if not isinstance(over, Comprehension):
         over = parse("(each for each in items)")[0].value
     assert isinstance(over, Comprehension)

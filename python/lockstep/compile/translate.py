@@ -230,7 +230,7 @@ class Translation:
             self.temporary(),
             set(self.assigned),
         )
-        begin = [assign(items, self.read_once(node.iter)), assign(position, self.constant(node, 0))]
+        begin = [assign(items, self.looped_over(node.iter)), assign(position, self.constant(node, 0))]
         advance = assign(turn, self.apply(node, containers.next_item, load(items), load(position)))
         leave = ast.If(field(load(turn), 0), [assign(position, field(load(turn), 2))], [ast.Break()])
         body = [advance, leave, *self.bind(node.target, field(load(turn), 1)), *self.block(node.body)]
@@ -321,6 +321,21 @@ class Translation:
         if isinstance(node, ast.Attribute) and self.known(node) is VARIES:
             return self.apply(node, partial(containers.get_attribute, node.attr), self.value(node.value))
         return self.value(node)
+
+    def looped_over(self, node: ast.expr) -> Any:
+        """As `read_once`. Only here can `zip` and `enumerate` stand, since they are used up by one loop."""
+        function = self.known(node.func) if isinstance(node, ast.Call) else None
+        if not isinstance(node, ast.Call) or function is not zip and function is not enumerate:
+            return self.read_once(node)
+        keywords = {it.arg: it.value for it in node.keywords}
+        given = [*node.args, *keywords.values()]
+        if function is enumerate and node.args and len(given) <= 2 and keywords.keys() <= {"start"}:
+            operands = self.looped_over(given[0]), *map(self.value, given[1:])
+            return self.apply(node, containers.enumerated, *operands)
+        is_strict = self.known(keywords["strict"]) if "strict" in keywords else False
+        if function is zip and node.args and keywords.keys() <= {"strict"} and isinstance(is_strict, bool):
+            return self.apply(node, partial(containers.zipped, is_strict), *map(self.looped_over, node.args))
+        self.refuse(node, f"{function.__name__} cannot take these arguments in a compiled program")
 
     def on_Subscript(self, node: ast.Subscript) -> ast.expr:
         if isinstance(index := self.known(node.slice), int):
@@ -441,8 +456,8 @@ class Translation:
             if len(arguments) == 2 and not names and function is sum:
                 named = ast.Call(node.func, arguments[:1], [ast.keyword("start", arguments[1])])
                 return self.reduce(ast.copy_location(named, node), (sum, "start"))
-            if len(arguments) == 1 and (function, *names) in syntax.REDUCTIONS:
-                return self.reduce(node, (function, *names))
+            if len(arguments) == 1 and (function, *sorted(names)) in syntax.REDUCTIONS:
+                return self.reduce(node, (function, *sorted(names)))
             if not arguments and not names and function in syntax.KINDS:
                 return self.collection(syntax.KINDS[function], node, [])
             if len(arguments) == 1 and not names and function is numpy.array:
@@ -456,6 +471,9 @@ class Translation:
             except Refusal as refusal:
                 self.refuse(node, str(refusal))
         elif isinstance(node.func, ast.Attribute):
+            if written := syntax.METHODS.get((node.func.attr, len(arguments), *sorted(names))):
+                given = [*arguments, *(it.value for it in node.keywords if it.arg != "key")]
+                return self.loop(node, written[1], node.func.value, given, of_kind=written[0])
             operation = partial(containers.call_method, node.func.attr)
             arguments.insert(0, node.func.value)
         else:
@@ -489,14 +507,15 @@ class Translation:
 
     def reduce(self, node: ast.Call, kind: tuple[Any, ...]) -> ast.expr:
         """The loop becomes a function of its own."""
-        over, given = node.args[0], [keyword.value for keyword in node.keywords]
-        is_list = isinstance(over, ast.ListComp)
+        over, given = node.args[0], [it.value for it in node.keywords if it.arg != "key"]
+        has_key = "key" in kind
+        is_list = isinstance(over, ast.ListComp) and not has_key
         if is_list and given and self.clash(over, given[0]):
             self.refuse(
                 node, f"assign `{ast.unparse(given[0])}` to a variable first, before or after the list"
             )
-        if isinstance(over, ast.SetComp | ast.DictComp):
-            # Its repeats must be left out first, so it is made into an expression that is no comprehension.
+        if isinstance(over, ast.SetComp | ast.DictComp) or isinstance(over, ast.ListComp) and has_key:
+            # It must be whole before the loop, so it is made into an expression that is no comprehension.
             over = ast.fix_missing_locations(ast.copy_location(field(ast.Tuple([over], ast.Load()), 0), over))
         steps = (syntax.OF_A_LIST if is_list else syntax.REDUCTIONS)[kind]
         if kind == (sum, "start") and type(start := self.known(given[0])) is int:
@@ -523,15 +542,26 @@ class Translation:
         given: list[ast.expr],
         *,
         sums_a_list: bool = False,
+        of_kind: str | None = None,
     ) -> ast.expr:
-        """Takes these steps for the items of a comprehension, or of anything else."""
-        body, read = syntax.spell_out(steps, over, node), []
+        """Takes these steps for the items of a comprehension, or else of what may have to be `of_kind`."""
+        key = None
+        for keyword in (it for it in getattr(node, "keywords", ()) if it.arg == "key"):
+            key = syntax.key_of_item(keyword.value) or self.refuse(node, "such a key cannot be compiled")
+        if of_kind and isinstance(over, syntax.Comprehension):
+            self.refuse(node, "assign the comprehension to a variable first")
+        body, read = syntax.spell_out(steps, over, node, key), syntax.names_read_by(key) if key else []
         if isinstance(over, syntax.Comprehension):
             own = [name for clause in over.generators for name in syntax.variables_of(clause)]
-            read = [name for name in syntax.names_read_by(over) if name not in own]
+            if not set(own).isdisjoint(read):
+                self.refuse(node, "the key and the generator use one name for two variables; rename one")
+            read += [name for name in syntax.names_read_by(over) if name not in own]
             over = over.generators[0].iter
         names = map(syntax.hidden, ("items", "given"))
-        operands = dict(zip(names, (self.read_once(over), *map(self.value, given)), strict=False))
+        items = self.looped_over(over)
+        if of_kind:
+            items = self.apply(node, partial(collections.expect, of_kind), items)
+        operands = dict(zip(names, (items, *map(self.value, given)), strict=False))
         return self.call_inner(node, body, operands, read, sums_a_list=sums_a_list)
 
     def call_inner(
