@@ -133,7 +133,7 @@ class Runner:
             if unpack:
                 messages = [*map(unpack, messages)]
             if combiner and len(messages) > 1:
-                messages = [combiner.datatype.convert(reduce(combiner.merger, messages))]
+                messages = [program.message_type.convert(reduce(combiner.merger, messages))]
             function(vertex, messages, **parameters)
             if is_mutable and vertex._value is not UNREAD:
                 vertex._plain = packed(pack_value, vertex._value, "the vertex's value")

@@ -189,7 +189,7 @@ class Client:
         objects = {}
         for it in program.object_parameters:
             if it.name in parameters or it.ids_in(it.default):
-                objects[it.name] = parameters.get(it.name, it.default)
+                objects[it.name] = parameters[it.name] if it.name in parameters else it.convert(it.default)
                 parameters[it.name] = it.ids_in(objects[it.name]) or None
         with tempfile.TemporaryDirectory(prefix="lockstep-") as folder:
             code = building.build(program, mode, objects)

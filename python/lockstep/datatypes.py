@@ -28,6 +28,8 @@ from .layout import BOOL, FLOAT, ID, INT, ArrayOf, Word, field_for, spelt
 MARSHAL_VERSION = 2
 """Later versions refer to repeated objects, so a datum could not be cut out of a list."""
 
+MOST_SHOWN_CHARACTERS = 1000
+
 Plain = Any
 Rename = Callable[[Any], Any]
 
@@ -54,7 +56,7 @@ class DataType(ABC):
         """Gives the type as JSON, for `CellType` in crates/program."""
 
     def extreme(self, *, greatest: bool) -> Any:
-        raise TypeError("only numbers and records of them have a least and a greatest; write a Fold")
+        raise TypeError("only numbers and records of them have a least and a greatest")
 
     def renamed(self, plain: Plain, rename: Rename) -> Plain:
         """Gives `plain` with what `rename` makes of each id in it."""
@@ -422,9 +424,13 @@ class Pickled(DataType):
     is_mutable = True
 
     def pack(self, datum: Any) -> Plain:
-        import cloudpickle
+        try:
+            return pickle.dumps(datum)
+        except (pickle.PicklingError, AttributeError):
+            # The user's own classes have no module here, by which pickle could name them.
+            import cloudpickle
 
-        return cloudpickle.dumps(datum)
+            return cloudpickle.dumps(datum)
 
     def unpack(self, plain: Plain) -> Any:
         return pickle.loads(plain)
@@ -435,6 +441,16 @@ class Pickled(DataType):
 
     def describe(self) -> Any:
         return "bytes"
+
+
+class ShownPickled(Pickled):
+    """An aggregator of such a type is kept behind its `repr`, which a report has in its place."""
+
+    def pack(self, datum: Any) -> Plain:
+        return f"{datum!r:.{MOST_SHOWN_CHARACTERS}}", super().pack(datum)
+
+    def unpack(self, plain: Plain) -> Any:
+        return super().unpack(plain[1])
 
 
 COLLECTIONS: dict[Any, Any] = {it: it for it in (list, set, frozenset, collections.deque)} | {

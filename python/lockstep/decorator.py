@@ -121,7 +121,7 @@ def program(
             fold = (
                 combiner if combiner is None or isinstance(combiner, Fold) else COMBINERS[combiner](message)
             )
-            if fold and fold.datatype != datatype_of(message):
+            if isinstance(combiner, Fold) and not combiner.takes(message):
                 raise TypeError("the combiner is for another type than the messages have")
             if "id" in getattr(value, "_fields", ()):
                 raise TypeError(

@@ -3,6 +3,7 @@
 import inspect
 import math
 from collections.abc import Callable, Iterator, Mapping
+from contextvars import Context
 from dataclasses import dataclass
 from enum import Enum
 from typing import Any
@@ -87,23 +88,26 @@ class ObjectParameter:
     default: Any
 
     def convert(self, given: Any) -> Any:
-        self.ids_in(given)
-        return given
+        """What holds ids becomes its declared type, so that they are in one order in every process."""
+        try:
+            return self.datatype.convert(given) if given is not None and self.datatype.has_ids() else given
+        except (TypeError, OverflowError) as error:
+            raise UsageError(f"`{self.name}`: {error}") from None
 
     def ids_in(self, given: Any) -> list[Any]:
         ids: list[Any] = []
         if given is not None and self.datatype.has_ids():
-            try:
-                self.datatype.renamed(self.datatype.pack(given), ids.append)
-            except (TypeError, OverflowError) as error:
-                raise UsageError(f"`{self.name}`: {error}") from None
+            self.datatype.renamed(self._pack(given), ids.append)
         return ids
 
     def with_ids(self, given: Any, ids: list[int]) -> Any:
         """Puts `ids` in the place of those that `ids_in` gives."""
-        unused = iter(ids)
-        plain = self.datatype.renamed(self.datatype.pack(given), lambda _: next(unused)) if ids else None
-        return self.datatype.unpack(plain) if ids else given
+        unused, of = iter(ids), self.datatype
+        return of.unpack(of.renamed(self._pack(given), lambda _: next(unused))) if ids else given
+
+    def _pack(self, given: Any) -> Any:
+        """Outside `ids_of_graph`, an id may be a string."""
+        return Context().run(self.datatype.pack, given)
 
 
 @dataclass(kw_only=True)

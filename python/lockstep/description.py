@@ -8,10 +8,11 @@ import inspect
 import json
 import math
 from contextlib import suppress
+from contextvars import Context
 from typing import Any
 
 from .calls import uses_of
-from .datatypes import Collection, DataType, FixedArray, Member, Number, Optional, Record, Text
+from .datatypes import Collection, DataType, FixedArray, Member, Number, Optional, Record, ShownPickled, Text
 from .definition import NUMBERED, AscendingIds, Definition, ObjectParameter, Parameter
 from .errors import UsageError
 from .folds import Max, Min, Sum
@@ -64,7 +65,7 @@ def combiner_of_engine(program: Definition) -> str | None:
 
 def describe_columns(name: str, prefix: str, of: DataType) -> dict[str, Any]:
     """A record with names of its own has a column for each field, unless one would be taken for `id`."""
-    fields = {name: of}
+    fields = {name: Text(str) if isinstance(of, ShownPickled) else of}
     if isinstance(of, Record) and of.python is not tuple and (prefix or "id" not in of.names):
         fields = {prefix + field: part for field, part in zip(of.names, of.fields, strict=True)}
     heads = [
@@ -127,7 +128,7 @@ def object_argument(parameter: ObjectParameter, option: Any, shipment: Shipment,
         return parameter.with_ids(given, list(option))
     if isinstance(option, tuple):
         return of.unpack(list(option)) if isinstance(of, Collection) else only_id(option)
-    given = given if option is None else parsed(of, option)
+    given = given if option is None else Context().run(parsed, of, option)
     if has_string_ids and parameter.ids_in(given):
         raise ValueError(
             "string ids in a default or in a nested parameter can be given only by `lockstep.run`"

@@ -3,12 +3,12 @@
 import itertools
 import operator
 from collections.abc import Callable
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any, Generic, TypeVar
 
 import numpy
 
-from .datatypes import DataType, FixedArray, Number, Record, datatype_of
+from .datatypes import DataType, FixedArray, Number, Optional, Pickled, Record, ShownPickled, datatype_of
 from .layout import BOOL, Layout, layout_of
 
 T = TypeVar("T")
@@ -24,6 +24,8 @@ class Fold(Generic[T]):
 
     def __init__(self, of: type[T], function: Callable[[T, T], T], identity: T) -> None:
         self.of, self.datatype, self.function = of, datatype_of(of), function
+        if isinstance(self.datatype, Pickled):
+            self.datatype = ShownPickled(of)
         is_record, has_arrays = isinstance(self.datatype, Record), holds_arrays(self.datatype)
         # A record with an order of its own, which only the interpreter accepts, is left to that.
         if function in (min, max) and has_arrays:
@@ -46,6 +48,10 @@ class Fold(Generic[T]):
         identity: T = self.datatype.convert(self._identity)
         return identity
 
+    def takes(self, hint: Any) -> bool:
+        of = datatype_of(hint)
+        return self.datatype in (of, Optional(of), ShownPickled(hint))
+
     def merge(self, earlier: T, later: T) -> T:
         return self.function(earlier, later)
 
@@ -65,30 +71,38 @@ class Sum(Fold[T]):
         super().__init__(of, operator.add if isinstance(datatype, Number) else add_items, datatype.zero())
 
 
-class Min(Fold[T]):
+class Extreme(Fold[T]):
+    """Its identity is the last datum in its order, or None for a type such as `str` that has none."""
+
+    def __init__(self, of: Any, function: Any) -> None:
+        self._is_min, self._has_last = function is min, True
+        try:
+            datatype_of(of).extreme(greatest=self._is_min)
+        except TypeError:
+            self._has_last = False
+        if self._has_last:
+            super().__init__(of, function, datatype_of(of).zero())
+        else:
+            super().__init__(of | None, partial(unless_none, least if self._is_min else greatest), None)  # type: ignore[arg-type]
+
+    @property
+    def identity(self) -> T:
+        last: Any = self.datatype.extreme(greatest=self._is_min) if self._has_last else None
+        return last
+
+
+class Min(Extreme[T]):
     """Records are ordered as tuples, and arrays go item by item. Its identity is the greatest datum."""
 
     def __init__(self, of: type[T]) -> None:
-        super().__init__(of, min, datatype_of(of).zero())  # type: ignore[arg-type]
-        self.datatype.extreme(greatest=True)
-
-    @property
-    def identity(self) -> T:
-        greatest: T = self.datatype.extreme(greatest=True)
-        return greatest
+        super().__init__(of, min)
 
 
-class Max(Fold[T]):
+class Max(Extreme[T]):
     """Records are ordered as tuples, and arrays go item by item. Its identity is the least datum."""
 
     def __init__(self, of: type[T]) -> None:
-        super().__init__(of, max, datatype_of(of).zero())  # type: ignore[arg-type]
-        self.datatype.extreme(greatest=False)
-
-    @property
-    def identity(self) -> T:
-        least: T = self.datatype.extreme(greatest=False)
-        return least
+        super().__init__(of, max)
 
 
 class Broadcast(Fold[T]):
@@ -122,6 +136,10 @@ def greatest(earlier: Any, later: Any) -> Any:
     if not later <= earlier:
         raise ValueError(UNORDERED)
     return earlier
+
+
+def unless_none(function: Callable[[Any, Any], Any], earlier: Any, later: Any) -> Any:
+    return later if earlier is None else earlier if later is None else function(earlier, later)
 
 
 def add_items(earlier: Any, later: Any) -> Any:

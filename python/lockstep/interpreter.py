@@ -43,6 +43,8 @@ class Interpreter:
         self.cursor, self.ids = cursor, ExitStack()
         self.fingerprints: list[tuple[str, bytes]] | None = None
         self.next_inspection = 0.0
+        self.ended_superstep: int | None = None
+        """This is set during a master step."""
 
     def load(self, code: bytes) -> str:
         self.shipment = shipping.receive(code)
@@ -68,7 +70,11 @@ class Interpreter:
         return aggregate, actions
 
     def master(self, *arguments: Any) -> Any:
-        return self._watched(self.runner.master, arguments)
+        self.ended_superstep = arguments[0]
+        try:
+            return self._watched(self.runner.master, arguments)
+        finally:
+            self.ended_superstep = None
 
     def merge(self, *arguments: Any) -> Any:
         return self._watched(self.runner.merge, arguments)
@@ -121,6 +127,9 @@ class Printer(io.TextIOBase):
         return 2
 
     def _place(self) -> str:
+        if self._interpreter.ended_superstep is not None:
+            # Every worker runs the master step, and the leader knows its lines by this beginning.
+            return f"master step {self._interpreter.ended_superstep}: "
         if self._interpreter.cursor[0] < 0:
             return ""
         runner = self._interpreter.runner

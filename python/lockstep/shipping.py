@@ -10,16 +10,18 @@ import importlib.util
 import io
 import json
 import linecache
+import marshal
 import pickle
 import sys
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from types import FunctionType, ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 import cloudpickle
 
+from .datatypes import MARSHAL_VERSION
 from .definition import Definition
 from .errors import UsageError
 from .surroundings import CACHED_FUNCTION, Surroundings, is_installed
@@ -127,6 +129,9 @@ class RepeatablePickler(cloudpickle.Pickler):
         if isinstance(found, CACHED_FUNCTION) and not is_installed(found.__module__):
             # The function comes second, since it may call its own cache.
             return cached_later, (found.cache_parameters(),), found.__wrapped__, None, None, fill_cached
+        if isinstance(found, CodeType):
+            # cloudpickle would leave out the file's name, which a traceback needs.
+            return marshal.loads, (marshal.dumps(found, MARSHAL_VERSION),)
         if found is dataclasses.MISSING:
             return getattr, (dataclasses, "MISSING")
         reduced = super().reducer_override(found)

@@ -131,7 +131,9 @@ def profile(v: Vertex[Profile, VertexId], messages):
 )
 def test_annotations_give_the_columns_and_ids_have_the_type_of_the_input(ids, kind, cluster):
     one, other = ids
-    edges = pa.table({"src": pa.array([one] * 2, kind), "dst": pa.array([other] * 2, kind), "weight": [1, 2]})
+    edges = pa.table(
+        {"source": pa.array([one] * 2, kind), "target": pa.array([other] * 2, kind), "weight": [1, 2]}
+    )
     result = cluster.run(profile, edges)
     schema = result.schema
     assert schema.names == ["id", "role", "note", "links", "senders", "cost", "pairs"]
