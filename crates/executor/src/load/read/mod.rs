@@ -11,6 +11,7 @@ mod speed;
 mod spool;
 mod spooled_strings;
 mod string_ids;
+mod takeover;
 
 pub use self::adopted::Adopted;
 pub use self::assign::splits_for;

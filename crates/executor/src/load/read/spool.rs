@@ -28,6 +28,7 @@ use super::input::{IdOf, Input, UseChunk};
 use super::listing::{self, MOST_WHOLE_READERS, read_listing};
 use super::speed;
 use super::spooled_strings::SpooledStrings;
+use super::takeover::{self, Reading};
 use crate::load::progress::{ProgressRange, READING};
 use crate::member::{Assignment, Need};
 use crate::memory::Budget;
@@ -213,9 +214,31 @@ impl Spools {
 
     /// Assigns the input's splits, given those that each member has `spooled`, and gives this member's, all spooled.
     /// A split once begun is finished even if the attempt is not, so that a loss elsewhere makes this member read
-    /// nothing twice.
+    /// nothing twice. All members call this together.
     pub fn fill(&mut self, assignment: &Assignment, spooled: &[&[usize]]) -> Result<Vec<usize>> {
-        self.fill_one_in(1, assignment, spooled)
+        let (mesh, input) = (&assignment.mesh, self.open(assignment)?);
+        let unread = input.split_costs().len().saturating_sub(spooled.iter().map(|it| it.len()).sum());
+        // Strings and new ids take memory for each split, so their job must not depend on who is quick.
+        let has_fixed_shares =
+            input.has_string_ids || assignment.resumes_midway() || self.job.spec.repeatable;
+        if has_fixed_shares
+            || mesh.members() == 1
+            || unread < takeover::LEAST_SPLITS_A_MEMBER * mesh.members()
+        {
+            return self.fill_one_in(1, assignment, spooled);
+        }
+        let is_ample = self.budget.is_ample_for(self.input().estimated_edges() / mesh.members() as u64);
+        let own = self.own_splits(assignment, spooled);
+        let reading = Reading::begin(mesh, self.unread(&own).len());
+        self.spool(assignment, &own, READING.1, &|| !is_ample || reading.goes_on())?;
+        let left = self.unread(&own);
+        let kept = own.into_iter().filter(|split| left.binary_search(split).is_err());
+        let mut splits = Vec::from_iter(kept);
+        let taken = reading.end(left)?;
+        self.spool(assignment, &taken, READING.1, &|| true)?;
+        splits.extend(taken);
+        splits.sort_unstable();
+        Ok(splits)
     }
 
     /// Returns this member's piece of the list of input files, if all members lack that and are too many to fetch it whole.
@@ -253,24 +276,38 @@ impl Spools {
         spooled: &[&[usize]],
     ) -> Result<Vec<usize>> {
         self.open(assignment)?;
-        self.by_split.lock().values().for_each(|spool| spool.is_shuffled.store(false, Ordering::Relaxed));
         let splits = self.own_splits(assignment, spooled);
         // The choice is random, so that no pattern in the files can bias it. A shorter stride that divides this one takes these too.
         let is_taken = |nth: &u64| (nth ^ split_mix(nth / SHUFFLED_RUNS)).is_multiple_of(stride as u64);
         let taken = (0..).zip(splits.chunks(ADJACENT_SPLITS)).filter(|(nth, _)| is_taken(nth));
         let splits = Vec::from_iter(taken.flat_map(|(_, splits)| splits).copied());
-        let unread: Vec<usize> =
-            splits.iter().copied().filter(|split| !self.by_split.lock().contains_key(split)).collect();
+        self.spool(assignment, &splits, READING.1 / stride as f64, &|| true).map(|()| splits)
+    }
+
+    fn unread(&self, splits: &[usize]) -> Vec<usize> {
+        let by_split = self.by_split.lock();
+        splits.iter().copied().filter(|split| !by_split.contains_key(split)).collect()
+    }
+
+    /// Reads those of the `splits` that have no spool, for as long as it `goes_on`. That takes the load up to this `fraction`.
+    fn spool(
+        &mut self,
+        assignment: &Assignment,
+        splits: &[usize],
+        fraction: f64,
+        goes_on: &(dyn Fn() -> bool + Sync),
+    ) -> Result<()> {
+        self.by_split.lock().values().for_each(|spool| spool.is_shuffled.store(false, Ordering::Relaxed));
+        let unread = self.unread(splits);
         let readers = if self.input().is_remote() { self.budget.bucket_readers() } else { 1 };
         let runs = self.input().runs(&unread, readers);
-        let fractions = (READING.0, READING.1 / stride as f64);
-        let progress_range = ProgressRange::new(assignment, fractions, unread.len());
+        let progress_range = ProgressRange::new(assignment, (READING.0, fraction), unread.len());
         let sampled = AtomicUsize::new(self.sampled_items());
         let begun = Instant::now();
         let read = overlap::on_threads(readers.min(runs.len()), || {
             parallel_map(runs, |spooler: &mut Spooler, run| {
                 self.input().begin_run(run, &mut spooler.ahead);
-                run.iter().try_for_each(|&split| {
+                run.iter().filter(|_| goes_on()).try_for_each(|&split| {
                     let spool = self.read(assignment, split, spooler, &sampled)?;
                     self.by_split.lock().insert(split, Arc::new(spool));
                     progress_range.step();
@@ -279,7 +316,7 @@ impl Spools {
             })
         });
         self.reading += begun.elapsed();
-        read.map(|_| splits)
+        read.map(drop)
     }
 
     /// Returns the splits that this member answers for, given those that each has `spooled`.

@@ -27,6 +27,7 @@ mod settling;
 mod shared_memory;
 mod silence;
 mod slow_links;
+mod slow_readers;
 mod waves;
 pub mod writing;
 mod yielding;

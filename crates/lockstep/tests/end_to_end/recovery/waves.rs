@@ -20,11 +20,7 @@ fn survivors_keep_the_waves_that_they_have_with_a_spare_or_without_and_with_page
         let mut rig = NetworkRig::with_timeout(Folder, 0, FAILURE_TIMEOUT);
         (0..workers).for_each(|nth| rig.launch_with(&format!("w{nth}"), memory));
         rig.await_workers(workers);
-        let rows = graphs::random(30_000, 600_000).tsv();
-        let rows = Vec::from_iter(rows.split_inclusive('\n'));
-        for (nth, rows) in rows.chunks(rows.len().div_ceil(FILES)).enumerate() {
-            rig.place.store("edges").put(&format!("{nth}.tsv"), rows.concat().into()).unwrap();
-        }
+        rig.put_edges_in(FILES, &graphs::random(30_000, 600_000).tsv());
         let mut job = rig.submit("job", ("checksum --iterations 3", ""), [2, 3], "");
         let before = job.step_until(16 << 10, is_in_third_wave);
         assert_eq!((before.state, before.phases.build), (JobState::Loading, 0.0));

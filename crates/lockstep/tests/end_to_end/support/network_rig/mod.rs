@@ -247,6 +247,14 @@ impl NetworkRig {
         eventually(|| (self.count_writes(name, part) > 0).then_some(()).ok_or(format!("no write to {part}")));
     }
 
+    /// As [`Self::put_edges`], in so many `files`.
+    pub fn put_edges_in(&self, files: usize, tsv: &str) {
+        let (rows, store) = (Vec::from_iter(tsv.split_inclusive('\n')), self.place.store("edges"));
+        for (nth, rows) in rows.chunks(rows.len().div_ceil(files)).enumerate() {
+            store.put(&format!("{nth:03}.tsv"), rows.concat().into()).unwrap();
+        }
+    }
+
     /// Runs a program on the rig's graph, into the folder `out`. `how` is more options.
     pub fn submit(&self, id: &str, (program, combiner): (&str, &str), workers: [u32; 2], how: &str) -> Job {
         let ([min_workers, workers], input) = (workers, self.place.url("edges"));
