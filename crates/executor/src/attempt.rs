@@ -233,7 +233,7 @@ impl Executor {
         }
         self.loader.links = Links::default();
         self.budget.begin_attempt();
-        assignment.link()?;
+        assignment.link_beside(|| self.loader.read_while_linking(assignment))?;
         if let (Rank(0), links @ 1..) = (rank, assignment.mesh.inherited_links()) {
             tracing::info!(links, "this worker has kept connections to its peers");
         }

@@ -92,9 +92,8 @@ pub fn run(
 ) -> Result<()> {
     let (mesh, input) = (&assignment.mesh, spools.open(assignment)?);
     let (costs, stride) = (input.split_costs(), input.guessed_stride);
-    let is_tight = !budget.is_ample_for(input.estimated_edges() / mesh.members() as u64);
     let is_large = costs.len() >= LEAST_SPLITS_A_MEMBER * mesh.members();
-    if !is_large || input.has_string_ids || !mesh.all_reduce(is_tight, |a, b| a || b)? {
+    if !is_large || input.has_string_ids || !mesh.all_reduce(!spools.is_ample(assignment), |a, b| a || b)? {
         return Ok(());
     }
     for split_stride in SPLIT_STRIDES {

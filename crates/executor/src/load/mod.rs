@@ -36,7 +36,7 @@ use std::time::Instant;
 use lockstep_engine::{Links, PagedPartition, Result};
 use lockstep_graph::{OriginalIds, Partition};
 use lockstep_program::Weights;
-use lockstep_protocol::{Activity, InputWeights, JobSetup, Layout, PartitionId, Resources};
+use lockstep_protocol::{Activity, Attempt, InputWeights, JobSetup, Layout, PartitionId, Resources};
 use lockstep_recovery::Item;
 use lockstep_recovery::inventory::{self, Inventory, Numbering};
 use lockstep_store::Store;
@@ -57,6 +57,9 @@ use crate::member::{Assignment, Event, Task};
 use crate::memory::{self, Budget};
 use crate::replicas::{self, Replica};
 use crate::save;
+
+/// So many members take long enough to start and to link that reading should not wait for it.
+const LEAST_SLOWLY_LINKED: usize = 32;
 
 pub struct Loader {
     job: Arc<JobSetup>,
@@ -105,6 +108,23 @@ impl Loader {
         }
     }
 
+    /// The members of a wide job's first attempt know their splits without a round, so they read while their links are made.
+    /// A job with tables does not, since it must be refused for a bad one before its input is read.
+    pub fn read_while_linking(&mut self, assignment: &Assignment) -> Result<()> {
+        let (mesh, input) = (&assignment.mesh, &self.job.spec.input);
+        let has_tables = input.seeds.is_some() || input.targets.is_some() || input.initial.is_some();
+        if mesh.attempt() == Attempt(1)
+            && mesh.members() >= LEAST_SLOWLY_LINKED
+            && !self.uses_prepared
+            && !has_tables
+        {
+            assignment.begin(Activity::Read);
+            self.spools.fill_alone(assignment)?;
+            assignment.begin(Activity::Link);
+        }
+        Ok(())
+    }
+
     /// Returns the event that ends [`Task::Link`].
     pub fn linked(&self, assignment: &Assignment) -> Event {
         let mesh = &assignment.mesh;
@@ -139,11 +159,9 @@ impl Loader {
                 if self.budget.contracts && !assignment.resumes_midway() {
                     (inventory.missing, inventory.missing_but_saved) = (assignment.partitions().collect(), 0);
                 }
-                let piece = if self.uses_prepared { None } else { self.spools.piece_of_listing(assignment) };
                 let waves = self.waves.announce(&inventory.missing);
-                let (inventories, pieces, waves): (Vec<_>, _, _) =
-                    assignment.mesh.all_gather((inventory, piece, waves))?.into_iter().collect();
-                self.spools.join_listing(pieces);
+                let (inventories, waves): (Vec<_>, _) =
+                    assignment.mesh.all_gather((inventory, waves))?.into_iter().unzip();
                 self.waves.hear(waves);
                 return Ok(Event::Inventories(inventories.into()));
             }

@@ -45,7 +45,13 @@ impl Assignment {
 
     /// Waits until all of this member's links are up. The caller must have freed the last attempt's memory.
     pub fn link(&self) -> Result<()> {
+        self.link_beside(|| Ok(()))
+    }
+
+    /// As [`Self::link`], and does some `work` meanwhile.
+    pub fn link_beside(&self, work: impl FnOnce() -> Result<()>) -> Result<()> {
         self.peers.has_torn_down.store(true, Relaxed);
+        work()?;
         self.mesh.wait_until_linked()?;
         self.report(|progress| progress.own.links = self.mesh.links() as u32);
         Ok(())

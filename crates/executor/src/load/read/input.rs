@@ -4,13 +4,15 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::time::Instant;
 
 use lockstep_engine::{Error, Result};
 use lockstep_formats::prepared::{Provenance, StringReader};
 use lockstep_formats::{Batch, IdsSeen, Listing, NumberOf, ReadAhead, Reader, Split, Stamp};
 use lockstep_graph::{Chunk, Sample, Strings};
 use lockstep_program::Weights;
-use lockstep_protocol::{JobSetup, PartitionId};
+use lockstep_protocol::{FailureReason, JobSetup, PartitionId};
+use lockstep_store::Store;
 use parking_lot::Mutex;
 
 use super::digest::Digester;
@@ -45,12 +47,14 @@ pub struct Input {
 impl Input {
     /// With `both_ways`, each edge comes with a reversed copy.
     pub fn open(
-        listing: Listing,
+        assignment: &Assignment,
+        store: &Store,
         job: &JobSetup,
         budget: Budget,
         weights: Weights,
         both_ways: bool,
     ) -> Result<Input> {
+        let listing = read_listing(assignment, store, job)?;
         let open = if job.spec.prepare.is_some() { Reader::for_a_copy } else { Reader::new };
         let mut reader = open(&listing, &job.spec.input, weights).map_err(failure::of_input)?;
         if has_undirected_program(job, both_ways) {
@@ -257,4 +261,16 @@ impl Input {
 /// that ask for them are defined on directed edges: `cdlp` counts both directions of a link, and `wcc` counts nothing.
 pub fn has_undirected_program(job: &JobSetup, both_ways: bool) -> bool {
     both_ways && !job.is_undirected() && job.spec.program.code.is_some()
+}
+
+pub fn read_listing(assignment: &Assignment, store: &Store, job: &JobSetup) -> Result<Listing> {
+    let damaged = |why| Error::FailureReason(FailureReason::ListingDamaged(why));
+    let judge = |error| assignment.bad_sectors.judge(Instant::now(), &job.listing, error);
+    let bytes = store.get(&job.listing).map_err(judge).map_err(|error| match error {
+        lockstep_store::Error::NotFound(_) | lockstep_store::Error::Corrupt(_) => {
+            damaged(format!("the job's list of input files is gone: {error}"))
+        }
+        _ => failure::of_store(error),
+    })?;
+    Listing::from_bytes(&bytes).map_err(|error| damaged(error.to_string()))
 }

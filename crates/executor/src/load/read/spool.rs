@@ -13,10 +13,10 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use lockstep_engine::{Extent, Result, Scratch, parallel_map};
-use lockstep_formats::{Listing, ReadAhead};
+use lockstep_formats::ReadAhead;
 use lockstep_graph::{Chunk, Demand, Encoder, Partitioning, Record, Sample, Sampler, SourceBounds};
 use lockstep_program::{Weights, split_mix};
-use lockstep_protocol::{Attempt, InputWeights, JobSetup, PartitionId};
+use lockstep_protocol::{InputWeights, JobSetup, PartitionId};
 use lockstep_recovery::InputCosts;
 use lockstep_store::Store;
 use parking_lot::Mutex;
@@ -25,7 +25,6 @@ use serde::{Deserialize, Serialize};
 use super::adopted::{Adopted, SpooledChunk, free_unshared};
 use super::assign;
 use super::input::{IdOf, Input, UseChunk};
-use super::listing::{self, MOST_WHOLE_READERS, read_listing};
 use super::speed;
 use super::spooled_strings::SpooledStrings;
 use super::takeover::{self, Reading};
@@ -58,8 +57,6 @@ pub struct Spools {
     budget: Budget,
     /// Opened when first needed, which a member that finds its partitions saved never does.
     input: Option<Input>,
-    /// This waits here from when it is gathered until the input is opened.
-    listing: Option<Listing>,
     by_split: SpoolMap,
     /// The time that filling them has taken, in all attempts.
     reading: Duration,
@@ -190,7 +187,6 @@ impl Spools {
             both_ways,
             budget,
             input: None,
-            listing: None,
             by_split: Arc::default(),
             reading: Duration::ZERO,
         }
@@ -218,16 +214,11 @@ impl Spools {
     pub fn fill(&mut self, assignment: &Assignment, spooled: &[&[usize]]) -> Result<Vec<usize>> {
         let (mesh, input) = (&assignment.mesh, self.open(assignment)?);
         let unread = input.split_costs().len().saturating_sub(spooled.iter().map(|it| it.len()).sum());
-        // Strings and new ids take memory for each split, so their job must not depend on who is quick.
-        let has_fixed_shares =
-            input.has_string_ids || assignment.resumes_midway() || self.job.spec.repeatable;
-        if has_fixed_shares
-            || mesh.members() == 1
-            || unread < takeover::LEAST_SPLITS_A_MEMBER * mesh.members()
-        {
+        let is_much = mesh.members() > 1 && unread >= takeover::LEAST_SPLITS_A_MEMBER * mesh.members();
+        if !is_much || !self.may_pass_splits_on(assignment) {
             return self.fill_one_in(1, assignment, spooled);
         }
-        let is_ample = self.budget.is_ample_for(self.input().estimated_edges() / mesh.members() as u64);
+        let is_ample = self.is_ample(assignment);
         let own = self.own_splits(assignment, spooled);
         let reading = Reading::begin(mesh, self.unread(&own).len());
         self.spool(assignment, &own, READING.1, &|| !is_ample || reading.goes_on())?;
@@ -241,28 +232,31 @@ impl Spools {
         Ok(splits)
     }
 
-    /// Returns this member's piece of the list of input files, if all members lack that and are too many to fetch it whole.
-    pub fn piece_of_listing(&self, assignment: &Assignment) -> Option<Vec<u8>> {
-        let mesh = &assignment.mesh;
-        let is_shared =
-            mesh.attempt() == Attempt(1) && mesh.members() > MOST_WHOLE_READERS && self.input.is_none();
-        is_shared.then(|| {
-            listing::read_piece(&self.store, &self.job.listing, mesh.rank().index(), mesh.members())
-        })?
+    /// Reads this member's splits before any round, in an attempt in which nobody has spools. Any that it leaves are assigned again.
+    pub fn fill_alone(&mut self, assignment: &Assignment) -> Result<()> {
+        self.open(assignment)?;
+        if !self.may_pass_splits_on(assignment) || !self.is_ample(assignment) {
+            return Ok(());
+        }
+        let own = self.own_splits(assignment, &vec![&[][..]; assignment.mesh.members()]);
+        let reading = Reading::begin(&assignment.mesh, own.len());
+        self.spool(assignment, &own, READING.1, &|| reading.goes_on())
     }
 
-    /// Takes the `pieces` of all members.
-    pub fn join_listing(&mut self, pieces: Vec<Option<Vec<u8>>>) {
-        self.listing = listing::join(pieces);
+    /// Strings and new ids take memory for each split, so a job that cannot do without them must not depend on who is quick.
+    fn may_pass_splits_on(&self, assignment: &Assignment) -> bool {
+        !(self.input().has_string_ids || assignment.resumes_midway() || self.job.spec.repeatable)
+    }
+
+    /// Whether this member's share of the input is sure to fit.
+    pub fn is_ample(&self, assignment: &Assignment) -> bool {
+        self.budget.is_ample_for(self.input().estimated_edges() / assignment.mesh.members() as u64)
     }
 
     pub fn open(&mut self, assignment: &Assignment) -> Result<&Input> {
         if self.input.is_none() {
-            let open = || {
-                let read = || read_listing(assignment, &self.store, &self.job);
-                let listing = self.listing.take().map_or_else(read, Ok)?;
-                Input::open(listing, &self.job, self.budget, self.weights, self.both_ways)
-            };
+            let open =
+                || Input::open(assignment, &self.store, &self.job, self.budget, self.weights, self.both_ways);
             self.input = Some(assignment.retry(Need::Essential, open)?);
         }
         Ok(self.input())

@@ -1,15 +1,15 @@
-//! A worker that reads the input far more slowly than the others.
+//! Reading waits neither for a slow worker nor for the links.
 
 use std::time::Duration;
 
-use crate::support::Storage::Bucket;
+use crate::support::Storage::{Bucket, Folder};
 use crate::support::network_rig::{FAILURE_TIMEOUT, NetworkRig, Target};
 use crate::support::{graphs, side_by_side};
 
 const FILES: usize = 180;
 
 #[test]
-fn the_others_take_over_its_splits_and_a_loss_after_that_loses_no_edge() {
+fn others_take_over_a_slow_readers_splits_and_a_loss_after_that_loses_no_edge() {
     side_by_side([None, Some("w0"), Some("w1")], |victim| {
         let mut rig = NetworkRig::with_timeout(Bucket, 3, FAILURE_TIMEOUT);
         rig.put_edges_in(FILES, &graphs::crawl(10_000).tsv());
@@ -24,4 +24,15 @@ fn the_others_take_over_its_splits_and_a_loss_after_that_loses_no_edge() {
         victim.into_iter().for_each(|victim| rig.kill(victim, Target::Both));
         assert_eq!(job.finish().workers.len(), 3 - usize::from(victim.is_some()));
     });
+}
+
+#[test]
+fn a_wide_job_reads_before_its_links_carry_anything_and_a_loss_then_loses_no_edge() {
+    let mut rig = NetworkRig::with_timeout(Folder, 32, 5 * FAILURE_TIMEOUT);
+    let tsv = graphs::crawl(10_000).tsv();
+    rig.put_edges_in(FILES, &tsv);
+    let mut job = rig.submit("job", ("checksum --iterations 3", ""), [31, 32], "--checkpoint-every 0");
+    job.until(|status| status.input_bytes_read >= tsv.len() as u64);
+    rig.kill("w7", Target::Both);
+    assert_eq!(job.finish().workers.len(), 31);
 }
