@@ -2,19 +2,23 @@
 
 **Problem.** Each fragment had its own TLS connection, and a thread at its target until it was synced. That is 79,200 of each for one checkpoint on 800 workers, and 400 workers used up one host's process ids.
 
-**Outcome.** The design below is in `5819b698`, with `bench/fragments`, and was taken out again. A worker kept a connection to each target and one from each sender. With 101 workers one held 49, against the
-bound of 4√N that `no_worker_has_more_connections_than_four_times_the_root_of_their_number` checks, and with 800 each would hold 198 beside its links. We had measured the connections that are made, and not those that are held.
-The next try should keep the pool, and share connections between machines, so that their number does not grow with the code's width.
+**Outcome.** The threads are bounded, and the handshakes are not. A worker serves all callers from a pool of five threads. A connection is a state machine that has a thread only while bytes are ready, so a frozen caller takes none.
+Threads that a hung disk keeps are replaced. Each fragment still has a connection of its own, and a thread for its greeting.
 
-**The design.** A worker keeps its connection to each target, since those are the same for every checkpoint. It closes one after ten minutes without use, and a resting one holds no buffers of ours.
-The target serves all callers from a pool of five threads. A connection is a state machine that has a thread only while bytes are ready, so a frozen caller takes none. Threads that a hung disk keeps are replaced.
-A kept connection that does not answer within a fifth of the timeout is dialled again, so only a new one can accuse its peer.
+`5819b698` also kept each connection for the next checkpoint, and was taken out. With 101 workers one held 49, against the bound of 4√N that
+`no_worker_has_more_connections_than_four_times_the_root_of_their_number` checks. We had measured the connections that are made, and not those that are held.
+
+**No lasting design fits everywhere.** A code has a fragment on each of up to 128 machines, so a worker calls that many peers, and is called by as many. With 100 machines of one worker, that is 198 against a bound of 40, whatever is shared.
+Beyond 128 machines the handshakes grow only in proportion to the cluster. They take about 75 ms of each worker's processor time for one checkpoint, by the figures below.
 
 | Option | Verdict |
 |---|---|
 | A pool whose threads serve a whole request | Not built. A few frozen or paced senders would hold every thread for a minute |
 | One exchange for each pair of machines | Not built. It would cut the first checkpoint's 79,200 handshakes to 9,900. But each fragment would pass two more processes, and one lost worker would hold up its machine's others |
-| Lasting connections, and turns on a pool | Built. The first checkpoint still makes a handshake for each fragment, with a thread that lasts only for the greeting |
+| Lasting connections between machines, shared by their workers | Not built, for the same reason. With 8 workers on each of 100 machines, each would hold 25 to other machines and 14 to its own. That does fit beside one link for each pair of machines, so it is the next try |
+| Fragments on the executors' links | Not built. A link carries only rounds, and ends with its attempt, while protection goes on beside the supersteps and after a loss |
+| Lasting connections, and turns on a pool | Built, and over the bound |
+| Turns on a pool alone | Chosen |
 
 `bench/fragments` took 11 checkpoints on 64 workers as 16 machines, with scratch in memory. The versions took turns on a very busy host. Each figure is a mean that includes the first checkpoint and the uploads.
 The two changes were measured only together.
