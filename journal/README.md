@@ -34,6 +34,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [string-ids](string-ids.md): A string's number is its place in byte order, not a hash, so none collide and a site stays together.
 - [signed-ids](signed-ids.md): The engine holds ids modulo 2^64, and the survey decides their type from what all readers have met.
 - [loading](loading.md): Dense ids are numbered through a bitmap, and loading keeps the system's allocator, with pages of 4 MiB.
+- [loading-at-width](loading-at-width.md): On 800 workers the load waited for links, one slow reader, rounds and page faults. A shuffle in waves outlasts a loss.
 - [loading-pipeline](loading-pipeline.md): Each edge is coded once, while the input is read, so a sorted input is hardly shuffled. Building still waits for the cuts.
 - [unordered-input](unordered-input.md): Edges are sorted by source in large batches, and cross the network as gaps and distances.
 - [planning](planning.md): Lists of slots are coded as Elias-Fano.
@@ -103,7 +104,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [replicas](replicas.md): Members copy each checkpoint to holders on other machines and agree among themselves where to resume, and the store is the last resort.
 - [incremental-checkpoints](incremental-checkpoints.md): A snapshot is compressed blocks that are named by their hashes, and a holder is sent only those that have changed.
 - [light-checkpoints](light-checkpoints.md): A snapshot has no inbox if the engine finds that the messages follow from the values, and programs declare nothing.
-- [fragment-connections](fragment-connections.md): Lasting connections for fragments halved their cost, but broke the bound on a worker's connections, and were taken out.
+- [fragment-connections](fragment-connections.md): A few threads serve all fragments. Lasting connections would halve their cost, but break the bound on a worker's connections.
 - [checkpoints-at-width](checkpoints-at-width.md): What grows badly with a code over 100 machines, and with 65,000 partitions.
 - [recovery-in-proportion](recovery-in-proportion.md): Where a recovery's seconds go. A loss while writing needs no edges, and plans are made cheaper rather than kept.
 - [after-a-loss](after-a-loss.md): A new attempt keeps the last one's pages, a rebuild skips most of the spools, and an attempt that only writes plans no slots.
