@@ -44,7 +44,7 @@ completion against an abort, each gave a whole object or none in 80 of 80 tries.
 
 **What it costs.**
 
-- There are two ways to publish. The copy remains for the marker, the first part, prepared graphs, Google's and Azure's buckets, and servers that drop metadata.
+- There are two ways to publish. The copy remains for the first part, prepared graphs, Google's and Azure's buckets, and servers that drop metadata.
 - A part takes about twice as many requests. On 600 workers with parts of 56 KB, publishing took 1.4 to 2.6 s in six runs against 1.2 s in two, and
   the job was `done` half a second later still, since each record is read before it is deleted. Copying small parts would avoid that, but then nearly no test,
   campaign or audit would ever complete an upload.

@@ -16,7 +16,9 @@ Nothing recalls a request, so the loser may take effect after its call has succe
 | Reads, listings, pieces, completions, aborts and conditional deletions | It is sent again. The server makes the loser harmless |
 | Entries of the log, beacons, records and witnesses of uploads, a job's saved files, and deletions of those | It is sent again. The loser changes nothing that counts |
 | A staged marker, first part or eraser | The call fails early, and its writer takes a new name. A duplicate could bring back a source whose deletion fences a zombie |
-| All others: a claim, the start of an upload, a copy into an output, the history, a new `identity`, `generate`'s files, and the race at a coordinator's start | It is waited for, up to 45 s as before |
+| On S3, a claim and `_SUCCESS` | Each is [an upload](bugs/a-very-late-marker-lands-on-the-next-output.md), whose steps are sent again |
+| The start of the upload of a part, a claim or `_SUCCESS` | It is sent again. The loser aborts its upload when its reply comes. A worker may be gone by then, so the part's record says that it may have a *twin*. For six minutes the leader then aborts the uploads at that key which hold no data, while the object there is still that part |
+| All others: a copy into an output, which on S3 is only the first part, a claim in other buckets, the start of a saved file's upload, the history, a new `identity`, `generate`'s files, and the race at a coordinator's start | It is waited for, up to 45 s as before |
 
 A loser can leave a staged file or a witness after the job's end, so the leader [sweeps for six minutes](bugs/overtaken-writes-stay-in-the-bucket.md). A local cluster may be gone by then, and waits for those writes.
 With SSE-KMS, two uploads of one piece have different ETags. If the loser lands last the completion fails, and the part counts as lost. No real provider was tried.
@@ -29,8 +31,8 @@ None of the first three was built.
 - **Repeating every write, and making later calls on its key wait for the loser.** The wait comes back at the next beacon, and another process's deletion is not ordered at all.
 - **Failing every late write early.** Commands that try only once would fail on a delay of a second.
 - **Repeating claims, and copies into an output,** as `6b93840b` did. We took the deletion of a source for a fence, but it stops no copy that the server has begun.
-  A late one [put `_SUCCESS` over the next job's parts](bugs/repeated-copy-marks-the-next-jobs-output.md). So these miss the aim of 3 s for a stall.
-- **Repeating the start of an upload,** with a loser that aborts its own. Executors are killed when their job ends, so 83 short jobs with 5% of their writes late left over 20 empty uploads.
+  A late one [put `_SUCCESS` over the next job's parts](bugs/repeated-copy-marks-the-next-jobs-output.md). So the copies that are left miss the aim of 3 s for a stall.
+- **Repeating the start of an upload,** with only a loser that aborts its own. Executors are killed when their job ends, so 83 short jobs with 5% of their writes late left over 20 empty uploads.
 - **Repeating the creates of the race at start-up.** We took them for harmless, but SeaweedFS answers the loser of a race only after a second. Duplicates then landed after the deletion, and two tests found their files.
 
 ## Figures
@@ -44,7 +46,7 @@ None of the first three was built.
 | Without a fault, in an earlier series beside other benchmarks | 11.1, 10.5, 12.2 | 29.6, 15.9, 13.2 |
 | With the slow reads, in that series | 29.4, 22.3, 29.4 | 26.8, 13.6, 11.7 |
 
-A request that was never answered was sent again after 0.5 to 1.5 s, in one run for each of 12 kinds on a smaller graph. Claims, copies and the starts of uploads were then repeated too, and now wait.
+A request that was never answered was sent again after 0.5 to 1.5 s, in one run for each of 12 kinds on a smaller graph. Copies into an output were then repeated too, and now wait.
 In one more run of each, that job of 2.8 s took 3.2 to 3.8 s with a stalled read, listing, entry, piece or deletion. `923f5424` took 22.8, 4.6, 47.7, 50.9 and 23.2 s.
 The stalled history did not hold its job up. The race at a coordinator's start is not in the benchmark, and still waits.
 

@@ -35,7 +35,7 @@ class Proxy(ThreadingHTTPServer):
     def __init__(self) -> None:
         super().__init__(("127.0.0.1", 0), Forwarder)
         self.readers: list[Callable[[], object]] = []
-        # Each of these acts in place of a marker's copy, which the server reports and then gives up.
+        # Each of these acts in place of a marker's completion, which the server reports and then gives up.
         self.intruders: list[Callable[[], object]] = []
         self.part_readings = 0
 
@@ -45,7 +45,8 @@ class Forwarder(BaseHTTPRequestHandler):
 
     def forward(self) -> None:
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        if self.command == "PUT" and self.path.endswith("/ranks/_SUCCESS") and self.server.intruders:
+        creates_marker = self.command == "POST" and "/ranks/_SUCCESS?uploadId=" in self.path
+        if creates_marker and self.server.intruders:
             self.server.intruders.pop()()
             self.send_response_only(200)
             self.end_headers()
@@ -56,7 +57,7 @@ class Forwarder(BaseHTTPRequestHandler):
         reply = connection.getresponse()
         content = reply.read()
         connection.close()
-        if self.command == "PUT" and self.path.endswith("/ranks/_SUCCESS") and self.server.readers:
+        if creates_marker and self.server.readers:
             self.server.readers.pop()()
         self.send_response_only(reply.status)
         for name, value in reply.getheaders():

@@ -126,6 +126,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Wrong answers
 
+- [A copy that was over 45 s late could put `_SUCCESS` over the next job's output](a-very-late-marker-lands-on-the-next-output.md)
 - [Beside inferred string ids, an id that was written as `1.0` did not match `1`](an-id-written-as-a-float-misses-its-string.md)
 - [Ids that were rounded to a few digits and an exponent are merged](rounded-ids-with-an-exponent-are-merged.md)
 - [A list of vertices, or a weight in the path, goes unnoticed under some names](some-names-of-vertices-and-weights-go-unnoticed.md)

@@ -1,6 +1,6 @@
 # A copy that was sent twice put `_SUCCESS` over a part of the next job's output
 
-**Harm:** wrong answer. **Status:** fixed, but for the limits below. **Found by:** a tester, on SeaweedFS behind a proxy that reads a copy's source at once and writes its target late.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** a tester, on SeaweedFS behind a proxy that reads a copy's source at once and writes its target late.
 
 **How it showed.** The copy of `_SUCCESS` stalled in the server. Its duplicate won, the job was done within two seconds, and a reader took the output away. The first copy landed 2.8 s late, when the
 next job had published 3,313 of its 20,001 rows. A late copy of the first part failed the next job instead, and stayed. In the same way a claim came back after its job had ended.
@@ -11,6 +11,6 @@ next job had published 3,313 of its 20,001 rows. A late copy of the first part f
 
 **Test.** `a_write_or_a_deletion_that_would_do_harm_if_it_came_late_is_never_sent_twice`.
 
-**Cost.** A stall of one of these holds the job for up to 45 s, as it did before requests were hedged. On S3 they are three requests of a job. On other buckets every part is a copy.
+**Cost.** A stall of one of these held the job for up to 45 s, as it did before requests were hedged.
 
-**Limits.** After those 45 s the copy is tried again, so one that the server finishes still later can do the same harm, as in `923f5424`.
+**Since then.** A copy that came later than those 45 s [could still do the harm](a-very-late-marker-lands-on-the-next-output.md). On S3, claims and `_SUCCESS` are now uploads, which neither wait nor land late.

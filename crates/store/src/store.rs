@@ -301,7 +301,8 @@ impl Store {
     /// except on a store that hides inodes or drops metadata, where their bytes are compared.
     ///
     /// Once `from` is deleted, the answer is [`Error::NotFound`] and nothing is created, however long
-    /// the caller slept within this call. Only a copy that a server has already begun may still complete.
+    /// the caller slept within this call. Only a request that a server has already begun may still complete. For an upload, which
+    /// `_SUCCESS` is on S3, deleting the folder of `from` stops that too.
     ///
     /// An upload can be completed only once. If it was aborted, or `to` has been deleted since, the answer is
     /// [`Error::Corrupt`]. So it is if a copy has failed. While a server denies knowing an upload that it still lists, as

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use lockstep_protocol::OutputFormat;
-use lockstep_store::outputs::WITNESS_PREFIX;
+use lockstep_store::outputs::{SUCCESS, WITNESS_PREFIX};
 use lockstep_store::{Error, IncompleteUpload};
 
 use super::Output;
@@ -34,7 +34,7 @@ impl OpenUploads {
     /// Returns the uploads that some job has begun to complete. Any other that is named like a part may be an earlier job's or
     /// another program's, and stays. One of another name means that the folder is in use.
     pub fn of_jobs(self, output: &Output) -> Result<Vec<IncompleteUpload>, Error> {
-        if let Some(upload) = self.uploads.iter().find(|it| !is_part(&it.path[output.name.len() + 1..])) {
+        if let Some(upload) = self.uploads.iter().find(|it| !is_a_jobs(&it.path[output.name.len() + 1..])) {
             return Err(Error::refused(format!(
                 "the output {} is in use: {} is being uploaded; choose another folder, or abort the multipart upload \
                  {} if nothing needs it",
@@ -55,10 +55,10 @@ impl OpenUploads {
     }
 }
 
-/// Whether a job gives a part this name.
-fn is_part(name: &str) -> bool {
+/// Whether a job gives a part or its marker this name.
+fn is_a_jobs(name: &str) -> bool {
     let Some((number, extension)) = name.strip_prefix("part-").and_then(|it| it.split_once('.')) else {
-        return false;
+        return name == SUCCESS;
     };
     let formats = [OutputFormat::Parquet, OutputFormat::Tsv, OutputFormat::Csv];
     number.parse::<u32>().is_ok_and(|it| format!("{it:05}") == number)

@@ -5,6 +5,8 @@
 //! A name is therefore listed here only with the reason why that is harmless, and only if something removes what the loser
 //! leaves. A request for any other name is waited for.
 
+use std::time::Duration;
+
 use lockstep_protocol::Beacon;
 
 use crate::Owned;
@@ -12,6 +14,9 @@ use crate::claims::{CLAIM_PREFIX, is_claims_folder};
 
 /// This is set for the processes of a local cluster, which may be gone as soon as its job has ended.
 pub const LOCAL_CLUSTER_VARIABLE: &str = "LOCKSTEP_CLUSTER_IS_LOCAL";
+
+/// What a request may leave behind is looked for until it is this late.
+pub(super) const LATEST_REQUEST: Duration = Duration::from_secs(6 * 60);
 
 /// What is done about a request that is late.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -44,8 +49,8 @@ pub(super) fn for_create(key: &str) -> Remedy {
 pub(super) fn for_put(key: &str) -> Remedy {
     let names = Vec::from_iter(key.rsplit('/'));
     match names[..] {
-        // A claim that came back would keep out every job that cannot read its cluster's log.
-        [name, ..] if name.starts_with(CLAIM_PREFIX) => Remedy::Wait,
+        // A claim that came back would keep out every job that cannot read its cluster's log. On S3 it is an upload.
+        _ if is_claim(key) => Remedy::Wait,
         // The copy of a commit publishes nothing without its files. The other files there are sources of copies, whose deletion
         // fences a zombie. Their writers try again by a new name.
         [name, ..] if is_beside_output(&names) => {
@@ -59,7 +64,7 @@ pub(super) fn for_put(key: &str) -> Remedy {
 }
 
 /// `key` is the target's. A server that has read the source still finishes the copy after that is deleted. In an output, a
-/// loser could so put a part or `_SUCCESS` among the files of the next job.
+/// loser could so put a part or `_SUCCESS` among the files of the next job. On S3 only the first part is such a copy.
 pub(super) fn for_copy(key: &str) -> Remedy {
     if is_beside_output(&Vec::from_iter(key.rsplit('/'))) { Remedy::Repeat.if_swept() } else { Remedy::Wait }
 }
@@ -74,6 +79,12 @@ pub(super) fn for_delete(key: &str) -> Remedy {
         || is_single_use(&names)
         || is_beacon(&names);
     if is_harmless { Remedy::Repeat } else { Remedy::Wait }
+}
+
+pub(super) fn is_claim(key: &str) -> bool {
+    let mut names = key.rsplit('/');
+    names.next().is_some_and(|name| name.starts_with(CLAIM_PREFIX))
+        && names.next().is_some_and(is_claims_folder)
 }
 
 /// A job's claim and its staging have its key in their names, and any former leader may still delete them.

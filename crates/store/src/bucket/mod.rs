@@ -23,6 +23,7 @@ mod remote;
 mod rewrites;
 mod runtime;
 mod server;
+mod twins;
 mod upload;
 mod upload_listing;
 mod versions;
@@ -39,6 +40,7 @@ use object_store::{GetOptions, ObjectMeta, ObjectStoreExt};
 use tokio::runtime::Runtime;
 
 use crate::backend::{Backend, Existing, Upload, have_same_bytes};
+use crate::outputs::SUCCESS;
 use crate::owned::is_stray_among_beacons;
 use crate::staged_names::is_upload_record;
 use crate::url::{Location, Provider, join};
@@ -48,7 +50,7 @@ use hedge::Work;
 pub use lateness::LOCAL_CLUSTER_VARIABLE;
 use pending::PendingUpload;
 pub(crate) use remote::is_own_write_id;
-use remote::{Remote, write_id};
+use remote::{Remote, is_derived, write_id};
 use rewrites::copy_status;
 use runtime::{RUNTIME, runtime};
 pub use upload::BUCKET_WRITER_BYTES;
@@ -241,8 +243,8 @@ impl Backend for Bucket {
 
     fn publish(&self, from: &str, to: &str) -> Result<Option<String>> {
         let (source, target) = (self.remote(from)?, self.remote(to)?);
-        if let Some(s3) = source.client.s3.as_ref().filter(|_| is_upload_record(from)) {
-            return runtime()?.block_on(pending::publish(s3, &source, &target));
+        if source.client.s3.is_some() && is_upload_record(from) {
+            return runtime()?.block_on(pending::publish(&source, &target));
         }
         let unfinished = || Error::unavailable(format!("the server has not finished copying {}", target.url));
         // This gives whether the target is now a copy of the source, or `None` if the server cannot say, and its version.
@@ -254,8 +256,14 @@ impl Backend for Bucket {
                 Err(Error::NotFound(_)) => {
                     let work = Work::OnServer { bytes: original.meta.size };
                     let copy = || target.client.api.copy_if_not_exists(&source.key, &target.key);
-                    match target.change("publish", work, lateness::for_copy(target.key.as_ref()), copy).await
-                    {
+                    let create = async {
+                        let is_marker = target.key.filename() == Some(SUCCESS);
+                        if is_marker && pending::publish_marker(&source, &original, &target).await? {
+                            return Ok(());
+                        }
+                        target.change("publish", work, lateness::for_copy(target.key.as_ref()), copy).await
+                    };
+                    match create.await {
                         Err(Error::AlreadyExists(_)) => target.head().await?,
                         Err(error @ (Error::NotFound(_) | Error::Refused(_))) => {
                             return source.head().await.and(Err(error));
@@ -273,7 +281,8 @@ impl Backend for Bucket {
                 }
                 found => found?,
             };
-            let is_ours = write_id(&original).zip(write_id(&found)).map(|(ours, theirs)| ours == theirs);
+            let is_ours =
+                write_id(&original).zip(write_id(&found)).map(|(ours, theirs)| is_derived(theirs, ours));
             match copy_status(&found).filter(|_| is_ours != Some(false)) {
                 Some("pending") => Err(unfinished()),
                 Some("failed" | "aborted") => {

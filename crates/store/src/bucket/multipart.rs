@@ -1,13 +1,18 @@
-//! The steps of an upload in pieces. All but the first may be sent twice: a piece has the same bytes both times, and a server
-//! completes an upload only once.
+//! The steps of an upload in pieces. A piece has the same bytes each time, and a server completes an upload at most once, so
+//! both may be sent twice. An upload is thereby the only write that can be recalled: once it has been completed or aborted, no
+//! late request for it has any effect.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
+use object_store::Attributes;
 use object_store::multipart::PartId;
+use tokio::time::timeout;
 
 use super::errors::{WRITE, ignore_absence};
 use super::hedge::Work;
-use super::lateness::Remedy;
-use super::remote::{Remote, with_write_id, write_id};
+use super::lateness::{LATEST_REQUEST, Remedy};
+use super::remote::{Remote, WRITE_ID, new_write_id, write_id};
 use super::rewrites::Completion;
 use super::runtime::runtime;
 use super::versions::{tagged_version, version};
@@ -20,6 +25,8 @@ pub(super) struct Multipart {
     pub id: String,
     /// The finished object has this in its metadata, which tells it from any other at its key.
     pub write_id: String,
+    /// Whether its start was sent more than once, which may have left a [twin](super::twins).
+    pub may_have_twins: bool,
 }
 
 /// An upload that is aborted when this is dropped, unless it is kept.
@@ -47,20 +54,64 @@ impl Drop for Begun {
 }
 
 impl Remote {
-    /// Only the reply names the upload, so nobody could tell a duplicate's from another program's. This is never sent twice.
-    pub async fn begin_upload(&self, write_id: &str) -> Result<Begun> {
-        let id = self.request_upload(write_id, Remedy::Wait).await?;
-        Ok(Begun(Some(Multipart { target: self.clone(), id, write_id: write_id.to_owned() })))
+    /// The object will have this `metadata` and its write id. A try that is not used aborts its upload once its reply comes, if
+    /// this process lives that long.
+    pub async fn begin_upload(
+        &self,
+        write_id: String,
+        mut metadata: Attributes,
+        remedy: Remedy,
+    ) -> Result<Begun> {
+        metadata.insert(WRITE_ID, write_id.clone().into());
+        let tries = AtomicUsize::new(0);
+        let begin = || {
+            tries.fetch_add(1, Ordering::Relaxed);
+            let (target, write_id, metadata) = (self.clone(), write_id.clone(), metadata.clone());
+            let task = tokio::spawn(timeout(LATEST_REQUEST, async move {
+                let (uploads, key) = (&target.client.uploads, &target.key);
+                let id = match target.client.azure_credentials {
+                    Some(_) => uploads.create_multipart(key).await?,
+                    None => uploads.create_multipart_opts(key, metadata.into()).await?,
+                };
+                Ok(Begun(Some(Multipart { target, id, write_id, may_have_twins: false })))
+            }));
+            async {
+                let outcome = task.await.expect("beginning an upload does not panic");
+                outcome.unwrap_or_else(|late| {
+                    Err(object_store::Error::Generic { store: "bucket", source: late.into() })
+                })
+            }
+        };
+        let upload = self.change(WRITE, Work::Bookkeeping, remedy, begin).await?.keep();
+        Ok(Begun(Some(Multipart { may_have_twins: tries.into_inner() > 1, ..upload })))
     }
 
-    /// Returns the id of a new upload.
-    pub async fn request_upload(&self, write_id: &str, remedy: Remedy) -> Result<String> {
-        let (uploads, key) = (&self.client.uploads, &self.key);
-        let begin = || match self.client.azure_credentials {
-            Some(_) => uploads.create_multipart(key),
-            None => uploads.create_multipart_opts(key, with_write_id(write_id).into()),
+    /// Writes a small object by way of an upload, so that no request can bring it back once it has been deleted.
+    pub async fn put_once(&self, content: Bytes) -> Result<()> {
+        let begun = self.begin_upload(new_write_id(), Attributes::new(), Remedy::Repeat.if_swept()).await?;
+        let (upload, bytes) = (begun.upload(), content.len() as u64);
+        let write = async {
+            let receipt = upload.put_piece(0, content).await?;
+            upload.complete(WRITE, &[receipt], bytes, Existing::Replace).await
         };
-        self.change(WRITE, Work::Bookkeeping, remedy, begin).await
+        match write.await {
+            Ok(_) => {}
+            Err(Error::NotFound(_)) if matches!(upload.version_in_place().await, Ok(Some(_))) => {}
+            Err(error) => return Err(self.forgotten_upload_may_pass(error)),
+        }
+        begun.keep();
+        Ok(())
+    }
+
+    /// A server that restarted, or that completed the upload and lost its reply, no longer knows the
+    /// upload. Writing the object again fixes both.
+    pub fn forgotten_upload_may_pass(&self, error: Error) -> Error {
+        match error {
+            Error::NotFound(_) => {
+                Error::unavailable(format!("cannot write {}: the server lost the upload", self.url))
+            }
+            error => error,
+        }
     }
 
     /// An upload that the server does not know is no error.
@@ -87,7 +138,7 @@ impl Multipart {
         bytes: u64,
         existing: Existing,
     ) -> Result<Option<String>> {
-        let Multipart { target, id, write_id } = self;
+        let Multipart { target, id, write_id, .. } = self;
         let completion = Completion {
             existing,
             azure: target.client.azure_credentials.clone().map(|it| (it, write_id.clone())),

@@ -17,12 +17,13 @@ use super::client::Client;
 use super::errors::{LIST, READ, WRITE, ignore_absence};
 use super::hedge::Work;
 use super::lateness::{self, Remedy};
+use super::twins;
 use crate::backend::Existing;
 use crate::{Error, Result};
 
 /// The metadata that holds a random number for each write. A copy inherits it, whereas its ETag may differ
 /// from its source's. Azure allows only names that are identifiers.
-const WRITE_ID: Attribute = Attribute::Metadata(Cow::Borrowed("lockstepwrite"));
+pub(super) const WRITE_ID: Attribute = Attribute::Metadata(Cow::Borrowed("lockstepwrite"));
 
 const LABEL: Attribute = Attribute::Metadata(Cow::Borrowed("locksteplabel"));
 
@@ -41,9 +42,18 @@ pub(crate) fn is_own_write_id(id: &str) -> bool {
     id.starts_with(&*WRITER)
 }
 
-/// The metadata for a new object.
-pub(super) fn with_write_id(id: &str) -> Attributes {
-    Attributes::from_iter([(WRITE_ID, id.to_owned())])
+/// Returns the write id for one try at making an object in the image of the one that has `source_id`.
+pub(super) fn derived_write_id(source_id: &str) -> String {
+    format!("{source_id}-{}", random_digits())
+}
+
+pub(super) fn is_derived(id: &str, source_id: &str) -> bool {
+    id.strip_prefix(source_id).is_some_and(|rest| rest.is_empty() || rest.starts_with('-'))
+}
+
+/// The metadata that gives an object the label of this one.
+pub(super) fn label_of(reply: &GetResult) -> Attributes {
+    Attributes::from_iter(reply.attributes.get(&LABEL).map(|label| (LABEL, label.clone())))
 }
 
 pub(super) fn write_id(reply: &GetResult) -> Option<&str> {
@@ -132,6 +142,7 @@ impl Remote {
 
     pub async fn put(&self, content: Bytes, existing: Existing) -> Result<()> {
         let (mode, remedy) = match existing {
+            Existing::Replace if self.is_claim_on_s3() => return self.put_once(content).await,
             Existing::Replace => (PutMode::Overwrite, lateness::for_put(self.key.as_ref())),
             Existing::Keep => (PutMode::Create, lateness::for_create(self.key.as_ref())),
         };
@@ -160,8 +171,19 @@ impl Remote {
         Ok(self.head().await?.attributes.get(&LABEL).map_or_else(Bytes::new, |it| it.to_string().into()))
     }
 
+    fn is_claim_on_s3(&self) -> bool {
+        self.client.s3.is_some() && lateness::is_claim(self.key.as_ref())
+    }
+
     /// A missing object is no error.
     pub async fn delete(&self) -> Result<()> {
+        if self.is_claim_on_s3() {
+            // A job may be failing for want of these very rights, and must still give its claim up.
+            match twins::abort_all_at(self).await {
+                Ok(()) | Err(Error::Refused(_) | Error::NotFound(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
         let (remedy, delete) =
             (lateness::for_delete(self.key.as_ref()), || self.client.api.delete(&self.key));
         ignore_absence(self.change("delete", Work::Delete { keys: 1 }, remedy, delete).await)

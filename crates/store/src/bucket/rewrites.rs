@@ -42,7 +42,7 @@ impl PageRequest {
         }
         let body = reply.into_body().bytes().await?;
         *self.reply.lock() = body;
-        Ok(HttpResponse::new(Bytes::from("<ListBucketResult/>").into()))
+        Ok(stand_in("<ListBucketResult/>"))
     }
 }
 
@@ -156,16 +156,18 @@ impl Deletion {
 
     /// Gives the library the description of an empty object in place of a reply that succeeds.
     pub fn take_reply(reply: HttpResponse) -> HttpResponse {
-        if !reply.status().is_success() {
-            return reply;
-        }
-        let mut description = HttpResponse::new(Bytes::new().into());
-        let date = "Thu, 01 Jan 1970 00:00:00 GMT";
-        for (name, value) in [("content-length", "0"), ("etag", NO_OBJECTS_TAG), ("last-modified", date)] {
-            description.headers_mut().insert(name, HeaderValue::from_static(value));
-        }
-        description
+        if reply.status().is_success() { stand_in("") } else { reply }
     }
+}
+
+/// Returns a reply that the library also accepts as an object with this content.
+fn stand_in(content: &'static str) -> HttpResponse {
+    let mut reply = HttpResponse::new(Bytes::from(content).into());
+    reply.headers_mut().insert("content-length", content.len().into());
+    for (name, value) in [("etag", NO_OBJECTS_TAG), ("last-modified", "Thu, 01 Jan 1970 00:00:00 GMT")] {
+        reply.headers_mut().insert(name, HeaderValue::from_static(value));
+    }
+    reply
 }
 
 #[cfg(test)]

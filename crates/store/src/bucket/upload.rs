@@ -7,12 +7,13 @@ use std::mem;
 use tokio::task::JoinSet;
 
 use super::errors::WRITE;
+use super::lateness::Remedy;
 use super::multipart::Begun;
 use super::pending::PendingUpload;
 use super::remote::{Remote, new_write_id};
 use super::runtime::runtime;
+use crate::Result;
 use crate::backend::{Existing, Upload};
-use crate::{Error, Result};
 
 /// S3 allows 10,000 parts, so this bounds an object at 78 GiB.
 const PART_BYTES: usize = 8 << 20;
@@ -43,7 +44,9 @@ impl BucketUpload {
         self.wait_until_in_flight(PARTS_IN_FLIGHT - 1).await?;
         let multipart = match &mut self.multipart {
             Some(multipart) => multipart,
-            none => none.insert(self.remote.begin_upload(&new_write_id()).await?),
+            none => {
+                none.insert(self.remote.begin_upload(new_write_id(), Default::default(), Remedy::Wait).await?)
+            }
         };
         let (upload, index, part) =
             (multipart.upload().clone(), self.receipts.len(), mem::take(&mut self.part));
@@ -77,17 +80,6 @@ impl BucketUpload {
         self.multipart.take().map(Begun::keep);
         Ok(())
     }
-
-    /// A server that restarted, or that completed the upload and lost its reply, no longer knows the
-    /// upload. Writing the object again fixes both.
-    fn forgotten_upload_may_pass(&self, error: Error) -> Error {
-        match error {
-            Error::NotFound(_) => {
-                Error::unavailable(format!("cannot write {}: the server lost the upload", self.remote.url))
-            }
-            error => error,
-        }
-    }
 }
 
 impl Upload for BucketUpload {
@@ -97,7 +89,7 @@ impl Upload for BucketUpload {
             if self.part.len() == PART_BYTES {
                 runtime()?
                     .block_on(self.send_part())
-                    .map_err(|error| self.forgotten_upload_may_pass(error))?;
+                    .map_err(|error| self.remote.forgotten_upload_may_pass(error))?;
                 self.part.reserve_exact(PART_BYTES);
             }
             let (fitting, rest) = bytes.split_at(bytes.len().min(PART_BYTES - self.part.len()));
@@ -108,6 +100,6 @@ impl Upload for BucketUpload {
     }
 
     fn finish(mut self: Box<Self>) -> Result<()> {
-        runtime()?.block_on(self.complete()).map_err(|error| self.forgotten_upload_may_pass(error))
+        runtime()?.block_on(self.complete()).map_err(|error| self.remote.forgotten_upload_may_pass(error))
     }
 }

@@ -1,13 +1,15 @@
-//! S3's ListMultipartUploads, which `object_store` lacks.
+//! S3's ListMultipartUploads and ListParts, which `object_store` lacks.
 //!
-//! The library is asked to list objects, and that request is [rewritten](PageRequest::rewrite) beneath it. So the
+//! The library is asked to list or read objects, and that request is [rewritten](PageRequest::rewrite) beneath it. So the
 //! endpoint, the region, the credentials, the retries and the errors are those of every other request.
 
 use std::sync::Arc;
 
+use object_store::GetOptions;
 use object_store::aws::AmazonS3;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 
 use super::hedge::Work;
 use super::remote::Remote;
@@ -70,4 +72,31 @@ pub(super) async fn list(s3: &AmazonS3, folder: &Remote, prefix: &str) -> Result
         }
         markers = next;
     }
+}
+
+/// Returns the ids of the incomplete uploads to this very key.
+pub(super) async fn ids_at(target: &Remote) -> Result<Vec<String>, Error> {
+    let (Some(s3), key) = (&target.client.s3, target.key.as_ref()) else { return Ok(Vec::new()) };
+    let uploads = list(s3, target, &key[..key.rfind('/').map_or(0, |slash| slash + 1)]).await?;
+    Ok(uploads.into_iter().filter(|upload| upload.key == key).map(|upload| upload.upload_id).collect())
+}
+
+pub(super) async fn has_pieces(target: &Remote, id: &str) -> Result<bool, Error> {
+    #[derive(Deserialize)]
+    enum Reply {
+        ListPartsResult {
+            #[serde(default, rename = "Part")]
+            pieces: Vec<IgnoredAny>,
+        },
+    }
+    let credentials = target.client.s3.as_ref().expect("only S3 lists uploads").credentials().clone();
+    let request =
+        PageRequest { query: vec![("uploadId", id.to_owned())], credentials, reply: Arc::default() };
+    let mut options = GetOptions::default();
+    options.extensions.insert(request.clone());
+    let get = || target.client.api.get_opts(&target.key, options.clone());
+    target.ask("list the pieces of", Work::List, get).await?;
+    let Reply::ListPartsResult { pieces } = quick_xml::de::from_reader(&request.reply.lock()[..])
+        .map_err(|error| Error::refused(format!("cannot list the pieces of {}: {error}", target.url)))?;
+    Ok(!pieces.is_empty())
 }

@@ -9,6 +9,7 @@ use lockstep_testkit::{Direction, Proxy, S3Server, Stall};
 use crate::fixtures::{MIB, Proxied, assert_fails, paths, pattern, proxied_bucket};
 
 const STAGING: &str = ".out.lockstep/staging-0123456789abcdef";
+const MARKER: &str = ".out.lockstep/staging-0123456789abcdef/success-1";
 const SEGMENT: &str = "jobs/a/checkpoints/1-2/3.0123456789abcdef";
 
 /// Without a duplicate, a stalled request is given up after this long at the earliest.
@@ -21,6 +22,15 @@ fn let_it_land(proxy: &Proxy) {
     proxy.heal();
     while proxy.bytes_carried(Direction::FromTarget) == before && began.elapsed() < Duration::from_secs(1) {
         thread::sleep(Duration::from_millis(10));
+    }
+}
+
+/// The loser of an upload's start is aborted in the background.
+fn await_uploads(store: &Store, count: usize, case: &str) {
+    let began = Instant::now();
+    while S3Server::shared().incomplete_uploads(store.url()) != count {
+        assert!(began.elapsed() < SILENCE_LIMIT, "{case}: {:?}", store.list_uploads(""));
+        thread::sleep(Duration::from_millis(50));
     }
 }
 
@@ -43,7 +53,9 @@ fn act_as_a_job(store: &Store) -> Result<()> {
     writer.finish()?;
     store.publish("log/000000000001", &format!("{STAGING}/trial"))?;
     store.publish(&staged, "out/part")?;
-    store.publish("log/000000000001", "out/_SUCCESS")?;
+    store.put_labelled(MARKER, "receipt")?;
+    store.publish(MARKER, "out/_SUCCESS")?;
+    assert_eq!(store.label("out/_SUCCESS")?, "receipt");
     assert_eq!(store.list("out")?.len(), 2);
     store.delete_folder(STAGING)?;
     store.delete(".out.lockstep/claim-0123456789abcdef")
@@ -63,6 +75,13 @@ fn a_stalled_request_of_any_kind_is_sent_again_and_changes_nothing_that_counts_w
         ("POST", "part?uploadId"),
         ("PUT", "/trial"),
         ("POST", "?delete"),
+        ("POST", "part?uploads"),
+        ("POST", "_SUCCESS?uploads"),
+        ("PUT", "_SUCCESS?partNumber"),
+        ("POST", "_SUCCESS?uploadId"),
+        ("POST", "claim-0123456789abcdef?uploads"),
+        ("PUT", "claim-0123456789abcdef?partNumber"),
+        ("POST", "claim-0123456789abcdef?uploadId"),
     ];
     let check = |stall, (method, fragment): (&'static str, &'static str)| {
         let Proxied { proxy, store, direct } = proxied_bucket();
@@ -73,7 +92,8 @@ fn a_stalled_request_of_any_kind_is_sent_again_and_changes_nothing_that_counts_w
         assert_eq!(paths(&direct, "out"), ["out/_SUCCESS", "out/part"], "{case}");
         assert_eq!(direct.get("out/part").unwrap(), "rows", "{case}");
         assert!(direct.get(SEGMENT).unwrap() == pattern(9 * MIB), "{case}");
-        assert_eq!(S3Server::shared().incomplete_uploads(direct.url()), 0, "{case}");
+        assert_eq!(paths(&direct, ".out.lockstep").iter().find(|it| it.contains("claim-")), None, "{case}");
+        await_uploads(&direct, 0, &case);
     };
     thread::scope(|scope| {
         for stall in [Stall::Request, Stall::Reply] {
@@ -102,6 +122,64 @@ fn a_late_completion_changes_nothing_in_a_folder_that_the_next_job_uses() {
         direct.publish(&staged, "out/part").unwrap();
         assert_eq!(direct.get("out/part").unwrap(), "the next job's rows");
     }
+}
+
+/// A server keeps the first leader's requests for as long as it likes, and another leader ends the job.
+#[test]
+fn a_marker_or_a_claim_that_reaches_the_server_after_its_job_has_ended_is_not_made() {
+    const CLAIM: &str = ".out.lockstep/claim-0123456789abcdef";
+    type Call = fn(&Store) -> Result<()>;
+    let calls: [(&str, Call); 2] = [
+        ("_SUCCESS", |store| store.publish(MARKER, "out/_SUCCESS").map(drop)),
+        ("/claim-", |store| store.put(CLAIM, "claim".into())),
+    ];
+    for (name, call) in calls {
+        let Proxied { proxy, store, direct } = proxied_bucket();
+        direct.put_labelled(MARKER, "receipt").unwrap();
+        let creates = move |line: &str| {
+            line.contains(name)
+                && (line.starts_with("POST") && line.contains("uploadId")
+                    || line.starts_with("PUT") && !line.contains('?'))
+        };
+        proxy.hold_requests(creates);
+        let zombie = thread::spawn(move || call(&store));
+        while !proxy.requests().iter().any(|line| creates(line)) {
+            thread::sleep(Duration::from_millis(10));
+        }
+        call(&direct).unwrap();
+        direct.delete_folder(STAGING).unwrap();
+        direct.delete(CLAIM).unwrap();
+        direct.delete_folder("out").unwrap();
+        // A server that has begun a copy no longer needs its source. Bringing that back stands for such a server.
+        direct.put_labelled(MARKER, "receipt").unwrap();
+        direct.put("out/part-00000.tsv", "the next job's first part".into()).unwrap();
+        proxy.heal();
+        assert!(zombie.join().unwrap().is_err(), "{name}");
+        assert_eq!(paths(&direct, ""), [MARKER, "out/part-00000.tsv"]);
+    }
+}
+
+#[test]
+fn the_twin_of_a_lost_workers_upload_is_aborted_and_another_programs_data_is_not() {
+    let Proxied { proxy, store, direct } = proxied_bucket();
+    let stage = |store: &Store, folder: &str, rows: &[u8]| {
+        let (staged, mut writer) = store.stage(folder, &format!("{}/out/part", store.url())).unwrap();
+        writer.write(rows).unwrap();
+        writer.finish().map(|_| staged).unwrap()
+    };
+    stage(&direct, "another", b"another program's rows");
+    let others = direct.list_uploads("out").unwrap();
+    proxy.stall_next(Stall::Reply, |line| line.contains("part?uploads"));
+    let staged = stage(&store, STAGING, b"rows");
+    proxy.refuse();
+    await_uploads(&direct, 3, "before the commit");
+    direct.publish(&staged, "out/part").unwrap();
+    await_uploads(&direct, 1, "after the commit");
+    thread::sleep(Duration::from_secs(1));
+    assert_eq!(
+        (direct.list_uploads("out").unwrap(), direct.get("out/part").unwrap()),
+        (others, "rows".into())
+    );
 }
 
 #[test]
@@ -142,21 +220,19 @@ fn a_download_that_stalls_goes_on_from_where_it_was_unless_the_object_has_change
 #[test]
 fn a_write_or_a_deletion_that_would_do_harm_if_it_came_late_is_never_sent_twice() {
     type Call = fn(&Store) -> Result<()>;
-    let calls: [Call; 8] = [
-        |store| store.stage(STAGING, &format!("{}/out/part", store.url())).map(drop),
+    let calls: [Call; 6] = [
         |store| store.writer(SEGMENT)?.write(&pattern(9 * MIB)),
         |store| store.put("history/a/0000000001", "older".into()),
         |store| store.create("graph/marker", "unfinished".into()),
         |store| store.delete("secret"),
-        |store| store.put(".out.lockstep/claim-0123456789abcdef", "claim".into()),
-        |store| store.publish(&format!("{STAGING}/source"), "out/part-00000.tsv").map(drop),
-        |store| store.publish(&format!("{STAGING}/source"), "out/_SUCCESS").map(drop),
+        |store| store.publish("source", "out/part-00000.tsv").map(drop),
+        |store| store.publish("source", "out/_SUCCESS").map(drop),
     ];
     thread::scope(|scope| {
         for call in calls {
             scope.spawn(move || {
                 let Proxied { proxy, store, direct } = proxied_bucket();
-                direct.put(&format!("{STAGING}/source"), "rows".into()).unwrap();
+                direct.put("source", "rows".into()).unwrap();
                 let is_change = |line: &str| !line.starts_with("HEAD");
                 proxy.stall_next(Stall::Request, is_change);
                 let call = thread::spawn(move || call(&store));

@@ -161,8 +161,8 @@ fn the_uploads_of_an_attempt_that_is_lost_while_writing_are_freed() {
     assert_eq!(incomplete_uploads(), 0);
     // Only a copy can decide between two jobs, so the first part is not published like the others.
     assert_eq!(rig.count_writes("c0", "/out/part-00000"), 1);
-    assert_eq!(rig.count_writes("c0", "/out/part-"), 1 + rig.count_writes("c0", "uploadId="));
-    assert_eq!(rig.count_writes("c0", "uploadId="), 1);
+    assert_eq!(rig.count_writes("c0", "/out/part-"), 1 + rig.count_writes("c0", ".parquet?uploadId="));
+    assert_eq!(rig.count_writes("c0", ".parquet?uploadId="), 1);
 }
 
 #[test]

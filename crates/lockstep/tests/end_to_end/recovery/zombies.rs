@@ -134,7 +134,8 @@ fn a_part_that_arrives_after_success_is_not_published() {
 #[test]
 fn a_coordinator_that_wakes_to_find_the_folder_reused_leaves_it_alone() {
     // With a bucket it falls asleep in the middle of publishing, and its copies or completions arrive as it wakes.
-    let in_a_bucket = ["/out/part-", "uploadId=", "/out/_SUCCESS"].map(|held| (Bucket, Some(held)));
+    let in_a_bucket = ["/out/part-", ".parquet?uploadId=", "/out/_SUCCESS", "/out/_SUCCESS?uploadId="]
+        .map(|held| (Bucket, Some(held)));
     side_by_side([(Folder, None)].into_iter().chain(in_a_bucket), |case| {
         let (storage, held) = case;
         let mut rig = NetworkRig::start(storage, 2);
@@ -165,10 +166,10 @@ fn a_coordinator_that_wakes_to_find_the_folder_reused_leaves_it_alone() {
 #[test]
 fn a_coordinator_whose_staging_was_deleted_by_hand_adds_nothing_to_another_clusters_output() {
     let rig = NetworkRig::start(Bucket, 2);
-    rig.hold_writes("c0", "uploadId=");
+    rig.hold_writes("c0", ".parquet?uploadId=");
     let job = rig.submit("job", CHECKSUM, [2, 2], "");
     rig.network().set_gate_open(true);
-    rig.await_write("c0", "uploadId=");
+    rig.await_write("c0", ".parquet?uploadId=");
     freeze(&rig, "c0", Target::Parent);
     // Deleting each object by itself aborts no upload, just as with any other tool.
     let output = rig.place.store("out");

@@ -83,8 +83,8 @@ fn a_worker_that_is_throttled_in_all_that_it_asks_stays_in_its_job() {
 fn a_job_outruns_stalled_requests_and_a_lost_worker_and_its_output_outlasts_their_arrival() {
     let cases = [
         ["/part-00000", "/success-"],
-        ["partNumber=", "uploadId="],
-        [CHECKPOINTS, "_SUCCESS"],
+        ["partNumber=", ".parquet?uploadId="],
+        [CHECKPOINTS, "_SUCCESS?uploadId="],
         [GRAPH, "/claim-"],
     ];
     in_each_case(cases.map(|it| (BUCKET, it)), |rig, fragments| {
