@@ -106,6 +106,7 @@ pub(crate) fn entries(old: &OldLog, job: &OldJob, fate: &Fate, provenance: Prove
         spec: Box::new(job.spec.clone()),
         unix_seconds: job.status.submitted_unix_seconds,
         cluster_workers: Some(old.most_workers),
+        is_retry: false,
         ignore_fstab: false,
     };
     let parts = || job.commit.iter().flatten().map(Part::name);

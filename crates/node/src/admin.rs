@@ -66,6 +66,8 @@ pub fn adopt(store_url: &str) -> Result<Vec<JobId>> {
     if lockstep_migrate::is_due(&store)? {
         lockstep_migrate::migrate(&store, Provenance::Copy)?;
     }
+    // A copy that was made while the cluster ran may have only a part of the snapshot.
+    store.delete(cluster::SNAPSHOT)?;
     let perform = |batch| Operations::perform_all(&store, batch);
     if let Some(fault) = log::find_fault(store.url(), perform) {
         return Err(Error::Corrupt(format!(

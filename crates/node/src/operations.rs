@@ -156,6 +156,9 @@ fn call_store(store: &Store, path: &str, call: StoreCall, on_progress: &dyn Fn()
         StoreCall::TryRange(bytes) => _ = store.checksum_in_pieces(&store.head(path)?, bytes, on_progress)?,
         StoreCall::SampleNames { most } => return store.sample_names(path, most).map(Answer::Names),
         StoreCall::List => return store.list(path).map(Answer::Objects),
+        StoreCall::ListSince { least_name } => {
+            return store.list_since(path, &least_name).map(Answer::Objects);
+        }
         StoreCall::VerifyBundle(label) => {
             BundleReader::open_labelled(store, store.head(path)?, &label)?.verify_all()?
         }

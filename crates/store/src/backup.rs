@@ -14,7 +14,7 @@ use std::{io, thread};
 use parking_lot::Mutex;
 use rustix::process::geteuid;
 
-use crate::cluster::{FIRST_ENTRY, FOLDERS};
+use crate::cluster::{FIRST_ENTRY, FOLDERS, SNAPSHOT_FOLDER};
 use crate::outputs::{SUCCESS, check_outside};
 use crate::owned::must_be_listed;
 use crate::{Error, Object, Result, Store, no_thread, real_url};
@@ -100,7 +100,9 @@ impl Backup<'_> {
     /// Returns `None` if the log has grown during the round.
     fn try_round(&self) -> Result<Option<Totals>> {
         let log = self.log()?;
-        let files = self.store.list_from("", &|path| !self.is_stray_link(path))?;
+        let mut files = self.store.list_from("", &|path| !self.is_stray_link(path))?;
+        // The snapshot changes without an entry, so a listing may have only a part of it. The copy's leader makes its own.
+        files.retain(|file| file.path.split('/').next() != Some(SNAPSHOT_FOLDER));
         let (seals, others): (Vec<_>, Vec<_>) = files.iter().partition(|it| SEALS.contains(&&*it.path));
         self.copy_all(others)?;
         if self.log()? != log {

@@ -11,8 +11,15 @@ use crate::{Result, Store};
 /// A worker keeps its checkpoints in a folder of its scratch whose name starts so.
 pub const STATE_PREFIX: &str = "lockstep-state-";
 
+/// What lets a coordinator skip the start of the log. All of it can be made again from the log.
+pub const SNAPSHOT_FOLDER: &str = "log-snapshot";
+
+/// A coordinator starts from this. It is true only together with the rest of its folder, which sorts after it.
+pub const SNAPSHOT: &str = "log-snapshot/base";
+
 /// The folders of a store in which its cluster writes and deletes.
-pub const FOLDERS: [&str; 5] = [Beacon::FOLDER, JobId::FOLDER, JobId::HISTORY_FOLDER, "log", "clients"];
+pub const FOLDERS: [&str; 6] =
+    [Beacon::FOLDER, JobId::FOLDER, JobId::HISTORY_FOLDER, "log", SNAPSHOT_FOLDER, "clients"];
 
 pub(crate) const FIRST_ENTRY: &str = "log/000000000000";
 
@@ -20,7 +27,7 @@ pub(crate) const FIRST_ENTRY: &str = "log/000000000000";
 const MARKS: [&str; 2] = [FIRST_ENTRY, "secret"];
 
 /// Whoever can change one of these can run code on the workers.
-const TRUSTED: [&str; 5] = ["", "secret", "log", "coordinators", "jobs"];
+const TRUSTED: [&str; 6] = ["", "secret", "log", SNAPSHOT_FOLDER, "coordinators", "jobs"];
 
 /// Opens the store that a user has named as a cluster's. Anybody's links may lead there, although its files are private.
 pub fn open(url: &str) -> Result<Store> {

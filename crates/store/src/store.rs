@@ -233,6 +233,12 @@ impl Store {
         self.call().list_from(prefix, is_wanted).map(|objects| self.sorted(objects))
     }
 
+    /// Lists the objects in a folder without subfolders whose names do not sort before `least_name`. It needs no memory for the
+    /// others, and most buckets take no time for them.
+    pub fn list_since(&self, folder: &str, least_name: &str) -> Result<Vec<Object>> {
+        self.call().list_since(self.checked(folder)?, least_name).map(|objects| self.sorted(objects))
+    }
+
     fn sorted(&self, mut objects: Vec<Object>) -> Vec<Object> {
         objects.sort_unstable_by(|a, b| a.path.cmp(&b.path));
         objects.into_iter().map(|object| self.described(object)).collect()

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `jobs/ID`: code, graph, checkpoints | When the job ends |
 //! | `history/ID` | When the job *expires*, a retention after its end. It is then no longer listed |
+//! | The job's place in the ledger | At a later sweep, once a [snapshot](log::snapshot) leaves it out |
 //! | What an unsettled job has in or beside its output | As soon as it can be removed, if that is before the job expires |
 //! | *Strays*: `clients/NAME` unless it has a whole result, and the code and listing of a job that was refused | Unused for a retention, and a day at least |
 //!
@@ -13,7 +14,7 @@
 //! however late a deposed leader deletes an ended job's files, it harms no other. Ages are all read from the
 //! store's own clock, so a coordinator's may be wrong.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lockstep_protocol::{Beacon, CoordinatorId, JobId, JobKey, JobSpec, SubmissionKey};
@@ -24,6 +25,7 @@ use crate::Tick;
 use crate::config::Config;
 use crate::io::{Io, Task};
 use crate::ledger::{JobRecord, Ledger};
+use crate::log::snapshot::Snapshot;
 use crate::log::{self, Log, Ticket};
 use crate::output::settlement::Settlement;
 use crate::output::{Output, claim};
@@ -49,7 +51,9 @@ pub(super) struct Retention {
     cleanups: Vec<Task<()>>,
     /// One for each of the ledger's unsettled jobs that this leader has taken up and still pursues, with its position in the log.
     settlements: Vec<(u64, Task<()>)>,
-    settlements_begun: usize,
+    /// It has taken up those before this position.
+    settlements_begun: u64,
+    snapshot: Option<Task<Result<Snapshot, Error>>>,
 }
 
 enum Sweep {
@@ -88,6 +92,7 @@ impl Retention {
             cleanups: Vec::new(),
             settlements: Vec::new(),
             settlements_begun: 0,
+            snapshot: None,
         }
     }
 
@@ -106,10 +111,18 @@ impl Retention {
     pub fn step(&mut self, config: &Config, log: &mut Log) {
         self.cleanups.retain_mut(|cleanup| cleanup.poll().is_none());
         self.settle(log.ledger());
+        match Task::take_result(&mut self.snapshot) {
+            Some(Ok(snapshot)) => log.forget(&snapshot),
+            Some(Err(error)) => tracing::warn!("cannot write a snapshot of the ledger: {error}"),
+            None => {}
+        }
         let next = Sweep::Due(self.io.now() + (config.retention / 10).clamp(SHORTEST_PAUSE, LONGEST_PAUSE));
         self.sweep = match std::mem::replace(&mut self.sweep, Sweep::Due(Tick::default())) {
             Sweep::Due(time) if self.io.has_reached(time) => {
-                Sweep::Surveying(Task::start(&self.io, |io| survey(io, config.clone(), self.coordinator)))
+                let base = log.ledger().base;
+                Sweep::Surveying(Task::start(&self.io, |io| {
+                    survey(io, config.clone(), self.coordinator, base)
+                }))
             }
             Sweep::Surveying(mut task) => match task.poll().cloned() {
                 Some(Ok(survey)) => Sweep::Confirming(survey, log.ticket()),
@@ -122,6 +135,11 @@ impl Retention {
             Sweep::Confirming(survey, ticket) if log.has_confirmed(ticket) => {
                 self.horizon = self.horizon.max(survey.horizon);
                 let (folders, strays) = self.condemn(survey, log.ledger());
+                if self.snapshot.is_none() {
+                    let draft = log.draft_snapshot(self.next_base(log.ledger(), &folders));
+                    self.snapshot =
+                        draft.map(|it| Task::start(&self.io, |io| it.write(io, config.store_url.clone())));
+                }
                 Sweep::Deleting(Task::start(&self.io, |io| delete(io, config.clone(), folders, strays)))
             }
             Sweep::Deleting(mut task) => match task.poll() {
@@ -132,14 +150,21 @@ impl Retention {
         };
     }
 
+    /// Returns a position before which every job has expired. One with `due` files is kept, since only its record tells those.
+    fn next_base(&self, ledger: &Ledger, due: &[OwnFolder]) -> u64 {
+        let names = due.iter().filter_map(|(path, _)| path.split_once('/'));
+        let with_files = BTreeSet::from_iter(names.map(|(_, name)| JobId::of_folder(name)));
+        let kept = ledger.jobs.values().filter(|job| !self.has_expired(job) || with_files.contains(&job.id));
+        kept.map(|job| job.earlier_runs.first().unwrap_or(job).first_position()).fold(self.horizon, u64::min)
+    }
+
     fn settle(&mut self, ledger: &Ledger) {
-        for (newer, (position, remains)) in
-            (0..).zip(ledger.unsettled.iter().skip(self.settlements_begun).rev())
-        {
+        let begun = ledger.unsettled.partition_point(|(position, _)| *position < self.settlements_begun);
+        for (newer, (position, remains)) in (0..).zip(ledger.unsettled[begun..].iter().rev()) {
             let pursue = |io| Settlement::new(&io, remains.clone()).pursue(newer);
             self.settlements.push((*position, Task::start(&self.io, pursue)));
         }
-        self.settlements_begun = ledger.unsettled.len();
+        self.settlements_begun = ledger.length;
         self.settlements.retain_mut(|(position, task)| *position >= self.horizon && task.poll().is_none());
     }
 
@@ -200,7 +225,7 @@ fn is_named_by_a_client(name: &str) -> bool {
         .is_some_and(|it| it.len() == 16 && it.bytes().all(|it| it.is_ascii_hexdigit()))
 }
 
-async fn survey(io: Io, config: Config, coordinator: CoordinatorId) -> Result<StoreScan, Error> {
+async fn survey(io: Io, config: Config, coordinator: CoordinatorId, base: u64) -> Result<StoreScan, Error> {
     let store = io.store(&config.store_url);
     // The time at which the store took our beacon is no later than its present.
     let now = loop {
@@ -212,18 +237,22 @@ async fn survey(io: Io, config: Config, coordinator: CoordinatorId) -> Result<St
     };
     let age = |object: &Object| Duration::from_secs(now.saturating_sub(object.modified_unix_seconds));
 
-    let mut entries = io.persist(|| store.list(log::FOLDER)).await?;
+    let mut entries = io.persist(|| log::list_from(&io, &config.store_url, base)).await?;
     // Users may keep other files in that folder.
-    let mut positions = (0..).peekable();
+    let mut positions = (base..).peekable();
     entries.retain(|entry| positions.next_if(|&position| entry.path == log::path(position)).is_some());
-    let horizon = entries.iter().take_while(|entry| age(entry) > config.retention).count() as u64;
+    let horizon = base + entries.iter().take_while(|entry| age(entry) > config.retention).count() as u64;
+    let first_entry = match base {
+        0 => entries.into_iter().next(),
+        _ => Some(io.persist(|| store.head(&log::path(0))).await?),
+    };
     let mut folders = BTreeMap::<String, Folder>::new();
     for kind in [JobId::FOLDER, JobId::HISTORY_FOLDER, CLIENTS_FOLDER] {
         for object in io.persist(|| store.list(kind)).await? {
             let Some((end, _)) = object.path.match_indices('/').nth(1) else { continue };
             let folder = folders.entry(object.path[..end].to_owned()).or_default();
             folder.is_spared |= age(&object) <= config.retention.max(SHORTEST_STRAY_LIFE)
-                || entries.first().is_none_or(|first| age(&object) > age(first));
+                || first_entry.as_ref().is_none_or(|first| age(&object) > age(first));
             folder.objects.push(object.path);
         }
     }

@@ -53,6 +53,10 @@ pub enum StoreCall {
     /// It holds the label that the bundle is sealed with.
     VerifyBundle(String),
     List,
+    /// The answer may have earlier names too.
+    ListSince {
+        least_name: String,
+    },
     Put(Bytes),
     Create(Bytes),
     CreatePrivate(Bytes),

@@ -53,6 +53,15 @@ impl Remote {
         expect!(self.start(folder, StoreCall::List), Answer::Objects(objects) => objects)
     }
 
+    pub fn list_since(
+        &self,
+        folder: &str,
+        least_name: Option<String>,
+    ) -> impl Future<Output = Result<Vec<Object>>> + use<> {
+        let call = least_name.map_or(StoreCall::List, |least_name| StoreCall::ListSince { least_name });
+        expect!(self.start(folder, call), Answer::Objects(objects) => objects)
+    }
+
     pub fn sample_names(
         &self,
         folder: &str,

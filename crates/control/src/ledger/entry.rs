@@ -38,6 +38,9 @@ pub enum Entry {
         /// See [`lockstep_protocol::Submitter::ignore_fstab`].
         #[serde(default)]
         ignore_fstab: bool,
+        /// Whether the id has been used. A ledger that has forgotten that job could not tell.
+        #[serde(default)]
+        is_retry: bool,
     },
     Job {
         id: JobId,
@@ -68,6 +71,20 @@ pub enum Entry {
         id: JobId,
         to: Box<Relocation>,
     },
+}
+
+impl Entry {
+    /// The job that it is about, if any.
+    pub fn job(&self) -> Option<&JobId> {
+        match self {
+            Entry::Submitted { id, .. }
+            | Entry::Job { id, .. }
+            | Entry::Migrated { id, .. }
+            | Entry::Resumed { id }
+            | Entry::Relocated { id, .. } => Some(id),
+            Entry::Leader(_) | Entry::Adopted { .. } | Entry::SilentWorkers(_) => None,
+        }
+    }
 }
 
 /// What a job brings along from an earlier release.

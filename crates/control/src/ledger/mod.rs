@@ -1,11 +1,12 @@
 //! The *ledger* is the cluster's state that results from applying the log, as in a replicated state machine.
 //!
 //! The ledger is a function of the log alone, so every coordinator that has read to the same position
-//! holds the same one. It is all that a leader may act on, and all that its successor starts from.
+//! holds the same one, but for the expired jobs that it has [forgotten](past). It is all that a leader may act on, and all that its successor starts from.
 
 mod ancestry;
 mod content;
 mod entry;
+mod past;
 mod remains;
 mod status;
 mod timeline;
@@ -23,6 +24,7 @@ pub use self::ancestry::Ancestor;
 use self::ancestry::Ancestry;
 pub use self::content::Content;
 pub use self::entry::*;
+pub(crate) use self::past::Past;
 pub use self::remains::Remains;
 pub use self::timeline::Timeline;
 
@@ -46,6 +48,11 @@ pub struct Ledger {
     /// See [`Entry::SilentWorkers`]. It is 0 once a job has had as many, or a checkup has been told how many to expect.
     pub silent_workers: u32,
     submissions: usize,
+    /// The position before which it has forgotten the jobs, and when the last of those failed.
+    pub base: u64,
+    pub last_forgotten_failure_unix_seconds: f64,
+    /// The entries of the leaders since the base and of a few before it, each with its position.
+    leaders: Vec<(u64, Leadership)>,
     /// How many positions of the log this covers.
     pub length: u64,
 }
@@ -81,6 +88,8 @@ pub struct JobRecord {
     pub legacy: Option<Box<Legacy>>,
     /// How many workers it had before an upgrade made it start again, or 0.
     pub former_workers: u32,
+    /// The positions of its entries and of their authors' own, from which it can be made again. The first is its submission's.
+    pub positions: Vec<u64>,
     pub submitted_at_position: u64,
     pub ended_at_position: Option<u64>,
     /// The position of the log since which the job has been queued or paused, if it is.
@@ -205,7 +214,18 @@ impl Ledger {
 
     /// Takes the entries at the log's next position.
     pub fn extend(&mut self, entries: Vec<Entry>) {
-        entries.into_iter().for_each(|entry| self.apply(entry));
+        for entry in entries {
+            let job = entry.job().cloned();
+            let is_unknown = job.as_ref().is_some_and(|id| !self.jobs.contains_key(id));
+            // A forgotten job may have ended after the base.
+            if is_unknown && self.base > 0 && !matches!(entry, Entry::Submitted { .. }) {
+                continue;
+            }
+            self.apply(entry);
+            if let Some(id) = job {
+                self.note_position(&id);
+            }
+        }
         self.length += 1;
     }
 
@@ -216,6 +236,7 @@ impl Ledger {
     fn apply(&mut self, entry: Entry) {
         match entry {
             Entry::Leader(leadership) => {
+                self.leaders.push((self.length, leadership.clone()));
                 let before = self.leader.replace(leadership);
                 self.predecessors.extend(before.map(|leader| (leader.coordinator, self.length)));
                 self.predecessors.drain(..self.predecessors.len().saturating_sub(PREDECESSORS_KEPT));
@@ -230,11 +251,12 @@ impl Ledger {
                 unix_seconds,
                 cluster_workers,
                 ignore_fstab,
+                is_retry,
             } => {
                 self.most_workers = self.most_workers.max(cluster_workers.unwrap_or(0));
                 let mut record = JobRecord::new(id.clone(), key, submission, *spec, self.submissions);
                 self.submissions += 1;
-                record.folder = folder;
+                (record.folder, record.is_retry) = (folder, is_retry);
                 if let Some(mut earlier) = self.jobs.remove(&id) {
                     assert!(earlier.stage == Stage::Ended, "job {id} was submitted twice");
                     (record.earlier_runs, record.is_retry) =
@@ -339,6 +361,7 @@ impl JobRecord {
             is_resumed: false,
             legacy: None,
             former_workers: 0,
+            positions: Vec::new(),
             submitted_at_position: 0,
             ended_at_position: None,
             waiting_since: None,

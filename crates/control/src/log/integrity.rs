@@ -14,7 +14,8 @@ use lockstep_protocol::{Beacon, LogEnd};
 use lockstep_store::outputs::if_readable;
 use lockstep_store::{Bytes, Error};
 
-use super::layout::{FOLDER, MOST_READS_AT_ONCE, path};
+use super::chain::Chain;
+use super::layout::{FOLDER, MOST_READS_AT_ONCE, list_from, path};
 use super::link::{self, Cursor, ProofOfEntry};
 use crate::io::Io;
 use crate::sealed::has_checksum;
@@ -22,15 +23,15 @@ use crate::sealed::has_checksum;
 /// The store's version of the object at each position, as of one scrub.
 pub(super) type Versions = BTreeMap<u64, String>;
 
-/// Finds any missing object, and any of those with `checksums` that has been damaged or replaced. It lists the
+/// Finds any missing object, from the base on, and any of the `chain` that has been damaged or replaced. It lists the
 /// log, and reads only the objects whose versions are not those of the scrub `before`.
 pub(super) async fn scrub(
     io: &Io,
     store_url: &str,
-    checksums: &[u64],
+    chain: &Chain,
     before: &Versions,
 ) -> Result<Versions, Error> {
-    let listing = io.store(store_url).list(FOLDER);
+    let listing = list_from(io, store_url, chain.base());
     let announced = announced_length(&read_beacons(io, store_url).await?);
     // An entry that is a broken link spoils the listing. Reading each position then finds it missing.
     let listing = listing.await;
@@ -42,9 +43,9 @@ pub(super) async fn scrub(
         .flatten()
         .filter_map(|it| Some((position_of(&it.path)?, it.version.clone())))
         .collect();
-    let (seen, last_listed) = (checksums.len() as u64, versions.keys().next_back().copied());
+    let (seen, last_listed) = (chain.end().length, versions.keys().next_back().copied());
     let length = last_listed.map_or(0, |last| last + 1).max(seen).max(announced);
-    let mut suspects = (0..length).filter(|position| match versions.get(position) {
+    let mut suspects = (chain.base()..length).filter(|position| match versions.get(position) {
         Some(version) => *position < seen && before.get(position) != Some(version),
         None => true,
     });
@@ -64,9 +65,9 @@ pub(super) async fn scrub(
                 };
                 return Err(link::missing(store_url, position, evidence));
             };
-            if let Some(checksum) = checksums.get(position as usize)
-                && Cursor::after(store_url, &checksums[..position as usize]).verify(&bytes)?.checksum
-                    != *checksum
+            if position < seen
+                && Cursor::after(store_url, chain.end_at(position)).verify(&bytes)?.checksum
+                    != chain.end_at(position + 1).checksum
             {
                 return Err(link::replaced(store_url, position));
             }
@@ -136,7 +137,7 @@ fn find_written(
             return Ok(Some(bytes));
         }
         // A broken link spoils a folder's listing. A bucket that cannot be listed may be out of reach behind a proxy.
-        let listing = io.store(store_url).list(FOLDER).await;
+        let listing = list_from(io, store_url, position).await;
         if_readable(if store_url.starts_with('/') { listing } else { Ok(listing?) })?;
         find(io, store_url, &path(position)).await
     }

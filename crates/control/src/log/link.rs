@@ -35,7 +35,7 @@ pub(super) struct Link {
 
 /// Returns the object that follows this end of a log, for a command that appends while no coordinator runs.
 pub fn encode_after(end: LogEnd, entries: Vec<Entry>) -> Bytes {
-    Cursor { store_url: String::new(), position: end.length, previous: end.checksum }.encode(0, entries).1
+    Cursor::after("", end).encode(0, entries).1
 }
 
 /// An object that [`decode`] reads at this position, for tests of the encoding. It is part of no chain.
@@ -57,10 +57,8 @@ pub(super) struct Cursor {
 }
 
 impl Cursor {
-    /// The position that follows the objects with these checksums.
-    pub fn after(store_url: &str, checksums: &[u64]) -> Cursor {
-        let previous = checksums.last().copied().unwrap_or(0);
-        Cursor { store_url: store_url.to_owned(), position: checksums.len() as u64, previous }
+    pub fn after(store_url: &str, last: LogEnd) -> Cursor {
+        Cursor { store_url: store_url.to_owned(), position: last.length, previous: last.checksum }
     }
 
     /// The entry before this position.

@@ -10,28 +10,34 @@
 //!
 //! Nothing is appended that cannot be read back. An entry counts only if the store still has the one before it, and has none
 //! after it that follows another.
+//!
+//! A coordinator reads and scrubs the log only from the base of its [snapshot] on.
 
+mod chain;
 pub mod foreign;
 mod integrity;
 mod layout;
 mod link;
 mod readable;
+pub(crate) mod snapshot;
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use lockstep_protocol::LogEnd;
+use lockstep_protocol::{JobRef, LogEnd};
 use lockstep_store::{Bytes, Error};
 
+use self::chain::Chain;
 use self::integrity::Versions;
 pub(crate) use self::integrity::{read_beacon_files, read_beacons};
-pub(crate) use self::layout::FOLDER;
 use self::layout::MOST_READS_AT_ONCE;
+pub(crate) use self::layout::list_from;
 pub use self::layout::path;
 use self::link::{Cursor, Link};
 pub use self::link::{decode, encode, encode_after, fault, needs_migration};
 pub(crate) use self::readable::check_readable;
+use self::snapshot::{Draft, Snapshot};
 use crate::io::{Io, Operation, Outcome, Task};
 use crate::ledger::{Entry, JobEvent, Ledger};
 use crate::periods::{beat_interval, scrub_interval};
@@ -57,9 +63,11 @@ pub(crate) struct Log {
     store_url: String,
     failure_timeout: Duration,
     ledger: Ledger,
-    /// Of the object at each position that the ledger covers.
-    checksums: Vec<u64>,
-    scrub: Option<Task<Result<Versions, Error>>>,
+    chain: Chain,
+    /// Nothing else is read until this has found where to begin.
+    opening: Option<Task<Result<Option<Snapshot>, Error>>>,
+    /// It also looks for a newer snapshot, which is how a standby comes to forget.
+    scrub: Option<Task<Result<(Versions, Option<Snapshot>), Error>>>,
     /// How many scrubs have begun, and how many must have for the callers that wait for one.
     scrubs_begun: u64,
     scrubs_wanted: u64,
@@ -88,12 +96,15 @@ pub(crate) struct Ticket(u64);
 
 impl Log {
     pub fn new(io: &Io, store_url: &str, failure_timeout: Duration) -> Log {
+        let url = store_url.to_owned();
+        let open = |io: Io| async move { outlast(&io, || snapshot::find(&io, &url)).await };
         Log {
             io: io.clone(),
             store_url: store_url.to_owned(),
             failure_timeout,
             ledger: Ledger::default(),
-            checksums: Vec::new(),
+            chain: Chain::default(),
+            opening: Some(Task::start(io, open)),
             scrub: None,
             scrubs_begun: 0,
             scrubs_wanted: 0,
@@ -121,17 +132,33 @@ impl Log {
 
     /// The last entry that the ledger covers.
     pub fn last(&self) -> LogEnd {
-        self.end().last()
+        self.chain.end()
+    }
+
+    /// Returns what is to be written so that the jobs before `base` can be forgotten, if they are enough. All must have expired.
+    pub fn draft_snapshot(&self, base: u64) -> Option<Draft> {
+        Draft::new(&self.ledger, &self.chain, base)
+    }
+
+    /// Forgets the jobs that a snapshot in the store leaves out, if it is of entries that this coordinator has read.
+    pub fn forget(&mut self, snapshot: &Snapshot) {
+        if snapshot.past.base > self.chain.base() && self.chain.has(snapshot.through) {
+            self.chain.forget_before(snapshot.past.base);
+            self.ledger.forget(&snapshot.past);
+        }
     }
 
     /// Applies what has been read or appended. An error means that the log cannot be used.
     pub fn poll(&mut self) -> Result<(), Error> {
         self.may_be_behind |= self.unconfirmed_for() > self.failure_timeout;
+        if let Some(snapshot) = Task::take_result(&mut self.opening) {
+            (self.ledger, self.chain) = begin_at(snapshot?);
+        }
         if let Some(stretch) = Task::take_result(&mut self.access) {
             let stretch = stretch?;
             self.has_more = stretch.len() == LONGEST_STRETCH;
             for link in stretch {
-                self.checksums.push(link.checksum);
+                self.chain.push(link.checksum);
                 self.is_unmigrated = link.is_of_earlier_format;
                 self.ledger.extend(link.entries);
             }
@@ -144,14 +171,19 @@ impl Log {
                 self.finished = Some(self.begun);
             }
         }
-        if let Some(versions) = Task::take_result(&mut self.scrub) {
-            self.scrubbed = Some((versions?, self.io.clock().real));
+        if let Some(found) = Task::take_result(&mut self.scrub) {
+            let (versions, snapshot) = found?;
+            self.scrubbed = Some((versions, self.io.clock().real));
+            snapshot.iter().for_each(|snapshot| self.forget(snapshot));
         }
         Ok(())
     }
 
     /// Looks for others' entries, and scrubs the log, if it is time to.
     pub fn check(&mut self) {
+        if self.opening.is_some() {
+            return;
+        }
         let now = self.io.clock().real;
         let is_due =
             self.wanted.0 > self.begun.0 || now >= self.begun.1 + beat_interval(self.failure_timeout);
@@ -164,11 +196,16 @@ impl Log {
             || self.scrubbed.as_ref().is_none_or(|(_, ended)| now >= *ended + interval);
         if self.scrub.is_none() && is_due {
             self.scrubs_begun += 1;
-            let (url, checksums) = (self.store_url.clone(), self.checksums.clone());
+            let (url, chain) = (self.store_url.clone(), self.chain.clone());
+            let may_forget = self.ledger.runs().nth(snapshot::LEAST_JOBS - 1).is_some();
             let before = self.scrubbed.as_mut().map(|(versions, _)| std::mem::take(versions));
             let before = before.unwrap_or_default();
             self.scrub = Some(Task::start(&self.io, |io| async move {
-                outlast(&io, || integrity::scrub(&io, &url, &checksums, &before)).await
+                let versions = outlast(&io, || integrity::scrub(&io, &url, &chain, &before)).await?;
+                Ok((
+                    versions,
+                    if may_forget { snapshot::find(&io, &url).await.unwrap_or(None) } else { None },
+                ))
             }));
         }
     }
@@ -265,7 +302,7 @@ impl Log {
     }
 
     fn end(&self) -> Cursor {
-        Cursor::after(&self.store_url, &self.checksums)
+        Cursor::after(&self.store_url, self.chain.end())
     }
 
     fn begin<F: Future<Output = Result<Stretch, Error>> + 'static>(&mut self, access: impl FnOnce(Io) -> F) {
@@ -314,9 +351,10 @@ async fn reread<T, F: Future<Output = Result<T, Error>>>(read: impl Fn() -> F) -
 pub fn find_fault(store_url: &str, perform: impl Fn(Vec<Operation>) -> Vec<Outcome>) -> Option<String> {
     let (io, url) = (Io::new(Tick::default(), 0), store_url.to_owned());
     let task = Task::start(&io, |io| async move {
-        read_all(&io, &url, drop).await?;
+        let (_, chain) = begin_at(snapshot::find(&io, &url).await?);
+        read_all(&io, &url, chain.end(), drop).await?;
         let unseen = Versions::new();
-        reread(|| integrity::scrub(&io, &url, &[], &unseen)).await
+        reread(|| integrity::scrub(&io, &url, &chain, &unseen)).await
     });
     match block_on(&io, task, perform) {
         Err(Error::Corrupt(reason)) => Some(reason),
@@ -333,6 +371,25 @@ pub fn find_ledger(
     block_on(&io, Task::start(&io, |io| async move { read_ledger(&io, &url).await }), perform)
 }
 
+/// Whether this job, which the ledger lacks, is in the log before its base. It blocks as [`find_fault`] does.
+pub fn has_forgotten(
+    store_url: &str,
+    ledger: &Ledger,
+    job: &JobRef,
+    perform: impl Fn(Vec<Operation>) -> Vec<Outcome>,
+) -> Result<bool, Error> {
+    let (io, url, base, job) = (Io::new(Tick::default(), 0), store_url.to_owned(), ledger.base, job.clone());
+    let recall = |io| async move { Ok(snapshot::recall(&io, &url, base, &job).await?.is_some()) };
+    block_on(&io, Task::start(&io, recall), perform)
+}
+
+fn begin_at(snapshot: Option<Snapshot>) -> (Ledger, Chain) {
+    snapshot.map_or_else(Default::default, |Snapshot { past, previous, .. }| {
+        let start = LogEnd { length: past.base, checksum: previous };
+        (Ledger::after(past), Chain::after(start))
+    })
+}
+
 fn block_on<T: 'static>(io: &Io, task: Task<T>, perform: impl Fn(Vec<Operation>) -> Vec<Outcome>) -> T {
     let mut task = Some(task);
     loop {
@@ -346,10 +403,10 @@ fn block_on<T: 'static>(io: &Io, task: Task<T>, perform: impl Fn(Vec<Operation>)
 
 /// The ledger of this cluster's store, as far as its first empty position.
 pub(crate) async fn read_ledger(io: &Io, store_url: &str) -> Result<Ledger, Error> {
+    let (mut ledger, chain) = begin_at(snapshot::find(io, store_url).await?);
     // The listing makes an NFS client forget that it once found an entry absent.
-    io.store(store_url).list(FOLDER).await?;
-    let mut ledger = Ledger::default();
-    read_all(io, store_url, |link| ledger.extend(link.entries)).await?;
+    list_from(io, store_url, ledger.base).await?;
+    read_all(io, store_url, chain.end(), |link| ledger.extend(link.entries)).await?;
     Ok(ledger)
 }
 
@@ -359,8 +416,8 @@ pub(crate) async fn holds(io: &Io, store_url: &str, end: LogEnd) -> Result<bool,
     Ok(found.is_some_and(|bytes| sealed::has_checksum(&bytes, end.checksum)))
 }
 
-async fn read_all(io: &Io, store_url: &str, mut take: impl FnMut(Link)) -> Result<(), Error> {
-    let (mut next, mut has_more) = (Cursor::after(store_url, &[]), false);
+async fn read_all(io: &Io, store_url: &str, after: LogEnd, mut take: impl FnMut(Link)) -> Result<(), Error> {
+    let (mut next, mut has_more) = (Cursor::after(store_url, after), false);
     let mut is_unmigrated = false;
     loop {
         let stretch = reread(|| read(io, next.clone(), has_more)).await?;

@@ -47,6 +47,7 @@ mod tests {
         let (key, submission) = Default::default();
         ledger.extend(vec![Entry::Submitted {
             ignore_fstab: false,
+            is_retry: false,
             id: id.clone(),
             key,
             submission,

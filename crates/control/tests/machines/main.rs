@@ -37,6 +37,7 @@ mod safeguards;
 mod scheduling;
 mod silence;
 mod slowness;
+mod snapshots;
 mod sound_workers;
 mod storage;
 mod waits;

@@ -158,6 +158,12 @@ impl Storage {
                 let object = |name: String| self.describe(&format!("{url}/{name}"), format!("{path}/{name}"));
                 return Ok(Answer::Objects(self.under(&url).into_iter().map(object).collect()));
             }
+            StoreCall::ListSince { least_name } => {
+                self.cached_misses.retain(|missed| !missed.starts_with(&url));
+                let object = |name: String| self.describe(&format!("{url}/{name}"), format!("{path}/{name}"));
+                let names = self.under(&url).into_iter().filter(|name| *name >= least_name);
+                return Ok(Answer::Objects(names.map(object).collect()));
+            }
             StoreCall::Put(_) if url.contains("/.lockstep-token-") => _ = self.tokens.insert(url),
             StoreCall::Delete if url.contains("/.lockstep-token-") => _ = self.tokens.remove(&url),
             StoreCall::Put(content) => {

@@ -42,7 +42,7 @@ pub(super) fn resolve_output(store_url: &str, spec: &JobSpec) -> Result<String, 
 
 /// Other places in the store are fine, since the cluster deletes only its own files.
 fn is_written_by_the_cluster(store_url: &str, output: &str) -> Result<bool, Error> {
-    for folder in ["log", Beacon::FOLDER, "clients", JobId::HISTORY_FOLDER, JobId::FOLDER] {
+    for folder in lockstep_store::cluster::FOLDERS {
         let url = real_url(&format!("{store_url}/{folder}"))?;
         let names: Vec<&str> = match output.strip_prefix(&url) {
             Some("") => return Ok(true),
@@ -50,7 +50,8 @@ fn is_written_by_the_cluster(store_url: &str, output: &str) -> Result<bool, Erro
             _ => continue,
         };
         return Ok(match (folder, &names[..]) {
-            ("log" | Beacon::FOLDER, _) | (JobId::HISTORY_FOLDER | JobId::FOLDER, [_]) => true,
+            ("log" | lockstep_store::cluster::SNAPSHOT_FOLDER | Beacon::FOLDER, _)
+            | (JobId::HISTORY_FOLDER | JobId::FOLDER, [_]) => true,
             (JobId::FOLDER, [_, name, ..]) => Owned::Job { key: 0 }.has_folder(name),
             _ => false,
         });

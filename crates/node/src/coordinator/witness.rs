@@ -29,7 +29,13 @@ pub(super) fn check_log_is_whole(store: &Store) -> Result<()> {
         return Err(Error::Corrupt(fault));
     }
     let ledger = log::find_ledger(store.url(), perform)?;
-    match traces.iter().find(|(job, _)| ledger.find(job).is_none()) {
+    let mut unknown = None;
+    for trace @ (job, _) in traces.iter().filter(|(job, _)| ledger.find(job).is_none()) {
+        if !log::has_forgotten(store.url(), &ledger, job, perform)? {
+            unknown.get_or_insert(trace);
+        }
+    }
+    match unknown {
         Some((job, path)) if ledger.length > 0 && !is_accepted(store, &ledger)? => {
             let url = store.url();
             let what = format!(

@@ -114,6 +114,7 @@ impl Request {
                     | StoreCall::TryRange(_)
                     | StoreCall::SampleNames { .. }
                     | StoreCall::List
+                    | StoreCall::ListSince { .. }
                     | StoreCall::ListUploads,
                 ..
             }
@@ -239,7 +240,7 @@ impl Request {
                 let names = BTreeSet::from_iter(storage.list(path).into_iter().filter_map(name));
                 return Ok(Answer::Names(names.into_iter().collect()));
             }
-            StoreCall::List => {
+            StoreCall::List | StoreCall::ListSince { .. } => {
                 let folder = real_path(path);
                 let describe = |(file, stored): (String, Stored)| Object {
                     path: format!("{}{}", &path[url.len() + 1..], &file[folder.len()..]),

@@ -49,6 +49,7 @@ use errors::ignore_absence;
 use hedge::Work;
 pub use lateness::LOCAL_CLUSTER_VARIABLE;
 use pending::PendingUpload;
+use prefix_listing::NO_OFFSET;
 pub(crate) use remote::is_own_write_id;
 use remote::{Remote, is_derived, write_id};
 use rewrites::copy_status;
@@ -108,7 +109,8 @@ impl Bucket {
     fn list_at_most(&self, folder: &str, most: usize) -> Result<(Vec<Object>, Vec<String>)> {
         let remote = self.remote(folder)?;
         let key_prefix = key_prefix(&remote);
-        let (objects, odd_keys) = runtime()?.block_on(prefix_listing::list(&remote, &key_prefix, most))?;
+        let (objects, odd_keys) =
+            runtime()?.block_on(prefix_listing::list(&remote, &key_prefix, NO_OFFSET, most))?;
         // Consoles mark a folder with an empty object of its name, which is not under it.
         let path_of = |key: &str| key.strip_prefix(&key_prefix).map(|rest| join(folder, rest));
         let objects = objects.iter().filter_map(|it| Some(describe(path_of(it.location.as_ref())?, it)));
@@ -195,6 +197,7 @@ impl Backend for Bucket {
         let (objects, odd_keys) = runtime()?.block_on(prefix_listing::list(
             &self.root,
             &format!("{folder}{prefix}"),
+            NO_OFFSET,
             usize::MAX,
         ))?;
         if let Some(path) =
@@ -216,6 +219,26 @@ impl Backend for Bucket {
             }
         }
         Ok(objects)
+    }
+
+    fn list_since(&self, folder: &str, least_name: &str) -> Result<Vec<Object>> {
+        let remote = self.remote(folder)?;
+        let (prefix, mut shorter) = (key_prefix(&remote), least_name.to_owned());
+        shorter.pop();
+        let offset = format!("{prefix}{shorter}");
+        let list = |can_skip| {
+            runtime()?.block_on(prefix_listing::list(&remote, &prefix, (&offset, can_skip), usize::MAX))
+        };
+        // Azure and S3's directory buckets cannot begin a listing at a key.
+        let can_skip = self.root.client.azure_credentials.is_none();
+        let (objects, _) = match list(can_skip) {
+            Err(Error::Refused(_)) if can_skip => list(false),
+            outcome => outcome,
+        }?;
+        let name_of = |it: &ObjectMeta| Some(it.location.as_ref().strip_prefix(&prefix)?.to_owned());
+        let named =
+            objects.iter().filter_map(|it| Some((name_of(it).filter(|name| **name >= *least_name)?, it)));
+        Ok(named.map(|(name, it)| describe(join(folder, &name), it)).collect())
     }
 
     fn sample_names(&self, folder: &str, most: usize) -> Result<Vec<String>> {

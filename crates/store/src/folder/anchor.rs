@@ -192,6 +192,10 @@ impl Backend for Anchored {
         self.confirmed(|it| it.list_from(prefix, is_wanted))
     }
 
+    fn list_since(&self, folder: &str, least_name: &str) -> Result<Vec<Object>> {
+        self.confirmed(|it| it.list_since(folder, least_name))
+    }
+
     fn sample_names(&self, folder: &str, most: usize) -> Result<Vec<String>> {
         self.confirmed(|it| it.sample_names(folder, most))
     }

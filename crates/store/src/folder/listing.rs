@@ -22,11 +22,27 @@ use crate::{Error, Object, Result};
 const MOST_WALKS: usize = 16;
 
 pub(super) fn list(root: &str, folder: &str, is_wanted: &IsWanted<'_>) -> Result<Vec<Object>> {
-    list_with(root, folder, is_wanted, &mut metadata_of)
+    list_since(root, folder, "", is_wanted)
 }
 
-fn list_with(root: &str, folder: &str, is_wanted: &IsWanted<'_>, look: &mut Look<'_>) -> Result<Vec<Object>> {
-    let mut walk = Walk { root, is_wanted, look, ancestors: Vec::new(), objects: Vec::new() };
+/// It neither keeps nor looks at the names that sort before `least_name`.
+pub(super) fn list_since(
+    root: &str,
+    folder: &str,
+    least_name: &str,
+    is_wanted: &IsWanted<'_>,
+) -> Result<Vec<Object>> {
+    list_with(root, folder, least_name, is_wanted, &mut metadata_of)
+}
+
+fn list_with(
+    root: &str,
+    folder: &str,
+    least_name: &str,
+    is_wanted: &IsWanted<'_>,
+    look: &mut Look<'_>,
+) -> Result<Vec<Object>> {
+    let mut walk = Walk { root, least_name, is_wanted, look, ancestors: Vec::new(), objects: Vec::new() };
     if let Some(metadata) = walk.look_at(folder)?.filter(Metadata::is_dir) {
         walk.descend(folder, identity(&metadata))?;
     }
@@ -34,7 +50,7 @@ fn list_with(root: &str, folder: &str, is_wanted: &IsWanted<'_>, look: &mut Look
 }
 
 pub(super) fn sample_names(directory: &Path, most: usize) -> Result<Vec<String>> {
-    let entries = entries_in(directory, most)?.unwrap_or_default();
+    let entries = entries_in(directory, "", most)?.unwrap_or_default();
     let names = entries.iter().map(|entry| entry.file_name().to_string_lossy().into_owned());
     Ok(names.filter(|name| !name.starts_with(UNFINISHED_PREFIX)).collect())
 }
@@ -51,6 +67,7 @@ fn identity(metadata: &Metadata) -> Identity {
 
 struct Walk<'a, 'b> {
     root: &'a str,
+    least_name: &'a str,
     is_wanted: &'a IsWanted<'a>,
     look: &'a mut Look<'b>,
     /// The directories that are being walked, to notice a link back to one.
@@ -94,7 +111,7 @@ impl Walk<'_, '_> {
 
     /// Returns the paths that vanished before they were described, or `None` if the directory did before it was read.
     fn visit(&mut self, folder: &str) -> Result<Option<Vec<String>>> {
-        let entries = match entries_in(Path::new(&join(self.root, folder)), usize::MAX) {
+        let entries = match entries_in(Path::new(&join(self.root, folder)), self.least_name, usize::MAX) {
             Err(Error::Refused(_)) if !folder.is_empty() && !(self.is_wanted)(folder) => Some(Vec::new()),
             entries => entries?,
         };
@@ -156,8 +173,10 @@ impl Walk<'_, '_> {
 }
 
 /// Returns `None` if there is no such directory.
-fn entries_in(directory: &Path, most: usize) -> Result<Option<Vec<DirEntry>>> {
-    match fs::read_dir(directory).and_then(|entries| entries.take(most).collect()) {
+fn entries_in(directory: &Path, least_name: &str, most: usize) -> Result<Option<Vec<DirEntry>>> {
+    let is_early = |entry: &DirEntry| !least_name.is_empty() && *entry.file_name() < *least_name;
+    let is_kept = |entry: &io::Result<DirEntry>| !entry.as_ref().is_ok_and(is_early);
+    match fs::read_dir(directory).and_then(|entries| entries.filter(is_kept).take(most).collect()) {
         Ok(entries) => Ok(Some(entries)),
         Err(error) if is_absence(&error) => Ok(None),
         Err(error) => Err(io_error("list", directory, error)),
@@ -213,7 +232,7 @@ mod tests {
             meddle(&root, looks.next().unwrap());
             found
         };
-        list_with(root.to_str().unwrap(), "", &|_| true, look).unwrap().len()
+        list_with(root.to_str().unwrap(), "", "", &|_| true, look).unwrap().len()
     }
 
     #[test]

@@ -151,6 +151,10 @@ impl Backend for Folder {
         Ok(objects.into_iter().filter(|object| object.path.starts_with(prefix)).collect())
     }
 
+    fn list_since(&self, folder: &str, least_name: &str) -> Result<Vec<Object>> {
+        listing::list_since(&self.url, folder, least_name, &|path| !owned::is_stray_among_beacons(path))
+    }
+
     fn sample_names(&self, folder: &str, most: usize) -> Result<Vec<String>> {
         listing::sample_names(&self.file(folder), most)
     }

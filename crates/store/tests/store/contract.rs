@@ -16,6 +16,7 @@ on_every_backend!(
     the_atomicity_check_passes_and_leaves_nothing,
     a_listing_is_recursive_sorted_and_agrees_with_head,
     a_sample_of_names_is_bounded_and_does_not_descend,
+    a_listing_can_begin_at_a_name,
     odd_names_survive,
     a_range_is_appended,
     a_range_of_a_rewritten_object_is_not_read,
@@ -37,6 +38,14 @@ fn put_replaces_and_create_does_not(store: &Store) {
     store.put("a/b", Bytes::new()).unwrap();
     assert_fails!(store.create("a/b", "third".into()), AlreadyExists);
     assert_eq!(store.get("a/b").unwrap(), "");
+}
+
+fn a_listing_can_begin_at_a_name(store: &Store) {
+    for path in ["log/009", "log/010", "log/011", "log/012", "log/100", "logs/200"] {
+        store.put(path, "entry".into()).unwrap();
+    }
+    assert_eq!(store.list_since("log", "011").unwrap(), store.list("log").unwrap()[2..]);
+    assert_eq!((store.list_since("log", "101"), store.list_since("none", "0")), (Ok(vec![]), Ok(vec![])));
 }
 
 fn what_is_absent_is_not_found(store: &Store) {

@@ -7,6 +7,7 @@
 //! after the same confirmation.
 
 mod decision;
+mod forgotten;
 mod held;
 mod submission;
 mod view;
@@ -48,6 +49,7 @@ struct Caller {
     recalling: Option<Task<Result<JobHistory, Error>>>,
     checking: Option<Task<Look>>,
     finding_input: Option<Task<Result<Fingerprint, String>>>,
+    forgotten: forgotten::Forgotten,
     ticket: Option<Ticket>,
     scrub: Option<Ticket>,
 }
@@ -69,6 +71,7 @@ impl Requests {
                 recalling: None,
                 checking: None,
                 finding_input: None,
+                forgotten: Default::default(),
                 ticket: None,
                 scrub: None,
             },
@@ -156,7 +159,7 @@ impl Caller {
     fn prove(&mut self, io: &Io, log: &mut Log, mut answer: Reply) -> Option<Reply> {
         let may_be_retried = self.is_by_id
             && job_of(&mut self.request)
-                .and_then(|job| log.ledger().find(job))
+                .and_then(|job| log.ledger().find(job).or(self.forgotten.found.as_deref()))
                 .is_some_and(JobRecord::has_stopped);
         // A reader over HTTP never sees the mark.
         if may_be_retried && (self.needs_proof || self.request.is_a_change()) {
@@ -182,14 +185,23 @@ impl Caller {
 
     fn rule(&mut self, io: &Io, view: &View, log: &Log, readings: &mut Readings) -> SubmissionDecision {
         let ledger = log.ledger();
+        let subject = match &mut self.request {
+            Request::Submit(id, ..) => Some(JobRef { id: id.clone(), key: None }),
+            request => job_of(request).cloned(),
+        };
+        let forgotten = match subject.map(|job| self.forgotten.find(io, &view.config.store_url, ledger, &job))
+        {
+            Some(Err(decision)) => return *decision,
+            Some(Ok(found)) => found,
+            None => None,
+        };
         let job = match &self.request {
             Request::Submit(id, spec, submitter, input) => {
-                let again =
-                    ledger.jobs.get(id).and_then(|it| submission::rule_again(view, it, spec, *submitter));
-                let call = (id, &**spec, *submitter, input);
-                return again.unwrap_or_else(|| {
-                    submission::rule(io, view, ledger, call, self.since, &mut self.validation)
-                });
+                let earlier = ledger.jobs.get(id).or(forgotten.as_deref());
+                let again = earlier.and_then(|it| submission::rule_again(view, it, spec, *submitter));
+                let (call, past) = ((id, &**spec, *submitter, input), (self.since, earlier.is_some()));
+                return again
+                    .unwrap_or_else(|| submission::rule(io, view, ledger, call, past, &mut self.validation));
             }
             Request::Beat(_) => unreachable!("the coordinator answers for its beacon"),
             Request::Obstacle => {
@@ -205,7 +217,7 @@ impl Caller {
             }
             _ => job_of(&mut self.request).expect("the other requests are about a job"),
         };
-        let Some(record @ JobRecord { id, .. }) = ledger.find(job) else {
+        let Some(record @ JobRecord { id, .. }) = ledger.find(job).or(forgotten.as_deref()) else {
             return SubmissionDecision::TellIfStillLeading(Reply::NoSuchJob);
         };
         self.is_by_id |= job.key.replace(record.submission).is_none();

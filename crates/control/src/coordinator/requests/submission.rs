@@ -82,7 +82,7 @@ pub(super) fn rule(
         Submitter,
         &SubmittedInput,
     ),
-    since: Tick,
+    (since, is_retry): (Tick, bool),
     validation: &mut Option<Validation>,
 ) -> SubmissionDecision {
     let checked = id.check().and(check_worker_counts(spec.workers, spec.min_workers));
@@ -111,6 +111,7 @@ pub(super) fn rule(
                 unix_seconds: config.unix_seconds(io) - (io.now() - since).as_secs_f64(),
                 cluster_workers: membership.unlogged_size(ledger),
                 ignore_fstab: submitter.ignore_fstab,
+                is_retry,
             };
             match check_readable(&entry) {
                 Ok(()) => SubmissionDecision::Log(entry),

@@ -73,7 +73,8 @@ impl View<'_> {
             ledger.jobs.values().partition(|job| self.retention.has_expired(job));
         records.sort_by_key(|record| record.ended_at_position.map(Reverse));
         let listed = records.len().min(ledger.open_jobs.len() + MOST_ENDED_JOBS_LISTED);
-        let mut older_jobs = OlderJobs::default();
+        let last_failure_unix_seconds = ledger.last_forgotten_failure_unix_seconds;
+        let mut older_jobs = OlderJobs { last_failure_unix_seconds, ..OlderJobs::default() };
         let retried = ledger.jobs.values().flat_map(|job| &job.earlier_runs);
         for record in records.drain(listed..).chain(expired).chain(retried) {
             older_jobs.add(&record.tally.status, self.retention.has_expired(record));
