@@ -9,11 +9,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::backend::STAGING_SENTINEL;
 pub use crate::claims::{CLAIM_PREFIX, STAGING_PREFIX, claims_folder, is_claims_folder};
-pub use crate::staged_names::{is_upload_record, published_name};
+pub use crate::staged_names::{SUCCESS, is_upload_record, published_name};
 use crate::{Error, Result, Store, calls, real_url, split_url};
-
-/// The empty file that is published last.
-pub const SUCCESS: &str = "_SUCCESS";
 
 /// The start of a witness's name, which the [tag](crate::IncompleteUpload::tag) of an upload follows. A witness is an
 /// empty upload in the same folder, which shows that a job may be completing that one.

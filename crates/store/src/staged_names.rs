@@ -9,6 +9,9 @@
 //! staging/ATTEMPT-AUTHOR-TRY/part-00007.parquet.lockstep-upload-TAG    the record of a part that waits as an upload
 //! ```
 
+/// The empty file that is published last.
+pub const SUCCESS: &str = "_SUCCESS";
+
 /// A record is known by this, not by metadata, because a record that was taken for data would be copied.
 const RECORD_MARK: &str = ".lockstep-upload-";
 

@@ -40,9 +40,8 @@ use object_store::{GetOptions, ObjectMeta, ObjectStoreExt};
 use tokio::runtime::Runtime;
 
 use crate::backend::{Backend, Existing, Upload, have_same_bytes};
-use crate::outputs::SUCCESS;
 use crate::owned::is_stray_among_beacons;
-use crate::staged_names::is_upload_record;
+use crate::staged_names::{SUCCESS, is_upload_record};
 use crate::url::{Location, Provider, join};
 use crate::{Error, IncompleteUpload, Object, Owned, Result};
 use errors::ignore_absence;
@@ -249,7 +248,11 @@ impl Backend for Bucket {
     }
 
     fn put(&self, path: &str, content: Bytes, existing: Existing) -> Result<()> {
-        runtime()?.block_on(self.remote(path)?.put(content, existing))
+        let remote = self.remote(path)?;
+        match existing {
+            Existing::Replace if is_claim_on_s3(&remote) => runtime()?.block_on(remote.put_once(content)),
+            _ => runtime()?.block_on(remote.put(content, existing)),
+        }
     }
 
     fn upload(&self, path: &str) -> Result<Box<dyn Upload>> {
@@ -365,7 +368,14 @@ impl Backend for Bucket {
     }
 
     fn delete(&self, path: &str) -> Result<()> {
-        runtime()?.block_on(self.remote(path)?.delete())
+        let remote = self.remote(path)?;
+        // A job may be failing for want of these very rights, and must still give its claim up.
+        if is_claim_on_s3(&remote)
+            && let outage @ Err(Error::Unavailable(_)) = runtime()?.block_on(twins::abort_all_at(&remote))
+        {
+            return outage;
+        }
+        runtime()?.block_on(remote.delete())
     }
 
     fn delete_folder(&self, folder: &str) -> Result<()> {
@@ -379,6 +389,11 @@ impl Backend for Bucket {
     fn remove_folder_if_empty(&self, _folder: &str) -> Result<()> {
         Ok(())
     }
+}
+
+/// Such a claim is written as an upload, so that deleting it recalls every write of it that is still on its way.
+fn is_claim_on_s3(remote: &Remote) -> bool {
+    remote.client.s3.is_some() && lateness::is_claim(remote.key.as_ref())
 }
 
 fn key_prefix(folder: &Remote) -> String {

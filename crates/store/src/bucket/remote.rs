@@ -17,7 +17,6 @@ use super::client::Client;
 use super::errors::{LIST, READ, WRITE, ignore_absence};
 use super::hedge::Work;
 use super::lateness::{self, Remedy};
-use super::twins;
 use crate::backend::Existing;
 use crate::{Error, Result};
 
@@ -142,7 +141,6 @@ impl Remote {
 
     pub async fn put(&self, content: Bytes, existing: Existing) -> Result<()> {
         let (mode, remedy) = match existing {
-            Existing::Replace if self.is_claim_on_s3() => return self.put_once(content).await,
             Existing::Replace => (PutMode::Overwrite, lateness::for_put(self.key.as_ref())),
             Existing::Keep => (PutMode::Create, lateness::for_create(self.key.as_ref())),
         };
@@ -171,19 +169,8 @@ impl Remote {
         Ok(self.head().await?.attributes.get(&LABEL).map_or_else(Bytes::new, |it| it.to_string().into()))
     }
 
-    fn is_claim_on_s3(&self) -> bool {
-        self.client.s3.is_some() && lateness::is_claim(self.key.as_ref())
-    }
-
     /// A missing object is no error.
     pub async fn delete(&self) -> Result<()> {
-        if self.is_claim_on_s3() {
-            // A job may be failing for want of these very rights, and must still give its claim up.
-            match twins::abort_all_at(self).await {
-                Ok(()) | Err(Error::Refused(_) | Error::NotFound(_)) => {}
-                Err(error) => return Err(error),
-            }
-        }
         let (remedy, delete) =
             (lateness::for_delete(self.key.as_ref()), || self.client.api.delete(&self.key));
         ignore_absence(self.change("delete", Work::Delete { keys: 1 }, remedy, delete).await)
