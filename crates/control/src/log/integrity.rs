@@ -104,6 +104,12 @@ pub(super) fn check_last(io: &Io, store_url: &str, last: LogEnd) -> impl Future<
     }
 }
 
+/// Whether the store's log has this entry, and so all before it.
+pub(crate) async fn holds(io: &Io, store_url: &str, end: LogEnd) -> Result<bool, Error> {
+    let found = find(io, store_url, &path(end.length.saturating_sub(1))).await?;
+    Ok(found.is_some_and(|bytes| has_checksum(&bytes, end.checksum)))
+}
+
 /// The greatest length that a leader's beacon gives the log. Beacons outlive their owners until a later leader
 /// deletes them, and that leader's own then gives a greater length.
 fn announced_length(beacons: &[Beacon]) -> u64 {

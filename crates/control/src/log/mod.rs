@@ -30,7 +30,7 @@ use lockstep_store::{Bytes, Error};
 
 use self::chain::Chain;
 use self::integrity::Versions;
-pub(crate) use self::integrity::{read_beacon_files, read_beacons};
+pub(crate) use self::integrity::{holds, read_beacon_files, read_beacons};
 use self::layout::MOST_READS_AT_ONCE;
 pub(crate) use self::layout::list_from;
 pub use self::layout::path;
@@ -41,7 +41,6 @@ use self::snapshot::{Draft, Snapshot};
 use crate::io::{Io, Operation, Outcome, Task};
 use crate::ledger::{Entry, JobEvent, Ledger};
 use crate::periods::{beat_interval, scrub_interval};
-use crate::sealed;
 use crate::time::Tick;
 
 /// A reader holds no more entries than this before it applies or drops them, since the log grows for the store's whole life.
@@ -57,6 +56,9 @@ const SLOW_APPEND: Duration = Duration::from_secs(2);
 /// The objects at consecutive positions.
 type Stretch = Vec<Link>;
 
+/// A scrub also looks for a newer snapshot, which is how a standby comes to forget.
+type Scrubbed = (Versions, Option<Snapshot>);
+
 /// One coordinator's copy of the log, which it keeps up to date and tries to add to.
 pub(crate) struct Log {
     io: Io,
@@ -66,8 +68,7 @@ pub(crate) struct Log {
     chain: Chain,
     /// Nothing else is read until this has found where to begin.
     opening: Option<Task<Result<Option<Snapshot>, Error>>>,
-    /// It also looks for a newer snapshot, which is how a standby comes to forget.
-    scrub: Option<Task<Result<(Versions, Option<Snapshot>), Error>>>,
+    scrub: Option<Task<Result<Scrubbed, Error>>>,
     /// How many scrubs have begun, and how many must have for the callers that wait for one.
     scrubs_begun: u64,
     scrubs_wanted: u64,
@@ -408,12 +409,6 @@ pub(crate) async fn read_ledger(io: &Io, store_url: &str) -> Result<Ledger, Erro
     list_from(io, store_url, ledger.base).await?;
     read_all(io, store_url, chain.end(), |link| ledger.extend(link.entries)).await?;
     Ok(ledger)
-}
-
-/// Whether the store's log has this entry, and so all before it.
-pub(crate) async fn holds(io: &Io, store_url: &str, end: LogEnd) -> Result<bool, Error> {
-    let found = integrity::find(io, store_url, &path(end.length.saturating_sub(1))).await?;
-    Ok(found.is_some_and(|bytes| sealed::has_checksum(&bytes, end.checksum)))
 }
 
 async fn read_all(io: &Io, store_url: &str, after: LogEnd, mut take: impl FnMut(Link)) -> Result<(), Error> {

@@ -17,8 +17,9 @@ use lockstep_store::{Bytes, Error};
 use serde::{Deserialize, Serialize};
 
 use super::chain::Chain;
+use super::integrity::holds;
 use super::layout::{MOST_READS_AT_ONCE, path};
-use super::{decode, fault, holds};
+use super::link::{decode, fault};
 use crate::io::Io;
 use crate::ledger::{JobRecord, Ledger, Past};
 use crate::sealed::{has_checksum, seal, unseal_strictly};
