@@ -118,7 +118,7 @@ def test_an_initial_id_that_was_written_as_a_float_is_not_passed_over(tmp_path: 
     initial.write_text("id,value\n1.0,0.9\n2.0,0.1\n")
     for given in edges, file:
         with pytest.raises(lockstep.JobError, match="written as a float"):
-            lockstep.pagerank(given, initial=initial, iterations=0, workers=1)
+            lockstep.pagerank(given, initial=initial, workers=1)
 
 
 def test_two_columns_of_any_names_are_edges_only_where_direction_does_not_matter(tmp_path: Path) -> None:
