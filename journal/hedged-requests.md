@@ -48,6 +48,7 @@ None of the first three was built.
 
 A request that was never answered was sent again after 0.5 to 1.5 s, in one run for each of 12 kinds on a smaller graph. Copies into an output were then repeated too, and now wait.
 In one more run of each, that job of 2.8 s took 3.2 to 3.8 s with a stalled read, listing, entry, piece or deletion. `923f5424` took 22.8, 4.6, 47.7, 50.9 and 23.2 s.
+With claims and `_SUCCESS` as uploads, a job of 4.4, 4.5 and 5.0 s on three workers took 5.5, 5.7 and 6.5 s with a stalled claim, 5.6, 6.0 and 6.0 s with a stalled start of an upload, and 5.3, 5.4 and 5.4 s with a stalled `_SUCCESS`.
 The stalled history did not hold its job up. The race at a coordinator's start is not in the benchmark, and still waits.
 
 ## Providers

@@ -23,7 +23,15 @@ None of those was built.
 
 ## Figures
 
-`bench/long_log.py` copies the entries of one real job. With 2,000 jobs in 8,005 objects, on a very busy host, a start took 17.0 s from the whole log, and 0.28, 0.23 and 0.32 s from the snapshot.
+`bench/long_log.py` copies the entries of one real job, and times a coordinator until it has answered for an expired one. This was a development build, on a folder, and on a host with a load of 250 to 400 on 32 cores.
+
+| Expired jobs | Objects in the log | From the whole log | From the snapshot |
+|--:|--:|--:|--:|
+| 2,000 | 8,005 | 17.0 s, 52 MiB | 0.28, 0.23 and 0.32 s; 34 MiB |
+| 100,000 | 100,008 | 234 s, 678 MiB | 0.21, 0.34 and 0.34 s; 29 MiB |
+
+The whole log was read once, by the same build, as `923f5424` does at every start. To fit the disk, each of the 100,000 jobs had its entries in one object instead of four.
+A folder's listing still reads every name, which took Python 0.6 to 0.7 s for 400,000. Writing the 100,000 indexes took about 20 minutes in the background. No bucket was measured.
 
 ## What still grows
 

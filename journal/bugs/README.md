@@ -8,6 +8,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 - [A job that lacks only scratch space is refused late in its load](a-lack-of-scratch-space-is-noticed-late.md)
 - [A backup of a bucket can stop Python's job in the copy](a-backup-of-a-bucket-can-stop-pythons-job.md)
+- [The status can name one superstep too many if every process restarts at the end](the-status-can-name-a-superstep-too-many.md)
 - [Three gaps in the memory limit](three-gaps-in-the-memory-limit.md)
 - [A lasting partition of most workers never pauses the job](a-lasting-partition-of-most-workers-never-pauses.md)
 
