@@ -68,10 +68,13 @@ def describe_columns(name: str, prefix: str, of: DataType) -> dict[str, Any]:
     fields = {name: Text(str) if isinstance(of, ShownPickled) else of}
     if isinstance(of, Record) and of.python is not tuple and (prefix or "id" not in of.names):
         fields = {prefix + field: part for field, part in zip(of.names, of.fields, strict=True)}
+    is_named_tuple = isinstance(of, Record) and hasattr(of.python, "_fields")
+    is_of_words = all(isinstance(it, Number | FixedArray) for it in (of.parts() if is_named_tuple else [of]))
     heads = [
         {
             "name": name,
             "type": part.describe(),
+            "is_of_words": is_of_words,
             "length": math.prod(part.of.shape) if isinstance(part, FixedArray) else None,
         }
         for name, part in fields.items()

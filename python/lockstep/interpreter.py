@@ -26,7 +26,7 @@ from .layout import ids_of_graph
 from .source import Place
 from .surroundings import DEPENDS_ON_WORKERS
 
-INTERFACE = "1"
+INTERFACE = "2"
 INSPECTION_SHARE = 1 / 32
 """Looking for changed constants takes at most this share of the time."""
 MOST_ERROR_CHARACTERS = 4000

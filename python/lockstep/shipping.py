@@ -12,6 +12,7 @@ import json
 import linecache
 import marshal
 import pickle
+import random
 import sys
 import threading
 from collections.abc import Iterator
@@ -24,6 +25,7 @@ import cloudpickle
 from .datatypes import MARSHAL_VERSION
 from .definition import Definition
 from .errors import UsageError
+from .libraries import is_a
 from .surroundings import CACHED_FUNCTION, Surroundings, is_installed
 
 MAGIC = b"lockstep pickle\n"
@@ -132,6 +134,11 @@ class RepeatablePickler(cloudpickle.Pickler):
         if isinstance(found, CodeType):
             # cloudpickle would leave out the file's name, which a traceback needs.
             return marshal.loads, (marshal.dumps(found, MARSHAL_VERSION),)
+        # Copies of one generator would give the vertices of all interpreters the same numbers.
+        if type(found) is random.Random or is_a(found, "numpy.random", "RandomState"):
+            return type(found), ()
+        if is_a(found, "numpy.random", "Generator"):
+            return sys.modules["numpy.random"].default_rng, ()
         if found is dataclasses.MISSING:
             return getattr, (dataclasses, "MISSING")
         reduced = super().reducer_override(found)

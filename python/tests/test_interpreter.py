@@ -6,6 +6,7 @@ import itertools
 import json
 import logging
 import os
+import random
 import re
 import runpy
 import subprocess
@@ -17,6 +18,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import networkx
+import numpy
 import pyarrow as pa
 import pytest
 
@@ -111,6 +113,7 @@ class Profile:
     links: list[Link]
     senders: Counter[VertexId]
     cost: float = 9.0
+    is_new: bool = True
     pairs: set[tuple[int, str]] = field(default_factory=set)
 
 
@@ -136,19 +139,29 @@ def test_annotations_give_the_columns_and_ids_have_the_type_of_the_input(ids, ki
     )
     result = cluster.run(profile, edges)
     schema = result.schema
-    assert schema.names == ["id", "role", "note", "links", "senders", "cost", "pairs"]
+    assert schema.names == ["id", "role", "note", "links", "senders", "cost", "is_new", "pairs"]
+    assert schema.field("is_new").type == pa.bool_()
     assert schema.field("links").type.value_type.field("to").type == kind
     assert schema.field("senders").type.key_type == kind
     links = [{"to": other, "is_heavy": it} for it in (False, True)]
     pairs = [{"_1": 1, "_2": "a"}, {"_1": 2, "_2": "b"}]
     assert result.to_dict() == {
-        one: {"role": "LEAF", "note": None, "links": links, "senders": {}, "cost": 9.0, "pairs": []},
+        one: {
+            "role": "LEAF",
+            "note": None,
+            "links": links,
+            "senders": {},
+            "cost": 9.0,
+            "is_new": True,
+            "pairs": [],
+        },
         other: {
             "role": "HUB",
             "note": "heard",
             "links": [],
             "senders": {one: 2},
             "cost": 9.0,
+            "is_new": True,
             "pairs": pairs,
         },
     }
@@ -269,6 +282,26 @@ def test_a_call_that_goes_wrong_is_named(deed, said, tmp_path):
     assert (failed.returncode, said in failed.stderr) == (1, True), failed.stderr
 
 
+STOPS = """
+import os, signal, subprocess
+@program()
+def own(v: Vertex[list[int], int], messages, mark: str, deed: str):
+    v.value.append(v.superstep)
+    if v.superstep == 2:
+        v.vote_to_halt()
+        if not os.path.exists(mark):
+            os.mkdir(mark)
+            subprocess.run(deed.replace("ME", str(os.getpid())), shell=True)
+"""
+
+
+@pytest.mark.parametrize("deed", ["kill -KILL ME", "kill -STOP ME; sleep 4; kill -CONT ME"])
+def test_an_interpreter_that_is_killed_or_stopped_costs_only_time(deed, tmp_path):
+    options = "--mark", str(tmp_path / "mark"), "--deed", deed, "--vertex-timeout", "2s"
+    done = run_file(tmp_path, STOPS, *options)
+    assert rows_in(tmp_path) == [f"{vertex}\t[0,1,2]" for vertex in (1, 2, 3)], done.stderr
+
+
 def test_a_change_to_what_is_outside_the_call_is_an_error(cluster):
     seen, tickets, calls, shared = {}, itertools.count(), 0, Broadcast(list[int])
 
@@ -310,6 +343,31 @@ def test_a_cached_function_and_an_installed_package_may_be_used(cluster):
     assert cluster.run(uses, CHAIN).to_dict() == {
         it: fibonacci(60 + it) + KARATE.degree[it] for it in (1, 2, 3)
     }
+
+
+@pytest.mark.parametrize("draw", [random.random, random.Random(1).random, numpy.random.default_rng(1).random])
+def test_no_two_workers_draw_the_same_numbers(draw, cluster):
+    @program()
+    def lottery(v: Vertex[list[float], int], messages):
+        v.value = [draw()]
+        v.vote_to_halt()
+
+    tickets = cluster.run(lottery, [(nth, nth + 1) for nth in range(999)]).to_dict()
+    assert len({ticket for (ticket,) in tickets.values()}) == 1000
+
+
+def test_a_flood_of_messages_leaves_room_for_the_interpreters():
+    @program()
+    def flood(v: Vertex[int, list[int]], messages):
+        if v.superstep == 0:
+            v.send_to_neighbours([v.id] * 100)
+        v.value = len(messages)
+        v.vote_to_halt()
+
+    result = lockstep.local(threads=2, memory="200MiB").run(flood, "generated:web?scale=14", workers=1)
+    assert sum(result.to_dict().values()) == result.report["edges"]
+    assert result.report["spilled_bytes"] > 0
+    assert result.report["workers"][0]["peak_memory_bytes"] <= 200 << 20
 
 
 def test_workers_that_lack_a_package_say_so_before_they_load(cluster, tmp_path, monkeypatch):

@@ -102,6 +102,7 @@ pub struct Budget {
     /// Whether the graph is contracted rather than laid out.
     pub contracts: bool,
     pub(super) reads_edges: bool,
+    pub(super) is_interpreted: bool,
     pub in_edges: InEdges,
     pub(super) property_bytes: [u64; 2],
     pub(super) requests: bool,
@@ -143,6 +144,7 @@ impl Budget {
             sends_singly: !combine || program_info.sends_by_id,
             may_settle: program_info.may_settle(spec),
             reads_edges: program_info.edges == Edges::Own,
+            is_interpreted: spec.program.is_interpreted(),
             in_edges: program_info.in_edges,
             property_bytes: program_info.property_bytes(),
             requests: program_info.requests,
@@ -193,6 +195,7 @@ impl Budget {
             settles: false,
             contracts: false,
             reads_edges: false,
+            is_interpreted: false,
             in_edges: InEdges::Ignored,
             property_bytes: [0; 2],
             requests: false,

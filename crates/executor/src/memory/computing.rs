@@ -152,7 +152,9 @@ impl Budget {
             need.tight_page_bytes.saturating_sub(self.pager.allowance_bytes() + self.pager.scratch_bytes());
         self.pager.free_up_scratch(unplaced_bytes + self.kept_file_bytes(counts))?;
         // The quarter that is held back is for what the allocator cannot reuse.
-        let message_bytes = (message_bytes - replicas.copy_bytes) / 4 * 3;
+        // An interpreter needs more, since it holds all the messages of a batch as objects.
+        let message_bytes =
+            (message_bytes - replicas.copy_bytes) / 4 * if self.is_interpreted { 1 } else { 3 };
         Ok(Room {
             message_bytes: (LEAST_MESSAGE_BYTES + message_bytes) as usize,
             uploads: 1 + (message_bytes / BUCKET_WRITER_BYTES) as usize,

@@ -34,6 +34,8 @@ pub struct Head {
     pub of: CellType,
     /// If there is one, the column has arrays of so many numbers.
     length: Option<usize>,
+    /// Whether a compiled program could have the datum, and would write a bool as 0 or 1.
+    is_of_words: bool,
 }
 
 #[derive(Deserialize)]
@@ -82,7 +84,8 @@ impl Head {
         let flat = |of: &CellType| match of {
             CellType::F64 => Some(Column::F64(Vec::new())),
             CellType::I64 => Some(Column::I64(Vec::new())),
-            CellType::Id | CellType::Bool => Some(Column::U64(Vec::new())),
+            CellType::Id => Some(Column::U64(Vec::new())),
+            CellType::Bool if self.is_of_words => Some(Column::U64(Vec::new())),
             _ => None,
         };
         let column = match (&self.of, self.length) {

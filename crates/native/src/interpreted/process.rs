@@ -16,7 +16,7 @@ use std::process::{Command, ExitStatus};
 use std::sync::mpsc::{self, Receiver};
 use std::{env, thread};
 
-use lockstep_engine::{children, printed};
+use lockstep_engine::{Caller, children, printed};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Signal, set_parent_process_death_signal};
@@ -24,7 +24,7 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 use super::marshal::Token;
 
 /// Python's side refuses any other. It goes up with each change of the requests or their replies.
-const INTERFACE: &str = "1";
+const INTERFACE: &str = "2";
 /// Any Python can run this, and say what it lacks.
 const BOOTSTRAP: &str = "\
 import sys
@@ -44,6 +44,7 @@ pub fn python() -> PathBuf {
 }
 
 pub struct Process {
+    id: u32,
     socket: UnixStream,
     cursor: File,
     /// It is `None` once Python has closed it.
@@ -78,12 +79,12 @@ impl Process {
             let child = command.spawn().inspect(|child| children::add(child.id()));
             drop(command);
             match child {
-                Ok(mut child) => started.send(Ok(())).map(|()| ended.send(child.wait()).ok()).ok(),
+                Ok(mut child) => started.send(Ok(child.id())).map(|()| ended.send(child.wait()).ok()).ok(),
                 Err(error) => started.send(Err(error)).ok().map(Some),
             }
         })?;
-        start.recv().map_err(io::Error::other)??;
-        Ok(Process { socket, cursor, printed: Some(printed), line: Vec::new(), ending })
+        let id = start.recv().map_err(io::Error::other)??;
+        Ok(Process { id, socket, cursor, printed: Some(printed), line: Vec::new(), ending })
     }
 
     /// The `arguments` are the bytes of so many data.
@@ -118,16 +119,26 @@ impl Process {
     }
 
     fn wait(&mut self, follow: &dyn Fn(usize)) -> io::Result<()> {
+        let (mut is_held_up, mut ticks) = (false, None);
         loop {
-            let (has_replied, has_printed) = self.poll(&CURSOR_LOOK_GAP)?;
+            // The guard charges the call with this thread's sleep, unless the thread says that it waits for the machine.
+            let poll = || self.poll(&CURSOR_LOOK_GAP);
+            let (has_replied, has_printed) = if is_held_up { Caller::waiting(poll) } else { poll() }?;
             if has_replied {
                 return Ok(());
             }
             if has_printed {
                 self.read_printed();
             }
+            let state = self.state().filter(|_| !has_printed);
+            is_held_up = state.is_some_and(|(is_asleep, now)| ticks.replace(now) == Some(now) && !is_asleep);
             follow(self.cursor());
         }
+    }
+
+    /// Returns whether Python sleeps of its own will, and its processor time so far in the kernel's ticks.
+    fn state(&self) -> Option<(bool, u64)> {
+        children::state_in(&format!("/proc/{}/stat", self.id))
     }
 
     /// Returns whether the socket can be read, and whether the pipe can.

@@ -2,10 +2,9 @@
 //!
 //! It is the thread's own CPU time, plus one tick for each look that finds it asleep of its own will.
 
-use std::fs;
 use std::time::Duration;
 
-use lockstep_engine::{CallId, Caller};
+use lockstep_engine::{CallId, Caller, children};
 
 /// The unit of times in `/proc`, which Linux keeps the same whatever its own clock does.
 const CLOCK_TICK: Duration = Duration::from_millis(10);
@@ -53,12 +52,9 @@ impl CallTimer {
     }
 }
 
-/// A thread that waits for a core or a disk, or is stopped, is not asleep.
 fn state_of(thread: i32) -> Option<(bool, Duration)> {
-    let stat = fs::read_to_string(format!("/proc/self/task/{thread}/stat")).ok()?;
-    let mut fields = stat.rsplit_once(')')?.1.split_whitespace();
-    let (state, user, system) = (fields.next()?, fields.nth(10)?, fields.next()?);
-    Some((state == "S", CLOCK_TICK * user.parse().ok()? + CLOCK_TICK * system.parse().ok()?))
+    let (is_asleep, ticks) = children::state_in(&format!("/proc/self/task/{thread}/stat"))?;
+    Some((is_asleep, CLOCK_TICK * u32::try_from(ticks).ok()?))
 }
 
 #[cfg(test)]
