@@ -159,10 +159,11 @@ class Member(DataType):
     python: type[enum.Enum]
 
     def pack(self, datum: Any) -> Plain:
-        member = self.python(datum)
-        if member.name not in self.python.__members__:
-            raise TypeError(f"{member!r} has no name of its own")
-        return member.name
+        if not isinstance(datum, self.python):
+            raise mismatch(self.python.__name__, datum)
+        if datum.name not in self.python.__members__:
+            raise TypeError(f"{datum!r} has no name of its own")
+        return datum.name
 
     def unpack(self, plain: Plain) -> Any:
         return self.python[plain]
@@ -312,6 +313,10 @@ class Record(DataType):
         elif not isinstance(datum, (tuple, list) if self.python is tuple else self.python):
             raise mismatch(self.python.__name__, datum)
         elif not issubclass(self.python, tuple):
+            if type(datum) is not self.python:
+                raise TypeError(
+                    f"{mismatch(self.python.__name__, datum)}; annotate a union of the subclasses"
+                )
             datum = [getattr(datum, name) for name in self.names]
         if len(datum) != len(self.fields):
             raise TypeError(f"expected a tuple of {len(self.fields)}, found one of {len(datum)}")
@@ -386,6 +391,10 @@ class Optional(DataType):
         return None if plain is None else self.present.renamed(plain, rename)
 
 
+def class_of(of: DataType) -> Any:
+    return of.word.python if isinstance(of, Number) else getattr(of, "python", None)
+
+
 @dataclass(frozen=True)
 class Choice(DataType):
     """A union is kept as a record that has a field for each alternative, and None in all but one."""
@@ -394,7 +403,9 @@ class Choice(DataType):
     is_mutable = True
 
     def pack(self, datum: Any) -> Plain:
-        for nth, of in enumerate(self.record.fields):
+        """The datum's own class comes first, since a list would take a tuple too, and an int a bool."""
+        alternatives = enumerate(self.record.fields)
+        for nth, of in sorted(alternatives, key=lambda it: class_of(it[1].parts()[0]) is not type(datum)):
             with suppress(TypeError, ValueError, KeyError):
                 if (plain := of.pack(datum)) is not None:
                     return tuple(plain if it == nth else None for it in range(len(self.record.fields)))
@@ -427,7 +438,7 @@ class Pickled(DataType):
         try:
             return pickle.dumps(datum)
         except (pickle.PicklingError, AttributeError):
-            # The user's own classes have no module here, by which pickle could name them.
+            # pickle cannot name a class that was defined within a function.
             import cloudpickle
 
             return cloudpickle.dumps(datum)
@@ -482,8 +493,7 @@ def datatype_of(hint: Any, *, is_output: bool = False, within: tuple[Any, ...] =
     if origin in (typing.Union, types.UnionType, Literal):
         kinds = list(dict.fromkeys(map(type, arguments) if origin is Literal else arguments))
         present = [it for it in kinds if it is not type(None) and not (it is int and float in kinds)]
-        # The first that fits is chosen, and a list would take what is meant for a tuple or a record.
-        alternatives = sorted(((it, of(it)) for it in present), key=lambda it: isinstance(it[1], Collection))
+        alternatives = [(it, of(it)) for it in present]
         if alternatives:
             either = alternatives[0][1] if len(alternatives) == 1 else choice_of(alternatives)
             return Optional(either) if type(None) in kinds else either

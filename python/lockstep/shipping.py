@@ -77,6 +77,10 @@ def receive(code: bytes) -> Shipment:
         raise UsageError(f"it has no module {error.name}; install the package of that module") from None
     for file, lines in shipment.lines.items():
         linecache.cache[file] = 0, None, lines, file
+    # `pickle` can then name a message's class, where cloudpickle would send all of that with each message.
+    for kind in Surroundings(shipment.program, shipment.arguments).classes:
+        module = sys.modules.setdefault(kind.__module__, ModuleType(kind.__module__))
+        vars(module).setdefault(kind.__qualname__, kind)
     return shipment
 
 

@@ -20,6 +20,7 @@ from typing import Any
 
 import numpy
 
+from .datatypes import class_of
 from .definition import Definition
 from .folds import Fold
 from .source import LastingError, Place
@@ -57,6 +58,7 @@ def standard_library() -> str:
 class Surroundings:
     def __init__(self, program: Definition, arguments: Mapping[str, Any] = {}) -> None:
         self.functions: list[FunctionType] = []
+        self.classes: list[type] = []
         self.names: set[str] = set()
         """These are the attributes and strings that those functions name."""
         self.imports: set[str] = set()
@@ -77,7 +79,7 @@ class Surroundings:
         if program.combiner:
             self._visit("combiner", program.combiner.merger)
         for datatype in *program.value_type.walk(), *program.message_type.walk():
-            self._visit("a type", getattr(datatype, "python", None))
+            self._visit("a type", class_of(datatype))
 
     def fingerprints(self) -> list[tuple[str, bytes]]:
         """Gives the name of each variable, with a hash of what it now holds."""
@@ -130,6 +132,7 @@ class Surroundings:
                     self._visit(f"{name}.{key}", item)
 
     def _read_class(self, kind: type) -> None:
+        self.classes.append(kind)
         for key, member in sorted(vars(kind).items()):
             if isinstance(member, FunctionType):
                 self._visit(key, member)

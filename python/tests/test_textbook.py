@@ -10,7 +10,7 @@ import networkx
 import numpy
 import pytest
 
-from lockstep import Fold, Master, Min, Sum, Vertex, VertexId, program
+from lockstep import Fold, JobError, Master, Min, Sum, Vertex, VertexId, program
 
 pytestmark = pytest.mark.interpreted
 GRAPH = networkx.karate_club_graph()
@@ -110,3 +110,32 @@ def test_aggregators_of_any_type_and_a_master_that_prints(cluster, capsys):
     assert (found["top"], found["first"]) == ([12, 16, 17], "1")
     assert found["histogram"].startswith("Counter({2: 11, ")
     assert capsys.readouterr().out == "master step 0: commonest [(2, 11)]\n"
+
+
+class Greeting:
+    def __init__(self, sender):
+        self.sender = sender
+
+
+@dataclass(frozen=True)
+class LuckyTicket(Ticket):
+    bonus: int
+
+
+def test_a_message_keeps_its_class_or_is_refused(cluster):
+    def kinds_of(annotation, sent):
+        @program()
+        def kinds(v: Vertex[set[str], annotation], messages):
+            for message in sent if v.superstep == 0 else ():
+                v.send_to_neighbours(message)
+            v.value = {type(it).__name__ for it in messages if type(it) in map(type, sent)}
+            v.vote_to_halt()
+
+        return cluster.run(kinds, [(1, 2)]).to_dict()[2]
+
+    assert kinds_of(Greeting, [Greeting(1)]) == ["Greeting"]
+    mixed = [[1], {1}, 1, True, State.IN, Ticket(1), LuckyTicket(1, 2)]
+    union = State | set[int] | list[int] | int | bool | Ticket | LuckyTicket
+    assert kinds_of(union, mixed) == sorted(type(it).__name__ for it in mixed)
+    with pytest.raises(JobError, match="found LuckyTicket; annotate a union"):
+        kinds_of(Ticket, [LuckyTicket(1, 2)])
