@@ -138,7 +138,7 @@ class Runner:
             if is_mutable and vertex._value is not UNREAD:
                 vertex._plain = packed(pack_value, vertex._value, "the vertex's value")
             actions += END, vertex._is_halted, vertex._plain
-        cursor[0] = -1
+        cursor[0], vertex._actions = -1, []
         vertex._aggregated.check_unchanged()
         return actions, self._packed(vertex._totals)
 

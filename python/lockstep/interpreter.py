@@ -153,6 +153,17 @@ def told(error: BaseException) -> str:
     return text[:MOST_ERROR_CHARACTERS].rstrip()
 
 
+def answer(interpreter: Interpreter, request: bytes) -> tuple[bytes, bytes]:
+    """Nothing of the request outlives this, so an idle interpreter holds no batch."""
+    interpreter.cursor[0] = -1
+    try:
+        verb, *arguments = marshal.loads(request)
+        del request
+        return marshal.dumps(getattr(interpreter, verb)(*arguments), MARSHAL_VERSION), b"\0"
+    except BaseException as error:
+        return told(error).encode(errors="replace"), b"\1"
+
+
 def serve(interface: str) -> None:
     if interface != INTERFACE:
         sys.exit("its lockstep-graph has another version than the `lockstep` command; install the same")
@@ -166,12 +177,7 @@ def serve(interface: str) -> None:
         sys.stdout = sys.stderr = printer
         logging.basicConfig(level=logging.INFO)
         while length := requests.read(8):
-            interpreter.cursor[0] = -1
-            try:
-                verb, *arguments = marshal.loads(requests.read(int.from_bytes(length, "little")))
-                reply = marshal.dumps(getattr(interpreter, verb)(*arguments), MARSHAL_VERSION), b"\0"
-            except BaseException as error:
-                reply = told(error).encode(errors="replace"), b"\1"
+            reply = answer(interpreter, requests.read(int.from_bytes(length, "little")))
             printer.end_line()
-            replies.writelines([(len(reply[0]) + 1).to_bytes(8, "little"), *reply])
+            replies.writelines([sum(map(len, reply)).to_bytes(8, "little"), *reply])
             replies.flush()

@@ -22,6 +22,7 @@ import numpy
 import pyarrow as pa
 import pytest
 
+import lockstep
 from lockstep import Broadcast, CompileError, JobError, Max, Sum, UsageError, Vertex, VertexId, program
 
 pytestmark = pytest.mark.interpreted
@@ -356,7 +357,9 @@ def test_no_two_workers_draw_the_same_numbers(draw, cluster):
     assert len({ticket for (ticket,) in tickets.values()}) == 1000
 
 
-def test_a_flood_of_messages_leaves_room_for_the_interpreters():
+def test_a_hub_that_does_not_fit_gets_advice_that_works_beside_a_flood():
+    """The hub has 17,448 messages, which take 70 MB as Python's objects. All messages take 130 MB."""
+
     @program()
     def flood(v: Vertex[int, list[int]], messages):
         if v.superstep == 0:
@@ -364,10 +367,17 @@ def test_a_flood_of_messages_leaves_room_for_the_interpreters():
         v.value = len(messages)
         v.vote_to_halt()
 
-    result = lockstep.local(threads=2, memory="200MiB").run(flood, "generated:web?scale=14", workers=1)
+    def run(mebibytes):
+        client = lockstep.local(threads=2, memory=f"{mebibytes}MiB")
+        return client.run(flood, "generated:web?scale=14", workers=1)
+
+    with pytest.raises(JobError, match="does not fit in memory") as refusal:
+        run(200)
+    assert refusal.value.report["workers"][0]["peak_memory_bytes"] <= 200 << 20
+    result = run(advised := int(re.search(r"--memory (\d+)MiB", str(refusal.value))[1]))
     assert sum(result.to_dict().values()) == result.report["edges"]
     assert result.report["spilled_bytes"] > 0
-    assert result.report["workers"][0]["peak_memory_bytes"] <= 200 << 20
+    assert result.report["workers"][0]["peak_memory_bytes"] <= advised << 20
 
 
 def test_workers_that_lack_a_package_say_so_before_they_load(cluster, tmp_path, monkeypatch):

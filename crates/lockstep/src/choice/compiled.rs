@@ -83,6 +83,8 @@ fn compile(source: &Path, library: &Path, mode: &str) -> Result<(), String> {
         .args([source, library])
         // The order of a set of strings would otherwise change the pickle, and with it the job's identity.
         .env("PYTHONHASHSEED", "0")
+        // NumPy's threads would spin for longer than a program takes to find in the cache.
+        .env("OPENBLAS_NUM_THREADS", "1")
         .stdin(Stdio::null())
         .output()
         .map_err(|error| format!("{} cannot be started: {error}; {advice}", python.display()))?;
