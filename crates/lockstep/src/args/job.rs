@@ -93,7 +93,7 @@ pub struct JobArgs<P: Choice> {
     // 8.2 MB (one thread, to memory). See journal/output-format.md.
     #[arg(long, value_name = "FORMAT", value_parser = values::file_format(), default_value = "parquet")]
     output_format: OutputFormat,
-    /// How many workers share the job [default: all of the cluster's; for `run`, as fit the cores]
+    /// How many workers share the job [default: all of the cluster's; for `run`, as fit the cores and the input]
     #[arg(long, value_name = "N", value_parser = values::count)]
     pub workers: Option<u32>,
     /// Pause when fewer workers than this are left [default: half]

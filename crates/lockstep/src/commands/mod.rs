@@ -13,6 +13,7 @@ pub mod job;
 mod prepare;
 pub mod run;
 pub mod serve;
+mod sizing;
 mod store;
 
 use std::process::ExitCode;

@@ -14,7 +14,7 @@ use lockstep_protocol::{JobId, JobRef, JobState, JobStatus, OptionValue, Refusal
 use lockstep_store::real_url;
 
 use crate::args::{Choice, PolicyArgs, ResourceArgs, RunArgs, UsageError};
-use crate::commands::job;
+use crate::commands::{job, sizing};
 use crate::display::{self, Progress};
 use crate::local::expiry::{self, Expiry};
 use crate::local::{self, Alarm, ClusterPlan, LocalCluster};
@@ -57,12 +57,15 @@ pub fn run_locally(
     let is_sized_by_machine = spec.workers.is_none();
     // An open job resumes as soon as the workers are there, and on no more than it had, so those must have the whole machine.
     let earlier = || lockstep_node::workers_of_open_job(store_url.as_ref()?, submission.id.as_ref()?);
+    // Fewer workers have the whole machine too, unless the user has fixed their size.
+    let is_flexible = resources.threads.is_none() && resources.memory_bytes.is_none();
     let fitting = || {
         local::workers_that_fit(&resources)
+            .min(is_flexible.then(|| sizing::workers_for(&spec.input)).flatten().unwrap_or(u32::MAX))
             .min(earlier().unwrap_or(u32::MAX))
             .max(spec.min_workers.unwrap_or(1))
     };
-    let workers = *spec.workers.get_or_insert_with(fitting);
+    let workers = *spec.workers.insert(spec.workers.unwrap_or_else(fitting));
     // A lasting store may have other jobs, and another leader.
     let only_job = store_url.is_some().then(|| submission.id.clone().unwrap_or_else(Submission::new_id));
     let coordinator_options = policy.to_words();
