@@ -151,6 +151,8 @@ pub struct Settings {
     pub settle: bool,
     /// Only for a program with a combiner, on a plan that has mirrors.
     pub combine: bool,
+    /// Whether a program that [takes messages early](Program::takes_messages_early) may get them so. It needs `combine`.
+    pub may_deliver_early: bool,
     /// Unless this is none, all members must have the memory for their mirrors' histories.
     pub compression: Compression,
     /// Whether there is memory to index edges by sender, or to queue all vertices of a job that settles.

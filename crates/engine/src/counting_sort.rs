@@ -1,5 +1,7 @@
 //! Groups items by small keys, in linear time.
 
+use std::ops::Range;
+
 /// Items in the order of their keys. Those of one key keep the order in which they came.
 pub(crate) struct Grouped<T> {
     pub items: Vec<T>,
@@ -18,6 +20,16 @@ impl<T: Copy + Default> Grouped<T> {
             cursors[key as usize] += 1;
         }
         Grouped { items, ends: cursors }
+    }
+
+    pub fn key_count(&self) -> usize {
+        self.ends.len()
+    }
+
+    /// Returns where the items of one `key` are.
+    #[inline]
+    pub fn range(&self, key: usize) -> Range<usize> {
+        key.checked_sub(1).map_or(0, |previous| self.ends[previous] as usize)..self.ends[key] as usize
     }
 
     /// Returns the items of each key in turn.

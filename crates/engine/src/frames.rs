@@ -187,7 +187,7 @@ pub fn batches_from(frame: &[u8], first: usize) -> Option<Vec<MessageBatch>> {
     Some(batches)
 }
 
-/// `ids` ascend.
+/// A job that settles needs the `ids` to ascend.
 pub fn addressed<M: Datum>(partition: PartitionId, ids: &[u64], messages: &[M]) -> Vec<u8> {
     let mut frame = Vec::with_capacity(32 + size_of_val(ids) + size_of_val(messages));
     put_addressed(&mut frame, partition, ids, messages);
@@ -200,6 +200,10 @@ pub fn put_addressed<M: Datum>(frame: &mut Vec<u8>, partition: PartitionId, ids:
     put_count(frame, partition.0.into());
     Packed::put_ids(ids, frame);
     M::encode_all(messages, frame);
+}
+
+pub fn is_addressed(frame: &[u8]) -> bool {
+    frame.first() == Some(&ADDRESSED)
 }
 
 /// The partition that an `ADDRESSED` or a `REQUESTS` frame is for.

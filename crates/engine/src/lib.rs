@@ -30,6 +30,7 @@ mod in_edges;
 mod initial;
 mod mirrors;
 mod need;
+mod pace;
 mod paged_lists;
 mod parallel;
 mod partition;

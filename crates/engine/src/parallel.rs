@@ -21,9 +21,18 @@ pub(crate) fn parallel_calls<T: Send, U: Send, W: Default>(
     items: impl IntoIterator<Item = T, IntoIter: Send>,
     map: impl Fn(&mut W, T) -> Result<U> + Sync,
 ) -> Result<Vec<U>> {
+    parallel_calls_on(usize::MAX, items, map)
+}
+
+/// As [`parallel_calls`], on no more than so many threads.
+pub(crate) fn parallel_calls_on<T: Send, U: Send, W: Default>(
+    threads: usize,
+    items: impl IntoIterator<Item = T, IntoIter: Send>,
+    map: impl Fn(&mut W, T) -> Result<U> + Sync,
+) -> Result<Vec<U>> {
     let call_scope =
         |memory: &mut Watched<W>, item| CallScope::Data.run(|| map(memory, item)).map(Watched::new);
-    Ok(parallel_map(items, call_scope)?.into_iter().map(Watched::into_inner).collect())
+    Ok(parallel_map_on(threads, items, call_scope)?.into_iter().map(Watched::into_inner).collect())
 }
 
 /// As [`parallel_map`], on no more than so many threads.

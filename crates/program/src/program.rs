@@ -130,6 +130,23 @@ pub trait Program: Sized + Send + Sync + 'static {
         false
     }
 
+    /// Whether the messages that are sent in this `superstep`, which starts with this aggregate, may be read within it. The engine
+    /// may then call a vertex several times, each with some of its messages, and a thin frontier crosses many edges between two
+    /// barriers. Each call adds to the aggregate. This has an effect only on a program with a combiner and without views.
+    // With this, `scc` on roads takes far fewer supersteps. It is off because it is right only if the order of messages cannot change
+    // the result. Declare it for the phases of which that holds. See journal/thin-frontiers.md.
+    fn takes_messages_early(&self, _superstep: u64, _aggregated: &Aggregate<Self>) -> bool {
+        false
+    }
+
+    /// Whether a vertex with this `value` would only vote to halt, if it were called without messages in the superstep that starts with
+    /// this aggregate. [`Master::wake_all`] may then leave it asleep.
+    // This spares `kcore` a call of each peeled vertex for each `k`. It is off because the engine cannot see into a value. Override
+    // it if the program wakes all vertices often. See journal/thin-frontiers.md.
+    fn is_idle(&self, _value: &Self::Value, _aggregated: &Aggregate<Self>) -> bool {
+        false
+    }
+
     /// Returns what a vertex with this `value` shows in [`Vertex::neighbours`]. It has the type of a message, but is never
     /// combined.
     fn view(&self, _value: &Self::Value) -> Self::Message {

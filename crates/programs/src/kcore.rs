@@ -4,8 +4,8 @@
 //! master step raises `k` and wakes all vertices. So each edge carries two messages in the whole job.
 
 use lockstep_program::{
-    Broadcast, Column, Edges, InEdges, Master, Messages, Min, NamedColumn, Output, Parameters, Program, Sum,
-    Vertex, record,
+    Aggregate, Broadcast, Column, Edges, InEdges, Master, Messages, Min, NamedColumn, Output, Parameters,
+    Program, Sum, Vertex, record,
 };
 
 use crate::neighbours::neighbours;
@@ -54,9 +54,8 @@ impl Program for CoreNumbers {
         if vertex.value.number > k {
             return vertex.aggregate((vertex.value.number, 0, 0));
         }
-        if vertex.value.number > 0 {
-            neighbours(vertex).for_each(|(neighbour, _)| vertex.send(neighbour, 1));
-        }
+        // Even if no neighbour is left, since the count of messages would otherwise depend on their order.
+        neighbours(vertex).for_each(|(neighbour, _)| vertex.send(neighbour, 1));
         *vertex.value = Core { number: k, is_peeled: true };
     }
 
@@ -69,6 +68,15 @@ impl Program for CoreNumbers {
             master.aggregated.2 = bound;
             master.wake_all();
         }
+    }
+
+    fn takes_messages_early(&self, superstep: u64, _: &Aggregate<Self>) -> bool {
+        superstep > 0
+    }
+
+    #[inline]
+    fn is_idle(&self, core: &Core, _: &Aggregate<Self>) -> bool {
+        core.is_peeled
     }
 
     fn aggregator_names(&self) -> Vec<&'static str> {

@@ -5,11 +5,11 @@
 //! component is whatever reaches it within that colour. Colours are a hash of the ids, so that a vertex changes its colour
 //! only a few times in any order of ids. In the first round only the pivot's colour spreads, to find a giant component cheaply.
 //!
-//! A phase takes a superstep for each hop of its longest path, and calls only the vertices that it has reached.
+//! A phase calls only the vertices that it has reached, and most phases do so in any order once all have begun.
 
 use lockstep_program::{
-    Broadcast, Column, InEdges, Master, Max, Messages, Min, NamedColumn, Output, Parameters, Program,
-    Signedness, Sum, Vertex, VertexId, record,
+    Aggregate, Broadcast, Column, InEdges, Master, Max, Messages, Min, NamedColumn, Output, Parameters,
+    Program, Signedness, Sum, Vertex, VertexId, record,
 };
 
 use crate::order::Order;
@@ -101,6 +101,17 @@ impl Program for StrongComponents {
         master.wake_all();
     }
 
+    /// Only where each vertex sends once, so that the job's count of messages does not depend on its workers.
+    fn takes_messages_early(&self, superstep: u64, aggregated: &Aggregate<Self>) -> bool {
+        let (.., (phase, first_superstep), (round, _)) = *aggregated;
+        superstep > first_superstep && (matches!(phase, TRIM | GATHER) || (phase, round) == (COLOUR, 1))
+    }
+
+    #[inline]
+    fn is_idle(&self, member: &Member, &(.., (phase, _), _): &Aggregate<Self>) -> bool {
+        phase < REPORT && member.is_found
+    }
+
     fn aggregator_names(&self) -> Vec<&'static str> {
         vec!["candidate", "live vertices", "phase and its start", "round and its pivot"]
     }
@@ -142,16 +153,12 @@ fn backwards(colour: u64) -> u64 {
     (!colour).wrapping_sub(1)
 }
 
-/// Puts a live vertex in the component of a `root`, and tells its live neighbours.
+/// Puts a live vertex in the component of a `root`, and tells its neighbours.
 #[inline]
 fn leave(vertex: &mut Vertex<StrongComponents>, root: VertexId, colour: u64) {
     (vertex.value.label, vertex.value.is_found) = (root, true);
-    if vertex.value.live_in_edges > 0 {
-        vertex.send_to_in_neighbours((colour, 0, 1));
-    }
-    if vertex.value.live_out_edges > 0 {
-        vertex.send_to_neighbours((NO_COLOUR, 1, 0));
-    }
+    vertex.send_to_in_neighbours((colour, 0, 1));
+    vertex.send_to_neighbours((NO_COLOUR, 1, 0));
 }
 
 impl StrongComponents {

@@ -16,6 +16,8 @@ pub(crate) struct StepReport {
     /// Whether a job that settles holds any message back.
     pub any_held: bool,
     pub any_requests: bool,
+    /// Whether any messages to all neighbours have yet to be sent, for their receivers to gather.
+    pub any_to_gather: bool,
     pub any_changes: bool,
     pub calls: u64,
     pub sent: u64,
@@ -71,6 +73,7 @@ impl StepReport {
             all.any_awake |= report.any_awake;
             all.any_held |= report.any_held;
             all.any_requests |= report.any_requests;
+            all.any_to_gather |= report.any_to_gather;
             all.any_changes |= report.any_changes;
             all.calls += report.calls;
             all.sent += report.sent;

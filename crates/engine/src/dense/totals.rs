@@ -135,7 +135,7 @@ pub fn along<P: Program>(program: &P, message: &P::Message, weight: impl FnOnce(
 }
 
 #[inline(always)]
-fn uses_weights<P: Program>(program: &P) -> bool {
+pub fn uses_weights<P: Program>(program: &P) -> bool {
     P::WEIGHTS != Weights::Ignored && program.declarations().weights != Weights::Ignored
 }
 

@@ -7,8 +7,8 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lockstep_graph::bytes::{put_array, put_count, take_array, take_count};
-use lockstep_graph::{BLOCK_SENDERS, BlockView, Chunk, Packed, SenderIndex};
+use lockstep_graph::bytes::{put_count, take_count};
+use lockstep_graph::{BLOCK_SENDERS, BlockView, Chunk, Packed, SenderIndex, words};
 use lockstep_net::Mesh;
 use lockstep_protocol::PartitionId;
 use parking_lot::Mutex;
@@ -16,10 +16,11 @@ use parking_lot::Mutex;
 use crate::dense::rows::by_partition;
 use crate::paged_lists::ListWriter;
 use crate::plan::shard::HUB;
-use crate::spill::sorter::{Merge, Sorter};
+use crate::spill::sorted::SortedReader;
+use crate::spill::sorter::{Sorter, as_vertex};
 use crate::{Error, Page, PageBuffer, PageKind, Plan, Result, Shard, Spill, parallel_map};
 
-/// Every page of a shard but its last has this many edges. They are few, because a lone vertex has a whole page copied.
+/// Every page of a shard but its last has this many edges. They are few, because a lone vertex may have a whole page read from scratch.
 const PAGE_EDGES: usize = 2 << 10;
 const FRAME_EDGES: usize = 16 << 10;
 
@@ -91,7 +92,12 @@ pub(super) fn transpose(
     round.finish()?;
     parallel_map(plan.shards.iter().zip(sorters), |(), (shard, sorter)| {
         mesh.interrupt().check()?;
-        write_lists(plan, shard, Merge::new(sorter.into_inner().finish()?), with_out_edges)
+        write_lists(
+            plan,
+            shard,
+            sorter.into_inner().into_sorted(&mut as_vertex)?.into_reader(),
+            with_out_edges,
+        )
     })
 }
 
@@ -136,13 +142,13 @@ fn reversed(plan: &Plan, edges: &Chunk) -> BTreeMap<PartitionId, Chunk> {
 fn write_lists(
     plan: &Plan,
     shard: &Shard,
-    mut arrived: Merge<(u64, u64)>,
+    mut arrived: SortedReader<(u64, u64)>,
     with_out_edges: bool,
 ) -> Result<(Packed, Vec<Page>)> {
     let (vertices, mut writer) =
         (shard.ids.len(), ListWriter::new(PAGE_EDGES, |it: &[_]| keep_page(plan, it)));
     for list in 0..vertices as u32 {
-        arrived.messages_for(list).try_for_each(|edge| writer.push(list, edge))?;
+        arrived.read(list, |_| {}, |mut edges| (&mut edges).try_for_each(|edge| writer.push(list, edge)))?;
     }
     let [buffer, for_blocks] = &mut <[PageBuffer; 2]>::default();
     let senders = if with_out_edges { shard.read_send_indices(buffer)? } else { &[] };
@@ -150,7 +156,11 @@ fn write_lists(
     let (mut indexed, mut index) = (None, SenderIndex::default());
     for (list, sender) in (vertices as u32..).zip(senders).filter(|(_, sender)| sender.degree > 0) {
         if sender.degree == HUB {
-            arrived.messages_for(list).try_for_each(|edge| writer.push(list, edge))?;
+            arrived.read(
+                list,
+                |_| {},
+                |mut edges| (&mut edges).try_for_each(|edge| writer.push(list, edge)),
+            )?;
             continue;
         }
         let block = sender.place as usize / BLOCK_SENDERS;
@@ -171,8 +181,11 @@ fn write_lists(
 fn keep_page(plan: &Plan, edges: &[(u64, u64)]) -> Result<Page> {
     let (ends, weights): (Vec<u64>, Vec<u64>) = edges.iter().copied().unzip();
     let mut page = Vec::new();
-    Packed::put_ids(&ends, &mut page);
-    put_array(&mut page, if weights.iter().all(|&bits| bits == 1f64.to_bits()) { &[] } else { &weights[..] });
+    Packed::new(&ends).put_words(std::iter::once(0..ends.len()), &mut page);
+    words::put(
+        &mut page,
+        if weights.iter().all(|&bits| bits == 1f64.to_bits()) { &[] } else { &weights[..] },
+    );
     plan.pager.keep(PageKind::EdgeLists, page)
 }
 
@@ -181,15 +194,17 @@ pub(crate) struct ListReader<'a> {
     pages: &'a [Page],
     first_edges: &'a Packed,
     vertices: usize,
-    /// A program may read both directions in turn, so each keeps its latest page.
+    /// A program may read both directions in turn, so each keeps its latest edges.
     latest: [RefCell<Decoded>; 2],
 }
 
+/// Some consecutive edges of one page.
 #[derive(Default)]
 struct Decoded {
-    page: Option<usize>,
-    ends: Packed,
+    first: usize,
+    ends: Vec<u64>,
     weights: Vec<f64>,
+    buffer: PageBuffer,
 }
 
 impl<'a> ListReader<'a> {
@@ -217,17 +232,25 @@ impl<'a> ListReader<'a> {
     #[inline(always)]
     fn edge(&self, latest: &RefCell<Decoded>, list: usize, nth: u64) -> (u64, f64) {
         let (edge, latest) = ((self.first_edges.get(list) + nth) as usize, &mut *latest.borrow_mut());
-        if latest.page != Some(edge / PAGE_EDGES) {
-            self.read(edge / PAGE_EDGES, latest);
+        if edge.wrapping_sub(latest.first) >= latest.ends.len() {
+            self.read(list, edge, latest);
         }
-        (latest.ends.get(edge % PAGE_EDGES), latest.weights.get(edge % PAGE_EDGES).copied().unwrap_or(1.0))
+        (latest.ends[edge - latest.first], latest.weights.get(edge - latest.first).copied().unwrap_or(1.0))
     }
 
+    /// Decodes some edges around this `edge` of a `list`. A page in memory gives only that list, unless the vertices come in a row.
     #[cold]
-    fn read(&self, page: usize, into: &mut Decoded) {
-        let mut buffer = PageBuffer::default();
-        let input = &mut self.pages[page].read(&mut buffer).unwrap_or_else(|error| error.unwind());
-        let (ends, weights) = Packed::take(input).zip(take_array(input)).expect("it is a page of lists");
-        *into = Decoded { page: Some(page), ends, weights };
+    fn read(&self, list: usize, edge: usize, into: &mut Decoded) {
+        let (page, page_first) = (&self.pages[edge / PAGE_EDGES], edge / PAGE_EDGES * PAGE_EDGES);
+        let takes_all = edge == into.first + into.ends.len() || page.is_on_scratch();
+        let input = &mut page.read_as(&mut into.buffer).unwrap_or_else(|error| error.unwind());
+        let (ends, weights): (_, &[f64]) = (Packed::view(input), words::take(input));
+        let [start, end] =
+            [list, list + 1].map(|list| (self.first_edges.get(list) as usize).saturating_sub(page_first));
+        let edges = start..if takes_all { ends.len() } else { end.min(ends.len()) };
+        into.first = page_first + start;
+        into.ends.clear();
+        into.ends.extend(ends.slice(edges.clone()));
+        weights.get(edges).unwrap_or_default().clone_into(&mut into.weights);
     }
 }

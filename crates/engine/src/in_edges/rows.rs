@@ -51,6 +51,12 @@ pub(super) struct TargetMessages<'a, M> {
 }
 
 impl NumberedView<'_> {
+    /// Returns about how many of the `sent` messages are within the range of the block's targets.
+    pub fn count_within(&self, sent: &[u32]) -> usize {
+        let counts = self.block.classes().map(|class| within(sent, &self.targets[class.range()]).len());
+        counts.max().unwrap_or(0)
+    }
+
     /// Calls `visit` with each message whose target has a row, and with that row's edges. Returns how many edges those were.
     #[inline]
     pub fn visit<M>(
@@ -61,11 +67,12 @@ impl NumberedView<'_> {
         let mut count = 0;
         for class in self.block.classes() {
             let (targets, shape) = (&self.targets[class.range()], self.block.shape(class));
-            if first_index.is_empty() || sent.len() * SEARCH_COST < targets.len() {
-                join(sent, targets, |index, row| {
+            let near = within(sent, targets);
+            if first_index.is_empty() || near.len() * SEARCH_COST < targets.len() {
+                join(&sent[near.clone()], targets, |index, row| {
                     let edges = edges_of(&shape, row);
                     count += edges.len() as u64;
-                    visit(&messages[index], edges);
+                    visit(&messages[near.start + index], edges);
                 });
                 continue;
             }
@@ -88,6 +95,13 @@ impl NumberedView<'_> {
         }
         count
     }
+}
+
+/// Returns the part of `sent` that lies between the first and the last of some `targets`. Both ascend.
+#[inline]
+fn within(sent: &[u32], targets: &[u32]) -> Range<usize> {
+    let (first, last) = (targets[0], targets[targets.len() - 1]);
+    sent.partition_point(|&it| it < first)..sent.partition_point(|&it| it <= last)
 }
 
 #[inline(always)]

@@ -30,7 +30,7 @@ impl<'a, P: Program> Scatter<'a, P> {
     ) -> u64 {
         let (program, block) = (self.program, view.block);
         let on_edge = |message: &P::Message, edge: usize| along(program, message, || block.weights[edge]);
-        if !self.combine || sent.targets.len() * DENSE_SHARE < block.sender_count() {
+        if !self.combine || view.count_within(sent.targets) * DENSE_SHARE < block.sender_count() {
             return view.visit(sent, |message, edges| {
                 edges.for_each(|edge| deliver(block.senders()[edge].into(), on_edge(message, edge)))
             });

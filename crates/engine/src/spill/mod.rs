@@ -6,6 +6,7 @@ mod prefetcher;
 pub mod read_ahead;
 pub mod scratch;
 pub mod send_index_codec;
+pub mod sorted;
 pub mod sorter;
-mod unsorted;
+pub mod unsorted;
 pub mod usage;

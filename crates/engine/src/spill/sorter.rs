@@ -2,12 +2,12 @@
 //!
 //! Messages are ordered by vertex and then by their own content, so the order in which they arrived
 //! leaves no trace. They gather in a buffer, which is sealed into a sorted *run* when full; runs stay
-//! in memory while the worker's allowance lasts, go to scratch after, and are merged as they are read.
+//! in memory while the worker's allowance lasts, go to scratch after, and are merged as they are read. The last buffer
+//! is read as it is if there is room for it, so with enough memory no run is ever written.
 
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,13 +16,15 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use lockstep_program::Datum;
 
 use super::folder::{Folder, MakeRoom};
-use super::unsorted::{TakeSorted, Unsorted, order};
+use super::unsorted::{Locate, Unsorted, order};
 use crate::{Caller, Error, Extent, Result, Scratch};
 
 /// A run is read and written a page at a time: vertex, message, vertex, message, ...
 const PAGE_BYTES: usize = 32 << 10;
 /// This many runs of one generation are merged into one, which bounds the pages open at once.
 const FAN_IN: usize = 64;
+/// A buffer's messages are numbered in 32 bits.
+const MOST_BUFFER_BYTES: usize = 1 << 30;
 
 /// A worker's room for messages that wait for their superstep, shared by all its sorters.
 pub struct Spill {
@@ -63,17 +65,57 @@ impl Spill {
         self.spilled_bytes.swap(0, Relaxed)
     }
 
+    /// Takes so many `bytes` of the runs' half of the allowance, if it has them.
+    pub(crate) fn reserve(self: &Arc<Self>, bytes: usize) -> Option<Room> {
+        let mut room = self.no_room();
+        room.grow(bytes).then_some(room)
+    }
+
+    pub(crate) fn no_room(self: &Arc<Self>) -> Room {
+        Room { spill: self.clone(), bytes: 0 }
+    }
+
+    fn hold(&self, bytes: usize) -> bool {
+        let fits =
+            |held: usize| Some(held + bytes).filter(|&held| held <= self.allowance_bytes.load(Relaxed) / 2);
+        bytes == 0 || self.held_bytes.fetch_update(Relaxed, Relaxed, fits).is_ok()
+    }
+
     /// Holds a copy of the `page` while the allowance lasts, and otherwise appends it to `scratch`.
     fn keep(&self, page: &[u8], scratch: &mut Option<Scratch>) -> Result<RunPage> {
-        let fits = |held: usize| {
-            Some(held + page.len()).filter(|&held| held <= self.allowance_bytes.load(Relaxed) / 2)
-        };
-        if self.held_bytes.fetch_update(Relaxed, Relaxed, fits).is_ok() {
+        if self.hold(page.len()) {
             return Ok(RunPage::Held(page.to_vec()));
         }
         self.spilled_bytes.fetch_add(page.len() as u64, Relaxed);
         let append = |scratch: &mut Scratch| scratch.append(page);
         self.folder.write(scratch, false, self.scratch_bytes.load(Relaxed), append).map(RunPage::Spilled)
+    }
+}
+
+/// Part of a [`Spill`]'s allowance, which is given back when this is dropped.
+pub(crate) struct Room {
+    spill: Arc<Spill>,
+    bytes: usize,
+}
+
+impl Room {
+    /// Returns whether the allowance has had so many more `bytes`.
+    pub fn grow(&mut self, bytes: usize) -> bool {
+        let fits = self.spill.hold(bytes);
+        self.bytes += if fits { bytes } else { 0 };
+        fits
+    }
+
+    pub fn shrink_to(&mut self, bytes: usize) {
+        let freed_bytes = self.bytes.saturating_sub(bytes);
+        self.spill.held_bytes.fetch_sub(freed_bytes, Relaxed);
+        self.bytes -= freed_bytes;
+    }
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        self.shrink_to(0);
     }
 }
 
@@ -157,20 +199,25 @@ impl Pile {
 
 pub(crate) struct Sorter<M> {
     spill: Arc<Spill>,
-    buffer: Unsorted<M>,
+    pub(super) buffer: Unsorted<M>,
+    /// The buffer has this while it rests.
+    pub(super) room: Option<Room>,
     limit_bytes: usize,
-    runs: Vec<Arc<Run>>,
+    pub(super) runs: Vec<Arc<Run>>,
     scratch: Option<Scratch>,
 }
 
 impl<M: Datum> Sorter<M> {
     /// One of `sorters` that share the allowance.
     pub fn new(spill: &Arc<Spill>, sorters: usize) -> Sorter<M> {
-        // A growing vector may take twice what it holds.
-        let limit_bytes = (spill.allowance_bytes.load(Relaxed) / 4 / sorters).clamp(PAGE_BYTES, 16 << 20);
+        // A growing vector may take twice what it holds, and a thread that sorts one needs about as much again.
+        let buffers = sorters + rayon::current_num_threads().min(sorters);
+        let limit_bytes =
+            (spill.allowance_bytes.load(Relaxed) / 4 / buffers).clamp(PAGE_BYTES, MOST_BUFFER_BYTES);
         Sorter {
             spill: spill.clone(),
             buffer: Unsorted::default(),
+            room: None,
             limit_bytes,
             runs: Vec::new(),
             scratch: None,
@@ -179,33 +226,49 @@ impl<M: Datum> Sorter<M> {
 
     #[inline]
     pub fn push(&mut self, vertex: u32, message: M) -> Result<()> {
-        self.buffer.push(vertex, &message);
-        if self.buffer.bytes() >= self.limit_bytes { self.seal() } else { Ok(()) }
+        self.push_by_key(vertex.into(), message, &mut as_vertex)
     }
 
-    /// Gives up the buffer's memory until more is pushed.
-    pub fn rest(&mut self) -> Result<()> {
-        if self.buffer.bytes() > 0 {
-            self.seal()?;
-        }
-        self.buffer = Unsorted::default();
-        Ok(())
+    /// All keys of one sorter must be of the kind that `locate` takes.
+    #[inline]
+    pub fn push_by_key(&mut self, key: u64, message: M, locate: Locate) -> Result<()> {
+        self.buffer.push(key, message);
+        if self.buffer.bytes() >= self.limit_bytes { self.seal(locate) } else { Ok(()) }
     }
 
+    /// Moves the buffer to the runs' half of the allowance, so that the next superstep's may fill. Returns whether there was
+    /// room. If not, it must be [sealed](Self::seal).
+    pub fn rest(&mut self) -> bool {
+        self.room = self.spill.reserve(self.buffer.bytes());
+        self.room.as_ref().inspect(|_| self.buffer.shrink()).is_some()
+    }
+
+    /// Returns all messages in runs.
     pub fn finish(mut self) -> Result<Vec<Arc<Run>>> {
-        self.rest().map(|()| self.runs)
+        self.seal(&mut as_vertex).map(|()| self.runs)
     }
 
-    fn seal(&mut self) -> Result<()> {
-        let mut buffer = std::mem::take(&mut self.buffer);
-        self.write_run(0, |write| buffer.drain_sorted(write))?;
-        self.buffer = buffer;
+    /// Makes a run of the buffer.
+    pub fn seal(&mut self, locate: Locate) -> Result<()> {
+        if self.buffer.bytes() == 0 {
+            return Ok(());
+        }
+        let (mut by_vertex, mut group) = (std::mem::take(&mut self.buffer).group(locate)?, Vec::new());
+        self.room = None;
+        self.write_run(0, |write| {
+            while let Some(vertex) = by_vertex.next_vertex() {
+                by_vertex.take(vertex, &mut group);
+                group.sort_unstable_by(M::order);
+                group.drain(..).try_for_each(|message| write((vertex, message)))?;
+            }
+            Ok(())
+        })?;
         while let Some(first) = self.runs.len().checked_sub(FAN_IN)
             && self.runs[first].generation == self.runs[self.runs.len() - 1].generation
         {
             let generation = self.runs[first].generation + 1;
             let mut merge = Merge::new(self.runs.split_off(first));
-            self.write_run(generation, |write| merge.try_for_each(|entry| write(&[entry])))?;
+            self.write_run(generation, |write| merge.try_for_each(write))?;
             merge.finish()?;
         }
         Ok(())
@@ -215,16 +278,14 @@ impl<M: Datum> Sorter<M> {
     fn write_run(
         &mut self,
         generation: u32,
-        produce: impl FnOnce(TakeSorted<M>) -> Result<()>,
+        produce: impl FnOnce(&mut dyn FnMut((u32, M)) -> Result<()>) -> Result<()>,
     ) -> Result<()> {
         let (mut run, mut page) = (Run::new(&self.spill, generation), Vec::new());
-        produce(&mut |entries| {
-            for entry in entries {
-                entry.encode(&mut page);
-                if page.len() >= PAGE_BYTES {
-                    run.push(&page, &mut self.scratch)?;
-                    page.clear();
-                }
+        produce(&mut |entry| {
+            entry.encode(&mut page);
+            if page.len() >= PAGE_BYTES {
+                run.push(&page, &mut self.scratch)?;
+                page.clear();
             }
             Ok(())
         })?;
@@ -234,6 +295,11 @@ impl<M: Datum> Sorter<M> {
         self.runs.push(Arc::new(run));
         Ok(())
     }
+}
+
+/// Locates the keys of a sorter that is given vertices.
+pub(crate) fn as_vertex(key: u64) -> Result<Option<u32>> {
+    Ok(Some(key as u32))
 }
 
 /// Reads runs as one sorted stream. It ends early on an error, which [`Self::finish`] gives.
@@ -286,16 +352,9 @@ impl<M: Datum> Merge<M> {
         self.heads.peek().map(|head| head.entry.0)
     }
 
-    /// The messages for `vertex`, if it is next.
-    pub fn messages_for(&mut self, vertex: u32) -> impl Iterator<Item = M> {
-        std::iter::from_fn(move || if self.next_vertex()? == vertex { Some(self.next()?.1) } else { None })
-    }
-
-    /// Hands the stream to `read`, which calls a program. If messages were missing, that is the error, even if the program
-    /// has panicked for the lack of them.
-    pub fn read_by<T>(mut self, read: impl FnOnce(&mut Self) -> T) -> Result<T> {
-        let outcome = catch_unwind(AssertUnwindSafe(|| read(&mut self)));
-        self.finish().map(|()| outcome.unwrap_or_else(|panic| resume_unwind(panic)))
+    /// Returns the next message if it is for this `vertex`.
+    pub fn peek_for(&self, vertex: u32) -> Option<&M> {
+        self.heads.peek().filter(|head| head.entry.0 == vertex).map(|head| &head.entry.1)
     }
 
     pub fn has_failed(&self) -> bool {
@@ -348,6 +407,7 @@ mod tests {
     use lockstep_protocol::FailureReason;
 
     use super::*;
+    use crate::spill::sorted::Sorted;
 
     #[test]
     fn a_scratch_folder_that_refuses_a_spill_is_not_taken_for_a_full_one() {
@@ -365,7 +425,8 @@ mod tests {
         let mut sorter = Sorter::new(&Arc::new(Spill::new(folder.path().into())), 1);
         sorter.push(7, 1u64).unwrap();
         let runs = sorter.finish().unwrap();
-        let read = || Merge::<u64>::new(runs.clone()).read_by(|merge| merge.messages_for(7).next().unwrap());
+        let first = |messages: &mut dyn Iterator<Item = u64>| messages.next().unwrap();
+        let read = || Sorted::of_runs(runs.clone()).into_reader().read_by(|it| it.read(7, |_| {}, first));
         assert_eq!(read().unwrap(), 1);
         let RunPage::Spilled(extent) = &runs[0].pages[0] else { panic!("nothing was spilled") };
         extent.damage();

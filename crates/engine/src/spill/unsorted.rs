@@ -1,76 +1,196 @@
 //! The messages that a sorter has not yet made a run of.
 //!
-//! They wait encoded, so that they keep nothing on the heap. A bucket sort by vertex moves only their offsets. Each bucket is
-//! then decoded and sorted within the cache.
+//! Each waits with a *key*, which is its vertex or that vertex's id. A counting sort by the keys' ranks groups them, so each
+//! distinct id is looked up once, in ascending order. A group is put in order only when it is read, within the cache.
+//!
+//! Messages that may own memory wait encoded, so that they keep nothing on the heap, and the sort moves only their places.
 
 use std::cmp::Ordering;
-use std::marker::PhantomData;
+use std::mem::needs_drop;
 
+use lockstep_graph::Numbering;
 use lockstep_program::Datum;
 
 use crate::Result;
-use crate::cache::prefetch_past;
-use crate::counting_sort::Grouped;
+use crate::cache::{LINE_BYTES, prefetch_past};
 
+/// The allocator takes about this much for itself beside a message's own bytes on the heap.
+const ALLOCATION_BYTES: usize = 32;
+/// A chunk of encoded messages takes more until it has this much.
+const CHUNK_BYTES: usize = 1 << 17;
 const MESSAGES_AHEAD: usize = 16;
 
-/// Takes the next few messages of a sorted series, each with its vertex.
-pub(super) type TakeSorted<'a, M> = &'a mut dyn FnMut(&[(u32, M)]) -> Result<()>;
+/// Returns the vertex that a key stands for, or `None` if its messages are to be dropped. It is given ascending keys.
+pub(crate) type Locate<'a> = &'a mut dyn FnMut(u64) -> Result<Option<u32>>;
+
+/// Returns the memory that a `message` takes outside an array of such.
+#[inline]
+pub(crate) fn owned_bytes<M: Datum>(message: &M) -> usize {
+    match message.heap_bytes() {
+        0 => 0,
+        bytes => bytes + ALLOCATION_BYTES,
+    }
+}
 
 #[derive(Default)]
-pub(super) struct Unsorted<M> {
-    encoded: Vec<u8>,
-    /// This has each message's vertex, and its offset in `encoded`.
-    entries: Vec<(u32, u32)>,
-    decoded_bytes: usize,
-    message: PhantomData<M>,
+pub(crate) struct Unsorted<M> {
+    keys: Vec<u64>,
+    /// One of these two has an item for each key.
+    messages: Vec<M>,
+    places: Vec<u32>,
+    encoded: Encoded,
+    /// This is what the messages take as they are, or decoded, whichever is more. One group may have them all.
+    bytes: usize,
+}
+
+/// A message's place is its chunk's number times [`CHUNK_BYTES`], plus its offset there.
+#[derive(Default)]
+struct Encoded(Vec<Vec<u8>>);
+
+/// Messages in the order of their vertices, which are read once.
+#[derive(Default)]
+pub(crate) struct ByVertex<M> {
+    /// This has each vertex with its count of messages.
+    groups: std::vec::IntoIter<(u32, u32)>,
+    messages: std::vec::IntoIter<M>,
+    places: std::vec::IntoIter<u32>,
+    encoded: Encoded,
+}
+
+impl Encoded {
+    /// Returns the place of what `encode` appends, and its length.
+    #[inline]
+    fn push(&mut self, encode: impl FnOnce(&mut Vec<u8>)) -> (u32, usize) {
+        if self.0.last().is_none_or(|chunk| chunk.len() >= CHUNK_BYTES) {
+            self.0.last_mut().into_iter().for_each(Vec::shrink_to_fit);
+            self.0.push(Vec::with_capacity(if self.0.is_empty() {
+                0
+            } else {
+                CHUNK_BYTES + CHUNK_BYTES / 32
+            }));
+        }
+        let number = self.0.len() - 1;
+        let (offset, chunk) = (self.0[number].len(), &mut self.0[number]);
+        encode(chunk);
+        ((number * CHUNK_BYTES + offset) as u32, chunk.len() - offset)
+    }
+
+    #[inline]
+    fn from(&self, place: u32) -> &[u8] {
+        &self.0[place as usize / CHUNK_BYTES][place as usize % CHUNK_BYTES..]
+    }
 }
 
 impl<M: Datum> Unsorted<M> {
     /// The earlier messages must take less than 4 GiB.
     #[inline]
-    pub fn push(&mut self, vertex: u32, message: &M) {
-        self.decoded_bytes += size_of::<(u32, M)>() + message.heap_bytes();
-        self.entries.push((vertex, self.encoded.len() as u32));
-        message.encode(&mut self.encoded);
+    pub fn push(&mut self, key: u64, message: M) {
+        self.keys.push(key);
+        self.bytes += size_of::<u64>();
+        if needs_drop::<M>() {
+            let (place, length) = self.encoded.push(|chunk| message.encode(chunk));
+            self.places.push(place);
+            self.bytes += (size_of::<u32>() + length).max(size_of::<M>() + message.heap_bytes());
+        } else {
+            self.messages.push(message);
+            self.bytes += size_of::<M>();
+        }
     }
 
-    /// Returns what the messages take as they are or decoded, whichever is more. One bucket may have them all.
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.decoded_bytes.max(self.encoded.len() + size_of_val(&self.entries[..]))
+        self.bytes
     }
 
-    /// Hands all messages to `take` in [`order`], and forgets them.
-    pub fn drain_sorted(&mut self, take: TakeSorted<M>) -> Result<()> {
-        let buckets = by_vertex(&self.entries);
-        let (mut later, mut decoded) = (buckets.items.iter().skip(MESSAGES_AHEAD), Vec::new());
-        for bucket in buckets.groups().filter(|bucket| !bucket.is_empty()) {
-            decoded.extend(bucket.iter().map(|&(vertex, offset)| {
-                later.next().inspect(|&&(_, offset)| prefetch_past(&self.encoded[..], offset as usize));
-                let message = M::decode(&mut &self.encoded[offset as usize..]);
-                (vertex, message.expect("a message decodes as it was encoded"))
-            }));
-            decoded.sort_unstable_by(order);
-            take(&decoded)?;
-            decoded.clear();
+    /// Frees the room that has not been filled.
+    pub fn shrink(&mut self) {
+        self.keys.shrink_to_fit();
+        self.messages.shrink_to_fit();
+        self.places.shrink_to_fit();
+        self.encoded.0.last_mut().into_iter().for_each(Vec::shrink_to_fit);
+    }
+
+    pub fn group(self, locate: Locate) -> Result<ByVertex<M>> {
+        if self.keys.is_empty() {
+            return Ok(ByVertex::default());
         }
-        self.encoded.clear();
-        self.entries.clear();
-        self.decoded_bytes = 0;
-        Ok(())
+        let (Unsorted { keys, messages, places, encoded, .. }, mut numbering) = (self, Numbering::default());
+        numbering.number_mostly_distinct(&keys);
+        drop(keys);
+        let Numbering { distinct, numbers, .. } = numbering;
+        let mut cursors = vec![0u32; distinct.len()];
+        numbers.iter().for_each(|&number| cursors[number as usize] += 1);
+
+        // The messages that are dropped go to the end.
+        let (mut groups, mut kept, mut first_dropped) =
+            (Vec::with_capacity(distinct.len()), 0, numbers.len() as u32);
+        for (key, cursor) in distinct.into_iter().zip(&mut cursors) {
+            let count = *cursor;
+            if let Some(vertex) = locate(key)? {
+                groups.push((vertex, count));
+                (*cursor, kept) = (kept, kept + count);
+            } else {
+                first_dropped -= count;
+                *cursor = first_dropped;
+            }
+        }
+        Ok(ByVertex {
+            groups: groups.into_iter(),
+            messages: distribute(messages, &numbers, &mut cursors, kept),
+            places: distribute(places, &numbers, &mut cursors, kept),
+            encoded,
+        })
     }
 }
 
-/// Each vertex has a bucket of its own, unless there would then be more buckets than entries.
-fn by_vertex(entries: &[(u32, u32)]) -> Grouped<(u32, u32)> {
-    let last = u64::from(entries.iter().map(|&(vertex, _)| vertex).max().unwrap_or(0));
-    let shift = (last / entries.len().max(1) as u64).checked_ilog2().map_or(0, |bits| bits + 1);
-    let keyed = entries.iter().map(|&entry| ((u64::from(entry.0) >> shift) as u32, entry));
-    Grouped::new(keyed, (last >> shift) as usize + 1)
+/// Puts each of the `items` at the cursor that has its number, and returns the first so many.
+fn distribute<T: Default>(
+    items: Vec<T>,
+    numbers: &[u32],
+    cursors: &mut [u32],
+    kept: u32,
+) -> std::vec::IntoIter<T> {
+    let mut grouped = Vec::new();
+    grouped.resize_with(items.len(), T::default);
+    for (nth, item) in items.into_iter().enumerate() {
+        if let Some(&later) = numbers.get(nth + MESSAGES_AHEAD) {
+            prefetch_past(&grouped[..], cursors[later as usize] as usize * size_of::<T>());
+        }
+        let cursor = &mut cursors[numbers[nth] as usize];
+        grouped[*cursor as usize] = item;
+        *cursor += 1;
+    }
+    grouped.truncate(kept as usize);
+    grouped.into_iter()
+}
+
+impl<M: Datum> ByVertex<M> {
+    #[inline]
+    pub fn next_vertex(&self) -> Option<u32> {
+        self.groups.as_slice().first().map(|&(vertex, _)| vertex)
+    }
+
+    /// Appends the messages of a `vertex`, in no order, if it is next.
+    #[inline]
+    pub fn take(&mut self, vertex: u32, out: &mut Vec<M>) {
+        let Some(&(_, count)) = self.groups.as_slice().first().filter(|group| group.0 == vertex) else {
+            return;
+        };
+        self.groups.next();
+        if !needs_drop::<M>() {
+            return out.extend(self.messages.by_ref().take(count as usize));
+        }
+        for _ in 0..count {
+            if let Some(&later) = self.places.as_slice().get(MESSAGES_AHEAD) {
+                [0, LINE_BYTES].into_iter().for_each(|bytes| prefetch_past(self.encoded.from(later), bytes));
+            }
+            let message = self.places.next().and_then(|place| M::decode(&mut self.encoded.from(place)));
+            out.push(message.expect("a message decodes as it was encoded"));
+        }
+    }
 }
 
 #[inline]
-pub(super) fn order<M: Datum>(a: &(u32, M), b: &(u32, M)) -> Ordering {
+pub(crate) fn order<M: Datum>(a: &(u32, M), b: &(u32, M)) -> Ordering {
     a.0.cmp(&b.0).then_with(|| a.1.order(&b.1))
 }

@@ -77,6 +77,18 @@ impl<M: Datum> FromHubs<M> {
         layer.senders.insert_range(hubs);
     }
 
+    /// Gives up the first message of each hub that has sent any, with the hub's number.
+    pub fn take_first_layer(&mut self, mut take: impl FnMut(usize, M)) {
+        let Some(first) = self.layers.first_mut() else { return };
+        for hub in first.senders.members() {
+            first.mask[hub] = false;
+            take(hub, std::mem::take(&mut first.messages[hub]));
+        }
+        first.senders.clear();
+        self.layers.rotate_left(1);
+        self.full_layers = self.full_layers.saturating_sub(1);
+    }
+
     /// Returns the pages that a pass over the shard's edges from hubs reads, if all hubs have sent.
     pub fn pages_for<'a>(&self, shard: &'a Shard) -> impl Iterator<Item = &'a Page> + use<'a, M> {
         let is_read = shard.hub_edges() > 0 && self.full_layers > 0;
@@ -106,7 +118,7 @@ impl<M: Datum> FromHubs<M> {
             if nth < self.full_layers {
                 pass::<P, All>(program, shard, layer, combined, buffers)?;
                 has_message.insert_all(&shard.reached_by_hubs);
-                received += Received { messages: shard.hub_edges(), work: shard.hub_edges() };
+                received += Received { messages: shard.hub_edges(), work: shard.hub_edges(), gathered: 0 };
             } else if is_dense(shard, layer) {
                 let mut totals = vec![(P::Combiner::empty(), 0); shard.ids.len()];
                 pass::<P, Masked>(program, shard, layer, &mut totals, buffers)?;
@@ -163,7 +175,7 @@ impl<M: Datum> FromHubs<M> {
         };
         let finding =
             shard.partition.from_hubs.find_edges(&hubs, (EdgeOrder::ByRow, self.may_index), send)?;
-        Ok(Received { messages, work: finding + messages * WALK_COST })
+        Ok(Received { messages, work: finding + messages * WALK_COST, gathered: 0 })
     }
 }
 

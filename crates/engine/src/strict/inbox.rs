@@ -11,10 +11,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use lockstep_graph::bytes::take_count;
 use lockstep_net::Forward;
-use lockstep_program::{Combiner, Datum, Program, combine_all, host};
+use lockstep_program::{Combiner, Datum, Program, combine_all};
 use lockstep_protocol::Rank;
 use parking_lot::{Mutex, MutexGuard};
 
+use super::addressed::Addressed;
+use super::gather::Gathered;
 use super::hubs::FromHubs;
 use super::received::Received;
 use super::requests::Asked;
@@ -26,10 +28,9 @@ use crate::dense::relay::{Key, Relay};
 use crate::frames::{self, BY_GUEST_MIRROR, BY_MIRROR, LANES, LENT, Lane, REQUESTS};
 use crate::in_edges::InEdgeMessages;
 use crate::plan::shard::Shard;
-use crate::spill::sorter::{Merge, Run, Sorter};
-use crate::{
-    Caller, Error, Page, PageBuffer, PageKind, Plan, Reservation, Result, Spill, bits, parallel_calls,
-};
+use crate::spill::sorted::Sorted;
+use crate::spill::sorter::Merge;
+use crate::{Caller, Error, Page, PageBuffer, PageKind, Plan, Reservation, Result, Spill, parallel_calls};
 
 /// Early folding reads ahead for this many shards.
 const SHARDS_AHEAD: usize = 4;
@@ -46,11 +47,18 @@ pub(super) enum Waiting<M> {
     /// One for each vertex: the combiner's identity where there is no message. Borrowed from the [`BufferPool`]
     /// while the inbox is open, and perhaps longer than needed.
     Combined(Vec<M>),
-    Singly(Vec<Arc<Run>>),
+    /// Those that the vertices gather are not among them.
+    Singly(Sorted<M>),
 }
 
 /// The messages that a member holds once for all its shards, each of which spreads them along its own edges.
-type Shared<'a, M> = (&'a FromHubs<M>, Option<&'a InEdgeMessages<M>>);
+pub(super) struct Shared<'a, M> {
+    pub from_hubs: &'a FromHubs<M>,
+    pub along_in_edges: Option<&'a InEdgeMessages<M>>,
+    pub gathered: Option<Gathered<'a, M>>,
+    /// Whether the inbox is opened to be saved or drained, and not for the calls. It then gets all messages, and has them in runs.
+    pub is_kept: bool,
+}
 
 /// Arrays of the combiner's identity, which shards take turns to use.
 #[derive(Default)]
@@ -58,7 +66,8 @@ pub(super) struct BufferPool<M>(Mutex<Vec<Vec<M>>>);
 
 impl<M: Datum> Inbox<M> {
     pub fn new(vertices: usize, combine: bool) -> Inbox<M> {
-        let messages = if combine { Waiting::Combined(Vec::new()) } else { Waiting::Singly(Vec::new()) };
+        let messages =
+            if combine { Waiting::Combined(Vec::new()) } else { Waiting::Singly(Sorted::default()) };
         Inbox { unopened: None, has_message: Set::none(vertices), messages }
     }
 
@@ -84,20 +93,19 @@ impl<M: Datum> Inbox<M> {
             .map_or(Ok(Received::default()), |arrived| arrived.deliver(program, shard, shared, self, buffers))
     }
 
-    /// Adds the messages of a `sorter`, whose vertices are in `has_message` already.
-    pub fn add_sorted<C: Combiner<M>>(&mut self, shard: &Shard, sorter: Sorter<M>) -> Result<()> {
-        let runs = sorter.finish()?;
+    /// Adds some messages whose vertices are in `has_message` already.
+    pub fn add_sorted<C: Combiner<M>>(&mut self, shard: &Shard, sorted: Sorted<M>) -> Result<()> {
         match &mut self.messages {
-            Waiting::Singly(waiting) => *waiting = runs,
-            Waiting::Combined(_) if runs.is_empty() => {}
+            Waiting::Singly(waiting) => *waiting = sorted,
+            Waiting::Combined(_) if sorted.is_empty() => {}
             Waiting::Combined(combined) => {
                 combined.resize(combined.len().max(shard.ids.len()), C::empty());
-                let mut merge = Merge::new(runs);
-                while let Some(vertex) = merge.next_vertex() {
-                    let total = combine_all::<_, C>(merge.messages_for(vertex));
+                let mut reader = sorted.into_reader();
+                while let Some(vertex) = reader.next_vertex() {
+                    let total = reader.read(vertex, |_| {}, |messages| combine_all::<_, C>(messages));
                     C::combine(&mut combined[vertex as usize], total);
                 }
-                merge.finish()?;
+                reader.finish()?;
             }
         }
         Ok(())
@@ -109,8 +117,8 @@ impl<M: Datum> Inbox<M> {
             Waiting::Combined(mut combined) => read(
                 &mut self.has_message.ascending().map(|it| (it as u32, std::mem::take(&mut combined[it]))),
             ),
-            Waiting::Singly(runs) => {
-                let mut merge = Merge::new(runs);
+            Waiting::Singly(sorted) => {
+                let mut merge = Merge::new(sorted.runs());
                 let outcome = read(&mut merge);
                 merge.finish().and(outcome)
             }
@@ -136,7 +144,6 @@ impl<M: Datum> Inbox<M> {
 /// What has arrived for each shard and each relay buffer in this superstep.
 pub(super) struct Arrivals<'a, M> {
     plan: &'a Plan,
-    unknown_ids: UnknownIds,
     by_shard: Vec<Mutex<Arrived<M>>>,
     pub relay: Relay<'a, M>,
     may_fold_early: AtomicBool,
@@ -151,52 +158,23 @@ pub(super) struct Arrived<M> {
     batches: [MessageBatches; 2],
     /// This has each vertex's total of the batches that have been folded early.
     early: Option<(Vec<M>, Reservation)>,
-    sorter: Sorter<M>,
-    addressees: Addressees,
+    singly: Addressed<M>,
     /// Before combining.
     addressed: u64,
-}
-
-/// The vertices of a sorter's messages: listed, until there are enough to be worth a bit for every vertex.
-#[derive(Default)]
-struct Addressees {
-    first: Vec<u32>,
-    later: Vec<u64>,
-}
-
-impl Addressees {
-    #[inline]
-    fn insert(&mut self, vertex: u32, vertices: usize) {
-        if !self.later.is_empty() {
-            return bits::insert(&mut self.later, vertex as usize);
-        }
-        self.first.push(vertex);
-        if self.first.len() > vertices / 64 {
-            self.later = bits::none(vertices);
-        }
-    }
-
-    fn add_to(&self, has_message: &mut Set) {
-        has_message.insert_all(&self.later);
-        self.first.iter().for_each(|&vertex| has_message.insert(vertex as usize));
-    }
 }
 
 impl<'a, M: Datum> Arrivals<'a, M> {
     pub fn new(plan: &'a Plan, spill: &Arc<Spill>, unknown_ids: UnknownIds, encoder: Encoder<'a>) -> Self {
         let nothing = |_| {
-            let sorter = Sorter::new(spill, plan.shards.len());
             Mutex::new(Arrived {
                 batches: Default::default(),
                 early: None,
-                sorter,
-                addressees: Addressees::default(),
+                singly: Addressed::new(plan, spill, unknown_ids),
                 addressed: 0,
             })
         };
         Arrivals {
             plan,
-            unknown_ids,
             by_shard: plan.shards.iter().map(nothing).collect(),
             may_fold_early: false.into(),
             buffers: Mutex::default(),
@@ -233,8 +211,12 @@ impl<'a, M: Datum> Arrivals<'a, M> {
             let shard = shard.ok_or_else(Error::malformed_frame)?;
             return Caller::waiting(|| self.requests.lock()[shard].push(frame));
         }
+        self.receive_addressed_frame(messages, &frame)
+    }
+
+    pub fn receive_addressed_frame(&self, messages: u64, frame: &[u8]) -> Result<()> {
         let mut uncounted = messages;
-        let mut rest = self.receive_addressed(&mut uncounted, &frame)?;
+        let mut rest = self.receive_addressed(&mut uncounted, frame)?;
         while !rest.is_empty() {
             rest = self.receive_addressed(&mut uncounted, rest)?;
         }
@@ -246,20 +228,9 @@ impl<'a, M: Datum> Arrivals<'a, M> {
         let (partition, ids, mut input) = frames::open_addressed(frame).ok_or_else(Error::malformed_frame)?;
         let index = self.plan.shard_index(partition).ok_or_else(Error::malformed_frame)?;
         let (shard, mut arrived) = (&self.plan.shards[index], self.lock(index));
-        let mut vertex = 0;
         for id in ids {
             let message = M::decode(&mut input).ok_or_else(Error::malformed_frame)?;
-            vertex = match (shard.ids.find(vertex, id), self.unknown_ids) {
-                (Some(found), _) => found,
-                (None, UnknownIds::Drop) => continue,
-                (None, UnknownIds::Fail { superstep }) => {
-                    return Err(Error::fatal(host::unknown_target(
-                        self.plan.signedness.number(id),
-                        superstep,
-                    )));
-                }
-            };
-            arrived.push(shard, vertex as u32, message)?;
+            arrived.singly.push(shard, id, message)?;
         }
         let messages = if input.is_empty() { Some(*uncounted) } else { take_count(&mut input) };
         let messages =
@@ -326,6 +297,11 @@ impl<'a, M: Datum> Arrivals<'a, M> {
         Ok(())
     }
 
+    /// Counts so many messages for each shard that it has read already.
+    pub fn count_read_early(&self, by_shard: &[u64]) {
+        self.by_shard.iter().zip(by_shard).for_each(|(arrived, read)| arrived.lock().addressed += read);
+    }
+
     /// Takes the requests for each shard, once the barrier has opened.
     pub fn take_requests(&self) -> Vec<Asked> {
         std::mem::take(&mut self.requests.lock())
@@ -333,32 +309,29 @@ impl<'a, M: Datum> Arrivals<'a, M> {
 
     /// Ends the superstep's arrivals, and frees their buffers for the next one's.
     pub fn into_shards(self) -> Result<Vec<Arrived<M>>> {
-        let shards: Vec<Arrived<M>> = self.by_shard.into_iter().map(Mutex::into_inner).collect();
-        if shards.iter().all(|arrived| arrived.addressed == 0) {
-            return Ok(shards);
+        let mut shards: Vec<Arrived<M>> = self.by_shard.into_iter().map(Mutex::into_inner).collect();
+        let all = shards.iter_mut().map(|arrived| &mut arrived.singly).zip(&self.plan.shards);
+        let without_room =
+            Vec::from_iter(all.filter_map(|(singly, shard)| (!singly.rest()).then_some((singly, shard))));
+        if !without_room.is_empty() {
+            parallel_calls(without_room, |(), (singly, shard)| singly.seal(shard))?;
         }
-        parallel_calls(shards, |(), mut arrived| arrived.sorter.rest().map(|()| arrived))
+        Ok(shards)
     }
 }
 
 impl<M: Datum> Arrived<M> {
-    #[inline]
-    fn push(&mut self, shard: &Shard, vertex: u32, message: M) -> Result<()> {
-        self.addressees.insert(vertex, shard.ids.len());
-        self.sorter.push(vertex, message)
-    }
-
     /// Fills the shard's empty `inbox`.
     /// The order of folding is: batches by turn, hubs by number, messages along in-edges by row, addressed messages as sorted.
     fn deliver<P: Program<Message = M>>(
         mut self,
         program: &P,
         shard: &Shard,
-        (from_hubs, along_in_edges): Shared<M>,
+        Shared { from_hubs, along_in_edges, gathered, is_kept }: Shared<M>,
         inbox: &mut Inbox<M>,
         buffers: &mut [PageBuffer; 2],
     ) -> Result<Received> {
-        let mut received = Received { messages: self.addressed, work: 0 };
+        let mut received = Received { messages: self.addressed, ..Received::default() };
         match &mut inbox.messages {
             Waiting::Combined(combined) => {
                 let lanes = LANES.into_iter().zip(std::mem::take(&mut self.batches));
@@ -374,8 +347,12 @@ impl<M: Datum> Arrived<M> {
                 received += from_hubs.fold(program, shard, combined, &mut inbox.has_message, buffers)?;
             }
             Waiting::Singly(_) => {
-                received +=
-                    from_hubs.spread(program, shard, |vertex, message| self.push(shard, vertex, message))?
+                let mut push = |vertex, message| self.singly.push_to_vertex(shard, vertex, message);
+                received += from_hubs.spread(program, shard, &mut push)?;
+                if let Some(gathered) = gathered {
+                    received += gathered.announce(&mut inbox.has_message);
+                    gathered.spread(program, is_kept, push)?;
+                }
             }
         }
         if let Some(along_in_edges) = along_in_edges {
@@ -389,14 +366,17 @@ impl<M: Datum> Arrived<M> {
                 }
                 Waiting::Singly(_) => {
                     along_in_edges.scatter(program, (shard.id, false), buffers, |vertex, message| {
-                        self.push(shard, vertex, message)
+                        self.singly.push_to_vertex(shard, vertex, message)
                     })
                 }
             }?;
-            received += Received { messages, work: messages };
+            received += Received { messages, work: messages, gathered: 0 };
         }
 
-        self.addressees.add_to(&mut inbox.has_message);
-        inbox.add_sorted::<P::Combiner>(shard, self.sorter).map(|()| received)
+        if is_kept && matches!(inbox.messages, Waiting::Singly(_)) {
+            self.singly.seal(shard)?;
+        }
+        let sorted = self.singly.into_sorted(shard, &mut inbox.has_message)?;
+        inbox.add_sorted::<P::Combiner>(shard, sorted).map(|()| received)
     }
 }

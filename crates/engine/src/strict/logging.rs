@@ -240,8 +240,10 @@ fn take_sent<P: Program>(
             messages[send_indices[vertex].place as usize] = Datum::decode(input)?;
         }
     }
-    let outcome =
-        (Received { messages: received, work: 0 }, Computed { aggregate, calls, any_awake, to_neighbours });
+    let outcome = (
+        Received { messages: received, ..Received::default() },
+        Computed { aggregate, calls, any_awake, to_neighbours },
+    );
     input.is_empty().then_some((outcome, head_bytes))
 }
 

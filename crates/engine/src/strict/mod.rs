@@ -5,10 +5,12 @@
 //! messages to one target. A vertex's *send index* says where its outgoing value is kept. A shard's *broadcast* holds those values, one for
 //! each vertex that sent to all its neighbours. A *block* has the edges of as many senders as 16 bits can number.
 //!
-//! A message takes one of three ways:
+//! A message takes one of four ways:
 //! - *By mirror.* In a dense superstep, a partition's messages to all neighbours are folded along its rows (`../dense/`),
 //!   and travel as arrays whose meaning the plan fixed. A relay on their way combines them again
 //!   (`../dense/relay.rs`).
+//! - *Gathered.* Without a combiner, such a message crosses once to each member, whose vertices read it along their in-edges
+//!   (`gather/`).
 //! - *From a hub.* The one message goes to everyone at the barrier, and is spread where it lands
 //!   (`hubs.rs`).
 //! - *Addressed.* All others travel with their target's id (`outbox.rs`), and are sorted on arrival
@@ -25,13 +27,17 @@
 //! same partitions at the same ranks and the same routes, a strict superstep gives the same bits, unless its sums
 //! are rounded (`../coding/`).
 
+mod addressed;
 mod computed;
+mod early;
+mod gather;
 mod hub_batches;
 mod hubs;
 mod inbox;
 mod logging;
 mod neighbours;
 mod outbox;
+mod own_frames;
 mod received;
 mod requests;
 mod resend;
@@ -49,16 +55,18 @@ use self::received::Received;
 use self::respond::respond;
 use self::unknown_ids::UnknownIds;
 use lockstep_net::{Cost, Forward, Mesh, Round};
-use lockstep_program::host::{Neighbourhoods, REQUEST_WITH_CHANGE, Superstep, lumps_sinks_until};
+use lockstep_program::host::{Host, Neighbourhoods, REQUEST_WITH_CHANGE, Superstep, lumps_sinks_until};
 use lockstep_program::{Datum, Declarations, Edges, Fold, InEdges, Program};
-use lockstep_protocol::CheckpointId;
+use lockstep_protocol::{CheckpointId, Rank};
 
 use self::computed::Computed;
+use self::gather::Gathering;
 use self::hub_batches::HubBatches;
 use self::hubs::FromHubs;
-use self::inbox::{Arrivals, BufferPool};
+use self::inbox::{Arrivals, BufferPool, Shared};
 use self::logging::Logging;
 use self::outbox::{Outbox, Sent};
+use self::own_frames::OwnFrames;
 use self::resend::Rule;
 use self::sinks::Schedule;
 use self::state::ShardState;
@@ -74,9 +82,11 @@ use crate::dense::totals::{All, Masked};
 use crate::dense::wave;
 use crate::frames::ALONG_IN_EDGES;
 use crate::in_edges::{InEdgeFrames, InEdgeIndex, InEdgeMessages, InEdgeOutbox};
+use crate::pace::Pace;
 use crate::plan::shard::{HUB, SendIndex};
 use crate::replay::Barrier;
 use crate::snapshot::{Snapshotter, Writer};
+use crate::spill::sorted::Sorted;
 use crate::spill::sorter::Sorter;
 use crate::supersteps::Engine;
 use crate::{
@@ -102,6 +112,7 @@ pub(crate) struct Strict<P: Program> {
     /// The messages that hubs sent in the last superstep.
     from_hubs: FromHubs<P::Message>,
     hub_batches: HubBatches,
+    gathering: Gathering<P::Message>,
     /// The first step makes this, if the program uses in-edges.
     along_in_edges: Option<InEdgeMessages<P::Message>>,
     edges: Edges,
@@ -114,6 +125,10 @@ pub(crate) struct Strict<P: Program> {
     bins: Bins<P::Message>,
     coding: Policy,
     lumping: Schedule,
+    /// Whether the present superstep may have several passes.
+    takes_messages_early: bool,
+    computing: Pace,
+    sending: Pace,
     /// Whether the `broadcasts` hold all that this member sent in the last superstep. Only then can a checkpoint leave
     /// the inboxes out.
     only_broadcast: bool,
@@ -125,11 +140,16 @@ struct ShardOutcome<P: Program> {
     received: Received,
     computed: Computed<P>,
     sent: Sent<P::Message>,
-    /// How many of its messages go by mirror.
+    /// How many of its messages go by mirror, or are gathered.
     by_mirror: u64,
 }
 
 impl<P: Program> ShardOutcome<P> {
+    /// Returns how many messages the shard has sent.
+    fn messages(&self) -> u64 {
+        self.by_mirror + self.sent.addressed + self.sent.along_hub_edges + self.sent.along_in_edges
+    }
+
     /// For a shard that calls no vertex, and only sends a `broadcast` that was regenerated from a snapshot.
     fn of_regenerated(send_indices: &[SendIndex], broadcast: &OutgoingValues<P::Message>) -> Self {
         let degrees = broadcast.senders.members().map(|vertex| send_indices[vertex].degree);
@@ -148,6 +168,9 @@ impl<P: Program> ShardOutcome<P> {
 /// Fills the engine's broadcasts, and may send in the round.
 type Compute<'a, P> = &'a dyn Fn(&mut Strict<P>, &Round<Error>) -> Result<Vec<ShardOutcome<P>>>;
 
+/// Takes a frame of a superstep, with its first sender and its count of messages.
+type Receive<'a> = &'a (dyn Fn(Rank, u64, Vec<u8>, Forward) -> Result<()> + Sync);
+
 impl<P: Program> Engine<P> for Strict<P> {
     fn step(&mut self, mesh: &Mesh, global: &mut GlobalState<P>, vote: &dyn Fn() -> bool) -> Result<Step> {
         if self.in_edges != InEdges::Ignored && self.along_in_edges.is_none() {
@@ -157,6 +180,10 @@ impl<P: Program> Engine<P> for Strict<P> {
         }
         let superstep = global.superstep();
         let (views_cost, views_work) = self.publish_views(mesh, &superstep)?;
+        self.takes_messages_early = self.settings.may_deliver_early
+            && !P::VIEWS_NEIGHBOURS
+            && CallScope::Aggregating
+                .run(|| self.program.takes_messages_early(superstep.number, &superstep.aggregated));
         let compute = |engine: &mut Self, round: &Round<Error>| engine.compute(mesh, &superstep, round);
         let (reports, cost, work) =
             self.exchange(mesh, superstep.number, &compute, &|| global.report(vote()))?;
@@ -168,14 +195,15 @@ impl<P: Program> Engine<P> for Strict<P> {
             )));
         }
         if global.wakes_all {
-            self.states.iter_mut().for_each(ShardState::wake_all);
+            self.states
+                .iter_mut()
+                .for_each(|state| state.wake_all_but_idle(&self.program, global.aggregated()));
         }
         if global.position.finished {
             self.lumping.check_end(superstep.number)?;
         }
         global.latest_costs.iter().for_each(|superstep| self.coding.observe(superstep, mesh.members()));
-        CallScope::Data
-            .run(|| self.from_hubs.replace(&mut self.hub_batches, &self.plan.partitioning, &all.from_hubs))?;
+        self.hear_hubs(&all.from_hubs)?;
         if let Some(logging) = &mut self.logging {
             logging.add_barrier(global, &all);
             logging.next_supersteps = Vec::new();
@@ -187,15 +215,22 @@ impl<P: Program> Engine<P> for Strict<P> {
         // The messages that have been sent make way for the totals of those that have arrived.
         self.only_broadcast = false;
         let shards = self.plan.shards.iter().zip(&mut self.states).zip(&mut self.broadcasts);
-        let received = parallel_calls(shards, |buffers, ((shard, state), broadcast)| {
-            broadcast.messages = Vec::new();
-            let shared = (&self.from_hubs, self.along_in_edges.as_ref());
-            let received = state.inbox.open(&*self.program, shard, shared, &self.buffer_pool, buffers)?;
-            if state.inbox.has_message.is_empty() {
-                state.inbox.close(&self.buffer_pool);
-            }
-            Ok(received)
-        })?;
+        let received =
+            parallel_calls(shards.enumerate(), |buffers, (index, ((shard, state), broadcast))| {
+                broadcast.messages = Vec::new();
+                let shared = Shared {
+                    from_hubs: &self.from_hubs,
+                    along_in_edges: self.along_in_edges.as_ref(),
+                    gathered: self.gathering.for_shard(index),
+                    is_kept: true,
+                };
+                let received = state.inbox.open(&*self.program, shard, shared, &self.buffer_pool, buffers)?;
+                if state.inbox.has_message.is_empty() {
+                    state.inbox.close(&self.buffer_pool);
+                }
+                Ok(received)
+            })?;
+        self.gathering.clear();
         self.logging.iter_mut().for_each(|logging| logging.count_early(&received));
         Ok(received.iter().map(|received| received.messages).sum())
     }
@@ -321,8 +356,12 @@ impl<P: Program> Strict<P> {
             broadcasts,
             buffer_pool: BufferPool::default(),
             hub_batches: HubBatches::default(),
+            gathering: Gathering::default(),
             only_broadcast: true,
             logging: None,
+            takes_messages_early: false,
+            computing: Pace::default(),
+            sending: Pace::default(),
         })
     }
 
@@ -339,6 +378,15 @@ impl<P: Program> Strict<P> {
         (self.published, cost) =
             self.views.insert(views).publish(mesh, &self.plan, &*self.program, &self.states)?;
         Ok((cost, self.plan.own_edges() * VIEW_WORK))
+    }
+
+    /// Takes the hubs' messages of the superstep that has just ended, which came in these `batches`.
+    fn hear_hubs(&mut self, batches: &[u8]) -> Result<()> {
+        CallScope::Data.run(|| {
+            self.from_hubs.replace(&mut self.hub_batches, &self.plan.partitioning, batches)?;
+            self.gathering.take_from(&mut self.from_hubs);
+            Ok(())
+        })
     }
 
     /// Gives up each shard's values, waiting messages and changes to `take`. The inboxes must be open.
@@ -365,7 +413,7 @@ impl<P: Program> Strict<P> {
                 state.inbox.has_message.insert(vertex);
                 sorter.push(vertex as u32, message)
             })?;
-            state.inbox.add_sorted::<P::Combiner>(shard, sorter)
+            state.inbox.add_sorted::<P::Combiner>(shard, Sorted::of_runs(sorter.finish()?))
         })
         .map(drop)
     }
@@ -374,8 +422,7 @@ impl<P: Program> Strict<P> {
     fn exchange_again(&mut self, mesh: &Mesh, superstep: u64, compute: Compute<P>) -> Result<StepReport> {
         let (reports, ..) = self.exchange(mesh, superstep, compute, &StepReport::default)?;
         let (all, _) = StepReport::merge::<P>(reports)?;
-        CallScope::Data
-            .run(|| self.from_hubs.replace(&mut self.hub_batches, &self.plan.partitioning, &all.from_hubs))?;
+        self.hear_hubs(&all.from_hubs)?;
         Ok(all)
     }
 
@@ -392,9 +439,13 @@ impl<P: Program> Strict<P> {
         let drops_unknown_ids = CallScope::Building.run(|| self.program.drops_unknown_ids());
         let unknown_ids = if drops_unknown_ids { UnknownIds::Drop } else { UnknownIds::Fail { superstep } };
         let encoder = self.coding.encoder(mesh.routes(), mesh.rank(), superstep, plan.vertices);
-        let arrivals = Watched::new(Arrivals::new(&plan, &self.settings.spill, unknown_ids, encoder));
+        let (spill, own_frames) = (self.settings.spill.clone(), OwnFrames::new(self.takes_messages_early));
+        let new_arrivals = || Arrivals::new(&plan, &spill, unknown_ids, encoder);
+        let arrivals = Watched::new(new_arrivals());
         let in_edge_frames = InEdgeFrames::default();
         let receive = |from, messages, frame: Vec<u8>, forward: Forward| {
+            let frame = if from == mesh.rank() { own_frames.offer(messages, frame) } else { Some(frame) };
+            let Some(frame) = frame else { return Ok(()) };
             if frame.first() == Some(&ALONG_IN_EDGES) {
                 return in_edge_frames.receive(&plan, frame);
             }
@@ -404,30 +455,49 @@ impl<P: Program> Strict<P> {
 
         let mut shards = Watched::new(compute(self, &round)?);
         arrivals.begin_folding();
+        self.gathering.clear();
         self.only_broadcast = shards.iter().all(ShardOutcome::has_only_broadcast);
         self.settings.initial = InitialValues::default();
         self.send_to_neighbours(&mut shards, &round)?;
-        self.send_by_mirror(&shards, &round, encoder, superstep)?;
+        if self.takes_messages_early {
+            let own = (&own_frames, mesh.rank());
+            arrivals.count_read_early(&self.pass_again(own, compute, new_arrivals, &mut shards, &round)?);
+            self.takes_messages_early = false;
+        }
+        if self.settings.combine {
+            self.send_by_mirror(&shards, &round, encoder, superstep)?;
+        }
+        let to_gather = Vec::from_iter(shards.iter().map(|it| !self.settings.combine && it.by_mirror > 0));
         let work = self.work(&shards);
         let from_hubs = CallScope::Data.run(|| self.batch_hubs(&mut shards, &encoder))?;
         let fingerprint = self.logging.as_ref().map_or(0, Logging::take_fingerprint);
-        let start = StepReport { from_hubs, fingerprint, ..report() };
+        let start =
+            StepReport { any_to_gather: to_gather.contains(&true), from_hubs, fingerprint, ..report() };
         // The first hop ends within the worker row. The second crosses the rows, and its end is the barrier.
         let (second_hop, own_worker_row) =
             round.turn(CallScope::Aggregating.run(|| self.report(shards.into_inner(), start)))?;
         arrivals.relay.finish::<P>(mesh.rank(), &second_hop)?;
         let (worker_rows, mut cost) = second_hop.finish(StepReport::merge::<P>(own_worker_row)?.0)?;
+        if worker_rows.iter().any(|report| report.any_to_gather) {
+            cost = cost + self.send_for_gathering(mesh, &to_gather, &receive)?;
+        }
         if worker_rows.iter().any(|report| report.any_requests) {
             let more = respond(mesh, &plan, arrivals.take_requests(), unknown_ids, &mut self.states)?;
             cost = cost + more;
         }
-        for (state, arrived) in self.states.iter_mut().zip(arrivals.into_inner().into_shards()?) {
+        self.leave_in_inboxes(arrivals.into_inner(), in_edge_frames)?;
+        Ok((worker_rows, cost, work))
+    }
+
+    fn leave_in_inboxes(
+        &mut self,
+        arrivals: Arrivals<P::Message>,
+        in_edge_frames: InEdgeFrames,
+    ) -> Result<()> {
+        for (state, arrived) in self.states.iter_mut().zip(arrivals.into_shards()?) {
             state.inbox.unopened = Some(arrived);
         }
-        if let Some(along_in_edges) = &mut self.along_in_edges {
-            along_in_edges.replace(in_edge_frames)?;
-        }
-        Ok((worker_rows, cost, work))
+        self.along_in_edges.as_mut().map_or(Ok(()), |it| it.replace(in_edge_frames))
     }
 
     fn compute(
@@ -443,7 +513,7 @@ impl<P: Program> Strict<P> {
         let shards = plan.shards.iter().zip(&mut self.states).zip(&mut self.broadcasts).enumerate();
         let mut published = std::mem::take(&mut self.published).into_iter();
         let shards = shards.map(move |shard| (shard, to_read.next().unwrap_or_default(), published.next()));
-        parallel_calls(
+        self.computing.calls(
             shards,
             |(buffers, neighbourhoods): &mut ([PageBuffer; 2], Rc<Neighbourhoods<_>>),
              ((first_shard, ((shard, state), broadcast)), next_pages, published)| {
@@ -455,7 +525,13 @@ impl<P: Program> Strict<P> {
                 {
                     return Ok(ShardOutcome { received, computed, sent: Sent::default(), by_mirror: 0 });
                 }
-                let shared = (&self.from_hubs, self.along_in_edges.as_ref());
+                let gathered = || self.gathering.for_shard(first_shard);
+                let shared = Shared {
+                    from_hubs: &self.from_hubs,
+                    along_in_edges: self.along_in_edges.as_ref(),
+                    gathered: gathered(),
+                    is_kept: false,
+                };
                 let received = state.inbox.open(program, shard, shared, &self.buffer_pool, buffers)?;
                 let send_indices =
                     if state.has_active() { shard.read_send_indices(&mut buffers[0])? } else { &[] };
@@ -479,16 +555,25 @@ impl<P: Program> Strict<P> {
                     first_shard,
                 };
                 let computed = compute_scope.run(|caller| {
-                    state.compute(program, superstep, (shard, lumping), broadcast, &mut outbox, caller)
+                    state.compute(
+                        program,
+                        superstep,
+                        (shard, lumping, gathered()),
+                        broadcast,
+                        &mut outbox,
+                        caller,
+                    )
                 })??;
                 state.inbox.close(&self.buffer_pool);
-                let mut sent = outbox.finish()?;
+                let mut sent = outbox.pause()?;
                 state.changes = std::mem::take(&mut sent.changes);
                 state.responses = std::mem::take(&mut sent.requests).send(shard.id, plan, round)?;
                 let outcome = ShardOutcome { received, computed, sent, by_mirror: 0 };
                 if let Some(logging) = &self.logging {
+                    // The passes of a superstep depend on the shards' members, so they cannot be replayed.
+                    let is_logged = outcome.has_only_broadcast() && !self.takes_messages_early;
                     let (broadcast, counts) =
-                        (outcome.has_only_broadcast().then_some(&*broadcast), (received, &outcome.computed));
+                        (is_logged.then_some(&*broadcast), (received, &outcome.computed));
                     logging.add(superstep.number, (first_shard, shard), send_indices, broadcast, counts);
                 }
                 Ok(outcome)
@@ -510,19 +595,48 @@ impl<P: Program> Strict<P> {
     fn send_to_neighbours(&self, shards: &mut [ShardOutcome<P>], round: &Round<Error>) -> Result<()> {
         let (program, plan) = (&*self.program, &*self.plan);
         let messages = Vec::from_iter(shards.iter().map(|outcome| outcome.computed.to_neighbours));
-        let by_mirror = neighbours::by_mirror(plan, &self.settings, &messages);
-        let shards = plan.shards.iter().zip(&self.broadcasts).zip(shards.iter_mut().zip(by_mirror));
-        let sending = shards.filter(|((_, broadcast), _)| !broadcast.senders.is_empty());
-        parallel_calls(sending, |buffer, ((shard, broadcast), (outcome, by_mirror))| {
+        let by_mirror = neighbours::by_mirror(plan, &self.settings, !self.gathering.is_refused(), &messages);
+        let all = plan.shards.iter().zip(&self.broadcasts).zip(shards.iter_mut().zip(by_mirror));
+        let sending = all.filter(|((_, broadcast), _)| !broadcast.senders.is_empty());
+        self.sending.calls(sending, |buffer, ((shard, broadcast), (outcome, by_mirror))| {
             let send_indices = if by_mirror > 0 { &[] } else { shard.read_send_indices(buffer)? };
             let sent = std::mem::take(&mut outcome.sent);
             let mut outbox =
                 Outbox::new(program, plan, (shard, send_indices), round, &self.settings).after(sent);
             neighbours::send_rest(shard, broadcast, by_mirror > 0, &mut outbox);
-            (outcome.sent, outcome.by_mirror) = (outbox.finish()?, by_mirror);
+            (outcome.sent, outcome.by_mirror) = (outbox.pause()?, by_mirror);
             Ok(())
+        })?;
+        let Some(any_shard) = plan.shards.first() else { return Ok(()) };
+        CallScope::Data.run(|| {
+            let mut outbox = Outbox::new(program, plan, (any_shard, &[]), round, &self.settings);
+            let leftovers = shards.iter_mut().flat_map(|outcome| std::mem::take(&mut outcome.sent.leftovers));
+            leftovers.for_each(|(to, message)| outbox.send(to, message));
+            // Their shards have counted them.
+            outbox.finish().map(drop)
         })
-        .map(drop)
+    }
+
+    /// Sends the broadcasts of the shards that have left theirs `to_gather`. If any member has no room for them, they are addressed
+    /// after all, in a round whose frames go to `receive`. All members call this together, after the barrier.
+    fn send_for_gathering(&mut self, mesh: &Mesh, to_gather: &[bool], receive: Receive) -> Result<Cost> {
+        let (program, plan) = (&*self.program, &*self.plan);
+        let left =
+            Vec::from_iter(self.broadcasts.iter().zip(to_gather).map(|(it, is_left)| is_left.then_some(it)));
+        let (all_fit, cost) = self.gathering.send((mesh, plan, &self.settings.spill), program, &left)?;
+        if all_fit {
+            return Ok(cost);
+        }
+        let round = mesh.relaying_round(receive);
+        let left = plan.shards.iter().zip(left).filter_map(|(shard, broadcast)| Some((shard, broadcast?)));
+        parallel_calls(left, |buffer, (shard, broadcast)| {
+            let send_indices = shard.read_send_indices(buffer)?;
+            let mut outbox = Outbox::new(program, plan, (shard, send_indices), &round, &self.settings);
+            neighbours::send_rest(shard, broadcast, false, &mut outbox);
+            // The barrier has counted all of these messages, and has carried those of the hubs.
+            outbox.finish().map(drop)
+        })?;
+        Ok(cost + round.turn(())?.0.finish(())?.1)
     }
 
     /// Folds the broadcasts into the mirrors, and sends those. Unless every vertex has sent, a mask hides the others' old values.
@@ -602,7 +716,8 @@ impl<P: Program> Strict<P> {
             |(ShardOutcome { received, computed, sent, by_mirror }, shard): (&ShardOutcome<P>, &Shard)| {
                 let passed_over =
                     sent.finding + received.work + if *by_mirror > 0 { shard.block_edges() } else { 0 };
-                let singly = sent.addressed + if self.settings.combine { 0 } else { received.messages };
+                let singly = sent.addressed
+                    + if self.settings.combine { 0 } else { received.messages - received.gathered };
                 computed.calls * CALL_WORK + passed_over + singly * ADDRESSED_WORK
             };
         shards.iter().zip(&self.plan.shards).map(work).sum::<u64>() + self.askers() * REQUEST_WORK
@@ -619,11 +734,11 @@ impl<P: Program> Strict<P> {
         report.any_requests = self.askers() > 0;
         report.any_changes = self.states.iter().any(|state| !state.changes.is_empty());
         let mut aggregate = P::Aggregator::identity();
-        for ShardOutcome { received, computed, sent, by_mirror } in shards {
+        report.sent += shards.iter().map(ShardOutcome::messages).sum::<u64>();
+        for ShardOutcome { received, computed, .. } in shards {
             report.late.received += received.messages;
             report.calls += computed.calls;
             report.any_awake |= computed.any_awake;
-            report.sent += by_mirror + sent.addressed + sent.along_hub_edges + sent.along_in_edges;
             P::Aggregator::fold(&mut aggregate, computed.aggregate);
         }
         aggregate.encode(&mut report.aggregate);

@@ -1,5 +1,5 @@
 //! Chooses between dense (pull) and sparse (push) sending to all neighbours, as Ligra does, and sends in the sparse case.
-//! The dense case goes by mirror.
+//! The dense case goes by mirror, or without a combiner is left for the receivers to gather (`gather/`).
 //!
 //! Going by mirror passes over all of the shard's edges and all of the member's mirrors, whoever sent. So
 //! it is for when the messages are a fair share of both, and no superstep costs more than a constant for each.
@@ -18,12 +18,15 @@ use crate::{Plan, Settings};
 const DENSE_SHARE: u64 = 32;
 
 /// Given how many `messages` each shard's senders have, hubs aside, gives how many go by mirror: all or none.
-pub(super) fn by_mirror(plan: &Plan, settings: &Settings, messages: &[u64]) -> Vec<u64> {
+/// Without a combiner, it gives those that are gathered, if the members `may_gather`.
+pub(super) fn by_mirror(plan: &Plan, settings: &Settings, may_gather: bool, messages: &[u64]) -> Vec<u64> {
     let if_dense = |(shard, &messages): (&Shard, &u64)| {
         if messages * DENSE_SHARE >= shard.block_edges() { messages } else { 0 }
     };
     let dense = Vec::from_iter(plan.shards.iter().zip(messages).map(if_dense));
-    let is_worth_it = settings.combine && dense.iter().sum::<u64>() * DENSE_SHARE >= plan.mirrors;
+    let passed_over = if settings.combine { plan.mirrors } else { plan.own_edges() };
+    let is_worth_it =
+        (settings.combine || may_gather) && dense.iter().sum::<u64>() * DENSE_SHARE >= passed_over;
     if is_worth_it { dense } else { vec![0; dense.len()] }
 }
 

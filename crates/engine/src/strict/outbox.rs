@@ -1,6 +1,7 @@
 //! What one shard sends in a superstep, other than by mirror.
 
 use std::cell::OnceCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use lockstep_graph::bytes::put_count;
@@ -8,6 +9,7 @@ use lockstep_graph::{EdgeOrder, Numbering, OutEdges, Sender};
 use lockstep_net::Round;
 use lockstep_program::host::{Change, Given, Host, Neighbourhoods, PropertySource};
 use lockstep_program::{Datum, Edges, Program, VertexId, combine_all};
+use lockstep_protocol::Rank;
 
 use super::requests::{Reader, Requests, Responses};
 use crate::change_log::ChangeLog;
@@ -22,6 +24,12 @@ use crate::{Caller, Error, Plan, Result, Settings, frames};
 /// within a batch, so the batches' borders show in the rounding.
 const BATCH_BYTES: usize = 512 << 10;
 
+/// A shard whose last batch is smaller than this leaves it to be sent with the other shards', in fewer frames.
+const LEFTOVER_BYTES: usize = 16 << 10;
+/// Combining a batch pays if it saves one message in this many. If it does not, so many batches leave as they are.
+const LEAST_MERGED_SHARE: usize = 4;
+const UNCOMBINED_BATCHES: u32 = 15;
+
 pub(super) struct Outbox<'a, P: Program> {
     program: &'a P,
     plan: &'a Plan,
@@ -32,6 +40,9 @@ pub(super) struct Outbox<'a, P: Program> {
     settings: &'a Settings,
     batch: Vec<(VertexId, P::Message)>,
     batch_bytes: usize,
+    /// So many more batches will not be combined.
+    uncombined_batches: u32,
+    numbering: Numbering,
     /// A vertex's further messages to all its neighbours wait here, so that one search of a block finds the edges of many.
     further: Vec<(Sender, P::Message)>,
     further_bytes: usize,
@@ -59,6 +70,7 @@ pub(super) struct Sent<M> {
     /// What it took to find the senders' edges, in edges scanned.
     pub finding: u64,
     /// These are left for the caller to send.
+    pub leftovers: Vec<(VertexId, M)>,
     pub requests: Requests,
     pub changes: ChangeLog,
 }
@@ -80,6 +92,8 @@ impl<'a, P: Program> Outbox<'a, P> {
             settings,
             batch: Vec::new(),
             batch_bytes: 0,
+            uncombined_batches: 0,
+            numbering: Numbering::default(),
             further: Vec::new(),
             further_bytes: 0,
             sent: Sent::default(),
@@ -99,6 +113,16 @@ impl<'a, P: Program> Outbox<'a, P> {
     /// Continues from what the shard has `sent` already.
     pub fn after(self, sent: Sent<P::Message>) -> Self {
         Outbox { sent, ..self }
+    }
+
+    /// As [`Self::finish`], but leaves a small last batch among the leftovers.
+    pub fn pause(mut self) -> Result<Sent<P::Message>> {
+        self.flush_in_edges();
+        self.flush_further();
+        if self.batch_bytes < LEFTOVER_BYTES {
+            self.sent.leftovers.append(&mut self.batch);
+        }
+        self.finish()
     }
 
     pub fn finish(mut self) -> Result<Sent<P::Message>> {
@@ -177,44 +201,52 @@ impl<'a, P: Program> Outbox<'a, P> {
     }
 
     fn send_batch(&mut self) -> Result<()> {
-        let mut numbering = Numbering::default();
-        numbering.number_mostly_distinct(&Vec::from_iter(self.batch.iter().map(|&(id, _)| id)));
-        let by_target = Grouped::new(numbering.numbers.iter().copied().zip(0u32..), numbering.distinct.len());
-        let mut targets = numbering.distinct.iter().copied().zip(by_target.groups()).peekable();
-        let mut take = |&nth: &u32| std::mem::take(&mut self.batch[nth as usize].1);
+        if self.batch.is_empty() {
+            return Ok(());
+        }
+        // The receiver sorts the messages anyway, so those that are not combined are only grouped by partition.
+        let (numbering, combines) =
+            (&mut self.numbering, self.settings.combine && self.uncombined_batches == 0);
+        let key_of = |id| if combines { id } else { self.plan.partitioning.range_of(id) as u64 };
+        numbering.number_mostly_distinct(&Vec::from_iter(self.batch.iter().map(|&(id, _)| key_of(id))));
+        let merged = self.batch.len() - numbering.distinct.len();
+        self.uncombined_batches = match combines && merged * LEAST_MERGED_SHARE < self.batch.len() {
+            true => UNCOMBINED_BATCHES,
+            false => self.uncombined_batches.saturating_sub(1),
+        };
+        let by_key = Grouped::new(numbering.numbers.iter().copied().zip(0u32..), numbering.distinct.len());
+        let firsts = Vec::from_iter(by_key.groups().map(|same| self.batch[same[0] as usize].0));
+        let mut targets = firsts.into_iter().zip(by_key.groups()).peekable();
+        let mut take = |&nth: &u32| std::mem::take(&mut self.batch[nth as usize]);
         let (mut ids, mut messages) = (Vec::new(), Vec::new());
-        // Consecutive partitions of one member share a frame.
-        let (mut frame, mut count, mut counted) = (Vec::new(), 0, 0);
-        let owner_of = |id| self.plan.owners[self.plan.partitioning.partition_of(id).index()];
+        // The partitions of one member share a frame. It comes with its count of messages, and that of its last partition.
+        let mut by_member = BTreeMap::<Rank, (Vec<u8>, u64, u64)>::new();
         while let Some(&(first, _)) = targets.peek() {
             let partition = self.plan.partitioning.partition_of(first);
-            let end = self.plan.partitioning.end_of(partition);
+            let (end, mut count) = (self.plan.partitioning.end_of(partition), 0);
             while let Some((id, same)) = targets.next_if(|&(id, _)| end.is_none_or(|end| id < end)) {
                 count += same.len() as u64;
-                if self.settings.combine && same.len() > 1 {
+                if combines && same.len() > 1 {
                     ids.push(id);
-                    messages.push(combine_all::<_, P::Combiner>(same.iter().map(&mut take)));
+                    messages.push(combine_all::<_, P::Combiner>(same.iter().map(|nth| take(nth).1)));
                     continue;
                 }
-                for nth in same {
+                for (id, message) in same.iter().map(&mut take) {
                     ids.push(id);
-                    messages.push(take(nth));
+                    messages.push(message);
                 }
             }
-            frames::put_addressed(&mut frame, partition, &ids, &messages);
-            if targets.peek().is_none_or(|&(next, _)| owner_of(next) != owner_of(first)) {
-                Caller::waiting(|| {
-                    self.round.send(owner_of(first), std::mem::take(&mut count), frame.clone())
-                })?;
-                frame.clear();
-            } else {
-                put_count(&mut frame, count - counted);
+            let (frame, all, last) = by_member.entry(self.plan.owners[partition.index()]).or_default();
+            if !frame.is_empty() {
+                put_count(frame, *last);
             }
-            counted = count;
+            frames::put_addressed(frame, partition, &ids, &messages);
+            (*all, *last) = (*all + count, count);
             ids.clear();
             messages.clear();
         }
-        Ok(())
+        let send = |(member, (frame, count, _))| self.round.send(member, count, frame);
+        Caller::waiting(|| by_member.into_iter().try_for_each(send))
     }
 }
 

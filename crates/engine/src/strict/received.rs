@@ -7,12 +7,16 @@ use std::ops::AddAssign;
 pub(super) struct Received {
     /// Messages are counted as they were before combining.
     pub messages: u64,
+    /// So many of those were gathered, and so never addressed.
+    pub gathered: u64,
     /// For those from hubs and mirrors, in edges.
     pub work: u64,
 }
 
 impl AddAssign for Received {
     fn add_assign(&mut self, more: Received) {
-        *self = Received { messages: self.messages + more.messages, work: self.work + more.work };
+        self.messages += more.messages;
+        self.gathered += more.gathered;
+        self.work += more.work;
     }
 }

@@ -14,6 +14,7 @@ use crate::bits::{self, Set};
 use crate::dense::outgoing::OutgoingValues;
 use crate::plan::shard::SendIndex;
 use crate::snapshot::{Writer, read_shard, take_values};
+use crate::spill::sorted::Sorted;
 use crate::spill::sorter::{Run, Sorter};
 use crate::{CallScope, Plan, ReadPieces, Result, Shard, Spill, parallel_map};
 
@@ -33,7 +34,7 @@ pub(super) fn put_with_inbox<P: Program>(state: &ShardState<P>, writer: &mut Wri
             writer.put_each(has_message.ascending().map(|vertex| &combined[vertex]));
             Vec::new()
         }
-        Waiting::Singly(runs) => runs.clone(),
+        Waiting::Singly(sorted) => sorted.runs(),
     }
 }
 
@@ -98,8 +99,8 @@ pub(super) fn restore<P: Program>(
             |input| restore_vertices(input, shard, send_indices, state, broadcast),
             take_page,
         )?;
-        if let Waiting::Singly(runs) = &mut state.inbox.messages {
-            *runs = CallScope::Data.run(|| sorter.finish())?;
+        if let Waiting::Singly(sorted) = &mut state.inbox.messages {
+            *sorted = Sorted::of_runs(CallScope::Data.run(|| sorter.finish())?);
         }
         Ok(())
     })

@@ -2,10 +2,11 @@
 
 use lockstep_graph::{BLOCK_SENDERS, Sender};
 use lockstep_program::host::{Call, Outcome, Superstep};
-use lockstep_program::{Combiner, Edge, Fold, Program};
+use lockstep_program::{Aggregate, Combiner, Edge, Fold, Program};
 use multiversion::multiversion;
 
 use super::computed::{Active, Computed};
+use super::gather::Gathered;
 use super::inbox::{Inbox, Waiting};
 use super::outbox::Outbox;
 use super::requests::Responses;
@@ -17,8 +18,7 @@ use crate::dense::outgoing::OutgoingValues;
 use crate::in_edges::InEdgeOutbox;
 use crate::partition::EdgeReader;
 use crate::plan::shard::{HUB, SendIndex, Shard};
-use crate::spill::sorter::Merge;
-use crate::{Caller, Result, bits};
+use crate::{CallScope, Caller, Result, bits};
 
 /// If so many of a word's 64 vertices are active, those that follow are likely to be, and are prefetched.
 const DENSE_WORD_VERTICES: u32 = 8;
@@ -50,6 +50,13 @@ impl<P: Program> ShardState<P> {
         self.awake = bits::all(self.values.len()).into();
     }
 
+    /// Wakes all vertices but those that are idle in a superstep that starts with this aggregate.
+    pub fn wake_all_but_idle(&mut self, program: &P, aggregated: &Aggregate<P>) {
+        let has_work =
+            CallScope::Data.run(|| bits::such_that(&self.values, |it| !program.is_idle(it, aggregated)));
+        self.awake.insert_all(&has_work);
+    }
+
     /// Returns whether any vertex will be called, once the inbox is open.
     pub fn has_active(&self) -> bool {
         !self.awake.is_empty() || !self.inbox.has_message.is_empty()
@@ -61,7 +68,7 @@ impl<P: Program> ShardState<P> {
         &mut self,
         program: &P,
         superstep: &Superstep<P>,
-        (shard, lumping): (&Shard, Option<Lumping>),
+        (shard, lumping, gathered): (&Shard, Option<Lumping>, Option<Gathered<P::Message>>),
         broadcast: &mut OutgoingValues<P::Message>,
         outbox: &mut Outbox<P>,
         caller: &Caller,
@@ -90,18 +97,18 @@ impl<P: Program> ShardState<P> {
                     None => Ok(call(&active, combined, &mut self.awake)),
                 }
             }
-            Waiting::Singly(runs) => {
+            Waiting::Singly(sorted) => {
                 let vertices =
                     Vertices { values, active: &active, awake: &mut self.awake, senders, outgoing, caller };
-                Merge::new(std::mem::take(runs)).read_by(|merge| {
+                std::mem::take(sorted).into_reader().read_by(|reader| {
                     call_active(program, superstep, shard, vertices, outbox, |program, call, _| {
-                        if merge.has_failed() {
+                        if reader.has_failed() {
                             return Outcome { halted: true, to_neighbours: None };
                         }
-                        let mut messages = merge.messages_for(call.vertex as u32);
-                        let outcome = call.run_singly(program, &mut messages);
-                        messages.for_each(drop);
-                        outcome
+                        let vertex = call.vertex;
+                        let gather =
+                            |out: &mut _| gathered.iter().for_each(|it| it.append(program, vertex, out));
+                        reader.read(vertex as u32, gather, |messages| call.run_singly(program, messages))
                     })
                 })
             }

@@ -264,6 +264,7 @@ impl Job {
         spill.allow(1 << 30);
         let settings = Settings {
             settle: false,
+            may_deliver_early: false,
             combine: true,
             // The links within a machine are coded in every second attempt, and use shared memory in the others.
             compression: if self.attempt.0.is_multiple_of(2) {

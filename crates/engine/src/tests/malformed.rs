@@ -48,6 +48,7 @@ fn start(edges: &[Edge], mesh: &Mesh) -> Result<Box<dyn crate::Computation>> {
     let settings = Settings {
         loader: None,
         settle: false,
+        may_deliver_early: false,
         combine: true,
         compression: crate::Compression::NONE,
         has_memory_for_index: true,

@@ -146,6 +146,7 @@ impl<'a> Job<'a> {
         spill.allow(1 << 30);
         let (initial, links) = Default::default();
         let settings = Settings {
+            may_deliver_early: false,
             settle: false,
             combine: true,
             compression: self.compression,

@@ -32,6 +32,7 @@ impl Shape {
         Shape { high_bits: first & !shape.mask(), ..shape }
     }
 
+    #[inline]
     fn mask(self) -> u64 {
         u64::MAX >> (64 - 8 * self.width)
     }
@@ -132,6 +133,7 @@ impl Packed {
 }
 
 impl<Bytes: AsRef<[u8]>> Packed<Bytes> {
+    #[inline]
     pub fn len(&self) -> usize {
         self.shape.len
     }
