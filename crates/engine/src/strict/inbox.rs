@@ -16,7 +16,6 @@ use lockstep_protocol::Rank;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::addressed::Addressed;
-use super::buckets::Held;
 use super::gather::Gathered;
 use super::hubs::FromHubs;
 use super::received::Received;
@@ -42,7 +41,6 @@ pub(super) struct Inbox<M> {
     /// The vertices that have any message.
     pub has_message: Set,
     pub messages: Waiting<M>,
-    pub held: Held<M>,
 }
 
 pub(super) enum Waiting<M> {
@@ -70,7 +68,7 @@ impl<M: Datum> Inbox<M> {
     pub fn new(vertices: usize, combine: bool) -> Inbox<M> {
         let messages =
             if combine { Waiting::Combined(Vec::new()) } else { Waiting::Singly(Sorted::default()) };
-        Inbox { unopened: None, has_message: Set::none(vertices), messages, held: Held::default() }
+        Inbox { unopened: None, has_message: Set::none(vertices), messages }
     }
 
     /// Makes the messages readable. Returns what that adds.
@@ -89,9 +87,6 @@ impl<M: Datum> Inbox<M> {
             *pooled_buffer =
                 early.map(|(totals, _)| totals).or_else(|| buffer_pool.0.lock().pop()).unwrap_or_default();
             pooled_buffer.resize(pooled_buffer.len().max(shard.ids.len()), P::Combiner::empty());
-        }
-        if let Waiting::Combined(combined) = &mut self.messages {
-            std::mem::take(&mut self.held).give_back::<P::Combiner>(combined, &mut self.has_message);
         }
         self.unopened
             .take()

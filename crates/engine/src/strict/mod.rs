@@ -28,7 +28,6 @@
 //! are rounded (`../coding/`).
 
 mod addressed;
-mod buckets;
 mod computed;
 mod early;
 mod gather;
@@ -57,7 +56,7 @@ use self::respond::respond;
 use self::unknown_ids::UnknownIds;
 use lockstep_net::{Cost, Forward, Mesh, Round};
 use lockstep_program::host::{Host, Neighbourhoods, REQUEST_WITH_CHANGE, Superstep, lumps_sinks_until};
-use lockstep_program::{Datum, Declarations, Delivery, Edges, Fold, InEdges, Program};
+use lockstep_program::{Datum, Declarations, Edges, Fold, InEdges, Program};
 use lockstep_protocol::{CheckpointId, Rank};
 
 use self::computed::Computed;
@@ -248,7 +247,7 @@ impl<P: Program> Engine<P> for Strict<P> {
     ) -> Result<Option<Vec<u8>>> {
         let shards = self.plan.shards.iter().zip(&self.states).zip(&self.broadcasts);
         let rules = parallel_calls(shards, |buffer, ((shard, state), broadcast)| {
-            if !self.only_broadcast || !state.inbox.held.is_empty() {
+            if !self.only_broadcast {
                 return Ok(None);
             }
             let send_indices = shard.read_send_indices(buffer)?;
@@ -509,11 +508,6 @@ impl<P: Program> Strict<P> {
     ) -> Result<Vec<ShardOutcome<P>>> {
         let (program, plan) = (&*self.program, &*self.plan);
         let lumping = self.lumping.in_superstep(superstep.number);
-        // Sparse supersteps pay only with an index.
-        let holds_back = P::DELIVERY == Delivery::AnyOrder
-            && self.settings.may_deliver_early
-            && self.settings.has_memory_for_index
-            && CallScope::Building.run(|| program.declarations().delivery == Delivery::AnyOrder);
         let mut to_read = self.pages_to_compute().into_iter();
         to_read.next().iter().flatten().for_each(|page| _ = page.read_ahead());
         let shards = plan.shards.iter().zip(&mut self.states).zip(&mut self.broadcasts).enumerate();
@@ -541,9 +535,6 @@ impl<P: Program> Strict<P> {
                 let received = state.inbox.open(program, shard, shared, &self.buffer_pool, buffers)?;
                 let send_indices =
                     if state.has_active() { shard.read_send_indices(&mut buffers[0])? } else { &[] };
-                if holds_back {
-                    state.hold_back(program, shard, send_indices, &self.settings.spill);
-                }
                 broadcast.messages.resize_with(shard.send_index_places(), Default::default);
                 let responses = std::mem::take(&mut state.responses);
                 let mut outbox =
@@ -741,7 +732,6 @@ impl<P: Program> Strict<P> {
     fn report(&self, shards: Vec<ShardOutcome<P>>, start: StepReport) -> StepReport {
         let mut report = StepReport { spilled_bytes: self.settings.spill.take_spilled_bytes(), ..start };
         report.any_requests = self.askers() > 0;
-        report.any_held = self.states.iter().any(|state| !state.inbox.held.is_empty());
         report.any_changes = self.states.iter().any(|state| !state.changes.is_empty());
         let mut aggregate = P::Aggregator::identity();
         report.sent += shards.iter().map(ShardOutcome::messages).sum::<u64>();

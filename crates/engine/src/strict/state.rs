@@ -1,13 +1,10 @@
 //! A shard's vertices from one superstep to the next, and the loop that calls the program for them.
 
-use std::sync::Arc;
-
 use lockstep_graph::{BLOCK_SENDERS, Sender};
 use lockstep_program::host::{Call, Outcome, Superstep};
 use lockstep_program::{Aggregate, Combiner, Edge, Fold, Program};
 use multiversion::multiversion;
 
-use super::buckets::Held;
 use super::computed::{Active, Computed};
 use super::gather::Gathered;
 use super::inbox::{Inbox, Waiting};
@@ -21,7 +18,7 @@ use crate::dense::outgoing::OutgoingValues;
 use crate::in_edges::InEdgeOutbox;
 use crate::partition::EdgeReader;
 use crate::plan::shard::{HUB, SendIndex, Shard};
-use crate::{CallScope, Caller, Result, Spill, bits};
+use crate::{CallScope, Caller, Result, bits};
 
 /// If so many of a word's 64 vertices are active, those that follow are likely to be, and are prefetched.
 const DENSE_WORD_VERTICES: u32 = 8;
@@ -58,14 +55,6 @@ impl<P: Program> ShardState<P> {
         let has_work =
             CallScope::Data.run(|| bits::such_that(&self.values, |it| !program.is_idle(it, aggregated)));
         self.awake.insert_all(&has_work);
-    }
-
-    /// Leaves only the most urgent messages in the opened inbox.
-    pub fn hold_back(&mut self, program: &P, shard: &Shard, send_indices: &[SendIndex], spill: &Arc<Spill>) {
-        if let Inbox { messages: Waiting::Combined(combined), has_message, held, .. } = &mut self.inbox {
-            *held =
-                Held::take_from(program, (shard, send_indices, &self.values), (combined, has_message), spill);
-        }
     }
 
     /// Returns whether any vertex will be called, once the inbox is open.
