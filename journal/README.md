@@ -80,6 +80,8 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [searches](searches.md): A search stops where its output ends, and each source of a table is a round of one job.
 - [arrays](arrays.md): Long records are copied on write, and compiled arrays lie on the stack unless they may get a second name.
 - [addressed-messages](addressed-messages.md): Messages to single vertices are sorted by counting, and wait encoded.
+- [gathering](gathering.md): Without a combiner, a message to all neighbours crosses once for each worker, and is gathered along in-edges.
+- [thin-frontiers](thin-frontiers.md): A worker runs a thin frontier to a fixed point between barriers; buckets for `sssp` did not pay.
 - [in-edges](in-edges.md): Messages go against the edges of the one layout, by way of mirrors; `scc`, `kcore` and `triangles`.
 - [properties](properties.md): Columns of the input lie in pages beside the layout, and each attempt reads them again.
 - [changing-the-graph](changing-the-graph.md): Why a changed graph is state, and is kept in the checkpoints.
