@@ -17,7 +17,7 @@ pub use compact::bytes;
 pub use compact::numbering::Numbering;
 pub use compact::packed::{ListPlace, Packed};
 pub use compact::radix_sort::sort_by_key as radix_sort_by_key;
-pub use compact::strings::{StringCursor, Strings};
+pub use compact::strings::{StringCursor, Strings, common_prefix};
 pub use compact::words;
 pub use cut::choose::{Communicator, Resample};
 pub use cut::hubs::Hubs;

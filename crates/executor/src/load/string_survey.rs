@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::read::Spools;
 use super::rough_survey::RoughSample;
 use crate::member::Assignment;
-use crate::memory::Budget;
+use crate::memory::{Budget, reusing_freed_memory};
 use crate::strings::Table;
 
 const LENGTH_MASK: u64 = (1 << 24) - 1;
@@ -31,9 +31,12 @@ pub fn fill(
     spooled: &[&[usize]],
 ) -> Result<Vec<usize>> {
     let has_string_ids = spools.open(assignment)?.has_string_ids;
-    let need = match spools.fill(assignment, spooled) {
-        Ok(_) if has_string_ids => None,
-        Err(Error::FailureReason(FailureReason::OutOfMemory(need))) if has_string_ids => Some(need),
+    if !has_string_ids {
+        return spools.fill(assignment, spooled);
+    }
+    let need = match reusing_freed_memory(|| spools.fill(assignment, spooled)) {
+        Ok(_) => None,
+        Err(Error::FailureReason(FailureReason::OutOfMemory(need))) => Some(need),
         filled => return filled,
     };
     let (mesh, splits) = (&assignment.mesh, spools.own_splits(assignment, spooled));

@@ -63,6 +63,14 @@ pub fn keep_freed_memory() {
     }
 }
 
+/// [Keeps freed memory](keep_freed_memory) for one stage of a load.
+pub fn reusing_freed_memory<T>(stage: impl FnOnce() -> T) -> T {
+    keep_freed_memory();
+    let outcome = stage();
+    free_eagerly();
+    outcome
+}
+
 /// Makes the allocator return freed memory at once, for a process that has come near its limit. From now on it frees eagerly in every stage, and its arenas keep next to nothing.
 pub fn never_keep_freed_memory() {
     if !IS_NEAR_LIMIT.swap(true, Ordering::Relaxed) {

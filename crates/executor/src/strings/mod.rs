@@ -11,6 +11,7 @@
 
 mod exchange;
 mod look_up;
+mod order;
 mod sort;
 mod spell;
 mod table;

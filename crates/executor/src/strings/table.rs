@@ -3,12 +3,16 @@
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 use lockstep_engine::Result;
-use lockstep_graph::Strings;
 use lockstep_graph::bytes::{put_array, take_array};
+use lockstep_graph::{Strings, prefetch_past};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// Its end, its entry in a table that may be half empty, and its two places while it is sorted.
-const STRING_BYTES: u64 = 8 + 20 + 8;
+use super::order::order;
+
+/// A string takes its end, and then its entry in a table that may be half empty, or its key and its places while it is sorted.
+const STRING_BYTES: u64 = 8 + 28;
+/// The string that comes so much later in the order is prefetched.
+const STRINGS_AHEAD: usize = 8;
 
 #[derive(Default)]
 pub struct Table {
@@ -75,12 +79,17 @@ impl Table {
     pub fn into_sorted(self) -> Sorted {
         let Table { entries, bytes, ends, .. } = self;
         drop(entries);
-        let mut order: Vec<u32> = (0..ends.len() as u32).collect();
-        // The stable sort takes advantage of runs, and a run's strings come in sorted pieces.
-        order.sort_by_key(|&number| nth(&bytes, &ends, number));
+        let order = order(ends.len() as u32, |number| nth(&bytes, &ends, number));
         let mut places = vec![0; order.len()];
         (0..).zip(&order).for_each(|(place, &number)| places[number as usize] = place);
-        Sorted { strings: Strings::from_sorted(order.iter().map(|&it| nth(&bytes, &ends, it))), places }
+        let sorted = order.iter().enumerate().map(|(place, &number)| {
+            if let Some(&[nearer, .., later]) = order.get(place + STRINGS_AHEAD..place + 2 * STRINGS_AHEAD) {
+                prefetch_past(&ends[later as usize], 0);
+                (0..2).for_each(|line| prefetch_past(nth(&bytes, &ends, nearer), 63 * line));
+            }
+            nth(&bytes, &ends, number)
+        });
+        Sorted { strings: Strings::from_sorted(sorted), places }
     }
 }
 

@@ -37,6 +37,13 @@ impl<'a> Strings<'a> {
     }
 }
 
+/// As [`str::from_utf8`], which takes several times as long for a short string of ASCII.
+#[inline]
+fn as_text(bytes: &[u8]) -> Result<&str, std::str::Utf8Error> {
+    // SAFETY: ASCII is valid UTF-8.
+    if bytes.is_ascii() { Ok(unsafe { str::from_utf8_unchecked(bytes) }) } else { str::from_utf8(bytes) }
+}
+
 impl ValueDecoder for Strings<'_> {
     fn set_dictionary(&mut self, page: Bytes, entries: usize) -> Option<()> {
         self.stored.set_dictionary(page, entries)
@@ -47,7 +54,7 @@ impl ValueDecoder for Strings<'_> {
     }
 
     fn read(&mut self, into: &mut [u64]) -> Result<(), Fault> {
-        self.stored.read(into, |string| match str::from_utf8(string) {
+        self.stored.read(into, |string| match as_text(string) {
             Ok("") => Err("the id is empty; correct or remove the row".to_owned()),
             _ if self.is_binary => Ok((self.number_of)(&hex::encode(string))),
             Ok(string) => Ok((self.number_of)(string)),

@@ -6,6 +6,7 @@ use bytemuck::Pod;
 const _: () = assert!(cfg!(target_endian = "little"), "arrays of numbers are saved as they lie in memory");
 
 /// LEB128.
+#[inline]
 pub fn put_count(out: &mut Vec<u8>, mut count: u64) {
     while count >= 0x80 {
         out.push(count as u8 | 0x80);
@@ -14,6 +15,7 @@ pub fn put_count(out: &mut Vec<u8>, mut count: u64) {
     out.push(count as u8);
 }
 
+#[inline]
 pub fn take_count(input: &mut &[u8]) -> Option<u64> {
     let mut count = 0;
     for shift in (0..64).step_by(7) {
@@ -26,6 +28,7 @@ pub fn take_count(input: &mut &[u8]) -> Option<u64> {
     None
 }
 
+#[inline]
 pub fn take_bytes<'a>(input: &mut &'a [u8], count: usize) -> Option<&'a [u8]> {
     input.split_off(..count)
 }

@@ -26,6 +26,19 @@ pub struct StringCursor<'a> {
     current: Vec<u8>,
 }
 
+/// Returns how many bytes two strings share at their start. It compares a word at a time.
+#[inline]
+pub fn common_prefix(a: &[u8], b: &[u8]) -> usize {
+    let mut shared = 0;
+    for (a, b) in a.as_chunks().0.iter().zip(b.as_chunks().0) {
+        match u64::from_le_bytes(*a) ^ u64::from_le_bytes(*b) {
+            0 => shared += size_of::<u64>(),
+            differing => return shared + differing.trailing_zeros() as usize / 8,
+        }
+    }
+    shared + a[shared..].iter().zip(&b[shared..]).take_while(|(a, b)| a == b).count()
+}
+
 impl Strings {
     pub fn from_sorted<'a>(sorted: impl IntoIterator<Item = &'a [u8]>) -> Strings {
         let (mut strings, mut last) = (Strings::default(), &[][..]);
@@ -36,12 +49,13 @@ impl Strings {
         strings
     }
 
+    #[inline]
     fn push(&mut self, mut last: &[u8], string: &[u8]) {
         if self.len.is_multiple_of(BLOCK_STRINGS) {
             self.block_starts.push(self.bytes.len() as u64);
             last = &[];
         }
-        let shared = last.iter().zip(string).take_while(|(a, b)| a == b).count();
+        let shared = common_prefix(last, string);
         put_count(&mut self.bytes, shared as u64);
         put_count(&mut self.bytes, (string.len() - shared) as u64);
         self.bytes.extend_from_slice(&string[shared..]);
@@ -86,8 +100,17 @@ impl Strings {
             while piece.bytes.len() < PIECE_BYTES
                 && let Some(place) = places.next()
             {
-                piece.push(&last, cursor.get(place));
-                last.clone_from(&cursor.current);
+                // Within a block of both lists, a string that follows the last one keeps its entry.
+                let (entry, starts_block) =
+                    (cursor.rest, [place, piece.len].map(|it| it.is_multiple_of(BLOCK_STRINGS)));
+                if place == cursor.next && starts_block == [false; 2] {
+                    cursor.get(place);
+                    piece.bytes.extend_from_slice(&entry[..entry.len() - cursor.rest.len()]);
+                    piece.len += 1;
+                } else {
+                    last.clone_from(&cursor.current);
+                    piece.push(&last, cursor.get(place));
+                }
             }
             (!piece.is_empty()).then_some(piece)
         })
@@ -107,6 +130,7 @@ impl Strings {
 }
 
 impl StringCursor<'_> {
+    #[inline]
     pub fn get(&mut self, place: usize) -> &[u8] {
         assert!(place < self.strings.len);
         let block = place / BLOCK_STRINGS;
@@ -120,6 +144,7 @@ impl StringCursor<'_> {
         &self.current
     }
 
+    #[inline]
     fn advance(&mut self) -> Option<()> {
         let (shared, added) = (take_count(&mut self.rest)?, take_count(&mut self.rest)?);
         self.current.truncate(shared as usize);
@@ -149,8 +174,12 @@ mod tests {
         for sought in all.iter().step_by(13).flat_map(|string| [string.clone(), format!("{string}!")]) {
             assert_eq!(strings.search(sought.as_bytes()), all.binary_search(&sought));
         }
-        let pieces: Vec<Strings> = strings.pieces((1..all.len()).step_by(2)).collect();
-        let found = pieces.iter().flat_map(|it| (0..it.len()).map(|place| it.cursor().get(place).to_vec()));
-        assert!(pieces.len() > 1 && found.eq(all.iter().skip(1).step_by(2).map(String::as_bytes)));
+        for gap in [2, 7, usize::MAX] {
+            let places = || (1..all.len()).filter(|place| place % gap != 0);
+            let pieces: Vec<Strings> = strings.pieces(places()).collect();
+            let found =
+                pieces.iter().flat_map(|it| (0..it.len()).map(|place| it.cursor().get(place).to_vec()));
+            assert!(pieces.len() > 1 && found.eq(places().map(|place| all[place].as_bytes())));
+        }
     }
 }

@@ -11,7 +11,7 @@ use lockstep_protocol::PartitionId;
 
 use super::Spools;
 use crate::member::Assignment;
-use crate::memory::Budget;
+use crate::memory::{Budget, reusing_freed_memory};
 use crate::strings::{self, Table};
 
 /// By split, the job's number for each number in its spool. `None` if the input's ids are numbers already.
@@ -64,7 +64,8 @@ impl StringNumbers {
                 input.read(assignment, budget, split, 0, &mut |_| assignment.check()).map(Table::into_sorted)
             }
         };
-        let numbered = strings::sort(assignment, budget, splits, count, &strings_of)?;
+        let numbered =
+            reusing_freed_memory(|| strings::sort(assignment, budget, splits, count, &strings_of))?;
         Ok((StringNumbers(Some(numbered.by_split)), Runs::Sorted(numbered.runs)))
     }
 
