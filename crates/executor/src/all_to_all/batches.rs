@@ -33,7 +33,7 @@ pub fn pack<const K: usize>(label: u64, records: &[[u64; K]], column: &mut Vec<u
     }
 }
 
-/// As [`pack`], for `columns` of equal length.
+/// As [`pack`], for `columns`. If their lengths differ, the batch counts as many records as the longest has numbers.
 pub fn pack_columns<const K: usize>(label: u64, columns: [&[u64]; K], out: &mut Vec<u8>) {
     put_count(out, label);
     columns.iter().for_each(|column| Packed::put_ids(column, out));
@@ -91,6 +91,9 @@ impl<const K: usize> RecordBatches<K> {
         mut take: impl FnMut(u64, [u64; K]) -> Result<(), E>,
     ) -> Result<(), E> {
         self.for_each_batch(|label, columns| {
+            if columns.iter().any(|column| column.len() != columns[0].len()) {
+                return Err(Error::malformed_frame().into());
+            }
             (0..columns[0].len())
                 .try_for_each(|nth| take(label, std::array::from_fn(|field| columns[field][nth])))
         })
@@ -133,5 +136,5 @@ fn unpack<const K: usize>(input: &mut &[u8], columns: &mut [Vec<u64>; K]) -> Opt
         column.clear();
         Packed::take_ids(input, column)?;
     }
-    columns.iter().all(|column| column.len() == columns[0].len()).then_some(label)
+    Some(label)
 }

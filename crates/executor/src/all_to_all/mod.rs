@@ -240,7 +240,7 @@ impl<'a, const K: usize> Outbox<'a, K> {
     pub fn send_columns(&mut self, home: usize, columns: [&[u64]; K]) -> Result<()> {
         self.batch.clear();
         batches::pack_columns(self.label, columns, &mut self.batch);
-        let count = columns[0].len() as u64;
+        let count = columns.iter().map(|column| column.len() as u64).max().unwrap_or(0);
         self.frames.add(self.all_to_all.owners[home], &[home as u64, count], &self.batch, count)
     }
 

@@ -284,12 +284,11 @@ impl Loader {
         assignment.begin(Activity::Shuffle);
         let shuffle_begun = Instant::now();
         let has_new_ids = renumbered.is_some() || spools.input().has_string_ids;
-        let replay = move |split, take: TakeChunk| match &renumbered {
-            Some(renumbered) => renumbered.replay(split, take),
-            None => (share.replay)(split, take),
+        let outgoing = Outgoing {
+            spools: Some(spools).filter(|_| !renumbered.as_ref().is_some_and(|it| it.has_moved)),
+            share: renumbered.as_ref().map_or(share, Renumbered::as_share),
+            has_new_ids,
         };
-        let outgoing =
-            Outgoing { spools: Some(spools), share: Share { replay: &replay, ..share }, has_new_ids };
         // New ids may come out differently in the next attempt.
         if has_new_ids {
             self.waves = Waves::default();
@@ -298,7 +297,7 @@ impl Loader {
         let shuffled =
             shuffle::run(assignment, budget.pager, &room, outgoing, &survey.partitioning, &wanted, waves)?;
         // Building needs their memory.
-        drop(replay);
+        drop(renumbered);
         drop(numbers);
         // A sorted input is hardly shuffled. Unless it needs new ids, saving it would take at least as long as a rebuild.
         let shuffling = if has_new_ids { shuffle_begun } else { begun }.elapsed();

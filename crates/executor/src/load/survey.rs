@@ -111,15 +111,20 @@ impl Surveyor<'_> {
         Ok((self.cut(all, ids, self.share, &sample, stride)?, sample))
     }
 
+    /// The `share` is sampled, unless there is a `sample` of it at [the stride](Self::edges_and_stride).
     pub fn of_renumbered(
         &self,
         share: Share,
+        sample: Option<Sample>,
         renumbering: Renumbering,
         method: RenumberingMethod,
     ) -> Result<Survey> {
         let (all, ids) = self.count()?;
         let stride = Sample::stride(all.edges + all.listed, self.job.partitions);
-        let sample = sample_each(share, |split| self.replay(share, split, Sampler::new(stride, split)))?;
+        let sample = match sample {
+            Some(sample) => sample,
+            None => sample_each(share, |split| self.replay(share, split, Sampler::new(stride, split)))?,
+        };
         let survey = self.cut(all, ids, share, &sample, stride)?;
         Ok(Survey { renumbering: Some(renumbering), method: Some(method), ..survey })
     }
@@ -131,9 +136,10 @@ impl Surveyor<'_> {
         if digest == earlier.input_digest { Ok(()) } else { Err(Error::input_changed()) }
     }
 
-    /// Exactly, whereas the partitioning only estimates it.
-    pub fn edges(&self) -> Result<u64> {
-        Ok(self.count()?.0.edges)
+    /// Returns the exact number of edges, which the partitioning only estimates, and the stride for a renumbered graph's sample.
+    pub fn edges_and_stride(&self) -> Result<(u64, u64)> {
+        let (all, _) = self.count()?;
+        Ok((all.edges, Sample::stride(all.edges + all.listed, self.job.partitions)))
     }
 
     fn replay(&self, share: Share, split: usize, mut sampler: Sampler) -> Result<Sample> {
@@ -163,7 +169,7 @@ impl Surveyor<'_> {
         // A member that has no room for a finer sample goes on without, so that its refusal can tell all that the job needs.
         let sample_need = Cell::new(None);
         let resample: Resample<Error> = &|stride| {
-            let own_edges = self.spools.counts(share.splits).edges;
+            let own_edges = self.spools.counts(self.share.splits).edges;
             sample_need.set(self.budget.room_for_sample(self.assignment, own_edges / stride).err());
             if sample_need.get().is_some() {
                 return Ok(Sample::default());

@@ -1,26 +1,104 @@
 //! Dense numbers for the ids at one home.
+//!
+//! The hash table has groups of places with a one-byte tag for each, as a Swiss table does. New and known ids alternate at random,
+//! so a lookup branches only if a tag misleads it or its group is full. Groups are prefetched, and only a known id is compared.
+
+use std::hint::{cold_path, select_unpredictable};
 
 use lockstep_engine::{Error, Result};
+use lockstep_graph::prefetch_past;
 
-use crate::all_to_all::{AllToAll, RecordBatches, Stop, hash};
+use crate::all_to_all::{AllToAll, RecordBatches, Stop};
 
-const TABLE_SALT: u64 = 2;
-const FREE: u32 = u32::MAX;
-const LEAST_PLACES: usize = 64;
+/// This stands for an id that has no number.
+pub const ABSENT: u32 = u32::MAX;
+const PLACES: usize = 6;
+/// The groups have up to this many ids on average, at which one in twelve is full.
+const MOST_IDS_A_GROUP: usize = 3;
+const LEAST_GROUPS: usize = 16;
+/// The group of the id that comes so much later is prefetched.
+const IDS_AHEAD: usize = 16;
+/// This has the lowest bit of each place's tag.
+const LOW_BITS: u64 = 0x0101_0101_0101;
+const COUNT_SHIFT: u32 = 56;
 
 /// Ids are numbered as they come, so no result may depend on the numbers' order.
 #[derive(Default)]
 pub struct Index {
     ids: Vec<u64>,
-    /// A hash table of numbers, with linear probing. It is at most half full.
-    table: Vec<u32>,
+    /// An id whose group is full is in the next one that is not.
+    groups: Vec<Group>,
+}
+
+#[derive(Clone, Copy, Default)]
+#[repr(align(32))]
+struct Group {
+    /// This has a tag for each place, which is 0 if that is free, and in its last byte how many places are taken.
+    tags: u64,
+    numbers: [u32; PLACES],
+}
+
+impl Group {
+    #[inline(always)]
+    fn count(&self) -> usize {
+        (self.tags >> COUNT_SHIFT) as usize
+    }
+
+    /// Returns the number in the first place that has this `tag`, or 0 if none has, and whether any has.
+    #[inline(always)]
+    fn first_match(&self, tag: u64) -> (u32, bool) {
+        let differences = self.tags ^ (tag * LOW_BITS);
+        let matches = differences.wrapping_sub(LOW_BITS) & !differences & LOW_BITS << 7;
+        let number = self.numbers[(matches.trailing_zeros() as usize / 8).min(PLACES - 1)];
+        (select_unpredictable(matches != 0, number, 0), matches != 0)
+    }
+
+    /// Puts a `number` in the next place, if it `is_new`. The group must then have room.
+    #[inline(always)]
+    fn add_if(&mut self, is_new: bool, tag: u64, number: u32) {
+        let place = self.count().min(PLACES - 1);
+        self.numbers[place] = select_unpredictable(is_new, number, self.numbers[place]);
+        self.tags += select_unpredictable(is_new, tag << (8 * place) | 1 << COUNT_SHIFT, 0);
+    }
+}
+
+/// Returns an id's first group among so many `groups`, and its tag.
+#[inline(always)]
+fn locate(id: u64, groups: usize) -> (usize, u64) {
+    let product = u128::from(id) * 0x9e37_79b9_7f4a_7c15;
+    let hash = (product as u64 ^ (product >> 64) as u64).wrapping_mul(0xd6e8_feb8_6659_fd93);
+    ((((hash >> 32) * groups as u64) >> 32) as usize, (hash >> 24 & 0xff).max(1))
+}
+
+#[inline(always)]
+fn prefetch(groups: &[Group], id: Option<&u64>) {
+    if let Some(&id) = id {
+        prefetch_past(groups, locate(id, groups.len()).0 * size_of::<Group>());
+    }
+}
+
+/// Returns the number of an `id`, or else the group that it belongs in.
+fn search(groups: &[Group], ids: &[u64], id: u64) -> Result<u32, usize> {
+    let (mut nth, tag) = locate(id, groups.len());
+    loop {
+        let group = &groups[nth];
+        let is_it = |&place: &usize| {
+            group.tags >> (8 * place) & 0xff == tag && ids[group.numbers[place] as usize] == id
+        };
+        if let Some(place) = (0..group.count()).find(is_it) {
+            return Ok(group.numbers[place]);
+        } else if group.count() < PLACES {
+            return Err(nth);
+        }
+        nth = if nth + 1 == groups.len() { 0 } else { nth + 1 };
+    }
 }
 
 impl Index {
-    /// Numbers the `ids` in their order.
-    pub fn of_distinct(all_to_all: &AllToAll, ids: &[u64]) -> Result<Index, Stop> {
-        let mut index = Index { ids: ids.to_vec(), table: Vec::new() };
-        index.reserve(all_to_all, 0)?;
+    /// Numbers the `ids` in their order, and has room for so many `more`.
+    pub fn of_distinct(all_to_all: &AllToAll, ids: Vec<u64>, more: usize) -> Result<Index, Stop> {
+        let mut index = Index { ids, groups: Vec::new() };
+        index.reserve(all_to_all, more)?;
         Ok(index)
     }
 
@@ -34,27 +112,50 @@ impl Index {
     }
 
     /// Replaces `numbers` by those of `ids`, whether or not they are new.
-    ///
-    /// A lookup is two dependent loads that miss the cache. So all first loads are made together, and then all
-    /// second ones, and only the ids that are not in their first place are looked up singly.
     pub fn add(&mut self, all_to_all: &AllToAll, ids: &[u64], numbers: &mut Vec<u32>) -> Result<(), Stop> {
         self.reserve(all_to_all, ids.len())?;
-        numbers.clear();
-        numbers.extend(ids.iter().map(|&id| self.table[self.first_place(id)]));
-        let last = self.ids.len().saturating_sub(1);
-        for (number, id) in numbers.iter_mut().zip(ids) {
-            let is_found = self.ids.get((*number as usize).min(last)) == Some(id);
-            *number = std::hint::select_unpredictable(is_found, *number, FREE);
-        }
-        for (number, &id) in numbers.iter_mut().zip(ids).filter(|(number, _)| **number == FREE) {
-            let place = self.place(id);
-            if self.table[place] == FREE {
-                self.table[place] = self.ids.len() as u32;
-                self.ids.push(id);
+        let mut count = self.ids.len();
+        self.ids.resize(count + ids.len(), 0);
+        numbers.resize(ids.len(), 0);
+        let (groups, known) = (&mut self.groups[..], &mut self.ids[..]);
+        (0..IDS_AHEAD).for_each(|nth| prefetch(groups, ids.get(nth)));
+        for (nth, (&id, number)) in ids.iter().zip(numbers).enumerate() {
+            prefetch(groups, ids.get(nth + IDS_AHEAD));
+            let (mut group, tag) = locate(id, groups.len());
+            let (mut found, mut is_known) = groups[group].first_match(tag);
+            if select_unpredictable(is_known, known[found as usize] != id, groups[group].count() == PLACES) {
+                cold_path();
+                (found, group, is_known) = match search(groups, known, id) {
+                    Ok(found) => (found, group, true),
+                    Err(group) => (0, group, false),
+                };
             }
-            *number = self.table[place];
+            groups[group].add_if(!is_known, tag, count as u32);
+            (known[count], *number) = (id, select_unpredictable(is_known, found, count as u32));
+            count += usize::from(!is_known);
         }
+        self.ids.truncate(count);
         Ok(())
+    }
+
+    /// Replaces `numbers` by those of `ids`, or by [`ABSENT`] for those that have not been added.
+    pub fn find_all(&self, ids: &[u64], numbers: &mut Vec<u32>) {
+        numbers.clear();
+        if self.ids.is_empty() {
+            return numbers.resize(ids.len(), ABSENT);
+        }
+        let (groups, known) = (&self.groups[..], &self.ids[..]);
+        (0..IDS_AHEAD).for_each(|nth| prefetch(groups, ids.get(nth)));
+        numbers.extend(ids.iter().enumerate().map(|(nth, &id)| {
+            prefetch(groups, ids.get(nth + IDS_AHEAD));
+            let (group, tag) = locate(id, groups.len());
+            let (found, is_known) = groups[group].first_match(tag);
+            if select_unpredictable(is_known, known[found as usize] != id, groups[group].count() == PLACES) {
+                cold_path();
+                return search(groups, known, id).unwrap_or(ABSENT);
+            }
+            select_unpredictable(is_known, found, ABSENT)
+        }));
     }
 
     /// Returns the dense number of an id that must have been added.
@@ -65,8 +166,14 @@ impl Index {
 
     #[inline]
     pub fn find(&self, id: u64) -> Option<usize> {
-        let number = if self.table.is_empty() { FREE } else { self.table[self.place(id)] };
-        (number != FREE).then_some(number as usize)
+        if self.ids.is_empty() {
+            return None;
+        }
+        let (group, tag) = locate(id, self.groups.len());
+        let (found, _) = self.groups[group].first_match(tag);
+        let found =
+            if self.ids[found as usize] == id { found } else { search(&self.groups, &self.ids, id).ok()? };
+        Some(found as usize)
     }
 
     /// Of `[id, value]` for some of the ids. The others get 0.
@@ -76,38 +183,41 @@ impl Index {
         Ok(values)
     }
 
-    fn reserve(&mut self, all_to_all: &AllToAll, more: usize) -> Result<(), Stop> {
-        let places = (2 * (self.ids.len() + more)).next_power_of_two().max(LEAST_PLACES);
-        if places <= self.table.len() {
+    /// Makes room for so many `more` ids.
+    pub fn reserve(&mut self, all_to_all: &AllToAll, more: usize) -> Result<(), Stop> {
+        let needed = (self.ids.len() + more).div_ceil(MOST_IDS_A_GROUP).max(LEAST_GROUPS);
+        if needed <= self.groups.len() {
             return Ok(());
         }
-        u32::try_from(places).map_err(|_| Stop::NoRoom)?;
-        // The table, and the ids that will fill half of it.
-        all_to_all.admit(places as u64 * 8)?;
-        self.table = vec![FREE; places];
-        self.ids.reserve_exact(places / 2 - self.ids.len());
-        for (number, &id) in (0..).zip(&self.ids) {
-            let mut place = self.first_place(id);
-            while self.table[place] != FREE {
-                place = (place + 1) & (places - 1);
+        let count = needed.max(2 * self.groups.len());
+        i32::try_from(count * MOST_IDS_A_GROUP).map_err(|_| Stop::NoRoom)?;
+        self.groups = Vec::new();
+        all_to_all.admit((count * (size_of::<Group>() + MOST_IDS_A_GROUP * size_of::<u64>())) as u64)?;
+        self.ids.reserve_exact(count * MOST_IDS_A_GROUP - self.ids.len());
+        let mut groups = vec![Group::default(); count];
+        for (number, &id) in self.ids.iter().enumerate() {
+            prefetch(&groups, self.ids.get(number + IDS_AHEAD));
+            let (mut group, tag) = locate(id, count);
+            while groups[group].count() == PLACES {
+                group = (group + 1) % count;
             }
-            self.table[place] = number;
+            groups[group].add_if(true, tag, number as u32);
         }
+        self.groups = groups;
         Ok(())
     }
+}
 
-    #[inline]
-    fn first_place(&self, id: u64) -> usize {
-        hash(id, TABLE_SALT) as usize & (self.table.len() - 1)
+/// Does a stable counting sort of the places in `numbers`, which are below `count`. Also returns the bounds of each number's places.
+pub fn group_by_number(numbers: &[u32], count: usize) -> (Vec<u32>, Vec<u32>) {
+    let (mut order, mut bounds) = (vec![0; numbers.len()], vec![0u32; count + 2]);
+    numbers.iter().for_each(|&number| bounds[number as usize + 2] += 1);
+    (2..bounds.len()).for_each(|number| bounds[number] += bounds[number - 1]);
+    for (place, &number) in (0..).zip(numbers) {
+        let next = &mut bounds[number as usize + 1];
+        order[*next as usize] = place;
+        *next += 1;
     }
-
-    /// Where `id` is, or else where it belongs.
-    #[inline]
-    fn place(&self, id: u64) -> usize {
-        let mut place = self.first_place(id);
-        while self.table[place] != FREE && self.ids[self.table[place] as usize] != id {
-            place = (place + 1) & (self.table.len() - 1);
-        }
-        place
-    }
+    bounds.pop();
+    (order, bounds)
 }

@@ -8,30 +8,60 @@
 //! timing, or who has which edges.
 
 mod communities;
-mod directory;
 mod filter;
 mod index;
-mod level;
-mod recent;
 mod regions;
 
 use std::collections::BTreeMap;
 
-use lockstep_engine::{Result, Scratch};
-use lockstep_graph::{OriginalIds, Partitioning, Sample};
+use lockstep_engine::{Error, Result, Scratch};
+use lockstep_graph::{OriginalIds, Packed, Partitioning, Renumbering, Sample};
 use lockstep_net::Mesh;
 use lockstep_protocol::{Activity, Layout, PartitionId};
 
-pub use self::directory::Renumbered;
-use self::directory::{Directory, Questions};
 use super::progress::{ProgressRange, RENUMBERING};
+use super::share::{Replay, Share};
 use super::survey::{RenumberingMethod, Survey, Surveyor};
-use super::{Share, TakeChunk};
-use crate::all_to_all::{AllToAll, Stop};
+use crate::all_to_all::{AllToAll, RecordBatches, Stop, hash};
 use crate::memory::{self, Asker, Budget};
 
 /// Finding communities holds less than this much for each edge, in memory and on scratch together.
 const EDGE_BYTES: u64 = 24;
+/// With pages, it needs about this much scratch for each edge, where the spools give way.
+const PAGED_EDGE_BYTES: u64 = 12;
+
+/// A member's share of the edges, under the new ids.
+pub struct Renumbered<'a> {
+    pub splits: Vec<usize>,
+    /// Whether the edges have left the input's splits, so that these `splits` are others and have no spools.
+    pub has_moved: bool,
+    /// This is as [`Share::replay`].
+    pub replay: Box<Replay<'a>>,
+}
+
+/// A member's share of the graph that is to be renumbered, and what all members know of the whole.
+#[derive(Clone, Copy)]
+struct Original<'a, 'b> {
+    share: Share<'a>,
+    /// This is told of each split that will not be replayed again.
+    release: &'b (dyn Fn(usize) + Sync),
+    edges: u64,
+    has_weights: bool,
+    /// This is the stride of the survey's sample.
+    stride: u64,
+}
+
+/// What a method has found.
+struct Found<'a> {
+    renumbering: Renumbering,
+    share: Renumbered<'a>,
+    /// A method gives this if replaying its share would not give the same sample in every attempt.
+    sample: Option<Sample>,
+    /// This sends `[id, name]` for each vertex to the home of its partition, and returns what has arrived.
+    send_names: Box<SendNames>,
+}
+
+type SendNames = dyn FnOnce(&AllToAll, &Partitioning) -> Result<Vec<RecordBatches<2>>, Stop>;
 
 pub struct Outcome<'a> {
     pub survey: Survey,
@@ -74,7 +104,7 @@ pub fn run<'a>(
     // About how many records are sent in all, with what the passes over the edges count for, for the progress bar.
     let (records, sought, cost) = match method {
         RenumberingMethod::Regions => (9 * edges + 4 * vertices, "regions", "take many more supersteps"),
-        RenumberingMethod::Communities => (6 * edges + 4 * vertices, "communities", "have slower supersteps"),
+        RenumberingMethod::Communities => (6 * edges + 6 * vertices, "communities", "have slower supersteps"),
     };
     let progress_range = ProgressRange::new(assignment, RENUMBERING, records as usize);
     let budget = if is_needed { **budget } else { budget.with_margin_for_recovery() };
@@ -82,13 +112,12 @@ pub fn run<'a>(
     let has_room = |bytes| asker.has_room(bytes);
     let on_step = |records| progress_range.advance(records as usize);
     let all_to_all = AllToAll::new(&assignment.mesh, &assignment.plan.owners, &has_room, &on_step);
-    let own_bytes = EDGE_BYTES * edges * all_to_all.own.len() as u64 / all_to_all.homes() as u64;
-    let is_paged = method == RenumberingMethod::Communities && should_page(&budget, own_bytes);
+    let own_edges = edges * all_to_all.own.len() as u64 / all_to_all.homes() as u64;
+    let spool_bytes = surveyor.spools.counts(surveyor.share.splits).chunk_bytes;
+    let is_paged = method == RenumberingMethod::Communities && should_page(&budget, own_edges, spool_bytes);
     let all_to_all = all_to_all.paged_by(is_paged.then_some(budget.pager));
     // Each step frees about as much as the next takes, and fresh pages would cost a sixth of the time.
-    memory::keep_freed_memory();
-    let outcome = renumber(&all_to_all, surveyor, earlier, method);
-    memory::free_eagerly();
+    let outcome = memory::reusing_freed_memory(|| renumber(&all_to_all, surveyor, earlier, method));
     match outcome {
         Ok(outcome) => Ok(Some(outcome)),
         Err(Stop::Failed(error)) => Err(error),
@@ -105,22 +134,22 @@ pub fn run<'a>(
     }
 }
 
-/// Pages cost a copy, so they are used only where memory may not hold so many `bytes`. Scratch must have room for all of
-/// them, or else they could take the room that the shuffle needs.
-fn should_page(budget: &Budget, bytes: u64) -> bool {
-    budget.free_bytes() < bytes
-        && Scratch::disk_bytes(budget.pager.folder()).is_ok_and(|(free_bytes, _)| free_bytes >= bytes)
+/// Pages cost a copy, so they are used only where memory may not hold what so many `edges` need. Scratch must have room for
+/// that, or else they could take the room that the shuffle needs.
+fn should_page(budget: &Budget, edges: u64, spool_bytes: u64) -> bool {
+    budget.free_bytes() < EDGE_BYTES * edges
+        && Scratch::disk_bytes(budget.pager.folder())
+            .is_ok_and(|(free_bytes, _)| free_bytes + spool_bytes >= PAGED_EDGE_BYTES * edges)
 }
 
-fn find(
+fn find<'a>(
     all_to_all: &AllToAll,
-    share: Share,
+    original: Original<'a, '_>,
     method: RenumberingMethod,
-    edges: u64,
-) -> Result<(Directory, Questions), Stop> {
+) -> Result<Found<'a>, Stop> {
     match method {
-        RenumberingMethod::Regions => regions::find(all_to_all, share),
-        RenumberingMethod::Communities => communities::find(all_to_all, share, edges),
+        RenumberingMethod::Regions => regions::find(all_to_all, original.share),
+        RenumberingMethod::Communities => communities::find(all_to_all, original),
     }
 }
 
@@ -130,20 +159,61 @@ fn renumber<'a>(
     earlier: &Survey,
     method: RenumberingMethod,
 ) -> Result<Outcome<'a>, Stop> {
-    let share = surveyor.share;
-    let (directory, questions) = find(all_to_all, share, method, surveyor.edges()?)?;
-    let renumbered = directory.renumber(all_to_all, share, questions)?;
-    let survey = match earlier.renumbering == Some(directory.renumbering) {
-        true => earlier.clone(),
-        false => {
-            let replay = |split, take: TakeChunk| renumbered.replay(split, take);
-            surveyor.of_renumbered(Share { replay: &replay, ..share }, directory.renumbering, method)?
-        }
+    let (spools, (edges, stride)) = (surveyor.spools, surveyor.edges_and_stride()?);
+    let release = |split| spools.mark_shuffled(split);
+    let original = Original {
+        share: surveyor.share,
+        release: &release,
+        edges,
+        has_weights: spools.keep_weights(),
+        stride,
     };
-    let original_ids = directory.into_original_ids(all_to_all, &survey.partitioning)?;
+    let Found { renumbering, share, sample, send_names } = find(all_to_all, original, method)?;
+    let survey = match earlier.renumbering == Some(renumbering) {
+        true => earlier.clone(),
+        false => surveyor.of_renumbered(share.as_share(), sample, renumbering, method)?,
+    };
+    let original_ids = original_ids(all_to_all, renumbering, send_names(all_to_all, &survey.partitioning)?)?;
     // The new ids are held until the shuffle is over.
     all_to_all.admit_all(Budget::least_shuffle_bytes(surveyor.assignment, &survey.partitioning))?;
-    Ok(Outcome { survey, share: renumbered, original_ids })
+    Ok(Outcome { survey, share, original_ids })
+}
+
+impl Renumbered<'_> {
+    pub fn as_share(&self) -> Share<'_> {
+        Share { splits: &self.splits, replay: &self.replay }
+    }
+}
+
+/// Returns the names of each of this member's partitions, given the ids and `names` that were sent to it.
+fn original_ids(
+    all_to_all: &AllToAll,
+    renumbering: Renumbering,
+    names: Vec<RecordBatches<2>>,
+) -> Result<BTreeMap<PartitionId, OriginalIds>, Stop> {
+    let partitions = all_to_all.map(all_to_all.own.iter().zip(names), |(&partition, entries)| {
+        all_to_all.admit(entries.records() * 24)?;
+        // A partition's ids have no gaps, so their remainders are distinct, and are its places but for a rotation.
+        let (mut names, mut first_id) = (vec![0; entries.records() as usize], u64::MAX);
+        entries.for_each(|_, [id, name]| {
+            (names[(id % entries.records()) as usize], first_id) = (name, first_id.min(id));
+            Ok::<_, Error>(())
+        })?;
+        names.rotate_left(first_id.checked_rem(entries.records()).unwrap_or(0) as usize);
+        Ok((PartitionId(partition as u32), OriginalIds { renumbering, by_vertex: Packed::new(&names) }))
+    })?;
+    Ok(partitions.into_iter().collect())
+}
+
+/// Returns a hash of some names and their new ids, which does not depend on their order.
+fn digest_of(entries: impl Iterator<Item = (u64, u64)>) -> u64 {
+    entries.map(|(name, id)| hash(hash(name, 0), id)).fold(0, u64::wrapping_add)
+}
+
+/// All members call this together, each with the `digests` of its part of the vertices.
+fn renumbering_of(all_to_all: &AllToAll, digests: Vec<u64>) -> Result<Renumbering> {
+    let own = digests.into_iter().fold(0, u64::wrapping_add);
+    Ok(Renumbering(all_to_all.mesh.all_reduce(own, u64::wrapping_add)?))
 }
 
 #[cfg(test)]

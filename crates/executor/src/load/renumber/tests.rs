@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use lockstep_engine::Pager;
-use lockstep_graph::{Alone, Chunk, Renumbering, Sampler};
+use lockstep_graph::{Alone, Chunk, Sampler};
 use lockstep_protocol::Exchange::{self, Direct, Relayed};
 use lockstep_protocol::Rank;
 
@@ -107,8 +107,11 @@ const THREE_FOR_COMMUNITIES: Cluster = Cluster { method: Communities, ..THREE };
 #[derive(Debug, Default, PartialEq)]
 struct Found {
     renumberings: BTreeSet<Renumbering>,
-    /// The splits under the new ids.
-    splits: BTreeMap<usize, Chunk>,
+    /// The sources, targets and weights' bits under the new ids, sorted.
+    edges: Vec<(u64, u64, u64)>,
+    listed: BTreeSet<u64>,
+    /// This is the method's own sample, sorted.
+    sample: Edges,
     /// By new id.
     original_ids: Vec<u64>,
 }
@@ -143,9 +146,13 @@ impl Cluster {
         let (mut all, mut original_ids) = (Found::default(), BTreeMap::new());
         for (part, part_names) in parts {
             all.renumberings.extend(part.renumberings);
-            all.splits.extend(part.splits);
+            all.edges.extend(part.edges);
+            all.listed.extend(part.listed);
+            all.sample.extend(part.sample);
             original_ids.extend(part_names);
         }
+        all.edges.sort_unstable();
+        all.sample.sort_unstable();
         all.original_ids = original_ids.into_values().flatten().collect();
         (all, steps.into_inner() / self.members as u64)
     }
@@ -171,6 +178,16 @@ impl Cluster {
     }
 }
 
+fn edges_of(chunk: &Chunk) -> impl Iterator<Item = (u64, u64, u64)> {
+    let weight = |nth: usize| chunk.weights.get(nth).map_or(0, |weight| weight.to_bits());
+    (0..chunk.sources.len()).map(move |nth| (chunk.sources[nth], chunk.targets[nth], weight(nth)))
+}
+
+fn original<'a>(share: Share<'a>, all_splits: &[Chunk]) -> Original<'a, 'static> {
+    let edges = all_splits.iter().map(|split| split.sources.len() as u64).sum();
+    Original { share, release: &drop, edges, has_weights: !all_splits[0].weights.is_empty(), stride: 7 }
+}
+
 /// One member's part, with its names by the first id of their range.
 fn renumber(
     all_to_all: &AllToAll,
@@ -178,15 +195,24 @@ fn renumber(
     method: RenumberingMethod,
     all_splits: &[Chunk],
 ) -> Result<(Found, BTreeMap<u64, Vec<u64>>), Stop> {
-    let edges = all_splits.iter().map(|split| split.sources.len() as u64).sum();
-    let (directory, questions) = find(all_to_all, share, method, edges)?;
-    let renumbered = directory.renumber(all_to_all, share, questions)?;
-    let mut found = Found { renumberings: [directory.renumbering].into(), ..Found::default() };
-    for &split in share.splits {
-        renumbered.replay(split, &mut |chunk| Ok(_ = found.splits.insert(split, chunk.clone())))?;
+    let super::Found { renumbering, share, sample, send_names } =
+        find(all_to_all, original(share, all_splits), method)?;
+    let mut found = Found {
+        renumberings: [renumbering].into(),
+        sample: sample.unwrap_or_default().edges,
+        ..Found::default()
+    };
+    for &split in &share.splits {
+        (share.replay)(split, &mut |chunk| {
+            found.edges.extend(edges_of(chunk));
+            found.listed.extend(&chunk.vertices);
+            Ok(())
+        })?;
     }
+    found.edges.sort_unstable();
     let partitioning = Alone::cut(&chunk_of(&chain(12_000)), 1, PARTITIONS, false);
-    let original_ids = directory.into_original_ids(all_to_all, &partitioning)?.into_iter();
+    let original_ids =
+        original_ids(all_to_all, renumbering, send_names(all_to_all, &partitioning)?)?.into_iter();
     Ok((
         found,
         original_ids
@@ -197,18 +223,28 @@ fn renumber(
 
 #[test]
 fn every_vertex_gets_one_id_and_its_name_leads_back() {
-    for cluster in [THREE, THREE_FOR_COMMUNITIES] {
-        let splits = mixture();
+    let cases = [(THREE, false), (THREE_FOR_COMMUNITIES, false), (THREE_FOR_COMMUNITIES, true)];
+    for ((cluster, is_shuffled), has_weights) in cases.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut splits = mixture();
+        for split in &mut splits {
+            let mut edges = Vec::from_iter(edges_of(split).map(|(source, target, _)| (source, target)));
+            // Repeats make the runs of one source long enough to count as together.
+            edges =
+                if is_shuffled { shuffled(edges) } else { edges.iter().flat_map(|&it| [it; 3]).collect() };
+            let weights = (0..edges.len()).filter(|_| has_weights).map(|nth| nth as f64).collect();
+            *split = Chunk { weights, vertices: split.vertices.clone(), ..chunk_of(&edges) };
+        }
         let (found, _) = cluster.renumber(&splits);
         assert_eq!(found.original_ids.len(), 10_001 + 3000 + 2000 + 1 + 2);
-        let original_ids = |ids: &[u64]| ids.iter().map(|&id| found.original_ids[id as usize]).collect();
-        let named = found.splits.values().map(|split| Chunk {
-            sources: original_ids(&split.sources),
-            targets: original_ids(&split.targets),
-            vertices: original_ids(&split.vertices),
-            ..Chunk::default()
-        });
-        assert!(named.eq(splits));
+        let name = |id: u64| found.original_ids[id as usize];
+        let mut named =
+            Vec::from_iter(found.edges.iter().map(|&(from, to, weight)| (name(from), name(to), weight)));
+        let mut expected = Vec::from_iter(splits.iter().flat_map(edges_of));
+        named.sort_unstable();
+        expected.sort_unstable();
+        assert!(named == expected, "shuffled: {is_shuffled}, with weights: {has_weights}");
+        let listed = BTreeSet::from_iter(found.listed.iter().map(|&id| name(id)));
+        assert_eq!(listed, splits[3].vertices.iter().copied().collect());
     }
 }
 
@@ -239,9 +275,8 @@ fn communities_do_not_depend_on_members_routes_threads_or_the_order_of_edges() {
         let cluster = Cluster { members, exchange, threads, method: Communities };
         assert!(cluster.renumber(&splits).0 == expected, "{members} members");
     }
-    assert!(
-        THREE_FOR_COMMUNITIES.renumber(&splits_of(&shuffled(edges))).0.original_ids == expected.original_ids
-    );
+    assert!(expected.sample.len().abs_diff(edges.len() / 7) <= PARTITIONS as usize);
+    assert!(THREE_FOR_COMMUNITIES.renumber(&splits_of(&shuffled(edges))).0 == expected);
 }
 
 #[test]
@@ -274,13 +309,10 @@ fn communities_do_not_depend_on_what_goes_to_scratch() {
 
 #[test]
 fn the_links_within_a_site_come_to_join_close_ids() {
-    let close_links = |splits: Vec<Chunk>| {
-        let ends = splits.iter().flat_map(|split| split.sources.iter().zip(&split.targets));
-        ends.filter(|&(source, &target)| source.abs_diff(target) < 400).count()
-    };
+    let is_close = |source: u64, target| source.abs_diff(target) < 400;
     let (found, _) = THREE_FOR_COMMUNITIES.renumber(&splits_of(&scrambled(crawl(20_000))));
-    let (found, natural) =
-        (close_links(found.splits.into_values().collect()), close_links(splits_of(&crawl(20_000))));
+    let found = found.edges.iter().filter(|edge| is_close(edge.0, edge.1)).count();
+    let natural = crawl(20_000).iter().filter(|edge| is_close(edge.0, edge.1)).count();
     assert!(found * 10 > natural * 9, "{found} of {natural}");
 }
 
@@ -295,8 +327,7 @@ fn no_member_is_sent_much_more_than_another_for_a_hub_or_for_one_great_community
     let asked = cluster.run(&splits, |mesh, share| {
         let bytes = AtomicU64::new(0);
         let has_room = |more| bytes.fetch_add(more, Ordering::Relaxed) < u64::MAX;
-        let edges = splits.iter().map(|split| split.len() as u64).sum();
-        find(&AllToAll::new(mesh, &owners, &has_room, &drop), share, Communities, edges).unwrap();
+        find(&AllToAll::new(mesh, &owners, &has_room, &drop), original(share, &splits), Communities).unwrap();
         bytes.into_inner()
     });
     assert!(*asked.iter().max().unwrap() < asked.iter().min().unwrap() * 3 / 2, "{asked:?}");
@@ -307,8 +338,7 @@ fn few_edges_leave_a_partition_and_few_steps_are_taken() {
     // Of the depot's graph, 15% of the edges are its own, and must be cut.
     for (edges, most_cut_percent) in [(grid(110), 12), (chain(12_000), 1), (with_depot(grid(110)), 24)] {
         let (found, steps) = THREE.renumber(&splits_of(&scrambled(edges.clone())));
-        let ends = found.splits.values().flat_map(|split| split.sources.iter().zip(&split.targets));
-        let cut = ends.filter(|(source, target)| *source / 1000 != *target / 1000).count();
+        let cut = found.edges.iter().filter(|(source, target, _)| source / 1000 != target / 1000).count();
         assert!(cut * 100 <= edges.len() * most_cut_percent, "{cut} of {} edges are cut", edges.len());
         assert!(steps < 150, "{steps} steps");
     }
@@ -381,4 +411,29 @@ fn on_one_machine_a_small_graph_needs_more_supersteps_and_scattered_edges_more_s
     };
     assert_eq!(answers(scrambled(crawl(40_000))), [false, true, true]);
     assert_eq!(answers(shuffled(scrambled(crawl(40_000)))), [false, false, true]);
+}
+
+#[test]
+fn an_index_numbers_ids_in_the_order_in_which_they_first_come() {
+    let (mesh, owners) =
+        (Mesh::on_loopback(1, Direct, Duration::from_secs(60)).unwrap().remove(0), [Rank(0)]);
+    let all_to_all = AllToAll::new(&mesh, &owners, &|_| true, &drop);
+    for spread in [|id| id, |id| id << 40, |id| hash(id, 1), |id: u64| !id] {
+        let (mut index, mut expected, mut numbers) = (index::Index::default(), BTreeMap::new(), Vec::new());
+        for batch in 0..300 {
+            let ids =
+                Vec::from_iter((0..batch * 3).map(|nth| spread(draw(batch << 20 | nth, 2, 50 * batch))));
+            index.find_all(&ids, &mut numbers);
+            assert!(numbers.iter().eq(ids.iter().map(|id| expected.get(id).unwrap_or(&index::ABSENT))));
+            index.add(&all_to_all, &ids, &mut numbers).unwrap();
+            for (&id, &number) in ids.iter().zip(&numbers) {
+                let next = expected.len() as u32;
+                assert_eq!(
+                    (*expected.entry(id).or_insert(next), index.find(id)),
+                    (number, Some(number as usize))
+                );
+            }
+        }
+        assert_eq!((index.ids().len(), index.find(spread(1 << 20))), (expected.len(), None));
+    }
 }

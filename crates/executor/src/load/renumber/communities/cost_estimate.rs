@@ -22,7 +22,7 @@ const LEAST_SUPERSTEPS: u64 = 40;
 /// On one machine, only misses of the cache are saved, and a graph with fewer vertices has few of them.
 const VERTICES_BEYOND_THE_CACHE: u64 = 1 << 23;
 const LEAST_SUPERSTEPS_WITHIN_THE_CACHE: u64 = 60;
-/// On one machine, if the edges of a vertex are not together in the input. All must then be sent to be sampled.
+/// On one machine, if the edges of a vertex are not together in the input. They must then be grouped first.
 const LEAST_SUPERSTEPS_FOR_SCATTERED_EDGES: u64 = 100;
 const LEAST_VERTICES: u64 = 1 << 15;
 /// Finding communities takes more than this much memory for each vertex, however much goes to scratch. With less, the
@@ -105,7 +105,7 @@ fn is_local(mesh: &Mesh, partitioning: &Partitioning, sample: &Sample) -> Result
 /// Whether most edges have another source than the edge before them.
 ///
 /// It reads only splits with certain numbers, so that the answer does not depend on who has which.
-fn are_scattered(mesh: &Mesh, share: Share) -> Result<bool> {
+pub fn are_scattered(mesh: &Mesh, share: Share) -> Result<bool> {
     let counts = parallel_map(
         share.splits.iter().filter(|&&split| split % SPLITS_A_TESTED_ONE == 0),
         |(), &split| -> Result<_> {

@@ -1,4 +1,4 @@
-//! Lists that two homes keep in the same order, so that labels can travel between them by position, without addresses.
+//! Lists that two homes keep in the same order, so that labels and ids can travel between them by position, without addresses.
 //!
 //! *News* for a list is one column of numbers that are as wide as a label: a bit for each entry, and then a label for each
 //! bit that is set.
@@ -8,7 +8,7 @@ use std::ops::Range;
 use lockstep_engine::{Error, PageBuffer, Result};
 
 use super::ballots::{BLANK, LABEL_BITS, Label};
-use crate::all_to_all::{AllToAll, Kept, Stop};
+use crate::all_to_all::{AllToAll, Kept, Outbox, RecordBatches, Stop};
 
 const WORD_BITS: usize = LABEL_BITS as usize;
 
@@ -34,6 +34,48 @@ impl Lists {
         all_to_all.admit(self.entries.reading_bytes())?;
         Ok(OpenLists { ranges: &self.ranges, entries: self.entries.read(buffer)? })
     }
+
+    /// Sends each other end a value for each entry of its list, labelled with this `home`.
+    pub fn send(
+        &self,
+        all_to_all: &AllToAll,
+        home: usize,
+        value_of: impl Fn(usize) -> u64,
+        outbox: &mut Outbox<1>,
+    ) -> Result<(), Stop> {
+        let (mut buffer, mut values) = (PageBuffer::default(), Vec::new());
+        outbox.set_label(home as u64)?;
+        for (other, list) in self.open(all_to_all, &mut buffer)?.iter() {
+            values.clear();
+            values.extend(list.iter().map(|&entry| value_of(entry as usize)));
+            outbox.send_columns(other, [&values])?;
+        }
+        Ok(())
+    }
+
+    /// Sets each entry's place in a `table` to what `convert` makes of the other end and of the value that it has [sent](Self::send).
+    pub fn receive(
+        &self,
+        all_to_all: &AllToAll,
+        values: &RecordBatches<1>,
+        table: &mut [u64],
+        convert: impl Fn(usize, u64) -> u64,
+    ) -> Result<(), Stop> {
+        let mut buffer = PageBuffer::default();
+        let lists = self.open(all_to_all, &mut buffer)?;
+        if values.records() != lists.entries.len() as u64 {
+            return Err(Error::malformed_frame().into());
+        }
+        values.for_each_batch(|other, [values]| {
+            let list = Some(lists.of(other)?)
+                .filter(|it| it.len() == values.len())
+                .ok_or_else(Error::malformed_frame)?;
+            list.iter()
+                .zip(values)
+                .for_each(|(&entry, &value)| table[entry as usize] = convert(other as usize, value));
+            Ok(())
+        })
+    }
 }
 
 impl OpenLists {
@@ -55,6 +97,10 @@ impl OpenLists {
         self.entries.truncate(start + count);
         *self.ranges.get_mut(home).ok_or_else(Error::malformed_frame)? = start as u32..(start + count) as u32;
         Ok(())
+    }
+
+    pub fn view(&self) -> OpenLists<&[Range<u32>], &[u32]> {
+        OpenLists { ranges: &self.ranges, entries: &self.entries }
     }
 
     pub fn close(self, all_to_all: &AllToAll) -> Lists {

@@ -3,93 +3,122 @@
 //!
 //! The method is label propagation (Raghavan, Albert and Kumara, 2007) along a sample of each vertex's
 //! out-edges (`links.rs`, `propagation.rs`). Communities follow each other in the order of a hash.
+//!
+//! The edges then move before they are translated (`moving.rs`), since a name that is repeated within a community needs to
+//! ask for its id only once (`section.rs`, `owners.rs`). They end up sorted, and mostly with the member that will keep them.
 
 mod ballots;
 mod cost_estimate;
 mod fingerprints;
+mod grouping;
 mod links;
 mod lists;
+mod moving;
+mod owners;
+mod popular;
 mod propagation;
+mod section;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 use lockstep_engine::PageBuffer;
-use lockstep_graph::{Packed, radix_sort_by_key};
+use lockstep_graph::{Chunk, Partitioning, Sample};
 
-use self::ballots::label_from;
+use self::cost_estimate::are_scattered;
 pub use self::cost_estimate::would_pay;
 use self::fingerprints::Fingerprints;
-use self::propagation::Labelled;
-use super::directory::{Directory, Questions};
-use super::index::Index;
-use super::level::Level;
-use crate::all_to_all::{AllToAll, Kept, Stop};
-use crate::load::Share;
+use self::grouping::Grouped;
+use self::moving::Moved;
+use self::popular::Popular;
+use super::{Found, Original, Renumbered, digest_of, renumbering_of};
+use crate::all_to_all::{AllToAll, Kept, RecordBatches, Stop};
+use crate::load::{Share, TakeChunk};
 
-/// A label, and the number of a vertex at its home.
-type Vertex = [u32; 2];
+/// The chunks that are made here have up to so many edges.
+const CHUNK_EDGES: usize = 1 << 13;
 
-/// All members call this together. `edges` counts those of all members' shares.
-pub fn find(all_to_all: &AllToAll, share: Share, edges: u64) -> Result<(Directory, Questions), Stop> {
-    let fingerprints = Fingerprints::new(all_to_all, edges);
-    let links = links::sample(all_to_all, fingerprints, share, edges)?;
-    let labelled = propagation::run(all_to_all, fingerprints, links)?;
-    let indexes = all_to_all.own.iter().map(|_| Index::default()).collect();
-    let (names, questions) = Questions::ask(all_to_all, share, indexes)?;
-    let ids = number(all_to_all, fingerprints, &names, labelled)?;
-    Ok((Directory::new(all_to_all, names, ids)?, questions))
-}
-
-/// Returns the new ids of the `names`, by home.
-///
-/// The vertices at one home that have one label are a *group*, which is known by its least name. Only groups
-/// travel to their label's home, so that no member is swamped if one label spreads over the whole graph.
-fn number(
-    all_to_all: &AllToAll,
-    fingerprints: Fingerprints,
-    names: &[Kept<u64>],
-    labelled: Vec<Labelled>,
-) -> Result<Vec<Packed>, Stop> {
-    let same_label = |a: &Vertex, b: &Vertex| a[0] == b[0];
-    let members = all_to_all.step(names.iter().zip(labelled), |(names, labelled), outbox| {
-        all_to_all.admit(names.reading_bytes())?;
-        let mut buffer = PageBuffer::default();
-        let names = names.read(&mut buffer)?;
-        let (mut vertices, mut groups) = (by_label(all_to_all, fingerprints, names, labelled)?, Vec::new());
-        for group in vertices.chunk_by_mut(same_label) {
-            group.sort_unstable_by_key(|&[_, vertex]| names[vertex as usize]);
-            let [label, least] = group[0];
-            groups.push(names[least as usize]);
-            outbox.send([label.into(), 0, names[least as usize], group.len() as u64])?;
-        }
-        Ok((all_to_all.keep(vertices), all_to_all.keep(groups)))
+/// All members call this together.
+pub fn find(all_to_all: &AllToAll, original: Original) -> Result<Found<'static>, Stop> {
+    let fingerprints = Fingerprints::new(all_to_all, original.edges);
+    let moved = move_to_sections(all_to_all, fingerprints, original)?;
+    let claims = all_to_all.step(all_to_all.own.iter().zip(moved), |(&home, moved), outbox| {
+        let (edges, names) = section::number(all_to_all, fingerprints, (home, moved), original.stride)?;
+        Ok((edges, owners::claim(all_to_all, home, names, outbox)?))
     })?;
-    let communities = Level::of_unlinked_cells(all_to_all, members.delivered)?;
-    let first_ids = communities.line_up(all_to_all)?;
-    let first_ids = communities.hand_down(all_to_all, first_ids)?;
-    all_to_all.map(members.results.into_iter().zip(first_ids), |((vertices, groups), first_ids)| {
-        let first_ids = Index::of_distinct(all_to_all, &groups.into_vec()?)?.by_number(&first_ids)?;
-        let vertices = vertices.into_vec()?;
-        all_to_all.admit(vertices.len() as u64 * 16)?;
-        let mut ids = vec![0; vertices.len()];
-        for (group, first) in vertices.chunk_by(same_label).zip(first_ids) {
-            (first..).zip(group).for_each(|(id, &[_, vertex])| ids[vertex as usize] = id);
-        }
-        Ok(Packed::new(&ids))
+    let (edges, claimants): (Vec<_>, Vec<_>) = claims.results.into_iter().unzip();
+    let numbered = owners::settle(all_to_all, claimants, claims.delivered)?;
+
+    let summaries = all_to_all.map(edges.iter().zip(&numbered), |(edges, numbered)| {
+        all_to_all.admit(numbered.names.reading_bytes() + numbered.ids.reading_bytes())?;
+        let [a, b] = &mut <[PageBuffer; 2]>::default();
+        let (names, ids, first) = (numbered.names.read(a)?, numbered.ids.read(b)?, numbered.first_id);
+        let vertices = first.next_multiple_of(original.stride)..first + names.len() as u64;
+        let sample = Sample {
+            edges: edges.sample.iter().map(|ends| ends.map(|end| ids[end as usize]).into()).collect(),
+            vertices: vertices.step_by(original.stride as usize).collect(),
+        };
+        Ok((digest_of(names.iter().copied().zip(first..)), sample))
+    })?;
+    let (digests, samples): (Vec<_>, Vec<_>) = summaries.into_iter().unzip();
+    let (names, ids): (Vec<_>, Vec<_>) =
+        numbered.into_iter().map(|it| ((it.first_id, it.names), it.ids)).unzip();
+    let sections = BTreeMap::from_iter(all_to_all.own.iter().copied().zip(edges.into_iter().zip(ids)));
+    let replay = move |home: usize, take: TakeChunk| sections[&home].0.replay(&sections[&home].1, take);
+    Ok(Found {
+        renumbering: renumbering_of(all_to_all, digests)?,
+        share: Renumbered { splits: all_to_all.own.clone(), has_moved: true, replay: Box::new(replay) },
+        sample: Some(Sample::merge(&samples)),
+        send_names: Box::new(|all_to_all, partitioning| send_names(all_to_all, partitioning, names)),
     })
 }
 
-/// Sorts the vertices that have these `names` by label. One that no sampled edge names gets a label at random.
-fn by_label(
+fn move_to_sections(
     all_to_all: &AllToAll,
     fingerprints: Fingerprints,
-    names: &[u64],
-    labelled: Labelled,
-) -> Result<Vec<Vertex>, Stop> {
-    all_to_all.admit(names.len() as u64 * 28)?;
-    let index = Index::of_distinct(all_to_all, &labelled.fingerprints.into_vec()?)?;
-    let labels = labelled.labels.into_vec()?;
-    let label = |name| index.find(fingerprints.of(name)).map_or_else(|| label_from(name), |nth| labels[nth]);
-    let mut vertices = Vec::from_iter(names.iter().zip(0..).map(|(&name, vertex)| [label(name), vertex]));
-    drop(index);
-    radix_sort_by_key(&mut vertices, &mut vec![[0; 2]; names.len()], |[label, _]| label.into());
-    Ok(vertices)
+    original: Original,
+) -> Result<Vec<Moved>, Stop> {
+    let (popular, sampled) = Popular::find(all_to_all, fingerprints, original.share, original.edges)?;
+    let label_and_move = |share, release: &(dyn Fn(usize) + Sync)| {
+        let runs = links::sample(all_to_all, fingerprints, share, &popular)?;
+        let voters = propagation::run(all_to_all, fingerprints, runs, &sampled)?;
+        moving::run(all_to_all, fingerprints, share, release, &popular, voters)
+    };
+    if !are_scattered(all_to_all.mesh, original.share)? {
+        return label_and_move(original.share, original.release);
+    }
+    let group = if original.has_weights { Grouped::new::<3> } else { Grouped::new::<2> };
+    let grouped = group(all_to_all, original.share, original.release, &popular)?;
+    let replay = |home, take: TakeChunk| grouped.replay(home, take);
+    label_and_move(Share { splits: &all_to_all.own, replay: &replay }, &|home| grouped.release(home))
+}
+
+/// Sends the `names` of some runs of ids, each with its first id, to their partitions.
+fn send_names(
+    all_to_all: &AllToAll,
+    partitioning: &Partitioning,
+    names: Vec<(u64, Kept<u64>)>,
+) -> Result<Vec<RecordBatches<2>>, Stop> {
+    let sent = all_to_all.step(names, |(first, names), outbox| {
+        all_to_all.admit(2 * names.reading_bytes())?;
+        let (names, mut id) = (names.into_vec()?, first);
+        while id < first + names.len() as u64 {
+            let (partition, rest) = (partitioning.partition_of(id), &names[(id - first) as usize..]);
+            let count =
+                partitioning.end_of(partition).map_or(u64::MAX, |end| end - id).min(CHUNK_EDGES as u64);
+            let batch = &rest[..rest.len().min(count as usize)];
+            outbox.send_columns(partition.index(), [&Vec::from_iter((id..).take(batch.len())), batch])?;
+            id += batch.len() as u64;
+        }
+        Ok(())
+    })?;
+    Ok(sent.delivered)
+}
+
+/// Yields each *run* of consecutive edges that have one source.
+fn runs(chunk: &Chunk) -> impl Iterator<Item = (u64, Range<usize>)> {
+    chunk.sources.chunk_by(u64::eq).scan(0, |end, run| {
+        *end += run.len();
+        Some((run[0], *end - run.len()..*end))
+    })
 }

@@ -2,8 +2,7 @@
 //!
 //! A vertex with links is a *voter*, and keeps those labels in a *ballot*. Its home *subscribes* to them, by sending each
 //! target's home a sorted list of fingerprints. Both homes keep that list's order, so from then on a label travels by its
-//! position, and only when it changes. A target without links, such as a dangling page, is a *sink*, and is in no ballot. At
-//! the end it takes the most frequent label of the voters that link to it.
+//! position, and only when it changes. A target without links, such as a dangling page, is a *sink*, and is in no ballot.
 //!
 //! What a home has for each link is needed only in its own turn, and may lie on scratch in between.
 //!
@@ -12,12 +11,11 @@
 
 use std::mem::take;
 
-use lockstep_engine::{Error, PageBuffer};
-use lockstep_graph::radix_sort_by_key;
+use lockstep_engine::PageBuffer;
 
-use super::ballots::{BLANK, LABEL_BITS, Label, MOST_PLACES, count_votes, label_from};
+use super::ballots::{BLANK, Label, MOST_PLACES, count_votes, label_from};
 use super::fingerprints::Fingerprints;
-use super::links::{self, Chosen, Link};
+use super::links::{self, Chosen, Link, Queries};
 use super::lists::{Lists, OpenLists, read_news, write_news};
 use crate::all_to_all::{AllToAll, Kept, Outbox, RecordBatches, Stop};
 use crate::load::renumber::index::Index;
@@ -29,17 +27,13 @@ const SETTLED_RATIO: u64 = 10;
 /// The homes vote in this many turns, so that a label can travel several links in a sweep.
 const TURNS: usize = 16;
 
-/// The outcome at one home.
-pub struct Labelled {
-    pub fingerprints: Kept<u64>,
-    pub labels: Kept<Label>,
-}
-
-/// The state of label propagation at one home. Its voters have the lowest numbers, and its sinks follow.
+/// The state of label propagation at one home.
 #[derive(Default)]
 struct Electorate {
     home: usize,
+    /// These are the voters', until the subscriptions have been matched with them.
     fingerprints: Kept<u64>,
+    queries: Queries,
     /// Each voter's label before the first sweep.
     first_labels: Vec<Label>,
     /// The ballots lie between these in `places`.
@@ -47,24 +41,25 @@ struct Electorate {
     places: Kept<Label>,
     /// This has not yet been entered in the ballots.
     news: Vec<RecordBatches<1>>,
-    /// These list the voter of each link that leads from here. Once there are ballots, only the links to sinks are left.
+    /// These list the voter of each link that leads from here. They are dropped once there are ballots.
     sources: Lists,
     /// These list the place in a ballot of each link that leads from here to a voter.
     link_places: Lists,
     /// These list the target of each link that leads to a voter here.
     linked_voters: Lists,
-    /// These list the target of each link that leads to a sink here.
-    linked_sinks: Lists,
 }
 
-/// Returns, by home, the label of each vertex that the `links` name.
+/// Returns, by home, the label of each voter and the queries for them. `sampled` has some voters' fingerprints, by home.
 pub fn run(
     all_to_all: &AllToAll,
     fingerprints: Fingerprints,
     links: Vec<RecordBatches<1>>,
-) -> Result<Vec<Labelled>, Stop> {
-    let subscriptions = all_to_all.step(all_to_all.own.iter().zip(links), |(&home, links), outbox| {
-        Electorate::subscribe(all_to_all, fingerprints, home, links, outbox)
+    sampled: &[Vec<u64>],
+) -> Result<Vec<(Vec<Label>, Queries)>, Stop> {
+    let homes = all_to_all.own.iter().zip(links).zip(sampled);
+    let subscriptions = all_to_all.step(homes, |((&home, links), sampled), outbox| {
+        let chosen = links::choose(all_to_all, fingerprints, links, sampled)?;
+        Electorate::subscribe(all_to_all, fingerprints, home, chosen, outbox)
     })?;
     let mut homes = subscriptions.results;
     let first_labels = all_to_all
@@ -90,9 +85,11 @@ pub fn run(
         }
     }
 
-    let votes = all_to_all.step(homes, |home, outbox| home.vote_for_sinks(all_to_all, outbox))?;
-    all_to_all.map(votes.results.into_iter().zip(votes.delivered), |((home, labels), votes)| {
-        home.label_sinks(all_to_all, labels, votes)
+    all_to_all.map(homes, |Electorate { bounds, places, queries, .. }| {
+        all_to_all.admit(places.reading_bytes() + bounds.len() as u64 * 4)?;
+        let mut buffer = PageBuffer::default();
+        let places = places.read(&mut buffer)?;
+        Ok((bounds.windows(2).map(|ballot| places[ballot[0] as usize]).collect(), queries))
     })
 }
 
@@ -102,10 +99,9 @@ impl Electorate {
         all_to_all: &AllToAll,
         fingerprints: Fingerprints,
         home: usize,
-        links: RecordBatches<1>,
+        Chosen { voters, first_labels, links, queries }: Chosen,
         outbox: &mut Outbox<1>,
     ) -> Result<Electorate, Stop> {
-        let Chosen { voters, first_labels, links } = links::choose(all_to_all, fingerprints, links)?;
         let (mut sources, mut gaps, mut rest) =
             (OpenLists::new(all_to_all, links.len()), Vec::new(), &links[..]);
         outbox.set_label(home as u64)?;
@@ -121,7 +117,7 @@ impl Electorate {
         }
         drop(links);
         let (fingerprints, sources) = (all_to_all.keep(voters), sources.close(all_to_all));
-        Ok(Electorate { home, fingerprints, first_labels, sources, ..Electorate::default() })
+        Ok(Electorate { home, fingerprints, queries, first_labels, sources, ..Electorate::default() })
     }
 
     /// Notes the targets in the `subscriptions`, and answers with the first labels of those that are voters.
@@ -134,8 +130,8 @@ impl Electorate {
     ) -> Result<(), Stop> {
         let links = u32::try_from(subscriptions.records()).map_err(|_| Stop::NoRoom)? as usize;
         all_to_all.admit(links as u64 * 8)?;
-        let mut index = Index::of_distinct(all_to_all, &take(&mut self.fingerprints).into_vec()?)?;
-        let (mut voters, mut sinks) = (OpenLists::new(all_to_all, links), OpenLists::new(all_to_all, 0));
+        let index = Index::of_distinct(all_to_all, take(&mut self.fingerprints).into_vec()?, 0)?;
+        let mut voters = OpenLists::new(all_to_all, links);
         let (mut column, mut numbers) = (Vec::new(), Vec::new());
         // All sinks count as one more voter, which has no label.
         let (labels, first_sink) =
@@ -148,16 +144,14 @@ impl Electorate {
                 last = last.wrapping_add(gap);
                 last
             }));
-            index.add(all_to_all, &column, &mut numbers)?;
+            index.find_all(&column, &mut numbers);
             voters.set(other as usize, numbers.iter().map(|&number| (number, number < first_sink)))?;
-            sinks.set(other as usize, numbers.iter().map(|&number| (number, number >= first_sink)))?;
             if write_news(&numbers, |number| labels[number.min(first_sink) as usize], &mut column) {
                 outbox.send_columns(other as usize, [&column])?;
             }
             Ok::<_, Stop>(())
         })?;
-        self.fingerprints = all_to_all.keep(index.into_ids());
-        (self.linked_voters, self.linked_sinks) = (voters.close(all_to_all), sinks.close(all_to_all));
+        self.linked_voters = voters.close(all_to_all);
         Ok(())
     }
 
@@ -186,11 +180,9 @@ impl Electorate {
         self.bounds.push(end);
         let mut places = vec![BLANK; end as usize + MOST_PLACES];
         self.bounds.iter().zip(first_labels).for_each(|(&start, label)| places[start as usize] = label);
-        let (mut link_places, mut to_sinks) =
-            (OpenLists::new(all_to_all, labels.len()), OpenLists::new(all_to_all, 0));
+        let mut link_places = OpenLists::new(all_to_all, labels.len());
         for (other, voters) in sources.iter() {
             let links = voters.iter().zip(&labels[sources.range(other as u64)?]);
-            to_sinks.set(other, links.clone().map(|(&voter, &label)| (voter, label == BLANK)))?;
             let give_place = |(&voter, &label): (&u32, &Label)| {
                 let next = &mut next_places[voter as usize];
                 let place = std::hint::select_unpredictable(label == BLANK, end, *next);
@@ -201,7 +193,7 @@ impl Electorate {
             link_places.set(other, links.map(give_place))?;
         }
         drop(labels);
-        (self.link_places, self.sources) = (link_places.close(all_to_all), to_sinks.close(all_to_all));
+        self.link_places = link_places.close(all_to_all);
         self.places = all_to_all.keep(places);
         Ok(())
     }
@@ -228,54 +220,5 @@ impl Electorate {
             }
         }
         Ok(())
-    }
-
-    /// Sends each voter's label along its links to sinks. Returns what is still needed of the home, and the voters' labels.
-    fn vote_for_sinks(
-        self,
-        all_to_all: &AllToAll,
-        outbox: &mut Outbox<1>,
-    ) -> Result<(Electorate, Vec<Label>), Stop> {
-        let Electorate { home, fingerprints, bounds, places, sources, linked_sinks, .. } = self;
-        all_to_all.admit(places.reading_bytes() + bounds.len() as u64 * 4)?;
-        let (mut buffer, mut votes) = (PageBuffer::default(), Vec::new());
-        let places = places.read(&mut buffer)?;
-        let labels = Vec::from_iter(bounds.windows(2).map(|ballot| places[ballot[0] as usize]));
-        outbox.set_label(home as u64)?;
-        for (other, voters) in sources.open(all_to_all, &mut buffer)?.iter() {
-            votes.clear();
-            votes.extend(voters.iter().map(|&voter| u64::from(labels[voter as usize])));
-            outbox.send_columns(other, [&votes])?;
-        }
-        Ok((Electorate { home, fingerprints, linked_sinks, ..Electorate::default() }, labels))
-    }
-
-    /// Adds to the voters' `labels` the most frequent one among each sink's `votes`.
-    fn label_sinks(
-        self,
-        all_to_all: &AllToAll,
-        mut labels: Vec<Label>,
-        votes: RecordBatches<1>,
-    ) -> Result<Labelled, Stop> {
-        all_to_all.admit(votes.records() * 20)?;
-        let (mut pairs, mut buffer) = (Vec::with_capacity(votes.records() as usize), PageBuffer::default());
-        let sinks = self.linked_sinks.open(all_to_all, &mut buffer)?;
-        votes.for_each_batch(|other, [votes]| {
-            let pair =
-                |(&sink, &label): (&u32, &u64)| u64::from(sink) << LABEL_BITS | (label % (1 << LABEL_BITS));
-            pairs.extend(sinks.of(other)?.iter().zip(votes).map(pair));
-            Ok::<_, Error>(())
-        })?;
-        if pairs.len() != sinks.entries.len() {
-            return Err(Error::malformed_frame().into());
-        }
-        radix_sort_by_key(&mut pairs, &mut vec![0; sinks.entries.len()], |pair| pair);
-        // The sinks' numbers have no gaps, since each has a link.
-        labels.extend(pairs.chunk_by(|a, b| a >> LABEL_BITS == b >> LABEL_BITS).map(|of_sink| {
-            let most =
-                of_sink.chunk_by(|a, b| a == b).max_by_key(|same| same.len()).expect("it is not empty");
-            most[0] as Label % (1 << LABEL_BITS)
-        }));
-        Ok(Labelled { fingerprints: self.fingerprints, labels: all_to_all.keep(labels) })
     }
 }

@@ -7,8 +7,8 @@
 
 use lockstep_engine::Error;
 
+use super::level::{Cells, Level, Links, Nodes};
 use crate::all_to_all::{AllToAll, Outbox, RecordBatches, Stop, draw};
-use crate::load::renumber::level::{Cells, Level, Links, Nodes};
 
 /// Far enough that on a plane hardly any node is out of reach of the first seeds.
 const FIRST_WAVE_ROUNDS: u8 = 24;

@@ -11,10 +11,10 @@ use lockstep_graph::{Partitioning, Sample};
 use lockstep_net::Mesh;
 use parking_lot::Mutex;
 
+use super::level::MOST_NEIGHBOURS;
 use crate::all_to_all::hash;
 use crate::load::Share;
 use crate::load::renumber::filter::Filter;
-use crate::load::renumber::level::MOST_NEIGHBOURS;
 
 const LEAST_VERTICES: u64 = 8192;
 /// Roads have about 3, and meshes 6.

@@ -2,21 +2,25 @@
 //! new ids, from 0 up, so that each region is a run of them.
 //!
 //! Vertices are grouped in cells around random seeds, direction ignored (`cells.rs`). The cells are the
-//! nodes of the next, far smaller graph (`../level.rs`), and so on until they are as large as a region should
+//! nodes of the next, far smaller graph (`level.rs`), and so on until they are as large as a region should
 //! be. Ids are then handed down: a run to each region, a part of that to each of its cells, and one to
 //! each vertex. So vertices that are close mostly have close ids, and regions follow each other at random,
 //! which spreads a moving front over all workers. The rounds grow with the logarithm of the graph.
 
 mod cells;
 mod cost_estimate;
+mod directory;
+mod level;
+mod recent;
 
 use lockstep_graph::Packed;
 
 pub use self::cost_estimate::would_pay;
-use super::directory::{Directory, Questions};
-use super::level::Level;
+use self::directory::{Directory, Questions};
+use self::level::Level;
+use super::{Found, Renumbered};
 use crate::all_to_all::{AllToAll, Stop};
-use crate::load::Share;
+use crate::load::{Share, TakeChunk};
 
 /// Or one for each partition, if that is more. On a plane, a shortest path crosses a few times the square
 /// root of this many borders, whatever the size of the graph.
@@ -28,7 +32,7 @@ const LEVEL_BITS: u32 = 7;
 const MOST_LEVELS: usize = 12;
 
 /// All members call this together.
-pub fn find(all_to_all: &AllToAll, share: Share) -> Result<(Directory, Questions), Stop> {
+pub fn find<'a>(all_to_all: &AllToAll, share: Share<'a>) -> Result<Found<'a>, Stop> {
     let (mut level, mut links) = Level::of_vertices(all_to_all, share)?;
     let regions = REGIONS.max(all_to_all.homes() as u64);
     let region_vertices = (level.census.vertices / regions).max(LEAST_REGION_VERTICES);
@@ -53,7 +57,15 @@ pub fn find(all_to_all: &AllToAll, share: Share) -> Result<(Directory, Questions
         Ok(Packed::new(&index.by_number(&ids)?))
     })?;
     let (names, questions) = Questions::ask(all_to_all, share, indexes)?;
-    Ok((Directory::new(all_to_all, names, ids)?, questions))
+    let directory = Directory::new(all_to_all, names, ids)?;
+    let translated = directory.translate(all_to_all, share, questions)?;
+    let replay = Box::new(move |split, take: TakeChunk| translated.replay(split, take));
+    Ok(Found {
+        renumbering: directory.renumbering,
+        share: Renumbered { splits: share.splits.to_vec(), has_moved: false, replay },
+        sample: None,
+        send_names: Box::new(|all_to_all, partitioning| directory.send_names(all_to_all, partitioning)),
+    })
 }
 
 /// How large the cells of `level`'s nodes should be, to reach a region's size by even steps. Nodes

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use lockstep_engine::{Error, PageBuffer, Result};
-use lockstep_graph::{Chunk, OriginalIds, Packed, Partitioning, Renumbering};
-use lockstep_protocol::PartitionId;
+use lockstep_graph::{Chunk, Packed, Partitioning, Renumbering};
 
-use super::index::Index;
 use super::recent::Recent;
-use crate::all_to_all::{AllToAll, Kept, RecordBatches, Stop, hash};
+use crate::all_to_all::{AllToAll, Kept, RecordBatches, Stop};
+use crate::load::renumber::index::Index;
+use crate::load::renumber::{digest_of, renumbering_of};
 use crate::load::{Share, TakeChunk};
 
 pub struct Directory {
@@ -18,7 +18,7 @@ pub struct Directory {
 }
 
 /// A member's share of the edges, under the new ids.
-pub struct Renumbered<'a> {
+pub struct Translated<'a> {
     original: Share<'a>,
     splits: BTreeMap<usize, NewIds>,
 }
@@ -54,7 +54,7 @@ impl Questions {
                     .into_iter()
                     .try_for_each(|names| recent.note(names).iter().try_for_each(|&name| outbox.send([name])))
             };
-            Ok(lot(all_to_all, share, nth).try_for_each(|split| (share.replay)(split, &mut ask))?)
+            Ok(share.lot(nth, all_to_all.own.len()).try_for_each(|split| (share.replay)(split, &mut ask))?)
         })?;
         let numbers = all_to_all.map(indexes.into_iter().zip(names.delivered), |(mut index, names)| {
             all_to_all.admit(names.records() * 4)?;
@@ -80,21 +80,18 @@ impl Directory {
         let sums = all_to_all.map(&homes, |(names, ids)| {
             all_to_all.admit(names.reading_bytes())?;
             let mut buffer = PageBuffer::default();
-            let entries = names.read(&mut buffer)?.iter().zip(ids.iter());
-            Ok(entries.map(|(&name, id)| hash(hash(name, 0), id)).fold(0, u64::wrapping_add))
+            Ok(digest_of(names.read(&mut buffer)?.iter().copied().zip(ids.iter())))
         })?;
-        let sum =
-            all_to_all.mesh.all_reduce(sums.into_iter().fold(0, u64::wrapping_add), u64::wrapping_add)?;
-        Ok(Directory { homes, renumbering: Renumbering(sum) })
+        Ok(Directory { homes, renumbering: renumbering_of(all_to_all, sums)? })
     }
 
     /// Answers the `questions` that were asked for `share`.
-    pub fn renumber<'a>(
+    pub fn translate<'a>(
         &self,
         all_to_all: &AllToAll,
         share: Share<'a>,
         Questions(questions): Questions,
-    ) -> Result<Renumbered<'a>, Stop> {
+    ) -> Result<Translated<'a>, Stop> {
         let asked = all_to_all.own.iter().zip(&self.homes).zip(questions);
         let answers = all_to_all.step(asked, |((&home, (_, ids)), questions), outbox| {
             outbox.set_label(home as u64)?;
@@ -115,34 +112,28 @@ impl Directory {
             drop(answers);
             let mut by_home: Vec<_> = by_home.into_iter().map(Vec::into_iter).collect();
             let answer = |name| by_home[all_to_all.home_of(name)].next().ok_or_else(changed_split);
-            pack_new_ids(all_to_all, share, lot(all_to_all, share, nth), answer)
+            pack_new_ids(all_to_all, share, share.lot(nth, all_to_all.own.len()), answer)
         })?;
-        Ok(Renumbered { original: share, splits: lots.into_iter().flatten().collect() })
+        Ok(Translated { original: share, splits: lots.into_iter().flatten().collect() })
     }
 
-    /// Returns the names of the vertices of each of this member's partitions. `partitioning` is of the new ids.
-    pub fn into_original_ids(
+    /// Sends each id and its name to its partition. `partitioning` is of the new ids.
+    pub fn send_names(
         self,
         all_to_all: &AllToAll,
         partitioning: &Partitioning,
-    ) -> Result<BTreeMap<PartitionId, OriginalIds>, Stop> {
+    ) -> Result<Vec<RecordBatches<2>>, Stop> {
         let sent = all_to_all.step(self.homes, |(names, ids), outbox| {
             all_to_all.admit(2 * names.reading_bytes())?;
             Ok(names.into_vec()?.into_iter().zip(ids.iter()).try_for_each(|(name, id)| {
                 outbox.send_to(partitioning.partition_of(id).index(), [id, name])
             })?)
         })?;
-        let names = all_to_all.map(all_to_all.own.iter().zip(sent.delivered), |(&partition, entries)| {
-            all_to_all.admit(entries.records() * 32)?;
-            let names: Vec<u64> = entries.sorted()?.into_iter().map(|[_, name]| name).collect();
-            let names = OriginalIds { renumbering: self.renumbering, by_vertex: Packed::new(&names) };
-            Ok((PartitionId(partition as u32), names))
-        })?;
-        Ok(names.into_iter().collect())
+        Ok(sent.delivered)
     }
 }
 
-impl Renumbered<'_> {
+impl Translated<'_> {
     /// As [`Share::replay`]. The original split is read only for its weights.
     pub fn replay(&self, split: usize, take: TakeChunk) -> Result<()> {
         let (NewIds { chunks, has_weights }, mut renumbered) = (&self.splits[&split], Chunk::default());
@@ -170,10 +161,6 @@ impl Renumbered<'_> {
             false => chunks.try_for_each(|packed| hand_over(packed, None)),
         }
     }
-}
-
-fn lot(all_to_all: &AllToAll, share: Share, nth: usize) -> impl Iterator<Item = usize> {
-    share.splits.iter().copied().skip(nth).step_by(all_to_all.own.len())
 }
 
 /// Goes through a `lot` as [`Questions::ask`] did, and takes an `answer` wherever that asked a question.

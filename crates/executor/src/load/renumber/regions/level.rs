@@ -1,5 +1,4 @@
-//! A graph whose nodes are the vertices, or the cells of the level below. A cell has the id of its seed,
-//! or of its label.
+//! A graph whose nodes are the vertices, or the cells of the level below. A cell has the id of its seed.
 //!
 //! Links run both ways, but for those to a node with too many. Each node is kept at its id's home.
 
@@ -7,9 +6,9 @@ use lockstep_engine::{Error, Result};
 use lockstep_graph::Packed;
 use serde::{Deserialize, Serialize};
 
-use super::index::Index;
 use crate::all_to_all::{AllToAll, RecordBatches, Stop};
 use crate::load::Share;
+use crate::load::renumber::index::Index;
 
 /// A node with more neighbours, such as a depot, is a short cut between places that are far apart. No cell
 /// grows through it.
@@ -81,20 +80,6 @@ impl Level {
         Cells { links, members }: Cells,
     ) -> Result<(Level, Vec<Links>), Stop> {
         Level::new(all_to_all, links, members)
-    }
-
-    /// A top level, whose cells are only to be lined up.
-    pub fn of_unlinked_cells(all_to_all: &AllToAll, members: Vec<Members>) -> Result<Level, Stop> {
-        let links = all_to_all.map(&members, |members| {
-            all_to_all.admit(members.records() * 16)?;
-            let mut links = all_to_all.new_batches();
-            members.for_each_batch(|_, [cells, ..]| {
-                links.add_columns(0, [cells, cells]);
-                Ok::<_, Error>(())
-            })?;
-            Ok(links)
-        })?;
-        Ok(Level::new(all_to_all, links, members)?.0)
     }
 
     /// A link from a node to itself only says that there is such a node.
