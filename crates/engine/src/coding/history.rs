@@ -11,7 +11,7 @@
 //! Where enough bits are dropped, a [prediction](super::prediction) is subtracted first.
 //!
 //! A [forgetful](History::forgetful) history writes [offsets](super::offsets) in place of the changes. So does any
-//! history for its first batch.
+//! history for its first batch. One [for changes](History::for_changes) writes [multiples](super::multiples).
 //!
 //! Invariant: the two ends of a run of mirrors hold equal histories. Each batch reaches its receiver once and in order,
 //! whatever happens to the link's connections, and both histories start empty in each attempt. A batch that
@@ -21,6 +21,7 @@ use lockstep_graph::bytes::{put_count, take_count};
 use lockstep_program::Datum;
 use multiversion::multiversion;
 
+use super::multiples::{put_multiples, take_multiples};
 use super::offsets::{put_offsets, take_offsets};
 use super::packing::{GROUP, put_group, take_group};
 use super::prediction::Predictor;
@@ -35,6 +36,7 @@ type Field = [u8; FIELD_BYTES];
 #[derive(Default)]
 pub(crate) struct History {
     is_forgetful: bool,
+    is_for_changes: bool,
     message_bytes: usize,
     /// The first field of every mirror, then the second, and so on.
     fields: Vec<u64>,
@@ -66,6 +68,11 @@ impl History {
         History { is_forgetful: true, ..History::default() }
     }
 
+    /// As [`Self::forgetful`], for sums of changes that their senders have rounded. They are not rounded again.
+    pub fn for_changes() -> History {
+        History { is_for_changes: true, ..History::forgetful() }
+    }
+
     /// Appends a coded body for the encoded `messages`, which have `message_bytes` each.
     pub fn encode(
         &mut self,
@@ -80,6 +87,7 @@ impl History {
         put_mirrors(filled.listed, out);
         let mut checksum = 0;
         let is_first = self.message_bytes != message_bytes;
+        let is_for_changes = self.is_for_changes;
         let mut lasts = (!self.is_forgetful).then(|| self.fields_for(filled.mirrors, message_bytes));
         for nth in 0..message_bytes.div_ceil(FIELD_BYTES) {
             let gathered;
@@ -101,6 +109,7 @@ impl History {
                 Some(last) => {
                     at_mirrors(last, filled.listed, |last| put_changes(fields, quantiser, last, out))
                 }
+                None if is_for_changes => put_multiples(fields, out),
                 None => put_offsets(fields, quantiser, out),
             };
             checksum = add_to_checksum(checksum, sum);
@@ -125,7 +134,11 @@ impl History {
         let listed = if entries < mirrors { take_mirrors(&mut body, entries, mirrors)? } else { Vec::new() };
         let mut checksum = 0;
         let is_first = self.message_bytes != message_bytes;
-        let take = if self.is_forgetful || is_first { take_offsets } else { take_changes };
+        let take: fn(&mut &[u8], u32, &mut [u64]) -> Option<u64> = match self.is_forgetful || is_first {
+            true if self.is_for_changes => |input, _, fields| take_multiples(input, fields),
+            true => take_offsets,
+            false => take_changes,
+        };
         for last in self.fields_for(mirrors, message_bytes) {
             let sum = at_mirrors(last, &listed, |last| take(&mut body, dropped_bits, last))?;
             checksum = add_to_checksum(checksum, sum);
@@ -285,6 +298,7 @@ mod tests {
     fn batches_of_any_message_length_and_any_mirrors_read_back_one_after_another() {
         assert_batches_read_back(History::default);
         assert_batches_read_back(History::forgetful);
+        assert_batches_read_back(History::for_changes);
     }
 
     fn assert_batches_read_back(new: fn() -> History) {

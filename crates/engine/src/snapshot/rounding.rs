@@ -7,7 +7,7 @@
 
 use lockstep_net::Mesh;
 use lockstep_program::Program;
-use lockstep_protocol::{Attempt, Compress};
+use lockstep_protocol::Attempt;
 use multiversion::multiversion;
 
 use crate::Compression;
@@ -22,21 +22,17 @@ const LEAST_VERTICES: u64 = 100_000;
 
 pub(crate) struct Rounding {
     budget: Option<ErrorBudget>,
-    when: Compress,
+    compression: Compression,
 }
 
 impl Rounding {
     pub fn new<P: Program>(program: &P, compression: Compression) -> Rounding {
-        Rounding { budget: Policy::new(program, compression).budget, when: compression.when }
+        Rounding { budget: Policy::new(program, compression).budget, compression }
     }
 
     /// Returns how many low bits of a mantissa may be rounded away. Only a job whose messages are rounded anyway drops any.
     pub fn dropped_bits(&self, mesh: &Mesh, vertices: u64) -> u32 {
-        let rounds_messages = match self.when {
-            Compress::Always => mesh.members() > 1,
-            Compress::Auto => !mesh.routes().is_one_machine(),
-            Compress::Never => false,
-        };
+        let rounds_messages = self.compression.codes_from_the_start(mesh.routes());
         let is_large = vertices >= LEAST_VERTICES * mesh.members() as u64;
         self.budget
             .filter(|_| rounds_messages && is_large)

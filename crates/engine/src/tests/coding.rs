@@ -16,7 +16,7 @@ const CHAIN: u64 = 1002;
 
 /// A thousand pages link to a hub, below which hangs a chain that ends in a loop. Every link of the chain leads to
 /// another third of the ids, so the hub's rank is rounded again in every superstep on its way down.
-fn chain_below_a_hub() -> Vec<Edge> {
+pub fn chain_below_a_hub() -> Vec<Edge> {
     let id = |nth: u64| nth % 3 * 1000 + nth / 3;
     let to_hub = (CHAIN..CHAIN + 1000).map(|page| (page, 0));
     let chain = (0..CHAIN).map(|link| (link, (link + 1).min(CHAIN - 1)));
@@ -133,7 +133,7 @@ fn a_repeatable_job_and_one_with_a_tolerance_get_the_bits_that_they_would_withou
 }
 
 /// The mirrors of this graph far outweigh the barrier's reports.
-fn random_graph() -> Vec<Edge> {
+pub fn random_graph() -> Vec<Edge> {
     (0..60_000).map(|edge| (edge / 6, scramble(edge) % 10_000, 1.0)).collect()
 }
 
@@ -171,9 +171,11 @@ fn coding_without_history_gives_the_same_bits_and_still_saves_bytes() {
     for (members, exchange, compression, percent) in
         [(3, Direct, ROUNDING, 75), (4, Relayed, ROUNDING, 75), (3, Direct, LOSSLESS, 97)]
     {
+        // A plain PageRank would send changes.
+        let options = [("iterations", "50"), ("initial", "ranks")];
         let run = |compression| {
             Cluster { members, exchange, compression, ..THREE }
-                .run(program::<PageRank>(&[("iterations", "50")]), &random_graph())
+                .run(program::<PageRank>(&options), &random_graph())
                 .unwrap()
         };
         let [plain, remembering, alone] =

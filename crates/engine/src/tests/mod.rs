@@ -1,5 +1,6 @@
 mod bins;
 mod changes;
+mod changes_only;
 mod cluster;
 mod coding;
 mod components;

@@ -13,6 +13,7 @@ use lockstep_programs::{Checksum, PageRank};
 use lockstep_protocol::{Attempt, CheckpointId, Compress, PartitionId, Rank};
 use parking_lot::Mutex;
 
+use super::changes_only::{self, CHANGES};
 use super::cluster::{Edge, Outcome, bits, paged, partition};
 use super::coding::{ROUNDING, worst_error};
 use super::sinks::{Linear, graphs};
@@ -337,6 +338,25 @@ fn pagerank_stays_within_its_error_through_replays_with_each_coding() {
         let (outcome, replayed) = run_with_losses(Job::new(new(), &edges), seed);
         let error = worst_error(&outcome, exact.clone());
         assert!(error <= 8.5e-10 && replayed > 0, "seed {seed}: {error:e} after {replayed} supersteps");
+    }
+}
+
+#[test]
+fn an_attempt_that_sends_changes_neither_replays_nor_leaves_a_log() {
+    let (edges, new) = (changes_only::crawl(), || program::<PageRank>(&[("iterations", "14")]));
+    let (exact, _) = serial::run(new(), &edges);
+    for (first, second) in
+        [(ROUNDING, ROUNDING), (ROUNDING, CHANGES), (CHANGES, ROUNDING), (CHANGES, CHANGES)]
+    {
+        for cut in [Cut::After(0), Cut::Within(5), Cut::After(12)] {
+            let mut job = Job { compression: first, ..Job::new(new(), &edges) };
+            job.run(cut);
+            job.lose(3, 0);
+            job.compression = second;
+            let Ended { outcome, replayed, .. } = job.run(Cut::Never);
+            assert!(replayed == 0 || [first, second] == [ROUNDING; 2]);
+            assert!(worst_error(&outcome, exact.clone()) <= 8.5e-10);
+        }
     }
 }
 

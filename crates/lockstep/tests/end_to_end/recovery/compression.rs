@@ -1,14 +1,14 @@
 //! Compressed values under faults. The two ends of a link must keep equal histories while its connections are replaced,
 //! and must both start afresh after a rollback.
 
-use lockstep_protocol::{Attempt, Exchange};
+use lockstep_protocol::{Attempt, Exchange, JobState};
 
 use super::connections::advance_through;
 use crate::support::Storage::Folder;
 use crate::support::network_rig::{
     CHECKSUM, FAILURE_TIMEOUT, Job, Mishap, NetworkRig, OFTEN, PAGERANK, Target,
 };
-use crate::support::{graphs, side_by_side};
+use crate::support::{Cluster, Limits, Signal, Site, graphs, side_by_side};
 
 /// Starts a worker on each of these `machines`. The graph is a long path that winds through all partitions, with some
 /// shortcuts. Its ranks keep changing, so its compressed frames stay large enough to be cut in the middle.
@@ -80,4 +80,32 @@ fn a_job_that_begins_to_round_when_its_links_prove_slow_stays_right_through_a_ro
     rig.launch("w1");
     advance_until_compressed(&job, job.await_recovery(&saved).superstep);
     assert_eq!(job.finish().attempt, Attempt(2));
+}
+
+#[test]
+fn workers_without_memory_for_histories_send_changes_and_stay_right_through_a_loss() {
+    const QUESTION: &str = "pagerank --iterations 50 --input generated:web?scale=16&copies=12";
+    let site = Site::new();
+    let limits = Limits::TINY.advice_for(&site, QUESTION, 3);
+    let bytes_in = |cluster: &Cluster, how: &str| {
+        cluster.await_done(&cluster.submit(&format!("{QUESTION} {how}"))).network_bytes
+    };
+    let ample = Limits { memory_mebibytes: 1024, scratch_mebibytes: None }.start(&site, "ample", 3);
+    let [plain, with_histories] =
+        ["--output plain --compress never", "--output coded"].map(|how| bytes_in(&ample, how));
+    drop(ample);
+
+    let mut cluster = limits.start(&site, "tight", 3);
+    let bytes = bytes_in(&cluster, "--output changes");
+    // Whole sums that are coded alone take over half of their plain bytes.
+    assert!((with_histories * 11 / 10..plain / 2).contains(&bytes), "{with_histories} {bytes} {plain}");
+
+    let job =
+        cluster.submit(&format!("{QUESTION} --output out --workers 3 --min-workers 3 --checkpoint-every 3"));
+    let before = cluster.await_status(&job, |status| status.checkpoint_superstep >= Some(3));
+    cluster.workers["w1"].signal_group(Signal::KILL);
+    limits.add_worker(&mut cluster, 3);
+    let report = cluster.await_done(&job);
+    assert!(before.state != JobState::Running || report.attempt > before.attempt, "{report:?}");
+    site.lockstep(&format!("verify {QUESTION} --output out")).succeeded();
 }

@@ -1,9 +1,13 @@
+mod changes;
+
 use std::hint::cold_path;
 use std::marker::PhantomData;
 
 use lockstep_program::{
     Datum, DoubleDouble, Fold, Master, Messages, Parameters, Precision, Program, Sum, Vertex, fail,
 };
+
+use self::changes::Changes;
 
 /// Each rank is promised to be within 1e-9. The rest of that is left to arithmetic on floats.
 const ROUNDING_ERROR: f64 = 8.5e-10;
@@ -35,6 +39,8 @@ pub struct PageRank<T = f64> {
     tolerance: f64,
     must_converge: bool,
     starts_warm: bool,
+    /// This is set in [a variant](Program::by_changes) for one superstep.
+    changes: Option<Changes>,
     total: PhantomData<T>,
 }
 
@@ -176,6 +182,7 @@ impl<T: Total> Program for PageRank<T> {
                 tolerance,
                 must_converge,
                 starts_warm,
+                changes: None,
                 total: PhantomData,
             }),
             tolerance => Err(format!(
@@ -191,6 +198,9 @@ impl<T: Total> Program for PageRank<T> {
 
     #[inline(always)]
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
+        if let Some(changes) = &self.changes {
+            return changes.update(self, vertex, messages);
+        }
         if vertex.superstep() < 2 {
             cold_path();
             return self.update::<true>(vertex, messages);
@@ -199,7 +209,14 @@ impl<T: Total> Program for PageRank<T> {
     }
 
     fn master(&self, master: &mut Master<Self>) {
+        if let Some(changes) = self.changes {
+            master.aggregated.0 = changes.dangling_after(master.aggregated.0.into()).into();
+        }
         self.stop_at_tolerance(master);
+    }
+
+    fn by_changes(&self, superstep: u64, &(dangling, _): &(T, T), error: f64) -> Option<Self> {
+        Some(PageRank { changes: Some(self.changes_in(superstep, dangling.into(), error)?), ..*self })
     }
 
     fn has_converged(&self, &(_, change): &(T, T)) -> Option<bool> {
