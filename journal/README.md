@@ -69,6 +69,9 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [slow-disks](slow-disks.md): A paged superstep reads far ahead, skips sinks, and folds batches as they come in a fixed order.
 - [tape](tape.md): Supersteps read tiles of edges from pages, which lie in memory or on scratch, so there is one edge loop.
 - [communities](communities.md): A crawl whose ids hide its sites is renumbered by label propagation, for long jobs and in `prepare`.
+- [changes](changes.md): Where histories do not fit, PageRank rounds at its senders and sends only the changes. It has the proof.
+- [sorting-strings](sorting-strings.md): String ids are sorted by words, and each split still numbers its own.
+- [move-then-number](move-then-number.md): A crawl's edges move to their communities under their names, and only distinct names ask for ids.
 - [labels-by-position](labels-by-position.md): Labels travel by position between lists of fingerprints, which go to scratch if memory is short.
 - [components](components.md): `wcc` contracts the graph as it reads it. The earlier vertex program is why programs have requests.
 - [predecessors](predecessors.md): Ties are broken so that no order of delivery shows, and large answers are checked by conditions.

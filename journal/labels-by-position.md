@@ -1,6 +1,6 @@
 # Labels by position, in pages
 
-This continues [communities](communities.md), whose propagation it replaces. It is the first of two stages. [What is left](#what-is-left) describes the second.
+This continues [communities](communities.md), whose propagation it replaces. It is the first of two stages. [Moving before numbering](move-then-number.md) is the second, and has done the first two points of [what was left](#what-is-left).
 
 **The problem.** The stage held about 170 bytes a vertex in memory, so [the Lean job](lean.md) with hashed ids went without it, and a superstep took 150 s instead of 36.
 Where it did run, it sent two full names with each sampled link and an address with each label. All earlier figures also had the pages in the order of their URLs,

@@ -1,0 +1,15 @@
+# Sorting string ids by words
+
+**The problem.** URLs in fetch order took about 2,000 ns an edge to load on a busy host. Few strings repeat within a split, so each split sorted about as many strings as it had edges.
+In the profile, comparisons and their sorts had 19%, front coding byte by byte 10%, the table 8%, checking UTF-8 3% and page faults about 12%.
+
+| Option | Outcome |
+|---|---|
+| Route each page and its links to a range of strings first, and number only there | A prototype takes 90 ns an edge for all numbering, and sends 39 to 52 bytes where we send 16. Spools, tables of properties and the forecasts of memory all rest on each split's own numbers. It was **not built** |
+| Deal a split's distinct strings to the runs unsorted | It saves the splits' sorts, but loses the front coding on the wire and on scratch. It was not built |
+| **Keep the design, and mend each of those costs** | See below |
+
+Strings are now sorted by a radix sort on seven bytes at a time, which skips what a group shares (`strings/order.rs`). Front coding compares words, and a piece of a list keeps its entries where it can.
+ASCII is checked with vector instructions. Reading and sorting reuse freed memory. Bytes still decide, and the numbers are the same as before. The changes were not timed apart.
+
+The gain has not been measured yet.
