@@ -3,14 +3,12 @@
 //! Invariant: no change is ever saved. A checkpoint has the values and the rule for whole messages, just as if those had been sent. So
 //! each attempt begins with whole messages and decides anew, and no attempt needs to know what another has done.
 
-use std::sync::Arc;
-
 use lockstep_net::Mesh;
 use lockstep_program::Program;
 
-use super::Strict;
-use crate::CallScope;
 use crate::barrier::GlobalState;
+use crate::coding::Policy;
+use crate::{CallScope, Plan, Settings};
 
 /// An attempt's program sends changes, and may spend this error on rounding them.
 #[derive(Clone, Copy)]
@@ -18,31 +16,29 @@ pub(super) struct Changes {
     error: f64,
 }
 
-impl<P: Program> Strict<P> {
-    /// Decides whether the attempt sends changes, before it has sent anything. All members decide alike.
-    pub(super) fn choose_changes(&mut self, mesh: &Mesh, global: &GlobalState<P>) {
+impl Changes {
+    /// Decides whether the attempt sends changes, before it has sent anything, and tells its `coding`. All members decide alike.
+    pub fn choose<P: Program>(
+        program: &P,
+        coding: &mut Policy,
+        (mesh, plan, settings): (&Mesh, &Plan, &Settings),
+        global: &GlobalState<P>,
+    ) -> Option<Changes> {
         // The messages of hubs cannot be regenerated, so a checkpoint would have to keep them. A restored inbox may have an absolute
         // error, which would add to that of the changes.
-        let is_allowed = self.settings.combine
-            && self.settings.compression.codes_from_the_start(mesh.routes())
-            && self.plan.partitioning.hubs().ids().is_empty()
+        let is_allowed = settings.combine
+            && settings.compression.codes_from_the_start(mesh.routes())
+            && plan.partitioning.hubs().ids().is_empty()
             && (global.position.superstep == 0 || global.in_flight() > 0);
-        let changes = self.coding.error_for_changes().map(|error| Changes { error });
-        self.changes = changes.filter(|&changes| is_allowed && self.next_variant(changes, global).is_some());
-        if self.changes.is_some() {
-            self.coding.expect_changes_from(global.position.superstep);
-        }
+        let changes = Changes { error: coding.error_for_changes().filter(|_| is_allowed)? };
+        changes.next_variant(program, global)?;
+        coding.expect_changes_from(global.position.superstep);
+        Some(changes)
     }
 
-    /// Puts the variant for the next superstep in the program's place, if the attempt sends changes.
-    pub(super) fn vary_program(&mut self, global: &GlobalState<P>) {
-        if let Some(changes) = self.changes {
-            self.program = Arc::new(self.next_variant(changes, global).expect("a variant has a next one"));
-        }
-    }
-
-    fn next_variant(&self, Changes { error }: Changes, global: &GlobalState<P>) -> Option<P> {
+    /// Returns the variant of the `program` for the next superstep.
+    pub fn next_variant<P: Program>(self, program: &P, global: &GlobalState<P>) -> Option<P> {
         CallScope::Aggregating
-            .run(|| self.program.by_changes(global.position.superstep, global.aggregated(), error))
+            .run(|| program.by_changes(global.position.superstep, global.aggregated(), self.error))
     }
 }

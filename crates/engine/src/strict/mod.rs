@@ -176,7 +176,8 @@ type Receive<'a> = &'a (dyn Fn(Rank, u64, Vec<u8>, Forward) -> Result<()> + Sync
 
 impl<P: Program> Engine<P> for Strict<P> {
     fn begin(&mut self, mesh: &Mesh, global: &GlobalState<P>) {
-        self.choose_changes(mesh, global);
+        self.changes =
+            Changes::choose(&*self.program, &mut self.coding, (mesh, &*self.plan, &self.settings), global);
     }
 
     fn step(&mut self, mesh: &Mesh, global: &mut GlobalState<P>, vote: &dyn Fn() -> bool) -> Result<Step> {
@@ -185,7 +186,10 @@ impl<P: Program> Engine<P> for Strict<P> {
                 InEdgeIndex::agree(mesh, &self.plan, &self.settings.spill, self.edges, self.in_edges)?;
             self.along_in_edges = Some(InEdgeMessages::new(index));
         }
-        self.vary_program(global);
+        if let Some(changes) = self.changes {
+            self.program =
+                Arc::new(changes.next_variant(&*self.program, global).expect("a variant has a next one"));
+        }
         let superstep = global.superstep();
         let (views_cost, views_work) = self.publish_views(mesh, &superstep)?;
         self.takes_messages_early = self.settings.may_deliver_early

@@ -133,6 +133,20 @@ impl<T: Total> PageRank<T> {
         scale
     }
 
+    #[inline(always)]
+    fn update_by(&self, changes: &Changes, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
+        let (old, out_degree) = (*vertex.value, vertex.out_degree() as f64);
+        let even_share = 1.0 / vertex.vertex_count() as f64;
+        let (rank, of_sink) = changes.rank(vertex.superstep(), even_share, old, messages.combined().into());
+        vertex.aggregate(((of_sink * (1.0 - out_degree.min(1.0))).into(), (rank - old).abs().into()));
+        *vertex.value = rank;
+        if vertex.superstep() < self.iterations {
+            vertex.send_to_neighbours(changes.message(even_share, out_degree, old, rank).into());
+        } else {
+            vertex.vote_to_halt();
+        }
+    }
+
     /// Only the first two supersteps are `EARLY`. The others are compiled without their special cases.
     #[inline(always)]
     fn update<const EARLY: bool>(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
@@ -199,7 +213,7 @@ impl<T: Total> Program for PageRank<T> {
     #[inline(always)]
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
         if let Some(changes) = &self.changes {
-            return changes.update(self, vertex, messages);
+            return self.update_by(changes, vertex, messages);
         }
         if vertex.superstep() < 2 {
             cold_path();
@@ -216,7 +230,11 @@ impl<T: Total> Program for PageRank<T> {
     }
 
     fn by_changes(&self, superstep: u64, &(dangling, _): &(T, T), error: f64) -> Option<Self> {
-        Some(PageRank { changes: Some(self.changes_in(superstep, dangling.into(), error)?), ..*self })
+        let changes =
+            Changes::after(self.changes, (superstep, self.iterations), self.damping, dangling.into(), error);
+        changes
+            .filter(|_| !self.starts_warm && self.tolerance == 0.0)
+            .map(|it| PageRank { changes: Some(it), ..*self })
     }
 
     fn has_converged(&self, &(_, change): &(T, T)) -> Option<bool> {

@@ -9,6 +9,7 @@
 
 mod communities;
 mod filter;
+mod found;
 mod index;
 mod regions;
 
@@ -19,49 +20,18 @@ use lockstep_graph::{OriginalIds, Packed, Partitioning, Renumbering, Sample};
 use lockstep_net::Mesh;
 use lockstep_protocol::{Activity, Layout, PartitionId};
 
+pub use self::found::Renumbered;
+use self::found::{Found, Original};
 use super::progress::{ProgressRange, RENUMBERING};
-use super::share::{Replay, Share};
+use super::share::Share;
 use super::survey::{RenumberingMethod, Survey, Surveyor};
-use crate::all_to_all::{AllToAll, RecordBatches, Stop, hash};
+use crate::all_to_all::{AllToAll, RecordBatches, Stop};
 use crate::memory::{self, Asker, Budget};
 
 /// Finding communities holds less than this much for each edge, in memory and on scratch together.
 const EDGE_BYTES: u64 = 24;
 /// With pages, it needs about this much scratch for each edge, where the spools give way.
 const PAGED_EDGE_BYTES: u64 = 12;
-
-/// A member's share of the edges, under the new ids.
-pub struct Renumbered<'a> {
-    pub splits: Vec<usize>,
-    /// Whether the edges have left the input's splits, so that these `splits` are others and have no spools.
-    pub has_moved: bool,
-    /// This is as [`Share::replay`].
-    pub replay: Box<Replay<'a>>,
-}
-
-/// A member's share of the graph that is to be renumbered, and what all members know of the whole.
-#[derive(Clone, Copy)]
-struct Original<'a, 'b> {
-    share: Share<'a>,
-    /// This is told of each split that will not be replayed again.
-    release: &'b (dyn Fn(usize) + Sync),
-    edges: u64,
-    has_weights: bool,
-    /// This is the stride of the survey's sample.
-    stride: u64,
-}
-
-/// What a method has found.
-struct Found<'a> {
-    renumbering: Renumbering,
-    share: Renumbered<'a>,
-    /// A method gives this if replaying its share would not give the same sample in every attempt.
-    sample: Option<Sample>,
-    /// This sends `[id, name]` for each vertex to the home of its partition, and returns what has arrived.
-    send_names: Box<SendNames>,
-}
-
-type SendNames = dyn FnOnce(&AllToAll, &Partitioning) -> Result<Vec<RecordBatches<2>>, Stop>;
 
 pub struct Outcome<'a> {
     pub survey: Survey,
@@ -179,12 +149,6 @@ fn renumber<'a>(
     Ok(Outcome { survey, share, original_ids })
 }
 
-impl Renumbered<'_> {
-    pub fn as_share(&self) -> Share<'_> {
-        Share { splits: &self.splits, replay: &self.replay }
-    }
-}
-
 /// Returns the names of each of this member's partitions, given the ids and `names` that were sent to it.
 fn original_ids(
     all_to_all: &AllToAll,
@@ -203,17 +167,6 @@ fn original_ids(
         Ok((PartitionId(partition as u32), OriginalIds { renumbering, by_vertex: Packed::new(&names) }))
     })?;
     Ok(partitions.into_iter().collect())
-}
-
-/// Returns a hash of some names and their new ids, which does not depend on their order.
-fn digest_of(entries: impl Iterator<Item = (u64, u64)>) -> u64 {
-    entries.map(|(name, id)| hash(hash(name, 0), id)).fold(0, u64::wrapping_add)
-}
-
-/// All members call this together, each with the `digests` of its part of the vertices.
-fn renumbering_of(all_to_all: &AllToAll, digests: Vec<u64>) -> Result<Renumbering> {
-    let own = digests.into_iter().fold(0, u64::wrapping_add);
-    Ok(Renumbering(all_to_all.mesh.all_reduce(own, u64::wrapping_add)?))
 }
 
 #[cfg(test)]

@@ -8,8 +8,8 @@ use lockstep_engine::{Error, PageBuffer, Result};
 use lockstep_graph::{Chunk, Encoder, Record};
 use parking_lot::Mutex;
 
-use super::CHUNK_EDGES;
 use super::popular::Popular;
+use super::runs::CHUNK_EDGES;
 use crate::all_to_all::{AllToAll, Kept, RecordBatches, Stop};
 use crate::load::renumber::index::{Index, group_by_number};
 use crate::load::{Share, TakeChunk};

@@ -12,7 +12,7 @@ use lockstep_graph::{Chunk, radix_sort_by_key};
 use super::ballots::{Label, MOST_LINKS, label_from};
 use super::fingerprints::{self, Fingerprints};
 use super::popular::Popular;
-use super::runs;
+use super::runs::runs;
 use crate::all_to_all::{AllToAll, Outbox, RecordBatches, Stop, hash};
 use crate::load::Share;
 use crate::load::renumber::index::Index;

@@ -17,13 +17,13 @@ mod moving;
 mod owners;
 mod popular;
 mod propagation;
+mod runs;
 mod section;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use lockstep_engine::PageBuffer;
-use lockstep_graph::{Chunk, Partitioning, Sample};
+use lockstep_graph::{Partitioning, Sample};
 
 use self::cost_estimate::are_scattered;
 pub use self::cost_estimate::would_pay;
@@ -31,12 +31,10 @@ use self::fingerprints::Fingerprints;
 use self::grouping::Grouped;
 use self::moving::Moved;
 use self::popular::Popular;
-use super::{Found, Original, Renumbered, digest_of, renumbering_of};
+use self::runs::CHUNK_EDGES;
+use super::found::{Found, Original, Renumbered, digest_of, renumbering_of};
 use crate::all_to_all::{AllToAll, Kept, RecordBatches, Stop};
 use crate::load::{Share, TakeChunk};
-
-/// The chunks that are made here have up to so many edges.
-const CHUNK_EDGES: usize = 1 << 13;
 
 /// All members call this together.
 pub fn find(all_to_all: &AllToAll, original: Original) -> Result<Found<'static>, Stop> {
@@ -113,12 +111,4 @@ fn send_names(
         Ok(())
     })?;
     Ok(sent.delivered)
-}
-
-/// Yields each *run* of consecutive edges that have one source.
-fn runs(chunk: &Chunk) -> impl Iterator<Item = (u64, Range<usize>)> {
-    chunk.sources.chunk_by(u64::eq).scan(0, |end, run| {
-        *end += run.len();
-        Some((run[0], *end - run.len()..*end))
-    })
 }

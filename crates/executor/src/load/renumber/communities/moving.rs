@@ -9,7 +9,7 @@ use super::ballots::{LABEL_BITS, Label};
 use super::fingerprints::{self, Fingerprints};
 use super::links::Queries;
 use super::popular::Popular;
-use super::runs;
+use super::runs::runs;
 use crate::all_to_all::{AllToAll, Outbox, RecordBatches, Stop};
 use crate::load::Share;
 

@@ -11,9 +11,9 @@ use std::iter::repeat_n;
 use lockstep_engine::{Error, PageBuffer, Result};
 use lockstep_graph::{Chunk, prefetch_past, radix_sort_by_key};
 
-use super::CHUNK_EDGES;
 use super::fingerprints::{self, Fingerprints};
 use super::moving::{Moved, STRAY, key_of, open_head};
+use super::runs::CHUNK_EDGES;
 use crate::all_to_all::{AllToAll, Kept, Stop, draw};
 use crate::load::TakeChunk;
 use crate::load::renumber::index::Index;

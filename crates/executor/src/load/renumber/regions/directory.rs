@@ -7,8 +7,8 @@ use lockstep_graph::{Chunk, Packed, Partitioning, Renumbering};
 
 use super::recent::Recent;
 use crate::all_to_all::{AllToAll, Kept, RecordBatches, Stop};
+use crate::load::renumber::found::{digest_of, renumbering_of};
 use crate::load::renumber::index::Index;
-use crate::load::renumber::{digest_of, renumbering_of};
 use crate::load::{Share, TakeChunk};
 
 pub struct Directory {

@@ -18,7 +18,7 @@ use lockstep_graph::Packed;
 pub use self::cost_estimate::would_pay;
 use self::directory::{Directory, Questions};
 use self::level::Level;
-use super::{Found, Renumbered};
+use super::found::{Found, Renumbered};
 use crate::all_to_all::{AllToAll, Stop};
 use crate::load::{Share, TakeChunk};
 
