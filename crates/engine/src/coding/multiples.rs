@@ -140,8 +140,10 @@ mod tests {
         for exponent in [-1022, -70, 0, 900] {
             assert!(assert_read_back(&multiples(2f64.powi(exponent))) <= 1000 * 17 / 8);
         }
-        let mixed =
-            multiples(1.0).into_iter().zip(0..).map(|(it, nth)| it * [0.0, 1.0, 1024.0, 65536.0][nth % 4]);
+        let mixed = multiples(1.0)
+            .into_iter()
+            .zip(0..)
+            .map(|(it, nth)| it * [0.0, 1.0, 1024.0, 65536.0][nth % 4] + 0.0);
         assert!(assert_read_back(&Vec::from_iter(mixed)) <= 1000 * 23 / 8);
         assert!(assert_read_back(&[0.0; 320]) <= 30);
         assert_read_back(&Vec::from_iter((0..1000).map(|nth| f64::from_bits(noise(nth)))));
