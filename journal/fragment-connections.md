@@ -30,7 +30,9 @@ The two changes were measured only together.
 | Processor time of the workers' own processes, ms | 1,205, 1,187, 1,460 | 520, 555, 567 |
 | Most threads of all those processes at once | 817, 823, 819 | 942, 1,007, 1,001 |
 
-The peak is higher here, since the pool's threads linger for a second and a thread for one small fragment hardly lived. But it is now bounded: with scratch on a busy disk, the old peak was 937, 1,413 and 2,746, and the new one 1,034 to 1,079.
+The pool alone gains nothing at a small size. With 32 workers as 16 machines, a checkpoint took 1,592, 1,735 and 1,820 ms against 1,768, 1,645 and 1,733 with `923f5424`, and the peak was 542 to 596 threads against 482 to 558.
+
+The peak is higher in the table too, since the pool's threads linger for a second and a thread for one small fragment hardly lived. But it is now bounded: with scratch on a busy disk, the old peak was 937, 1,413 and 2,746, and the new one 1,034 to 1,079.
 
 On that disk the new version first took more processor time, 2.8 to 4.4 s against 1.6 to 1.7, and in a later pair 2.6 against 3.2. We suspected a loop in the pool. A profile of that pair showed both
 versions in ext4, mostly looking for a free inode and waiting for a folder's lock, on a disk that other programs used heavily. A quiet disk, and more than 64 workers, were not measured.

@@ -15,11 +15,11 @@ So the limit is about 12 s.
 
 ## What each change gains
 
-The local figures are for three workers of 89 million edges, with the main job's 21 partitions each, on a very busy host. None of these changes has been timed by itself on separate machines.
+The local figures are for three workers of 89 million edges, with the main job's 21 partitions each, on a very busy host, against `474ab947`. Both builds were patched to give that number of partitions, and `923f5424` frees its buffers by the same rule as that one. None of these changes has been timed by itself on separate machines.
 
 | Change | Gain |
 |---|---|
-| A builder keeps its buffers unless a bin has twice the cost of the mean partition. The bound was 1.5 million edges, and a wide job's partitions have 4 million | The whole job's page faults fell from 7.0 to 2.8 GB. The build took 0.56 of the time: 4.35 s against 7.8 |
+| A builder keeps its buffers unless a bin has twice the cost of the mean partition. The bound was 1.5 million edges, and a wide job's partitions have 4 million | The whole job's page faults fell from 7.0 to 2.8 GB. Its kernel time fell to 0.6: 7.9, 7.8 and 7.1 s against 12.5, 13.8 and 11.7. The build took 0.43 to 0.96 of its time in four pairs |
 | One sort of the sample serves to find hubs and to cut, and a first load does not ask for a checkpoint's renumbering | 7 rounds instead of 14, with the same partitioning. Taking splits over adds one, unless reading began before the links |
 | A first attempt of 32 members or more reads while it links | By the logs, 3 s |
 | Quick readers take over a slow one's splits | By arithmetic on the logs, reading ends after 26 s instead of 51. An even run gains nothing |
@@ -49,7 +49,7 @@ So all that a partition must remember is a count, and the next attempt sends it 
 |---|---|
 | Tag each record with its split | Not built. The router mixes splits, and needs that to code its records well |
 | Waves by a chunk's place in its split | Not built. They would be perfectly even, but a split without a spool would be read four times |
-| Waves by the split's number | Chosen. A wave waits for the thread with one split more, so a member needs 32 splits a thread. Its cost without a loss was not measured |
+| Waves by the split's number | Chosen. A wave waits for the thread with one split more, so a member needs 32 splits a thread. Without a loss, the shuffle of 134 million edges took 0.97, 0.59 and 1.03 of its time, so the noise hides any cost |
 
 A graph that gets new ids is not sent in waves, since those may differ in the next attempt.
 
@@ -58,4 +58,6 @@ A graph that gets new ids is not sent in waves, since those may differ in the ne
 - **We took the list of files for a bottleneck,** since 800 workers fetch the same megabyte from one server. `4a6a2016` had each fetch a piece and gather the rest. The logs then showed that the fetch takes 0.3 s, so that was taken out.
 - **Huge pages do not help.** A fresh byte cost 2.1 to 2.3 ns in them, and 1.9 in small pages, because the host's fault is the dear one.
 - **Building still follows reading.** To overlap them, the cuts would have to come from the splits' places, as [before](loading-pipeline.md). That would now hide about 3 s on the median machine, and nothing on the slowest, whose cores are busy while it reads.
-- **Reading is bound by the network,** at twice its limit on the median machine. The cores are half idle then, so they could touch the pages that the build and the plan will need. That is worth up to 1.5 s, and was not tried.
+- **Reading is bound by the links.** On 64 machines the median one received 260 to 297 MB/s for nine seconds, so more requests at once would not help. The cores are half idle then, and could touch the pages that the build and the plan will need. That is worth up to 1.5 s, and was not tried.
+- **Readers and owners can drift apart.** Splits are assigned by their bytes, and partitions are cut by their edges. On 64 machines, with 164 copies, each machine sent the next up to 295 MB, in two smooth humps along the input. A difference of 2% in the bytes of an edge explains that.
+  One link carried only 20 to 70 MB/s of it, so the shuffle took 11 to 17 s instead of 0.5. Either the listing needs each file's rows, or the cuts should follow the bytes where that leaves them even.

@@ -10,6 +10,8 @@ The low estimate also takes any graph to have as few rows and as short ids as a 
 **Fix.** In part. Scratch space now decides too whether a job is counted, by the same stages and margins as after the survey. At half of the input, a lower confidence bound for the other half is added,
 and the splits of each half are drawn at random so that it holds. A job that the survey would refuse is thus mostly refused at half. One with hashed ids that lacks less is still refused at 90%.
 To refuse that early, the sample would have to count the rows, as by keeping all in-edges of the sampled vertices.
+The test's graph has a row for 0.47 of its edges, where the low estimate assumes 0.17. Its job is done with 48 MiB of scratch space, and refused at 90% with 32 or 40. By arithmetic, the 512 sampled vertices would count its rows with a standard
+error of 5%, and a bound that allows for that and for the ids' compression might still pass 32. So the sample would have to be several times denser, in a worker that is short of memory. That was not built.
 
 **What failed.** Crediting three quarters of the unread splits with the size of a small one was too cautious to refuse the test's job.
 
