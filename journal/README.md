@@ -94,6 +94,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [built-in-programs](built-in-programs.md): `lcc` keeps its lists in messages, which can spill, and each kind of PageRank is a type of its own.
 - [executor-process](executor-process.md): Each job runs in a child process, which is handed its peers' sockets.
 - [shipping-programs](shipping-programs.md): The executor joins the attempt first, then fetches a user's binary from the store and becomes it.
+- [interpreter](interpreter.md): What cannot be compiled runs in batches, in a Python process for each thread, and not in an embedded Python.
 - [python-programs](python-programs.md): A Python function is compiled, with numba's types and our own checked operations, not run in batches.
 - [python-package](python-package.md): The package is plain Python that drives the command, not an extension module.
 - [wheel](wheel.md): Zig links the wheel against an old glibc, and its LLD links Python programs, so users need no compiler.

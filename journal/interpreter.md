@@ -1,0 +1,72 @@
+# Interpreting what cannot be compiled
+
+## The problem
+
+Of nine textbook programs, one ran at `923f5424`. The others met 21 refusals, and widening the compiler case by case had cost 38 bugs.
+So compiling became an optimisation, and real Python on the workers became the definition.
+
+All figures here are from a host of 32 cores whose load was between 240 and 660, with the tests' optimised profile. Processor times and counts can be trusted, and wall times are upper bounds.
+
+## Two ways of calling Python
+
+The prototype is in `a58f0ddb`, under `bench/calling-python`. Both ways drive the interpreter's own loop over PageRank's calls. The figures are thousands of calls a second, in three runs in turn.
+
+| Threads | Calls in a request | libpython in the executor | A process for each thread |
+|--:|--:|--:|--:|
+| 1 | 1 | 10, 29, 14 | 36, 28, 11 |
+| 1 | 256 | 150, 183, 45 | 91, 167, 78 |
+| 4 | 256 | 187, 162, 107 | 139, 136, 123 |
+
+Batches gain a factor of about five in either way, and with them the pipe costs nothing that these runs could show. They could not show the scaling either, since the whole
+prototype got little more than one core. But an embedded Python has one lock, so it cannot pass one core, and NumPy does not load into subinterpreters.
+It also needs a shared libpython, which not every Python has, and a crash in a package takes the executor's own state along. We kept processes.
+
+## What it costs
+
+`examples/pagerank.py` takes 3.9 µs of processor time for a call with one message, and 4.2 µs with 16, of which the protocol is the smaller part. So the limit is the function itself.
+`bench/interpreter --scale 16` has a million edges and 20 updates:
+
+| Workers × threads | Million messages a second, two runs | Processor seconds of each Python, of which 0.5 is its start | Pythons that could run at once |
+|---|--:|--:|--:|
+| 1 × 1 | 2.96, 2.58 | 7.0 | 1.0 |
+| 4 × 1 | 3.79, 3.21 | 2.4 to 2.9 | 2.7 |
+| 1 × 4 | 3.03, 3.70 | 2.5 to 2.8 | 2.4 |
+
+The work divides evenly among workers and among threads. The host did not give four cores, so the scaling in wall time is still to be measured.
+
+## Decisions
+
+- **The format is `marshal`, version 2.** Python reads and writes a whole batch in one call of C, and the engine reads that subset in a hundred lines. So the engine sorts messages, saves values and writes the output without Python.
+  Pickles would have needed Python for all three.
+- **The engine calls a batch twice,** first to gather the arguments and then to act. The loop over vertices and everything behind it stay as they are, and a constant removes the second pass from other programs.
+- **A shared word names the vertex.** Python notes in it which call of the batch it has come to, so a timeout, a crash, an exception and a slow call all name their vertex.
+- **Only the engine's own combiners run on the way.** A request for each edge would cost tens of microseconds. `along_edge` runs at the sender for the same reason.
+- **What a program uses is read from the names in its bytecode.** That can declare too much: `list.remove` counts as a change of the graph, which costs the renumbering.
+- **A changed constant is found by hashing,** in at most a thirty-second of the time, and once more before the output is written. A library's objects are not hashed, since NetworkX keeps caches in its graphs.
+- **`messages` is a list,** because most textbook programs test or index it. A compiled program still gets a stream, so a use that always follows a pass makes `auto` interpret.
+- **The aggregators' history is in no checkpoint.** Every member notes it, and the last ones join theirs. That leaves the checkpoint's header alone, and loses old values only if all workers are replaced.
+
+## Keeping compiled programs
+
+The key is a hash of the pickled program, its source lines and the compiler's files. A program that uses another installed package than NumPy is not kept, since only that package's name would be hashed.
+Building `examples/pagerank.py` took 6.5 s of processor time, and 0.77 to 0.80 s from the cache, of which half is importing NumPy. That is 0.12 of the time.
+The package now imports its client, and so pyarrow, on first use.
+
+## What ten more programs met
+
+Triangles, Luby's independent set, bipartite matching, semi-clustering, a layer of a neural network, paths that carry their vertices, colouring, all-pairs hops, a histogram of degrees and speaker-listener labels
+were written without the list of what compiles. Seven needed no change. `combiner=min` refused a tuple with a list in it, which is fixed. An aggregator of a bare `Counter` was reported as hexadecimal, and now by its `repr`; with `Counter[int]` it is a map.
+A value of a bare `dict` is still refused, with what to write, since the output has no type for it.
+
+## Wrong guesses
+
+- cloudpickle names each class by a random number, so one source was a new job each time. It also drops a function's file name, and copies `dataclasses.MISSING` and the state of a random generator. The last gave all workers the same numbers. Our pickler overrides all four.
+- A union took the first alternative that fitted, so a list could arrive as a set.
+- A flood of lists did not fit in 200 MiB. We blamed the waiting messages, and cut their share of the free memory from three quarters to one. It still did not fit, since one hub's 17,448 messages take 70 MB as objects.
+  The smaller share stays, because such a call can use only what the messages leave, but its gain was not measured.
+
+## What is left
+
+A list as a compiled value or message was not built. The interface passes fixed words, and `vertex.value.append` must last beyond the call, so a value's list must stay alive for the whole call and be copied out at its end.
+A compiled program that lists the edges of an undirected graph needs a new version of the interface too. Both are interpreted meanwhile.
+An attempt that is interrupted still finishes its present partition, which may take an interpreter a minute where compiled code took a second.
