@@ -3,7 +3,7 @@
 **Problem.** On 100 machines the mean worker computed for 17 s and waited for 84. A member's busy time leaves out a slow link, and the time in transit leaves out slow cores. So two detectors gave two answers, and the status blamed the links of 25 machines where five had slow hosts.
 
 **Choice.** Each member counts, for each link to another machine, how long it had nothing to do while that peer owed it a frame or room for one. `job/slowness.rs` gives each machine the median over the machines that waited for it,
-and divides that by its work. The history and the job's page show it. Nothing acts on it yet.
+and divides that by its work. The history and the job's page show it. [Shares](shares.md) are set by it.
 
 | Option | Verdict |
 |---|---|

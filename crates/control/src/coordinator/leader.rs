@@ -285,9 +285,8 @@ impl Leader {
             granted = self.permits.grant(self.io.now(), members.max(self.permits.uploaders()));
         }
         self.uploads.note_orders(self.io.now(), &self.permits);
-        if !granted.is_empty() {
-            self.jobs.iter_mut().for_each(|job| job.count_writers(self.permits.holders()));
-        }
+        let holders = Vec::from_iter(self.permits.holders());
+        self.jobs.iter_mut().for_each(|job| job.note_permits(&holders));
         granted
     }
 

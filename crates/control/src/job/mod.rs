@@ -57,7 +57,7 @@ pub(crate) use self::durability::Worth;
 use self::ending::{Blockage, Ending, Precommit, ReceiptCheck};
 use self::health::{Case, Health, Monitor};
 use self::history::HistoryRecorder;
-use self::moves::{Mover, Step};
+use self::moves::{Change, Mover, Step};
 use self::pace::Pace;
 use self::placement::Placer;
 use self::status::{CheckpointObstacle, EventLogger, InheritedAge, Meter, StallExplainer};
@@ -301,7 +301,8 @@ impl Job {
     }
 
     /// Of the executors that hold permits, those that are past loading write, and the others read.
-    pub fn count_writers(&mut self, holders: impl Iterator<Item = Transfer>) {
+    pub fn note_permits(&mut self, holders: &[Transfer]) {
+        self.attempt.iter_mut().for_each(|it| it.note_store_users(holders.iter().map(|it| it.worker())));
         let Some(attempt) = &self.attempt else { return };
         let writes = |transfer: &Transfer| match *transfer {
             Transfer::Segment(worker) => self.file_orders(worker).is_some_and(|it| it.upload.is_some()),
@@ -310,7 +311,7 @@ impl Job {
                 progress.is_some_and(|progress| progress.phase > Phase::Loading)
             }
         };
-        self.meter.count_writers(holders.filter(writes).count() as u32);
+        self.meter.count_writers(holders.iter().copied().filter(writes).count() as u32);
     }
 
     pub fn step(&mut self, record: &JobRecord, context: &mut Context) -> Option<Entry> {
@@ -331,7 +332,6 @@ impl Job {
         }
         // The entry carries the status, so that must be brought up to date first.
         self.update_status(record, &events, context);
-        self.meter.note_slowness(self.monitor.slowness_budget());
         self.make_entry(record, events, context)
     }
 
@@ -407,7 +407,9 @@ impl Job {
         let files = events.iter().flat_map(checkpoints::files_of);
         let has_seen_files = self.saved_file_check.has_seen(&self.io, &context.config.store_url, files);
         let last = events.last().filter(|_| has_seen_files)?;
-        if let (JobEvent::Move { assignment, .. }, true) = (last, context.is_log_ready) {
+        if let (JobEvent::Move { assignment, .. } | JobEvent::Reshared { assignment, .. }, true) =
+            (last, context.is_log_ready)
+        {
             self.move_on_its_way = Some((assignment.clone(), self.io.now()));
             self.durability.iter_mut().for_each(Durability::propose_move);
         }
@@ -482,7 +484,7 @@ impl Job {
         }
         let begin = || LiveAttempt::new(&self.io, context.config, record, is_inherited);
         let attempt = self.committed_attempt.take().unwrap_or_else(begin);
-        self.mover.begin_attempt(&attempt, logged.is_move);
+        self.mover.begin_attempt(logged.is_move);
         self.monitor.begin_attempt(&attempt);
         self.attempt = Some(attempt);
         self.meter.begin_attempt(record, is_inherited);
@@ -651,8 +653,8 @@ impl Job {
                     let footprint = self.meter.footprint();
                     let durability = self.durability.as_ref().expect("an active job has that");
                     let case = Case { record, attempt, context, footprint, pace: &self.pace };
-                    self.monitor.shed_members(&case, durability, &self.meter);
-                    let congestion = || self.monitor.congestion(attempt);
+                    self.monitor.shed_members(&case, durability, &mut self.meter);
+                    let congestion = || self.monitor.congestion();
                     self.meter.show_stall(self.stall.explain(self.io.now(), attempt, &self.pace, congestion));
                     self.demand = match self.monitor.wants_snapshot() {
                         true => Demand::Imminent,
@@ -688,24 +690,32 @@ impl Job {
                 let drain = leaver.flatten().map(|rank| format!("worker {} is leaving", attempt.name(rank)));
                 let preemption = preemption::reason(context.queue_position.release);
                 let departure = self.monitor.departure(&placer).filter(|_| preemption.is_none());
-                let may_evict = self.monitor.takes_proposals(&placer);
-                self.mover.step(&placer, &self.pace, departure, drain.or(preemption), may_evict)
+                self.mover.step(
+                    &placer,
+                    &self.pace,
+                    departure,
+                    drain.or(preemption),
+                    self.meter.slowness_budget(),
+                )
             }
             false => self.mover.withdraw(),
         };
         attempt.order_stop(self.mover.stop_order());
         match step {
             Step::Nothing => None,
-            Step::Evict(proposal) => {
-                self.monitor
-                    .consider(proposal, &Case { record, attempt, context, footprint, pace: &self.pace });
-                None
+            Step::Reshare(Change { assignment, leavers, reason }) => {
+                let case = Case { record, attempt, context, footprint, pace: &self.pace };
+                self.monitor.leave_out(leavers, &case, &mut self.meter);
+                context.take_workers(&assignment);
+                Some(JobEvent::Reshared { assignment, reason })
             }
             Step::Restart(reason) => {
                 self.monitor.end_for_reassignment(record, reason);
                 None
             }
-            Step::Stop { assignment, reason, stopped_at } => {
+            Step::Stop { left_out, assignment, reason, stopped_at } => {
+                let case = Case { record, attempt, context, footprint, pace: &self.pace };
+                self.monitor.leave_out(left_out, &case, &mut self.meter);
                 context.take_workers(&assignment);
                 stopped_at.map(|superstep| JobEvent::Move { assignment, reason, superstep })
             }

@@ -14,7 +14,7 @@ use lockstep_protocol::{
 };
 use lockstep_protocol::{Incarnation, PinnedInput, SubmittedInput, Tolerance};
 
-use super::Timeline;
+use super::{JobRecord, Timeline};
 use serde::{Deserialize, Serialize};
 
 use super::status::StoredStatus;
@@ -183,6 +183,11 @@ pub enum JobEvent {
     Spoilt(String),
     /// The job has waited so long for work that it would otherwise give up. It is logged as the waits grow.
     Waited(Waited),
+    /// The next attempt, whose members have other shares. It is a move in the first load, so it starts from nothing.
+    Reshared {
+        assignment: Assignment,
+        reason: String,
+    },
 }
 
 impl JobEvent {
@@ -230,6 +235,33 @@ pub struct MemberRecord {
     pub since: Attempt,
     /// The input that it had read in that run before this attempt.
     pub input_bytes_before: u64,
+    /// The slowness by which its share has been set, if that is not the usual one.
+    #[serde(default)]
+    pub slowness: Option<f64>,
+}
+
+impl Assignment {
+    /// Returns how many partitions each rank owns.
+    pub(crate) fn partition_counts(&self) -> Vec<u32> {
+        partition_counts(self.members.len(), &self.owners)
+    }
+}
+
+pub(crate) fn partition_counts(members: usize, owners: &[Rank]) -> Vec<u32> {
+    let mut counts = vec![0; members];
+    owners.iter().for_each(|owner| counts[owner.index()] += 1);
+    counts
+}
+
+impl MemberRecord {
+    pub(crate) fn new(worker: &WorkerInfo, since: Attempt) -> MemberRecord {
+        MemberRecord { worker: worker.clone(), since, input_bytes_before: 0, slowness: None }
+    }
+
+    /// Returns the time that it is taken to need for a partition, where the median member needs 1.
+    pub(crate) fn slowness(&self) -> f64 {
+        self.slowness.unwrap_or(1.0)
+    }
 }
 
 /// The checkpoints on the workers that a job has counted on.
@@ -341,11 +373,18 @@ pub struct Tally {
     pub redone_when_running: u64,
 }
 
-/// What a job has spent on leaving out workers that seemed slow.
+/// What a job has spent on members that seemed slow.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SlownessBudget {
-    /// The names of those that have not been members since.
+    /// The names of those that it has left out, and that have not been members since.
     pub left_out: BTreeSet<String>,
-    /// How many departures are not known to have helped. Each doubles the evidence that the next one needs.
+    /// How many moves for speed it has lately made. Each doubles the evidence that the next one needs.
     pub doublings: u32,
+}
+
+impl SlownessBudget {
+    /// Whether any more may be left out. If over a quarter seem slow, the cause more likely lies in the graph or the network.
+    pub(crate) fn has_room(&self, record: &JobRecord) -> bool {
+        self.left_out.len() < record.started().workers.div_ceil(4) as usize
+    }
 }

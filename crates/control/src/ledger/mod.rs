@@ -540,6 +540,11 @@ impl JobRecord {
                 let stop = CheckpointId { attempt: self.last_attempt, superstep };
                 self.begin_attempt(assignment, Some(reason), Some(stop), author);
             }
+            JobEvent::Reshared { assignment, reason } => {
+                self.moves.push(self.next_attempt());
+                self.tally.status.moves += 1;
+                self.begin_attempt(assignment, Some(reason), None, author);
+            }
             JobEvent::MoveFailed { .. } => {
                 self.moves.pop();
                 let attempt = self.attempt_mut();

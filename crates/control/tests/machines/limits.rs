@@ -36,22 +36,6 @@ fn a_worker_without_processor_time_is_taken_for_lost_only_after_a_failure_timeou
     }
 }
 
-/// All links are alike, and two carry a fifth more. `sound_workers` shows that a machine which leaves is taken back.
-#[test]
-fn a_busier_machine_is_moved_out_only_if_its_link_has_never_kept_up() {
-    let narrow = Host { bytes_per_second: 40e3, bytes: 1e3, ..HOST };
-    for (even_seconds, leaves) in [(2, false), (0, true)] {
-        let mut job = NetworkJob::new(vec![narrow; 16], 16);
-        job.burst_bytes = 32e3;
-        assert_eq!(job.run(even_seconds), None);
-        [3, 9].into_iter().for_each(|machine| job.hosts[machine].bytes *= 1.2);
-        assert_eq!(job.run(40).is_some(), leaves, "after {even_seconds} s of even traffic");
-        job.run(2);
-        let status = job.world.status();
-        assert_eq!((status.attempt.0, status.supersteps_redone), (1, 0));
-    }
-}
-
 #[test]
 fn a_notice_costs_a_rollback_only_if_the_present_superstep_outlasts_three_quarters_of_it() {
     for (barrier_after, superstep) in [(GRACE / 2, 9), (GRACE, 4)] {

@@ -35,6 +35,7 @@ mod retention;
 mod room;
 mod safeguards;
 mod scheduling;
+mod shares;
 mod silence;
 mod slowness;
 mod snapshots;

@@ -134,12 +134,12 @@ fn a_slow_worker_that_holds_nobody_up_keeps_its_share() {
 }
 
 #[test]
-fn the_slowest_of_many_stays_if_the_next_is_nearly_as_slow() {
+fn of_many_machines_those_at_half_speed_or_less_leave_and_the_next_slowest_are_relieved_in_the_same_move() {
     let mut job = ComputingJob::of(World::on_machines(100, 100, spec("out", 100)));
-    job.slownesses = (0..20).map(|worker| (worker, 3.0 - worker as f64 / 10.0)).collect();
+    job.slownesses = (0..20).map(|worker| (worker, 3.05 - worker as f64 / 10.0)).collect();
     job.run(20 * SECOND);
-    assert_eq!((counts(&mut job), job.world.plan().members), ((1, 1, 0), 100));
-    assert!(job.share(0) < 8);
+    assert_eq!((counts(&mut job), job.world.plan().members), ((1, 1, 0), 89));
+    assert!((0..=10).all(|worker| job.share(worker) == 0) && (8..12).contains(&job.share(11)));
 }
 
 #[test]
@@ -180,7 +180,7 @@ fn members_that_take_turns_at_being_slow_all_stay() {
 }
 
 #[test]
-fn a_move_by_speed_must_have_been_paid_for_and_have_time_to_pay_back() {
+fn a_dear_move_by_speed_needs_a_slowness_that_has_lasted_and_the_time_to_pay_back() {
     let moves_after = |seconds, start_seconds, last_superstep| {
         let mut job = sixteen();
         (job.start_time, job.last_superstep) = (SECOND * start_seconds, last_superstep);
@@ -188,8 +188,8 @@ fn a_move_by_speed_must_have_been_paid_for_and_have_time_to_pay_back() {
         job.run(SECOND * seconds);
         job.world.status().moves
     };
-    assert_eq!([moves_after(5, 2, None), moves_after(9, 2, None)], [0, 1]);
-    assert_eq!([moves_after(9, 2, Some(90)), moves_after(9, 2, Some(130))], [0, 1]);
+    assert_eq!([moves_after(5, 6, None), moves_after(9, 6, None)], [0, 1]);
+    assert_eq!([moves_after(9, 6, Some(90)), moves_after(9, 6, Some(160))], [0, 1]);
 }
 
 #[test]
@@ -252,12 +252,15 @@ fn a_worker_that_should_hold_nothing_leaves_by_a_move_unless_the_job_needs_it() 
 }
 
 #[test]
-fn a_slow_worker_that_does_not_get_to_leave_by_a_move_is_left_behind_by_a_rollback() {
+fn a_slow_worker_stays_without_a_rollback_until_the_members_have_stopped_for_its_move() {
     let mut job = sixteen();
     job.world.ignores_stops = true;
     job.slownesses.insert(5, 5.0);
-    job.run(15 * SECOND);
-    assert_eq!((job.world.status().attempt.0, job.world.status().moves, job.share(5)), (2, 0, 0));
+    job.run(30 * SECOND);
+    assert_eq!((counts(&mut job), job.share(5)), ((1, 0, 0), 16));
+    job.world.ignores_stops = false;
+    job.run(40 * SECOND);
+    assert_eq!((counts(&mut job), job.share(5)), ((1, 1, 0), 0));
 }
 
 #[test]

@@ -22,72 +22,115 @@ fn keeps_all_despite_checkpoints(job: &mut NetworkJob, seconds: u32) -> bool {
     (0..seconds / 2).all(|_| {
         let superstep = job.world.status().superstep;
         job.world.checkpoint(superstep);
-        job.run(2).is_none() && job.world.plan().attempt.0 == 1
+        job.keeps_all(2)
     })
 }
 
-#[test]
-fn a_machine_with_a_slow_link_goes_with_all_its_workers_and_its_spare_is_not_taken() {
-    let mut job = NetworkJob::of(World::on_machines(8, 17, spec("out", 16)), vec![HOST; 8]);
-    job.run(2);
-    job.hosts[0] = SLOW;
-    assert!(job.run(4).is_some());
-    assert_eq!(job.run(20), None);
-    assert_eq!((job.machines(), job.world.plan().members), (vec![1, 2, 3, 4, 5, 6, 7], 14));
+/// Eight machines that have run for three seconds, and whose shares never change.
+fn repeatable(workers: usize, min_workers: usize) -> NetworkJob {
+    let spec =
+        JobSpec { repeatable: true, min_workers: Some(min_workers as u32), ..spec("out", workers as u32) };
+    let mut job = NetworkJob::of(World::on_machines(8, workers, spec), vec![HOST; 8]);
+    assert_eq!(job.run(3), None);
+    job
+}
+
+fn only_moves(job: &mut NetworkJob) -> u32 {
     let status = job.world.status();
-    assert_eq!((status.attempt.0, status.moves, status.supersteps_redone), (1, 1, 0));
+    assert_eq!((status.attempt.0, status.supersteps_redone), (1, 0));
+    status.moves
+}
+
+fn supersteps_in(job: &mut NetworkJob, seconds: u64) -> f64 {
+    let before = job.world.status().superstep;
+    job.run_on(seconds);
+    (job.world.status().superstep - before) as f64
 }
 
 #[test]
-fn a_slow_link_is_found_when_its_peers_stand_idle_for_most_of_each_superstep() {
-    let mut job = NetworkJob::new(vec![Host { bytes: 5e6, ..HOST }; 8], 8);
-    assert_eq!(job.run(4), None);
-    job.hosts[3].bytes_per_second = SLOW.bytes_per_second;
-    assert!(job.run(20).is_some());
-    job.run(1);
-    assert_eq!(job.machines(), [0, 1, 2, 4, 5, 6, 7]);
-}
-
-#[test]
-fn two_slow_machines_leave_one_at_a_time_and_stay_out_although_the_first_move_alone_gains_nothing() {
-    for (host, counts_packets) in [(SLOW, false), (LOSSY, false), (LOSSY, true)] {
-        let mut job = eight(8);
-        job.counts_packets = counts_packets;
-        // So little computing gives the job no other reason to try them again.
-        (job.hosts[2], job.hosts[5], job.computing) = (host, host, Duration::from_millis(5));
-        for members in [7, 6] {
-            assert!(job.run(10).is_some());
-            assert_eq!(job.world.plan().members, members);
-        }
-        assert_eq!(job.run(100), None);
-        assert_eq!(job.machines(), [0, 1, 3, 4, 6, 7]);
+fn a_machine_with_a_slow_link_gets_a_share_that_suits_it_and_gets_all_back_when_it_recovers() {
+    for (slowness, bytes, most_slowdown) in
+        [(2.0, HOST.bytes, 1.2), (6.7, HOST.bytes, 1.35), (6.7, 5e6, 1.35)]
+    {
+        let mut job = NetworkJob::new(vec![Host { bytes, ..HOST }; 8], 16);
+        let calm = supersteps_in(&mut job, 10);
+        job.hosts[3].bytes_per_second /= slowness;
+        job.run_on(40);
+        let (slowdown, share) = (calm / supersteps_in(&mut job, 10), job.share(3));
+        assert!(slowdown < most_slowdown && share > 0.0 && share < 1.3 / slowness, "{slowdown} with {share}");
+        job.hosts[3].bytes_per_second = HOST.bytes_per_second;
+        job.run_on(60);
+        assert_eq!(job.share(3), 1.0);
+        assert!(only_moves(&mut job) <= 4);
     }
 }
 
 #[test]
-fn two_lossy_machines_go_though_a_superstep_takes_seconds() {
+fn a_machine_that_a_smaller_share_leaves_late_goes_with_all_its_workers_and_its_spare_is_not_taken() {
+    let mut job = NetworkJob::of(World::on_machines(8, 16, spec("out", 16)), vec![HOST; 8]);
+    job.world.add_worker_with(|config| config.machine = "m3".to_owned());
+    job.run(2);
+    job.hosts[3] = LOSSY;
+    job.run_on(60);
+    assert_eq!((job.machines(), job.world.plan().members), (vec![0, 1, 2, 4, 5, 6, 7], 14));
+    assert_eq!(only_moves(&mut job), 2);
+}
+
+#[test]
+fn a_machine_with_a_slow_link_leaves_a_repeatable_job() {
+    let mut job = repeatable(16, 8);
+    job.hosts[3] = SLOW;
+    job.run_on(20);
+    assert_eq!((job.machines(), only_moves(&mut job)), (vec![0, 1, 2, 4, 5, 6, 7], 1));
+}
+
+#[test]
+fn a_machine_whose_link_lets_no_superstep_end_is_left_behind() {
     let mut job = eight(8);
-    (job.hosts[2], job.hosts[5]) = (LOSSY, LOSSY);
-    (0..2).for_each(|_| assert!(job.run(10).is_some()));
-    assert_eq!(job.run(20), None);
-    assert_eq!(job.machines(), [0, 1, 3, 4, 6, 7]);
+    (job.hosts[3].bytes_per_second, job.world.ignores_stops) = (1e3, true);
+    job.run_on(15);
+    assert_eq!((job.machines(), job.world.status().attempt.0), (vec![0, 1, 2, 4, 5, 6, 7], 2));
+}
+
+#[test]
+fn two_slow_machines_are_relieved_together() {
+    let mut job = eight(8);
+    (job.hosts[2], job.hosts[5]) = (SLOW, SLOW);
+    assert!(job.run(10).is_some());
+    assert!(job.share(2) < 0.25 && job.share(5) < 0.25);
+    assert!(job.keeps_all(100));
+}
+
+#[test]
+fn two_lossy_machines_leave_and_stay_out_whether_or_not_they_count_packets() {
+    for (counts_packets, seconds) in [(false, 90), (true, 20)] {
+        let mut job = eight(8);
+        job.counts_packets = counts_packets;
+        // So little computing gives the job no other reason to try them again.
+        (job.hosts[2], job.hosts[5], job.computing) = (LOSSY, LOSSY, Duration::from_millis(5));
+        job.run_on(seconds);
+        assert_eq!(job.machines(), [0, 1, 3, 4, 6, 7]);
+        assert_eq!(job.run(100), None);
+    }
 }
 
 #[test]
 fn a_new_leader_knows_that_a_quarter_of_the_machines_have_been_left_out() {
     let mut job = NetworkJob::of(World::on_machines(10, 10, spec("out", 8)), vec![HOST; 10]);
+    job.counts_packets = true;
     for machine in [2, 5] {
-        assert_eq!(job.run(4), None);
-        job.hosts[machine] = SLOW;
-        assert!(job.run(20).is_some());
+        job.run_on(4);
+        job.hosts[machine] = LOSSY;
+        job.run_on(20);
+        assert_eq!(job.share(machine), 0.0);
     }
-    assert_eq!(job.run(4), None);
     job.world.kill_coordinator(0);
     job.world.add_coordinator();
     job.world.run(2 * TIMEOUT);
     assert_eq!(job.run(4), None);
-    job.hosts[3] = SLOW;
-    assert_eq!(job.run(90), None);
+    job.hosts[3] = LOSSY;
+    job.run_on(90);
+    assert!(job.share(3) > 0.0);
 }
 
 #[test]
@@ -97,7 +140,7 @@ fn a_slow_link_is_found_while_loading_and_without_the_machines_own_reports() {
     job.world.executor(3).progress.phase = Phase::Loading;
     job.world.run(MOMENT);
     job.world.executor(3).is_frozen = true;
-    assert!(job.run(4).is_some());
+    assert!(job.run(8).is_some());
     assert_eq!(job.world.member_names(), ["w0", "w1", "w2", "w7", "w4", "w5", "w6"]);
     // It is in reserve until the members compute.
     job.is_loading = false;
@@ -106,21 +149,19 @@ fn a_slow_link_is_found_while_loading_and_without_the_machines_own_reports() {
 }
 
 #[test]
-fn a_machine_with_more_bytes_to_move_is_not_slow() {
+fn a_machine_with_more_bytes_to_move_stays() {
     let mut job = NetworkJob::new(vec![Host { bytes: 50e3, ..HOST }; 8], 8);
     job.hosts[3].bytes = 2e6;
-    assert_eq!(job.run(30), None);
+    assert!(job.keeps_all(30));
     assert!(keeps_all_despite_checkpoints(&mut job, 30));
 }
 
 /// Short bursts pass faster than a link can sustain, which the model shows by giving the others faster links.
 #[test]
-fn a_machine_whose_bytes_crowd_its_link_stays_but_one_as_slow_without_that_reason_goes() {
-    for (bytes, stays) in [(4.0 * HOST.bytes, true), (HOST.bytes, false)] {
-        let mut job = eight(8);
-        job.hosts[3] = Host { bytes, bytes_per_second: HOST.bytes_per_second / 4.0, ..HOST };
-        assert_eq!(keeps_all_despite_checkpoints(&mut job, 30), stays);
-    }
+fn a_machine_whose_bytes_crowd_its_link_stays() {
+    let mut job = eight(8);
+    job.hosts[3] = Host { bytes: 4.0 * HOST.bytes, bytes_per_second: HOST.bytes_per_second / 4.0, ..HOST };
+    assert!(keeps_all_despite_checkpoints(&mut job, 30));
 }
 
 /// A store server on a machine takes much of its link while the graph is first saved.
@@ -128,7 +169,10 @@ fn a_machine_whose_bytes_crowd_its_link_stays_but_one_as_slow_without_that_reaso
 fn before_the_first_checkpoint_a_slow_machine_stays_until_it_has_cost_as_much_as_loading() {
     let mut world = World::with_workers(0);
     world.begins_by_loading = true;
-    let mut job = NetworkJob::of(world.run_on_machines(8, 8, spec("out", 8)), vec![HOST; 8]);
+    let mut job = NetworkJob::of(
+        world.run_on_machines(8, 8, JobSpec { repeatable: true, ..spec("out", 8) }),
+        vec![HOST; 8],
+    );
     job.is_loading = true;
     assert_eq!(job.run(20), None);
     job.is_loading = false;
@@ -148,25 +192,17 @@ fn machines_that_differ_by_a_factor_of_two_and_lose_a_few_packets_all_stay() {
     let mut job = NetworkJob::new((0..25).map(host).collect(), 25);
     job.computing = 700 * SECOND / 1000;
     for _ in 0..10 {
-        assert_eq!(job.run(10), None);
+        assert!(job.keeps_all(10));
         let superstep = job.world.status().superstep;
         job.world.checkpoint(superstep);
     }
 }
 
 #[test]
-fn a_link_of_half_the_speed_is_tolerated_even_in_a_job_that_only_exchanges() {
-    let mut job = eight(8);
-    job.hosts[3].bytes_per_second = HOST.bytes_per_second / 2.4;
-    assert_eq!(job.run(60), None);
-    assert!(keeps_all_despite_checkpoints(&mut job, 30));
-}
-
-#[test]
 fn nobody_is_evicted_from_an_evenly_lossy_network() {
     for (machines, bytes, stall_chance) in [(8, 500e3, 0.2), (8, 1e3, 0.02), (4, 1e3, 0.02), (3, 1e3, 0.02)] {
         let mut job = NetworkJob::new(vec![Host { stall_chance, bytes, ..HOST }; machines], machines);
-        assert_eq!(job.run(120), None, "on {machines} machines");
+        assert!(job.keeps_all(120), "on {machines} machines");
         assert!(keeps_all_despite_checkpoints(&mut job, 120), "on {machines} machines");
     }
 }
@@ -180,13 +216,13 @@ fn a_machine_whose_link_is_silent_for_a_moment_stays() {
     assert_eq!(job.run(20), None);
 }
 
-/// For four seconds, the links to the worker `w03` always have bytes in transit, and deliver `bytes` every tenth of a
+/// For eight seconds, the links to the worker `w03` always have bytes in transit, and deliver `bytes` every tenth of a
 /// second. So do those to the other worker on its machine, if `is_shared`. All other links are fast.
 fn keeps_the_machine_of_a_late_worker(bytes: u64, is_shared: bool) -> bool {
     let mut world = World::on_machines(8, 16, spec("out", 16));
     world.run(SECOND);
     let ranks = Vec::from_iter(world.executors.iter().map(|(&worker, it)| (worker, it.rank)));
-    for tenth in 1..=40 {
+    for tenth in 1..=80 {
         for (own, executor) in &mut world.executors {
             let link = |&(worker, peer): &(usize, Rank)| {
                 let is_late = worker == 3 || (is_shared && worker == 11);
@@ -215,42 +251,31 @@ fn a_worker_that_is_silent_while_another_on_its_machine_is_heard_is_not_taken_fo
 }
 
 #[test]
-fn a_slow_machine_stays_if_the_job_needs_it_or_is_nearly_done_and_the_status_names_it() {
-    for (min_workers, last_superstep) in [(8, None), (4, Some(45))] {
-        let spec = JobSpec { min_workers: Some(min_workers), ..spec("out", 8) };
-        let mut job = NetworkJob::of(World::on_machines(8, 8, spec), vec![HOST; 8]);
-        job.world.executors.values_mut().for_each(|it| it.progress.last_superstep = last_superstep);
-        job.run(3);
-        job.hosts[3] = SLOW;
-        assert_eq!(job.run(6), None);
-        job.world.assert_job(
-            Running,
-            1,
-            "waits for the slow or lossy network link of machine m3 (worker w03)",
-        );
-        job.hosts[3] = HOST;
-        job.run(4);
-        assert_eq!(job.world.status().reason, None);
-    }
+fn a_slow_machine_stays_if_the_job_needs_it_and_the_status_names_it() {
+    let mut job = repeatable(8, 8);
+    job.hosts[3] = SLOW;
+    assert_eq!(job.run(20), None);
+    job.world.assert_job(Running, 1, "waits for the slow or lossy network link of machine m3 (worker w03)");
+    job.hosts[3] = HOST;
+    job.run(4);
+    assert_eq!(job.world.status().reason, None);
 }
 
 #[test]
-fn evictions_that_do_not_help_make_the_next_wait_longer_and_those_that_help_do_not() {
-    let third_eviction = |seconds_of_relief| {
-        let mut job = NetworkJob::new(vec![Host { bytes: 250e3, ..HOST }; 16], 16);
-        job.run(2);
-        let mut evict = |machine: usize| {
-            let superstep = job.world.status().superstep;
-            job.world.checkpoint(superstep);
-            job.hosts[machine].bytes_per_second = SLOW.bytes_per_second;
-            let took = job.run(20).expect("the machine is evicted");
-            assert_eq!(job.run(seconds_of_relief), None);
-            took
-        };
-        [3, 4, 5].map(&mut evict)[2]
-    };
-    let (helped, did_not) = (third_eviction(3), third_eviction(0));
-    assert!(did_not >= helped + SECOND, "{helped:?} and {did_not:?}");
+fn the_link_of_a_machine_whose_cores_are_slow_too_is_not_blamed() {
+    let mut job = repeatable(8, 4);
+    job.hosts[3] = SLOW;
+    let mut reasons = Vec::new();
+    for _ in 0..30 {
+        job.world.executor(3).progress.own.busy += SECOND / 2;
+        assert_eq!(job.run(1), None);
+        reasons.extend(job.world.status().reason);
+    }
+    assert!(reasons.iter().all(|it| !it.contains("link")), "{reasons:?}");
+    assert!(
+        reasons.iter().any(|it| it.ends_with("the slow cores of machine m3 (worker w03)")),
+        "{reasons:?}"
+    );
 }
 
 /// Each complaint is of one worker about another, after the job has stood still for the failure timeout.
@@ -316,12 +341,9 @@ fn two_workers_with_a_broken_link_each_do_not_take_their_machine_with_them() {
 #[test]
 fn of_a_broken_links_two_ends_the_one_on_a_slow_machine_goes_unless_that_is_long_over() {
     for (complaint, sound_seconds, evicted) in [((0, 3), 0, 3), ((3, 0), 0, 3), ((0, 3), 30, 0)] {
-        // The job is too near its end to leave the machine out for its slowness alone.
-        let mut job = NetworkJob::new(vec![HOST; 8], 8);
-        job.world.executors.values_mut().for_each(|it| it.progress.last_superstep = Some(45));
-        job.run(3);
+        let mut job = repeatable(8, 4);
         job.hosts[3] = SLOW;
-        assert_eq!(job.run(6), None);
+        assert_eq!(job.run(4), None);
         job.world.assert_job(Running, 1, "the slow or lossy network link of machine m3");
         job.hosts[3] = HOST;
         assert_eq!(job.run(sound_seconds), None);
@@ -332,12 +354,10 @@ fn of_a_broken_links_two_ends_the_one_on_a_slow_machine_goes_unless_that_is_long
 
 #[test]
 fn a_sound_worker_stays_although_two_workers_of_a_machine_that_is_both_slow_and_lossy_name_it() {
-    // Machine 3 has workers 3, 11 and 19, and the job is too near its end to leave it out for its slowness alone.
-    let mut job = NetworkJob::new(vec![HOST; 8], 24);
-    job.world.executors.values_mut().for_each(|it| it.progress.last_superstep = Some(45));
-    job.run(3);
+    // Machine 3 has workers 3, 11 and 19, and the job cannot do without all three.
+    let mut job = repeatable(24, 22);
     job.hosts[3] = SLOW;
-    assert_eq!(job.run(6), None);
+    assert_eq!(job.run(4), None);
     job.world.assert_job(Running, 1, "the slow or lossy network link of machine m3");
     let lossy = [3, 11, 19].map(|worker| job.world.executor(worker).rank);
     for link in job.world.executors.values_mut().flat_map(|it| &mut it.progress.links) {

@@ -146,6 +146,9 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             moves::check_move(world, job, &attempt)?;
             job.attempts.push(attempt);
         }
+        JobEvent::Reshared { .. } => {
+            return Err("shares change in a load that has shown no speeds".to_owned());
+        }
         JobEvent::Recounted | JobEvent::Safeguarded(_) | JobEvent::Waited(_) => {}
         JobEvent::Held(doubt) => return Err(format!("a job that has its listing is held, since {doubt}")),
         JobEvent::Requeued => {

@@ -12,8 +12,8 @@ use std::time::Duration;
 use lockstep_net::Routes;
 use lockstep_protocol::{
     Assignment, Attempt, CheckpointId, CheckpointName, FailureReason, Footprint, Incarnation, JobDirective,
-    JobSetup, Opinion, Orders, Part, Permit, Phase, Progress, Rank, SavedFile, SegmentName, Sources, Stop,
-    Wait, Work, WorkerInfo,
+    JobSetup, Opinion, Orders, Part, Permit, Phase, Phases, Progress, Rank, SavedFile, SegmentName, Sources,
+    Stop, Wait, Work, WorkerInfo,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -22,7 +22,7 @@ pub(super) use self::member_plans::number_machines;
 use crate::Tick;
 use crate::config::Config;
 use crate::io::Io;
-use crate::ledger::{JobRecord, MemberRecord, Plan};
+use crate::ledger::{JobRecord, MemberRecord, Plan, partition_counts};
 use crate::membership::{Liveness, Membership};
 use crate::output::Output;
 use crate::periods::{beat_interval, longest_report_gap, wait_report_limit};
@@ -55,6 +55,8 @@ pub(crate) struct LiveAttempt {
     lost_files: FxHashSet<String>,
     /// For each member, how many roll calls have missed a file of its own.
     missed_calls: BTreeMap<Rank, u32>,
+    /// The members whose workers or executors hold a permit.
+    store_users: Vec<Rank>,
     known_since: Tick,
     is_inherited: bool,
 }
@@ -62,7 +64,7 @@ pub(crate) struct LiveAttempt {
 /// An order to all members to stop for a move.
 pub(super) struct StopOrder {
     pub id: u64,
-    /// Those that will not be in the next attempt, ascending.
+    /// Those that are to hand their partitions over, ascending.
     pub leavers: Vec<Rank>,
     pub reason: String,
 }
@@ -122,6 +124,7 @@ impl LiveAttempt {
             second_opinions: BTreeMap::new(),
             lost_files: FxHashSet::default(),
             missed_calls: BTreeMap::new(),
+            store_users: Vec::new(),
             known_since: io.now(),
             is_inherited,
         }
@@ -247,6 +250,10 @@ impl LiveAttempt {
 
     pub(super) fn note_levels(&mut self, local: Option<CheckpointId>, protected: Option<u64>) {
         (self.local, self.protected) = (local, protected);
+    }
+
+    pub(super) fn note_store_users(&mut self, workers: impl Iterator<Item = Incarnation>) {
+        self.store_users = workers.filter_map(|worker| self.rank_of(worker)).collect();
     }
 
     pub(super) fn set_sources(&mut self, sources: Vec<Sources>) {
@@ -382,6 +389,10 @@ impl LiveAttempt {
         self.io.now() + self.setup.failure_timeout * count
     }
 
+    pub(super) fn store_users(&self) -> &[Rank] {
+        &self.store_users
+    }
+
     pub(super) fn known_since(&self) -> Tick {
         self.known_since
     }
@@ -423,6 +434,11 @@ impl LiveAttempt {
     pub(super) fn mean_superstep(&self) -> Option<Duration> {
         let timing = &self.furthest()?.own.timing;
         timing.superstep_micros.checked_div(timing.supersteps).map(Duration::from_micros)
+    }
+
+    /// Returns where this attempt's time has gone.
+    pub(super) fn phases(&self) -> Phases {
+        Phases::default().with_attempt(self.progresses().map(|it| &it.own.timing))
     }
 
     pub(super) fn routes(&self) -> &Routes {
@@ -589,9 +605,7 @@ impl LiveAttempt {
 
     /// Returns how many partitions each rank owns.
     pub(super) fn partition_counts(&self) -> Vec<u32> {
-        let mut counts = vec![0; self.members.len()];
-        self.plan.owners.iter().for_each(|owner| counts[owner.index()] += 1);
-        counts
+        partition_counts(self.members.len(), &self.plan.owners)
     }
 
     /// The superstep at whose start every member now waits, under the order with this id.

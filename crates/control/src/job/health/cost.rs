@@ -1,12 +1,8 @@
-//! Whether it pays to evict or relieve members that slow a job down, whatever makes them slow.
-//!
-//! This is the rule of ski rental: the job puts up with them until they have cost as much as the remedy will.
+//! What it costs to go on without some members. By the rule of ski rental, the job puts up with them until they have cost as much.
 
 use std::time::Duration;
 
-use crate::job::attempt::LiveAttempt;
-use crate::job::pace::Pace;
-use crate::ledger::JobRecord;
+use super::case::Case;
 
 /// The least that it takes to begin an attempt, for each member.
 pub(crate) const RESTART_PER_MEMBER: Duration = Duration::from_millis(2);
@@ -20,85 +16,28 @@ const LEAST_TIME_TO_LEAVE: Duration = Duration::from_secs(2);
 /// A remedy that does not help doubles the evidence that the next one needs, but no more often than this.
 pub(crate) const MOST_DOUBLINGS: u32 = 5;
 
-/// What some slow members cost the job. All times are in seconds.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Loss {
-    /// The time that a superstep takes, and how much of it is their doing.
-    pub pace: f64,
-    pub delay: f64,
-    /// The time that they have cost since they were first suspected.
-    pub total: f64,
+/// Returns the seconds that the next attempt would take to get where this one began to compute. Up to `delay` seconds of
+/// this one's were the fault of members that the next will not have.
+pub(super) fn of_restart(&Case { attempt, context, pace, .. }: &Case, delay: f64) -> f64 {
+    let loading = match pace.computing_since() {
+        Some(since) => (since - attempt.known_since()).as_secs_f64(),
+        None => (context.io.now() - attempt.known_since()).as_secs_f64() - delay,
+    };
+    loading.max((RESTART_PER_MEMBER * attempt.members().len() as u32).as_secs_f64())
 }
 
-/// What an eviction would set off.
-#[derive(Clone, Copy)]
-pub(crate) struct Rollback {
-    pub members: u32,
-    /// The time from the start of an attempt until its members compute, if that is known.
-    pub last_took: Option<Duration>,
-    pub supersteps_to_redo: u64,
-    /// This is known if the program has a last superstep.
-    pub supersteps_left: Option<u64>,
+/// As [`of_restart`], with the supersteps that would be redone.
+pub(super) fn of_rollback(case @ &Case { record, attempt, context, pace, .. }: &Case, delay: f64) -> f64 {
+    let saved = record.newest_checkpoint().map(|id| id.superstep).max(attempt.protected_superstep());
+    let redone = attempt.furthest().map_or(0, |it| it.superstep.saturating_sub(saved.unwrap_or(0)));
+    let computed =
+        pace.computing_since().map_or(0.0, |since| (context.io.now() - since).as_secs_f64() - delay);
+    of_restart(case, delay)
+        + computed.clamp(0.0, redone as f64 * pace.usual().unwrap_or_default().as_secs_f64())
 }
 
-impl Rollback {
-    pub fn of(record: &JobRecord, attempt: &LiveAttempt, pace: &Pace) -> Rollback {
-        let furthest = attempt.furthest();
-        let saved =
-            record.newest_checkpoint().map(|id| id.superstep).max(attempt.protected_superstep()).unwrap_or(0);
-        // Only an attempt that began with a rollback shows what the next would take.
-        let is_rollback = attempt.plan().resume_from.is_some() && !attempt.is_inherited();
-        Rollback {
-            members: attempt.members().len() as u32,
-            last_took: pace.computing_since().filter(|_| is_rollback).map(|it| it - attempt.known_since()),
-            supersteps_to_redo: furthest.map_or(0, |it| it.superstep.saturating_sub(saved)),
-            supersteps_left: attempt.supersteps_left(),
-        }
-    }
-
-    /// Returns how long evicted members have to leave by a move.
-    pub(super) fn time_to_leave(&self, pace: &Pace) -> Duration {
-        let superstep = pace.usual().unwrap_or_default();
-        let cost = Duration::from_secs_f64(self.seconds(superstep.as_secs_f64()));
-        superstep * STOP_SUPERSTEPS + cost.max(LEAST_TIME_TO_LEAVE)
-    }
-
-    /// Returns its cost in seconds, if supersteps then take `pace` seconds.
-    fn seconds(&self, pace: f64) -> f64 {
-        let restart = (RESTART_PER_MEMBER * self.members).max(self.last_took.unwrap_or_default());
-        restart.as_secs_f64() + self.supersteps_to_redo as f64 * pace
-    }
-}
-
-impl Loss {
-    /// Whether the loss is worth the rollback.
-    pub(super) fn is_worth(&self, rollback: &Rollback, caution: u32) -> bool {
-        self.outweighs(rollback.seconds(self.pace - self.delay), rollback.supersteps_left, caution)
-    }
-
-    /// Whether the loss is `caution` times the seconds that its remedy would `cost`, and the job has time to win them back.
-    pub fn outweighs(&self, cost: f64, supersteps_left: Option<u64>, caution: u32) -> bool {
-        self.total >= cost * f64::from(caution)
-            && supersteps_left.is_none_or(|left| left as f64 * self.delay > cost)
-    }
-}
-
-/// If ever more of `all` workers or machines turn out slow, the cause more likely lies in the graph or the network.
-pub(crate) fn are_few(evicted: usize, all: usize) -> bool {
-    evicted <= all.div_ceil(4)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_eviction_must_have_been_paid_for_and_have_time_to_pay_back() {
-        let loss = Loss { pace: 0.2, delay: 0.14, total: 2.1 };
-        let cheap = Rollback { members: 1000, last_took: None, supersteps_to_redo: 1, supersteps_left: None };
-        assert!(loss.is_worth(&cheap, 1));
-        assert!(!loss.is_worth(&Rollback { supersteps_to_redo: 10, ..cheap }, 1));
-        assert!(!loss.is_worth(&Rollback { last_took: Some(Duration::from_secs(3)), ..cheap }, 1));
-        assert!(!loss.is_worth(&Rollback { supersteps_left: Some(10), ..cheap }, 1));
-    }
+/// Returns how long evicted members have to leave by a move.
+pub(super) fn time_to_leave(case: &Case) -> Duration {
+    let rollback = Duration::from_secs_f64(of_rollback(case, 0.0));
+    case.pace.usual().unwrap_or_default() * STOP_SUPERSTEPS + rollback.max(LEAST_TIME_TO_LEAVE)
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use lockstep_protocol::FailureReason;
 
+use super::bad_links::BadLinks;
 use super::case::Case;
 use super::evidence::Evidence;
 use super::handover::Handover;
@@ -18,7 +19,6 @@ use super::input_faults::InputFaults;
 use super::links::Links;
 use super::setbacks::Setbacks;
 use super::silence::Silences;
-use super::slow_links::SlowLinks;
 use super::stored_files::StoredFiles;
 use super::table::{self, Finding, Patience};
 use super::verdict::Health;
@@ -51,7 +51,7 @@ pub(super) struct Diagnosis {
 }
 
 /// What the detectors outside the diagnosis have seen.
-type Observations<'a> = (Handover, &'a SlowLinks, &'a Silences);
+type Observations<'a> = (Handover, &'a BadLinks, &'a Silences);
 
 impl Diagnosis {
     pub fn begin_attempt(&mut self, attempt: &LiveAttempt) {
@@ -113,7 +113,7 @@ impl Diagnosis {
         &mut self,
         case @ &Case { attempt, context, .. }: &Case,
         mistaken: Vec<Finding>,
-        (handover, slow_links, silences): Observations,
+        (handover, bad_links, silences): Observations,
         exclusions: &mut Exclusions,
         meter: &mut Meter,
     ) -> Health {
@@ -143,7 +143,7 @@ impl Diagnosis {
         }
         let mut findings = std::mem::take(&mut evidence.unfit);
         if evidence.only_links {
-            findings.extend(self.links.blame(&evidence.links, case, (slow_links, silences), exclusions));
+            findings.extend(self.links.blame(&evidence.links, case, (bad_links, silences), exclusions));
         }
         table::apply(findings, case, exclusions);
         let outcome = self.setbacks.count(evidence, case, meter.tally(), exclusions);

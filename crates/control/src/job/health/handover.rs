@@ -88,7 +88,7 @@ fn goal(placer: &Placer, leavers: &[Rank], pace: &Pace, longest_wait: Duration) 
     let Placer { record, attempt, .. } = *placer;
     let is_barrier_near = match attempt.furthest_phase() {
         // An attempt that a move has begun is about to compute, whereas any other may load for long.
-        Phase::Loading => record.moved_at().is_some(),
+        Phase::Loading => record.moved_at().is_some() && attempt.plan().resume_from.is_some(),
         Phase::Running => attempt.mean_superstep().or(pace.usual()) <= Some(longest_wait),
         Phase::Halted | Phase::Writing | Phase::Finished => return Some(Goal::Parts),
     };

@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_protocol::{Comparison, Packets};
 
-use super::slow_links::observations::Machine;
 use crate::job::attempt::LiveAttempt;
 use crate::job::pace::median;
 
@@ -21,6 +20,9 @@ const LEAST_RETRANSMITTED: u64 = 30;
 /// Only heavy loss breaks a link, so a few packets are enough to tell which of its ends has that.
 const HEAVY_SHARE: f64 = 0.05;
 const LEAST_RETRANSMITTED_IF_HEAVY: u64 = 3;
+
+/// Machines are numbered as in [`lockstep_protocol::AttemptPlan::machines`].
+pub(super) type Machine = u32;
 
 /// The packets of each path, by its sender and its receiver.
 pub(super) type Paths = BTreeMap<(Machine, Machine), Packets>;

@@ -9,7 +9,8 @@
 //! | Cannot reach its peers | `links` |
 //! | Cannot reach the store, or the input or the output | `store_silence`, `unreachable_files` |
 //! | Cannot keep its segments | The job's durability |
-//! | Is slow | `slow_links` and the job's mover. The eviction must be worth its `cost`, and `trials` undo it unless it helps |
+//! | Has a link that loses packets, or hardly delivers | `bad_links`. The eviction must be worth its `cost` |
+//! | Is slow | The job's mover, which gives it a smaller share |
 //!
 //! The first three end their attempt anyway, once the `diagnosis` has all the evidence. So does a member that is lost, or that
 //! `silence` finds frozen or cut off, or whose `handover` after a notice comes too late. Those three are not evicted.
@@ -17,6 +18,7 @@
 //! A move that is not made in time, and all else, ends in [`Health::Over`], so recovery takes one way whatever the
 //! cause. A `checkup` is to name a fault rather than get round it, and has a judge of its own.
 
+mod bad_links;
 mod blame;
 mod case;
 mod checkup;
@@ -29,33 +31,28 @@ mod links;
 mod loss;
 mod setbacks;
 mod silence;
-mod slow_links;
 mod store_silence;
 mod stored_files;
 mod table;
-mod trials;
 mod unreachable_files;
 mod verdict;
 mod vertex_cover;
 
 use std::collections::BTreeSet;
 
-use lockstep_protocol::{CheckpointName, WorkerInfo};
+use lockstep_protocol::{CheckpointName, Phase, WorkerInfo};
 
+use self::bad_links::BadLinks;
 pub(super) use self::case::Case;
 use self::checkup::Checkup;
 pub(super) use self::checkup::enforce_time_limit;
-use self::cost::Rollback;
 use self::diagnosis::Diagnosis;
 use self::handover::Handover;
 use self::setbacks::Setbacks;
 use self::silence::Silences;
-use self::slow_links::SlowLinks;
 use self::store_silence::StoreSilence;
-pub(super) use self::table::Cause;
-use self::table::{Finding, Remedy};
-pub(super) use self::trials::Proposal;
-use self::trials::Trials;
+use self::table::Remedy;
+pub(super) use self::table::{Cause, Finding};
 use self::unreachable_files::UnreachableFiles;
 pub(super) use self::verdict::{Departure, Health, describe_workers};
 use super::durability::Durability;
@@ -63,7 +60,7 @@ use super::placement::{Exclusions, Placer};
 use super::status::{Congestion, Meter};
 use crate::Tick;
 use crate::job::attempt::LiveAttempt;
-use crate::ledger::{JobRecord, SlownessBudget};
+use crate::ledger::JobRecord;
 
 /// Watches over all of one job's attempts.
 #[derive(Default)]
@@ -75,20 +72,15 @@ pub(super) struct Monitor {
     silences: Silences,
     /// Evicted members that may yet leave by a move, and until when.
     evicted: Option<(Departure, Tick)>,
-    slow_links: SlowLinks,
+    bad_links: BadLinks,
     unreachable_files: UnreachableFiles,
     store_silence: StoreSilence,
-    trials: Trials,
     exclusions: Exclusions,
 }
 
 impl Monitor {
     pub fn new(record: &JobRecord) -> Monitor {
-        Monitor {
-            checkup: record.spec.checkup.as_ref().map(|_| Checkup::default()),
-            trials: Trials::new(record.tally.slowness.clone()),
-            ..Monitor::default()
-        }
+        Monitor { checkup: record.spec.checkup.as_ref().map(|_| Checkup::default()), ..Monitor::default() }
     }
 
     pub fn begin_attempt(&mut self, attempt: &LiveAttempt) {
@@ -96,26 +88,14 @@ impl Monitor {
         self.handover = Handover::default();
         self.silences.begin_attempt();
         self.evicted = None;
-        self.slow_links.begin_attempt();
+        self.bad_links = BadLinks::default();
         self.unreachable_files.begin_attempt();
-        self.trials.begin_attempt(attempt);
         self.exclusions.swaps.clear();
         attempt.workers().for_each(|it| self.exclusions.lift(it.incarnation, &it.machine));
     }
 
     pub fn exclusions(&self) -> &Exclusions {
         &self.exclusions
-    }
-
-    pub fn slowness_budget(&self) -> &SlownessBudget {
-        &self.trials.budget
-    }
-
-    /// Whether any more members may be left out for slow computing.
-    pub fn takes_proposals(&self, placer: &Placer) -> bool {
-        self.evicted.is_none()
-            && self.trials.has_room(placer.record)
-            && !self.trials.has_lately_failed(placer.context.io.now())
     }
 
     pub fn setbacks(&self) -> &Setbacks {
@@ -135,8 +115,8 @@ impl Monitor {
         self.silences.take_given_up()
     }
 
-    pub fn congestion(&self, attempt: &LiveAttempt) -> Option<Congestion> {
-        self.slow_links.congestion(attempt)
+    pub fn congestion(&self) -> Option<Congestion> {
+        self.bad_links.congestion()
     }
 
     /// Whether the members are to take a checkpoint, because the job is about to lose some that it cannot do without.
@@ -168,7 +148,7 @@ impl Monitor {
             return checkup.examine(&placer, meter);
         }
         self.silences.examine(&placer);
-        let observations = (self.handover, &self.slow_links, &self.silences);
+        let observations = (self.handover, &self.bad_links, &self.silences);
         self.diagnosis.examine(case, observations, &mut self.exclusions, meter)
     }
 
@@ -184,54 +164,60 @@ impl Monitor {
     }
 
     /// Evicts members of an attempt that is sound, if the job is better off without them.
-    pub fn shed_members(&mut self, case: &Case, durability: &Durability, meter: &Meter) {
-        let Case { record, attempt, context, pace, .. } = *case;
-        let (now, rollback) = (context.io.now(), Rollback::of(record, attempt, pace));
-        self.slow_links.observe(now, attempt, pace, durability);
+    pub fn shed_members(&mut self, case: &Case, durability: &Durability, meter: &mut Meter) {
+        let Case { record, attempt, context, .. } = *case;
+        self.bad_links.observe(case);
         let cut_off = self.store_silence.examine(case);
         if self.evicted.is_some() {
             // Past the last superstep there is no barrier to move at, and slowness matters little.
             self.evicted.take_if(|_| !attempt.all_compute());
         } else {
             self.diagnosis.links.review(context);
-            for worker in self.trials.review(case, self.slow_links.has_suspects(now, attempt)) {
-                self.exclusions.recall(&worker);
-            }
-            if !self.evict(cut_off, rollback, case) {
+            if !self.evict(cut_off, case) {
                 let stalled = self.unreachable_files.examine(&case.placer(&self.exclusions));
-                if self.evict(stalled, rollback, case) {
+                if self.evict(stalled, case) {
                     self.unreachable_files.count_eviction();
-                } else if self.trials.has_room(record)
-                    && let Some(proposal) =
-                        self.slow_links.examine(&case.placer(&self.exclusions), pace, self.trials.caution())
+                } else if meter.tally().slowness.has_room(record)
+                    && attempt.furthest_phase() <= Phase::Running
                 {
-                    self.consider(proposal, case);
+                    let bad = self.bad_links.examine(case);
+                    let is_there = |worker: &WorkerInfo| {
+                        bad.iter().any(|it| attempt.worker(it.rank).machine == worker.machine)
+                    };
+                    if !bad.is_empty() && case.placer(&self.exclusions).can_do_without(is_there) {
+                        self.leave_out(bad, case, meter);
+                    }
                 }
             }
         }
         if self.diagnosis.is_sound() {
             let blockers = durability.blockers.worth_replacing(meter.counters(), context);
-            self.evict(blockers.map(|(rank, why)| Cause::CannotSave.of(rank, why)).collect(), rollback, case);
+            self.evict(blockers.map(|(rank, why)| Cause::CannotSave.of(rank, why)).collect(), case);
         }
     }
 
-    /// Lets as many of the proposal's members leave as the trials allow.
-    pub fn consider(&mut self, proposal: Proposal, case: &Case) {
-        let rollback = proposal.rollback;
-        let findings = self.trials.admit(proposal, case);
-        self.evict(findings, rollback, case);
+    /// Evicts members that have slowed the job down, unless an earlier step has.
+    pub fn leave_out(&mut self, mut findings: Vec<Finding>, case: &Case, meter: &mut Meter) {
+        findings.retain(|it| !self.exclusions.is_excluded(case.attempt.worker(it.rank)));
+        meter
+            .slowness_budget()
+            .left_out
+            .extend(findings.iter().map(|it| case.attempt.name(it.rank).to_owned()));
+        self.evict(findings, case);
     }
 
     /// Applies the table to an attempt that is sound, and returns whether anybody is to leave it.
-    fn evict(&mut self, findings: Vec<Finding>, rollback: Rollback, case: &Case) -> bool {
+    fn evict(&mut self, findings: Vec<Finding>, case: &Case) -> bool {
         let Some((remedy, departure)) = table::apply(findings, case, &mut self.exclusions) else {
             return false;
         };
-        match remedy == Remedy::Move && case.attempt.all_compute() {
-            true => {
-                self.evicted = Some((departure, case.context.io.now() + rollback.time_to_leave(case.pace)))
+        match remedy {
+            // A move without them is on its way to the log.
+            Remedy::Evict => {}
+            Remedy::Move if case.attempt.all_compute() => {
+                self.evicted = Some((departure, case.context.io.now() + cost::time_to_leave(case)))
             }
-            false => self.diagnosis.end_attempt(departure.reason),
+            _ => self.diagnosis.end_attempt(departure.reason),
         }
         case.context.io.step_soon();
         true

@@ -46,10 +46,12 @@ pub(crate) enum Cause {
     CannotSave,
     /// The store is silent to it, and answers the others.
     StoreSilence,
-    /// It computes far more slowly than the others.
-    SlowCores,
-    /// Its machine's link is slow or lossy.
-    SlowLink,
+    /// Its machine's link loses packets, or keeps the job from its next barrier.
+    BadLink,
+    /// It holds the supersteps up, however small its share is.
+    Slow,
+    /// All members on its machine do.
+    SlowMachine,
 }
 
 /// How long a member is put up with.
@@ -124,8 +126,10 @@ impl Cause {
             // A move would need a checkpoint.
             Cause::CannotSave    => (Cost,         Replace,  Worker,  NEVER, NEVER),
             Cause::StoreSilence  => (Timeouts(3),  Move,     Worker,  NEVER, NEVER),
-            Cause::SlowCores     => (Cost,         Move,     Worker,  NEVER, NEVER),
-            Cause::SlowLink      => (Cost,         Move,     Machine, NEVER, NEVER),
+            Cause::BadLink       => (Cost,         Move,     Machine, NEVER, NEVER),
+            // These are reported only when the move that leaves them out is ready for the log, so they cost no rollback.
+            Cause::Slow          => (Cost,         Evict,    Worker,  NEVER, NEVER),
+            Cause::SlowMachine   => (Cost,         Evict,    Machine, NEVER, NEVER),
         };
         Rule { patience, remedy, scope, least_attempts, most_sites }
     }

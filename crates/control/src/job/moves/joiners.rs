@@ -15,6 +15,7 @@ use super::balance::{self, MoveCandidate};
 use crate::job::attempt::LiveAttempt;
 use crate::job::context::Context;
 use crate::job::placement::{Exclusions, Placer};
+use crate::ledger::Assignment;
 
 /// The job waits for more arrivals for as long as a move costs, within these bounds.
 const SHORTEST_GATHERING: Duration = Duration::from_millis(250);
@@ -48,11 +49,10 @@ impl Joiners {
     pub fn is_welcome(&self, worker: &WorkerInfo, Placer { exclusions, context, .. }: &Placer) -> bool {
         exclusions.is_served(worker, context.io)
             && self.lost_relapses >= f64::from(self.setbacks(worker, exclusions)).exp2() - 1.0
-            || exclusions.is_recalled(worker) && !exclusions.is_excluded(worker)
     }
 
-    pub fn count_admissions(&mut self, workers: &[WorkerInfo]) {
-        workers.iter().for_each(|worker| *self.admissions.entry(worker.name.clone()).or_default() += 1);
+    pub fn count_admissions<'a>(&mut self, workers: impl Iterator<Item = &'a WorkerInfo>) {
+        workers.for_each(|worker| *self.admissions.entry(worker.name.clone()).or_default() += 1);
     }
 
     /// Returns how often a worker has let the job down.
@@ -60,14 +60,8 @@ impl Joiners {
         exclusions.evictions_of(worker).max(self.admissions.get(&worker.name).map_or(0, |it| *it))
     }
 
-    /// Returns the workers to take in now, and the quotas of the members followed by theirs. `candidates` gives the
-    /// attempt's members followed by some workers, and `cost` is that of a move.
-    pub fn examine(
-        &mut self,
-        placer: &Placer,
-        candidates: impl Fn(&[WorkerInfo]) -> Vec<MoveCandidate>,
-        cost: Duration,
-    ) -> Option<(Vec<WorkerInfo>, Vec<u32>)> {
+    /// Returns the assignment that takes workers in now. They follow the members, which keep their ranks. `cost` is that of a move.
+    pub fn examine(&mut self, placer: &Placer, cost: Duration) -> Option<Assignment> {
         let Placer { record, attempt, exclusions, context, .. } = *placer;
         let replacement = (record.started().workers as usize).saturating_sub(attempt.members().len());
         if replacement == 0 {
@@ -75,9 +69,11 @@ impl Joiners {
         }
         let weigh = |placer: &Placer, is_eligible: &dyn Fn(&WorkerInfo) -> bool| {
             let workers = Some(placer.newcomers(replacement, is_eligible)).filter(|it| !it.is_empty())?;
-            let candidates = candidates(&workers);
+            let mut assignment = placer.present_assignment();
+            assignment.members.extend(workers.iter().map(|worker| placer.next_member(worker)));
+            let candidates = balance::candidates(placer, &assignment);
             let quotas = balance::quotas(&candidates, 0.0)?;
-            Some((gain(attempt, &candidates, &quotas)?, workers, quotas))
+            Some((gain(attempt, &candidates, &quotas)?, assignment, candidates, quotas))
         };
         let others =
             context.membership.joined_for(record).filter(|it| attempt.rank_of(it.incarnation).is_none());
@@ -98,13 +94,12 @@ impl Joiners {
         let may_take = |worker: &WorkerInfo| {
             !context.queue_position.is_blocked || context.membership.only_job(worker) == Some(&record.id)
         };
-        let (gain, workers, quotas) = weigh(placer, &|it| self.is_welcome(it, placer) && may_take(it))?;
+        let (gain, assignment, candidates, quotas) =
+            weigh(placer, &|it| self.is_welcome(it, placer) && may_take(it))?;
         let gathering = cost.clamp(SHORTEST_GATHERING, LONGEST_GATHERING);
-        let are_gathered =
-            workers.len() == replacement || context.membership.arrivals_have_stopped(gathering);
-        // The gain is reckoned from computing alone, so it is no reason to leave a futile eviction standing.
-        let gain = if workers.iter().any(|it| exclusions.is_recalled(it)) { f64::INFINITY } else { gain };
-        (pays(gain) && are_gathered).then_some((workers, quotas))
+        let are_gathered = candidates.len() == record.started().workers as usize
+            || context.membership.arrivals_have_stopped(gathering);
+        (pays(gain) && are_gathered).then(|| balance::with_quotas(assignment, &candidates, &quotas))
     }
 }
 

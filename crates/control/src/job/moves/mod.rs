@@ -9,52 +9,53 @@
 //!
 //! | Module | Subject |
 //! |---|---|
-//! | `speeds`, `relief` | Members that stay slow, or recover |
+//! | `shares` | Members that stay slow, or recover |
 //! | `joiners` | Workers that join or return |
-//! | `balance` | Which partitions move for those two purposes |
-//! | `restart` | Workers that join before there is a barrier to move at |
+//! | `loading` | Both of those, before there is a barrier to move at |
+//! | `balance` | Which partitions move |
 //!
-//! The job's monitor decides which members leave. Their partitions are assigned as those of lost members are.
+//! The job's monitor decides which members leave for a notice or a fault. Their partitions are assigned as those of lost members are.
 
 mod balance;
 mod joiners;
-mod relief;
-mod restart;
-mod speeds;
+mod loading;
+mod shares;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lockstep_protocol::{Phase, Phases, Rank, STOP_TIMEOUT, WorkerInfo};
+use lockstep_protocol::{Phase, Rank, STOP_TIMEOUT, WorkerInfo};
 
-use self::balance::MoveCandidate;
 use self::joiners::Joiners;
-use self::relief::{Relief, StragglerAction};
-use self::restart::Restart;
-use super::attempt::{StopOrder, number_machines};
+use self::loading::Restart;
+pub(super) use self::shares::Change;
+use self::shares::Shares;
+use super::attempt::StopOrder;
+use super::checkpoints::is_graph_saved;
 use super::health::cost::{RESTART_PER_MEMBER, STOP_SUPERSTEPS};
-use super::health::{Departure, Proposal, describe_workers};
+use super::health::{Departure, Finding, describe_workers};
 use super::pace::Pace;
 use super::placement::Placer;
 use crate::Tick;
 use crate::io::Io;
 use crate::job::attempt::LiveAttempt;
-use crate::ledger::{Assignment, JobRecord};
+use crate::ledger::{Assignment, JobRecord, SlownessBudget};
 use crate::scheduler::Demand;
 
-/// Until a move has been measured, it is taken to cost this many times what the attempt took to link, plan and restore.
-const UNMEASURED_COST_FACTOR: f64 = 1.5;
+/// A member with fewer edges hands them over in less time than the rounds of a load take, however slow it is.
+const LEAST_EDGES_TO_LOAD: u64 = 1 << 20;
 
 /// What the job should do about moves in this step.
 pub(super) enum Step {
     Nothing,
-    /// These members are so slow that they should leave.
-    Evict(Proposal),
+    /// The load is to go on with these shares.
+    Reshare(Change),
     /// The attempt is to end for this reason, so that the next one has more workers.
     Restart(String),
     /// The members are to stop, and the workers of this assignment are spoken for. Once all have stopped at one
-    /// superstep, the move is to be logged.
+    /// superstep, the move is to be logged. The members that it leaves out for their slowness are then named.
     Stop {
+        left_out: Vec<Finding>,
         assignment: Assignment,
         reason: String,
         stopped_at: Option<u64>,
@@ -63,7 +64,7 @@ pub(super) enum Step {
 
 #[derive(Default)]
 pub(super) struct Mover {
-    relief: Relief,
+    shares: Shares,
     joiners: Joiners,
     restart: Restart,
     order: Option<Order>,
@@ -71,7 +72,7 @@ pub(super) struct Mover {
     last_barrier_at: Option<Tick>,
     /// How long the job stood still for its last move.
     measured_cost: Option<Duration>,
-    /// No order for relief or for joiners is given before this, because the last one failed.
+    /// No order for shares or for joiners is given before this, because the last one failed.
     next_order: Tick,
     failed_orders: u32,
 }
@@ -89,13 +90,23 @@ enum Purpose {
     /// The members take a checkpoint, because the job is about to pause. No move follows. The order is renewed at the
     /// deadline, since the members may have computed on.
     Snapshot { deadline: Tick },
-    /// Nobody leaves. Either there are joiners, or there are new slownesses by rank.
-    Balance { assignment: Assignment, joiners: Vec<WorkerInfo>, slownesses: Option<Vec<f64>>, deadline: Tick },
+    /// The job would be faster with this change. It does without, if the members have not stopped by the deadline.
+    Balance { change: Change, hands_over: bool, deadline: Tick },
+}
+
+impl Purpose {
+    fn leavers(&self) -> Vec<Rank> {
+        match self {
+            Purpose::Departure(leavers) => leavers.clone(),
+            Purpose::Snapshot { .. } => Vec::new(),
+            Purpose::Balance { change, .. } => change.leavers.iter().map(|it| it.rank).collect(),
+        }
+    }
 }
 
 impl Mover {
-    pub fn begin_attempt(&mut self, attempt: &LiveAttempt, is_move: bool) {
-        self.relief.begin_attempt(attempt);
+    pub fn begin_attempt(&mut self, is_move: bool) {
+        self.shares.begin_attempt();
         self.joiners.begin_attempt();
         self.order = None;
         self.last_barrier_at.take_if(|_| !is_move);
@@ -104,10 +115,8 @@ impl Mover {
     /// Returns what the members are to be told.
     pub fn stop_order(&self) -> Option<StopOrder> {
         let Order { id, purpose, reason, .. } = self.order.as_ref()?;
-        let leavers = match purpose {
-            Purpose::Departure(leavers) => leavers.clone(),
-            Purpose::Snapshot { .. } | Purpose::Balance { .. } => Vec::new(),
-        };
+        let hands_over = !matches!(purpose, Purpose::Balance { hands_over: false, .. });
+        let leavers = if hands_over { purpose.leavers() } else { Vec::new() };
         Some(StopOrder { id: *id, leavers, reason: reason.clone() })
     }
 
@@ -139,13 +148,18 @@ impl Mover {
         pace: &Pace,
         departure: Option<Departure>,
         snapshot_reason: Option<String>,
-        may_evict: bool,
+        budget: &mut SlownessBudget,
     ) -> Step {
         let Placer { record, attempt, context, .. } = *placer;
         let io = context.io;
         if !attempt.all_compute() {
             self.withdraw();
-            return self.restart_for_joiners(io, placer).map_or(Step::Nothing, Step::Restart);
+            let reshare = || loading::reshare(placer).map(Step::Reshare);
+            return self
+                .restart_for_joiners(io, placer)
+                .map(Step::Restart)
+                .or_else(reshare)
+                .unwrap_or(Step::Nothing);
         }
         self.restart.observe(attempt, pace);
         if self.order.is_none() {
@@ -173,25 +187,31 @@ impl Mover {
             _ => {}
         }
         let anyone_leaves = attempt.leavers(context.membership).next().is_some();
-        let may_order = self.order.is_none() && io.now() >= self.next_order && !anyone_leaves;
-        if may_order && !self.order_intake(io, placer, pace) && !record.spec.repeatable {
-            let (members, cost) = (|| candidates(placer, &[], |_| 1.0), self.cost(attempt));
-            match self.relief.examine(placer, pace, members, cost, may_evict) {
-                Some(StragglerAction::Evict(proposal)) => return Step::Evict(proposal),
-                Some(StragglerAction::Rebalance { slownesses, quotas }) => {
-                    self.order_relief(placer, pace, slownesses, &quotas)
-                }
-                None => {}
+        if self.order.is_none() && io.now() >= self.next_order && !anyone_leaves {
+            let cost = self.cost(attempt);
+            let intake = self.joiners.examine(placer, cost).and_then(|assignment| {
+                let reason = describe_workers(newcomers(attempt, &assignment), ["joins", "join"])?;
+                Some(Change { assignment, leavers: Vec::new(), reason })
+            });
+            let by_speed = || (!record.spec.repeatable).then(|| self.shares.examine(placer, cost, budget))?;
+            if let Some(change) = intake.or_else(by_speed) {
+                let (reason, hands_over) = (change.reason.clone(), !is_sooner_loaded(record, attempt));
+                self.give_order(
+                    io,
+                    Purpose::Balance { change, hands_over, deadline: deadline(io, pace, cost) },
+                    reason,
+                );
             }
         }
         self.follow_up(io, placer, pace).unwrap_or(Step::Nothing)
     }
 
+    /// Until a move has been measured, it is taken to cost what the attempt took to link, plan and restore.
     fn cost(&self, attempt: &LiveAttempt) -> Duration {
         self.measured_cost.unwrap_or_else(|| {
-            let phases = Phases::default().with_attempt(attempt.progresses().map(|it| &it.own.timing));
+            let phases = attempt.phases();
             let known = Duration::from_secs_f64(phases.link + phases.plan + phases.restore);
-            known.mul_f64(UNMEASURED_COST_FACTOR).max(RESTART_PER_MEMBER * attempt.members().len() as u32)
+            known.max(RESTART_PER_MEMBER * attempt.members().len() as u32)
         })
     }
 
@@ -212,45 +232,8 @@ impl Mover {
     fn restart_for_joiners(&mut self, io: &Io, placer: &Placer) -> Option<String> {
         let is_untried = |worker: &WorkerInfo| self.joiners.setbacks(worker, placer.exclusions) == 0;
         let joiners = self.restart.examine(placer, io.now() - placer.attempt.known_since(), &is_untried)?;
-        self.joiners.count_admissions(&joiners);
+        self.joiners.count_admissions(joiners.iter());
         describe_workers(joiners.iter(), ["joins", "join"])
-    }
-
-    /// Says whether there were joiners that are worth a move.
-    fn order_intake(&mut self, io: &Io, placer: &Placer, pace: &Pace) -> bool {
-        let (relief, cost) = (&self.relief, self.cost(placer.attempt));
-        let with = |joiners: &[WorkerInfo]| {
-            candidates(placer, joiners, |it| relief.assumed_slowness(it.incarnation))
-        };
-        let Some((joiners, quotas)) = self.joiners.examine(placer, with, cost) else {
-            return false;
-        };
-        let reason = describe_workers(joiners.iter(), ["joins", "join"]).expect("there are joiners");
-        let (assignment, deadline) = (assignment(placer, &joiners, &quotas), deadline(io, pace, cost));
-        self.give_order(io, Purpose::Balance { assignment, joiners, slownesses: None, deadline }, reason);
-        true
-    }
-
-    fn order_relief(&mut self, placer: &Placer, pace: &Pace, slownesses: Vec<f64>, quotas: &[u32]) {
-        let (io, attempt) = (placer.context.io, placer.attempt);
-        let held = attempt.partition_counts();
-        let change = |rank: &Rank| quotas[rank.index()].abs_diff(held[rank.index()]);
-        let rank = attempt.ranks().max_by_key(change).expect("an attempt has members");
-        let (name, slowness) = (attempt.name(rank), slownesses[rank.index()]);
-        let reason = match slowness.total_cmp(&1.0) {
-            std::cmp::Ordering::Greater => {
-                format!("worker {name} is {slowness:.1} times as slow as the others")
-            }
-            std::cmp::Ordering::Equal => format!("worker {name} is as fast as most, but has another share"),
-            std::cmp::Ordering::Less => {
-                format!("worker {name} is {:.1} times as fast as the others", slowness.recip())
-            }
-        };
-        let (assignment, deadline) =
-            (assignment(placer, &[], quotas), deadline(io, pace, self.cost(attempt)));
-        let purpose =
-            Purpose::Balance { assignment, joiners: Vec::new(), slownesses: Some(slownesses), deadline };
-        self.give_order(io, purpose, reason);
     }
 
     fn follow_up(&mut self, io: &Io, placer: &Placer, pace: &Pace) -> Option<Step> {
@@ -258,8 +241,8 @@ impl Mover {
         let assignment = match &order.purpose {
             Purpose::Departure(leavers) => placer.assignment_without(leavers),
             Purpose::Snapshot { .. } => return None,
-            Purpose::Balance { assignment, joiners, deadline, .. } => {
-                let are_free = joiners.iter().all(|joiner| placer.context.free.contains(&joiner));
+            Purpose::Balance { change: Change { assignment, .. }, deadline, .. } => {
+                let are_free = newcomers(attempt, assignment).all(|it| placer.context.free.contains(&it));
                 (are_free && !io.has_reached(*deadline)).then(|| assignment.clone())
             }
         };
@@ -277,54 +260,44 @@ impl Mover {
         // The move waits until a new order names it, or it is back, or it is lost.
         let assigned = BTreeSet::from_iter(assignment.members.iter().map(|member| member.worker.incarnation));
         let left_out = attempt.ranks().filter(|&rank| !assigned.contains(&attempt.worker(rank).incarnation));
-        let is_named =
-            |rank| matches!(&order.purpose, Purpose::Departure(leavers) if leavers.contains(&rank));
-        let names_all_that_go = left_out.chain(attempt.leavers(placer.context.membership)).all(is_named);
+        let named = order.purpose.leavers();
+        let names_all_that_go =
+            left_out.chain(attempt.leavers(placer.context.membership)).all(|it| named.contains(&it));
         let stopped_at = attempt.stopped_at(order.id).filter(|_| names_all_that_go);
         // The entry is proposed in every step until it is logged.
         if stopped_at.is_some() && !std::mem::replace(&mut order.is_followed_up, true) {
             (self.last_barrier_at, self.failed_orders) = (pace.superstep_began(), 0);
-            if let Purpose::Balance { joiners, slownesses, .. } = &order.purpose {
-                self.joiners.count_admissions(joiners);
-                slownesses.iter().for_each(|slownesses| self.relief.assume(attempt, slownesses));
+            if matches!(order.purpose, Purpose::Balance { .. }) {
+                self.joiners.count_admissions(newcomers(attempt, &assignment));
             }
         }
-        Some(Step::Stop { assignment, reason: order.reason.clone(), stopped_at })
+        let left_out = match (&order.purpose, stopped_at) {
+            (Purpose::Balance { change, .. }, Some(_)) => change.leavers.clone(),
+            _ => Vec::new(),
+        };
+        Some(Step::Stop { left_out, assignment, reason: order.reason.clone(), stopped_at })
     }
 }
 
-/// Returns when an order for relief or for joiners is withdrawn if the members have not stopped.
+/// Returns when an order for shares or for joiners is withdrawn if the members have not stopped.
 fn deadline(io: &Io, pace: &Pace, cost: Duration) -> Tick {
     let superstep = pace.usual().max(pace.recent()).unwrap_or_default();
     io.now() + superstep * STOP_SUPERSTEPS + cost + STOP_TIMEOUT
 }
 
-/// Returns the attempt's members, by rank, followed by the joiners.
-fn candidates(
-    placer: &Placer,
-    joiners: &[WorkerInfo],
-    slowness: impl Fn(&WorkerInfo) -> f64,
-) -> Vec<MoveCandidate> {
-    let workers = placer.attempt.workers().chain(joiners);
-    let held = placer.attempt.partition_counts().into_iter().chain(std::iter::repeat(0));
-    let machines = number_machines(workers.clone());
-    let candidate = |((worker, held), &machine): ((&WorkerInfo, u32), &u32)| MoveCandidate {
-        machine: machine as usize,
-        held,
-        capacity: placer.room_of(worker).max(held),
-        slowness: slowness(worker),
-    };
-    workers.zip(held).zip(&*machines).map(candidate).collect()
+/// Whether the others load a slow machine's partitions sooner than its one link could hand them over. They do if the graph
+/// is saved, or if the input needed next to no shuffle.
+fn is_sooner_loaded(record: &JobRecord, attempt: &LiveAttempt) -> bool {
+    let logged = record.attempt.as_ref().map(|it| it.phases_before).unwrap_or_default();
+    let (edges, phases) = (
+        record.started().estimated_edges,
+        logged.with_attempt(attempt.progresses().map(|it| &it.own.timing)),
+    );
+    attempt.machine_count() > 1
+        && edges >= LEAST_EDGES_TO_LOAD * attempt.members().len() as u64
+        && (is_graph_saved(record, attempt) || phases.regions + phases.shuffle < phases.read / 2.0)
 }
 
-/// Members keep their ranks, and the joiners follow them.
-fn assignment(placer: &Placer, joiners: &[WorkerInfo], quotas: &[u32]) -> Assignment {
-    let attempt = placer.attempt;
-    let owners = Vec::from_iter(attempt.plan().owners.iter().map(|owner| owner.index()));
-    let owners = balance::assign(&owners, &candidates(placer, joiners, |_| 1.0), quotas);
-    let workers = attempt.workers().chain(joiners);
-    Assignment {
-        members: workers.map(|worker| placer.next_member(worker)).collect(),
-        owners: owners.into_iter().map(|owner| Rank(owner as u32)).collect(),
-    }
+fn newcomers<'a>(attempt: &LiveAttempt, assignment: &'a Assignment) -> impl Iterator<Item = &'a WorkerInfo> {
+    assignment.members.iter().map(|it| &it.worker).filter(|it| attempt.rank_of(it.incarnation).is_none())
 }

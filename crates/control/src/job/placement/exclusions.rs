@@ -6,7 +6,7 @@
 //!
 //! A worker that has lacked room in a short-handed worker set may have enough in a larger one, where its share is smaller.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use lockstep_protocol::{Attempt, Incarnation, Rank, WorkerInfo};
 
@@ -38,8 +38,6 @@ pub(crate) struct Exclusions {
     workers: BTreeMap<Incarnation, Exclusion>,
     machines: BTreeMap<String, Exclusion>,
     evictions: BTreeMap<Incarnation, u32>,
-    /// The workers that have been evicted in vain, until they are members again.
-    recalled: BTreeSet<Incarnation>,
     /// These pairs of members change ranks in the next attempt, because the job cannot do without the suspect in each.
     pub swaps: Vec<[Incarnation; 2]>,
 }
@@ -80,19 +78,6 @@ impl Exclusions {
     pub fn lift(&mut self, worker: Incarnation, machine: &str) {
         self.workers.remove(&worker);
         self.machines.remove(machine);
-        self.recalled.remove(&worker);
-    }
-
-    /// Undoes an eviction that has not helped.
-    pub fn recall(&mut self, worker: &WorkerInfo) {
-        tracing::info!("worker {} may return, since the job is no faster without it", worker.name);
-        self.lift(worker.incarnation, &worker.machine);
-        self.evictions.entry(worker.incarnation).and_modify(|count| *count = count.saturating_sub(1));
-        self.recalled.insert(worker.incarnation);
-    }
-
-    pub fn is_recalled(&self, worker: &WorkerInfo) -> bool {
-        self.recalled.contains(&worker.incarnation)
     }
 
     pub fn is_excluded(&self, worker: &WorkerInfo) -> bool {

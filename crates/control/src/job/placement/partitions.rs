@@ -1,6 +1,6 @@
 //! Which member owns which partition.
 //!
-//! Partitions cost about the same, so members are level when their counts are. Moving one costs a transfer,
+//! Partitions cost about the same, so members are level when their counts times their slownesses are. Moving one costs a transfer,
 //! so members keep what they own wherever that is possible, and a lost member's partitions go to their holders.
 
 use std::cmp::Reverse;
@@ -22,6 +22,8 @@ pub(super) struct Candidate {
     pub capacity: u32,
     /// So many members of lower ranks are on its machine.
     pub seat: u32,
+    /// The time that it takes for a partition, where a usual member takes 1.
+    pub slowness: f64,
 }
 
 /// A job's footprint is that on one thread, since workers differ in their threads. This gives what the others take.
@@ -85,7 +87,7 @@ pub(super) fn assign(partitions: u32, candidates: &[Candidate]) -> Vec<Rank> {
 
 /// When newcomers bring a job back to full strength, reorders its members so that [`assign`] gives the
 /// runs that it began with, and with them the same order of sums. Each member gets the run that it
-/// holds most of. Does nothing if there are no newcomers, or if any member lacks the memory.
+/// holds most of. Does nothing if there are no newcomers, or if any member lacks the memory or the usual speed.
 pub(super) fn restore_first_layout<T>(partitions: u32, members: &mut Vec<(T, Candidate)>) {
     // The first ranks have one partition more, if a prepared graph's do not divide evenly.
     let (run, longer_runs) = (partitions / members.len() as u32, partitions % members.len() as u32);
@@ -94,7 +96,7 @@ pub(super) fn restore_first_layout<T>(partitions: u32, members: &mut Vec<(T, Can
     let longest_run = run + longer_runs.min(1);
     let candidates = || members.iter().map(|(_, candidate)| candidate);
     if candidates().all(|candidate| !candidate.held.is_empty())
-        || candidates().any(|candidate| candidate.capacity < longest_run)
+        || candidates().any(|candidate| candidate.capacity < longest_run || candidate.slowness != 1.0)
     {
         return;
     }
@@ -126,7 +128,9 @@ fn quotas(partitions: u32, candidates: &[Candidate]) -> Vec<u32> {
         let lacks_a_copy = quota as usize >= candidates[index].held.len() + candidates[index].copies.len();
         // With newcomers the first ranks come first, as `restore_first_layout` expects.
         let seat = if has_newcomers { 0 } else { candidates[index].seat };
-        Reverse((quota, lacks_a_copy, seat, index))
+        // Positive floats are ordered as their bits are.
+        let load = (f64::from(quota + 1) * candidates[index].slowness).to_bits();
+        Reverse((quota > 0, load, lacks_a_copy, seat, index))
     };
     let mut least_loaded: BinaryHeap<_> =
         with_room.map(|index| queue_position(index, quotas[index])).collect();
@@ -147,8 +151,13 @@ mod tests {
     #[test]
     fn lost_partitions_go_to_their_holders_as_far_as_balance_and_memory_allow() {
         let ids = |ids: &[u32]| ids.iter().copied().map(PartitionId).collect();
-        let member =
-            |held, copies, capacity| Candidate { held: ids(held), copies: ids(copies), capacity, seat: 0 };
+        let member = |held, copies, capacity| Candidate {
+            held: ids(held),
+            copies: ids(copies),
+            capacity,
+            seat: 0,
+            slowness: 1.0,
+        };
         let mut members =
             [member(&[0], &[], 9), member(&[1], &[5], 9), member(&[2], &[4], 9), member(&[3], &[], 9)];
         assert_eq!(assign(6, &members)[4..], [Rank(2), Rank(1)]);
@@ -166,6 +175,7 @@ mod tests {
             copies: Vec::new(),
             capacity: 9,
             seat: rank % 4,
+            slowness: 1.0,
         };
         let owners = assign(48, &Vec::from_iter((0..20).map(member)));
         assert_eq!(owners[40..], [0, 1, 4, 5, 8, 9, 12, 16].map(Rank));
@@ -173,7 +183,8 @@ mod tests {
 
     #[test]
     fn members_return_to_their_first_runs_even_if_the_partitions_do_not_divide() {
-        let newcomer = Candidate { held: Vec::new(), copies: Vec::new(), capacity: u32::MAX, seat: 0 };
+        let newcomer =
+            Candidate { held: Vec::new(), copies: Vec::new(), capacity: u32::MAX, seat: 0, slowness: 1.0 };
         for partitions in 4..40 {
             let first = assign(partitions, &vec![newcomer.clone(); 4]);
             let survivor = |rank| {

@@ -28,8 +28,7 @@ pub(in crate::job) fn first_assignment(start: &Start, since: Attempt, free: &[&W
     else {
         unreachable!("admission has counted the workers, and nothing is known of the job's memory")
     };
-    let member = |worker: &WorkerInfo| MemberRecord { worker: worker.clone(), since, input_bytes_before: 0 };
-    worker_set::assignment(start, &worker_set, member)
+    worker_set::assignment(start, &worker_set, |worker| MemberRecord::new(worker, since))
 }
 
 /// All that bears on who could be in the attempt after this one.
@@ -94,6 +93,19 @@ impl<'a> Placer<'a> {
         self.worker_set(|worker| !is_unwanted(worker) && self.exclusions.on(worker).is_none()).is_ok()
     }
 
+    /// Returns the assignment of such an attempt.
+    pub fn assignment_without_any(&self, is_unwanted: impl Fn(&WorkerInfo) -> bool) -> Option<Assignment> {
+        let worker_set =
+            self.worker_set(|worker| !is_unwanted(worker) && self.exclusions.on(worker).is_none());
+        Some(self.assignment(&worker_set.ok()?))
+    }
+
+    /// Returns the assignment of a next attempt in which nothing changes.
+    pub fn present_assignment(&self) -> Assignment {
+        let members = self.attempt.workers().map(|worker| self.next_member(worker)).collect();
+        Assignment { members, owners: self.attempt.plan().owners.clone() }
+    }
+
     /// Whether a next attempt could begin now if no worker were excluded.
     pub fn fits_with_the_excluded(&self) -> bool {
         self.worker_set(|_| true).is_ok()
@@ -153,7 +165,7 @@ impl<'a> Placer<'a> {
     pub fn next_member(&self, worker: &WorkerInfo) -> MemberRecord {
         let (attempt, next) = (self.attempt, self.record.next_attempt());
         let Some(rank) = attempt.rank_of(worker.incarnation) else {
-            return MemberRecord { worker: worker.clone(), since: next, input_bytes_before: 0 };
+            return MemberRecord::new(worker, next);
         };
         let member = attempt.members()[rank.index()].clone();
         let read = attempt.progress(rank).map_or(0, |progress| progress.own.input_bytes_read);

@@ -88,7 +88,9 @@ pub(super) fn assemble<'a>(
                 && worker.scratch_bytes >= old.worker.scratch_bytes
         });
         let proven = if is_proven { held.len() as u32 } else { 0 };
-        Candidate { held, copies: Vec::new(), capacity: capacity(worker).max(proven), seat: 0 }
+        let same = old.filter(|old| old.worker.incarnation == worker.incarnation);
+        let slowness = same.map_or(1.0, |old| old.attempt.members()[old.rank.index()].slowness());
+        Candidate { held, copies: Vec::new(), capacity: capacity(worker).max(proven), seat: 0, slowness }
     };
     spares.retain(|spare| spare.build == start.build && is_eligible(spare));
     let mut namesakes: BTreeMap<&str, &WorkerInfo> =

@@ -104,8 +104,8 @@ impl Meter {
         &self.tally
     }
 
-    pub fn note_slowness(&mut self, budget: &SlownessBudget) {
-        self.tally.slowness.clone_from(budget);
+    pub fn slowness_budget(&mut self) -> &mut SlownessBudget {
+        &mut self.tally.slowness
     }
 
     pub fn note_preemption(&mut self, attempt: &LiveAttempt) {
@@ -133,6 +133,7 @@ impl Meter {
         (self.halted_superstep, self.since_barrier) = (None, [0.0; 2]);
         self.superstep_at_move = if is_inherited { 0 } else { self.tally.status.superstep };
         self.tally.status.moves = record.tally.status.moves;
+        record.members().iter().for_each(|it| _ = self.tally.slowness.left_out.remove(&it.worker.name));
         self.follow_attempt(record);
     }
 
@@ -316,7 +317,9 @@ impl Meter {
                 .show_waiting(attempt, "a new coordinator is waiting to hear from the workers".to_owned());
         }
         match (attempt.common_phase(), attempt.furthest_phase()) {
-            (Phase::Loading, _) if record.moved_at().is_some() => self.show_move(logged.reason.as_ref()),
+            (Phase::Loading, _) if record.moved_at().is_some() && self.tally.loaded => {
+                self.show_move(logged.reason.as_ref())
+            }
             (Phase::Loading, _) => {
                 let unheard = || "waiting to hear from all workers".to_owned();
                 self.show_waiting(attempt, logged.reason.clone().unwrap_or_else(unheard));

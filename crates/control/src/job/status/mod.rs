@@ -15,4 +15,4 @@ pub(super) use self::checkpoint_obstacle::CheckpointObstacle;
 pub use self::description::describe;
 pub(super) use self::event_logger::EventLogger;
 pub(super) use self::meter::Meter;
-pub(super) use self::stall::{Congestion, StallExplainer, list};
+pub(super) use self::stall::{Congestion, LinkState, StallExplainer, list};

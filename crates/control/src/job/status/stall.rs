@@ -27,13 +27,21 @@ const NOTABLE_BLOCK: Duration = Duration::from_secs(3);
 
 const MOST_NAMES: usize = 4;
 
-/// Where the members' measurements show traffic to be slow. Machines go by their names.
+/// Where the members' measurements show traffic to be slow. Machines go by their numbers.
 pub(crate) enum Congestion {
-    /// The peers of these machines agree that their links are slow, and the job waits for them. Machines that are
-    /// merely among the slower ones are suspected now and then, but are not proven slow.
-    At { machines: Vec<String>, is_proven: bool },
+    /// The links of these machines hold the job up.
+    At(Vec<u32>, LinkState),
     /// Traffic is in transit for most of the time, and for longest between these two.
-    Between([String; 2]),
+    Between([u32; 2]),
+}
+
+pub(crate) enum LinkState {
+    /// It is slower or lossier than the others.
+    Bad,
+    /// It may only have more to carry.
+    Full,
+    /// Its machine's cores are slow as well, and a link needs them.
+    OfSlowHost,
 }
 
 #[derive(Default)]
@@ -60,7 +68,8 @@ impl StallExplainer {
             self.next_review = now + REVIEW_INTERVAL;
             let (awaited, congestion) = (barrier::awaited(attempt, now), congestion());
             let has_long_waited = awaited.as_ref().is_some_and(|it| it.lasted >= NOTABLE_WAIT);
-            let has_slow_link = matches!(congestion, Some(Congestion::At { is_proven: true, .. }));
+            let has_slow_link =
+                matches!(congestion, Some(Congestion::At(_, LinkState::Bad | LinkState::Full)));
             let symptom = match attempt.furthest() {
                 None => (self.loading_stands_still(now, attempt) || has_long_waited || has_slow_link)
                     .then(|| "loading".to_owned()),
@@ -106,11 +115,18 @@ fn cause(
     let those = |among: &[Rank], test: &dyn Fn(Rank) -> bool| {
         Some(Vec::from_iter(among.iter().copied().filter(|&rank| test(rank)))).filter(|it| !it.is_empty())
     };
-    if let Some(Congestion::At { machines, .. }) = &congestion {
-        let is_there = |&rank: &Rank| machines.contains(&attempt.worker(rank).machine);
-        let workers = workers(&Vec::from_iter(attempt.ranks().filter(is_there)));
-        let machines = list("machine", machines.iter().map(String::as_str).collect());
-        return format!("the slow or lossy network link of {machines} ({workers})");
+    let is_on = |machine| move |rank: &Rank| attempt.machines()[rank.index()] == machine;
+    let machine_name =
+        |machine| attempt.ranks().find(is_on(machine)).map_or("", |it| &attempt.worker(it).machine);
+    if let Some(Congestion::At(machines, state)) = &congestion {
+        let workers =
+            workers(&Vec::from_iter(machines.iter().flat_map(|&it| attempt.ranks().filter(is_on(it)))));
+        let machines = list("machine", machines.iter().copied().map(machine_name).collect());
+        return match state {
+            LinkState::Bad => format!("the slow or lossy network link of {machines} ({workers})"),
+            LinkState::Full => format!("the full network link of {machines} ({workers})"),
+            LinkState::OfSlowHost => format!("the slow cores of {machines} ({workers})"),
+        };
     }
     let all = Vec::from_iter(attempt.ranks());
     if let Some(silent) = those(&all, &is_silent) {
@@ -131,7 +147,8 @@ fn cause(
             return format!("the network links of {}, which deliver too little", workers(&ranks));
         }
         (Some(awaited), _) => awaited.ranks,
-        (None, Some(Congestion::Between([one, other]))) => {
+        (None, Some(Congestion::Between(ends))) => {
+            let [one, other] = ends.map(machine_name);
             return format!("the network, above all the link between machines {one} and {other}");
         }
         (None, _) => match those(&all, &|rank| attempt.wait(rank).is_none()) {

@@ -21,6 +21,8 @@ pub struct ComputingJob {
     pub exchange_time: Duration,
     /// How long each attempt takes before it computes.
     pub start_time: Duration,
+    /// How much longer the first load reads, before that time begins.
+    pub read_time: Duration,
     pub last_superstep: Option<u64>,
     pub footprint: Option<Footprint>,
     attempt: Attempt,
@@ -48,6 +50,7 @@ impl ComputingJob {
             noise: 0.0,
             exchange_time: Duration::ZERO,
             start_time: Duration::from_millis(200),
+            read_time: Duration::ZERO,
             last_superstep: Some(100_000),
             footprint: None,
             spent: Duration::ZERO,
@@ -73,8 +76,19 @@ impl ComputingJob {
         if std::mem::replace(&mut self.attempt, attempt) != attempt {
             (self.spent, self.busy) = Default::default();
         }
-        self.spent += STEP;
         let executors = &mut self.world.executors;
+        if !self.read_time.is_zero() {
+            self.read_time = self.read_time.saturating_sub(STEP);
+            for (worker, executor) in executors {
+                let own = &mut executor.progress.own;
+                own.coding += STEP.mul_f64(*self.slownesses.get(worker).unwrap_or(&1.0) / 10.0);
+                (own.coded_edges, own.footprint) = (own.coded_edges + 10_000, self.footprint);
+                let activity = if self.read_time.is_zero() { Activity::Survey } else { Activity::Read };
+                own.timing.activity_micros[activity as usize] += STEP.as_micros() as u64;
+            }
+            return;
+        }
+        self.spent += STEP;
         for progress in executors.values_mut().map(|executor| &mut executor.progress) {
             (progress.last_superstep, progress.own.footprint) = (self.last_superstep, self.footprint);
             progress.own.timing.activity_micros[Activity::Plan as usize] = self.start_time.as_micros() as u64;
@@ -118,6 +132,6 @@ impl ComputingJob {
     }
 }
 
-fn partitions_of(executor: &Executor) -> usize {
+pub(super) fn partitions_of(executor: &Executor) -> usize {
     executor.plan.iter().flat_map(|plan| plan.owners.iter()).filter(|&&owner| owner == executor.rank).count()
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{Attempt, JobSpec, LinkUse, Packets, Phase, Rank, Reply, Transit, Wait};
 
+use super::computing::partitions_of;
 use super::{SECOND, STEP, World, spec};
 
 const TICK: Duration = Duration::from_millis(5);
@@ -17,7 +18,7 @@ pub struct Host {
     pub bytes_per_second: f64,
     /// The chance that a transfer to this machine stalls as it begins, and again as it resumes.
     pub stall_chance: f64,
-    /// What each other machine sends it in a superstep.
+    /// What each other machine sends it in a superstep, if both have their first shares.
     pub bytes: f64,
 }
 
@@ -30,6 +31,7 @@ struct Transfer {
     stall_left: Duration,
     transit: Transit,
     packets: Packets,
+    awaited: Duration,
 }
 
 pub struct NetworkJob {
@@ -46,6 +48,8 @@ pub struct NetworkJob {
     /// Whether members report their retransmissions.
     pub counts_packets: bool,
     saved_up: Vec<f64>,
+    /// By machine, the partitions that it began with.
+    first_shares: Vec<usize>,
     attempt: Attempt,
     /// By the sending and the receiving machine.
     transfers: Vec<Vec<Transfer>>,
@@ -79,6 +83,7 @@ impl NetworkJob {
 
     pub fn of(world: World, hosts: Vec<Host>) -> NetworkJob {
         NetworkJob {
+            first_shares: Vec::from_iter((0..hosts.len()).map(|it| partitions_on(&world, it, hosts.len()))),
             world,
             file_bytes: vec![0.0; hosts.len()],
             burst_bytes: 0.0,
@@ -112,11 +117,36 @@ impl NetworkJob {
         Some(self.world.now - began)
     }
 
+    /// Runs for so many seconds, through any moves and rollbacks.
+    pub fn run_on(&mut self, seconds: u64) {
+        let end = self.world.now + Duration::from_secs(seconds);
+        while self.world.now < end {
+            self.run(1);
+        }
+    }
+
+    /// As [`Self::run_on`]. Says whether all workers have stayed, with no rollback, and no link has been called bad.
+    pub fn keeps_all(&mut self, seconds: u64) -> bool {
+        let members = self.world.plan().members;
+        (0..seconds).all(|_| {
+            self.run_on(1);
+            let status = self.world.status();
+            (self.world.plan().members, status.attempt.0) == (members, 1)
+                && !status.reason.is_some_and(|it| it.contains("slow or lossy"))
+        })
+    }
+
     /// The machines that have a member.
     pub fn machines(&self) -> Vec<usize> {
         let has_member =
             |&machine: &usize| self.world.executors.keys().any(|it| it % self.hosts.len() == machine);
         (0..self.hosts.len()).filter(has_member).collect()
+    }
+
+    /// Returns a machine's partitions as a multiple of those that it began with, or that the first one did if it was a spare.
+    pub fn share(&self, machine: usize) -> f64 {
+        let first = Some(self.first_shares[machine]).filter(|&it| it > 0).unwrap_or(self.first_shares[0]);
+        partitions_on(&self.world, machine, self.hosts.len()) as f64 / first as f64
     }
 
     /// The worker, which is its machine's first, begins to save a file. It counts all of the bytes at once, as a buffer takes them.
@@ -147,21 +177,24 @@ impl NetworkJob {
         let mut pairs = Vec::from_iter(pairs.filter(|(from, to)| from != to));
         if !self.computing_left.is_zero() {
             self.computing_left = self.computing_left.saturating_sub(TICK);
+            let shares = Vec::from_iter((0..self.hosts.len()).map(|it| self.share(it)));
             let bursts = Vec::from_iter(self.saved_up.iter().map(|it| it / (machines.len() - 1) as f64));
             for (from, to) in pairs.into_iter().filter(|_| self.computing_left.is_zero()).collect::<Vec<_>>()
             {
                 let stalls = (0..4).take_while(|_| self.draw(to)).count();
+                let bytes = self.hosts[to].bytes * shares[from] * shares[to];
                 let transfer = &mut self.transfers[from][to];
-                let burst = bursts[to].clamp(0.0, self.hosts[to].bytes);
+                let burst = bursts[to].clamp(0.0, bytes);
                 self.saved_up[to] -= burst;
                 transfer.transit.bytes += burst as u64;
-                transfer.bytes_left = self.hosts[to].bytes - burst;
+                transfer.bytes_left = bytes - burst;
                 let is_queued = self.file_bytes[from] + self.file_bytes[to] > 0.0;
                 transfer.stall_left = RETRANSMISSION * ((1 << stalls) - 1) + FULL_QUEUE * is_queued.into();
                 transfer.packets = transfer.packets + Packets { sent: 10, retransmitted: 3 * stalls as u64 };
             }
             return;
         }
+        let all_pairs = pairs.clone();
         pairs.retain(|&(from, to)| self.transfers[from][to].bytes_left > 0.0);
         if pairs.is_empty() {
             self.computing_left = self.computing;
@@ -169,8 +202,15 @@ impl NetworkJob {
             let executors = executors.filter(|it| !self.is_loading && it.progress.stopped.is_none());
             return executors.for_each(|executor| {
                 executor.progress.superstep += 1;
-                executor.progress.own.busy += self.computing;
+                executor.progress.own.busy += self.computing.mul_f64(partitions_of(executor) as f64 / 16.0);
+                executor.progress.own.work += 1000 * partitions_of(executor) as u64;
             });
+        }
+        // A machine waits for what a peer owes it, and for room for what it owes the peer.
+        for &(from, to) in &all_pairs {
+            if self.transfers[from][to].bytes_left + self.transfers[to][from].bytes_left > 0.0 {
+                self.transfers[from][to].awaited += TICK;
+            }
         }
         let mut flowing = vec![[0.0; 2]; self.hosts.len()];
         for &(from, to) in pairs.iter().filter(|&&(from, to)| self.transfers[from][to].stall_left.is_zero()) {
@@ -203,7 +243,7 @@ impl NetworkJob {
             let (own, progress) = (worker % count, &mut executor.progress);
             let peers = members.iter().filter(|(machine, _)| *machine != own);
             let link = |&(machine, peer): &(usize, Rank)| LinkUse {
-                awaited: Default::default(),
+                awaited: self.transfers[own][machine].awaited,
                 packets: if self.counts_packets {
                     self.transfers[own][machine].packets
                 } else {
@@ -220,4 +260,13 @@ impl NetworkJob {
             progress.phase = if self.is_loading { Phase::Loading } else { Phase::Running };
         }
     }
+}
+
+fn partitions_on(world: &World, machine: usize, machines: usize) -> usize {
+    world
+        .executors
+        .iter()
+        .filter(|(worker, _)| *worker % machines == machine)
+        .map(|(_, it)| partitions_of(it))
+        .sum()
 }

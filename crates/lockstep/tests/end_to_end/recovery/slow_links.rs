@@ -26,7 +26,7 @@ fn a_machine_whose_link_is_slow_is_named_and_left_behind() {
     let mut names = Vec::from_iter(report.workers.iter().map(|worker| &*worker.name));
     names.sort_unstable();
     assert_eq!(names, ["w0", "w1", "w2", "w3", "w4", "w7"]);
-    // The machine leaves by one move if its slow link lets it hand over in time, and otherwise by one rollback.
-    let has_only_moved = (report.attempt.0, report.moves, report.supersteps_redone) == (1, 1, 0);
+    // The machine first gets a smaller share. It leaves by a rollback only if its link holds a superstep up for a failure timeout.
+    let has_only_moved = (report.attempt.0, report.supersteps_redone) == (1, 0) && report.moves <= 2;
     assert!(has_only_moved || report.attempt.0 == 2, "{report:?}");
 }

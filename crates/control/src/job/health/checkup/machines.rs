@@ -1,16 +1,12 @@
 //! Names the machines whose links are slow or lossy during a checkup.
-//!
-//! A machine is found slow from the same observations of its peers that a job weighs. A job judges that
-//! window by window and weighs the cost of a rollback. A checkup judges all of its exchanges at once.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lockstep_protocol::{CheckupStatus, CheckupStep, Comparison, MachineFault, Packets};
 
-use super::super::loss;
-use super::super::slow_links::observations::{Flow, Machine, Observations, Path, TOLERANCE};
-use super::super::slow_links::observations_so_far;
+use super::super::loss::{self, Machine};
+use super::observations::{Flow, Observations, Path, TOLERANCE};
 use crate::Tick;
 use crate::job::attempt::LiveAttempt;
 use crate::job::pace::median;
@@ -51,7 +47,8 @@ impl MachineCheck {
         }
         self.next_review = now + REVIEW_INTERVAL;
 
-        let (observations, paths) = (observations_so_far(attempt, self.exchanging), loss::packets(attempt));
+        let (observations, paths) =
+            (Observations::of(attempt, self.exchanging.as_secs_f64()), loss::packets(attempt));
         let [mut slow_in, slow_out] = [true, false].map(|is_inbound| slow(&observations, is_inbound));
         slow_in.retain(|machine, _| {
             !slow_out.contains_key(machine) || !only_acknowledges_late(&observations, *machine)
@@ -94,10 +91,9 @@ fn slow(observations: &Observations, is_inbound: bool) -> BTreeMap<Machine, Comp
     let one_way = Observations {
         seconds: observations.seconds,
         flows: flows.map(|(&path, &flow)| (path, flow)).collect(),
-        ..Observations::default()
     };
     let (peers, mut delays) = (one_way.peers(), BTreeMap::<Machine, Vec<f64>>::new());
-    for excess in one_way.excesses(&one_way).iter().filter(|it| it.beyond(TOLERANCE) > 0.0) {
+    for excess in one_way.excesses().iter().filter(|it| it.beyond(TOLERANCE) > 0.0) {
         delays.entry(excess.subject).or_default().push(excess.beyond(1.0));
     }
     let is_accused = |(machine, delays): &(Machine, Vec<f64>)| {

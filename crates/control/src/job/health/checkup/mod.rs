@@ -6,6 +6,7 @@
 //! time limit ends the checkup with what is known by then.
 
 mod machines;
+mod observations;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -9,8 +9,7 @@ use lockstep_protocol::{Incarnation, Rank};
 
 use crate::job::attempt::LiveAttempt;
 use crate::job::health::case::Case;
-use crate::job::health::loss;
-use crate::job::health::slow_links::observations::Machine;
+use crate::job::health::loss::{self, Machine};
 use crate::job::health::table::{Cause, Finding};
 use crate::job::health::vertex_cover::{small_vertex_cover, vertex_cover};
 use crate::job::placement::Exclusions;

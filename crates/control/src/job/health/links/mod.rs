@@ -10,9 +10,9 @@ mod newcomers;
 use self::backoff::Backoff;
 use self::broken::{BrokenLinks, Complaint};
 use self::newcomers::Newcomers;
+use super::bad_links::BadLinks;
 use super::case::{Case, memory};
 use super::silence::Silences;
-use super::slow_links::SlowLinks;
 use super::table::Finding;
 use crate::job::attempt::LiveAttempt;
 use crate::job::context::Context;
@@ -57,11 +57,11 @@ impl Links {
         &mut self,
         complaints: &[Complaint],
         case @ &Case { attempt, context, .. }: &Case,
-        (slow_links, silences): (&SlowLinks, &Silences),
+        (bad_links, silences): (&BadLinks, &Silences),
         exclusions: &mut Exclusions,
     ) -> Vec<Finding> {
         let (now, timeout) = (context.io.now(), context.config.failure_timeout);
-        let slow_machines = slow_links.recent_suspects(now, timeout * SUSPICION_TIMEOUTS);
+        let slow_machines = bad_links.recent_suspects(now, timeout * SUSPICION_TIMEOUTS);
         let was_outage = silences.was_shared(now, timeout);
         let findings = if self.suspects_newcomers(complaints, case)
             && !was_outage

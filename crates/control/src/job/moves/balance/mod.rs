@@ -7,6 +7,15 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use lockstep_protocol::Rank;
+
+use crate::job::attempt::number_machines;
+use crate::job::placement::Placer;
+use crate::ledger::{Assignment, MemberRecord};
+
+/// See [`quotas`].
+const LOAD_TOLERANCE: f64 = 0.03;
+
 /// Members whose load would come within this share of the level count as equally loaded, and the nearest is preferred.
 const NEARLY_LEVEL: f64 = 0.9;
 
@@ -31,6 +40,52 @@ impl MoveCandidate {
     fn most_within(&self, level: f64) -> u32 {
         ((level / self.slowness) as u32).max(1).min(self.capacity)
     }
+}
+
+/// Returns the members of an assignment, which may have joiners that hold nothing yet.
+pub(super) fn candidates(placer: &Placer, assignment: &Assignment) -> Vec<MoveCandidate> {
+    let machines = number_machines(assignment.members.iter().map(|it| &it.worker));
+    let candidate = |((member, held), &machine): ((&MemberRecord, u32), &u32)| MoveCandidate {
+        machine: machine as usize,
+        held,
+        capacity: placer.room_of(&member.worker).max(held),
+        slowness: member.slowness(),
+    };
+    assignment.members.iter().zip(assignment.partition_counts()).zip(&*machines).map(candidate).collect()
+}
+
+/// Returns the assignment with shares that suit the `slownesses`, which are by the ranks of the present attempt.
+pub(super) fn by_slowness(
+    placer: &Placer,
+    mut assignment: Assignment,
+    slownesses: &[f64],
+) -> Option<Assignment> {
+    for member in &mut assignment.members {
+        let rank = placer.attempt.rank_of(member.worker.incarnation);
+        member.slowness = rank.map(|rank| slownesses[rank.index()]).filter(|&it| it != 1.0);
+    }
+    let candidates = candidates(placer, &assignment);
+    let quotas = quotas(&candidates, LOAD_TOLERANCE)?;
+    // Whatever a member takes, it must plan. So once there are plans, a slow machine's members pass nothing among themselves.
+    Some(match placer.attempt.furthest() {
+        Some(_) => {
+            reassigned(assignment, |owners| meet_quotas(owners.iter().copied().map(Some).collect(), &quotas))
+        }
+        None => with_quotas(assignment, &candidates, &quotas),
+    })
+}
+
+pub(super) fn with_quotas(
+    assignment: Assignment,
+    candidates: &[MoveCandidate],
+    quotas: &[u32],
+) -> Assignment {
+    reassigned(assignment, |owners| assign(owners, candidates, quotas))
+}
+
+fn reassigned(assignment: Assignment, next_owners: impl FnOnce(&[usize]) -> Vec<usize>) -> Assignment {
+    let owners = next_owners(&Vec::from_iter(assignment.owners.iter().map(|it| it.index())));
+    Assignment { owners: owners.into_iter().map(|owner| Rank(owner as u32)).collect(), ..assignment }
 }
 
 /// Gives each candidate's number of partitions, or `None` if they lack the room. The highest load exceeds the lowest
@@ -97,7 +152,7 @@ fn distances_to_givers(candidates: &[MoveCandidate], quotas: &[u32]) -> Vec<(boo
 ///
 /// A member keeps the partitions that it gives up until all have arrived. If it lacks the memory for those together
 /// with the ones that it takes, machines are disregarded, and then no member both gives and takes.
-pub(super) fn assign(owners: &[usize], candidates: &[MoveCandidate], quotas: &[u32]) -> Vec<usize> {
+fn assign(owners: &[usize], candidates: &[MoveCandidate], quotas: &[u32]) -> Vec<usize> {
     let next = assign_by_machine(owners, candidates, quotas);
     let mut during_move = Vec::from_iter(candidates.iter().map(|it| it.held));
     owners.iter().zip(&next).filter(|(from, to)| from != to).for_each(|(_, &to)| during_move[to] += 1);

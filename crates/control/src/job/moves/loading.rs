@@ -1,0 +1,136 @@
+//! When an attempt that is still loading is given up for one with better shares. What has been read stays in the spools.
+//!
+//! Reading shows how fast each machine's cores and link are, and shares cost least to change before anything is built.
+//!
+//! Nobody knows when lost machines will be replaced, so a job never waits for them if the survivors can hold its graph. If they
+//! come while the survivors still load, waiting would have been quicker, and a restart then loses nothing against having waited.
+
+use std::time::Duration;
+
+use lockstep_protocol::{Activity, Footprint, Phases, Progress, WorkerInfo};
+
+use super::shares::{
+    Change, LEAST_COST, LEAST_GAIN_FOR_UNEVEN_SHARES, round_to, with_all, without_stragglers,
+};
+use crate::job::attempt::LiveAttempt;
+use crate::job::pace::Pace;
+use crate::job::placement::Placer;
+use crate::job::slowness::{self, TOLERANCE};
+use crate::ledger::JobRecord;
+use crate::membership::WAVE_GAP;
+
+/// After a shorter load a move is cheap too, and users see no rollback.
+const LEAST_LOADING: Duration = Duration::from_secs(45);
+
+/// All that follows the reading is expected to take at least this many times as long.
+const REST_OF_JOB: f64 = 6.0;
+
+/// The speed of reading shows a slow link, but the storage and the files vary it too. So it must differ by this factor.
+const READING_TOLERANCE: f64 = 1.5;
+
+/// The job's footprint is not known yet, so a member gets more partitions only if it has so much memory for each of their edges.
+const AMPLE_BYTES_AN_EDGE: u64 = 32;
+
+/// Returns the shares that the first load has shown to be better, once most members have done their reading.
+pub(super) fn reshare(placer: &Placer) -> Option<Change> {
+    let Placer { record, attempt, context, .. } = *placer;
+    let has_read = |progress: &&Progress| progress.own.timing.activity_micros[Activity::Survey as usize] > 0;
+    if record.spec.repeatable
+        || record.tally.loaded
+        || record.tally.status.moves > 0
+        || attempt.plan().resume_from.is_some()
+        || attempt.furthest().is_some()
+        || attempt.is_inherited()
+        || 2 * attempt.progresses().filter(has_read).count() <= attempt.members().len()
+    {
+        return None;
+    }
+    let (read, lost) = read_and_lost_seconds(attempt, context.io.now() - attempt.known_since());
+    let pays = |gain: f64| {
+        gain >= LEAST_GAIN_FOR_UNEVEN_SHARES && gain * REST_OF_JOB * read > lost + LEAST_COST.as_secs_f64()
+    };
+    let (cores, reading) = (slowness::of_cores(attempt), slowness::of_reading(attempt));
+    let by_rank = |figures: &[f64], tolerance| {
+        Vec::from_iter(
+            attempt.machines().iter().map(|&it| round_to(1.0, figures[it as usize].max(1.0), tolerance)),
+        )
+    };
+    let (cores, reading) = (by_rank(&cores, TOLERANCE), by_rank(&reading, READING_TOLERANCE));
+    let (slownesses, start) =
+        (Vec::from_iter(cores.iter().zip(reading).map(|(it, reading)| it.max(reading))), record.started());
+    if !pays(1.0 - slownesses.iter().copied().fold(1.0, f64::max).recip()) {
+        return None;
+    }
+    let ample =
+        Footprint::in_memory(0, AMPLE_BYTES_AN_EDGE * start.estimated_edges / u64::from(start.partitions));
+    let placer = &Placer { footprint: placer.footprint.or(Some(ample)), ..*placer };
+    let change = match without_stragglers(placer, &slownesses, &cores, |_| false) {
+        Some(change) => change.by_slowness(placer, &slownesses)?,
+        None => with_all(placer, &slownesses)?,
+    };
+    let present =
+        attempt.partition_counts().into_iter().zip(&slownesses).map(|(held, it)| f64::from(held) * it);
+    let next = change.assignment.partition_counts().into_iter().zip(&change.assignment.members);
+    let next = next.map(|(quota, member)| f64::from(quota) * member.slowness());
+    pays(1.0 - next.fold(0.0, f64::max) / present.fold(0.0, f64::max)).then_some(change)
+}
+
+/// Divides the time for which an attempt has been `loading` into the reading, which the next keeps, and the rest.
+fn read_and_lost_seconds(attempt: &LiveAttempt, loading: Duration) -> (f64, f64) {
+    let read = attempt.phases().read;
+    (read, (loading.as_secs_f64() - read).max(0.0))
+}
+
+#[derive(Default)]
+pub(super) struct Restart {
+    /// This is how long one worker would take for the supersteps that were left when the job last computed.
+    worker_seconds_left: f64,
+}
+
+impl Restart {
+    /// This is called while the members compute.
+    pub fn observe(&mut self, attempt: &LiveAttempt, pace: &Pace) {
+        if let Some((supersteps, each)) = attempt.supersteps_left().zip(pace.usual()) {
+            self.worker_seconds_left =
+                supersteps as f64 * each.as_secs_f64() * attempt.members().len() as f64;
+        }
+    }
+
+    /// Returns the joiners, if they would save more time than the attempt would lose. It has been loading for so long.
+    pub fn examine(
+        &self,
+        placer: &Placer,
+        loading: Duration,
+        is_untried: &dyn Fn(&WorkerInfo) -> bool,
+    ) -> Option<Vec<WorkerInfo>> {
+        let Placer { record, attempt, context, .. } = *placer;
+        let members = attempt.members().len();
+        let replacement = (record.started().workers as usize).saturating_sub(members);
+        if replacement == 0
+            || loading < LEAST_LOADING
+            || attempt.furthest().is_some()
+            || attempt.is_inherited()
+        {
+            return None;
+        }
+        let joiners = Some(placer.newcomers(replacement, is_untried)).filter(|it| !it.is_empty())?;
+        let are_gathered = joiners.len() == replacement || context.membership.arrivals_have_stopped(WAVE_GAP);
+
+        // Loading is expected to last as long again.
+        let seconds_left = loading.as_secs_f64() + self.worker_seconds_left / members as f64;
+        let gained_seconds = seconds_left * joiners.len() as f64 / (members + joiners.len()) as f64
+            + avoided_move_seconds(record);
+        let (_, lost_seconds) = read_and_lost_seconds(attempt, loading);
+        (are_gathered && !context.queue_position.is_blocked && gained_seconds > lost_seconds)
+            .then_some(joiners)
+    }
+}
+
+/// In a first load nothing is known of the supersteps, so a restart is weighed against the move that would take the joiners in
+/// later. That move is taken to cost half as much as the earlier attempts have. This attempt's time is left out, so that the
+/// gain does not grow with what a late restart would lose.
+fn avoided_move_seconds(record: &JobRecord) -> f64 {
+    let Some(logged) = record.attempt.as_ref().filter(|_| !record.tally.loaded) else { return 0.0 };
+    let Phases { read, survey, regions, shuffle, build, plan, .. } = logged.phases_before;
+    (read + survey + regions + shuffle + build + plan) / 2.0
+}

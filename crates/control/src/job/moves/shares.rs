@@ -1,0 +1,288 @@
+//! The one remedy for members that hold the supersteps up: a smaller share, down to none. One that recovers gets its share back.
+//!
+//! The gain of a move is worked out for each recent window from that window's times. Among many machines a different one is
+//! often the slowest, and relieving one then gains little. A slowness is expected to last in proportion to how long it has, and
+//! the move must pay within that time.
+//!
+//! Each move doubles the evidence that the next one needs, and a calm period halves it again. Speeds that keep changing
+//! therefore cause ever fewer moves.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lockstep_protocol::Rank;
+
+use super::balance;
+use crate::Tick;
+use crate::job::attempt::LiveAttempt;
+use crate::job::health::cost::MOST_DOUBLINGS;
+use crate::job::health::{Cause, Finding};
+use crate::job::pace::median;
+use crate::job::placement::Placer;
+use crate::job::slowness::{Speed, TOLERANCE, Window, Windows};
+use crate::ledger::{Assignment, SlownessBudget};
+
+/// A slowness is expected to go on for this many times as long as it has been seen.
+const OUTLOOK: f64 = 3.0;
+
+/// Where cores are saturated, the scheduler makes speeds swing widely. A member then counts as slow or fast only if it
+/// stands out by this many times the mean swing from one window to the next.
+const SWINGS: f64 = 2.5;
+
+/// A move that is made anyway also relieves members that have been slower by this factor throughout.
+const FINE_TOLERANCE: f64 = 1.1;
+
+/// A move must shorten supersteps by this share on average. If it is for a member that has become slower or faster than
+/// most, it must gain the second share.
+const LEAST_GAIN: f64 = 0.02;
+pub(super) const LEAST_GAIN_FOR_UNEVEN_SHARES: f64 = 0.1;
+
+/// However quick a move is, it must gain this much.
+pub(super) const LEAST_COST: Duration = Duration::from_secs(1);
+
+/// A member that has left cannot be measured, so that takes the evidence of so many seconds.
+const SECONDS_TO_LEAVE: f64 = 3.0;
+
+/// Every barrier waits for slow cores and for the links that they serve, however little they hold. So members leave if their
+/// cores have the first slowness, or the second and their machine adds no more than the third figure to the speed of the job.
+const STRAGGLER_SLOWNESS: f64 = 3.75;
+const SMALL_STRAGGLER_SLOWNESS: f64 = 2.0;
+const SMALL_SHARE: f64 = 0.02;
+
+/// Unless spares replace them, they must add no more than this together.
+const NEGLIGIBLE_SHARE: f64 = 0.1;
+
+/// A calm period lasts this many times the cost of a move, doubled as the evidence is.
+const CALM_COSTS: u32 = 15;
+
+/// The members' next shares, and why they change.
+#[derive(Clone)]
+pub(in crate::job) struct Change {
+    pub assignment: Assignment,
+    /// These members get no share.
+    pub leavers: Vec<Finding>,
+    pub reason: String,
+}
+
+impl Change {
+    /// Suits the shares of the members that stay to these slownesses.
+    pub(super) fn by_slowness(self, placer: &Placer, slownesses: &[f64]) -> Option<Change> {
+        Some(Change { assignment: balance::by_slowness(placer, self.assignment, slownesses)?, ..self })
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Shares {
+    windows: Windows,
+    calm_since: Tick,
+}
+
+impl Shares {
+    pub fn begin_attempt(&mut self) {
+        self.windows = Windows::default();
+    }
+
+    /// This is called while all members compute. `cost` is that of a move.
+    pub fn examine(
+        &mut self,
+        placer: &Placer,
+        cost: Duration,
+        budget: &mut SlownessBudget,
+    ) -> Option<Change> {
+        let (now, cost) = (placer.context.io.now(), cost.max(LEAST_COST));
+        if now - self.calm_since >= cost * (CALM_COSTS << budget.doublings) {
+            (budget.doublings, self.calm_since) = (budget.doublings.saturating_sub(1), now);
+        }
+        let change =
+            (budget.doublings as usize..self.windows.observe(now, placer.attempt)).find_map(|level| {
+                let windows = self.windows.latest(level, placer.attempt)?;
+                let gains = propose(placer, &windows, budget).into_iter();
+                let gains =
+                    gains.filter_map(|it| Some((net_gain(placer, &windows, &it.assignment, cost)?, it)));
+                gains.max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, change)| change)
+            })?;
+        (budget.doublings, self.calm_since) = ((budget.doublings + 1).min(MOST_DOUBLINGS), now);
+        self.begin_attempt();
+        Some(change)
+    }
+}
+
+/// Returns the changes that are worth weighing.
+fn propose(placer: &Placer, windows: &[Window], budget: &SlownessBudget) -> Vec<Change> {
+    let (attempt, held) = (placer.attempt, placer.attempt.partition_counts());
+    let noise = (SWINGS * mean_swing(windows)).exp();
+    let slownesses = estimate(attempt, windows, noise.max(TOLERANCE));
+    let leave_out = |windows: &[Window]| {
+        let least = |rank: Rank, figure: fn(&Speed) -> f64| {
+            windows.iter().map(|it| figure(&it.members[rank.index()])).fold(f64::MAX, f64::min)
+        };
+        let cores =
+            Vec::from_iter(attempt.ranks().map(|it| least(it, |it| it.of_cores).min(slownesses[it.index()])));
+        // Such a member has kept much of its lateness with a smaller share, or has nothing more to give.
+        let is_incurable = |rank: Rank| {
+            let relieved = attempt.members()[rank.index()].slowness();
+            let kept = if held[rank.index()] > 1 { relieved.sqrt() } else { 1.0 };
+            (TOLERANCE..slownesses[rank.index()]).contains(&relieved)
+                && least(rank, |it| it.lateness) > (kept * noise).max(TOLERANCE)
+        };
+        without_stragglers(placer, &slownesses, &cores, is_incurable)
+            .filter(|_| budget.has_room(placer.record))
+    };
+    // It would be a waste to relieve members that the next windows may show to be of no use.
+    if leave_out(&windows[windows.len() - 1..]).is_some() {
+        let seconds: f64 = windows.iter().map(|it| it.supersteps * it.pace).sum();
+        let alone = leave_out(windows).filter(|_| seconds >= SECONDS_TO_LEAVE);
+        let with_relief = alone.clone().and_then(|it| it.by_slowness(placer, &slownesses));
+        return alone.into_iter().chain(with_relief).collect();
+    }
+    Vec::from_iter(with_all(placer, &slownesses))
+}
+
+/// Returns the change that suits all members' shares to these slownesses, if they do not yet.
+pub(super) fn with_all(placer: &Placer, slownesses: &[f64]) -> Option<Change> {
+    let assignment = balance::by_slowness(placer, placer.present_assignment(), slownesses)?;
+    Some(Change { reason: describe(placer.attempt, &assignment)?, assignment, leavers: Vec::new() })
+}
+
+/// Returns the slownesses by which the members' shares should be set.
+///
+/// Those by which they were last set stand until all windows contradict one of them in the same direction. This hysteresis
+/// keeps noise from moving partitions. Too large a share holds everybody up, and one that is too small costs only its
+/// difference, so the worst window then counts.
+fn estimate(attempt: &LiveAttempt, windows: &[Window], noisy_tolerance: f64) -> Vec<f64> {
+    let range = |rank: usize| {
+        let measured = windows.iter().map(|it| it.members[rank].slowness);
+        (measured.clone().fold(f64::MAX, f64::min), measured.fold(0.0, f64::max))
+    };
+    let assumed = Vec::from_iter(attempt.members().iter().map(|it| it.slowness()));
+    let changed = |(rank, &assumed): (usize, &f64)| {
+        // Noise is no reason to keep shares uneven.
+        let [rise, fall] =
+            [assumed < 1.0, assumed > 1.0].map(|evens| if evens { TOLERANCE } else { noisy_tolerance });
+        let (least, most) = range(rank);
+        (least >= assumed * rise || most <= assumed / fall).then(|| round_to(1.0, most, noisy_tolerance))
+    };
+    let changes = Vec::from_iter(assumed.iter().enumerate().map(changed));
+    let is_refined = changes.iter().any(Option::is_some);
+    let estimate = |rank: usize| {
+        let (least, most) = range(rank);
+        let is_slower = is_refined && least >= assumed[rank] * FINE_TOLERANCE;
+        changes[rank].unwrap_or(if is_slower { least.midpoint(most) } else { assumed[rank] })
+    };
+    (0..assumed.len()).map(estimate).collect()
+}
+
+/// Returns the mean change of a member's slowness from one window to the next, as the logarithm of a factor.
+fn mean_swing(windows: &[Window]) -> f64 {
+    let pairs = windows.array_windows().flat_map(|[before, after]| before.members.iter().zip(&after.members));
+    let swings = Vec::from_iter(pairs.map(|(before, after)| (after.slowness / before.slowness).ln().abs()));
+    swings.iter().sum::<f64>() / swings.len() as f64
+}
+
+/// Returns `expected` if `measured` differs from it by less than the factor.
+pub(super) fn round_to(expected: f64, measured: f64, factor: f64) -> f64 {
+    if expected.max(measured) < expected.min(measured) * factor { expected } else { measured }
+}
+
+/// Returns the change that leaves out the members which are incurable, or whose `cores` are of next to no use, if there are any.
+pub(super) fn without_stragglers(
+    placer: &Placer,
+    slownesses: &[f64],
+    cores: &[f64],
+    is_incurable: impl Fn(Rank) -> bool,
+) -> Option<Change> {
+    let (attempt, speed) = (placer.attempt, slownesses.iter().map(|it| it.recip()).sum::<f64>());
+    // The members of a machine relay for each other, so those of a slow one go together.
+    let mut by_machine = vec![Vec::new(); attempt.machine_count()];
+    attempt.machines().iter().zip(cores).for_each(|(&machine, &it)| by_machine[machine as usize].push(it));
+    let is_slow = |members: Vec<f64>| {
+        let (size, cores) = (members.len() as f64, median(members));
+        cores
+            >= if size / cores <= SMALL_SHARE * speed { SMALL_STRAGGLER_SLOWNESS } else { STRAGGLER_SLOWNESS }
+    };
+    let is_slow = Vec::from_iter(by_machine.into_iter().map(is_slow));
+    let is_straggler = |rank: Rank| {
+        cores[rank.index()] >= STRAGGLER_SLOWNESS || is_slow[attempt.machines()[rank.index()] as usize]
+    };
+    let leavers = Vec::from_iter(attempt.ranks().filter(|&rank| is_incurable(rank) || is_straggler(rank)));
+    if leavers.is_empty() || leavers.len() > attempt.members().len().div_ceil(4) {
+        return None;
+    }
+    // If all members of one of several machines leave, its spares are no better.
+    let leaves_whole = |machine: &str| {
+        let mut members = attempt.ranks().filter(|&rank| attempt.worker(rank).machine == machine).peekable();
+        attempt.machine_count() > 1 && members.peek().is_some() && members.all(|rank| leavers.contains(&rank))
+    };
+    let without = placer.assignment_without_any(|worker| match attempt.rank_of(worker.incarnation) {
+        Some(rank) => leavers.contains(&rank),
+        None => leaves_whole(&worker.machine),
+    })?;
+    let useful =
+        leavers.iter().filter(|&&rank| !is_incurable(rank)).map(|rank| slownesses[rank.index()].recip());
+    if useful.sum::<f64>() > NEGLIGIBLE_SHARE * speed && without.members.len() < attempt.members().len() {
+        return None;
+    }
+    let finding = |&rank: &Rank| {
+        let cause =
+            if leaves_whole(&attempt.worker(rank).machine) { Cause::SlowMachine } else { Cause::Slow };
+        cause.of(rank, format!("is {:.1} times as slow as the others", slownesses[rank.index()]))
+    };
+    let leavers = Vec::from_iter(leavers.iter().map(finding));
+    Some(Change { assignment: without, reason: leavers[0].sentence(attempt), leavers })
+}
+
+/// Returns a sentence about the member whose share changes most, if any does. The ranks are the attempt's.
+fn describe(attempt: &LiveAttempt, next: &Assignment) -> Option<String> {
+    let (held, quotas) = (attempt.partition_counts(), next.partition_counts());
+    let change = |rank: &Rank| quotas[rank.index()].abs_diff(held[rank.index()]);
+    let rank = attempt.ranks().max_by_key(change).filter(|rank| change(rank) > 0)?;
+    let (name, slowness) = (attempt.name(rank), next.members[rank.index()].slowness());
+    Some(match slowness.total_cmp(&1.0) {
+        std::cmp::Ordering::Greater => format!("worker {name} is {slowness:.1} times as slow as the others"),
+        std::cmp::Ordering::Equal => format!("worker {name} is as fast as most, but has another share"),
+        std::cmp::Ordering::Less => {
+            format!("worker {name} is {:.1} times as fast as the others", slowness.recip())
+        }
+    })
+}
+
+/// Returns the seconds that the `next` assignment would save, going by the windows, if that is worth a move of this `cost`.
+fn net_gain(
+    &Placer { record, attempt, .. }: &Placer,
+    windows: &[Window],
+    next: &Assignment,
+    cost: Duration,
+) -> Option<f64> {
+    let shares = next.members.iter().zip(next.partition_counts());
+    let next = BTreeMap::from_iter(shares.map(|it| (it.0.worker.incarnation, it)));
+    let mut is_more_uneven = false;
+    let factors = attempt.members().iter().zip(attempt.partition_counts()).map(|(member, held)| {
+        let (slowness, quota) =
+            next.get(&member.worker.incarnation).map_or((member.slowness(), 0), |it| (it.0.slowness(), it.1));
+        is_more_uneven |= slowness.ln().abs() > member.slowness().ln().abs();
+        // Some of a member's time does not shrink with its share, so one that holds little seems slower than it is. It gets
+        // the benefit of that doubt, or it could never have its partitions back.
+        (f64::from(quota) / f64::from(held), (slowness < member.slowness()).then_some(slowness))
+    });
+    let factors = Vec::from_iter(factors);
+    let gain = |window: &Window| {
+        let next_time = |(speed, &(factor, recovered)): (&Speed, &(f64, Option<f64>))| {
+            speed.seconds
+                * factor
+                * recovered.map_or(1.0, |it| round_to(it, speed.slowness, TOLERANCE) / speed.slowness)
+        };
+        let present = window.members.iter().map(|it| it.seconds).fold(0.0, f64::max);
+        let next = window.members.iter().zip(&factors).map(next_time).fold(0.0, f64::max);
+        (1.0 - next / present) * present.min(window.pace) * window.supersteps
+    };
+    let sum = |figure: &dyn Fn(&Window) -> f64| windows.iter().map(figure).sum::<f64>();
+    let (gained, supersteps, seconds) =
+        (sum(&gain), sum(&|it| it.supersteps), sum(&|it| it.supersteps * it.pace));
+    let horizon = attempt.supersteps_left().map_or(f64::MAX, |it| it as f64).min(OUTLOOK * supersteps);
+    // What a member sheds crosses its own link, as its part of the input did.
+    let shed = factors.iter().filter(|it| it.0 > 0.0).map(|it| 1.0 - it.0).fold(0.0, f64::max);
+    let read = record.tally.status.phases.read.max(attempt.phases().read);
+    let net_gain = gained / supersteps * horizon - cost.as_secs_f64() - shed * read;
+    let least_gain = if is_more_uneven { LEAST_GAIN_FOR_UNEVEN_SHARES } else { LEAST_GAIN };
+    (gained >= seconds * least_gain && net_gain > 0.0).then_some(net_gain)
+}

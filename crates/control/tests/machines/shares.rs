@@ -1,0 +1,123 @@
+//! Shares that are set while a job loads, that outlast a loss, and that follow the stolen time of a hundred real hosts.
+
+use std::time::Duration;
+
+use lockstep_protocol::JobState::Loading;
+use lockstep_protocol::{EventKind, Footprint, JobSpec, Reply, Request};
+
+use crate::world::*;
+
+/// A job on one worker for each machine, which will read for ten seconds and then take two to build and plan.
+fn loading(machines: usize, spec: JobSpec) -> ComputingJob {
+    let mut world = World::with_workers(0);
+    world.begins_by_loading = true;
+    let mut job = ComputingJob::of(world.run_on_machines(machines, machines, spec));
+    (job.read_time, job.start_time) = (10 * SECOND, 2 * SECOND);
+    job
+}
+
+fn counts(job: &mut ComputingJob) -> (u32, u32) {
+    let status = job.world.status();
+    (status.attempt.0, status.moves)
+}
+
+#[test]
+fn a_machine_that_reads_slowly_has_its_smaller_share_before_the_first_superstep_and_no_rollback_shows() {
+    let mut job = loading(8, spec("out", 8));
+    job.slownesses.insert(3, 2.0);
+    for _ in 0..115 {
+        job.run(SECOND / 10);
+        assert_eq!(job.world.status().state, Loading);
+    }
+    assert_eq!((counts(&mut job), job.share(3)), ((1, 1), 9));
+    job.run(60 * SECOND);
+    assert_eq!((counts(&mut job), job.world.status().seconds.recovery), ((1, 1), 0.0));
+    let Reply::History { history, .. } = job.world.ask(Request::History(id("job").into())) else { panic!() };
+    assert!(history.first_error.is_none() && history.events.iter().all(|it| it.kind != EventKind::Rollback));
+}
+
+#[test]
+fn of_many_machines_those_that_read_at_half_speed_leave_while_the_job_loads() {
+    let mut job = loading(40, spec("out", 40));
+    job.slownesses = [(3, 2.5), (9, 1.5)].into();
+    job.run(11 * SECOND);
+    assert_eq!((counts(&mut job), job.share(3), job.world.status().state), ((1, 1), 0, Loading));
+    assert!((10..=11).contains(&job.share(9)));
+}
+
+#[test]
+fn a_load_keeps_its_shares_if_it_is_repeatable_short_nearly_even_or_short_of_memory() {
+    let changes: [fn(&mut ComputingJob); 4] = [
+        |job| *job = loading(8, JobSpec { repeatable: true, ..spec("out", 8) }),
+        |job| job.read_time = SECOND / 5,
+        |job| job.slownesses = [(3, 1.2)].into(),
+        |job| job.footprint = Some(Footprint::in_memory(0, 6 << 20)),
+    ];
+    for (nth, change) in changes.into_iter().enumerate() {
+        let mut job = loading(8, spec("out", 8));
+        change(&mut job);
+        job.slownesses.entry(3).or_insert(2.0);
+        job.run(job.read_time + SECOND);
+        assert_eq!(counts(&mut job), (1, 0), "change {nth}");
+    }
+}
+
+#[test]
+fn a_slow_worker_adopts_no_more_than_its_speed_allows_even_under_a_new_leader() {
+    let mut job = loading(8, spec("out", 8));
+    job.world.add_coordinator();
+    job.slownesses.insert(3, 2.0);
+    job.run(15 * SECOND);
+    let superstep = job.world.status().superstep;
+    job.world.checkpoint(superstep);
+    job.world.kill_coordinator(0);
+    job.run(3 * TIMEOUT);
+    job.world.kill_worker(5);
+    job.run(20 * SECOND);
+    assert_eq!(counts(&mut job), (2, 1), "{:?}", job.world.status().reason);
+    assert!((9..=10).contains(&job.share(3)), "{}", job.share(3));
+}
+
+/// Returns the seconds from the end of reading to superstep 50, and the moves. Each line of the trace has the percentage of
+/// each machine's time that its host stole in four seconds.
+fn replay(repeatable: bool, start_time: Duration) -> (f64, u32) {
+    let slowness = |stolen: &str| (1.0 - stolen.parse::<f64>().unwrap() / 100.0).powf(-1.3);
+    let mut job = loading(100, JobSpec { repeatable, ..spec("out", 100) });
+    (job.partition_time, job.noise, job.last_superstep) = (Duration::from_millis(35), 0.3, Some(50));
+    (job.read_time, job.start_time) = (16 * SECOND, start_time);
+    for (nth, line) in include_str!("stolen.txt").lines().enumerate() {
+        job.slownesses = line.split(' ').map(slowness).enumerate().collect();
+        for quarter in 0..16 {
+            job.run(SECOND / 4);
+            if job.world.status().superstep >= 50 {
+                assert_eq!(counts(&mut job).0, 1);
+                return (4.0 * nth as f64 + f64::from(quarter) / 4.0 - 16.0, counts(&mut job).1);
+            }
+        }
+    }
+    panic!("the job has outlasted the trace")
+}
+
+#[test]
+fn shares_shorten_the_supersteps_on_hosts_that_steal_time() {
+    let [(unmoved, _), (moved, moves)] = [true, false].map(|repeatable| replay(repeatable, 3 * SECOND));
+    assert!(moved < 0.85 * unmoved && moves <= 4, "{moved} s with {moves} moves, against {unmoved}");
+}
+
+#[test]
+fn a_machine_whose_input_arrives_slowly_gets_a_smaller_share_but_stays() {
+    let mut job = loading(40, spec("out", 40));
+    for _ in 0..110 {
+        for own in job
+            .world
+            .executors
+            .iter_mut()
+            .filter(|(worker, _)| **worker != 3)
+            .map(|(_, it)| &mut it.progress.own)
+        {
+            (own.coded_edges, own.coding) = (own.coded_edges + 60_000, own.coding + SECOND * 3 / 100);
+        }
+        job.run(SECOND / 10);
+    }
+    assert_eq!((counts(&mut job), job.share(3)), ((1, 1), 4));
+}
