@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lockstep_net::Routes;
-use lockstep_protocol::JobState::{Done, Queued, Recovering, Running};
+use lockstep_protocol::JobState::{Done, Paused, Queued, Recovering, Running};
 use lockstep_protocol::{ErasureCode, FailureReason, FileName, Footprint, Fragment, JobSpec, Phase, Rank};
 
 use crate::world::*;
@@ -152,6 +152,36 @@ fn an_outage_between_the_workers_that_the_leader_does_not_share_costs_no_worker(
         world.assert_job(Running, 2, "");
         assert_eq!(world.plan().members, workers as u32, "on {machines} machines");
     }
+}
+
+/// The first four of six machines hear nobody for a failure timeout. All members then name the first peer that they miss.
+fn cut_four_machines_off(world: &mut World) {
+    let is_cut_off = |worker: usize| worker < 4;
+    world.executors.iter_mut().for_each(|(&worker, it)| it.progress.is_isolated = is_cut_off(worker));
+    world.run(TIMEOUT);
+    let ranks = [0, 1].map(|worker| world.executor(worker).rank);
+    for (&worker, Executor { progress, .. }) in &mut world.executors {
+        let named = FailureReason::Unreachable(ranks[usize::from(worker == 0)]);
+        (progress.failure, progress.is_isolated) = (Some(named), false);
+    }
+    world.run(2 * SECOND);
+}
+
+#[test]
+fn a_lasting_partition_of_most_workers_pauses_the_job_and_costs_none_until_others_can_replace_them() {
+    let mut world = World::on_machines(6, 6, spec("out", 6));
+    (0..2).for_each(|_| cut_four_machines_off(&mut world));
+    for attempt in [3, 4] {
+        cut_four_machines_off(&mut world);
+        world.assert_job(Paused, attempt, "4 of 6 workers cannot reach their peers");
+        world.run(3 * TIMEOUT);
+        assert_eq!((world.plan().attempt.0, world.plan().members), (attempt + 1, 6));
+    }
+    cut_four_machines_off(&mut world);
+    (6..10).for_each(|nth| _ = world.add_worker_with(|config| config.machine = format!("m{nth}")));
+    world.run(3 * TIMEOUT);
+    assert!(world.executors.contains_key(&4) && world.executors.keys().all(|&worker| worker >= 4));
+    assert_eq!(world.status().state, Running);
 }
 
 #[test]

@@ -143,7 +143,12 @@ impl Diagnosis {
         }
         let mut findings = std::mem::take(&mut evidence.unfit);
         if evidence.only_links {
-            findings.extend(self.links.blame(&evidence.links, case, (bad_links, silences), exclusions));
+            let since = self.failing_since.expect("the verdict has been waited for");
+            findings.extend(match self.links.judge_outage(since, &case.placer(exclusions), silences) {
+                Some(Ok(cut_off)) => cut_off,
+                Some(Err(reason)) => return Health::Waiting(reason),
+                None => self.links.blame(&evidence.links, case, (bad_links, silences), exclusions),
+            });
         }
         table::apply(findings, case, exclusions);
         let outcome = self.setbacks.count(evidence, case, meter.tally(), exclusions);

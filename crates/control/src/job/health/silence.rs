@@ -46,6 +46,8 @@ pub(super) struct Silences {
     /// The silences that most members have shared, and when the last of them that was of note went on.
     shared: RecentMaximum,
     shared_at: Option<Tick>,
+    /// The members of this attempt that hear nobody at another site, or did not just before they gave it up.
+    isolated: BTreeSet<Rank>,
     /// The workers that were given up less than a failure timeout ago, and when their reports were due.
     absent: Vec<(WorkerInfo, Tick)>,
     /// The leader has yet to pass these on to the membership.
@@ -63,6 +65,7 @@ struct PeerReports {
 impl Silences {
     pub fn begin_attempt(&mut self) {
         self.overdue.clear();
+        self.isolated.clear();
         self.has_suspects = false;
     }
 
@@ -73,6 +76,11 @@ impl Silences {
     /// Whether most members were silent to the leader or to each other so lately that the links which are now found broken may have broken then.
     pub fn was_shared(&self, now: Tick, failure_timeout: Duration) -> bool {
         self.shared_at.is_some_and(|at| now - at < failure_timeout)
+    }
+
+    /// Returns the members that were cut off from all other sites when they gave the attempt up, if most were.
+    pub fn isolated_majority(&self, attempt: &LiveAttempt) -> Option<Vec<Rank>> {
+        are_most(self.isolated.len(), attempt).then(|| self.isolated.iter().copied().collect())
     }
 
     pub fn take_given_up(&mut self) -> Vec<(WorkerInfo, Tick)> {
@@ -160,6 +168,13 @@ impl Silences {
             self.shared_at = self.shared_at.max((shared > context.config.failure_timeout / 2).then_some(now));
         }
         self.shared_at = self.shared_at.max(are_most_isolated(attempt).then_some(now));
+        for (rank, work) in attempt.reports() {
+            if work.progress.is_isolated {
+                self.isolated.insert(rank);
+            } else if work.progress.failure.is_none() {
+                self.isolated.remove(&rank);
+            }
+        }
         for (rank, lasted) in before {
             // Each report of a worker whose executor is silent dates that silence a little differently.
             let has_ended = self.overdue.get(&rank).is_none_or(|&overdue| overdue < lasted / 2);
@@ -184,14 +199,18 @@ impl Silences {
 /// Whether most members hear nobody at another site. That is an outage of the network between them, even if the leader hears all.
 /// A member names only the first peer that it misses, so their complaints would all point at the same few.
 fn are_most_isolated(attempt: &LiveAttempt) -> bool {
-    let members = attempt.members().len();
-    let sites = if attempt.routes().is_one_machine() { members } else { attempt.machine_count() };
     // A member that is still making its links hears nobody either.
     let isolated = attempt
         .progresses()
         .filter(|it| it.is_isolated && (it.phase > Phase::Loading || it.failure.is_some()));
+    are_most(isolated.count(), attempt)
+}
+
+fn are_most(isolated: usize, attempt: &LiveAttempt) -> bool {
+    let members = attempt.members().len();
+    let sites = if attempt.routes().is_one_machine() { members } else { attempt.machine_count() };
     // Between two sites, an outage is the same as one broken link.
-    sites > 2 && 2 * isolated.count() > members
+    sites > 2 && 2 * isolated > members
 }
 
 impl PeerReports {

@@ -93,6 +93,24 @@ fn a_partition_that_leaves_too_few_pauses_the_job_until_it_heals() {
 }
 
 #[test]
+fn a_lasting_partition_of_most_machines_pauses_the_job_until_it_heals_and_costs_no_worker() {
+    let mut rig = NetworkRig::start(Folder, 0);
+    let names = Vec::from_iter((0..6).map(|n| format!("w{n}")));
+    names.iter().for_each(|name| rig.launch_with(name, &format!("--machine of-{name}")));
+    rig.await_workers(6);
+    let mut job = rig.submit("job", CHECKSUM, [3, 6], OFTEN);
+    job.advance_past_checkpoint(10);
+    let pairs = names.iter().flat_map(|a| names.iter().map(move |b| (a, b)));
+    let cut = Vec::from_iter(pairs.filter(|(a, b)| a != b && a.min(b).as_str() < "w4"));
+    cut.iter().for_each(|(from, to)| rig.network().block(from, to));
+    rig.network().set_gate_open(true);
+    let paused = job.until(|status| status.state == JobState::Paused);
+    assert!(paused.reason.as_ref().unwrap().contains("4 of 6 workers cannot reach"), "{paused:?}");
+    cut.iter().for_each(|(from, to)| rig.network().unblock(from, to));
+    assert_eq!(job.finish().workers.len(), 6);
+}
+
+#[test]
 fn a_connection_that_breaks_once_costs_neither_a_rollback_nor_a_worker() {
     let rig = NetworkRig::start(Folder, 3);
     let mut job = rig.submit("job", CHECKSUM_UNCOMBINED, [2, 3], OFTEN);

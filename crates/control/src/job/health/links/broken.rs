@@ -53,6 +53,11 @@ impl BrokenLinks {
         self.broken.extend(complaints.iter().map(|&link| ends(attempt, link)));
     }
 
+    /// Whether attempt after attempt has ended with them.
+    pub fn have_lasted(&self) -> bool {
+        self.retries >= MOST_RETRIES
+    }
+
     /// Returns the members that have been at an end of one of these links.
     pub fn members(&self, attempt: &LiveAttempt) -> BTreeSet<Rank> {
         self.broken.iter().flatten().filter_map(|&worker| attempt.rank_of(worker)).collect()

@@ -13,13 +13,17 @@ use self::newcomers::Newcomers;
 use super::bad_links::BadLinks;
 use super::case::{Case, memory};
 use super::silence::Silences;
-use super::table::Finding;
+use super::table::{Cause, Finding};
+use crate::Tick;
 use crate::job::attempt::LiveAttempt;
 use crate::job::context::Context;
-use crate::job::placement::Exclusions;
+use crate::job::placement::{Exclusions, Placer};
 
 /// Traffic stops, and with it the evidence of slowness, up to two failure timeouts before a broken link is judged.
 const SUSPICION_TIMEOUTS: u32 = 3;
+
+/// Only another attempt can show that an outage is over, so the job makes one after so many failure timeouts.
+const OUTAGE_PAUSE_TIMEOUTS: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Links {
@@ -50,6 +54,32 @@ impl Links {
     pub fn may_blame(&self, complaints: &[Complaint], case: &Case) -> bool {
         self.broken.persist(complaints, case, self.backoff.caution())
             || self.suspects_newcomers(complaints, case)
+    }
+
+    /// Judges an outage that has kept most members from all others in attempt after attempt, if that is what has ended this one
+    /// `since` then. Their complaints all name the same few peers, and tell nothing. The job goes on without those members if it
+    /// can, and otherwise pauses before it tries them again. The error is the reason for the pause.
+    pub fn judge_outage(
+        &self,
+        since: Tick,
+        placer: &Placer,
+        silences: &Silences,
+    ) -> Option<Result<Vec<Finding>, String>> {
+        let Placer { attempt, context, .. } = *placer;
+        let isolated = silences.isolated_majority(attempt).filter(|_| self.broken.have_lasted())?;
+        let (count, members) = (isolated.len(), attempt.members().len());
+        Some(if count < members && placer.can_spare(&isolated) {
+            Ok(isolated
+                .into_iter()
+                .map(|rank| Cause::CutOff.of(rank, "cannot reach any of its peers"))
+                .collect())
+        } else if context.io.has_reached(since + context.config.failure_timeout * OUTAGE_PAUSE_TIMEOUTS) {
+            Ok(Vec::new())
+        } else {
+            Err(format!(
+                "{count} of {members} workers cannot reach their peers; the job waits for the network, or for other workers"
+            ))
+        })
     }
 
     /// This is called once for each attempt that the complaints have ended.
