@@ -56,6 +56,7 @@ Cheaper moves gain little, because the doubling of the evidence allows only four
 - **Cutting the partitions unevenly** at the survey would need no new attempt. We did not build it: the cuts must follow from the input alone, or a checkpoint would not fit a graph that is built again.
 - **A machine that uploads was excused for as long as it did.** A slow link uploads for longest, so it was excused just when it mattered. The excuse now lasts twice as long as the others' uploads took.
 - **A machine left as soon as a smaller share had not made it punctual,** even if it had gained most of the way. It must now keep the square root of its slowness.
+- **On equal links of 300 kbit/s, a machine still left.** With little to carry, its connections kept stalling by chance. Its lateness must now also exceed the swings between windows.
 - **Behind a token bucket, a link at half speed measured as 7 times as slow.** The others' buckets fill while they wait, so their few bytes pass at once. Such a machine sheds too much, which costs the others a seventh at most.
 
 ## The rollback among equal links

@@ -10,12 +10,11 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A backup of a bucket can stop Python's job in the copy](a-backup-of-a-bucket-can-stop-pythons-job.md)
 - [The status can name one superstep too many if every process restarts at the end](the-status-can-name-a-superstep-too-many.md)
 - [Three gaps in the memory limit](three-gaps-in-the-memory-limit.md)
-- [A lasting partition of most workers never pauses the job](a-lasting-partition-of-most-workers-never-pauses.md)
 
 ## Documented limits
 
 - [A worker that gets no processor time for a failure timeout is taken for lost](a-starved-worker-is-taken-for-lost.md)
-- [A sound machine is moved out if the job's messages fill its link from the first moment](a-full-link-passes-for-a-slow-one.md)
+- [A sound machine gets a smaller share if the job's messages fill its link from the first moment](a-full-link-passes-for-a-slow-one.md)
 - [An upgrade starts a job over, and two kinds of notice cost a rollback](some-planned-departures-cost-work.md)
 - [Three bugs of the leader](three-open-bugs-of-the-leader.md)
 - [An old copy of the input fails a job on a cluster's only machine](an-old-input-fails-a-job-on-the-only-machine.md)
@@ -38,6 +37,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Late recovery
 
+- [A lasting partition of most workers never paused the job](a-lasting-partition-of-most-workers-never-pauses.md)
 - [A silent executor made its machine a suspect](silent-executor-made-its-machine-a-suspect.md)
 
 ## Lost data
