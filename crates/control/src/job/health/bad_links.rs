@@ -88,7 +88,7 @@ impl Link {
 }
 
 impl BadLinks {
-    pub fn observe(&mut self, &Case { record, attempt, context, .. }: &Case) {
+    pub fn observe(&mut self, &Case { record, attempt, context, pace, .. }: &Case) {
         let (now, superstep) = (context.io.now(), attempt.furthest().map(|it| it.superstep));
         let length = WINDOW.max(2 * report_gap(attempt.members().len() as u32));
         if self.open.is_some_and(|(began, _)| now - began < length) {
@@ -99,7 +99,10 @@ impl BadLinks {
         let traffic = self.take_traffic(attempt, seconds);
         let usual = |figure: fn(&Traffic) -> f64| median(traffic.iter().map(figure).collect());
         let (usual_seconds, usual_bytes) = (usual(|it| it.seconds), usual(|it| it.bytes));
-        let (lossy, cores) = (loss::heavily_lossy(&loss::packets(attempt)), slowness::of_cores(attempt));
+        let (lossy, cores) = (
+            loss::heavily_lossy(&loss::packets(attempt)),
+            slowness::of_cores(attempt, pace.computing_since().map(|it| now - it)),
+        );
         // With two machines, nothing tells whose link is at fault.
         for ((machine, link), own) in (0..).zip(&mut self.links).zip(&traffic).filter(|_| traffic.len() > 2) {
             let more_bytes = own.bytes - usual_bytes * LIKE_BYTES;

@@ -46,7 +46,7 @@ pub(super) struct Silences {
     /// The silences that most members have shared, and when the last of them that was of note went on.
     shared: RecentMaximum,
     shared_at: Option<Tick>,
-    /// The members of this attempt that hear nobody at another site, or did not just before they gave it up.
+    /// The members of this attempt that hear nobody at another site, as of just before the first gave it up.
     isolated: BTreeSet<Rank>,
     /// The workers that were given up less than a failure timeout ago, and when their reports were due.
     absent: Vec<(WorkerInfo, Tick)>,
@@ -168,12 +168,10 @@ impl Silences {
             self.shared_at = self.shared_at.max((shared > context.config.failure_timeout / 2).then_some(now));
         }
         self.shared_at = self.shared_at.max(are_most_isolated(attempt).then_some(now));
-        for (rank, work) in attempt.reports() {
-            if work.progress.is_isolated {
-                self.isolated.insert(rank);
-            } else if work.progress.failure.is_none() {
-                self.isolated.remove(&rank);
-            }
+        // Members that give the attempt up close their links, which leaves sound ones alone too.
+        if attempt.failures().next().is_none() {
+            self.isolated =
+                attempt.reports().filter(|(_, it)| it.progress.is_isolated).map(|it| it.0).collect();
         }
         for (rank, lasted) in before {
             // Each report of a worker whose executor is silent dates that silence a little differently.

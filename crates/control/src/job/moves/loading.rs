@@ -49,7 +49,7 @@ pub(super) fn reshare(placer: &Placer) -> Option<Change> {
     let pays = |gain: f64| {
         gain >= LEAST_GAIN_FOR_UNEVEN_SHARES && gain * REST_OF_JOB * read > lost + LEAST_COST.as_secs_f64()
     };
-    let (cores, reading) = (slowness::of_cores(attempt), slowness::of_reading(attempt));
+    let (cores, reading) = (slowness::of_cores(attempt, None), slowness::of_reading(attempt));
     let by_rank = |figures: &[f64], tolerance| {
         Vec::from_iter(
             attempt.machines().iter().map(|&it| round_to(1.0, figures[it as usize].max(1.0), tolerance)),

@@ -29,6 +29,10 @@ const OUTLOOK: f64 = 3.0;
 /// stands out by this many times the mean swing from one window to the next.
 const SWINGS: f64 = 2.5;
 
+/// Long windows smooth those swings out, although chance can favour a member for as long. So the swings of about this many of
+/// the shortest ones count for all.
+const UNREST_WINDOWS: f64 = 4.0;
+
 /// A move that is made anyway also relieves members that have been slower by this factor throughout.
 const FINE_TOLERANCE: f64 = 1.1;
 
@@ -74,6 +78,8 @@ impl Change {
 #[derive(Default)]
 pub(super) struct Shares {
     windows: Windows,
+    /// How far most members' slownesses have lately swung between the shortest windows, as the logarithm of a factor.
+    unrest: f64,
     calm_since: Tick,
 }
 
@@ -93,14 +99,19 @@ impl Shares {
         if now - self.calm_since >= cost * (CALM_COSTS << budget.doublings) {
             (budget.doublings, self.calm_since) = (budget.doublings.saturating_sub(1), now);
         }
-        let change =
-            (budget.doublings as usize..self.windows.observe(now, placer.attempt)).find_map(|level| {
-                let windows = self.windows.latest(level, placer.attempt)?;
-                let gains = propose(placer, &windows, budget).into_iter();
-                let gains =
-                    gains.filter_map(|it| Some((net_gain(placer, &windows, &it.assignment, cost)?, it)));
-                gains.max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, change)| change)
-            })?;
+        let levels = self.windows.observe(now, placer.attempt);
+        if levels > 0
+            && let Some([_, latest @ ..]) = self.windows.latest(0, placer.attempt)
+        {
+            let upper_median = -median(swings(&latest).map(|it| -it).collect());
+            self.unrest += (upper_median - self.unrest) / UNREST_WINDOWS;
+        }
+        let change = (budget.doublings as usize..levels).find_map(|level| {
+            let windows = self.windows.latest(level, placer.attempt)?;
+            let gains = propose(placer, &windows, self.unrest, budget).into_iter();
+            let gains = gains.filter_map(|it| Some((net_gain(placer, &windows, &it.assignment, cost)?, it)));
+            gains.max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, change)| change)
+        })?;
         (budget.doublings, self.calm_since) = ((budget.doublings + 1).min(MOST_DOUBLINGS), now);
         self.begin_attempt();
         Some(change)
@@ -108,9 +119,9 @@ impl Shares {
 }
 
 /// Returns the changes that are worth weighing.
-fn propose(placer: &Placer, windows: &[Window], budget: &SlownessBudget) -> Vec<Change> {
+fn propose(placer: &Placer, windows: &[Window], unrest: f64, budget: &SlownessBudget) -> Vec<Change> {
     let (attempt, held) = (placer.attempt, placer.attempt.partition_counts());
-    let noise = (SWINGS * mean_swing(windows)).exp();
+    let noise = (SWINGS * mean_swing(windows).max(unrest)).exp();
     let slownesses = estimate(attempt, windows, noise.max(TOLERANCE));
     let leave_out = |windows: &[Window]| {
         let least = |rank: Rank, figure: fn(&Speed) -> f64| {
@@ -172,11 +183,14 @@ fn estimate(attempt: &LiveAttempt, windows: &[Window], noisy_tolerance: f64) -> 
     (0..assumed.len()).map(estimate).collect()
 }
 
-/// Returns the mean change of a member's slowness from one window to the next, as the logarithm of a factor.
-fn mean_swing(windows: &[Window]) -> f64 {
+/// Returns each change of a member's slowness from one window to the next, as the logarithm of a factor.
+fn swings(windows: &[Window]) -> impl Iterator<Item = f64> {
     let pairs = windows.array_windows().flat_map(|[before, after]| before.members.iter().zip(&after.members));
-    let swings = Vec::from_iter(pairs.map(|(before, after)| (after.slowness / before.slowness).ln().abs()));
-    swings.iter().sum::<f64>() / swings.len() as f64
+    pairs.map(|(before, after)| (after.slowness / before.slowness).ln().abs())
+}
+
+fn mean_swing(windows: &[Window]) -> f64 {
+    swings(windows).sum::<f64>() / swings(windows).count() as f64
 }
 
 /// Returns `expected` if `measured` differs from it by less than the factor.

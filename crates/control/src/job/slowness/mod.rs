@@ -52,20 +52,20 @@ pub(super) fn by_machine(attempt: &LiveAttempt) -> Vec<MachineHistory> {
 }
 
 /// Returns by machine how slow its cores have been in this attempt, where the median machine has 1, as has one that has done
-/// too little to tell. Until the first superstep, that is their speed at coding the input.
-pub(super) fn of_cores(attempt: &LiveAttempt) -> Vec<f64> {
-    let (mut sums, is_computing) = (vec![[0.0; 3]; attempt.machine_count()], attempt.all_compute());
+/// too little to tell. Unless the attempt has `computed` for some time, that is their speed at coding the input.
+pub(super) fn of_cores(attempt: &LiveAttempt, computed: Option<Duration>) -> Vec<f64> {
+    let mut sums = vec![[0.0; 3]; attempt.machine_count()];
     for (rank, work) in attempt.reports() {
-        let (own, [seconds, units, all]) =
+        let (own, [seconds, units, least]) =
             (&work.progress.own, &mut sums[attempt.machines()[rank.index()] as usize]);
-        let (time, done) = if is_computing { (own.busy, own.work) } else { (own.coding, own.coded_edges) };
+        let (time, done) =
+            if computed.is_some() { (own.busy, own.work) } else { (own.coding, own.coded_edges) };
         (*seconds, *units) = (*seconds + time.as_secs_f64(), *units + done as f64);
-        *all += (own.busy + own.blocked).as_secs_f64();
+        *least = computed.map_or(LEAST_CODING_SECONDS, |it| *least + it.as_secs_f64() * LEAST_BUSY_SHARE);
     }
-    let least = |all: f64| if is_computing { all * LEAST_BUSY_SHARE } else { LEAST_CODING_SECONDS };
     let slownesses = relative(sums.iter().map(|[seconds, units, _]| seconds / units.max(1.0)).collect());
-    let if_known = |(&[seconds, units, all], it): (&[f64; 3], f64)| {
-        if units > 0.0 && seconds >= least(all) { it } else { 1.0 }
+    let if_known = |(&[seconds, units, least], it): (&[f64; 3], f64)| {
+        if units > 0.0 && seconds >= least { it } else { 1.0 }
     };
     sums.iter().zip(slownesses).map(if_known).collect()
 }

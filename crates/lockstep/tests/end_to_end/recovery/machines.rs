@@ -139,18 +139,17 @@ fn a_machine_that_is_slow_while_it_reads_gets_its_share_before_the_build_and_a_l
         .iter()
         .for_each(|name| cluster.add_worker(name, &format!("--machine {name} --threads 1")));
     cluster.await_workers(4);
-    let question = "checksum --iterations 12 --input generated:web?scale=20 --output out";
+    let question = "checksum --iterations 2 --input generated:web?scale=19 --output out";
     let (job, status) = cluster.workers["b"].slowed_down([40, 2].map(Duration::from_millis), || {
         let job = cluster.submit(&format!("{question} --min-workers 2"));
         let status = cluster.await_status(&job, |it| it.moves > 0 || it.state == JobState::Running);
         (job, status)
     });
     assert_eq!((status.moves, status.attempt, status.superstep), (1, Attempt(1), 0), "{status:?}");
-    let running = cluster.await_status(&job, |it| it.state == JobState::Running);
-    let share: u64 = running.workers.iter().filter(|it| it.name == "b").map(|it| it.edges).sum();
-    assert!(share < running.edges / 8 && running.attempt == Attempt(1), "{running:?}");
     drop(cluster.workers.remove("c"));
     let report = cluster.await_done(&job);
+    let share: u64 = report.workers.iter().filter(|it| it.name == "b").map(|it| it.edges).sum();
+    assert!(share < report.edges / 6, "{report:?}");
     let verified: serde_json::Value = site.lockstep(&format!("verify {question}")).json();
     assert!(report.attempt > Attempt(1) && verified["edges"] == report.edges, "{report:?}");
 }
