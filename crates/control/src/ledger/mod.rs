@@ -535,14 +535,12 @@ impl JobRecord {
                 self.begin_attempt(assignment, reason, resume_from, author)
             }
             JobEvent::Move { assignment, reason, superstep } => {
-                self.moves.push(self.next_attempt());
-                self.tally.status.moves += 1;
+                self.count_move();
                 let stop = CheckpointId { attempt: self.last_attempt, superstep };
                 self.begin_attempt(assignment, Some(reason), Some(stop), author);
             }
             JobEvent::Reshared { assignment, reason } => {
-                self.moves.push(self.next_attempt());
-                self.tally.status.moves += 1;
+                self.count_move();
                 self.begin_attempt(assignment, Some(reason), None, author);
             }
             JobEvent::MoveFailed { .. } => {
@@ -612,6 +610,11 @@ impl JobRecord {
                 (self.graph, self.checkpoints, self.ancestry, self.retracted_files) = Default::default();
             }
         }
+    }
+
+    fn count_move(&mut self) {
+        self.moves.push(self.next_attempt());
+        self.tally.status.moves += 1;
     }
 
     fn attempt_mut(&mut self) -> &mut AttemptRecord {
