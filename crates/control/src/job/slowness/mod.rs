@@ -26,7 +26,7 @@ pub(super) const TOLERANCE: f64 = 1.25;
 const LEAST_CODING_SECONDS: f64 = 0.1;
 const LEAST_BUSY_SHARE: f64 = 0.1;
 
-/// A machine that has read fewer than so many edges, or than this share of the median one's, has mostly timed its wait for the first.
+/// The speed of reading is known once the median machine has read so many edges. Any other counts as having read this share of them.
 const LEAST_READ_EDGES: f64 = 1e6;
 const LEAST_READ_SHARE: f64 = 0.1;
 
@@ -78,9 +78,9 @@ pub(super) fn of_reading(attempt: &LiveAttempt) -> Vec<f64> {
         *micros += work.progress.own.timing.activity_micros[Activity::Read as usize] as f64;
         *edges += work.progress.own.coded_edges as f64;
     }
-    let slownesses = relative(sums.iter().map(|[micros, edges]| micros / edges.max(1.0)).collect());
-    let least = LEAST_READ_EDGES.max(median(sums.iter().map(|it| it[1]).collect()) * LEAST_READ_SHARE);
-    sums.iter().zip(slownesses).map(|(sum, it)| if sum[1] >= least { it } else { 1.0 }).collect()
+    let usual = median(sums.iter().map(|it| it[1]).collect());
+    let each = |[micros, edges]: &[f64; 2]| micros / edges.max(usual * LEAST_READ_SHARE);
+    relative(sums.iter().map(|sum| if usual >= LEAST_READ_EDGES { each(sum) } else { 1.0 }).collect())
 }
 
 /// Returns by machine the seconds for which the median other machine has waited for it, or nothing if none has links.

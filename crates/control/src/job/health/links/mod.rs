@@ -92,7 +92,7 @@ impl Links {
     ) -> Vec<Finding> {
         let (now, timeout) = (context.io.now(), context.config.failure_timeout);
         let slow_machines = bad_links.recent_suspects(now, timeout * SUSPICION_TIMEOUTS);
-        let was_outage = silences.was_shared(now, timeout);
+        let was_outage = silences.was_shared(now, timeout) || silences.isolated_majority(attempt).is_some();
         let findings = if self.suspects_newcomers(complaints, case)
             && !was_outage
             && let Some(findings) = self.newcomers.blame(complaints, &case.placer(exclusions))
