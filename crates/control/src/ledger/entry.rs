@@ -14,7 +14,7 @@ use lockstep_protocol::{
 };
 use lockstep_protocol::{Incarnation, PinnedInput, SubmittedInput, Tolerance};
 
-use super::{JobRecord, Timeline};
+use super::Timeline;
 use serde::{Deserialize, Serialize};
 
 use super::status::StoredStatus;
@@ -384,7 +384,7 @@ pub struct SlownessBudget {
 
 impl SlownessBudget {
     /// Whether any more may be left out. If over a quarter seem slow, the cause more likely lies in the graph or the network.
-    pub(crate) fn has_room(&self, record: &JobRecord) -> bool {
-        self.left_out.len() < record.started().workers.div_ceil(4) as usize
+    pub(crate) fn has_room(&self, start: &Start) -> bool {
+        self.left_out.len() < start.workers.div_ceil(4) as usize
     }
 }

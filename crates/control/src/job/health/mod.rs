@@ -177,7 +177,7 @@ impl Monitor {
                 let stalled = self.unreachable_files.examine(&case.placer(&self.exclusions));
                 if self.evict(stalled, case) {
                     self.unreachable_files.count_eviction();
-                } else if meter.tally().slowness.has_room(record)
+                } else if meter.tally().slowness.has_room(record.started())
                     && attempt.furthest_phase() <= Phase::Running
                 {
                     let bad = self.bad_links.examine(case);

@@ -137,7 +137,7 @@ fn propose(placer: &Placer, windows: &[Window], unrest: f64, budget: &SlownessBu
                 && least(rank, |it| it.lateness) > (kept * noise).max(TOLERANCE)
         };
         without_stragglers(placer, &slownesses, &cores, is_incurable)
-            .filter(|_| budget.has_room(placer.record))
+            .filter(|_| budget.has_room(placer.record.started()))
     };
     // It would be a waste to relieve members that the next windows may show to be of no use.
     if leave_out(&windows[windows.len() - 1..]).is_some() {

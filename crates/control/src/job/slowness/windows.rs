@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lockstep_protocol::Phase;
 
-use super::awaited_by_machine;
+use super::machines::{awaited_by_machine, relative};
 use crate::Tick;
 use crate::job::attempt::LiveAttempt;
 use crate::job::pace::median;
@@ -199,10 +199,4 @@ impl Counters {
             members: machines.iter().enumerate().map(speed).collect(),
         }
     }
-}
-
-/// Divides the values by their median. If that is nothing, all count as alike.
-pub(super) fn relative(values: Vec<f64>) -> Vec<f64> {
-    let usual = median(values.clone());
-    values.into_iter().map(|it| if usual > 0.0 { (it / usual).max(f64::EPSILON) } else { 1.0 }).collect()
 }
