@@ -20,6 +20,7 @@ inflates processor time up to twofold, and unevenly. Counts and bytes are exact.
 | `triangles`, `cnr4` | 54.9 / 67.5 | 29.7 / 31.0 | 236 / 236 | 1,710 / 1,780 |
 
 `cdlp` meets its aim of 0.3. PageRank misses 0.2, sending by id misses 0.4, and `triangles` has hardly gained.
+PageRank with its combiner gave the same bits in the same time as before these changes: 8.2 to 8.5 s of processor time against 8.1 to 8.9, in three turns.
 
 ## Gathering
 

@@ -25,7 +25,7 @@ They now always send, and `scc` keeps its later rounds of colouring strict, in w
 
 ## Buckets without locality, not kept
 
-The commit "Hold back the less urgent messages of a search that does not settle" lets each shard read only its lowest priorities, and the next one reverts it.
+Commit `819fb187` lets each shard read only its lowest priorities, and `301ff9da` reverts it.
 
 | `sssp` on `social`, with weights from 1 to 255 | Supersteps | Messages | Sent, MB | Processor, s |
 |---|--:|--:|--:|--:|
@@ -44,5 +44,5 @@ that took under 300 µs the last time starts on one thread. That was not timed b
 
 ## Not built
 
-- **`louvain`** is unchanged. Its profile is flat: its calls have a quarter of the time, and copying views under a tenth.
+- **`louvain`** is unchanged, and took 37 s against 36 on `roads`. Its profile is flat: its calls have a quarter of the time, and copying views under a tenth.
 - **The NetworkX backend** still copies the graph in each call. NetworkX does not clear its cache when an edge's attributes are assigned, so a cached copy could give a wrong answer.
