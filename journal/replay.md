@@ -32,3 +32,34 @@ Workers of the main job have 3 GiB and use 1.3, so we expect the log to hold 25 
 | One machine | A job there does not log. Its supersteps wait for no network, so the copy would show most, and its workers seldom fail one by one |
 | The interval | Young's interval grows by the root of a replay's speed-up, which is taken to be 9. A log that is half full ends that, and a checkpoint follows each replay |
 | A stall in the first checkpoint | The lesser of two costs counted already, but there was only one. The estimate now stands for the other |
+
+## Measurements
+
+The host had a load of 250 to 350 on 32 cores, and **the new version was an unoptimised build,** which computes 2.5 times as long as the baseline's release build. So these figures give no ratio of whole jobs.
+They are from `bench/machines/emulate --scale 21 --copies 4 --megabits 160`: 133 million edges on 8 machines of 2 workers. The versions took turns, twice. The new build's verification did not end in the time that we had.
+
+| A machine is lost at superstep 25 | `923f5424` | Replay |
+|---|--:|--:|
+| Killed: supersteps redone | 9, 8 | 17, 17 |
+| Seconds for each of them | 0.19, 0.16, as the attempt's mean | 0.11, 0.09, with the restore. Its ordinary ones took 0.31, 0.27 |
+| Frozen, in the main job's schedule: supersteps redone | 6, 7 | 16, 16 |
+
+- **A replayed superstep took a third of an ordinary one, where the interval assumes a ninth.** The lost share is an eighth here and a hundredth in the main job, and each replayed superstep still has a barrier. With the longer
+  interval, a loss on 8 machines therefore costs about what it did, and the gain is in the checkpoints that are not taken. Only separate machines can show the factor at full size.
+- **The log's cost is its page faults.** Copying into fresh memory took 0.85 ms for each MB, and into memory that the log had used before 0.1. That makes 30 ms in a superstep of the main job until the log is first pruned, and 4 ms from then on,
+  or about 0.7 s of 120. Huge pages were slower on these virtual machines, at 1.6 to 2.4 ms, and populating a record at once saved only a quarter.
+- **A job that waits for no network pays more than 2%.** Four workers with a log that was never pruned took 9.4, 9.0 and 7.5 s of processor time, against 8.8, 7.9 and 7.1 s with `--checkpoint-every 0`. That includes the final
+  checkpoint and the saved graph. By the figure above, the log's 320 MB account for 3%.
+- In 5,000 fresh seeds of the simulator, members ended a replay 1,714 times, 508 of them at a torn barrier and 87 after the last superstep. They rolled 218 back for a damaged log, and no seed failed.
+
+## What went wrong
+
+- The last machine of several did not replay, since jobs on one machine do not log. A job that has once logged now goes on doing so.
+- A replay that a second loss had cut short was not counted when the next attempt finished it. The count now goes by all that was redone since the members last computed.
+
+## Next steps
+
+1. **Measure a release build, and on 100 machines.** `phases.restore` includes the replay. Then set `REPLAY_FACTOR` by the number of machines.
+2. **A loss while writing still plans, and stages all parts again.** On 800 workers those took 8 and 7 s. Survivors could keep their staged parts.
+3. **Survivors restore the checkpoint only to overwrite it,** which took 0.6 to 1 s on 800 workers. They need just its broadcast, and the log has that.
+4. **Copy to the log after sending,** so that the page faults overlap the network.
