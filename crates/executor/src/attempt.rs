@@ -20,7 +20,7 @@ use lockstep_protocol::{
     Activity, Engine, FailureReason, JobSetup, Layout, MissingIds, ProgramSpec, Rank, Resources, Span,
     Staged, Summary,
 };
-use lockstep_recovery::{InputCosts, Outcome};
+use lockstep_recovery::Outcome;
 use lockstep_store::Store;
 
 use crate::aggregator_history::AggregatorHistory;
@@ -155,8 +155,7 @@ impl Executor {
                 let (_, room) = planned.insert(plan);
                 self.holdings.allow_memory(room.replicas.copy_bytes);
                 self.holdings.shed();
-                let costs = self.loader.spools().input_costs(&self.loader.survey().partitioning);
-                assignment.tell(Event::InputTimed(assignment.mesh.all_reduce(costs, InputCosts::merge)?));
+                assignment.tell(Event::InputTimed(self.loader.review_input(assignment)?));
                 Ok(Event::Planned)
             }
             Task::Restore => {

@@ -162,7 +162,11 @@ impl Plan {
             )?
         };
         if let Some(any_sink) = succession.heritage.any_sink {
-            plan.set_sinks_apart_anyway(mesh, any_sink)?;
+            plan.set_sinks_apart_anyway(
+                mesh,
+                any_sink,
+                succession.combines_guests || succession.newcomers() > 0,
+            )?;
         }
 
         let relay_buffers = relay_buffers.into_iter().collect();

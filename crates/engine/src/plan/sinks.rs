@@ -44,14 +44,20 @@ impl Plan {
         }
         let found = self.find_sinks()?;
         match self.agree_to_divide(mesh, skipped, &found.to_senders, &found.firsts)? {
-            Some(any_sink) => self.divide(mesh, found, any_sink),
+            Some(any_sink) => self.divide(mesh, found, any_sink, true),
             None => Ok(()),
         }
     }
 
-    /// Gives sinks their own lane whether or not that pays. All members call this together.
-    pub(super) fn set_sinks_apart_anyway(&mut self, mesh: &Mesh, any_sink: u64) -> Result<()> {
-        self.divide(mesh, self.find_sinks()?, any_sink)
+    /// Gives sinks their own lane whether or not that pays. All members call this together, and say alike whether relays
+    /// combine any tape of this plan.
+    pub(super) fn set_sinks_apart_anyway(
+        &mut self,
+        mesh: &Mesh,
+        any_sink: u64,
+        is_combined: bool,
+    ) -> Result<()> {
+        self.divide(mesh, self.find_sinks()?, any_sink, is_combined)
     }
 
     fn find_sinks(&self) -> Result<Found> {
@@ -72,14 +78,17 @@ impl Plan {
         mesh: &Mesh,
         Found { sinks, firsts, to_senders }: Found,
         any_sink: u64,
+        is_combined: bool,
     ) -> Result<()> {
         let mut masks = exchange(mesh, to_senders)?;
-        let to_row =
-            parallel_map(self.relay_buffers.receive_maps(), |(), (partition, mirrors, receive_maps)| {
-                replies(partition, receive_maps, mask_of(&masks, (partition, Tape::Home), mirrors)?)
-            })?;
+        let of_relays = self.relay_buffers.receive_maps().filter(move |_| is_combined);
+        let to_row = parallel_map(of_relays, |(), (partition, mirrors, receive_maps)| {
+            replies(partition, receive_maps, mask_of(&masks, (partition, Tape::Home), mirrors)?)
+        })?;
         self.relay_buffers.divide(&masks, &self.pager)?;
-        masks.extend(exchange(mesh, to_row)?);
+        if is_combined {
+            masks.extend(exchange(mesh, to_row)?);
+        }
         self.home.iter_mut().try_for_each(|home| home.sent_lists.divide(&masks))?;
         let mut sink_waves = Vec::new();
         for wave in std::mem::take(&mut self.waves) {

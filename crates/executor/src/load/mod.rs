@@ -37,8 +37,8 @@ use lockstep_engine::{Links, PagedPartition, Result};
 use lockstep_graph::{OriginalIds, Partition};
 use lockstep_program::Weights;
 use lockstep_protocol::{Activity, Attempt, InputWeights, JobSetup, Layout, PartitionId, Resources};
-use lockstep_recovery::Item;
 use lockstep_recovery::inventory::{self, Inventory, Numbering};
+use lockstep_recovery::{InputCosts, Item};
 use lockstep_store::Store;
 pub use partitions::Partitions;
 
@@ -160,8 +160,10 @@ impl Loader {
                     (inventory.missing, inventory.missing_but_saved) = (assignment.partitions().collect(), 0);
                 }
                 let waves = self.waves.announce(&inventory.missing);
-                let (inventories, waves): (Vec<_>, _) =
-                    assignment.mesh.all_gather((inventory, waves))?.into_iter().unzip();
+                let claims = self.spools.claims.announce(&inventory.missing);
+                let (inventories, waves, claims): (Vec<_>, _, _) =
+                    assignment.mesh.all_gather((inventory, waves, claims))?.into_iter().collect();
+                self.spools.claims.hear(claims);
                 self.waves.hear(waves);
                 return Ok(Event::Inventories(inventories.into()));
             }
@@ -207,6 +209,20 @@ impl Loader {
 
     fn adopted(&self, partitions: Partitions) -> Event {
         Event::Adopted { numbering: self.survey.as_deref().map(numbering_of), partitions }
+    }
+
+    /// Tells all members what a later rebuild needs to know of the input. All call this together, once they have planned.
+    pub fn review_input(&mut self, assignment: &Assignment) -> Result<InputCosts> {
+        let Survey { partitioning, renumbering, .. } = &**self.survey();
+        let has_new_ids = renumbering.is_some() || self.job.spec.input.ids.are_strings();
+        let partitions = if has_new_ids { Vec::new() } else { self.spools.main_partitions(partitioning) };
+        let own = (self.spools.input_costs(partitioning), partitions);
+        let (costs, partitions) = assignment.mesh.all_reduce(own, |mut one, other| {
+            one.1.extend(other.1);
+            (one.0.merge(other.0), one.1)
+        })?;
+        self.spools.claims.learn(partitions);
+        Ok(costs)
     }
 
     pub fn survey(&self) -> &Arc<Survey> {

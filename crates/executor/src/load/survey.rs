@@ -274,6 +274,9 @@ pub fn of_holder(
     let has_it = |rank: &Rank| inventories[rank.index()].numbering == inventories[holder].numbering;
     let (holders, others): (Vec<Rank>, Vec<Rank>) = (0..inventories.len() as u32).map(Rank).partition(has_it);
     let (own, received) = (own.filter(|_| has_it(&mesh.rank())), Mutex::new(None));
+    if others.is_empty() {
+        return own.cloned().ok_or_else(Error::malformed_frame);
+    }
     let receive = |_, _, frame: Vec<u8>| -> Result<()> {
         *received.lock() = Survey::from_bytes(&frame);
         Ok(())

@@ -8,9 +8,17 @@ use std::collections::BinaryHeap;
 
 use lockstep_protocol::Rank;
 
+use super::Claims;
+
 /// Returns the splits that `own` answers for, ascending: those that it has `spooled` (unless a lower rank has too),
 /// and a share of those that nobody has, in proportion to its partitions. The `owners` are those of the partitions.
-pub fn splits_for(own: Rank, costs: &[u64], spooled: &[&[usize]], owners: &[Rank]) -> Vec<usize> {
+pub fn splits_for(
+    own: Rank,
+    costs: &[u64],
+    spooled: &[&[usize]],
+    owners: &[Rank],
+    claims: &Claims,
+) -> Vec<usize> {
     let mut readers = vec![None; costs.len()];
     for (member, splits) in spooled.iter().enumerate().rev() {
         splits.iter().for_each(|&split| readers[split] = Some(member));
@@ -18,8 +26,10 @@ pub fn splits_for(own: Rank, costs: &[u64], spooled: &[&[usize]], owners: &[Rank
     let costs = Vec::from_iter(costs.iter().map(|&cost| cost.max(1)));
     let likely_owners = likely_owners(&costs, owners);
     let unread: Vec<usize> = (0..costs.len()).filter(|&split| readers[split].is_none()).collect();
-    let (unread_costs, preferred): (Vec<_>, _) =
-        unread.iter().map(|&split| (costs[split], likely_owners[split])).unzip();
+    let (unread_costs, preferred): (Vec<_>, _) = unread
+        .iter()
+        .map(|&split| (costs[split], claims.claimant(split).map_or(likely_owners[split], Rank::index)))
+        .unzip();
     let mut weights = vec![0; spooled.len()];
     owners.iter().for_each(|owner| weights[owner.index()] += 1);
     for (split, member) in unread.into_iter().zip(assign(&unread_costs, preferred, &weights)) {
@@ -96,10 +106,14 @@ fn largest_first(costs: &[u64], weights: &[u64]) -> Vec<usize> {
 
 #[cfg(test)]
 mod tests {
+    use lockstep_protocol::PartitionId;
+
     use super::*;
 
     fn with_owners(costs: &[u64], spooled: &[&[usize]], owners: &[Rank]) -> Vec<Vec<usize>> {
-        (0..spooled.len() as u32).map(|rank| splits_for(Rank(rank), costs, spooled, owners)).collect()
+        (0..spooled.len() as u32)
+            .map(|rank| splits_for(Rank(rank), costs, spooled, owners, &Claims::default()))
+            .collect()
     }
 
     fn everyones(costs: &[u64], spooled: &[&[usize]]) -> Vec<Vec<usize>> {
@@ -141,6 +155,17 @@ mod tests {
         let owners = [0, 1, 1, 1, 2, 2, 2, 2].map(Rank);
         let splits = with_owners(&[50; 12], &[&[0, 1], &[4], &[8]], &owners);
         assert_eq!(splits, [vec![0, 1, 11], vec![2, 3, 4, 5], vec![6, 7, 8, 9, 10]]);
+    }
+
+    #[test]
+    fn adopters_read_the_splits_of_their_guests_although_those_lie_elsewhere_in_the_input() {
+        // The first three partitions are lost. Splits are smaller than partitions there, so each is one split further than it seems.
+        let (owners, mut claims) = ([0, 1, 2, 0, 0, 1, 1, 2, 2].map(Rank), Claims::default());
+        claims.learn([(1, 0), (2, 1), (3, 2)].map(|(split, id)| (split, PartitionId(id))).into());
+        claims.hear((0..3).map(|guest| claims.announce(&[PartitionId(guest)])).collect());
+        let spooled: [&[usize]; 3] = [&[0, 4], &[5, 6], &[7, 8]];
+        let splits = [0, 1, 2].map(|rank| splits_for(Rank(rank), &[50; 9], &spooled, &owners, &claims));
+        assert_eq!(splits, [[0, 1, 4], [2, 5, 6], [3, 7, 8]]);
     }
 
     #[test]

@@ -3,6 +3,7 @@
 
 mod adopted;
 mod assign;
+mod claims;
 mod digest;
 mod evictor;
 mod input;
@@ -14,6 +15,7 @@ mod takeover;
 
 pub use self::adopted::Adopted;
 pub use self::assign::splits_for;
+pub use self::claims::Claims;
 pub use self::evictor::SpoolEvictor;
 pub use self::input::{has_undirected_program, read_listing};
 pub use self::spool::{Replayed, SplitCounts, SpoolMap, Spools};

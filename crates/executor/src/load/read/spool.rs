@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use super::adopted::{Adopted, SpooledChunk, free_unshared};
 use super::assign;
+use super::claims::{self, Claims};
 use super::input::{IdOf, Input, UseChunk};
 use super::speed;
 use super::spooled_strings::SpooledStrings;
@@ -57,6 +58,7 @@ pub struct Spools {
     budget: Budget,
     /// Opened when first needed, which a member that finds its partitions saved never does.
     input: Option<Input>,
+    pub claims: Claims,
     by_split: SpoolMap,
     /// The time that filling them has taken, in all attempts.
     reading: Duration,
@@ -187,6 +189,7 @@ impl Spools {
             both_ways,
             budget,
             input: None,
+            claims: Claims::default(),
             by_split: Arc::default(),
             reading: Duration::ZERO,
         }
@@ -320,6 +323,7 @@ impl Spools {
             &self.input().split_costs(),
             spooled,
             &assignment.plan.owners,
+            &self.claims,
         )
     }
 
@@ -372,6 +376,14 @@ impl Spools {
         let spools = Vec::from_iter(splits.iter().map(|&split| self.of(split)));
         let chunks = || spools.iter().flat_map(|spool| &spool.bounds);
         2 * chunks().filter(|it| it.only_partition(partitioning).is_none()).count() > chunks().count()
+    }
+
+    /// Returns the spooled splits that lie mostly in one partition, each with that.
+    pub fn main_partitions(&self, partitioning: &Partitioning) -> Vec<(usize, PartitionId)> {
+        let with_partition = |(&split, spool): (_, &Arc<Spool>)| {
+            Some((split, claims::main_partition(&spool.bounds, partitioning)?))
+        };
+        self.by_split.lock().iter().filter_map(with_partition).collect()
     }
 
     /// Notes that the shuffle has sent a split's edges, so that its spool is among the first to be evicted.

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::context::Tables;
 use super::copies::Copies;
-use crate::load::read::{read_listing, splits_for};
+use crate::load::read::{Claims, read_listing, splits_for};
 use crate::member::{Assignment, Need};
 use crate::memory::{Budget, Decoders, TableSize};
 use crate::storage::failure;
@@ -177,7 +177,13 @@ impl<'a> Rows<'a> {
 
 pub fn own_splits(assignment: &Assignment, splits: &[TableSplit]) -> Vec<usize> {
     let (mesh, costs) = (&assignment.mesh, Vec::from_iter(splits.iter().map(TableSplit::bytes)));
-    splits_for(mesh.rank(), &costs, &vec![&[][..]; mesh.members()], &assignment.plan.owners)
+    splits_for(
+        mesh.rank(),
+        &costs,
+        &vec![&[][..]; mesh.members()],
+        &assignment.plan.owners,
+        &Claims::default(),
+    )
 }
 
 /// A record is an id, the kind of its number, and that number's bits.
