@@ -115,6 +115,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [recovery-in-proportion](recovery-in-proportion.md): Where a recovery's seconds go. A loss while writing needs no edges, and plans are made cheaper rather than kept.
 - [after-a-loss](after-a-loss.md): A new attempt keeps the last one's pages, a rebuild skips most of the spools, and an attempt that only writes plans no slots.
 - [guests](guests.md): After a loss the survivors keep their tapes and their connections, and the lost partitions get a small tape of their own.
+- [moves-as-guests](moves-as-guests.md): A member sheds partitions from its tape, owners merge new runs with those that stay, and the graph is no longer copied to peers.
 - [confined-recovery](confined-recovery.md): Replaying only the lost partitions from local logs was faster on PageRank, but replicas serve every program, so we keep those.
 - [replay](replay.md): Survivors log their vertices' messages in memory, and a fingerprint at each barrier decides whether a replay stands.
 - [checkpoint-interval](checkpoint-interval.md): The interval follows Young's rule from the measured cost, and shortens when failures outrun it.

@@ -65,6 +65,8 @@ These are from `bench/machines/emulate --steps one`: PageRank of 267 million edg
 
 ## Next steps
 
+Points 2 to 4 [have since been built](moves-as-guests.md), which replaces the rules above for many guests and for planning afresh.
+
 1. **Measure on separate machines.** The emulation's handshakes cost next to nothing, and it cannot show what 800 workers gain.
 2. **With many guests, merge instead of sending again.** A relay could add its guests' ids to a kept list, and tell the owner only which are new. That would give 16 machines the gain of 100.
 3. **Let an adopter build at once.** With sorted input it still takes part in a check of the digest, a round for the survey and a shuffle. Skipping those needs each split's least and

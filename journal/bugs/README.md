@@ -406,6 +406,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [An evicted worker was not asked for its copies if their holder's executor ended while the eviction was being logged](executor-lost-while-an-attempt-is-logged.md)
 - [A complete checkpoint was dropped for a newer one that had never had its copies](fallback-was-dropped-after-one-loss.md)
 - [A job's first checkpoint on the peers was not protected until a member had reported it](first-checkpoint-on-the-peers-was-not-protected-until-it-was-reported.md)
+- [A pause during a small save made a job read its input again](a-pause-made-the-store-look-slow.md)
 - [Copies of the graph could take the room of every later checkpoint on the peers](graph-copies-crowded-out-checkpoints.md)
 - [A job failed when another user of the group took over, if its output lay directly in a folder such as `/tmp`](group-member-cannot-take-over-in-a-sticky-folder.md)
 - [After a restart, a job for the whole cluster took only the first workers back, and failed for memory](job-takes-the-first-workers-back-and-fails.md)
