@@ -64,3 +64,23 @@ Cheaper moves gain little, because the doubling of the evidence allows only four
 An evicted member had three usual supersteps and 2 s to leave by a move, and then the attempt was ended. Its partitions had to cross its link first, and that link was by assumption the bottleneck.
 At 300 kbit/s, 2 s carry 75 KB. So a machine that was evicted on trial could cost a rollback with no fault. This is from the code and from the scripted test that demanded it: three runs of the reproduction on a busy host evicted nobody.
 A move for speed now has no such deadline. It is called off instead.
+
+## Measurements on one host
+
+`bench/bad-network --cases none,half-speed,stalls --scale 19 --megabits 30 --iterations 200` ran once for each version, side by side on a host with a load of 250, and verified every answer.
+The new version was a debug build, and the links set the pace. Each fault began a tenth into the supersteps.
+
+| Seconds, and the ratio to no fault | `923f5424` | With shares | Aim |
+|---|--:|--:|--:|
+| No fault | 61.6 | 62.7 | No slower |
+| One machine of eight stands still for half of every second | 84.4, 1.37 | 74.3, 1.19 | 1.3 |
+| One link of eight at half speed | 101.7, 1.65 | 86.4, 1.38 | 1.15 |
+
+**The slow link misses its aim.** It measured as 3.9 times as slow and shed too much, then looked sound and got its share back, and at last left for the packets that its full queue dropped. That took four moves,
+and whatever a machine sheds crosses its own slow link. A job of 12 s gained nothing for either fault, since one move took most of that time.
+
+## What is left
+
+- [A sound machine can still leave](bugs/a-full-link-passes-for-a-slow-one.md) if all links are saturated.
+- Takers should read shed partitions from the saved graph, as those of a machine that leaves do.
+- A share that comes back at once makes a slow link swing. Giving it back by halves would bound that.
