@@ -56,7 +56,8 @@ These are bytes an edge and superstep of `web` in URL order with `--compress alw
 The runs with whole sums, which is how `923f5424` codes, had a damping of 0.95 or 0.97 to rule changes out, and that costs them up to two bits. A prototype saved 25 to 39% on 64 workers, where whole sums take more bits than here.
 
 **A wrong guess.** I expected one power of two for each group of 32 sums to cost about a bit more than the prototype's count of trailing zeros. But degrees are heavy-tailed, so one term's fine steps widen the whole group, and
-changes took 29 to 33 bits. Groups now code each number's trailing zeros where that pays.
+changes took 29 to 33 bits. Groups now code each number's trailing zeros where that pays, but in the table's second row that gave only 0.280 for 0.285. So the guess about the cause was mostly wrong too, and the gap to the prototype is open.
+That run had `--memory 100M` in place of the switch, and its worst rank was off by 4.9e-11.
 
 **The main job gains nothing.** Histories take under half the bytes of changes, because they also predict each change from the one before. Coding changes against a history would round about two bits more coarsely on 100 machines,
 but loses more than that to the mixed steps; this was reasoned and not run. Nor can early supersteps be given a larger error: a tree of depth `j` passes an error that was made `j` updates ago on in full.

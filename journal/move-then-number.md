@@ -37,7 +37,10 @@ figure is one run. The binary predates the new index.
 With 230M and 790M of scratch, the first stage gave up on communities, and 100 updates sent 0.203 bytes an edge and superstep. They now sent 0.093, with [changes](changes.md) if histories did not fit.
 
 **A wrong guess.** I expected the processor time to fall by a third, as the prototype's stages suggested. Beside the first stage it did not fall at all: both took 30 s and about 12 in the kernel, up to the first superstep.
-After the index, the profile is flat. Copies and packing have 14%, votes 6%, sampling 5%, the allocator 5%, and no other function over 2%. So the aim that a hashed job takes 1.8 times an ordered one is not shown.
+Apart from the index, the profile was flat. Copies and packing have 14%, votes 6%, sampling 5%, the allocator 5%, and no other function over 2%.
+
+With the new index, that load took 29.8 processor seconds beside 33.0 for `923f5424`, in one turn. Sixty updates on 8 workers took 68 s with hashed ids and 26.5 with ordered ones, in one run each.
+**That is 2.6 times, and misses the aim of 1.8.** The prototype's whole renumbering takes a fifth of the time of ours, on a quiet host and with no sockets or copies.
 
 ## What is left
 

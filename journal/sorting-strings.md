@@ -12,4 +12,12 @@ In the profile, comparisons and their sorts had 19%, front coding byte by byte 1
 Strings are now sorted by a radix sort on seven bytes at a time, which skips what a group shares (`strings/order.rs`). Front coding compares words, and a piece of a list keeps its entries where it can.
 ASCII is checked with vector instructions. Reading and sorting reuse freed memory. Bytes still decide, and the numbers are the same as before. The changes were not timed apart.
 
-The gain has not been measured yet.
+These are the processor seconds, with the kernel's, of a whole job of one update on 8 workers. The input has 16M links between made-up URLs of 64 bytes, in fetch order, as Parquet with zstd.
+Old and new took turns, twice, on a host with a load average of 260. The bytes that they send are the same.
+
+| | `923f5424` | Now | Ratio |
+|---|--:|--:|--:|
+| `web20` | 35.9, 40.7 | 20.2, 24.6 | 0.56, 0.60 |
+| 5 copies of cnr-2000 | 30.9, 35.1 | 17.3, 20.0 | 0.56, 0.57 |
+
+**That misses the aim of 0.2,** and I had guessed 0.3. What remains was not profiled. Each split still hashes, sorts and codes most of its strings, and their run does so again, so routing first is the next step.
