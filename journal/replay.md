@@ -36,7 +36,7 @@ Workers of the main job have 3 GiB and use 1.3, so we expect the log to hold 25 
 ## Measurements
 
 The host had a load of 250 to 350 on 32 cores, and **the new version was an unoptimised build,** which computes 2.5 times as long as the baseline's release build. So these figures give no ratio of whole jobs.
-They are from `bench/machines/emulate --scale 21 --copies 4 --megabits 160`: 133 million edges on 8 machines of 2 workers. The versions took turns, twice. The new build's verification did not end in the time that we had.
+They are from `bench/machines/emulate --scale 21 --copies 4 --megabits 160`: 133 million edges on 8 machines of 2 workers. The versions took turns, twice. One job of the new build was verified, with a worst relative error of 5.5e-11.
 
 | A machine is lost at superstep 25 | `923f5424` | Replay |
 |---|--:|--:|
