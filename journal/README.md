@@ -3,7 +3,7 @@
 Each page gives a problem, the options, what was measured, and what failed. Its figures are those of the day, often from
 a busy machine; the current ones are in [docs/](../docs/performance.md). These are the decisions.
 [The bugs](bugs/README.md) have an index of their own, and one page says [what their fixes cost](cost-of-the-fixes.md).
-The fleet has [its own page](fleet.md), as do [16 machines](sixteen-machines.md) and [three versions on one](three-versions.md). Earlier runs are kept: on [one machine](runs-on-one-machine.md), on [separate machines](runs-on-separate-machines.md), and [under faults](runs-under-faults.md).
+[One page](where-the-time-goes.md) shows where the time goes on 800 workers. The fleet has [its own page](fleet.md), as do [16 machines](sixteen-machines.md) and [three versions on one](three-versions.md). Earlier runs are kept: on [one machine](runs-on-one-machine.md), on [separate machines](runs-on-separate-machines.md), and [under faults](runs-under-faults.md).
 
 The testers, readers and reviewers whom these pages and the audit mention were language models.
 
@@ -56,6 +56,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [exchange](exchange.md): The barrier travels with the data, with no coordinator and no network thread.
 - [relays](relays.md): Above 64 workers, frames go by row and column, and relays combine them again.
 - [links](links.md): A link numbers its bytes and outlives its TCP connections, and the receiver grants what is in flight. QUIC was tried and not kept.
+- [trunks](trunks.md): Among many machines each pair shares one link, which makes an empty round eleven times as quick.
 - [machines](machines.md): The workers of a machine form a row, so their values are combined before they cross the network.
 - [quiet-supersteps](quiet-supersteps.md): A few senders' edges are searched for, until that has cost as much as an index would.
 - [memory](memory.md): Each stage is reckoned against `--memory` before it begins, and only messages spill.
