@@ -10,7 +10,8 @@ use std::time::Duration;
 /// A machine's workers together let this much be in flight towards them. It is a round trip of 5 ms at 25 Gbit/s,
 /// and it makes a queue of about 130 ms at 1 Gbit/s.
 const MACHINE_IN_FLIGHT_BYTES: u64 = 16 << 20;
-/// The budget is spread over this many senders at once, so that a few slow ones do not hold all of it.
+/// The budget is spread over up to this many senders at once, so that a few slow ones do not hold all of it. Fewer senders each get
+/// more, but leave a share for the next to come.
 const SENDERS_AT_ONCE: u64 = 8;
 const LEAST_LINK_IN_FLIGHT_BYTES: u64 = 256 << 10;
 const LEAST_STANDING_BYTES: u64 = 4 << 10;
@@ -23,7 +24,7 @@ pub struct Budget {
     /// Each link may always send this far beyond what has been taken from it.
     pub standing_bytes: u64,
     in_flight_bytes: u64,
-    link_in_flight_bytes: u64,
+    most_senders: u64,
     /// The most that may be in flight, or have arrived and not been taken.
     buffer_bytes: u64,
 }
@@ -36,6 +37,8 @@ pub struct Demand {
     pub ungranted_bytes: u64,
     /// The part of those that the next frame needs. It is 0 while a whole frame waits to be taken.
     pub next_frame_bytes: u64,
+    /// How many of the links have bytes that have not arrived.
+    pub senders: u64,
 }
 
 impl Budget {
@@ -59,11 +62,10 @@ impl Budget {
     }
 
     fn new(links: u64, in_flight_bytes: u64, buffer_bytes: u64) -> Budget {
-        let at_once = links.clamp(1, SENDERS_AT_ONCE);
         Budget {
             standing_bytes: (in_flight_bytes / 2 / links.max(1)).max(LEAST_STANDING_BYTES),
             in_flight_bytes,
-            link_in_flight_bytes: (in_flight_bytes / at_once).max(LEAST_LINK_IN_FLIGHT_BYTES),
+            most_senders: links.clamp(1, SENDERS_AT_ONCE),
             buffer_bytes,
         }
     }
@@ -76,8 +78,9 @@ impl Budget {
     pub fn grant(&self, group: &mut Demand, link: Demand, is_starved: bool) -> u64 {
         let needed = if is_starved { link.next_frame_bytes } else { 0 };
         let free = self.buffer_bytes.saturating_sub(group.held_bytes + group.in_flight_bytes);
+        let share = self.in_flight_bytes / (group.senders + 1).min(self.most_senders);
         let bytes = (self.in_flight_bytes.saturating_sub(group.in_flight_bytes))
-            .min(self.link_in_flight_bytes.saturating_sub(link.in_flight_bytes))
+            .min(share.max(LEAST_LINK_IN_FLIGHT_BYTES).saturating_sub(link.in_flight_bytes))
             .min(free.max(needed))
             .min(link.ungranted_bytes);
         let is_worthwhile =
@@ -95,6 +98,22 @@ impl std::iter::Sum for Demand {
             held_bytes: sum.held_bytes + link.held_bytes,
             ungranted_bytes: sum.ungranted_bytes.saturating_add(link.ungranted_bytes),
             next_frame_bytes: sum.next_frame_bytes + link.next_frame_bytes,
+            senders: sum.senders + link.senders,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lone_sender_gets_half_of_the_budget_and_one_of_many_an_eighth() {
+        let (budget, link) = (
+            Budget::between_machines(12, 4, 32 << 20),
+            Demand { ungranted_bytes: 1 << 30, ..Demand::default() },
+        );
+        let granted = |senders| budget.grant(&mut Demand { senders, ..Demand::default() }, link, false);
+        assert_eq!([1, 3, 12].map(granted), [2 << 20, 1 << 20, 512 << 10]);
     }
 }

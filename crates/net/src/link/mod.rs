@@ -386,6 +386,7 @@ impl Link {
             held_bytes: self.incoming.received - self.incoming.taken,
             ungranted_bytes: self.wanted.saturating_sub(self.granted),
             next_frame_bytes: self.wanted.min(self.incoming.needed()).saturating_sub(self.granted),
+            senders: (self.wanted > self.incoming.received).into(),
         }
     }
 

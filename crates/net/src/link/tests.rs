@@ -139,7 +139,10 @@ fn a_sender_keeps_a_frame_until_it_is_acknowledged_and_sends_no_more_than_it_is_
 #[test]
 fn a_group_of_links_is_granted_no_more_than_its_budget() {
     let budget = Budget::between_machines(99, 8, 32 << 20);
-    let (mut group, wanting) = (Demand::default(), Demand { ungranted_bytes: 1 << 30, ..Demand::default() });
+    let (mut group, wanting) = (
+        Demand { senders: 99, ..Demand::default() },
+        Demand { ungranted_bytes: 1 << 30, ..Demand::default() },
+    );
     let grants: Vec<u64> = (0..99).map(|_| budget.grant(&mut group, wanting, true)).collect();
     assert_eq!(grants.iter().sum::<u64>() * 8, 16 << 20);
     assert_eq!(grants.iter().filter(|&&bytes| bytes > 0).count(), 8);
