@@ -54,7 +54,8 @@ def refuse_types(program: Definition, surroundings: Surroundings) -> None:
     if program.object_parameters:
         reason = "is not float, int, bool, VertexId, `int | None`, `float | None` or set[VertexId]"
         raise CompileError(place, f"parameter {program.object_parameters[0].name} {reason}")
-    for fold, name in surroundings.aggregators.items():
+    combiner = {program.combiner: "the combiner"} if program.combiner else {}
+    for fold, name in (surroundings.aggregators | combiner).items():
         try:
             _ = fold.layout
         except TypeError as error:

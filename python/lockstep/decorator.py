@@ -1,20 +1,33 @@
 """The decorator that makes a `Program` of a per-vertex function."""
 
+import functools
 import inspect
 import os
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any, get_args, get_origin, get_type_hints
+from typing import (
+    TYPE_CHECKING,
+    Any,
+    ParamSpec,
+    Protocol,
+    cast,
+    get_args,
+    get_origin,
+    get_type_hints,
+    overload,
+)
 
 from .changes import PARALLEL_EDGES
 from .datatypes import datatype_of
 from .definition import COMBINERS, Definition, Function, ObjectParameter, Parameter
-from .folds import Fold, Sum
+from .folds import Fold, Pairwise, Sum
 from .layout import ID, Layout
 from .source import CompileError, Place
 from .vertex import Vertex
 
 if TYPE_CHECKING:
     from .inputs import Table
+
+Switches = ParamSpec("Switches")
 
 
 class Program(Definition):
@@ -46,6 +59,23 @@ class Program(Definition):
         return uncompiled.Job(self, edges, vertices, initial, options).run(self.take(parameters))
 
 
+class Decorator(Protocol[Switches]):
+    @overload
+    def __call__(self, function: Function, /) -> Program: ...  # type: ignore[overload-overlap]
+    @overload
+    def __call__(self, *_: Switches.args, **switches: Switches.kwargs) -> Callable[[Function], Program]: ...
+
+
+def also_without_parentheses(make: Callable[Switches, Callable[[Function], Program]]) -> Decorator[Switches]:
+    @functools.wraps(make)
+    def either(function: Function | None = None, /, **switches: Any) -> Any:
+        decorate = make(**switches)  # type: ignore[call-arg]
+        return decorate if function is None else decorate(function)
+
+    return cast(Decorator[Switches], either)
+
+
+@also_without_parentheses
 def program(
     *,
     # With a combiner, a worker sends one value for a vertex and not one for each edge: 0.057 values an edge
@@ -80,7 +110,8 @@ def program(
 
     Args:
         combiner: `sum`, `min`, `max` or a `Fold`, by which messages to one vertex may be merged on their way.
-            The first three go through an `Array` item by item.
+            The first three go through an `Array` item by item. A function of two messages may stand for a
+            `Fold`, but makes the program interpreted.
         undirected: Whether every edge leads both ways.
         along_edge: What a message to all neighbours becomes on an edge, given the message and the weight.
         non_negative_weights: Whether a negative weight fails the job, naming its file and line.
@@ -116,13 +147,7 @@ def program(
     def decorate(function: Function) -> Program:
         try:
             value, message, parameters = read_signature(function)
-            if not (combiner is None or isinstance(combiner, Fold) or combiner in COMBINERS):
-                raise TypeError("a combiner is sum, min, max or Fold(type, function, identity)")
-            fold = (
-                combiner if combiner is None or isinstance(combiner, Fold) else COMBINERS[combiner](message)
-            )
-            if isinstance(combiner, Fold) and not combiner.takes(message):
-                raise TypeError("the combiner is for another type than the messages have")
+            fold = None if combiner is None else fold_of(combiner, message)
             if "id" in getattr(value, "_fields", ()):
                 raise TypeError(
                     "the output's column `id` holds the vertex, so rename that field of the value"
@@ -163,6 +188,16 @@ def program(
             raise CompileError(Place.of(function), str(error)) from None
 
     return decorate
+
+
+def fold_of(combiner: Fold[Any] | Function, message: Any) -> Fold[Any]:
+    if isinstance(combiner, Fold):
+        if not combiner.takes(message):
+            raise TypeError("the combiner is for another type than the messages have")
+        return combiner
+    if isinstance(combiner, type) or not callable(combiner):
+        raise TypeError("a combiner is sum, min, max, a Fold or a function of two messages")
+    return COMBINERS[combiner](message) if combiner in COMBINERS else Pairwise(message, combiner)
 
 
 def layouts_of(value: Any, message: Any) -> tuple[Layout, Layout] | str:

@@ -105,6 +105,17 @@ class Max(Extreme[T]):
         super().__init__(of, max)
 
 
+class Pairwise(Fold[T]):
+    """A combiner that is given as a bare function. Only the interpreter does without an identity."""
+
+    def __init__(self, of: Any, function: Callable[[T, T], T]) -> None:
+        super().__init__(of | None, function, None)  # type: ignore[arg-type]
+
+    @property
+    def layout(self) -> Layout:
+        raise TypeError("it has no identity; give Fold(type, function, identity)")
+
+
 class Broadcast(Fold[T]):
     """What only the master step sets. It starts as zero, and lasts until it is set again."""
 

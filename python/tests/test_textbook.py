@@ -10,7 +10,7 @@ import networkx
 import numpy
 import pytest
 
-from lockstep import Fold, JobError, Master, Min, Sum, Vertex, VertexId, program
+from lockstep import Broadcast, Fold, JobError, Master, Min, Sum, Vertex, VertexId, program
 
 pytestmark = pytest.mark.interpreted
 GRAPH = networkx.karate_club_graph()
@@ -139,3 +139,39 @@ def test_a_message_keeps_its_class_or_is_refused(cluster):
     assert kinds_of(union, mixed) == sorted(type(it).__name__ for it in mixed)
     with pytest.raises(JobError, match="found LuckyTicket; annotate a union"):
         kinds_of(Ticket, [LuckyTicket(1, 2)])
+
+
+def test_all_workers_follow_one_master_step_that_draws(cluster):
+    pivot = Broadcast(int)
+    sample = Fold(int, lambda a, b: random.choice([a, b]) if a and b else a or b, 0)
+
+    def draw(master: Master):
+        master.broadcast(pivot, random.getrandbits(60))
+        if master.superstep >= 8 and random.random() < 0.3:
+            master.end_job()
+
+    @program(master=draw)
+    def listen(v: Vertex[list[tuple[int, int]], int], messages):
+        v.value.append((v.aggregated(pivot), v.aggregated(sample)))
+        v.aggregate(sample, v.id + 1)
+
+    result = cluster.run(listen, [(nth, nth + 1) for nth in range(999)], workers=2)
+    assert all(worker["vertices"] for worker in result.report["workers"])
+    assert len(set(map(repr, result.to_dict().values()))) == 1
+
+
+def test_a_bare_decorator_and_a_bare_function_as_the_combiner(cluster):
+    @program
+    def degree(v: Vertex[str, int], messages):
+        v.value = str(v.out_degree)
+        v.vote_to_halt()
+
+    @program(combiner=math.gcd, undirected=True)
+    def divisor(v: Vertex[int, int], messages):
+        if v.superstep == 0:
+            v.send_to_neighbours(6 * v.id)
+        v.value = sum(messages)
+        v.vote_to_halt()
+
+    assert cluster.run(degree, [(1, 2)]).to_dict() == {1: "1", 2: "0"}
+    assert cluster.run(divisor, EDGES).to_dict() == {it: 6 * math.gcd(*GRAPH[it]) for it in GRAPH}

@@ -98,6 +98,13 @@ pub trait Program: Sized + Send + Sync + 'static {
     /// it on the same aggregate, so it must depend on nothing else. It keeps its state in a [`Broadcast`](crate::Broadcast).
     fn master(&self, _master: &mut Master<Self>) {}
 
+    /// Whether the master step or the merging of aggregates can come out differently on each worker, as by random numbers. All
+    /// workers then take the first one's outcome, which costs a round in each strict superstep.
+    #[doc(hidden)]
+    fn master_may_vary(&self) -> bool {
+        false
+    }
+
     /// Whether a message to an id that is no vertex is dropped, and a request for one has no response.
     /// If not, either fails the job. A dropped message counts as sent and as received.
     // Turn this on if the program sends to ids that may not exist; there is no measured gain. It is off so

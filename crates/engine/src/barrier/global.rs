@@ -10,7 +10,7 @@ use std::time::Instant;
 use lockstep_net::{Cost, Mesh};
 use lockstep_program::host::{Superstep, describe_aggregators};
 use lockstep_program::{Aggregate, Datum, Fold, Program};
-use lockstep_protocol::{Span, Totals};
+use lockstep_protocol::{Rank, Span, Totals};
 
 use super::account::Account;
 use super::report::{Late, StepReport};
@@ -122,6 +122,21 @@ impl<P: Program> GlobalState<P> {
             work,
         };
         Ok((all, step))
+    }
+
+    /// Replaces the outcome of this member's master step with that of the first member's.
+    pub fn follow_first_member(&mut self, mesh: &Mesh) -> Result<()> {
+        let own = (mesh.rank() == Rank(0)).then(|| {
+            let mut aggregate = Vec::new();
+            CallScope::Aggregating.run(|| self.aggregated.encode(&mut aggregate));
+            (aggregate, self.wakes_all, self.position.finished)
+        });
+        let aggregate;
+        (aggregate, self.wakes_all, self.position.finished) =
+            mesh.all_reduce(own, Option::or)?.ok_or_else(Error::malformed_frame)?;
+        let decoded = CallScope::Aggregating.run(|| Datum::decode(&mut &aggregate[..]));
+        self.aggregated = Watched::new(decoded.ok_or_else(Error::malformed_frame)?);
+        Ok(())
     }
 
     /// For when no next barrier will check what this member has `received` since the last.

@@ -200,6 +200,9 @@ impl<P: Program> Engine<P> for Strict<P> {
         let (reports, cost, work) =
             self.exchange(mesh, superstep.number, &compute, &|| global.report(vote()))?;
         let (all, step) = global.advance(&self.program, reports, cost + views_cost, work + views_work)?;
+        if self.program.master_may_vary() {
+            global.follow_first_member(mesh)?;
+        }
         if all.any_changes && all.any_requests {
             return Err(Error::fatal(format!(
                 "the program failed in superstep {}: {REQUEST_WITH_CHANGE}",

@@ -122,6 +122,10 @@ impl<C: Carrier> Program for Interpreted<C> {
         }
     }
 
+    fn master_may_vary(&self) -> bool {
+        self.description.has_master || !self.description.aggregators.is_empty()
+    }
+
     fn expand(&self, own: &mut Plain, of_group: &Plain) {
         *own = match self.description.has_expand {
             true => Plain::new(&self.ask("expand", 2, &[&*own, of_group].map(|it| it.or(&self.setup.zero)))),
