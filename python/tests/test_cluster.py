@@ -128,7 +128,7 @@ def test_ctrl_c_after_the_commit_removes_the_files_once_the_job_has_ended(store,
 
 def test_a_result_is_renewed_for_as_long_as_it_is_held(store):
     script = (
-        "import lockstep; lockstep.storage.RENEWAL_SECONDS = 0.05\n"
+        "import lockstep.storage; lockstep.storage.RENEWAL_SECONDS = 0.05\n"
         f"with lockstep.connect({store!r}).wcc([(1, 2)]) as kept: print(kept.url); input()"
     )
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}

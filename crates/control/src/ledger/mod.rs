@@ -1,7 +1,7 @@
 //! The *ledger* is the cluster's state that results from applying the log, as in a replicated state machine.
 //!
 //! The ledger is a function of the log alone, so every coordinator that has read to the same position
-//! holds the same one, but for the expired jobs that it has [forgotten](past). It is all that a leader may act on, and all that its successor starts from.
+//! holds the same one, but for the expired jobs that it has forgotten (`past.rs`). It is all that a leader may act on, and all that its successor starts from.
 
 mod ancestry;
 mod content;

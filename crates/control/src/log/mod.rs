@@ -11,7 +11,7 @@
 //! Nothing is appended that cannot be read back. An entry counts only if the store still has the one before it, and has none
 //! after it that follows another.
 //!
-//! A coordinator reads and scrubs the log only from the base of its [snapshot] on.
+//! A coordinator reads and scrubs the log only from the base of its snapshot (`snapshot.rs`) on.
 
 mod chain;
 pub mod foreign;

@@ -9,6 +9,8 @@ use crate::support::scripts::shell;
 use crate::support::{Cluster, Signal, Site, eventually};
 
 const PAGE: &str = include_str!("../../../../../docs/api.md");
+/// The names in these objects depend on the program.
+const NAMED_BY_THE_PROGRAM: [&str; 3] = ["options", "aggregators", "remarks.aggregator_history"];
 
 /// What is quoted in the first column of a section's table with this header.
 fn documented(heading: &str, header: &str) -> BTreeSet<String> {
@@ -21,8 +23,7 @@ fn documented(heading: &str, header: &str) -> BTreeSet<String> {
 /// Spelled as the page does: `seconds.total`, `workers[].name`.
 fn fields(value: &Value, path: &str) -> BTreeSet<String> {
     match value {
-        // Its names depend on the program.
-        Value::Object(_) if ["options", "aggregators"].contains(&path.trim_start_matches("jobs[].")) => {
+        Value::Object(_) if NAMED_BY_THE_PROGRAM.contains(&path.trim_start_matches("jobs[].")) => {
             [path.to_owned()].into()
         }
         Value::Object(object) => (object.iter())
