@@ -114,6 +114,7 @@ impl Job {
         let settings = Settings {
             loader: None,
             settle,
+            may_deliver_early: combine,
             combine,
             compression,
             has_memory_for_index: true,
