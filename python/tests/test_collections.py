@@ -179,6 +179,21 @@ def test_zip_enumerate_keys_and_the_commonest(tmp_path):
     assert_agrees(by_keys, tmp_path, cases(8))
 
 
+def by_keys_that_loop(c, _):
+    squares = [(k * k) % 17 for k in range(c.n)]
+    if c.which == 0:
+        return c._replace(n=min(squares, key=lambda k: sum(k * j for j in range(4)) % 5, default=3))
+    if c.which == 1:
+        return c._replace(n=digest(sorted(squares, key=lambda k: len([j for j in squares if j < k % 7]))))
+    if c.which == 2:
+        return c._replace(n=digest(sorted(squares, key=lambda k: k % 2 or 1 < k % 5 < 4 and -k)))
+    return c._replace(n=max(squares, key=lambda k: max((j - k for j in range(9)), key=abs), default=3))
+
+
+def test_a_key_may_have_loops_of_its_own(tmp_path):
+    assert_agrees(by_keys_that_loop, tmp_path, cases(4))
+
+
 def accumulates(c, _):
     total = numpy.zeros((8, 8))
     for k in range(c.n):

@@ -235,9 +235,14 @@ def hidden(name: str) -> str:
     return name + "\N{FEMININE ORDINAL INDICATOR}"
 
 
-def key_of_item(key: ast.expr) -> ast.expr | None:
-    """Gives what calling a `key=` on the hidden `item` comes to, if that can be written out."""
-    item = ast.Name(hidden("item"), ast.Load())
+def item_at(reduction: ast.expr) -> str:
+    """Each reduction has its own name for its item, since a key may use that within another reduction."""
+    return hidden(f"item_{reduction.lineno}_{reduction.col_offset}")
+
+
+def key_of_item(key: ast.expr, reduction: ast.expr) -> ast.expr | None:
+    """Gives what calling a `key=` on the reduction's item comes to, if that can be written out."""
+    item = ast.Name(item_at(reduction), ast.Load())
     if all(isinstance(it, ast.Name | ast.Attribute | ast.Load) for it in ast.walk(key)):
         return ast.fix_missing_locations(ast.copy_location(ast.Call(key, [item], []), key))
     if not isinstance(key, ast.Lambda) or not (name := ast.unparse(key.args)).isidentifier():
@@ -261,7 +266,7 @@ def spell_out(
         for node in ast.walk(module):
             ast.copy_location(node, at)
             if isinstance(node, ast.Name) and node.id != "ValueError":
-                node.id = hidden(node.id)
+                node.id = item_at(at) if node.id == "item" else hidden(node.id)
         return WithKey().visit(module).body
 
     class WithKey(ast.NodeTransformer):
@@ -280,7 +285,7 @@ def spell_out(
         if isinstance(over, ast.DictComp)
         else over.elt
     )
-    turn.insert(0, ast.Assign([ast.copy_location(ast.Name(hidden("item"), ast.Store()), at)], item))
+    turn.insert(0, ast.Assign([ast.copy_location(ast.Name(item_at(at), ast.Store()), at)], item))
     for clause in reversed(over.generators):
         for condition in reversed(clause.ifs):
             turn = [ast.If(condition, turn, [])]

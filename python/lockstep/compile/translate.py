@@ -547,7 +547,8 @@ class Translation:
         """Takes these steps for the items of a comprehension, or else of what may have to be `of_kind`."""
         key = None
         for keyword in (it for it in getattr(node, "keywords", ()) if it.arg == "key"):
-            key = syntax.key_of_item(keyword.value) or self.refuse(node, "such a key cannot be compiled")
+            if not (key := syntax.key_of_item(keyword.value, node)):
+                self.refuse(node, "such a key cannot be compiled")
         if of_kind and isinstance(over, syntax.Comprehension):
             self.refuse(node, "assign the comprehension to a variable first")
         body, read = syntax.spell_out(steps, over, node, key), syntax.names_read_by(key) if key else []
