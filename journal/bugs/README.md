@@ -127,6 +127,8 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Wrong answers
 
+- [A compiled `key=` with a loop of its own read that loop's item](a-key-read-the-item-of-its-own-loop.md)
+- [A change to a function's attribute, an iterator or a NetworkX graph went unnoticed](three-kinds-of-global-changed-unnoticed.md)
 - [A master step that drew a random number gave each worker another](each-worker-drew-its-own-broadcast.md)
 - [A copy that was over 45 s late could put `_SUCCESS` over the next job's output](a-very-late-marker-lands-on-the-next-output.md)
 - [Beside inferred string ids, an id that was written as `1.0` did not match `1`](an-id-written-as-a-float-misses-its-string.md)

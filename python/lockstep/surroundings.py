@@ -23,6 +23,7 @@ import numpy
 from .datatypes import class_of
 from .definition import Definition
 from .folds import Fold
+from .libraries import is_a
 from .source import LastingError, Place
 
 MOST_SEARCHED_ITEMS = 4096
@@ -159,7 +160,10 @@ class Surroundings:
             scope = enclosed if name in enclosed else function.__globals__
             self._follow(name, scope, name)
             self._read_module(scope.get(name), attributes, ())
-        defaults = {"defaults": (function.__defaults__, function.__kwdefaults__), **vars(function)}
+        defaults = {
+            "defaults": (function.__defaults__, function.__kwdefaults__),
+            "attributes": vars(function),
+        }
         for key in defaults:
             self._follow(f"the {key} of {function.__name__}", defaults, key)
 
@@ -221,10 +225,16 @@ class ContentPickler(pickle.Pickler):
         content: Any = [id(found)]
         if isinstance(found, numpy.ndarray):
             content = [found.tobytes()]
-        elif isinstance(found, itertools.count):
-            content = [repr(found)]
+        elif is_a(found, "networkx", "Graph"):
+            content = [found.graph, *found.nodes(data=True), *found.edges(data=True)]
         elif isinstance(found, CONTAINER):
             content = found.items() if isinstance(found, dict) else found
         elif has_watched_attributes(found):
             content = attributes_of(found).items()
+        elif isinstance(found, itertools.count):
+            content = [repr(found)]
+        elif isinstance(found, Iterator):
+            # One that cannot be pickled, such as a file, cannot have come with the program.
+            with suppress(Exception):
+                content = [pickle.dumps(found)]
         return list, (), None, iter(content)

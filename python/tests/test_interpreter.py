@@ -305,6 +305,12 @@ def test_an_interpreter_that_is_killed_or_stopped_costs_only_time(deed, tmp_path
 
 def test_a_change_to_what_is_outside_the_call_is_an_error(cluster):
     seen, tickets, calls, shared = {}, itertools.count(), 0, Broadcast(list[int])
+    colours, graph = iter(range(99)), networkx.Graph()
+
+    def tally(v):
+        tally.calls += 1
+
+    tally.calls = 0
 
     @program()
     def counts(v: Vertex[int, int], messages):
@@ -316,6 +322,9 @@ def test_a_change_to_what_is_outside_the_call_is_an_error(cluster):
     changes = {
         "seen": lambda v: seen.setdefault(v.id, v.superstep) if v.superstep == 5 else 0,
         "tickets": lambda v: next(tickets),
+        "colours": lambda v: next(colours),
+        "graph": lambda v: graph.add_node(v.id),
+        "tally": tally,
         "shared": lambda v: v.aggregated(shared).append(1),
     }
     for name, change in changes.items():
