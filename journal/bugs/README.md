@@ -864,6 +864,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [Another program's part passes for a reader's file, and the job is done without a marker](a-further-part-passes-for-a-readers-file.md)
 - [Every start of a coordinator reads an output once for each earlier job in its folder](every-start-reads-an-output-for-each-earlier-job.md)
 - [Some categorical columns of durations were refused](some-categories-of-durations-are-refused.md)
+- [`run` started too few workers for an open job with a small input](run-starts-too-few-workers-for-an-open-job.md)
 
 ## Tests
 

@@ -59,10 +59,10 @@ pub fn run_locally(
     let earlier = || lockstep_node::workers_of_open_job(store_url.as_ref()?, submission.id.as_ref()?);
     // Fewer workers have the whole machine too, unless the user has fixed their size.
     let is_flexible = resources.threads.is_none() && resources.memory_bytes.is_none();
+    let for_input = || is_flexible.then(|| sizing::workers_for(&spec.input)).flatten();
     let fitting = || {
         local::workers_that_fit(&resources)
-            .min(is_flexible.then(|| sizing::workers_for(&spec.input)).flatten().unwrap_or(u32::MAX))
-            .min(earlier().unwrap_or(u32::MAX))
+            .min(earlier().or_else(for_input).unwrap_or(u32::MAX))
             .max(spec.min_workers.unwrap_or(1))
     };
     let workers = *spec.workers.insert(spec.workers.unwrap_or_else(fitting));

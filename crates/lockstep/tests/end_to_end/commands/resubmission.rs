@@ -251,6 +251,22 @@ fn run_resumes_on_a_machine_that_fits_fewer_workers_or_says_how_many_to_ask_for(
 }
 
 #[test]
+fn run_gives_an_open_job_its_workers_although_its_input_is_small() {
+    let site = Site::new();
+    site.write("edges", "1\t2\n");
+    let cluster = Cluster::new(&site, "store");
+    let line = format!("run {ENDLESS} --input edges --output out --store store --job-id nightly");
+    let workers = std::thread::available_parallelism().unwrap().get().min(3);
+    for line in [format!("{line} --workers {workers}"), line] {
+        let run = site.spawn(&line);
+        run.await_log("superstep");
+        cluster.await_workers(workers);
+        run.signal_group(Signal::TERM);
+        run.finish().exited_with(1, &["same command resumes it"]);
+    }
+}
+
+#[test]
 fn run_divides_a_machine_that_fits_more_workers_among_those_of_its_open_job() {
     let site = Site::new();
     site.write("edges", "1\t2\n");
