@@ -42,6 +42,8 @@ def page():
 
 def test_a_name_that_is_rebound_to_loopback_reads_nothing(cluster, page):
     cluster.coordinator(port := free_port())
+    # A coordinator serves HTTP before it leads, and only a leader takes a worker in.
+    cluster.workers("ash")
     assert page.goto(f"http://localhost:{port}/api/cluster").status == 200
     page.goto(f"http://hostile.test:{port}/healthz")
     assert page.evaluate("fetch('/api/cluster', {credentials: 'omit'}).then(reply => reply.status)") == 401
