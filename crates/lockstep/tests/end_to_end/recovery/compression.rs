@@ -97,8 +97,9 @@ fn workers_without_memory_for_histories_send_changes_and_stay_right_through_a_lo
 
     let mut cluster = limits.start(&site, "tight", 3);
     let bytes = bytes_in(&cluster, "--output changes");
-    // Whole sums that are coded alone take over half of their plain bytes.
-    assert!((with_histories * 11 / 10..plain / 2).contains(&bytes), "{with_histories} {bytes} {plain}");
+    // On this graph changes take 45% of the plain bytes, and whole sums that are coded alone take half or more.
+    let expected = with_histories * 11 / 10..plain * 48 / 100;
+    assert!(expected.contains(&bytes), "{with_histories} {bytes} {plain}");
 
     let job =
         cluster.submit(&format!("{QUESTION} --output out --workers 3 --min-workers 3 --checkpoint-every 3"));
