@@ -44,6 +44,14 @@ fn every_promise_holds_in_five_hundred_runs() {
 }
 
 #[test]
+fn a_job_whose_three_members_all_hear_nobody_tries_its_spares() {
+    for seed in [925, 1227] {
+        let summary = run(seed, Scale::Small, None);
+        assert!(summary.failures.is_empty(), "{}", summary.failures[0]);
+    }
+}
+
+#[test]
 fn a_hundred_and_fifty_workers_come_through_their_faults() {
     let summary = run(0, Scale::Wide(150), None);
     assert!(summary.failures.is_empty(), "{}", summary.failures[0]);

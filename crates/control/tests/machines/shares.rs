@@ -63,6 +63,15 @@ fn a_load_keeps_its_shares_if_it_is_repeatable_short_nearly_even_or_short_of_mem
 }
 
 #[test]
+fn a_pause_in_the_coding_of_a_small_input_is_not_taken_for_slow_cores() {
+    let mut job = loading(8, spec("out", 8));
+    // All but one machine code for a hundredth of a second in all.
+    job.slownesses = (0..8).map(|worker| (worker, if worker == 3 { 2.0 } else { 0.01 })).collect();
+    job.run(11 * SECOND);
+    assert_eq!(counts(&mut job), (1, 0));
+}
+
+#[test]
 fn a_slow_worker_adopts_no_more_than_its_speed_allows_even_under_a_new_leader() {
     let mut job = loading(8, spec("out", 8));
     job.world.add_coordinator();

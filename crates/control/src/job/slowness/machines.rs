@@ -60,8 +60,10 @@ pub(in crate::job) fn of_cores(attempt: &LiveAttempt, computed: Option<Duration>
         *least = computed.map_or(LEAST_CODING_SECONDS, |it| *least + it.as_secs_f64() * LEAST_BUSY_SHARE);
     }
     let slownesses = relative(sums.iter().map(|[seconds, units, _]| seconds / units.max(1.0)).collect());
+    // A single pause can be longer than all the coding of a small input, so the median machine must have coded for that long.
+    let usual_coding = computed.is_none().then(|| median(sums.iter().map(|it| it[0]).collect()));
     let if_known = |(&[seconds, units, least], it): (&[f64; 3], f64)| {
-        if units > 0.0 && seconds >= least { it } else { 1.0 }
+        if units > 0.0 && usual_coding.unwrap_or(seconds).min(seconds) >= least { it } else { 1.0 }
     };
     sums.iter().zip(slownesses).map(if_known).collect()
 }

@@ -74,7 +74,8 @@ impl Links {
                 .map(|rank| Cause::CutOff.of(rank, "cannot reach any of its peers"))
                 .collect())
         } else if context.io.has_reached(since + context.config.failure_timeout * OUTAGE_PAUSE_TIMEOUTS) {
-            Ok(Vec::new())
+            // A few broken links can leave most of a few members alone. Only other workers can show that, so the ends are blamed.
+            return placer.newcomers(1, &|_| true).is_empty().then(|| Ok(Vec::new()));
         } else {
             Err(format!(
                 "{count} of {members} workers cannot reach their peers; the job waits for the network, or for other workers"
