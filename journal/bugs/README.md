@@ -490,6 +490,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [An outage in which a job could not have run used up its wait for a checkpoint](an-outage-uses-up-the-wait-for-a-checkpoint.md)
 - [Fragments on a worker whose link has healed were counted, but not used](fragments-on-a-healed-worker-are-counted-but-not-used.md)
 - [A pause for memory used up the wait for a checkpoint](a-pause-for-memory-uses-up-the-wait-for-a-checkpoint.md)
+- [A kept plan sent a guest's lump to another sink, which broke a replay](a-kept-plan-sends-a-lump-to-another-sink.md)
 
 ## Security
 

@@ -66,7 +66,7 @@ impl Plan {
                 edges: self.edges,
                 first_occupied: self.first_occupied,
             },
-            any_sink: self.shards.iter().find_map(|shard| Some(shard.sinks.as_ref()?.addressee)),
+            any_sink: self.shards.iter().find_map(|shard| Some(shard.sinks.as_ref()?.any_sink)),
         };
         let Plan { home, pager, mut shards, mut waves, main_waves, mut relay_buffers, .. } = self;
         let home = home?;

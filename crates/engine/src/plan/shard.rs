@@ -49,6 +49,8 @@ pub(crate) struct Sinks {
     pub degrees: SinkDegrees,
     /// This sink receives the shard's lumped message. It is the shard's own if the shard has any.
     pub addressee: u64,
+    /// This is the addressee of every shard without sinks. It is the same in all plans of a graph, since a replay sends lumps again.
+    pub any_sink: u64,
 }
 
 /// How many edges lead from each of a shard's senders to sinks.

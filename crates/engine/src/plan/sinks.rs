@@ -114,7 +114,7 @@ impl Plan {
             let degrees = SinkDegrees::count(shard, &tiles, &self.pager)?;
             let addressee = first.unwrap_or(any_sink);
             (shard.receive_maps, shard.sinks) =
-                (main, Some(Sinks { vertices, receive_maps, reached, degrees, addressee }));
+                (main, Some(Sinks { vertices, receive_maps, reached, degrees, addressee, any_sink }));
             Ok(())
         })
         .map(drop)

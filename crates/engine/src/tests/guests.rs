@@ -60,7 +60,7 @@ struct Job {
 }
 
 /// How the members of an attempt came by their plans.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Planning {
     were_kept: bool,
     /// So many members wrote a new home tape while others kept theirs.
@@ -68,6 +68,8 @@ struct Planning {
     sent_bytes: u64,
     /// These are the mirrors of all relay buffers.
     relayed_mirrors: usize,
+    /// By partition, this is the sink that gets its lump.
+    addressees: BTreeMap<PartitionId, u64>,
 }
 
 impl Job {
@@ -203,13 +205,14 @@ impl Job {
         let errors = Vec::from_iter(results.iter().filter_map(|result| result.as_ref().err()));
         assert!(errors.is_empty(), "{errors:?}");
         (self.workers, self.outcome) = (workers, Outcome::default());
-        let mut all = Planning { were_kept: true, newcomers: 0, sent_bytes: 0, relayed_mirrors: 0 };
+        let mut all = Planning { were_kept: true, ..Planning::default() };
         for (outcome, planning) in results.into_iter().flatten() {
             self.outcome.values.extend(outcome.values);
             self.outcome.snapshots.extend(outcome.snapshots);
             self.outcome.totals = outcome.totals;
             all.were_kept &= planning.were_kept;
             all.newcomers = planning.newcomers;
+            all.addressees.extend(planning.addressees);
             all.relayed_mirrors += planning.relayed_mirrors;
             all.sent_bytes += planning.sent_bytes;
         }
@@ -248,7 +251,10 @@ impl Job {
             }
         };
         let relayed_mirrors = plan.relay_buffers.send_map_mirrors().map(|(_, mirrors)| mirrors).sum();
-        let planning = Planning { were_kept, newcomers, sent_bytes: mesh.sent_bytes(), relayed_mirrors };
+        let addressees =
+            plan.shards.iter().filter_map(|it| Some((it.id, it.sinks.as_ref()?.addressee))).collect();
+        let planning =
+            Planning { were_kept, newcomers, sent_bytes: mesh.sent_bytes(), relayed_mirrors, addressees };
         plan.share_memory_from(mesh, 8, usize::MAX, 0).map(|_| (plan, planning))
     }
 
@@ -399,6 +405,22 @@ fn relays_that_combine_guests_have_just_the_mirrors_of_a_fresh_plan() {
         job.workers.iter_mut().for_each(|worker| worker.kept = None);
         assert!(kept.were_kept && kept.relayed_mirrors == job.run(0).relayed_mirrors, "seed {seed}");
     }
+}
+
+/// A replay counts on this, since some sinks may have read their lumps already.
+#[test]
+fn a_guest_without_sinks_sends_its_lump_where_it_did_before_the_loss() {
+    // Only the first third of the ids has sinks.
+    let senders = (0..6000).filter(|id| id >= &2000 || id % 3 != 0);
+    let edges = Vec::from_iter(senders.flat_map(|id| [(id, (id + 1) % 6000, 1.0), (id, id % 600 * 3, 1.0)]));
+    let mut job = Job::new(erase(program::<Linear>(&[])), &edges, u64::MAX);
+    let before = job.run(1).addressees;
+    assert_eq!(before[&PartitionId(PARTITIONS - 1)], before[&PartitionId(0)]);
+    job.lose(|worker| worker.name == 11, 0);
+    job.workers.rotate_left(1);
+    let after = job.run(1);
+    assert!(after.were_kept);
+    assert_eq!(after.addressees, before);
 }
 
 #[test]
