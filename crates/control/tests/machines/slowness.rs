@@ -65,13 +65,25 @@ fn a_machine_with_a_slow_link_gets_a_share_that_suits_it_and_gets_all_back_when_
     }
 }
 
+/// The other links save up for bursts while they wait, so the slow one seems far slower than it is.
+#[test]
+fn a_link_at_half_speed_among_token_buckets_gets_about_half_a_share_by_one_move() {
+    let mut job = NetworkJob::new(vec![Host { bytes: 5e6, ..HOST }; 8], 8);
+    job.burst_bytes = 30e6;
+    job.run_on(20);
+    job.hosts[3].bytes_per_second /= 2.0;
+    job.run_on(100);
+    assert!((0.4..0.6).contains(&job.share(3)), "{}", job.share(3));
+    assert_eq!(only_moves(&mut job), 1);
+}
+
 #[test]
 fn a_machine_that_a_smaller_share_leaves_late_goes_with_all_its_workers_and_its_spare_is_not_taken() {
     let mut job = NetworkJob::of(World::on_machines(8, 16, spec("out", 16)), vec![HOST; 8]);
     job.world.add_worker_with(|config| config.machine = "m3".to_owned());
     job.run(2);
     job.hosts[3] = LOSSY;
-    job.run_on(60);
+    job.run_on(30);
     assert_eq!((job.machines(), job.world.plan().members), (vec![0, 1, 2, 4, 5, 6, 7], 14));
     assert_eq!(only_moves(&mut job), 2);
 }
@@ -80,7 +92,7 @@ fn a_machine_that_a_smaller_share_leaves_late_goes_with_all_its_workers_and_its_
 fn a_machine_with_a_slow_link_leaves_a_repeatable_job() {
     let mut job = repeatable(16, 8);
     job.hosts[3] = SLOW;
-    job.run_on(20);
+    job.run_on(8);
     assert_eq!((job.machines(), only_moves(&mut job)), (vec![0, 1, 2, 4, 5, 6, 7], 1));
 }
 
@@ -103,7 +115,7 @@ fn two_slow_machines_are_relieved_together() {
 
 #[test]
 fn two_lossy_machines_leave_and_stay_out_whether_or_not_they_count_packets() {
-    for (counts_packets, seconds) in [(false, 90), (true, 20)] {
+    for (counts_packets, seconds) in [(false, 30), (true, 20)] {
         let mut job = eight(8);
         job.counts_packets = counts_packets;
         // So little computing gives the job no other reason to try them again.
@@ -140,7 +152,7 @@ fn a_slow_link_is_found_while_loading_and_without_the_machines_own_reports() {
     job.world.executor(3).progress.phase = Phase::Loading;
     job.world.run(MOMENT);
     job.world.executor(3).is_frozen = true;
-    assert!(job.run(8).is_some());
+    assert!(job.run(7).is_some());
     assert_eq!(job.world.member_names(), ["w0", "w1", "w2", "w7", "w4", "w5", "w6"]);
     // It is in reserve until the members compute.
     job.is_loading = false;

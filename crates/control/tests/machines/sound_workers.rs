@@ -45,6 +45,16 @@ fn a_machine_whose_link_is_full_of_the_input_stays() {
 }
 
 #[test]
+fn an_upload_excuses_a_machine_only_for_about_as_long_as_that_of_another_took() {
+    let mut job = NetworkJob::new(vec![HOST; 8], 8);
+    assert_eq!(job.run(2), None);
+    job.hosts[3].bytes_per_second /= 10.0;
+    [2, 3].into_iter().for_each(|worker| job.upload(worker, HOST.bytes_per_second * 3.0));
+    assert!(job.run(25).is_some() && job.file_bytes[3] > 0.0);
+    assert!(job.share(3) < 0.2 && job.share(2) >= 1.0);
+}
+
+#[test]
 fn an_upload_does_not_excuse_a_machine_for_ever() {
     let mut job = NetworkJob::new(vec![HOST; 8], 8);
     assert_eq!(job.run(2), None);
@@ -82,7 +92,7 @@ fn machines_with_a_little_more_to_carry_stay_although_only_their_links_keep_a_qu
     job.burst_bytes = 32e3;
     job.run(2);
     (job.hosts[3].bytes, job.hosts[9].bytes) = (NARROW.bytes * 1.2, NARROW.bytes * 1.2);
-    assert!(job.keeps_all(40));
+    assert!(stays_whole(&mut job, 40));
 }
 
 /// A link that is full from the first moment looks just like a slow one, but its load goes where the partitions go.
@@ -92,6 +102,23 @@ fn busier_machines_whose_links_have_never_kept_up_stay() {
     job.burst_bytes = 32e3;
     [3, 9].into_iter().for_each(|machine| job.hosts[machine].bytes *= 1.2);
     assert!(job.keeps_all(120));
+}
+
+#[test]
+fn work_that_does_not_shrink_with_a_small_share_is_not_taken_for_slow_cores() {
+    let mut job = NetworkJob::new(vec![Host { bytes: 2e6, ..HOST }; 16], 16);
+    (job.computing, job.overhead) = (Duration::from_millis(5), Duration::from_millis(20));
+    job.run(4);
+    job.hosts[3].bytes_per_second /= 6.0;
+    for second in 0..150 {
+        if second == 75 {
+            assert!(job.share(3) < 0.3);
+            job.hosts[9].bytes_per_second /= 3.0;
+        }
+        assert_eq!(job.world.plan().members, 16);
+        job.run_on(1);
+    }
+    assert!(job.share(9) < 0.5);
 }
 
 #[test]

@@ -44,8 +44,12 @@ pub(super) const LEAST_GAIN_FOR_UNEVEN_SHARES: f64 = 0.1;
 /// However quick a move is, it must gain this much.
 pub(super) const LEAST_COST: Duration = Duration::from_secs(1);
 
-/// A member that has left cannot be measured, so that takes the evidence of so many seconds.
-const SECONDS_TO_LEAVE: f64 = 3.0;
+/// A member that has left cannot be measured, and a few lost packets or late wake-ups make the others wait. So it takes the
+/// evidence of so many seconds to leave, or to shed partitions for anything but slow cores.
+const LASTING_SECONDS: f64 = 3.0;
+
+/// A member counts as incurable only once its share has been cut by this factor.
+const LEAST_RELIEF: f64 = 2.0;
 
 /// Every barrier waits for slow cores and for the links that they serve, however little they hold. So members leave if their
 /// cores have the first slowness, or the second and their machine adds no more than the third figure to the speed of the job.
@@ -80,6 +84,10 @@ pub(super) struct Shares {
     windows: Windows,
     /// How far most members' slownesses have lately swung between the shortest windows, as the logarithm of a factor.
     unrest: f64,
+    /// The highest throughput that has lasted for several windows in a row.
+    best_throughput: f64,
+    /// The same of sound links: nobody was late in those windows, or a move has answered a fall from it.
+    sound_throughput: f64,
     calm_since: Tick,
 }
 
@@ -101,28 +109,46 @@ impl Shares {
         }
         let levels = self.windows.observe(now, placer.attempt);
         if levels > 0
-            && let Some([_, latest @ ..]) = self.windows.latest(0, placer.attempt)
+            && let Some(latest) = self.windows.latest(0, placer.attempt)
         {
-            let upper_median = -median(swings(&latest).map(|it| -it).collect());
+            self.best_throughput = self.best_throughput.max(least_throughput(&latest));
+            if latest.iter().flat_map(|it| &it.members).all(|it| it.slowness < TOLERANCE) {
+                self.sound_throughput = self.sound_throughput.max(least_throughput(&latest));
+            }
+            let upper_median = -median(swings(&latest[1..]).map(|it| -it).collect());
             self.unrest += (upper_median - self.unrest) / UNREST_WINDOWS;
         }
-        let change = (budget.doublings as usize..levels).find_map(|level| {
+        let (change, is_for_fall) = (budget.doublings as usize..levels).find_map(|level| {
             let windows = self.windows.latest(level, placer.attempt)?;
-            let gains = propose(placer, &windows, self.unrest, budget).into_iter();
+            let gains = propose(placer, &windows, self, budget).into_iter();
             let gains = gains.filter_map(|it| Some((net_gain(placer, &windows, &it.assignment, cost)?, it)));
-            gains.max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, change)| change)
+            gains
+                .max_by(|a, b| a.0.total_cmp(&b.0))
+                .map(|(_, change)| (change, self.fall(&windows).is_some()))
         })?;
         (budget.doublings, self.calm_since) = ((budget.doublings + 1).min(MOST_DOUBLINGS), now);
+        if is_for_fall {
+            self.sound_throughput = self.best_throughput;
+        }
         self.begin_attempt();
         Some(change)
+    }
+
+    /// Returns the factor by which the throughput has fallen in the worst window, if it has fallen in all.
+    fn fall(&self, windows: &[Window]) -> Option<f64> {
+        // Bytes come in a burst for each superstep, and the windows may have just missed one.
+        let least = TOLERANCE * (1.0 + windows.iter().map(|it| it.supersteps).sum::<f64>().recip());
+        let mut falls = windows.iter().map(|it| self.best_throughput / it.throughput);
+        falls.try_fold(1.0, |most: f64, it| (it >= least).then(|| most.max(it)))
     }
 }
 
 /// Returns the changes that are worth weighing.
-fn propose(placer: &Placer, windows: &[Window], unrest: f64, budget: &SlownessBudget) -> Vec<Change> {
+fn propose(placer: &Placer, windows: &[Window], past: &Shares, budget: &SlownessBudget) -> Vec<Change> {
     let (attempt, held) = (placer.attempt, placer.attempt.partition_counts());
-    let noise = (SWINGS * mean_swing(windows).max(unrest)).exp();
-    let slownesses = estimate(attempt, windows, noise.max(TOLERANCE));
+    let noise = (SWINGS * mean_swing(windows).max(past.unrest)).exp();
+    let mut slownesses = estimate(attempt, windows, noise.max(TOLERANCE));
+    discount_waits(&mut slownesses, attempt, windows, past, noise);
     let leave_out = |windows: &[Window]| {
         let least = |rank: Rank, figure: fn(&Speed) -> f64| {
             windows.iter().map(|it| figure(&it.members[rank.index()])).fold(f64::MAX, f64::min)
@@ -133,7 +159,7 @@ fn propose(placer: &Placer, windows: &[Window], unrest: f64, budget: &SlownessBu
         let is_incurable = |rank: Rank| {
             let relieved = attempt.members()[rank.index()].slowness();
             let kept = if held[rank.index()] > 1 { relieved.sqrt() } else { 1.0 };
-            (TOLERANCE..slownesses[rank.index()]).contains(&relieved)
+            (LEAST_RELIEF..slownesses[rank.index()]).contains(&relieved)
                 && least(rank, |it| it.lateness) > (kept * noise).max(TOLERANCE)
         };
         without_stragglers(placer, &slownesses, &cores, is_incurable)
@@ -141,8 +167,7 @@ fn propose(placer: &Placer, windows: &[Window], unrest: f64, budget: &SlownessBu
     };
     // It would be a waste to relieve members that the next windows may show to be of no use.
     if leave_out(&windows[windows.len() - 1..]).is_some() {
-        let seconds: f64 = windows.iter().map(|it| it.supersteps * it.pace).sum();
-        let alone = leave_out(windows).filter(|_| seconds >= SECONDS_TO_LEAVE);
+        let alone = leave_out(windows).filter(|_| have_lasted(windows));
         let with_relief = alone.clone().and_then(|it| it.by_slowness(placer, &slownesses));
         return alone.into_iter().chain(with_relief).collect();
     }
@@ -181,6 +206,42 @@ fn estimate(attempt: &LiveAttempt, windows: &[Window], noisy_tolerance: f64) -> 
         changes[rank].unwrap_or(if is_slower { least.midpoint(most) } else { assumed[rank] })
     };
     (0..assumed.len()).map(estimate).collect()
+}
+
+/// Lowers the slownesses that rest on waits alone to what the job's own throughput bears out.
+///
+/// A link that has been idle lets a burst through at once, so the wait for one that is only just full is many times the usual
+/// one. If the throughput has fallen, that says how much slower the link is. If no sound ones have carried as much, it may
+/// have been slow from the start, or all may be nearly full. The wait must then stand out from the `noise` twice as far.
+fn discount_waits(
+    slownesses: &mut [f64],
+    attempt: &LiveAttempt,
+    windows: &[Window],
+    past: &Shares,
+    noise: f64,
+) {
+    let is_untried = least_throughput(windows) > past.sound_throughput * TOLERANCE;
+    for (rank, (slowness, member)) in slownesses.iter_mut().zip(attempt.members()).enumerate() {
+        let (speeds, assumed) = (windows.iter().map(|it| &it.members[rank]), member.slowness().max(1.0));
+        let stands_out = speeds.clone().all(|it| it.slowness >= assumed * noise * noise);
+        let credible = match past.fall(windows) {
+            _ if !have_lasted(windows) => assumed,
+            Some(fall) => assumed * fall * TOLERANCE,
+            None if is_untried && stands_out => f64::MAX,
+            None => assumed,
+        };
+        let are_cores_slow = speeds.clone().all(|it| it.of_cores >= assumed * FINE_TOLERANCE);
+        *slowness =
+            slowness.min(speeds.filter(|_| are_cores_slow).map(|it| it.of_cores).fold(credible, f64::max));
+    }
+}
+
+fn least_throughput(windows: &[Window]) -> f64 {
+    windows.iter().map(|it| it.throughput).fold(f64::MAX, f64::min)
+}
+
+fn have_lasted(windows: &[Window]) -> bool {
+    windows.iter().map(|it| it.supersteps * it.pace).sum::<f64>() >= LASTING_SECONDS
 }
 
 /// Returns each change of a member's slowness from one window to the next, as the logarithm of a factor.
@@ -298,5 +359,8 @@ fn net_gain(
     let read = record.tally.status.phases.read.max(attempt.phases().read);
     let net_gain = gained / supersteps * horizon - cost.as_secs_f64() - shed * read;
     let least_gain = if is_more_uneven { LEAST_GAIN_FOR_UNEVEN_SHARES } else { LEAST_GAIN };
-    (gained >= seconds * least_gain && net_gain > 0.0).then_some(net_gain)
+    // A short spell must not owe its gain to one window.
+    let is_steady =
+        have_lasted(windows) || windows.iter().all(|it| gain(it) >= it.supersteps * it.pace * least_gain);
+    (gained >= seconds * least_gain && is_steady && net_gain > 0.0).then_some(net_gain)
 }

@@ -20,7 +20,7 @@ pub(in crate::job) const TOLERANCE: f64 = 1.25;
 
 /// The cores' speed is known once they have coded edges for so many seconds, or have been busy for this share of the supersteps.
 const LEAST_CODING_SECONDS: f64 = 0.1;
-const LEAST_BUSY_SHARE: f64 = 0.1;
+pub(super) const LEAST_BUSY_SHARE: f64 = 0.1;
 
 /// The speed of reading is known once the median machine has read so many edges. Any other counts as having read this share of them.
 const LEAST_READ_EDGES: f64 = 1e6;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lockstep_protocol::Phase;
 
-use super::machines::{awaited_by_machine, relative};
+use super::machines::{LEAST_BUSY_SHARE, awaited_by_machine, relative};
 use crate::Tick;
 use crate::job::attempt::LiveAttempt;
 use crate::job::pace::median;
@@ -46,6 +46,8 @@ pub(in crate::job) struct Window {
     pub supersteps: f64,
     /// The seconds of a mean superstep.
     pub pace: f64,
+    /// The bytes a second that the median machine's link carried.
+    pub throughput: f64,
     /// This is by rank.
     pub members: Vec<Speed>,
 }
@@ -55,7 +57,7 @@ pub(in crate::job) struct Speed {
     pub seconds: f64,
     /// That time for a unit of work, or the next figure if it is larger. The median member has 1.
     pub slowness: f64,
-    /// The same for its own busy time alone.
+    /// The same for its own busy time alone. It is at most 1 if that is too small a part of a superstep to tell.
     pub of_cores: f64,
     /// How many times the usual time its machine would have taken with the usual computing. It is 1 if that carried more than most.
     pub lateness: f64,
@@ -183,7 +185,12 @@ impl Counters {
             };
             Vec::from_iter(per(&partitions).into_iter().zip(per(&work)).map(|(a, b)| median(vec![1.0, a, b])))
         };
-        let (in_all, of_cores) = (slownesses(&seconds), slownesses(&busy));
+        // Some work does not shrink with the share, and where that is all the work, a small share looks like slow cores.
+        let pace = self.seconds / supersteps;
+        let if_telling =
+            |(it, &busy): (f64, &f64)| if busy >= pace * LEAST_BUSY_SHARE { it } else { it.min(1.0) };
+        let of_cores = Vec::from_iter(slownesses(&busy).into_iter().zip(&busy).map(if_telling));
+        let in_all = slownesses(&seconds);
         let speed = |(rank, &machine): (usize, &u32)| Speed {
             seconds: seconds[rank],
             slowness: in_all[rank].max(of_cores[rank]),
@@ -195,7 +202,8 @@ impl Counters {
         };
         Window {
             supersteps,
-            pace: self.seconds / supersteps,
+            pace,
+            throughput: self.usual(1) / self.seconds,
             members: machines.iter().enumerate().map(speed).collect(),
         }
     }

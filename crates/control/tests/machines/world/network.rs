@@ -39,6 +39,8 @@ pub struct NetworkJob {
     /// Machine `i` is called `mi`. Worker `i` is on machine `i` modulo their number.
     pub hosts: Vec<Host>,
     pub computing: Duration,
+    /// Each member reports this much more busy time for a superstep, whatever its share is.
+    pub overhead: Duration,
     /// While this is set, exchanges end no superstep.
     pub is_loading: bool,
     /// By machine, the bytes of files that have yet to cross its link.
@@ -91,6 +93,7 @@ impl NetworkJob {
             saved_up: vec![f64::INFINITY; hosts.len()],
             hosts,
             computing: Duration::from_millis(20),
+            overhead: Duration::ZERO,
             is_loading: false,
             attempt: Attempt(0),
             transfers: Vec::new(),
@@ -202,7 +205,8 @@ impl NetworkJob {
             let executors = executors.filter(|it| !self.is_loading && it.progress.stopped.is_none());
             return executors.for_each(|executor| {
                 executor.progress.superstep += 1;
-                executor.progress.own.busy += self.computing.mul_f64(partitions_of(executor) as f64 / 16.0);
+                executor.progress.own.busy +=
+                    self.overhead + self.computing.mul_f64(partitions_of(executor) as f64 / 16.0);
                 executor.progress.own.work += 1000 * partitions_of(executor) as u64;
             });
         }
