@@ -81,6 +81,8 @@ The new version was a debug build, and the links set the pace. Each fault began 
 
 **The slow link misses its aim.** It measured as 3.9 times as slow and shed too much, then looked sound and got its share back, and at last left for the packets that its full queue dropped. That took four moves,
 and whatever a machine sheds crosses its own slow link. A job of 12 s gained nothing for either fault, since one move took most of that time.
+With waits limited by the fall in throughput, one more run measured it as 2.3 times as slow, and took 80.2 s, or 1.28, with one move and no eviction.
+That move came 39 supersteps after the fault, and at twice the usual time those explain about 12 s of the 17 that were lost.
 
 ## Where the scripted tests ask less than they did, or than the aim
 
