@@ -63,3 +63,8 @@ A lost machine adds 2 s at least, so the limit with three losses is 36 s. The pr
 - The most robbed machine could not keep its links while loading. That cost two attempts and 31 s, and the machine was evicted.
 - The frozen machine cost 19 s from the verdict to the next superstep, and three supersteps. Linking took 6 s, and the adopters' slowest read 6.5.
 - The loss while writing cost 38 s. Six supersteps were done again, and all parts were written again.
+
+## The next questions
+
+1. What do trunks, shares by speed, the takeover of splits, kept plans and replay gain together, in turns with `923f5424` on 100 machines, and on 16 with a separate store?
+2. What does the replay's log cost where fresh pages are dear?

@@ -200,12 +200,15 @@ def confirm(
         note = json.loads(body)
         notes.append(note)
         after = next((status for status in timeline if status["at"] > note["at"]), timeline[-1])
+        # A worker's log counts moves as attempts too, and the status does not.
+        before = [status["attempt"] for status in timeline if status["at"] <= note["at"]]
+        attempt = before[-1] if note["state"] == "writing" else note["attempt"]
         checks = {
             "was not a member": note["was_member"],
             f"was not hit while {fault.state}": note["state"] == fault.state,
             "was hit after loading": fault.state != "loading" or after["loaded_fraction"] < 1,
             "had finished its part, or was let back in": fault.wakes or survivors.isdisjoint(note["workers"]),
-            "cost the job no attempt": report["attempt"] > note["attempt"],
+            "cost the job no attempt": report["attempt"] > attempt,
             "woke after the job's end": not fault.wakes or note["woke"]["state"] not in fleet.ENDED,
         }
         misses += [f"victim {victim} {miss}" for miss, has_passed in checks.items() if not has_passed]

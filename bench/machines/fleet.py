@@ -21,7 +21,7 @@ import common
 S3_PORT, COORDINATOR_PORT, WORKER_PORT, STATUS_PORT = 8333, 7000, 7001, 7080
 BUCKETS = ["cluster", "graphs", "answers", "notes"]
 ACCESS_KEY, SECRET_KEY = "bench", "not-secret"
-STORE_START_SECONDS = 120
+STORE_START_SECONDS = 240
 ENDED = {"done", "failed", "cancelled"}
 
 

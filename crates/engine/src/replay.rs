@@ -99,12 +99,6 @@ impl ReplayLog {
         self.log.lock().forget_before(superstep);
     }
 
-    /// Whether it holds anything, and has room for as much again.
-    pub fn can_double(&self) -> bool {
-        let free_bytes = self.pager.allowance_bytes().saturating_sub(self.pager.held_bytes());
-        (1..free_bytes).contains(&self.bytes.load(Relaxed))
-    }
-
     pub fn clear(&self) {
         *self.log.lock() = Log::default();
     }

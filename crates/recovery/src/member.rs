@@ -133,11 +133,6 @@ impl<D: Data> Member<D> {
         self.orders_for(attempt).safe.map_or(0, |id| id.superstep)
     }
 
-    /// Before each superstep, the driver says whether it keeps a log that `can_double` in size.
-    pub fn handle_log_room(&mut self, can_double: bool) {
-        self.kept.schedule.counts_on_replay = can_double;
-    }
-
     /// The uploader calls this whenever it has ended an upload.
     pub fn poll_upload(&mut self, now: Duration, attempt: Attempt) -> Next<Upload<D>> {
         let is_live = self.is_live(attempt);

@@ -35,9 +35,6 @@ const PROTECTION_SECONDS_A_VERTEX: f64 = 300e-9;
 /// A protection that takes this many times as long as that was held up by a fault, and not by its bytes.
 const MOST_PROTECTION_FACTOR: u32 = 10;
 
-/// A replay is taken to be nine times as quick as a rollback, and Young's interval grows by the root of that. See journal/replay.md.
-const REPLAY_FACTOR: u32 = 3;
-
 /// Times are the age of the member's executor. The members vote, so the one that waits longest decides.
 #[derive(Clone, Debug, Default)]
 pub struct Schedule {
@@ -49,8 +46,6 @@ pub struct Schedule {
     failures: u32,
     /// The expected times of the stop and of the protection, if the state is large.
     estimates: Option<[Duration; 2]>,
-    /// Whether the member has a log with room to spare.
-    pub counts_on_replay: bool,
 }
 
 impl Schedule {
@@ -83,8 +78,6 @@ impl Schedule {
         let young =
             Duration::from_secs_f64((2.0 * cost.as_secs_f64() * between_failures.as_secs_f64()).sqrt());
         let interval = young.max(stop.div_f64(BUDGET + BUDGET_A_FAILURE * f64::from(self.failures)));
-        let interval =
-            interval * if self.counts_on_replay && self.estimates.is_some() { REPLAY_FACTOR } else { 1 };
         now >= saved_at + interval && remaining.is_none_or(|remaining| remaining > interval / 2)
     }
 
@@ -157,12 +150,10 @@ mod tests {
     }
 
     #[test]
-    fn a_log_with_room_lengthens_the_interval_of_a_large_state_until_a_replay_has_used_it() {
+    fn a_checkpoint_is_due_at_once_after_a_replay() {
         let (mut schedule, seconds) = (Schedule::default(), Duration::from_secs);
         schedule.begin_attempt(seconds(1000), 0, false, 5_000_000);
         assert_eq!(due_after(&schedule, 1000), 19);
-        schedule.counts_on_replay = true;
-        assert_eq!(due_after(&schedule, 1000), 58);
         schedule.fall_due();
         assert_eq!(due_after(&schedule, 1000), 0);
     }

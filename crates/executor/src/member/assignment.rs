@@ -136,11 +136,10 @@ impl Assignment {
         self.wait_for(Member::poll_upload)
     }
 
-    /// Drops from the `log` what is older than the newest safe checkpoint, and tells the state machine what room that leaves.
+    /// Drops from the `log` what is older than the newest safe checkpoint.
     pub fn prune(&self, log: &ReplayLog) {
         let safe_superstep = self.control_channel.state.lock().member.safe_superstep(self.plan.attempt);
         log.forget_before(safe_superstep);
-        self.control_channel.state.lock().member.handle_log_room(log.can_double());
     }
 
     pub fn vote(&self) -> bool {
