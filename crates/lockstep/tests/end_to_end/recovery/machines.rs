@@ -94,7 +94,9 @@ fn a_spare_on_the_same_machine_takes_over_and_pagerank_keeps_its_bits() {
     let site = Site::new();
     site.write("edges.tsv", graphs::random(5_000, 40_000).tsv());
     let mut cluster = start(&site, "store", &[3, 3, 3]);
-    let question = "pagerank --iterations 1000 --input edges.tsv --workers 6 --output-format tsv";
+    // A busy host can slow the workers that have two threads. Partitions would then move, and change the bits and the parts.
+    let question =
+        "pagerank --iterations 1000 --input edges.tsv --workers 6 --output-format tsv --repeatable";
     cluster.await_done(&cluster.submit(&format!("{question} --output calm")));
     let job = cluster.submit(&format!("{question} --output troubled --checkpoint-every 5"));
     let before = cluster.await_status(&job, |status| status.workers.len() == 6);
