@@ -40,6 +40,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A lasting partition of most workers never paused the job](a-lasting-partition-of-most-workers-never-pauses.md)
 - [A job that paused for an outage never tried its spares](a-paused-job-never-tries-its-spares.md)
 - [One pause in a small load passed for slow cores](one-pause-passes-for-slow-cores.md)
+- [Runs that had been merged kept their scratch space](merged-runs-keep-their-scratch.md)
 - [A silent executor made its machine a suspect](silent-executor-made-its-machine-a-suspect.md)
 
 ## Lost data

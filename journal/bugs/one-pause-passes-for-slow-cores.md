@@ -11,4 +11,4 @@
 **Test.** `a_pause_in_the_coding_of_a_small_input_is_not_taken_for_slow_cores`.
 
 **What remains.** With ten runnable threads for each core, some workers of tiny jobs are slower for seconds, above all those that must wake a second thread. Partitions then move, as the rule intends, and tests
-that expect a fixed number of workers or fixed bits without `--repeatable` can fail. Three did so at a load of 400 on 32 cores.
+that expect a fixed number of workers or fixed bits without `--repeatable` can fail. Four did so at loads of 170 to 450 on 32 cores, and the test above now asks for `--repeatable`.

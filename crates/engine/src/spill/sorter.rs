@@ -204,7 +204,8 @@ pub(crate) struct Sorter<M> {
     pub(super) room: Option<Room>,
     limit_bytes: usize,
     pub(super) runs: Vec<Arc<Run>>,
-    scratch: Option<Scratch>,
+    /// Runs that have not been merged have the first file to themselves, so that their merge frees it.
+    files: [Option<Scratch>; 2],
 }
 
 impl<M: Datum> Sorter<M> {
@@ -220,7 +221,7 @@ impl<M: Datum> Sorter<M> {
             room: None,
             limit_bytes,
             runs: Vec::new(),
-            scratch: None,
+            files: [None, None],
         }
     }
 
@@ -270,6 +271,7 @@ impl<M: Datum> Sorter<M> {
             let mut merge = Merge::new(self.runs.split_off(first));
             self.write_run(generation, |write| merge.try_for_each(write))?;
             merge.finish()?;
+            self.files[0] = None;
         }
         Ok(())
     }
@@ -281,16 +283,17 @@ impl<M: Datum> Sorter<M> {
         produce: impl FnOnce(&mut dyn FnMut((u32, M)) -> Result<()>) -> Result<()>,
     ) -> Result<()> {
         let (mut run, mut page) = (Run::new(&self.spill, generation), Vec::new());
+        let file = &mut self.files[usize::from(generation > 0)];
         produce(&mut |entry| {
             entry.encode(&mut page);
             if page.len() >= PAGE_BYTES {
-                run.push(&page, &mut self.scratch)?;
+                run.push(&page, file)?;
                 page.clear();
             }
             Ok(())
         })?;
         if !page.is_empty() {
-            run.push(&page, &mut self.scratch)?;
+            run.push(&page, file)?;
         }
         self.runs.push(Arc::new(run));
         Ok(())
