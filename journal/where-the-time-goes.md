@@ -49,7 +49,7 @@ A lost machine adds 2 s at least, so the limit with three losses is 36 s. The pr
   Two machines, whose hosts took 56 and 63% of their time, were last in 41 of the 50. They had no more work than the others.
 - **The other 45 s are the network's.** The first checkpoint, with its 79,200 connections, stretched two supersteps from 8 s to 22. A superstep that sent 2 MB from a machine still took [25,000 packets](trunks.md).
 - **Fresh pages are dear.** The build spends more time in the kernel than in the engine. These machines hand free pages back to their hosts, so touching one shows as stolen time too. On four machines, a first job took 61 s and the same job then took 38.
-- **The stall of the ending is gone.** It took 15 s, where `923f5424` took 75 on other hosts.
+- **No listing stalled in the ending.** It took 15 s, where `923f5424` took 75 on other hosts.
 
 | Requests to the store, until the reply begins | Count | Median, ms | The slowest 1%, from | Worst |
 |---|--:|--:|--:|--:|
@@ -64,7 +64,71 @@ A lost machine adds 2 s at least, so the limit with three losses is 36 s. The pr
 - The frozen machine cost 19 s from the verdict to the next superstep, and three supersteps. Linking took 6 s, and the adopters' slowest read 6.5.
 - The loss while writing cost 38 s. Six supersteps were done again, and all parts were written again.
 
-## The next questions
+## With trunks, shares, the takeover of splits and replay: `ced44f20`
 
-1. What do trunks, shares by speed, the takeover of splits, kept plans and replay gain together, in turns with `923f5424` on 100 machines, and on 16 with a separate store?
-2. What does the replay's log cost where fresh pages are dear?
+The questions were what these gain together in turns with `923f5424`, and what the replay's log costs where fresh pages are dear. The machines were new ones. The three jobs ran in this order, once each.
+
+| Seconds | No faults, on cold machines | Three machines lost | `923f5424`, three lost |
+|---|--:|--:|--:|
+| **Whole job** | **230** | **184** | **400** |
+| Load | 45 | 54 | 69 |
+| Supersteps, with moves | 109 | 85 | 116 |
+| Recovery | | 29 | 39 |
+| The ending | 76 | 15 | 176 |
+| Machines that left for being slow | 2 | 2 | 0 |
+| Retransmission timeouts in the supersteps | 259 | 365 | 25,931 |
+
+**With the losses that is 0.46 of the baseline's time, against an aim of 0.4, and 5.1 times the limit.** Three quarters of the gain is in the ending, where the baseline's listing stalled three times. Before the ending, the ratio is 0.76.
+
+These are the phases of the job with the losses. Rounds that took under a second are left out.
+
+| Phase | Begun, s | Half done | 90% | All | Engine | Kernel | Store | Sending | Stolen | Disk | Idle | Why the last was last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| Read | 8.8 | 31.4 | 31.8 | 32.7 | 4% | 4% | 6% | 14% | 12% | 0% | 62% | The quick ones took over splits, so all end together |
+| Read again, after a move and a loss | 33.3 | 36.5 | 36.8 | 37.7 | 2% | 3% | 2% | 9% | 9% | 0% | 76% | A fault |
+| Shuffle | 37.7 | 40.3 | 40.7 | 43.7 | 11% | 6% | 0% | 5% | 7% | 0% | 70% | Its host took 35% |
+| Build | 40.3 | 42.4 | 43.3 | **49.3** | 46% | 11% | 0% | 3% | 5% | 0% | 35% | Its host took 63% |
+| Plan | 42.0 | 60.1 | 60.1 | 60.2 | 11% | 7% | 0% | 3% | 5% | 0% | 73% | Each round waits for the slowest |
+| Supersteps 0 to 25, and the frozen machine | 60.4 | | | 111.8 | | | | | | | | The attempt was abandoned, so its phase has no end in the logs |
+| Read, build and plan its share | 111.8 | 118.0 | 118.1 | 118.1 | 6% | 6% | 0% | 9% | 9% | 0% | 71% | Hosts that took 45 to 63%. The shares are the build's |
+| Restore, and replay 13 supersteps | 118.0 | 129.5 | 129.5 | 129.5 | 24% | 7% | 0% | 7% | 7% | 0% | 56% | Barriers |
+| Supersteps 25 to 50 | 129.5 | 165.5 | 165.5 | 165.6 | 26% | 8% | 0% | 7% | 5% | 1% | 53% | See below |
+| The loss while writing, with 6 replayed | 166.7 | 175.1 | 175.2 | 175.2 | 14% | 7% | 0% | 6% | 6% | 0% | 66% | A fault. The shares are the plan's |
+| Write the parts | 175.5 | 178.8 | 178.9 | 179.9 | 9% | 11% | 18% | 15% | 8% | 1% | 40% | Its host took 51% |
+| Publish, and clear up | 179.9 | | | 189 | | | | | | | | The store's one index |
+
+These times count from the start of `submit`, which took 5 s. A GET took 264 ms in the median and 1,565 in the slowest 1%, and a PUT 423 and 1,388.
+
+Over all supersteps, the median machine was busy for 34 s, the 90th for 46 and the last for 77. The mean worker computed for 18.6 s, served its links for 12.7, and was blocked for 51.5. The five that were most often last lost 23 to 38% to their hosts, and all had a full share.
+
+### On 16 machines the new version is slower
+
+These have 8 workers each, 11 billion links, and a store on 16 machines of 4 cores. The versions took turns, and every rank was verified.
+
+| Seconds | `ced44f20` | `923f5424` | `24552f02`, with the usual interval |
+|---|--:|--:|--:|
+| **No faults** | **105, 103, 102** | **89, 79, 63** | **85** |
+| Its load | 48, 38, 33 | 35, 28, 27 | 25 |
+| Its supersteps, with moves | 48, 57, 64 | 39, 39, 24 | 56 |
+| Its ending | 9, 8, 5 | 14, 12, 12 | 4 |
+| **Three machines lost** | **175, 136, 113** | **127, 103, 104** | **126** |
+| Its recovery | 44, 36, 30 | 16, 15, 17 | 39 |
+| Its supersteps redone | 37, 31, 28 | 15, 16, 14 | 19 |
+
+**Both jobs take 1.3 times the baseline's time, by the medians.** Only the ending is quicker. The first job met cold machines, and the hosts grew quicker during the half hour, which favours the later turn of each pair.
+A replay counts as recovery, and a rollback's supersteps as supersteps. The log's fresh pages and the moves explain some of the rest, but we have not timed either alone.
+With the usual interval, replaying took 6 s instead of 13 to 25. That job's recovery was long because reading the lost shares was.
+
+## What stands in the way
+
+1. **The tail of the supersteps.** The last machine is busy 2.3 times as long as the median. Shares removed the machines that were over twice as slow, and the next ones took their place. Which one is last changes every few supersteps.
+2. **The replay's log costs about what it gains.** While it grew, a superstep computed for 0.42 s, and once it reused its memory for 0.28. We had estimated 0.03 s. A replayed superstep took 0.9 s in the middle of the job and 0.3 s at its end on 100 machines,
+   and 0.5 to 0.7 s on 16, where an ordinary one took 0.75. So checkpoints are no longer spaced three times as widely for it. The log should touch fewer fresh pages, or be kept only where few machines are lost of many.
+3. **A move in the supersteps can cost more than it saves.** In the job without faults, one slow machine left at superstep 18, and the job stood still for 35 s. Its adopters took 18 s to get its partitions, where reading them from the input took 2 to 3 s after a loss. We have not traced that.
+4. **The leader's machine can collapse while it publishes.** In that job, its requests took up to 8 s, the workers kept replacing their connections to it, and publishing took 60 s. That machine also has the store's index.
+   So the stall of the ending is not gone. [It has a page.](bugs/publishing-can-swamp-the-leaders-machine.md)
+5. **The load still takes four times its limit.** Reading takes 20 s or more for bytes that need 9, and building does not begin before it ends. The plan takes 8 to 11 s after the last build, with the cores mostly idle.
+   On 16 machines the new version read for 24 to 37 s, and the baseline for 18 to 24. In the one job that we examined, one of the store's machines was slow, and its readers gave their splits up only after 30 s.
+6. **Sorted input is sometimes shuffled over one link.** That took 8 s on 100 machines in one job, although a lone sender now gets four times the credit.
+
+The status counts the wait for the last reader as `read_saved`, since wide jobs now read before they are linked. The tables above take the phases from the workers' logs.
