@@ -171,8 +171,8 @@ fn coding_without_history_gives_the_same_bits_and_still_saves_bytes() {
     for (members, exchange, compression, percent) in
         [(3, Direct, ROUNDING, 75), (4, Relayed, ROUNDING, 75), (3, Direct, LOSSLESS, 97)]
     {
-        // A plain PageRank would send changes.
-        let options = [("iterations", "50"), ("initial", "ranks")];
+        // With the usual damping, PageRank would send changes.
+        let options = [("iterations", "50"), ("damping", "0.96")];
         let run = |compression| {
             Cluster { members, exchange, compression, ..THREE }
                 .run(program::<PageRank>(&options), &random_graph())
