@@ -27,6 +27,11 @@ const FULL_SHARE: u64 = 1000;
 /// If the job's messages take less than one part in this many of a full disk, the fault is the disk's and not the job's.
 const BLAMELESS_SHARE: u64 = 10;
 
+/// Judges a full disk, of which `share_bytes` fall to this member. A few messages can fill it once the job's own pages have most of it.
+fn is_jobs_fault(own_bytes: u64, share_bytes: u64) -> bool {
+    own_bytes > share_bytes / BLAMELESS_SHARE || SCRATCH_USAGE.bytes() > share_bytes / 4 * 3
+}
+
 /// Returns the number of members on this one's machine, which usually share a disk.
 fn siblings(assignment: &Assignment) -> u64 {
     let machines = &assignment.plan.machines;
@@ -156,7 +161,7 @@ impl MakeRoom for Warden {
             return Ok(());
         }
         match Scratch::disk_bytes(&self.folder) {
-            Ok((_, all)) if own_bytes * siblings(&assignment) > all / BLAMELESS_SHARE => {
+            Ok((_, all)) if is_jobs_fault(own_bytes, all / siblings(&assignment)) => {
                 let mut why = format!(
                     "{} MiB of its messages have filled {}, on a disk of {} MiB",
                     own_bytes.div_ceil(1 << 20),
