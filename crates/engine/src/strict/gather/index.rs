@@ -143,8 +143,14 @@ fn count_in_edges(mesh: &Mesh, plan: &Plan) -> Result<Vec<usize>> {
     for shard in &plan.shards {
         shard.partition.visit_outgoing(&mut buffer, |it| counts[it.target.index()] += it.edges)?;
     }
-    let counts = mesh.all_reduce(counts, |a, b| a.into_iter().zip(b).map(|(a, b)| a + b).collect())?;
-    Ok(plan.shards.iter().map(|shard| (counts[shard.id.index()] + shard.hub_edges()) as usize).collect())
+    let add = |a: Vec<u64>, b| a.into_iter().zip(b).map(|(a, b)| a.saturating_add(b)).collect();
+    let counts = mesh.all_reduce(counts, add)?;
+    // A count beyond 32 bits only rules the index out, and must not overflow the reckoning of its size.
+    let of_shard = |shard: &Shard| {
+        let count = counts.get(shard.id.index()).ok_or_else(Error::malformed_frame)?;
+        Ok((*count.min(&(1 << 32)) + shard.hub_edges()) as usize)
+    };
+    plan.shards.iter().map(of_shard).collect()
 }
 
 /// Sends each of a block's edges to its target's member, and adds those members to the `readers`.
