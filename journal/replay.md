@@ -56,6 +56,7 @@ They are from `bench/machines/emulate --scale 21 --copies 4 --megabits 160`: 133
 
 - The last machine of several did not replay, since jobs on one machine do not log. A job that has once logged now goes on doing so.
 - A replay that a second loss had cut short was not counted when the next attempt finished it. The count now goes by all that was redone since the members last computed.
+- A second loss in the round in which the members agree on their positions emptied every log, so the job rolled back. A member now puts back what it had taken out. The test of a second loss had failed in 2 of 6 runs, and then passed 24 of 24.
 
 ## Next steps
 

@@ -148,13 +148,27 @@ impl ReplayLog {
 
         let offered = barriers.iter().filter(|_| best.rank == mesh.rank());
         let offered = offered.map(|record| postcard::from_bytes(record.bytes()).ok());
-        let barriers: Vec<Barrier> = offered.collect::<Option<_>>().ok_or_else(damaged)?;
+        let offered: Vec<Barrier> = offered.collect::<Option<_>>().ok_or_else(damaged)?;
         let positions = Vec::from_iter(ahead.iter().map(|(&id, it)| (id, it.sent.len() as u64)));
-        let (barriers, positions) = mesh.all_reduce((barriers, positions), |mut all, more| {
+        let agreed = mesh.all_reduce((offered, positions), |mut all, more| {
             all.0.extend(more.0);
             all.1.extend(more.1);
             all
-        })?;
+        });
+        let (barriers, positions) = match agreed {
+            Ok(agreed) => agreed,
+            // A loss in this round leaves the log as one in the first replayed superstep would.
+            Err(error) => {
+                let mut log = self.log.lock();
+                for (superstep, barrier) in (first..).zip(barriers).filter(|_| !ahead.is_empty()) {
+                    log.add_barrier(superstep, barrier);
+                }
+                for (id, it) in ahead {
+                    log.add_vertices(id, first + it.sent.len() as u64, it.vertices);
+                }
+                return Err(error.into());
+            }
+        };
         if positions.is_empty() {
             return Ok(Agreement::default());
         }

@@ -7,7 +7,7 @@
 //! A checkpoint stops the members while they write it, and then slows their supersteps while the workers protect it.
 //! Young's interval goes by both. The budget covers only the stop, so that slow links do not leave a job unprotected.
 //!
-//! A superstep that is [replayed](crate::replay) costs a fraction of one that is rolled back, so a job that logs takes fewer checkpoints.
+//! The interval does not count on a [replay](crate::replay), which on separate machines costs up to 0.9 of a rollback.
 //! It goes back to the usual interval once its log is half full, since the log must last until the next one is protected.
 
 use std::time::Duration;
