@@ -61,7 +61,7 @@ pub use graph_loader::{Admitted, ChangedGraph, GraphLoader};
 pub use initial::InitialValues;
 pub use lockstep_protocol::Position;
 pub use need::{Counts, Mode, Need, wave_rows};
-pub(crate) use parallel::parallel_calls;
+pub(crate) use pace::parallel_calls;
 pub use parallel::{parallel_map, parallel_map_on};
 pub use partition::PagedPartition;
 pub use plan::guests::KeptPlan;

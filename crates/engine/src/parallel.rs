@@ -16,15 +16,7 @@ pub fn parallel_map<T: Send, U: Send, W: Default>(
     parallel_map_on(usize::MAX, items, map)
 }
 
-/// As [`parallel_map`], for work that calls the program.
-pub(crate) fn parallel_calls<T: Send, U: Send, W: Default>(
-    items: impl IntoIterator<Item = T, IntoIter: Send>,
-    map: impl Fn(&mut W, T) -> Result<U> + Sync,
-) -> Result<Vec<U>> {
-    parallel_calls_on(usize::MAX, items, map)
-}
-
-/// As [`parallel_calls`], on no more than so many threads.
+/// As [`parallel_map_on`], for work that calls the program.
 pub(crate) fn parallel_calls_on<T: Send, U: Send, W: Default>(
     threads: usize,
     items: impl IntoIterator<Item = T, IntoIter: Send>,
@@ -86,7 +78,7 @@ fn on_threads(threads: usize, work: &(dyn Fn() + Sync)) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Caller;
+    use crate::{Caller, parallel_calls};
 
     #[derive(Default)]
     struct Message;

@@ -10,7 +10,7 @@ use super::frame::{FrameHead, take_places};
 use super::index::InEdgeIndex;
 use super::rows::TargetMessages;
 use super::scatter::Scatter;
-use crate::pace::Pace;
+use crate::parallel_calls;
 use crate::spill::unsorted::order;
 use crate::{CallScope, Error, Page, PageBuffer, PageKind, Plan, Result};
 
@@ -35,19 +35,12 @@ pub(crate) struct InEdgeMessages<M> {
     messages: Vec<M>,
     /// For each mirror, the index of its first message. If it has none, this is out of range or another mirror's.
     first_index: Vec<u32>,
-    decoding: Pace,
 }
 
 impl<M: Datum> InEdgeMessages<M> {
     pub fn new(index: InEdgeIndex) -> Self {
         let first_index = vec![u32::MAX; index.mirrors.iter().map(|mirrors| mirrors.len()).sum()];
-        InEdgeMessages {
-            index,
-            mirrors: Vec::new(),
-            messages: Vec::new(),
-            first_index,
-            decoding: Pace::default(),
-        }
+        InEdgeMessages { index, mirrors: Vec::new(), messages: Vec::new(), first_index }
     }
 
     pub fn replace(&mut self, frames: InEdgeFrames) -> Result<()> {
@@ -78,38 +71,35 @@ impl<M: Datum> InEdgeMessages<M> {
         if tasks.is_empty() {
             return Ok(());
         }
-        self.decoding
-            .calls(tasks, |buffer, (frames, range, start, (mirrors, messages, first_index))| {
-                let mut end = 0;
-                for (head, page) in frames {
-                    let (input, batch) = (&mut page.read(buffer)?, end..end + head.count);
-                    end = batch.end;
-                    FrameHead::take(input)
-                        .and_then(|_| take_places(input, range, &mut mirrors[batch.clone()]))
-                        .and_then(|()| {
-                            messages[batch]
-                                .iter_mut()
-                                .try_for_each(|out| M::decode(input).map(|it| *out = it))
-                        })
-                        .ok_or_else(Error::malformed_frame)?;
-                }
-                // Each pass of a superstep begins again with the first vertex.
-                if !mirrors.is_sorted() {
-                    let mut both =
-                        Vec::from_iter(mirrors.iter().copied().zip(messages.iter_mut().map(std::mem::take)));
-                    both.sort_by(order);
-                    mirrors
-                        .iter_mut()
-                        .zip(messages)
-                        .zip(both)
-                        .for_each(|((mirror, message), it)| (*mirror, *message) = it);
-                }
-                for (index, mirror) in mirrors.iter().enumerate().rev() {
-                    first_index[(mirror - range.start) as usize] = (start + index) as u32;
-                }
-                Ok(())
-            })
-            .map(drop)
+        parallel_calls(tasks, |buffer, (frames, range, start, (mirrors, messages, first_index))| {
+            let mut end = 0;
+            for (head, page) in frames {
+                let (input, batch) = (&mut page.read(buffer)?, end..end + head.count);
+                end = batch.end;
+                FrameHead::take(input)
+                    .and_then(|_| take_places(input, range, &mut mirrors[batch.clone()]))
+                    .and_then(|()| {
+                        messages[batch].iter_mut().try_for_each(|out| M::decode(input).map(|it| *out = it))
+                    })
+                    .ok_or_else(Error::malformed_frame)?;
+            }
+            // Each pass of a superstep begins again with the first vertex.
+            if !mirrors.is_sorted() {
+                let mut both =
+                    Vec::from_iter(mirrors.iter().copied().zip(messages.iter_mut().map(std::mem::take)));
+                both.sort_by(order);
+                mirrors
+                    .iter_mut()
+                    .zip(messages)
+                    .zip(both)
+                    .for_each(|((mirror, message), it)| (*mirror, *message) = it);
+            }
+            for (index, mirror) in mirrors.iter().enumerate().rev() {
+                first_index[(mirror - range.start) as usize] = (start + index) as u32;
+            }
+            Ok(())
+        })
+        .map(drop)
     }
 
     /// Hands `deliver` what the edges of one of the plan's shards carry back, each with its vertex. Returns how many messages

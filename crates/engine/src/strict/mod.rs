@@ -84,7 +84,6 @@ use crate::dense::totals::{All, Masked};
 use crate::dense::wave;
 use crate::frames::ALONG_IN_EDGES;
 use crate::in_edges::{InEdgeFrames, InEdgeIndex, InEdgeMessages, InEdgeOutbox};
-use crate::pace::Pace;
 use crate::plan::shard::{HUB, SendIndex};
 use crate::replay::Barrier;
 use crate::snapshot::{Snapshotter, Writer};
@@ -130,8 +129,6 @@ pub(crate) struct Strict<P: Program> {
     lumping: Schedule,
     /// Whether the present superstep may have several passes.
     takes_messages_early: bool,
-    computing: Pace,
-    sending: Pace,
     /// Whether the `broadcasts` hold all that this member sent in the last superstep. Only then can a checkpoint leave
     /// the inboxes out.
     only_broadcast: bool,
@@ -387,8 +384,6 @@ impl<P: Program> Strict<P> {
             only_broadcast: true,
             logging: None,
             takes_messages_early: false,
-            computing: Pace::default(),
-            sending: Pace::default(),
         })
     }
 
@@ -540,7 +535,7 @@ impl<P: Program> Strict<P> {
         let shards = plan.shards.iter().zip(&mut self.states).zip(&mut self.broadcasts).enumerate();
         let mut published = std::mem::take(&mut self.published).into_iter();
         let shards = shards.map(move |shard| (shard, to_read.next().unwrap_or_default(), published.next()));
-        self.computing.calls(
+        parallel_calls(
             shards,
             |(buffers, neighbourhoods): &mut ([PageBuffer; 2], Rc<Neighbourhoods<_>>),
              ((first_shard, ((shard, state), broadcast)), next_pages, published)| {
@@ -625,7 +620,7 @@ impl<P: Program> Strict<P> {
         let by_mirror = neighbours::by_mirror(plan, &self.settings, !self.gathering.is_refused(), &messages);
         let all = plan.shards.iter().zip(&self.broadcasts).zip(shards.iter_mut().zip(by_mirror));
         let sending = all.filter(|((_, broadcast), _)| !broadcast.senders.is_empty());
-        self.sending.calls(sending, |buffer, ((shard, broadcast), (outcome, by_mirror))| {
+        parallel_calls(sending, |buffer, ((shard, broadcast), (outcome, by_mirror))| {
             let send_indices = if by_mirror > 0 { &[] } else { shard.read_send_indices(buffer)? };
             let sent = std::mem::take(&mut outcome.sent);
             let mut outbox =
