@@ -16,6 +16,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Documented limits
 
+- [The doctor overrates a slow link if the workers lack cores](the-doctor-overrates-a-link-on-busy-cores.md)
 - [A worker that gets no processor time for a failure timeout is taken for lost](a-starved-worker-is-taken-for-lost.md)
 - [A sound machine gets a smaller share if the job's messages fill its link from the first moment](a-full-link-passes-for-a-slow-one.md)
 - [An upgrade starts a job over, and two kinds of notice cost a rollback](some-planned-departures-cost-work.md)
