@@ -1,6 +1,7 @@
-//! Keeps brief work on one thread, since waking the others would cost more than the work does.
+//! Wakes only as many threads as the work repays, since waking one can cost more than brief work does.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::panic::Location;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,49 +10,44 @@ use std::time::{Duration, Instant};
 use crate::Result;
 use crate::parallel::parallel_calls_on;
 
-/// Work is brief if one thread does it in this time.
+/// A thread is woken for each such time of work.
 const BRIEF: Duration = Duration::from_micros(300);
 
 thread_local! {
-    /// The places in the code whose work was brief the last time. That chooses the threads, which no result depends on.
-    static BRIEF_PLACES: RefCell<Vec<&'static Location<'static>>> = const { RefCell::new(Vec::new()) };
+    /// How many threads the work of each place in the code repaid the last time. No result depends on that.
+    static THREADS: RefCell<BTreeMap<*const Location<'static>, usize>> = const { RefCell::new(BTreeMap::new()) };
 }
 
 /// As [`parallel_map`](crate::parallel_map), for work that calls the program.
-/// If the caller's work was brief before, the other threads join only once it proves not to be.
+/// It begins on as many threads as the caller's work repaid before. The others join once it proves to be longer.
 #[track_caller]
 pub(crate) fn parallel_calls<T: Send, U: Send, W: Default>(
     items: impl IntoIterator<Item = T, IntoIter: Send>,
     map: impl Fn(&mut W, T) -> Result<U> + Sync,
 ) -> Result<Vec<U>> {
-    let (place, has_company) = (Location::caller(), rayon::current_num_threads() > 1);
-    let (mut items, busy_nanos, was_brief) = (items.into_iter(), AtomicU64::new(0), forget(place));
+    let (place, all) = (std::ptr::from_ref(Location::caller()), rayon::current_num_threads());
+    let (mut items, busy_nanos) = (items.into_iter(), AtomicU64::new(0));
     let timed = |memory: &mut W, item| {
-        let began = has_company.then(Instant::now);
+        let began = (all > 1).then(Instant::now);
         let result = map(memory, item);
         busy_nanos.fetch_add(began.map_or(0, |began| began.elapsed().as_nanos() as u64), Relaxed);
         result
     };
-    let is_brief = || Duration::from_nanos(busy_nanos.load(Relaxed)) < BRIEF;
+    let repaid = || (busy_nanos.load(Relaxed) / BRIEF.as_nanos() as u64).clamp(1, all as u64) as usize;
     let mut results = Vec::new();
-    for threads in [1, usize::MAX].into_iter().skip(usize::from(!was_brief)) {
-        if threads > 1 && was_brief && is_brief() {
+    for threads in [THREADS.with_borrow(|it| it.get(&place).copied().unwrap_or(all)), all] {
+        let mut is_cut_short = false;
+        let next = std::iter::from_fn(|| {
+            is_cut_short |= threads < all && repaid() >= all.min(2 * threads + 1);
+            if is_cut_short { None } else { items.next() }
+        });
+        results.extend(parallel_calls_on(threads, next, timed)?);
+        if !is_cut_short {
             break;
         }
-        let next = std::iter::from_fn(|| if threads > 1 || is_brief() { items.next() } else { None });
-        results.extend(parallel_calls_on(threads, next, timed)?);
     }
-    if is_brief() {
-        BRIEF_PLACES.with_borrow_mut(|places| places.push(place));
-    }
+    THREADS.with_borrow_mut(|it| it.insert(place, repaid()));
     Ok(results)
-}
-
-/// Returns whether `place` was among the brief ones.
-fn forget(place: &Location) -> bool {
-    BRIEF_PLACES.with_borrow_mut(|places| {
-        places.iter().position(|it| std::ptr::eq(*it, place)).map(|nth| places.swap_remove(nth)).is_some()
-    })
 }
 
 #[cfg(test)]
