@@ -179,14 +179,16 @@ impl Mesh {
         Some(Wait { peers: BTreeSet::from_iter(awaited.map(|it| it.rank)).into_iter().collect(), lasted })
     }
 
-    /// Whether at least half of the other rows' neighbours, or of all if there is one row, have sent a frame of a round that this
-    /// member has yet to begin. Any thread may ask between rounds.
+    /// Whether at least half of this member's row, or of its neighbours in the other rows, have sent a frame of a round that it
+    /// has yet to begin. Another row sends only once all of it has begun. Any thread may ask between rounds.
     pub fn is_behind(&self) -> bool {
-        let hop = if self.routes().rows() > 1 { Hop::Across } else { Hop::Along };
-        let links = self.0.in_turn().filter(|(_, neighbour)| neighbour.hop == hop);
-        let have_sent =
-            Vec::from_iter(links.map(|(index, _)| self.0.summary(index).has_frame.load(Ordering::Relaxed)));
-        2 * have_sent.iter().filter(|has_sent| **has_sent).count() >= have_sent.len().max(1)
+        [Hop::Along, Hop::Across].into_iter().any(|hop| {
+            let links = self.0.in_turn().filter(|(_, neighbour)| neighbour.hop == hop);
+            let have_sent = Vec::from_iter(
+                links.map(|(index, _)| self.0.summary(index).has_frame.load(Ordering::Relaxed)),
+            );
+            2 * have_sent.iter().filter(|has_sent| **has_sent).count() >= have_sent.len().max(1)
+        })
     }
 
     /// See [`lockstep_protocol::Progress::silent_peers`]. Any thread may ask.

@@ -98,3 +98,18 @@ fn no_member_passes_a_barrier_before_the_last_has_come() {
         }
     });
 }
+
+#[test]
+fn a_slow_member_sees_that_it_is_behind_although_every_machine_has_one() {
+    let machines: Arc<[u32]> = (0..12).map(|rank| rank / 4).collect();
+    let meshes = Mesh::on_loopback_as(machines, 3, Attempt(1), Duration::from_secs(60)).unwrap();
+    assert!(meshes.iter().all(|mesh| !mesh.is_behind()));
+    on_all(&meshes, |mesh| {
+        let began = Instant::now();
+        while mesh.rank().0 % 4 == 0 && !mesh.is_behind() {
+            assert!(began.elapsed() < Duration::from_secs(60), "it has not seen that its row waits");
+            thread::sleep(Duration::from_millis(1));
+        }
+        mesh.all_gather(()).unwrap();
+    });
+}
