@@ -180,7 +180,7 @@ fn members_that_take_turns_at_being_slow_all_stay() {
 }
 
 #[test]
-fn a_dear_move_by_speed_needs_a_slowness_that_has_lasted_and_the_time_to_pay_back() {
+fn a_move_by_speed_needs_a_loss_as_large_as_its_cost_and_the_time_to_win_that_back() {
     let moves_after = |seconds, start_seconds, last_superstep| {
         let mut job = sixteen();
         (job.start_time, job.last_superstep) = (SECOND * start_seconds, last_superstep);
@@ -188,8 +188,9 @@ fn a_dear_move_by_speed_needs_a_slowness_that_has_lasted_and_the_time_to_pay_bac
         job.run(SECOND * seconds);
         job.world.status().moves
     };
-    assert_eq!([moves_after(5, 6, None), moves_after(9, 6, None)], [0, 1]);
-    assert_eq!([moves_after(9, 6, Some(90)), moves_after(9, 6, Some(160))], [0, 1]);
+    // The job loses 0.47 s in each second, or 75 ms in each superstep, so it has lost 6 s after 13 s, at superstep 105.
+    assert_eq!([moves_after(12, 6, None), moves_after(15, 6, None)], [0, 1]);
+    assert_eq!([moves_after(15, 6, Some(170)), moves_after(15, 6, Some(220))], [0, 1]);
 }
 
 #[test]

@@ -130,3 +130,34 @@ fn a_machine_whose_input_arrives_slowly_gets_a_smaller_share_but_stays() {
     }
     assert_eq!((counts(&mut job), job.share(3)), ((1, 1), 4));
 }
+
+/// These are the main job's times on 16 machines, where a move took 8 to 12 s.
+#[test]
+fn machines_that_are_slow_for_a_few_supersteps_each_cause_no_move() {
+    let mut job = loading(16, spec("out", 16));
+    (job.partition_time, job.exchange_time) = (Duration::from_millis(20), SECOND / 4);
+    (job.noise, job.start_time, job.last_superstep) = (1.0, 4 * SECOND, Some(50));
+    job.run(18 * SECOND);
+    for (machine, slowness) in [(13, 4.0), (14, 2.6), (3, 2.7)] {
+        job.slownesses = [(machine, slowness)].into();
+        job.run(8 * SECOND);
+        job.slownesses.clear();
+        job.run(3 * SECOND);
+    }
+    assert_eq!(counts(&mut job), (1, 0));
+}
+
+#[test]
+fn a_slow_machine_is_relieved_without_waiting_for_one_that_has_recovered_to_take_its_share_back() {
+    let mut job = loading(16, spec("out", 16));
+    (job.partition_time, job.read_time, job.slownesses) =
+        (Duration::from_millis(20), 40 * SECOND, [(3, 3.5)].into());
+    job.run(42 * SECOND);
+    let small = job.share(3);
+    assert!(small < 6 && counts(&mut job) == (1, 1));
+    job.slownesses = [(9, 1.6)].into();
+    while counts(&mut job).1 == 1 {
+        job.run(SECOND);
+    }
+    assert!(job.share(9) < 13 && job.share(3) < 13, "{} and {}", job.share(9), job.share(3));
+}

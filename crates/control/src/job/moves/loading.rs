@@ -9,9 +9,8 @@ use std::time::Duration;
 
 use lockstep_protocol::{Activity, Footprint, Phases, Progress, WorkerInfo};
 
-use super::shares::{
-    Change, LEAST_COST, LEAST_GAIN_FOR_UNEVEN_SHARES, round_to, with_all, without_stragglers,
-};
+use super::payoff::LEAST_GAIN_FOR_UNEVEN_SHARES;
+use super::shares::{Change, LEAST_COST, round_to, with_all, without_stragglers};
 use crate::job::attempt::LiveAttempt;
 use crate::job::pace::Pace;
 use crate::job::placement::Placer;
@@ -22,8 +21,11 @@ use crate::membership::WAVE_GAP;
 /// After a shorter load a move is cheap too, and users see no rollback.
 const LEAST_LOADING: Duration = Duration::from_secs(45);
 
-/// All that follows the reading is expected to take at least this many times as long.
-const REST_OF_JOB: f64 = 6.0;
+/// All that follows the reading is expected to take this many times as long. The main job's took two to five times.
+const REST_OF_JOB: f64 = 3.0;
+
+/// Even among equal machines, the last one of a superstep takes about this many times as long as the mean.
+const LAST_OF_EQUALS: f64 = 1.5;
 
 /// The speed of reading shows a slow link, but the storage and the files vary it too. So it must differ by this factor.
 const READING_TOLERANCE: f64 = 1.5;
@@ -46,8 +48,11 @@ pub(super) fn reshare(placer: &Placer) -> Option<Change> {
         return None;
     }
     let (read, lost) = read_and_lost_seconds(attempt, context.io.now() - attempt.known_since());
-    let pays = |gain: f64| {
-        gain >= LEAST_GAIN_FOR_UNEVEN_SHARES && gain * REST_OF_JOB * read > lost + LEAST_COST.as_secs_f64()
+    // The loads are those of the last member, where a usual one has 1. What a member has read and then `shed` crosses its link again.
+    let pays = |present: f64, next: f64, shed: f64| {
+        let gain = 1.0 - next.max(LAST_OF_EQUALS) / present;
+        gain >= LEAST_GAIN_FOR_UNEVEN_SHARES
+            && (gain * REST_OF_JOB - shed) * read > lost + LEAST_COST.as_secs_f64()
     };
     let (cores, reading) = (slowness::of_cores(attempt, None), slowness::of_reading(attempt));
     let by_rank = |figures: &[f64], tolerance| {
@@ -58,7 +63,7 @@ pub(super) fn reshare(placer: &Placer) -> Option<Change> {
     let (cores, reading) = (by_rank(&cores, TOLERANCE), by_rank(&reading, READING_TOLERANCE));
     let (slownesses, start) =
         (Vec::from_iter(cores.iter().zip(reading).map(|(it, reading)| it.max(reading))), record.started());
-    if !pays(1.0 - slownesses.iter().copied().fold(1.0, f64::max).recip()) {
+    if !pays(slownesses.iter().copied().fold(1.0, f64::max), 1.0, 0.0) {
         return None;
     }
     let ample =
@@ -68,11 +73,14 @@ pub(super) fn reshare(placer: &Placer) -> Option<Change> {
         Some(change) => change.by_slowness(placer, &slownesses)?,
         None => with_all(placer, &slownesses)?,
     };
-    let present =
-        attempt.partition_counts().into_iter().zip(&slownesses).map(|(held, it)| f64::from(held) * it);
-    let next = change.assignment.partition_counts().into_iter().zip(&change.assignment.members);
-    let next = next.map(|(quota, member)| f64::from(quota) * member.slowness());
-    pays(1.0 - next.fold(0.0, f64::max) / present.fold(0.0, f64::max)).then_some(change)
+    let share = |partitions: u32| {
+        f64::from(partitions) * attempt.members().len() as f64 / f64::from(start.partitions)
+    };
+    let present = attempt.partition_counts().into_iter().zip(&slownesses).map(|(held, it)| share(held) * it);
+    let quotas = change.assignment.partition_counts();
+    let next = quotas.iter().zip(&change.assignment.members).map(|(&quota, it)| share(quota) * it.slowness());
+    let shed = 1.0 - share(*quotas.iter().min()?).min(1.0);
+    pays(present.fold(0.0, f64::max), next.fold(0.0, f64::max), shed).then_some(change)
 }
 
 /// Divides the time for which an attempt has been `loading` into the reading, which the next keeps, and the rest.

@@ -10,6 +10,7 @@
 //! | Module | Subject |
 //! |---|---|
 //! | `shares` | Members that stay slow, or recover |
+//! | `payoff` | Whether a move for them is worth its cost |
 //! | `joiners` | Workers that join or return |
 //! | `loading` | Both of those, before there is a barrier to move at |
 //! | `balance` | Which partitions move |
@@ -19,6 +20,7 @@
 mod balance;
 mod joiners;
 mod loading;
+mod payoff;
 mod shares;
 
 use std::collections::BTreeSet;
@@ -44,6 +46,9 @@ use crate::scheduler::Demand;
 
 /// A member with fewer edges hands them over in less time than the rounds of a load take, however slow it is.
 const LEAST_EDGES_TO_LOAD: u64 = 1 << 20;
+
+/// A move's checkpoint, and the first supersteps after it with their fresh pages and uncompressed values, cost about so many more.
+const SUPERSTEPS_LOST: u32 = 2;
 
 /// What the job should do about moves in this step.
 pub(super) enum Step {
@@ -193,7 +198,9 @@ impl Mover {
                 let reason = describe_workers(newcomers(attempt, &assignment), ["joins", "join"])?;
                 Some(Change { assignment, leavers: Vec::new(), reason })
             });
-            let by_speed = || (!record.spec.repeatable).then(|| self.shares.examine(placer, cost, budget))?;
+            let with_start = cost + pace.usual().unwrap_or_default() * SUPERSTEPS_LOST;
+            let by_speed =
+                || (!record.spec.repeatable).then(|| self.shares.examine(placer, with_start, budget))?;
             if let Some(change) = intake.or_else(by_speed) {
                 let (reason, hands_over) = (change.reason.clone(), !is_sooner_loaded(record, attempt));
                 self.give_order(

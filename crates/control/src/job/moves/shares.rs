@@ -1,29 +1,23 @@
 //! The one remedy for members that hold the supersteps up: a smaller share, down to none. One that recovers gets its share back.
 //!
-//! The gain of a move is worked out for each recent window from that window's times. Among many machines a different one is
-//! often the slowest, and relieving one then gains little. A slowness is expected to last in proportion to how long it has, and
-//! the move must pay within that time.
+//! This module proposes changes from three windows that agree, and `payoff` weighs them.
 //!
 //! Each move doubles the evidence that the next one needs, and a calm period halves it again. Speeds that keep changing
 //! therefore cause ever fewer moves.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lockstep_protocol::Rank;
 
-use super::balance;
+use super::{balance, payoff};
 use crate::Tick;
 use crate::job::attempt::LiveAttempt;
 use crate::job::health::cost::MOST_DOUBLINGS;
 use crate::job::health::{Cause, Finding};
 use crate::job::pace::median;
 use crate::job::placement::Placer;
-use crate::job::slowness::{Speed, TOLERANCE, Window, Windows};
-use crate::ledger::{Assignment, SlownessBudget};
-
-/// A slowness is expected to go on for this many times as long as it has been seen.
-const OUTLOOK: f64 = 3.0;
+use crate::job::slowness::{Speed, TOLERANCE, Window, Windows, have_lasted};
+use crate::ledger::{Assignment, MemberRecord, SlownessBudget};
 
 /// Where cores are saturated, the scheduler makes speeds swing widely. A member then counts as slow or fast only if it
 /// stands out by this many times the mean swing from one window to the next.
@@ -36,17 +30,8 @@ const UNREST_WINDOWS: f64 = 4.0;
 /// A move that is made anyway also relieves members that have been slower by this factor throughout.
 const FINE_TOLERANCE: f64 = 1.1;
 
-/// A move must shorten supersteps by this share on average. If it is for a member that has become slower or faster than
-/// most, it must gain the second share.
-const LEAST_GAIN: f64 = 0.02;
-pub(super) const LEAST_GAIN_FOR_UNEVEN_SHARES: f64 = 0.1;
-
 /// However quick a move is, it must gain this much.
 pub(super) const LEAST_COST: Duration = Duration::from_secs(1);
-
-/// A member that has left cannot be measured, and a few lost packets or late wake-ups make the others wait. So it takes the
-/// evidence of so many seconds to leave, or to shed partitions for anything but slow cores.
-const LASTING_SECONDS: f64 = 3.0;
 
 /// A member counts as incurable only once its share has been cut by this factor.
 const LEAST_RELIEF: f64 = 2.0;
@@ -120,8 +105,10 @@ impl Shares {
         }
         let (change, is_for_fall) = (budget.doublings as usize..levels).find_map(|level| {
             let windows = self.windows.latest(level, placer.attempt)?;
-            let gains = propose(placer, &windows, self, budget).into_iter();
-            let gains = gains.filter_map(|it| Some((net_gain(placer, &windows, &it.assignment, cost)?, it)));
+            let weigh = |it: Change| {
+                Some((payoff::net_gain(placer, &windows, self.windows.past(), &it.assignment, cost)?, it))
+            };
+            let gains = propose(placer, &windows, self, budget).into_iter().filter_map(weigh);
             gains
                 .max_by(|a, b| a.0.total_cmp(&b.0))
                 .map(|(_, change)| (change, self.fall(&windows).is_some()))
@@ -165,13 +152,20 @@ fn propose(placer: &Placer, windows: &[Window], past: &Shares, budget: &Slowness
         without_stragglers(placer, &slownesses, &cores, is_incurable)
             .filter(|_| budget.has_room(placer.record.started()))
     };
+    // A member that gets its share back takes far more than any other, so a move without that may pay where the whole one does not.
+    let only_slower = |(&measured, member): (&f64, &MemberRecord)| {
+        if measured >= member.slowness() * TOLERANCE { measured } else { member.slowness() }
+    };
+    let mut choices =
+        vec![slownesses.iter().zip(attempt.members()).map(only_slower).collect(), slownesses.clone()];
+    choices.dedup();
     // It would be a waste to relieve members that the next windows may show to be of no use.
     if leave_out(&windows[windows.len() - 1..]).is_some() {
         let alone = leave_out(windows).filter(|_| have_lasted(windows));
-        let with_relief = alone.clone().and_then(|it| it.by_slowness(placer, &slownesses));
-        return alone.into_iter().chain(with_relief).collect();
+        let with_relief = choices.iter().filter_map(|it| alone.clone()?.by_slowness(placer, it));
+        return alone.clone().into_iter().chain(with_relief).collect();
     }
-    Vec::from_iter(with_all(placer, &slownesses))
+    choices.iter().filter_map(|it| with_all(placer, it)).collect()
 }
 
 /// Returns the change that suits all members' shares to these slownesses, if they do not yet.
@@ -238,10 +232,6 @@ fn discount_waits(
 
 fn least_throughput(windows: &[Window]) -> f64 {
     windows.iter().map(|it| it.throughput).fold(f64::MAX, f64::min)
-}
-
-fn have_lasted(windows: &[Window]) -> bool {
-    windows.iter().map(|it| it.supersteps * it.pace).sum::<f64>() >= LASTING_SECONDS
 }
 
 /// Returns each change of a member's slowness from one window to the next, as the logarithm of a factor.
@@ -319,48 +309,4 @@ fn describe(attempt: &LiveAttempt, next: &Assignment) -> Option<String> {
             format!("worker {name} is {:.1} times as fast as the others", slowness.recip())
         }
     })
-}
-
-/// Returns the seconds that the `next` assignment would save, going by the windows, if that is worth a move of this `cost`.
-fn net_gain(
-    &Placer { record, attempt, .. }: &Placer,
-    windows: &[Window],
-    next: &Assignment,
-    cost: Duration,
-) -> Option<f64> {
-    let shares = next.members.iter().zip(next.partition_counts());
-    let next = BTreeMap::from_iter(shares.map(|it| (it.0.worker.incarnation, it)));
-    let mut is_more_uneven = false;
-    let factors = attempt.members().iter().zip(attempt.partition_counts()).map(|(member, held)| {
-        let (slowness, quota) =
-            next.get(&member.worker.incarnation).map_or((member.slowness(), 0), |it| (it.0.slowness(), it.1));
-        is_more_uneven |= slowness.ln().abs() > member.slowness().ln().abs();
-        // Some of a member's time does not shrink with its share, so one that holds little seems slower than it is. It gets
-        // the benefit of that doubt, or it could never have its partitions back.
-        (f64::from(quota) / f64::from(held), (slowness < member.slowness()).then_some(slowness))
-    });
-    let factors = Vec::from_iter(factors);
-    let gain = |window: &Window| {
-        let next_time = |(speed, &(factor, recovered)): (&Speed, &(f64, Option<f64>))| {
-            speed.seconds
-                * factor
-                * recovered.map_or(1.0, |it| round_to(it, speed.slowness, TOLERANCE) / speed.slowness)
-        };
-        let present = window.members.iter().map(|it| it.seconds).fold(0.0, f64::max);
-        let next = window.members.iter().zip(&factors).map(next_time).fold(0.0, f64::max);
-        (1.0 - next / present) * present.min(window.pace) * window.supersteps
-    };
-    let sum = |figure: &dyn Fn(&Window) -> f64| windows.iter().map(figure).sum::<f64>();
-    let (gained, supersteps, seconds) =
-        (sum(&gain), sum(&|it| it.supersteps), sum(&|it| it.supersteps * it.pace));
-    let horizon = attempt.supersteps_left().map_or(f64::MAX, |it| it as f64).min(OUTLOOK * supersteps);
-    // What a member sheds crosses its own link, as its part of the input did.
-    let shed = factors.iter().filter(|it| it.0 > 0.0).map(|it| 1.0 - it.0).fold(0.0, f64::max);
-    let read = record.tally.status.phases.read.max(attempt.phases().read);
-    let net_gain = gained / supersteps * horizon - cost.as_secs_f64() - shed * read;
-    let least_gain = if is_more_uneven { LEAST_GAIN_FOR_UNEVEN_SHARES } else { LEAST_GAIN };
-    // A short spell must not owe its gain to one window.
-    let is_steady =
-        have_lasted(windows) || windows.iter().all(|it| gain(it) >= it.supersteps * it.pace * least_gain);
-    (gained >= seconds * least_gain && is_steady && net_gain > 0.0).then_some(net_gain)
 }

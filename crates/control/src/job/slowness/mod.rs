@@ -4,4 +4,4 @@ mod machines;
 mod windows;
 
 pub(super) use self::machines::{TOLERANCE, by_machine, of_cores, of_reading};
-pub(super) use self::windows::{Speed, Window, Windows};
+pub(super) use self::windows::{Speed, Window, Windows, have_lasted};

@@ -3,7 +3,7 @@
 //! Two windows in a row make one of the next *level*. A slowness that is slight, or that comes in bursts, shows steadily only in
 //! the longer ones.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use lockstep_protocol::Phase;
@@ -19,6 +19,13 @@ const WINDOW: Duration = Duration::from_millis(500);
 /// A slowness has lasted when it shows in this many windows in a row.
 const IN_A_ROW: usize = 3;
 
+/// A member that has left cannot be measured, and a few lost packets or late wake-ups make the others wait. So it takes the
+/// evidence of so many seconds to leave, or to shed partitions for anything but slow cores.
+const LASTING_SECONDS: f64 = 3.0;
+
+/// So many windows of the lowest level are kept. A move costs tens of supersteps at most, and these show a loss of a tenth of each.
+const MOST_PAST: usize = 512;
+
 #[derive(Default)]
 pub(in crate::job) struct Windows {
     /// When the open window began, and the counters at that time.
@@ -29,6 +36,8 @@ pub(in crate::job) struct Windows {
     upload_seconds: BTreeMap<u32, f64>,
     /// For each level, its latest windows, oldest first, and how many it has had.
     levels: Vec<(Vec<Counters>, u64)>,
+    /// The latest windows of the lowest level, newest first.
+    past: VecDeque<Window>,
 }
 
 /// What an attempt has done so far, or in one window.
@@ -50,6 +59,16 @@ pub(in crate::job) struct Window {
     pub throughput: f64,
     /// This is by rank.
     pub members: Vec<Speed>,
+}
+
+impl Window {
+    pub fn seconds(&self) -> f64 {
+        self.supersteps * self.pace
+    }
+}
+
+pub(in crate::job) fn have_lasted(windows: &[Window]) -> bool {
+    windows.iter().map(Window::seconds).sum::<f64>() >= LASTING_SECONDS
 }
 
 pub(in crate::job) struct Speed {
@@ -87,6 +106,8 @@ impl Windows {
             uploaders.retain(|it| self.upload_seconds[it] <= 2.0 * longest);
             window.excuse(&uploaders, attempt.machines());
         }
+        self.past.truncate(MOST_PAST - 1);
+        self.past.push_front(window.judge(attempt.machines(), &attempt.partition_counts()));
         for level in 0.. {
             if self.levels.len() == level {
                 self.levels.push(Default::default());
@@ -103,6 +124,10 @@ impl Windows {
             }
         }
         unreachable!("a new level has only one window")
+    }
+
+    pub fn past(&self) -> impl Iterator<Item = &Window> {
+        self.past.iter()
     }
 
     /// Returns the latest windows of a level, once it has had enough to judge by.

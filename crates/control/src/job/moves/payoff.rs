@@ -1,0 +1,99 @@
+//! Whether a move for speed pays, by the rule of ski rental: the job must already have lost as much as the move costs, and have
+//! enough supersteps left to win that back. So a slowness that ends right after the move costs twice what it had to, and no more.
+//!
+//! The loss is worked out for each of the shortest windows from that window's times. Among many machines a different one is often
+//! the last, and a smaller share for one of them then gains little, or loses.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::is_sooner_loaded;
+use super::shares::round_to;
+use crate::job::placement::Placer;
+use crate::job::slowness::{Speed, TOLERANCE, Window, have_lasted};
+use crate::ledger::{Assignment, MemberRecord};
+
+/// A move must shorten supersteps by this share on average. If it is for a member that has become slower or faster than
+/// most, it must gain the second share.
+const LEAST_GAIN: f64 = 0.02;
+pub(super) const LEAST_GAIN_FOR_UNEVEN_SHARES: f64 = 0.1;
+
+/// Soundness is the usual state, so it is expected to last this many times as long as it has. Slowness gets no such credit.
+const OUTLOOK_OF_RECOVERY: f64 = 3.0;
+
+/// What an assignment changes for one of the present members.
+struct Effect {
+    /// Its next share over its present one.
+    factor: f64,
+    /// Its next slowness, if that is lower. Some of a member's time does not shrink with its share, so one that holds little seems
+    /// slower than it is. It gets the benefit of that doubt, or it could never have its partitions back.
+    recovered: Option<f64>,
+}
+
+/// Returns the seconds that the `next` assignment is expected to save beyond its cost, if it saves any. It was proposed on the
+/// `evidence`, the `past` has the shortest windows with the newest first, and any move costs at least `least_cost`.
+pub(super) fn net_gain<'a>(
+    placer: &Placer,
+    evidence: &[Window],
+    past: impl Iterator<Item = &'a Window>,
+    next: &Assignment,
+    least_cost: Duration,
+) -> Option<f64> {
+    let attempt = placer.attempt;
+    let shares = next.members.iter().zip(next.partition_counts());
+    let shares = BTreeMap::from_iter(shares.map(|it| (it.0.worker.incarnation, (it.0.slowness(), it.1))));
+    let mut least_gain = LEAST_GAIN;
+    let effects = attempt.members().iter().zip(attempt.partition_counts()).map(|(member, held)| {
+        let (slowness, quota) = *shares.get(&member.worker.incarnation).unwrap_or(&(member.slowness(), 0));
+        if slowness.ln().abs() > member.slowness().ln().abs() {
+            least_gain = LEAST_GAIN_FOR_UNEVEN_SHARES;
+        }
+        let recovered = (slowness < member.slowness()).then_some(slowness);
+        Effect { factor: f64::from(quota) / f64::from(held), recovered }
+    });
+    let effects = Vec::from_iter(effects);
+
+    let surplus = |window: &Window| gain(window, &effects) - window.seconds() * least_gain;
+    // A short spell must not owe its gain to one window.
+    let is_steady = have_lasted(evidence) || evidence.iter().all(|it| surplus(it) >= 0.0);
+    if !is_steady || evidence.iter().map(surplus).sum::<f64>() < 0.0 {
+        return None;
+    }
+    // This is the CUSUM statistic: the loss since the best moment for the move.
+    let sums = past.scan((0.0, 0.0), |(lost, supersteps), window| {
+        (*lost, *supersteps) = (*lost + gain(window, &effects), *supersteps + window.supersteps);
+        Some((*lost, *supersteps))
+    });
+    let (lost, supersteps) = sums.max_by(|a, b| a.0.total_cmp(&b.0))?;
+    let only_evens = least_gain == LEAST_GAIN && effects.iter().all(|it| it.factor > 0.0);
+    let outlook = if only_evens { OUTLOOK_OF_RECOVERY } else { 1.0 };
+    let horizon = attempt.supersteps_left().map_or(f64::MAX, |it| it as f64).min(outlook * supersteps);
+    let cost = least_cost.as_secs_f64() + transfer_seconds(placer, next);
+    Some(lost / supersteps * horizon - cost).filter(|&it| it > 0.0)
+}
+
+/// Returns the seconds by which the window would have been shorter.
+fn gain(window: &Window, effects: &[Effect]) -> f64 {
+    let next_time = |(speed, effect): (&Speed, &Effect)| {
+        let doubt =
+            effect.recovered.map_or(1.0, |it| round_to(it, speed.slowness, TOLERANCE) / speed.slowness);
+        speed.seconds * effect.factor * doubt
+    };
+    let present = window.members.iter().map(|it| it.seconds).fold(f64::MIN_POSITIVE, f64::max);
+    let next = window.members.iter().zip(effects).map(next_time).fold(0.0, f64::max);
+    (1.0 - next / present) * present.min(window.pace) * window.supersteps
+}
+
+/// All wait for the member that gives or takes the most. That crosses its link, as its share of the input did.
+fn transfer_seconds(&Placer { record, attempt, .. }: &Placer, next: &Assignment) -> f64 {
+    let mut held = attempt.partition_counts().to_vec();
+    let take = |(member, quota): (&MemberRecord, u32)| {
+        let rank = attempt.rank_of(member.worker.incarnation);
+        quota.abs_diff(rank.map_or(0, |it| std::mem::take(&mut held[it.index()])))
+    };
+    let changed = next.members.iter().zip(next.partition_counts()).map(take).max().unwrap_or(0);
+    let handed_over = held.into_iter().max().filter(|&it| it > 0 && !is_sooner_loaded(record, attempt));
+    let share = f64::from(record.started().partitions) / f64::from(record.started().workers);
+    f64::from(changed + handed_over.unwrap_or(0)) / share
+        * record.tally.status.phases.read.max(attempt.phases().read)
+}
