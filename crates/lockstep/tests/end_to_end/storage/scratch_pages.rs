@@ -8,7 +8,7 @@ use lockstep_protocol::{JobState, JobStatus};
 
 use crate::support::own_programs::compile;
 use crate::support::storage_rig::build_shim;
-use crate::support::{Cluster, Limits, Process, Site};
+use crate::support::{Cluster, Limits, Process, Site, side_by_side};
 
 /// With their weights, the edges take much more than [`TIGHT`] leaves for pages.
 const QUESTION: &str = "pagerank --weighted --iterations 40 --input generated:web?scale=20";
@@ -18,10 +18,14 @@ const AMPLE: Limits = Limits { memory_mebibytes: 1024, ..TIGHT };
 /// Runs a job on three workers, of which `w0` is short of memory and has `faulty` for its scratch folder. `strike` acts while that
 /// computes from its disk. Returns the job's status before then, and its report.
 fn run_with(strike: impl FnOnce(&Site, &Cluster, &str)) -> (JobStatus, JobStatus) {
+    run_as("", strike)
+}
+
+fn run_as(how: &str, strike: impl FnOnce(&Site, &Cluster, &str)) -> (JobStatus, JobStatus) {
     let site = Site::new();
     let cluster = start_three_workers(&site, TIGHT);
-    let job =
-        cluster.submit(&format!("{QUESTION} --output out --workers 3 --min-workers 2 --checkpoint-every 5"));
+    let job = cluster
+        .submit(&format!("{QUESTION} --output out --workers 3 --min-workers 2 --checkpoint-every 5 {how}"));
     let before = cluster.await_status(&job, |it| it.state == JobState::Running && it.superstep >= 7);
     strike(&site, &cluster, &job);
     let report = cluster.await_done(&job);
@@ -130,17 +134,24 @@ fn a_read_that_fails_within_a_python_program_costs_only_a_recovery() {
     assert_eq!(report.aggregators["edges"].to_json(), report.edges);
 }
 
+/// A repeatable job moves nothing for speed. Any other may relieve the worker, or leave it out, before it has waited that long.
 #[test]
 fn a_slow_scratch_disk_costs_no_rollback_and_shows_in_the_status() {
-    let disk_seconds =
-        |status: &JobStatus| status.workers.iter().find(|it| it.name == "w0").unwrap().disk_seconds;
-    let (before, report) = run_with(|site, cluster, job| {
-        let seconds = disk_seconds(&cluster.status(job));
-        site.write("faulty.slow", "");
-        cluster.await_status(job, |status| disk_seconds(status) > seconds + 3.0);
-        fs::remove_file(site.path("faulty.slow")).unwrap();
+    let disk_seconds = |status: &JobStatus| {
+        status.workers.iter().find(|it| it.name == "w0").map_or(0.0, |it| it.disk_seconds)
+    };
+    side_by_side([("--repeatable", false), ("", true)], |(how, may_move)| {
+        let (before, report) = run_as(how, |site, cluster, job| {
+            let sound = cluster.status(job);
+            site.write("faulty.slow", "");
+            cluster.await_status(job, |status| {
+                disk_seconds(status) > disk_seconds(&sound) + 3.0 || (may_move && status.moves > sound.moves)
+            });
+            fs::remove_file(site.path("faulty.slow")).unwrap();
+        });
+        assert_eq!((report.attempt, report.supersteps_redone), (before.attempt, 0), "{report:?}");
+        assert!(has_faulty_worker(&report) || (may_move && report.moves > 0), "{report:?}");
     });
-    assert!(has_faulty_worker(&report) && report.attempt == before.attempt, "{report:?}");
 }
 
 #[test]
