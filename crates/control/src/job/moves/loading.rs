@@ -10,11 +10,11 @@ use std::time::Duration;
 use lockstep_protocol::{Activity, Footprint, Phases, Progress, WorkerInfo};
 
 use super::payoff::LEAST_GAIN_FOR_UNEVEN_SHARES;
-use super::shares::{Change, LEAST_COST, round_to, with_all, without_stragglers};
+use super::shares::{Change, LEAST_COST, with_all, without_stragglers};
 use crate::job::attempt::LiveAttempt;
 use crate::job::pace::Pace;
 use crate::job::placement::Placer;
-use crate::job::slowness::{self, TOLERANCE};
+use crate::job::slowness::{self, TOLERANCE, round_to};
 use crate::ledger::JobRecord;
 use crate::membership::WAVE_GAP;
 

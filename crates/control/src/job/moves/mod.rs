@@ -30,10 +30,10 @@ use lockstep_protocol::{Phase, Rank, STOP_TIMEOUT, WorkerInfo};
 
 use self::joiners::Joiners;
 use self::loading::Restart;
+use self::payoff::is_sooner_loaded;
 pub(super) use self::shares::Change;
 use self::shares::Shares;
 use super::attempt::StopOrder;
-use super::checkpoints::is_graph_saved;
 use super::health::cost::{RESTART_PER_MEMBER, STOP_SUPERSTEPS};
 use super::health::{Departure, Finding, describe_workers};
 use super::pace::Pace;
@@ -43,9 +43,6 @@ use crate::io::Io;
 use crate::job::attempt::LiveAttempt;
 use crate::ledger::{Assignment, JobRecord, SlownessBudget};
 use crate::scheduler::Demand;
-
-/// A member with fewer edges hands them over in less time than the rounds of a load take, however slow it is.
-const LEAST_EDGES_TO_LOAD: u64 = 1 << 20;
 
 /// A move's checkpoint, and the first supersteps after it with their fresh pages and uncompressed values, cost about so many more.
 const SUPERSTEPS_LOST: u32 = 2;
@@ -290,19 +287,6 @@ impl Mover {
 fn deadline(io: &Io, pace: &Pace, cost: Duration) -> Tick {
     let superstep = pace.usual().max(pace.recent()).unwrap_or_default();
     io.now() + superstep * STOP_SUPERSTEPS + cost + STOP_TIMEOUT
-}
-
-/// Whether the others load a slow machine's partitions sooner than its one link could hand them over. They do if the graph
-/// is saved, or if the input needed next to no shuffle.
-fn is_sooner_loaded(record: &JobRecord, attempt: &LiveAttempt) -> bool {
-    let logged = record.attempt.as_ref().map(|it| it.phases_before).unwrap_or_default();
-    let (edges, phases) = (
-        record.started().estimated_edges,
-        logged.with_attempt(attempt.progresses().map(|it| &it.own.timing)),
-    );
-    attempt.machine_count() > 1
-        && edges >= LEAST_EDGES_TO_LOAD * attempt.members().len() as u64
-        && (is_graph_saved(record, attempt) || phases.regions + phases.shuffle < phases.read / 2.0)
 }
 
 fn newcomers<'a>(attempt: &LiveAttempt, assignment: &'a Assignment) -> impl Iterator<Item = &'a WorkerInfo> {

@@ -7,11 +7,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::is_sooner_loaded;
-use super::shares::round_to;
+use crate::job::attempt::LiveAttempt;
+use crate::job::checkpoints::is_graph_saved;
 use crate::job::placement::Placer;
-use crate::job::slowness::{Speed, TOLERANCE, Window, have_lasted};
-use crate::ledger::{Assignment, MemberRecord};
+use crate::job::slowness::{Speed, TOLERANCE, Window, have_lasted, round_to};
+use crate::ledger::{Assignment, JobRecord, MemberRecord};
 
 /// A move must shorten supersteps by this share on average. If it is for a member that has become slower or faster than
 /// most, it must gain the second share.
@@ -20,6 +20,9 @@ pub(super) const LEAST_GAIN_FOR_UNEVEN_SHARES: f64 = 0.1;
 
 /// Soundness is the usual state, so it is expected to last this many times as long as it has. Slowness gets no such credit.
 const OUTLOOK_OF_RECOVERY: f64 = 3.0;
+
+/// A member with fewer edges hands them over in less time than the rounds of a load take, however slow it is.
+const LEAST_EDGES_TO_LOAD: u64 = 1 << 20;
 
 /// What an assignment changes for one of the present members.
 struct Effect {
@@ -96,4 +99,17 @@ fn transfer_seconds(&Placer { record, attempt, .. }: &Placer, next: &Assignment)
     let share = f64::from(record.started().partitions) / f64::from(record.started().workers);
     f64::from(changed + handed_over.unwrap_or(0)) / share
         * record.tally.status.phases.read.max(attempt.phases().read)
+}
+
+/// Whether the others load a slow machine's partitions sooner than its one link could hand them over. They do if the graph
+/// is saved, or if the input needed next to no shuffle.
+pub(super) fn is_sooner_loaded(record: &JobRecord, attempt: &LiveAttempt) -> bool {
+    let logged = record.attempt.as_ref().map(|it| it.phases_before).unwrap_or_default();
+    let (edges, phases) = (
+        record.started().estimated_edges,
+        logged.with_attempt(attempt.progresses().map(|it| &it.own.timing)),
+    );
+    attempt.machine_count() > 1
+        && edges >= LEAST_EDGES_TO_LOAD * attempt.members().len() as u64
+        && (is_graph_saved(record, attempt) || phases.regions + phases.shuffle < phases.read / 2.0)
 }

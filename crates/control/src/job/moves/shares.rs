@@ -16,7 +16,7 @@ use crate::job::health::cost::MOST_DOUBLINGS;
 use crate::job::health::{Cause, Finding};
 use crate::job::pace::median;
 use crate::job::placement::Placer;
-use crate::job::slowness::{Speed, TOLERANCE, Window, Windows, have_lasted};
+use crate::job::slowness::{Speed, TOLERANCE, Window, Windows, have_lasted, round_to};
 use crate::ledger::{Assignment, MemberRecord, SlownessBudget};
 
 /// Where cores are saturated, the scheduler makes speeds swing widely. A member then counts as slow or fast only if it
@@ -242,11 +242,6 @@ fn swings(windows: &[Window]) -> impl Iterator<Item = f64> {
 
 fn mean_swing(windows: &[Window]) -> f64 {
     swings(windows).sum::<f64>() / swings(windows).count() as f64
-}
-
-/// Returns `expected` if `measured` differs from it by less than the factor.
-pub(super) fn round_to(expected: f64, measured: f64, factor: f64) -> f64 {
-    if expected.max(measured) < expected.min(measured) * factor { expected } else { measured }
 }
 
 /// Returns the change that leaves out the members which are incurable, or whose `cores` are of next to no use, if there are any.

@@ -126,3 +126,8 @@ pub(super) fn relative(values: Vec<f64>) -> Vec<f64> {
     let usual = median(values.clone());
     values.into_iter().map(|it| if usual > 0.0 { (it / usual).max(f64::EPSILON) } else { 1.0 }).collect()
 }
+
+/// Returns `expected` if `measured` differs from it by less than the factor.
+pub(in crate::job) fn round_to(expected: f64, measured: f64, factor: f64) -> f64 {
+    if expected.max(measured) < expected.min(measured) * factor { expected } else { measured }
+}
