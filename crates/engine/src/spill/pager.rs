@@ -330,18 +330,28 @@ impl Pager {
         mut items: Vec<T>,
         codec: Option<Box<dyn Codec>>,
     ) -> Result<Page> {
+        self.take_coded(kind, &mut items, codec)
+    }
+
+    /// As [`Self::keep`], but the caller still has the `items` if this fails.
+    pub fn take<T: Pod + Send + Sync>(self: &Arc<Self>, kind: PageKind, items: &mut Vec<T>) -> Result<Page> {
+        self.take_coded(kind, items, None)
+    }
+
+    fn take_coded<T: Pod + Send + Sync>(
+        self: &Arc<Self>,
+        kind: PageKind,
+        items: &mut Vec<T>,
+        codec: Option<Box<dyn Codec>>,
+    ) -> Result<Page> {
         let len = items.bytes().len();
         let Some(_reservation) = self.reserve(kind, len as u64)? else {
             let place = self.append(kind, items.bytes(), codec.as_deref())?;
             return Ok(self.page(kind, len, codec, place));
         };
         items.shrink_to_fit();
-        let page = self.page(
-            kind,
-            len,
-            codec,
-            Place::Memory(Arc::new(Held { items: Box::new(items), _reservation })),
-        );
+        let held = Held { items: Box::new(std::mem::take(items)), _reservation };
+        let page = self.page(kind, len, codec, Place::Memory(Arc::new(held)));
         self.held.lock().insert(page.0.key, Arc::downgrade(&page.0));
         Ok(page)
     }

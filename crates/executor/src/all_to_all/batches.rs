@@ -8,8 +8,11 @@ use lockstep_graph::bytes::{put_count, take_count};
 
 use super::kept::{Kept, Paging};
 
-/// Pages double up to this size. Small ones of one size are never copied, and leave no holes when they are freed.
+/// Without a pager, pages double up to this size. Small ones of one size are never copied, and leave no holes when they are freed.
 const PAGE_BYTES: usize = 64 << 10;
+/// With one they are larger, since freeing each on scratch takes about a millisecond. They stay below the size from which the
+/// allocator maps fresh memory.
+const MOST_PAGED_BYTES: usize = 384 << 10;
 /// A smaller page is not worth a write of its own.
 const LEAST_PAGED_BYTES: usize = 8 << 10;
 
@@ -66,22 +69,32 @@ impl<const K: usize> RecordBatches<K> {
     }
 
     fn page_for(&mut self, bytes: usize) -> &mut Vec<u8> {
-        if self.open.capacity() - self.open.len() < bytes {
-            let next = Vec::with_capacity((2 * self.open.capacity()).min(PAGE_BYTES).max(bytes));
-            self.close_page();
-            self.open = next;
+        let (len, capacity) = (self.open.len(), self.open.capacity());
+        if capacity - len < bytes {
+            let most_bytes =
+                self.paging.as_ref().map_or(PAGE_BYTES, |it| it.page_bytes.min(MOST_PAGED_BYTES));
+            if self.paging.is_none() || len + bytes > most_bytes {
+                self.close_page();
+            }
+            self.open
+                .reserve_exact((2 * capacity).min(most_bytes).saturating_sub(self.open.len()).max(bytes));
         }
         &mut self.open
     }
 
     /// Lets the page that is being filled go to scratch too.
-    pub(super) fn close_page(&mut self) {
+    pub fn close_page(&mut self) {
         let page = std::mem::take(&mut self.open);
         match &self.paging {
             _ if page.is_empty() => {}
             Some(paging) if page.len() >= LEAST_PAGED_BYTES => self.full.push(Kept::new(Some(paging), page)),
             _ => self.full.push(Kept::Held(page)),
         }
+    }
+
+    /// Has the disk begin to read the pages that are there.
+    pub fn read_ahead(&self) {
+        self.full.iter().for_each(Kept::read_ahead);
     }
 
     /// Hands `take` each record with its batch's label, in the order in which they were added.

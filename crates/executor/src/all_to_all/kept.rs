@@ -15,11 +15,13 @@ pub enum Kept<T> {
 pub(super) struct Paging {
     pager: Arc<Pager>,
     is_full: AtomicBool,
+    /// Batches are gathered in pages of this size.
+    pub page_bytes: usize,
 }
 
 impl Paging {
-    pub fn new(pager: &Arc<Pager>) -> Arc<Paging> {
-        Arc::new(Paging { pager: pager.clone(), is_full: false.into() })
+    pub fn new(pager: &Arc<Pager>, page_bytes: usize) -> Arc<Paging> {
+        Arc::new(Paging { pager: pager.clone(), is_full: false.into(), page_bytes })
     }
 }
 
@@ -27,7 +29,7 @@ impl<T: Pod + Send + Sync> Kept<T> {
     /// Items that scratch has no room for stay in memory, where the next request for room counts them.
     pub(super) fn new(paging: Option<&Paging>, mut items: Vec<T>) -> Kept<T> {
         if let Some(paging) = paging.filter(|it| !it.is_full.load(Relaxed) && !items.is_empty()) {
-            match paging.pager.keep(PageKind::Temporary, items.clone()) {
+            match paging.pager.take(PageKind::Temporary, &mut items) {
                 Ok(page) => return Kept::Paged(page),
                 Err(_) => paging.is_full.store(true, Relaxed),
             }
@@ -40,6 +42,11 @@ impl<T: Pod + Send + Sync> Kept<T> {
     pub fn in_turn(all: &[Kept<T>]) -> impl Iterator<Item = &Kept<T>> {
         let ahead = ReadAhead::new(all.iter().filter_map(Kept::page));
         all.iter().inspect(move |kept| kept.page().into_iter().for_each(|page| ahead.reach(page)))
+    }
+
+    /// Has the disk begin to read the items, if they are there.
+    pub fn read_ahead(&self) {
+        self.page().map(Page::read_ahead);
     }
 
     fn page(&self) -> Option<&Page> {
@@ -70,4 +77,13 @@ impl<T> Default for Kept<T> {
     fn default() -> Self {
         Kept::Held(Vec::new())
     }
+}
+
+/// Yields the `items`, and lets `read_ahead` set the disk to work on each while the one before it is worked on.
+pub fn reading_ahead<T>(
+    items: impl IntoIterator<Item = T>,
+    read_ahead: impl Fn(&T),
+) -> impl Iterator<Item = T> {
+    let mut items = items.into_iter().inspect(read_ahead).peekable();
+    std::iter::from_fn(move || items.next().inspect(|_| _ = items.peek()))
 }

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use bytemuck::Pod;
 pub use lockstep_engine::Frames;
-use lockstep_engine::{Error, Pager, Result, parallel_map};
+use lockstep_engine::{Error, Pager, Result, SCRATCH_USAGE, parallel_map};
 use lockstep_graph::bytes::{take_bytes, take_count};
 use lockstep_net::{Mesh, Round};
 use lockstep_protocol::Rank;
@@ -21,8 +21,8 @@ use parking_lot::Mutex;
 
 pub use self::batches::RecordBatches;
 pub use self::hash::{draw, hash};
-pub use self::kept::Kept;
 use self::kept::Paging;
+pub use self::kept::{Kept, reading_ahead};
 
 /// Records that wait in all of an outbox's bins together, if homes are few enough.
 const WAITING_RECORDS: usize = 1 << 15;
@@ -83,9 +83,10 @@ impl<'a> AllToAll<'a> {
         AllToAll { mesh, owners, own, has_room, on_step, paging: None, unasked_bytes, is_short }
     }
 
-    /// With a `pager`, what is delivered or [kept](Self::keep) goes to scratch when memory is short. Members may differ in this.
-    pub fn paged_by(self, pager: Option<&Arc<Pager>>) -> Self {
-        AllToAll { paging: pager.map(Paging::new), ..self }
+    /// With a `pager`, what is delivered or [kept](Self::keep) goes to scratch when memory is short. Each home then fills pages of
+    /// up to so many `page_bytes`. Members may differ in this.
+    pub fn paged_by(self, pager: Option<&Arc<Pager>>, page_bytes: usize) -> Self {
+        AllToAll { paging: pager.map(|pager| Paging::new(pager, page_bytes)), ..self }
     }
 
     /// Keeps the `items` for a later step.
@@ -177,6 +178,7 @@ impl<'a> AllToAll<'a> {
             return Err(Stop::NoRoom);
         }
         (self.on_step)(records_sent);
+        tracing::trace!(target: "lockstep_timing", records_sent, scratch_bytes = SCRATCH_USAGE.bytes(), "took a step");
         let mut delivered = Vec::from_iter(delivered.into_iter().map(Mutex::into_inner));
         delivered.iter_mut().for_each(RecordBatches::close_page);
         Ok(Step { results: results.into_iter().flatten().collect(), delivered, records_sent })

@@ -154,7 +154,7 @@ impl Loader {
             }
             Task::ReadPrepared { missing } => self.read_prepared(assignment, &missing)?,
             Task::Exchange(inventory) => {
-                let mut inventory = Inventory { spooled: self.spools.splits(), ..inventory };
+                let mut inventory = Inventory { spooled: self.spools.splits_for_attempt(), ..inventory };
                 // Without a checkpoint, the partitions of a contracted graph lack their links.
                 if self.budget.contracts && !assignment.resumes_midway() {
                     (inventory.missing, inventory.missing_but_saved) = (assignment.partitions().collect(), 0);

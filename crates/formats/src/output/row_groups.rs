@@ -28,12 +28,14 @@ pub(super) struct ParquetField {
     pub(super) kind: ColumnKind,
     /// For ids, of which neighbours tend to be near.
     pub(super) as_deltas: bool,
+    /// For ids that come in runs, but in no order.
+    pub(super) as_dictionary: bool,
     pub(super) list_length: Option<usize>,
 }
 
 impl ParquetField {
     pub(super) fn new(name: &'static str, kind: ColumnKind) -> ParquetField {
-        ParquetField { name, kind, as_deltas: false, list_length: None }
+        ParquetField { name, kind, as_deltas: false, as_dictionary: false, list_length: None }
     }
 
     /// Returns how many entries each row has in this column.
@@ -96,6 +98,9 @@ impl<W: Write + Send> ParquetWriter<W> {
             properties = properties
                 .set_column_encoding(field.name.into(), encoding)
                 .set_column_statistics_enabled(field.name.into(), EnabledStatistics::Chunk);
+        }
+        for field in fields.iter().filter(|field| field.as_dictionary) {
+            properties = properties.set_column_dictionary_enabled(field.name.into(), true);
         }
         let list_entries: usize = fields.iter().filter_map(|field| field.list_length).sum();
         Ok(ParquetWriter {

@@ -51,12 +51,16 @@ pub(super) fn for_each_file(
             let units = sizes.units_of(file..file + 1);
             let units = units.start - wanted.start..units.end - wanted.start;
             let runs = by_split.iter().flat_map(|by_unit| &by_unit[units.clone()]);
-            let mut rows = Vec::from_iter(runs.map(Vec::as_slice)).concat();
-            if keeps_pages {
-                rows.sort_by_key(|edge| (xxh3_64(&edge.source.to_le_bytes()), edge.source));
+            let rows = if keeps_pages {
+                let mut pages =
+                    Vec::from_iter(runs.flat_map(|run| run.chunk_by(|a, b| a.source == b.source)));
+                pages.sort_by_cached_key(|page| (xxh3_64(&page[0].source.to_le_bytes()), page[0].source));
+                pages.concat()
             } else {
+                let mut rows = Vec::from_iter(runs.map(Vec::as_slice)).concat();
                 fastrand::Rng::with_seed(file as u64).shuffle(&mut rows);
-            }
+                rows
+            };
             write(file, &rows).map(|()| rows.len() as u64)
         };
         first = pass.end;

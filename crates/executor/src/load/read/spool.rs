@@ -62,6 +62,7 @@ pub struct Spools {
     by_split: SpoolMap,
     /// The time that filling them has taken, in all attempts.
     reading: Duration,
+    has_many_passes: AtomicBool,
 }
 
 #[derive(Default)]
@@ -192,11 +193,28 @@ impl Spools {
             claims: Claims::default(),
             by_split: Arc::default(),
             reading: Duration::ZERO,
+            has_many_passes: false.into(),
         }
     }
 
     pub fn splits(&self) -> Vec<usize> {
         self.by_split.lock().keys().copied().collect()
+    }
+
+    /// Notes that a load replays each split several times, as a renumbering does.
+    pub fn expect_many_passes(&self) {
+        self.has_many_passes.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns the splits that a new attempt need not spool. If it has many passes, those exclude the evicted ones, which each
+    /// pass would read from the input.
+    pub fn splits_for_attempt(&mut self) -> Vec<usize> {
+        if *self.has_many_passes.get_mut() {
+            let is_whole = |spool: &Spool| spool.extents.lock().len() == spool.bounds.len();
+            let evicted = Vec::from_iter(self.by_split.lock().extract_if(.., |_, spool| !is_whole(spool)));
+            evicted.into_iter().for_each(|(_, spool)| spool.evict());
+        }
+        self.splits()
     }
 
     pub fn by_split(&self) -> SpoolMap {

@@ -74,7 +74,7 @@ pub fn run<'a>(
     // About how many records are sent in all, with what the passes over the edges count for, for the progress bar.
     let (records, sought, cost) = match method {
         RenumberingMethod::Regions => (9 * edges + 4 * vertices, "regions", "take many more supersteps"),
-        RenumberingMethod::Communities => (6 * edges + 6 * vertices, "communities", "have slower supersteps"),
+        RenumberingMethod::Communities => (9 * edges + 8 * vertices, "communities", "have slower supersteps"),
     };
     let progress_range = ProgressRange::new(assignment, RENUMBERING, records as usize);
     let budget = if is_needed { **budget } else { budget.with_margin_for_recovery() };
@@ -85,7 +85,9 @@ pub fn run<'a>(
     let own_edges = edges * all_to_all.own.len() as u64 / all_to_all.homes() as u64;
     let spool_bytes = surveyor.spools.counts(surveyor.share.splits).chunk_bytes;
     let is_paged = method == RenumberingMethod::Communities && should_page(&budget, own_edges, spool_bytes);
-    let all_to_all = all_to_all.paged_by(is_paged.then_some(budget.pager));
+    let page_bytes = budget.page_bytes(all_to_all.own.len());
+    let all_to_all = all_to_all.paged_by(is_paged.then_some(budget.pager), page_bytes);
+    surveyor.spools.expect_many_passes();
     // Each step frees about as much as the next takes, and fresh pages would cost a sixth of the time.
     let outcome = memory::reusing_freed_memory(|| renumber(&all_to_all, surveyor, earlier, method));
     match outcome {

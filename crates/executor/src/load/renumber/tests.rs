@@ -289,7 +289,8 @@ fn communities_do_not_depend_on_what_goes_to_scratch() {
                 let pager = Pager::new(folder);
                 pager.allow(allowance_bytes).map(|()| pager).unwrap()
             });
-            let all_to_all = AllToAll::new(mesh, &owners, &|_| true, &drop).paged_by(pager.as_ref());
+            let all_to_all =
+                AllToAll::new(mesh, &owners, &|_| true, &drop).paged_by(pager.as_ref(), 64 << 10);
             let found = renumber(&all_to_all, share, Communities, &splits).unwrap();
             (found, pager.is_some_and(|it| it.take_peak_scratch_bytes() > 500_000))
         });

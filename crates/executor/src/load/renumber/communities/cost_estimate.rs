@@ -35,7 +35,7 @@ const EDGES_A_LOCAL_ONE: usize = 4;
 const SPLITS_A_TESTED_ONE: usize = 7;
 const TESTED_EDGES: usize = 1024;
 /// Beyond chance, the ends of at least one edge in this many must have a common target.
-const EDGES_A_SIMILAR_ONE: usize = 10;
+const EDGES_A_SIMILAR_ONE: usize = 16;
 const SKETCH_TARGETS: usize = 32;
 /// A target that is in more than one sketch in this many says nothing of a community.
 const SKETCHES_A_COMMON_TARGET: usize = 32;

@@ -89,6 +89,7 @@ pub fn choose(
     // The places of all ballots are counted in 32 bits.
     i32::try_from(runs.records()).map_err(|_| Stop::NoRoom)?;
     all_to_all.admit(runs.records() * 18)?;
+    all_to_all.note_edges(2 * runs.records() as usize);
     let (index, mut links, sources) = number_voters(all_to_all, fingerprints, runs)?;
     let sampled = sampled.iter().map(|&it| Ok((index.number(it)?, it))).collect::<Result<_>>()?;
     let voters = index.into_ids();
@@ -153,6 +154,7 @@ fn number_voters(
         links.truncate(start + column.len() - count);
         if index.ids().len() > 1 << VOTER_BITS { Err(Stop::NoRoom) } else { Ok(()) }
     })?;
+    asked.close_page();
     Ok((index, links, asked))
 }
 

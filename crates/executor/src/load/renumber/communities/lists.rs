@@ -35,6 +35,10 @@ impl Lists {
         Ok(OpenLists { ranges: &self.ranges, entries: self.entries.read(buffer)? })
     }
 
+    pub fn read_ahead(&self) {
+        self.entries.read_ahead();
+    }
+
     /// Sends each other end a value for each entry of its list, labelled with this `home`.
     pub fn send(
         &self,

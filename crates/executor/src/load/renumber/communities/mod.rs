@@ -33,13 +33,13 @@ use self::moving::Moved;
 use self::popular::Popular;
 use self::runs::CHUNK_EDGES;
 use super::found::{Found, Original, Renumbered, digest_of, renumbering_of};
-use crate::all_to_all::{AllToAll, Kept, RecordBatches, Stop};
+use crate::all_to_all::{AllToAll, Kept, RecordBatches, Stop, reading_ahead};
 use crate::load::{Share, TakeChunk};
 
 /// All members call this together.
 pub fn find(all_to_all: &AllToAll, original: Original) -> Result<Found<'static>, Stop> {
     let fingerprints = Fingerprints::new(all_to_all, original.edges);
-    let moved = move_to_sections(all_to_all, fingerprints, original)?;
+    let moved = reading_ahead(move_to_sections(all_to_all, fingerprints, original)?, Moved::read_ahead);
     let claims = all_to_all.step(all_to_all.own.iter().zip(moved), |(&home, moved), outbox| {
         let (edges, names) = section::number(all_to_all, fingerprints, (home, moved), original.stride)?;
         Ok((edges, owners::claim(all_to_all, home, names, outbox)?))

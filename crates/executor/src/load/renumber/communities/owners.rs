@@ -8,7 +8,7 @@ use lockstep_engine::{Error, PageBuffer, Result};
 
 use super::lists::{Lists, OpenLists};
 use super::section::Names;
-use crate::all_to_all::{AllToAll, Kept, Outbox, RecordBatches, Stop, hash};
+use crate::all_to_all::{AllToAll, Kept, Outbox, RecordBatches, Stop, hash, reading_ahead};
 use crate::load::renumber::index::{Index, group_by_number};
 
 /// The flags of a list travel in numbers of so many bits.
@@ -81,13 +81,17 @@ pub fn settle(
     claimants: Vec<Claimant>,
     claims: Vec<RecordBatches<2>>,
 ) -> Result<Vec<Numbered>, Stop> {
+    let claims = reading_ahead(claims, RecordBatches::read_ahead);
+    let claimants = reading_ahead(claimants, |claimant| {
+        claimant.names.read_ahead();
+        claimant.lists.read_ahead();
+    });
     let verdicts = all_to_all.step(all_to_all.own.iter().zip(claims), |(&home, claims), outbox| {
         decide(all_to_all, home, claims, outbox)
     })?;
-    let places = all_to_all
-        .step(claimants.into_iter().zip(verdicts.delivered), |(claimant, verdicts), outbox| {
-            claimant.line_up(all_to_all, verdicts, outbox)
-        })?;
+    let places = all_to_all.step(claimants.zip(verdicts.delivered), |(claimant, verdicts), outbox| {
+        claimant.line_up(all_to_all, verdicts, outbox)
+    })?;
 
     let own =
         Vec::from_iter(all_to_all.own.iter().zip(&places.results).map(|(&section, it)| (section, it.count)));
@@ -100,6 +104,7 @@ pub fn settle(
     let homes = all_to_all.own.iter().zip(verdicts.results).zip(places.delivered);
     let answers = all_to_all.step(homes, |((&home, lists), places), outbox| {
         all_to_all.admit(lists.numbers as u64 * 8)?;
+        all_to_all.note_edges(lists.numbers);
         let mut ids = vec![0; lists.numbers];
         lists.owned.receive(all_to_all, &places, &mut ids, |section, place| first_ids[section] + place)?;
         lists.foreign.send(all_to_all, home, |number| ids[number], outbox)
@@ -109,6 +114,7 @@ pub fn settle(
         all_to_all.admit(3 * places.reading_bytes())?;
         let first_id = first_ids[section];
         let mut ids = Vec::from_iter(places.into_vec()?.iter().map(|&place| first_id + u64::from(place)));
+        all_to_all.note_edges(ids.len());
         foreign.receive(all_to_all, &answers, &mut ids, |_, id| id)?;
         Ok(Numbered { first_id, names, ids: all_to_all.keep(ids) })
     })
@@ -123,6 +129,7 @@ fn decide(
 ) -> Result<Divided, Stop> {
     let count = i32::try_from(claims.records()).map_err(|_| Stop::NoRoom)? as usize;
     all_to_all.admit(count as u64 * 24)?;
+    all_to_all.note_edges(3 * count);
     let (mut index, mut lists) = (Index::default(), OpenLists::new(all_to_all, count));
     index.reserve(all_to_all, count / 3)?;
     // The least claim on a name wins. It has the tier, whether it may be stray, a random part and the section.
@@ -179,6 +186,7 @@ impl Claimant {
         let [a, b, c] = &mut <[PageBuffer; 3]>::default();
         let (names, lists, communities) =
             (self.names.read(a)?, self.lists.open(all_to_all, b)?, self.communities.read(c)?);
+        all_to_all.note_edges(2 * names.len());
         let mut dividing = Dividing::new(all_to_all);
         verdicts.for_each_batch(|home, [words]| dividing.add(home as usize, lists.of(home)?, words))?;
         let mut is_owned = vec![false; names.len()];

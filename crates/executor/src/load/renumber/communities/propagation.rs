@@ -17,7 +17,7 @@ use super::ballots::{BLANK, Label, MOST_PLACES, count_votes, label_from};
 use super::fingerprints::Fingerprints;
 use super::links::{self, Chosen, Link, Queries};
 use super::lists::{Lists, OpenLists, read_news, write_news};
-use crate::all_to_all::{AllToAll, Kept, Outbox, RecordBatches, Stop};
+use crate::all_to_all::{AllToAll, Kept, Outbox, RecordBatches, Stop, reading_ahead};
 use crate::load::renumber::index::Index;
 
 /// In a sweep, every voter votes once.
@@ -56,25 +56,28 @@ pub fn run(
     links: Vec<RecordBatches<1>>,
     sampled: &[Vec<u64>],
 ) -> Result<Vec<(Vec<Label>, Queries)>, Stop> {
-    let homes = all_to_all.own.iter().zip(links).zip(sampled);
+    let homes = all_to_all.own.iter().zip(reading_ahead(links, RecordBatches::read_ahead)).zip(sampled);
     let subscriptions = all_to_all.step(homes, |((&home, links), sampled), outbox| {
         let chosen = links::choose(all_to_all, fingerprints, links, sampled)?;
         Electorate::subscribe(all_to_all, fingerprints, home, chosen, outbox)
     })?;
     let mut homes = subscriptions.results;
-    let first_labels = all_to_all
-        .step(homes.iter_mut().zip(subscriptions.delivered), |(home, lists), outbox| {
-            home.enrol(all_to_all, fingerprints, lists, outbox)
-        })?;
-    all_to_all.map(homes.iter_mut().zip(first_labels.delivered), |(home, news)| {
-        home.make_ballots(all_to_all, news)
+    let lists = reading_ahead(subscriptions.delivered, RecordBatches::read_ahead);
+    let first_labels = all_to_all.step(homes.iter_mut().zip(lists), |(home, lists), outbox| {
+        home.enrol(all_to_all, fingerprints, lists, outbox)
     })?;
+    let informed = reading_ahead(homes.iter_mut().zip(first_labels.delivered), |(home, news)| {
+        home.sources.read_ahead();
+        news.read_ahead();
+    });
+    all_to_all.map(informed, |(home, news)| home.make_ballots(all_to_all, news))?;
 
     for sweep in 0..MOST_SWEEPS {
         // One order of ties for ever would let a few labels win everywhere.
         let (tie_salt, mut sent) = (label_from(!sweep), 0);
         for turn in 0..TURNS {
             let voting = homes.iter_mut().filter(|it| it.home % TURNS == turn);
+            let voting = reading_ahead(voting, |home| home.read_ahead());
             let step = all_to_all.step(voting, |home, outbox| home.vote(all_to_all, tie_salt, outbox))?;
             homes.iter_mut().zip(step.delivered).for_each(|(home, news)| home.news.push(news));
             sent += step.records_sent;
@@ -85,12 +88,15 @@ pub fn run(
         }
     }
 
-    all_to_all.map(homes, |Electorate { bounds, places, queries, .. }| {
-        all_to_all.admit(places.reading_bytes() + bounds.len() as u64 * 4)?;
-        let mut buffer = PageBuffer::default();
-        let places = places.read(&mut buffer)?;
-        Ok((bounds.windows(2).map(|ballot| places[ballot[0] as usize]).collect(), queries))
-    })
+    all_to_all.map(
+        reading_ahead(homes, |home| home.places.read_ahead()),
+        |Electorate { bounds, places, queries, .. }| {
+            all_to_all.admit(places.reading_bytes() + bounds.len() as u64 * 4)?;
+            let mut buffer = PageBuffer::default();
+            let places = places.read(&mut buffer)?;
+            Ok((bounds.windows(2).map(|ballot| places[ballot[0] as usize]).collect(), queries))
+        },
+    )
 }
 
 impl Electorate {
@@ -130,6 +136,7 @@ impl Electorate {
     ) -> Result<(), Stop> {
         let links = u32::try_from(subscriptions.records()).map_err(|_| Stop::NoRoom)? as usize;
         all_to_all.admit(links as u64 * 8)?;
+        all_to_all.note_edges(links);
         let index = Index::of_distinct(all_to_all, take(&mut self.fingerprints).into_vec()?, 0)?;
         let mut voters = OpenLists::new(all_to_all, links);
         let (mut column, mut numbers) = (Vec::new(), Vec::new());
@@ -161,6 +168,7 @@ impl Electorate {
             (take(&mut self.sources), take(&mut self.first_labels), PageBuffer::default());
         let sources = all.open(all_to_all, &mut buffer)?;
         all_to_all.admit(sources.entries.len() as u64 * 16 + first_labels.len() as u64 * 12)?;
+        all_to_all.note_edges(sources.entries.len());
         let (mut labels, mut sizes) = (vec![BLANK; sources.entries.len()], vec![1; first_labels.len()]);
         news.for_each_batch(|other, [news]| {
             let (labels, sources) = (&mut labels[sources.range(other)?], sources.of(other)?);
@@ -196,6 +204,14 @@ impl Electorate {
         self.link_places = link_places.close(all_to_all);
         self.places = all_to_all.keep(places);
         Ok(())
+    }
+
+    /// Has the disk begin to read what a vote needs.
+    fn read_ahead(&self) {
+        self.places.read_ahead();
+        self.link_places.read_ahead();
+        self.news.iter().for_each(RecordBatches::read_ahead);
+        self.linked_voters.read_ahead();
     }
 
     /// Enters the news, and tells the subscribers of each label that changes by that.
