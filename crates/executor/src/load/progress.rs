@@ -5,8 +5,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use crate::member::Assignment;
 
 pub const READING: (f64, f64) = (0.0, 0.35);
-pub const RENUMBERING: (f64, f64) = (0.35, 0.55);
-pub const SHUFFLING: (f64, f64) = (0.35, 0.6);
+pub const RENUMBERING: (f64, f64) = (0.35, 0.7);
+const SHUFFLING: (f64, f64) = (0.35, 0.6);
+const SHUFFLING_RENUMBERED: (f64, f64) = (0.35, 0.8);
 pub const BUILDING: (f64, f64) = (0.6, 0.9);
 /// Of a prepared graph, in place of all those.
 pub const READING_PARTITIONS: (f64, f64) = (0.0, 0.6);
@@ -23,6 +24,12 @@ impl<'a> ProgressRange<'a> {
     pub fn new(assignment: &'a Assignment, (mut from, to): (f64, f64), steps: usize) -> Self {
         assignment.report(|progress| from = from.max(progress.loaded_fraction));
         ProgressRange { assignment, fractions: (from, to), steps, done: AtomicUsize::new(0) }
+    }
+
+    /// The shuffle's range ends later if a renumbering has taken the bar beyond the middle.
+    pub fn of_shuffle(assignment: &'a Assignment, steps: usize) -> Self {
+        let range = ProgressRange::new(assignment, SHUFFLING, steps);
+        if range.fractions.0 > 0.5 { ProgressRange::new(assignment, SHUFFLING_RENUMBERED, steps) } else { range }
     }
 
     pub fn advance(&self, steps: usize) {

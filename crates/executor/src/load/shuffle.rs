@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use super::Share;
 use super::arrivals::{Arrivals, Shuffled};
-use super::progress::{ProgressRange, SHUFFLING};
+use super::progress::ProgressRange;
 use super::read::{Replayed, Spools};
 use super::waves::{self, Waves};
 use crate::all_to_all::Frames;
@@ -43,7 +43,7 @@ pub fn run(
     waves: Option<&mut Waves>,
 ) -> Result<Arrivals> {
     let (splits, members) = (outgoing.share.splits, assignment.mesh.members());
-    let progress_range = ProgressRange::new(assignment, SHUFFLING, splits.len());
+    let progress_range = ProgressRange::of_shuffle(assignment, splits.len());
     let send = |splits: &[usize], wanted: &[bool], is_in_waves| {
         let outgoing = Outgoing { share: Share { splits, ..outgoing.share }, ..outgoing };
         send_once(assignment, (pager, room), outgoing, partitioning, wanted, &progress_range, is_in_waves)

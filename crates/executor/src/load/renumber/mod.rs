@@ -74,7 +74,7 @@ pub fn run<'a>(
     // About how many records are sent in all, with what the passes over the edges count for, for the progress bar.
     let (records, sought, cost) = match method {
         RenumberingMethod::Regions => (9 * edges + 4 * vertices, "regions", "take many more supersteps"),
-        RenumberingMethod::Communities => (9 * edges + 8 * vertices, "communities", "have slower supersteps"),
+        RenumberingMethod::Communities => (11 * edges + 8 * vertices, "communities", "have slower supersteps"),
     };
     let progress_range = ProgressRange::new(assignment, RENUMBERING, records as usize);
     let budget = if is_needed { **budget } else { budget.with_margin_for_recovery() };

@@ -219,6 +219,7 @@ impl Electorate {
         all_to_all.admit(2 * self.places.reading_bytes() + self.bounds.len() as u64 * 4)?;
         let (mut places, mut buffer) = (take(&mut self.places).into_vec()?, PageBuffer::default());
         let link_places = self.link_places.open(all_to_all, &mut buffer)?;
+        all_to_all.note_edges(2 * link_places.entries.len());
         for news in take(&mut self.news) {
             news.for_each_batch(|other, [news]| {
                 let list = link_places.of(other)?;
