@@ -39,10 +39,10 @@ pub(crate) fn read(graph: &Graph, weights: Weights, split: &Split, notes: &IdNot
     let _nothing_follows = rows.flush(Content::Edges, sink);
 }
 
-/// Gives `sink` what `read_base` reads, as it is in `copy`.
+/// Gives `sink` what `read_base` reads, as it is in the copy that `copy_of` gives for each source.
 pub(crate) fn lifted(
     lift: Lift,
-    copy: u64,
+    copy_of: impl Fn(u64) -> u64,
     sink: &mut Sink<'_>,
     read_base: impl FnOnce(&mut Sink<'_>) -> Result<()>,
 ) -> Result<()> {
@@ -57,10 +57,14 @@ pub(crate) fn lifted(
             return ControlFlow::Break(());
         }
         own.clear();
-        own.extend(sources.iter().map(|&source| lift.id(copy, source)));
+        own.extend(sources.iter().map(|&source| lift.id(copy_of(source), source)));
         arrivals.clear();
-        arrivals
-            .extend(sources.iter().zip(targets).map(|(&source, &target)| lift.target(copy, source, target)));
+        arrivals.extend(
+            sources
+                .iter()
+                .zip(targets)
+                .map(|(&source, &target)| lift.target(copy_of(source), source, target)),
+        );
         sink(match batch {
             Batch::Edges { weights, .. } => Batch::Edges { sources: &own, targets: &arrivals, weights },
             Batch::Vertices(_) => Batch::Vertices(&own),

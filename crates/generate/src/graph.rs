@@ -13,6 +13,7 @@ use crate::{BadSpec, GraphSpec, Ids, Kind, SCALES, Streets};
 
 const SIDES: RangeInclusive<u64> = 2..=1 << (*SCALES.end() / 2);
 const LENGTHS: RangeInclusive<u64> = 2..=1 << *SCALES.end();
+const FETCH_SEED: u64 = 0;
 
 /// A graph that takes no memory: any part of it is computed when it is asked for.
 ///
@@ -23,6 +24,8 @@ pub struct Graph {
     id_bits: u32,
     shape: Shape,
     renaming: Option<Permutation>,
+    /// This gives the vertex whose edges stand at each position, if that is another.
+    fetching: Option<Permutation>,
 }
 
 #[derive(Clone, Debug)]
@@ -58,7 +61,13 @@ impl Graph {
             Ids::Random => Some(Permutation::of_ids(u64::BITS, &random)),
         };
         let id_bits = if ids == Ids::Random { u64::BITS } else { scale };
-        Ok(Graph { positions, id_bits, shape, renaming })
+        Ok(Graph { positions, id_bits, shape, renaming, fetching: None })
+    }
+
+    /// Returns the same graph with its vertices' [edges](Self::edges) in random order, as a crawler fetches pages.
+    pub fn in_fetch_order(self) -> Graph {
+        let bits = self.positions.next_power_of_two().ilog2();
+        Graph { fetching: Some(Permutation::new(bits, &mut Random::new(FETCH_SEED))), ..self }
     }
 
     /// A few positions may be in no edge, and so be no vertex.
@@ -97,6 +106,18 @@ impl Graph {
     /// Hands `sink` the out-edges of the vertices at `positions`, in order of position.
     pub fn edges(&self, positions: Range<u64>, mut sink: impl FnMut(Edge)) {
         assert!(positions.end <= self.positions, "{positions:?} is not within the graph");
+        let Some(fetching) = &self.fetching else { return self.natural_edges(positions, sink) };
+        for position in positions {
+            // Cycle walking keeps the permutation among the positions.
+            let mut vertex = fetching.apply(position);
+            while vertex >= self.positions {
+                vertex = fetching.apply(vertex);
+            }
+            self.natural_edges(vertex..vertex + 1, &mut sink);
+        }
+    }
+
+    fn natural_edges(&self, positions: Range<u64>, mut sink: impl FnMut(Edge)) {
         let rename =
             |edge: Edge| sink(Edge { source: self.id(edge.source), target: self.id(edge.target), ..edge });
         match &self.shape {

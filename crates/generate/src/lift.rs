@@ -55,6 +55,13 @@ impl Lift {
         (id >> self.span_bits, id & (self.span() - 1))
     }
 
+    /// Returns the copy of a `vertex` of the base that is fetched in the `nth` pass over the base. Each copy is in one pass.
+    #[inline]
+    pub fn fetched_copy(self, nth: u64, vertex: u64) -> u64 {
+        let shifted = nth + (((avalanche(vertex) >> 32) * self.copies) >> 32);
+        shifted.min(shifted.wrapping_sub(self.copies))
+    }
+
     /// The id at which an edge of the base arrives when it leaves `copy`.
     #[inline]
     pub fn target(self, copy: u64, source: u64, target: u64) -> u64 {

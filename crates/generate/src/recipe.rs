@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! generated:web?scale=24&seed=1&ids=natural&copies=17      also power-law, road and duplicates
+//! generated:web?scale=24&ids=random&order=fetch            also natural
 //! generated:road?side=30000&weights=spread&one-way=20       also times, zero and fractional
 //! generated:chain?length=10000000&ids=scrambled
 //! generated:files?scale=24&copies=17&base=s3://crawl/links
@@ -28,6 +29,8 @@ pub struct Recipe {
     lift: Option<Lift>,
     /// Only a lift has one. Its base then has natural ids.
     hashing: Option<Hashing>,
+    /// Only a generated base can be.
+    is_in_fetch_order: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,6 +64,7 @@ impl Recipe {
             base,
             lift: (copies != 1).then(|| Lift::new(copies, id_bits)).transpose()?,
             hashing: None,
+            is_in_fetch_order: false,
         })
     }
 
@@ -79,7 +83,7 @@ impl Recipe {
             (seed, spec.ids) = (spec.seed, Ids::Natural);
         }
         let lift = Lift::new(copies, base.id_bits()?)?;
-        Ok(Recipe { base, lift: Some(lift), hashing: Some(Hashing::new(seed)) })
+        Ok(Recipe { base, lift: Some(lift), hashing: Some(Hashing::new(seed)), is_in_fetch_order: false })
     }
 
     /// Returns a recipe for the same graph in which any hashed ids come from [`Self::hashing`], even with one copy.
@@ -120,7 +124,10 @@ impl Recipe {
     /// The URL of one copy.
     pub fn base_url(&self) -> String {
         match &self.base {
-            Base::Generated(_) => Recipe { base: self.base.clone(), lift: None, hashing: None }.to_string(),
+            Base::Generated(_) => {
+                Recipe { base: self.base.clone(), lift: None, hashing: None, is_in_fetch_order: false }
+                    .to_string()
+            }
             Base::Files { url, .. } => url.clone(),
         }
     }
@@ -139,6 +146,11 @@ impl Recipe {
     /// Returns what is done to the ids of the lift, if anything.
     pub fn hashing(&self) -> Option<Hashing> {
         self.hashing
+    }
+
+    /// Whether the sources of all copies come in random order, each with its edges together.
+    pub fn is_in_fetch_order(&self) -> bool {
+        self.is_in_fetch_order
     }
 
     /// Returns the id in the whole graph of a vertex that has this `id` in the lift.
@@ -186,7 +198,8 @@ impl fmt::Display for Recipe {
                     let weights = name_of(StreetWeights::NAMES, streets.weights);
                     write!(formatter, "&weights={weights}&one-way={}", streets.one_way_percent)?;
                 }
-                write!(formatter, "&copies={copies}")
+                let order = if self.is_in_fetch_order { "&order=fetch" } else { "" };
+                write!(formatter, "{order}&copies={copies}")
             }
         }
     }
@@ -228,6 +241,9 @@ fn parse<E: From<BadSpec>>(
         })
     };
     let copies = options.number("copies")?.unwrap_or(1);
+    let order = if kind == FILES { None } else { options.take("order") };
+    let is_in_fetch_order =
+        order.map_or(Ok(false), |name| named([("natural", false), ("fetch", true)], name))?;
     match options.0.keys().next() {
         Some(name) => {
             Err(BadSpec(format!("{name:?} is not an option of this graph; see lockstep generate --help"))
@@ -235,7 +251,7 @@ fn parse<E: From<BadSpec>>(
         }
         None => Ok(match base {
             Base::Files { url, scale } => Recipe::of_files(url, scale, ids, copies)?,
-            generated => Recipe::new(generated, copies)?,
+            generated => Recipe { is_in_fetch_order, ..Recipe::new(generated, copies)? },
         }),
     }
 }

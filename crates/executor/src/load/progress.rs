@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use crate::member::Assignment;
 
 pub const READING: (f64, f64) = (0.0, 0.35);
-pub const RENUMBERING: (f64, f64) = (0.35, 0.7);
-const SHUFFLING: (f64, f64) = (0.35, 0.6);
-const SHUFFLING_RENUMBERED: (f64, f64) = (0.35, 0.8);
+pub const FINDING_REGIONS: (f64, f64) = (0.35, 0.55);
+pub const FINDING_COMMUNITIES: (f64, f64) = (0.35, 0.7);
+pub const SHUFFLING: (f64, f64) = (0.35, 0.6);
+const SHUFFLING_COMMUNITIES: (f64, f64) = (0.35, 0.8);
 pub const BUILDING: (f64, f64) = (0.6, 0.9);
 /// Of a prepared graph, in place of all those.
 pub const READING_PARTITIONS: (f64, f64) = (0.0, 0.6);
@@ -26,10 +27,14 @@ impl<'a> ProgressRange<'a> {
         ProgressRange { assignment, fractions: (from, to), steps, done: AtomicUsize::new(0) }
     }
 
-    /// The shuffle's range ends later if a renumbering has taken the bar beyond the middle.
+    /// The shuffle's range ends later if the search for communities has taken the bar further than regions do.
     pub fn of_shuffle(assignment: &'a Assignment, steps: usize) -> Self {
         let range = ProgressRange::new(assignment, SHUFFLING, steps);
-        if range.fractions.0 > 0.5 { ProgressRange::new(assignment, SHUFFLING_RENUMBERED, steps) } else { range }
+        if range.fractions.0 > FINDING_REGIONS.1 {
+            ProgressRange::new(assignment, SHUFFLING_COMMUNITIES, steps)
+        } else {
+            range
+        }
     }
 
     pub fn advance(&self, steps: usize) {

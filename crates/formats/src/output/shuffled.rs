@@ -119,9 +119,12 @@ fn for_each_edge(
         ControlFlow::Continue(())
     };
     match recipe.lift() {
-        Some(lift) => generated::lifted(lift, 0, sink, |sink| {
-            reader.read_base(split, &Default::default(), None, &Default::default(), sink)
-        }),
+        Some(lift) => generated::lifted(
+            lift,
+            |_| 0,
+            sink,
+            |sink| reader.read_base(split, &Default::default(), None, &Default::default(), sink),
+        ),
         None => reader.read(split, sink),
     }
 }

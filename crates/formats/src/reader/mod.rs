@@ -48,6 +48,7 @@ pub struct Reader {
     min_weight: Option<MinWeight>,
     /// It is applied to the ids of the lift.
     hashing: Option<Hashing>,
+    is_in_fetch_order: bool,
     input: InputSpec,
     id_notes: Arc<IdNotes>,
     has_mirrored: AtomicBool,
@@ -118,9 +119,14 @@ impl Reader {
         let vertices = Request { id_notes: id_notes.clone(), ..vertices };
         let labels = Request::new(Table::Labels, input, Weights::Ignored, listing.look.labels.as_ref());
         let labels = Request { id_notes: id_notes.clone(), ..labels };
+        let recipe = Recipe::from_url(&input.edges)?;
+        let is_in_fetch_order = recipe.as_ref().is_some_and(Recipe::is_in_fetch_order);
         Ok(Reader {
             edges: match &listing.edges {
                 Edges::Files(set) => EdgeSource::Files(source(set, edges)?),
+                Edges::Generated(spec) if is_in_fetch_order => {
+                    EdgeSource::Generated(Graph::new(spec)?.in_fetch_order(), weights)
+                }
                 Edges::Generated(spec) => EdgeSource::Generated(Graph::new(spec)?, weights),
                 Edges::Prepared(folder) => {
                     EdgeSource::Prepared(folder.clone(), find::open(&folder.set.root)?, weights)
@@ -131,7 +137,8 @@ impl Reader {
             labels: listing.labels.as_ref().map(|set| source(set, labels)).transpose()?,
             lift: listing.lift,
             min_weight,
-            hashing: Recipe::from_url(&input.edges)?.and_then(|recipe| recipe.hashing()),
+            hashing: recipe.and_then(|recipe| recipe.hashing()),
+            is_in_fetch_order,
             input: input.clone(),
             id_notes,
             has_mirrored: listing
@@ -224,12 +231,14 @@ impl Reader {
         sink: &mut Sink<'_>,
     ) -> Result<()> {
         let read_base = |sink: &mut Sink<'_>| self.read_base(split, ahead, None, narrow, sink);
-        match (self.lift, &self.hashing) {
-            (None, _) => read_base(sink),
-            (Some(lift), None) => generated::lifted(lift, split.copy, sink, read_base),
-            (Some(lift), Some(hashing)) => generated::lifted(
+        let Some(lift) = self.lift else { return read_base(sink) };
+        let copy_of =
+            |source| if self.is_in_fetch_order { lift.fetched_copy(split.copy, source) } else { split.copy };
+        match &self.hashing {
+            None => generated::lifted(lift, copy_of, sink, read_base),
+            Some(hashing) => generated::lifted(
                 lift,
-                split.copy,
+                copy_of,
                 &mut generated::hashed(hashing, &self.id_notes, sink),
                 read_base,
             ),

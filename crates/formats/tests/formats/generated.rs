@@ -39,6 +39,25 @@ fn the_splits_of_a_generated_graph_hold_its_edges_however_many_there_are() {
 }
 
 #[test]
+fn fetch_order_has_the_same_edges_with_each_source_in_one_run_and_the_sources_at_random() {
+    for rest in
+        ["web?scale=10", "web?scale=9&copies=5", "web?scale=9&copies=3&ids=random", "road?side=30&copies=2"]
+    {
+        let (natural, fetch) = (generated(rest), generated(&format!("{rest}&order=fetch")));
+        assert_eq!(Recipe::from_url(&recipe(&fetch).to_string()).unwrap(), Some(recipe(&fetch)));
+        let pages =
+            |edges: Vec<Edge>| Vec::from_iter(edges.chunk_by(|a, b| a.0 == b.0).map(<[Edge]>::to_vec));
+        let (natural, mut fetched) =
+            (pages(edges(&natural)), pages(read(&fetch, Weights::Any, 11).unwrap().edges));
+        let place = |page: &Vec<Edge>| natural.iter().position(|it| it[0].0 == page[0].0).unwrap();
+        let eighths = BTreeSet::from_iter(fetched[..100].iter().map(|page| place(page) * 8 / natural.len()));
+        assert_eq!(eighths.len(), 8, "{rest}");
+        fetched.sort_by_cached_key(place);
+        assert!(fetched == natural, "{rest}");
+    }
+}
+
+#[test]
 fn a_lift_of_files_is_the_lift_of_the_graph_that_they_hold() {
     let base = Folder::new();
     let url = base.input("a&b=c").edges;

@@ -22,7 +22,7 @@ use lockstep_protocol::{Activity, Layout, PartitionId};
 
 pub use self::found::Renumbered;
 use self::found::{Found, Original};
-use super::progress::{ProgressRange, RENUMBERING};
+use super::progress::{FINDING_COMMUNITIES, FINDING_REGIONS, ProgressRange};
 use super::share::Share;
 use super::survey::{RenumberingMethod, Survey, Surveyor};
 use crate::all_to_all::{AllToAll, RecordBatches, Stop};
@@ -72,11 +72,15 @@ pub fn run<'a>(
     let [edges, vertices] =
         [earlier.partitioning.edges(), earlier.partitioning.vertices()].map(|it| it.iter().sum::<u64>());
     // About how many records are sent in all, with what the passes over the edges count for, for the progress bar.
-    let (records, sought, cost) = match method {
-        RenumberingMethod::Regions => (9 * edges + 4 * vertices, "regions", "take many more supersteps"),
-        RenumberingMethod::Communities => (11 * edges + 8 * vertices, "communities", "have slower supersteps"),
+    let (fractions, records, sought, cost) = match method {
+        RenumberingMethod::Regions => {
+            (FINDING_REGIONS, 9 * edges + 4 * vertices, "regions", "take many more supersteps")
+        }
+        RenumberingMethod::Communities => {
+            (FINDING_COMMUNITIES, 11 * edges + 8 * vertices, "communities", "have slower supersteps")
+        }
     };
-    let progress_range = ProgressRange::new(assignment, RENUMBERING, records as usize);
+    let progress_range = ProgressRange::new(assignment, fractions, records as usize);
     let budget = if is_needed { **budget } else { budget.with_margin_for_recovery() };
     let asker = Asker::new(&budget, assignment);
     let has_room = |bytes| asker.has_room(bytes);

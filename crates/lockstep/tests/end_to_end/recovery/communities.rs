@@ -112,8 +112,8 @@ fn a_worker_may_be_lost_at_any_stage_of_finding_communities() {
     type Moment = (&'static str, fn(&JobStatus) -> bool);
     let moments: [Moment; 4] = [
         ("sampling links", |status| status.phases.regions > 0.0),
-        ("propagating labels", |status| status.loaded_fraction > 0.42),
-        ("numbering", |status| status.loaded_fraction > 0.48),
+        ("propagating labels", |status| status.loaded_fraction > 0.49),
+        ("numbering", |status| status.loaded_fraction > 0.6),
         ("shuffling", |status| status.phases.shuffle > 0.0),
     ];
     side_by_side(moments.into_iter().zip([3, 4].into_iter().cycle()), |((_, has_come), machines)| {

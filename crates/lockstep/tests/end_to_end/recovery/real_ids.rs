@@ -39,8 +39,8 @@ type Stage = fn(&JobStatus) -> bool;
 const READING: Stage = |status| status.input_bytes_read > 0;
 const SURVEYING: Stage = |status| status.phases.survey > 0.0;
 const SAMPLING: Stage = |status| status.phases.regions > 0.0;
-const PROPAGATING: Stage = |status| status.phases.regions > 0.0 && status.loaded_fraction > 0.42;
-const NUMBERING: Stage = |status| status.phases.regions > 0.0 && status.loaded_fraction > 0.48;
+const PROPAGATING: Stage = |status| status.phases.regions > 0.0 && status.loaded_fraction > 0.49;
+const NUMBERING: Stage = |status| status.phases.regions > 0.0 && status.loaded_fraction > 0.6;
 const SHUFFLING: Stage = |status| status.phases.shuffle > 0.0;
 const BUILDING: Stage = |status| status.phases.build > 0.0;
 
