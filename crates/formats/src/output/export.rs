@@ -183,7 +183,12 @@ fn write_edges(
     names: &[String],
 ) -> Result<u64, ExportError> {
     let open = |file: usize| -> Result<_, ExportError> {
-        Ok(EdgeWriter::for_order(files.order, files.format, is_weighted, folder.writer(&names[file])?)?)
+        Ok(EdgeWriter::for_order(
+            files.order == RowOrder::Fetch,
+            files.format,
+            is_weighted,
+            folder.writer(&names[file])?,
+        )?)
     };
     let finish = |writer: EdgeWriter<Writer>| -> Result<(), ExportError> {
         // Only a lift checks the ids as they are read, and one copy needs none.

@@ -21,7 +21,6 @@ use lockstep_protocol::OutputFormat;
 
 use self::delimited::DelimitedWriter;
 pub use self::delimited::as_list_item;
-use self::export::RowOrder;
 pub use self::read_back::{Part, Values, read_part, read_part_with_strings};
 use self::row_groups::{ParquetField, ParquetWriter};
 
@@ -69,15 +68,15 @@ pub struct EdgeWriter<W: Write + Send>(TableWriter<W>);
 
 impl<W: Write + Send> EdgeWriter<W> {
     pub fn new(format: OutputFormat, weighted: bool, sink: W) -> io::Result<Self> {
-        EdgeWriter::for_order(RowOrder::Natural, format, weighted, sink)
+        EdgeWriter::for_order(false, format, weighted, sink)
     }
 
     /// In fetch order the sources go into a dictionary, as other writers of Parquet have them. As deltas they take ten times the room.
-    fn for_order(order: RowOrder, format: OutputFormat, weighted: bool, sink: W) -> io::Result<Self> {
+    fn for_order(is_in_fetch_order: bool, format: OutputFormat, weighted: bool, sink: W) -> io::Result<Self> {
         let mut fields = ["src", "dst"]
             .map(|name| ParquetField { as_deltas: true, ..ParquetField::new(name, ColumnKind::U64) })
             .to_vec();
-        fields[0].as_dictionary = order == RowOrder::Fetch;
+        fields[0].as_dictionary = is_in_fetch_order;
         fields.extend(weighted.then_some(ParquetField::new("weight", ColumnKind::F64)));
         TableWriter::new(format, &fields, sink).map(EdgeWriter)
     }
