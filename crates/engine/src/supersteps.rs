@@ -87,6 +87,7 @@ pub(crate) struct Supersteps<P: Program, E: Engine<P> + ?Sized> {
     /// Whether it was restored from a light snapshot, and its inboxes are still empty.
     must_resend: bool,
     has_begun: bool,
+    log: Option<Arc<ReplayLog>>,
 }
 
 impl<P: Program, E: Engine<P> + ?Sized> Supersteps<P, E> {
@@ -100,6 +101,7 @@ impl<P: Program, E: Engine<P> + ?Sized> Supersteps<P, E> {
             rounding,
             must_resend: false,
             has_begun: false,
+            log: None,
         }
     }
 
@@ -123,6 +125,7 @@ impl<P: Program, E: Engine<P> + ?Sized> Supersteps<P, E> {
     fn take_snapshot(&mut self, mesh: &Mesh, snapshotter: &Snapshotter) -> Result<Vec<u8>> {
         self.resend_if_restored(mesh)?;
         self.global.begin();
+        self.log.iter().for_each(|log| log.begin_stretch(self.global.position.superstep));
         if self.global.position.finished {
             return snapshotter.take(self.global.header(), |shard, out| {
                 out.put_values(self.engine.values(shard));
@@ -199,6 +202,7 @@ impl<P: Program, E: Engine<P> + ?Sized> Computation for Supersteps<P, E> {
         resumed: Option<CheckpointId>,
     ) -> Result<Option<Vec<Span>>> {
         self.begin_once(mesh);
+        self.log = Some(log.clone());
         let mut spans = Vec::<Span>::new();
         for barrier in self.engine.begin_logging(mesh, log, resumed)? {
             let (began, before) = (Instant::now(), self.global.position);

@@ -81,8 +81,16 @@ impl<R: Clone, V> Log<R, V> {
         self.supersteps.pop_first().is_some() || self.vertices.pop_first().is_some()
     }
 
+    pub fn oldest(&self) -> Option<u64> {
+        self.supersteps.keys().next().copied()
+    }
+
     pub fn sent(&self, superstep: u64, partition: PartitionId) -> Option<&R> {
         self.supersteps.get(&superstep)?.sent.get(&partition)
+    }
+
+    pub fn all_sent(&self, partition: PartitionId) -> impl Iterator<Item = &R> {
+        self.supersteps.values().filter_map(move |superstep| superstep.sent.get(&partition))
     }
 
     /// Returns the barriers from this superstep on, as far as none is missing.

@@ -219,6 +219,11 @@ impl Encoder<'_> {
         Encoder { error_along: 0.0, error_across: 0.0, ..self }
     }
 
+    /// Returns the encoder for messages that have been rounded already.
+    pub fn with_half_the_relative_error(self) -> Self {
+        Encoder { dropped_bits: self.dropped_bits.saturating_sub(1), ..self }
+    }
+
     /// Appends a body that all members read. It is coded if any link is. A vertex may receive any number of its
     /// `messages`, so they get no absolute error.
     pub fn put_body_for_all<M: Datum>(

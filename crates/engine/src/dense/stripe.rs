@@ -120,18 +120,18 @@ impl<'a, P: Program> Sending<'a, P> {
     }
 
     /// A partition that is ahead in a replay has read this superstep's messages already.
-    fn is_awaited(&self, send_map: &SendMap) -> bool {
-        self.next_supersteps.get(send_map.partition.index()).is_none_or(|&next| next <= self.superstep + 1)
+    pub fn is_awaited_by(&self, partition: PartitionId) -> bool {
+        self.next_supersteps.get(partition.index()).is_none_or(|&next| next <= self.superstep + 1)
     }
 
     /// Returns whether any partition awaits the `stripe`'s mirrors.
     pub fn needs(&self, stripe: &Stripe) -> bool {
-        self.next_supersteps.is_empty() || stripe.send_maps.iter().any(|send_map| self.is_awaited(send_map))
+        self.next_supersteps.is_empty() || stripe.send_maps.iter().any(|it| self.is_awaited_by(it.partition))
     }
 
     /// Returns those of the `send_maps` that are awaited, in runs that each have one relay.
     fn awaited<'m>(&self, send_maps: &'m [SendMap]) -> impl Iterator<Item = (Rank, &'m [SendMap])> {
-        send_maps.split(|send_map| !self.is_awaited(send_map)).flat_map(by_relay)
+        send_maps.split(|it| !self.is_awaited_by(it.partition)).flat_map(by_relay)
     }
 
     /// Returns whether a pass of this kind goes over the tile.

@@ -1,15 +1,14 @@
 //! What a strict superstep leaves in the [log](crate::ReplayLog), and how a shard that is ahead takes part in a replay.
 //!
-//! ```text
-//! sent       received:u64  calls  any_awake  to_neighbours  senders  aggregate  message ...
-//! senders    ALL, whose messages follow by send index  |  SOME  count  { word:u32  bits:u64 } ..., whose messages follow in that order
-//! vertices   value ...  awake
-//! ```
-//!
 //! The survivors have read what the lost shards sent in their first run, so the second run must send the same. Each barrier
 //! therefore adds up a *fingerprint* of all shards' records, and a replay ends at the first that differs. It covers every bit of the
 //! messages and aggregates, unless the program has declared a relative error. Both runs are then within that error of the exact
 //! result, and so is any mix of them (`../coding/rounding.rs`), so only the senders and the counts must agree.
+//!
+//! Such a program's messages are rounded in the log, by half of the error that their superstep may have. A superstep in which any shard
+//! recalls them leaves only the other half to its links.
+
+mod records;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -21,31 +20,33 @@ use lockstep_protocol::{CheckpointId, PartitionId};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use self::records::{
+    Outcome, Parts, have_all_sent, put_coded, put_head, put_plain, put_vertices, take_sent, take_vertices,
+};
 use super::computed::Computed;
-use super::inbox::Inbox;
 use super::received::Received;
 use super::state::ShardState;
 use crate::barrier::{GlobalState, StepReport};
-use crate::bits::{self, Set};
+use crate::coding::Encoder;
+use crate::coding::rounding::ErrorBudget;
 use crate::dense::outgoing::OutgoingValues;
 use crate::plan::shard::SendIndex;
+use crate::replay::deltas::Deltas;
 use crate::replay::{Agreement, Barrier, Record, damaged};
-use crate::{CallScope, PageBuffer, Plan, ReplayLog, Result, Shard, parallel_calls};
-
-const ALL: u8 = 0;
-const SOME: u8 = 1;
+use crate::{
+    CallScope, Compression, PageBuffer, Plan, ReplayLog, Reservation, Result, Shard, parallel_calls,
+};
 
 /// A record begins with the count of the messages that the shard has received. A checkpoint that has inboxes takes those in early, so
 /// the count is no part of the fingerprint.
 const RECEIVED_BYTES: usize = size_of::<u64>();
 
-/// What opening a shard's inbox and calling its vertices have come to.
-type Outcome<P> = (Received, Computed<P>);
-
 pub(super) struct Logging {
     log: Arc<ReplayLog>,
     /// Whether fingerprints cover the messages and the aggregates.
     is_exact: bool,
+    /// This is for the messages in the log, if the job rounds any.
+    rounding: Option<ErrorBudget>,
     /// This stands for a shard's record if there can be none. It differs between attempts, so that superstep is never replayed.
     unlogged: u64,
     by_shard: Vec<Mutex<ShardLog>>,
@@ -60,19 +61,23 @@ struct ShardLog {
     next: Option<u64>,
     /// It has yet to send these again, one in each superstep.
     ahead: VecDeque<Record>,
+    /// These decode those, in memory that was set aside with them.
+    deltas: Option<(Deltas, Option<Reservation>)>,
+    /// This is the record of the superstep before the `next`, until it gets its messages.
+    unfinished: Option<Vec<u8>>,
     /// So many of the next superstep's messages have been taken in by a snapshot.
     received_early: u64,
 }
 
 impl Logging {
     /// Agrees with all members on a replay, and gives the restored `states` that are ahead their later values. Also returns the barriers
-    /// of the supersteps to replay.
+    /// of the supersteps to replay. Only a program that declares a relative error has a `budget` for it.
     pub fn begin<P: Program>(
         (mesh, plan): (&Mesh, &Plan),
         log: &Arc<ReplayLog>,
         resumed: Option<CheckpointId>,
         states: &mut [ShardState<P>],
-        is_exact: bool,
+        (budget, compression): (Option<ErrorBudget>, Compression),
     ) -> Result<(Logging, Vec<Barrier>)> {
         let Agreement { barriers, mut ahead, next_supersteps } = log.agree(mesh, plan, resumed)?;
         let shards = Vec::from_iter(plan.shards.iter().map(|shard| ahead.remove(&shard.id)).zip(states));
@@ -80,13 +85,21 @@ impl Logging {
             if let Some(ahead) = &ahead {
                 take_vertices(ahead.vertices.record.bytes(), state).ok_or_else(damaged)?;
             }
-            let ahead = ahead.map_or_else(VecDeque::new, |it| it.sent);
+            let (ahead, deltas) = ahead.map(|it| (it.sent, (Deltas::default(), it.vertices.room))).unzip();
+            let ahead = ahead.unwrap_or_default();
             let next = resumed.map_or(0, |it| it.superstep) + ahead.len() as u64;
-            Ok(Mutex::new(ShardLog { next: Some(next), ahead, received_early: 0 }))
+            Ok(Mutex::new(ShardLog { next: Some(next), ahead, deltas, unfinished: None, received_early: 0 }))
         })?;
         let unlogged = xxh3_64_with_seed(&mesh.attempt().0.to_le_bytes(), u64::MAX);
-        let (log, fingerprint) = (log.clone(), 0.into());
-        Ok((Logging { log, is_exact, unlogged, by_shard, next_supersteps, fingerprint }, barriers))
+        let (log, is_exact, fingerprint) = (log.clone(), budget.is_none(), 0.into());
+        let rounding = budget.filter(|_| compression.codes_from_the_start(mesh.routes()));
+        let rounding = rounding.map(|budget| ErrorBudget { roundings: 2, ..budget });
+        Ok((Logging { log, is_exact, rounding, unlogged, by_shard, next_supersteps, fingerprint }, barriers))
+    }
+
+    /// Returns the present superstep's encoder, given that of one in which nothing is recalled.
+    pub fn share_error<'a>(&self, encoder: Encoder<'a>) -> Encoder<'a> {
+        if self.next_supersteps.is_empty() { encoder } else { encoder.with_half_the_relative_error() }
     }
 
     /// Returns the outcome of a shard that is ahead, and fills its `broadcast`. Any other must now compute, and then [add](Self::add) that.
@@ -105,9 +118,11 @@ impl Logging {
         // Addressed messages come whether or not they are needed.
         state.inbox.unopened = None;
         let send_indices = shard.read_send_indices(buffer)?;
-        let (outcome, head_bytes) =
-            take_sent(record.bytes(), shard, send_indices, broadcast).ok_or_else(damaged)?;
-        self.count(shard.id, record.bytes(), head_bytes);
+        let (mut deltas, room) = own.deltas.take().expect("a shard that is ahead has them");
+        let (outcome, parts) =
+            take_sent(record.bytes(), (shard, send_indices), &mut deltas, broadcast).ok_or_else(damaged)?;
+        own.deltas = (!own.ahead.is_empty()).then_some((deltas, room));
+        self.count(shard.id, parts);
         Ok(Some(outcome))
     }
 
@@ -123,18 +138,59 @@ impl Logging {
         let mut own = self.by_shard[index].lock();
         let received = received.messages + std::mem::take(&mut own.received_early);
         own.next = Some(superstep + 1);
-        let Some(broadcast) = broadcast else {
+        let Some(OutgoingValues { senders, messages, .. }) = broadcast else {
+            self.log.end_chain(shard.id);
             self.fingerprint.fetch_add(self.unlogged, Relaxed);
             return;
         };
-        let (record, head_bytes) = put_sent(received, computed, shard, send_indices, broadcast);
-        self.count(shard.id, &record, head_bytes);
-        self.log.add_sent(superstep, shard.id, record);
+        let some_senders = (!have_all_sent(shard, computed, senders)).then_some(senders);
+        let (mut record, aggregate_start) = put_head(received, computed, some_senders);
+        let message_of = |vertex: usize| messages[send_indices[vertex].place as usize].clone();
+        let of_some = some_senders.map(|senders| Vec::from_iter(senders.members().map(message_of)));
+        let messages = of_some.as_deref().unwrap_or_else(|| &messages[..shard.send_index_places() - 1]);
+        let covered = Datum::encoded(if self.is_exact { messages } else { &[] });
+        self.count(shard.id, Parts { head: &record, aggregate_start, messages: &covered });
+        if of_some.is_none() {
+            own.unfinished = Some(record);
+        } else {
+            put_plain(messages, &mut record);
+            self.log.add_sent(superstep, shard.id, record, None);
+        }
     }
 
-    fn count(&self, partition: PartitionId, record: &[u8], head_bytes: usize) {
-        let covered = &record[RECEIVED_BYTES..if self.is_exact { record.len() } else { head_bytes }];
-        self.fingerprint.fetch_add(xxh3_64_with_seed(covered, partition.0.into()), Relaxed);
+    /// Adds the messages of the shards whose senders have all sent, which the `broadcasts` must still hold. This is best done when the
+    /// superstep's frames have left, so that the log's page faults overlap their time on the network.
+    pub fn finish_records<M: Datum>(&self, plan: &Plan, broadcasts: &[OutgoingValues<M>]) -> Result<()> {
+        let unfinished = plan.shards.iter().zip(broadcasts).zip(&self.by_shard).filter_map(|(shard, own)| {
+            let mut own = own.lock();
+            Some((shard, own.unfinished.take()?, own.next? - 1))
+        });
+        parallel_calls(Vec::from_iter(unfinished), |(), ((shard, broadcast), mut record, superstep)| {
+            if !self.log.is_of_use() {
+                return Ok(());
+            }
+            let messages = &broadcast.messages[..shard.send_index_places() - 1];
+            let mut chain = self.rounding.and_then(|_| self.log.take_chain(shard.id, messages.len()));
+            match self.rounding.zip(chain.as_mut()) {
+                Some((budget, chain)) => {
+                    put_coded(messages, budget.dropped_bits(superstep), chain, &mut record)
+                }
+                None => put_plain(messages, &mut record),
+            }
+            self.log.add_sent(superstep, shard.id, record, chain);
+            Ok(())
+        })
+        .map(drop)
+    }
+
+    fn count(&self, partition: PartitionId, Parts { head, aggregate_start, messages }: Parts) {
+        let hash = match self.is_exact {
+            true => {
+                xxh3_64_with_seed(messages, xxh3_64_with_seed(&head[RECEIVED_BYTES..], partition.0.into()))
+            }
+            false => xxh3_64_with_seed(&head[RECEIVED_BYTES..aggregate_start], partition.0.into()),
+        };
+        self.fingerprint.fetch_add(hash, Relaxed);
     }
 
     /// A shard that lumps its messages to sinks gives them to other sinks than one that does not. Those that are ahead have read them
@@ -171,93 +227,22 @@ impl Logging {
     }
 
     /// Leaves the vertices in the log, for the next attempt.
-    pub fn suspend<P: Program>(self, plan: &Plan, mut states: Vec<ShardState<P>>) {
+    pub fn suspend<P: Program>(
+        self,
+        plan: &Plan,
+        mut states: Vec<ShardState<P>>,
+        broadcasts: Vec<OutgoingValues<P::Message>>,
+    ) {
         states.iter_mut().for_each(|state| state.inbox.unopened = None);
+        let _only_makes_its_partitions_compute_again = self.finish_records(plan, &broadcasts);
+        drop(broadcasts);
         for ((shard, state), own) in plan.shards.iter().zip(states).zip(self.by_shard) {
-            if let Some(next) = own.into_inner().next {
-                self.log.add_vertices(shard, next, CallScope::Data.run(|| put_vertices(state)));
+            self.log.end_chain(shard.id);
+            let ShardLog { next, .. } = own.into_inner();
+            if let Some(next) = next {
+                let vertices = CallScope::Data.run(|| put_vertices(state));
+                self.log.add_vertices(shard, next, vertices);
             }
         }
     }
-}
-
-/// Returns the record, and where its aggregate begins. It takes time in proportion to the senders.
-fn put_sent<P: Program>(
-    received: u64,
-    computed: &Computed<P>,
-    shard: &Shard,
-    send_indices: &[SendIndex],
-    OutgoingValues { senders, messages, .. }: &OutgoingValues<P::Message>,
-) -> (Vec<u8>, usize) {
-    let mut record = Vec::new();
-    (received, computed.calls).encode(&mut record);
-    (computed.any_awake, computed.to_neighbours).encode(&mut record);
-    let have_all_sent = computed.to_neighbours == shard.block_edges()
-        && shard.hubs.iter().all(|hub| senders.contains(hub.vertex as usize));
-    let gathered;
-    let messages = if have_all_sent {
-        record.push(ALL);
-        &messages[..shard.send_index_places() - 1]
-    } else {
-        record.push(SOME);
-        let word_of =
-            |span: std::ops::Range<usize>| ((span.start / 64) as u32, senders.word(span.start / 64));
-        Vec::from_iter(senders.spans().map(word_of)).encode(&mut record);
-        let message_of = |vertex: usize| messages[send_indices[vertex].place as usize].clone();
-        gathered = Vec::from_iter(senders.members().map(message_of));
-        &gathered
-    };
-    let head_bytes = record.len();
-    computed.aggregate.encode(&mut record);
-    record.reserve_exact(size_of_val(messages));
-    Datum::encode_all(messages, &mut record);
-    (record, head_bytes)
-}
-
-/// Undoes [`put_sent`].
-fn take_sent<P: Program>(
-    record: &[u8],
-    shard: &Shard,
-    send_indices: &[SendIndex],
-    OutgoingValues { senders, messages, .. }: &mut OutgoingValues<P::Message>,
-) -> Option<(Outcome<P>, usize)> {
-    let input = &mut &record[..];
-    let ((received, calls), (any_awake, to_neighbours)) = (Datum::decode(input)?, Datum::decode(input)?);
-    let have_all_sent = u8::decode(input)? == ALL;
-    if have_all_sent {
-        *senders = bits::all(shard.ids.len()).into();
-    } else {
-        senders.clear();
-        let words = Vec::<(u32, u64)>::decode(input)?;
-        words.into_iter().for_each(|(word, bits)| senders.insert_word(word as usize, bits));
-    }
-    let (head_bytes, aggregate) = (record.len() - input.len(), Datum::decode(input)?);
-    messages.resize_with(shard.send_index_places(), Default::default);
-    if have_all_sent {
-        Datum::decode_all(input, &mut messages[..shard.send_index_places() - 1])?;
-    } else {
-        for vertex in senders.members() {
-            messages[send_indices[vertex].place as usize] = Datum::decode(input)?;
-        }
-    }
-    let outcome = (
-        Received { messages: received, ..Received::default() },
-        Computed { aggregate, calls, any_awake, to_neighbours },
-    );
-    input.is_empty().then_some((outcome, head_bytes))
-}
-
-fn put_vertices<P: Program>(ShardState { values, awake, .. }: ShardState<P>) -> Vec<u8> {
-    let mut record = Vec::with_capacity(size_of_val(&values[..]) + values.len() / 8 + 32);
-    Datum::encode_all(&values, &mut record);
-    awake.put(values.len(), &mut record);
-    record
-}
-
-/// The messages that a checkpoint has left in the inbox were read long ago.
-fn take_vertices<P: Program>(mut record: &[u8], state: &mut ShardState<P>) -> Option<()> {
-    Datum::decode_all(&mut record, &mut state.values)?;
-    state.awake = Set::take(state.values.len(), &mut record)?;
-    state.inbox = Inbox::new(state.values.len(), true);
-    Some(())
 }

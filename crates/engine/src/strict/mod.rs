@@ -310,10 +310,9 @@ impl<P: Program> Engine<P> for Strict<P> {
             log.clear();
             return Ok(Vec::new());
         }
-        // Only a program that declares a relative error has a budget for it.
-        let is_exact = self.coding.budget.is_none();
+        let rounding = (self.coding.budget, self.settings.compression);
         let (logging, barriers) =
-            Logging::begin((mesh, &self.plan), log, resumed, &mut self.states, is_exact)?;
+            Logging::begin((mesh, &self.plan), log, resumed, &mut self.states, rounding)?;
         self.logging = Some(logging);
         Ok(barriers)
     }
@@ -342,8 +341,9 @@ impl<P: Program> Engine<P> for Strict<P> {
 impl<P: Program> Drop for Strict<P> {
     fn drop(&mut self) {
         if let Some(logging) = self.logging.take().filter(|_| !std::thread::panicking()) {
-            self.broadcasts.clear();
-            logging.suspend(&self.plan, std::mem::take(&mut self.states));
+            let (states, broadcasts) =
+                (std::mem::take(&mut self.states), std::mem::take(&mut self.broadcasts));
+            logging.suspend(&self.plan, states, broadcasts);
         }
     }
 }
@@ -461,6 +461,7 @@ impl<P: Program> Strict<P> {
         let drops_unknown_ids = CallScope::Building.run(|| self.program.drops_unknown_ids());
         let unknown_ids = if drops_unknown_ids { UnknownIds::Drop } else { UnknownIds::Fail { superstep } };
         let encoder = self.coding.encoder(mesh.routes(), mesh.rank(), superstep, plan.vertices);
+        let encoder = self.logging.as_ref().map_or(encoder, |logging| logging.share_error(encoder));
         let (spill, own_frames) = (self.settings.spill.clone(), OwnFrames::new(self.takes_messages_early));
         let new_arrivals = || Arrivals::new(&plan, &spill, unknown_ids, encoder);
         let arrivals = Watched::new(new_arrivals());
@@ -499,6 +500,7 @@ impl<P: Program> Strict<P> {
         let (second_hop, own_worker_row) =
             round.turn(CallScope::Aggregating.run(|| self.report(shards.into_inner(), start)))?;
         arrivals.relay.finish::<P>(mesh.rank(), &second_hop)?;
+        self.logging.as_ref().map_or(Ok(()), |logging| logging.finish_records(&plan, &self.broadcasts))?;
         let (worker_rows, mut cost) = second_hop.finish(StepReport::merge::<P>(own_worker_row)?.0)?;
         if worker_rows.iter().any(|report| report.any_to_gather) {
             cost = cost + self.send_for_gathering(mesh, &to_gather, &receive)?;
@@ -713,7 +715,10 @@ impl<P: Program> Strict<P> {
             .filter_map(|(shard, broadcast)| Some((shard.id, shard.sinks.as_ref()?, &broadcast.messages)));
         parallel_calls(lumped, |buffer, (partition, sinks, messages)| {
             self.logging.iter().for_each(|logging| logging.count_lump(partition));
-            sinks::send_lump::<P>(plan, sinks, messages, round, buffer)
+            match sending.is_awaited_by(plan.partitioning.partition_of(sinks.addressee)) {
+                true => sinks::send_lump::<P>(plan, sinks, messages, round, buffer),
+                false => Ok(()),
+            }
         })
         .map(drop)
     }

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 
 use super::changes_only::{self, CHANGES};
 use super::cluster::{Edge, Outcome, bits, paged, partition};
-use super::coding::{ROUNDING, worst_error};
+use super::coding::{ROUNDING, chain_below_a_hub, worst_error};
 use super::sinks::{Linear, graphs};
 use super::snapshot::Snapshot;
 use super::{program, scramble, serial};
@@ -399,6 +399,67 @@ fn the_log_counts_towards_the_allowance_and_pushes_no_page_out() {
     assert_eq!((pager.scratch_bytes(), pager.held_bytes() < unlogged_bytes + logged_bytes / 2), (0, true));
     log.clear();
     assert_eq!(pager.held_bytes(), unlogged_bytes);
+}
+
+#[test]
+fn a_log_that_may_round_takes_far_less_room() {
+    let edges = changes_only::crawl();
+    let logged_bytes = |when| {
+        let mut job = Job::new(program::<PageRank>(&[("iterations", "50")]), &edges);
+        (job.compression.when, job.checkpoints_at) = (when, |superstep| superstep % 16 == 0);
+        let pager = job.workers[0].pager.clone();
+        let unlogged_bytes = pager.held_bytes();
+        job.run(Cut::Never);
+        pager.held_bytes() - unlogged_bytes
+    };
+    let [coded, plain] = [Compress::Auto, Compress::Never].map(logged_bytes);
+    assert!(coded < plain * 2 / 3, "{coded} of {plain} bytes");
+}
+
+/// See `a_thousand_roundings_in_one_direction_stay_within_the_declared_error`.
+#[test]
+fn roundings_in_one_direction_stay_within_the_error_if_all_supersteps_are_replayed() {
+    let edges = chain_below_a_hub();
+    for bits in 35..=38 {
+        let damping = (1.0 - 0.95 / (1u64 << bits) as f64).to_string();
+        let new = || program::<PageRank>(&[("iterations", "60"), ("damping", &damping)]);
+        let mut job = Job { checkpoints_at: |_| false, ..Job::new(new(), &edges) };
+        job.run(Cut::Within(59));
+        [4, 2, 0].into_iter().for_each(|rank| _ = job.lose(rank, bits));
+        let Ended { outcome, replayed, .. } = job.run(Cut::Never);
+        let error = worst_error(&outcome, serial::run(new(), &edges).0);
+        assert!(replayed == 59 && error <= 8.5e-10, "{error:e} after {replayed} supersteps");
+    }
+}
+
+#[test]
+fn guests_compute_again_from_a_checkpoint_that_lies_within_their_chain() {
+    let ([edges, _], new) = (graphs(), || program::<PageRank>(&[("iterations", "14")]));
+    let mut job = Job { checkpoints_at: |superstep| superstep == 4, ..Job::new(new(), &edges) };
+    job.run(Cut::Within(7));
+    let out_of_reach = job.checkpoint.take();
+    job.lose(3, 0);
+    assert_eq!(job.run(Cut::Within(9)).replayed, 7);
+    job.checkpoint = out_of_reach;
+    job.lose(0, 0);
+    let Ended { outcome, replayed, .. } = job.run(Cut::Never);
+    assert!(replayed == 5 && worst_error(&outcome, serial::run(new(), &edges).0) <= 8.5e-10);
+}
+
+#[test]
+fn a_log_that_has_lost_a_record_takes_no_more_until_the_next_checkpoint() {
+    let pager = Pager::new(Default::default());
+    let log = ReplayLog::new(&pager);
+    let held_after = |superstep| {
+        log.add_sent(superstep, PartitionId(0), vec![0; 1 << 20], None);
+        pager.held_bytes() >> 20
+    };
+    pager.allow(15 << 18).unwrap();
+    assert_eq!([0, 1, 2, 3, 4].map(held_after), [1, 2, 3, 0, 0]);
+    log.begin_stretch(5);
+    assert_eq!([5, 6].map(held_after), [1, 2]);
+    log.begin_stretch(7);
+    assert_eq!([7, 8].map(held_after), [3, 3]);
 }
 
 #[test]

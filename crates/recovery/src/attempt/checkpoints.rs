@@ -28,6 +28,8 @@ impl<D: Data> Course<D> {
         let is_due = match self.job.spec.checkpoint_every {
             Some(0) => false,
             Some(every) => is_hurried || superstep.is_multiple_of(every),
+            // Partitions may still recall rounded messages in this superstep, and a checkpoint could not regenerate those.
+            None if self.replayed_until == Some(superstep - 1) => is_hurried,
             None => {
                 is_hurried || kept.schedule.is_due(now, kept.time_from(superstep), orders.protection_time)
             }

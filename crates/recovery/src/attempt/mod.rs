@@ -48,6 +48,8 @@ pub struct Course<D: Data> {
     task_began: Duration,
     /// This is `None` until the computation is restored.
     position: Option<Position>,
+    /// The superstep that follows the replayed ones, if there were any.
+    replayed_until: Option<u64>,
     has_dropped_spools: bool,
     /// The id of the last order to stop that the members have carried out.
     last_stop: Option<u64>,
@@ -73,6 +75,7 @@ impl<D: Data> Course<D> {
             only_writes: false,
             task_began: Duration::ZERO,
             position: None,
+            replayed_until: None,
             has_dropped_spools: false,
             last_stop: None,
             graph_file_began: Duration::ZERO,
@@ -221,6 +224,7 @@ impl<D: Data> Course<D> {
                 );
                 if has_replayed {
                     kept.schedule.fall_due();
+                    self.replayed_until = Some(position.superstep);
                 }
                 kept.announce().replayed_supersteps = position.shown_superstep().saturating_sub(first);
                 self.stage = match position.finished {
