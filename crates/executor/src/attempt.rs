@@ -63,6 +63,10 @@ pub struct Executor {
     /// The plan of an earlier attempt, until this one plans.
     kept_plan: Option<KeptPlan>,
     replay_log: Arc<ReplayLog>,
+    /// Whether that had anything to replay when this attempt began.
+    had_log: bool,
+    /// Whether any of its plans was for several machines.
+    has_spanned_machines: bool,
     /// The seeds that are passed over, once this executor has read them.
     missing_seeds: Option<MissingIds>,
     /// Why the program has failed at a vertex whose string id only a peer knows.
@@ -102,6 +106,8 @@ impl Executor {
             loader,
             kept_plan: None,
             replay_log: ReplayLog::new(budget.pager),
+            had_log: false,
+            has_spanned_machines: false,
             missing_seeds: None,
             failure: None,
             aggregator_history: job.spec.program.code.map(|_| AggregatorHistory::default()),
@@ -125,9 +131,11 @@ impl Executor {
         let plan = planned.and_then(|(plan, _)| Arc::into_inner(plan));
         // A failure of this member's own may be due to the plan or the log, or to the memory that they take.
         self.kept_plan = match outcome {
-            Ok(()) | Err(Error::Interrupted | Error::FailureReason(FailureReason::Unreachable(_))) => {
-                plan.and_then(Plan::keep).or(self.kept_plan.take())
-            }
+            Ok(())
+            | Err(
+                Error::Interrupted
+                | Error::FailureReason(FailureReason::Unreachable(_) | FailureReason::SegmentUnreadable(_)),
+            ) => plan.and_then(Plan::keep).or(self.kept_plan.take()),
             Err(_) => {
                 self.replay_log.clear();
                 None
@@ -232,6 +240,8 @@ impl Executor {
         }
         self.loader.links = Links::default();
         self.budget.begin_attempt();
+        self.had_log = self.replay_log.reaches(assignment.plan.resumed_from());
+        self.budget.expect_replay(self.had_log);
         assignment.link_beside(|| self.loader.read_while_linking(assignment))?;
         if let (Rank(0), links @ 1..) = (rank, assignment.mesh.inherited_links()) {
             tracing::info!(links, "this worker has kept connections to its peers");
@@ -294,9 +304,11 @@ impl Executor {
             && settling_pays(&assignment.mesh, &partitions)?;
         self.budget.settles = settles;
         // A job on one machine would pay more for a log than its losses cost, but the last machine of several still has a use for its own.
-        let spans_machines = self.budget.logs || !assignment.mesh.routes().is_one_machine();
-        self.budget.logs =
-            spans_machines && !settles && !only_writes && self.program_info.may_replay(&self.job.spec);
+        self.has_spanned_machines |= !assignment.mesh.routes().is_one_machine();
+        self.budget.logs = self.has_spanned_machines
+            && !settles
+            && !only_writes
+            && self.program_info.may_replay(&self.job.spec);
         // The report names the engine that ran the supersteps, which a member that has only come to write learns from its peers.
         let has_settled = match only_writes {
             true => assignment.mesh.all_reduce(self.engine == Engine::Settling, |a, b| a || b)?,
@@ -423,10 +435,19 @@ impl Executor {
         let (mesh, resumed) = (&assignment.mesh, assignment.plan.resumed_from());
         loop {
             let mut computation = self.restore(assignment, plan, room, &segments, computes)?;
+            self.budget.expect_replay(false);
+            if std::mem::take(&mut self.had_log) && !self.replay_log.reaches(resumed) {
+                tracing::info!(
+                    "this worker has had no memory to keep its log, so its partitions compute again"
+                );
+            }
             // Nobody is running until everybody is. Values that grow are admitted superstep by superstep, which a replay would pass over.
             let may_log = room.for_log && computation.growth(0).is_none();
             if !mesh.all_reduce(may_log, |a, b| a || b)? {
-                self.replay_log.clear();
+                // An attempt that only writes may yet lose its checkpoint, and leaves the run that the log describes as it is.
+                if computes {
+                    self.replay_log.clear();
+                }
                 return Ok((computation, Vec::new()));
             }
             let replay = || computation.replay(mesh, &self.replay_log, resumed);

@@ -21,7 +21,7 @@ const RECOVERY_SHARE: u64 = 8;
 /// The memory that a stage leaves over. Pages get whatever is not taken for something else.
 #[derive(Clone, Copy)]
 pub(super) struct Spare {
-    /// This is for the pages that scratch has no room for.
+    /// This is for the pages that scratch has no room for, or that a replay needs.
     pinned_bytes: u64,
     /// This may be put to any use.
     pub free_bytes: u64,
@@ -41,6 +41,13 @@ impl Spare {
     pub fn deduct(&mut self, bytes: u64) {
         let lacking_bytes = bytes - self.take(bytes);
         self.pinned_bytes = self.pinned_bytes.saturating_sub(lacking_bytes);
+    }
+
+    /// Leaves so many `bytes` to pages, as far as they are free.
+    pub fn pin(&mut self, bytes: u64) {
+        let more_bytes = self.take(bytes.saturating_sub(self.pinned_bytes));
+        self.pinned_bytes += more_bytes;
+        self.wanted_bytes = self.wanted_bytes.saturating_sub(more_bytes);
     }
 
     /// Returns what is free beyond all pages, or else half of what is free.

@@ -37,6 +37,9 @@ const MOST_PAGE_BYTES: u64 = 4 << 20;
 const MOST_READING_BYTES: u64 = 512 * MIB;
 /// When pages must give way, this share of the limit is evicted besides, so that the next request need not evict again.
 const EVICTED_SHARE_OF_LIMIT: u64 = 32;
+/// A recovery that can replay keeps its log and its pages in memory, and one part in this many more for its guests. It leaves
+/// the same part of its memory for other uses.
+const REPLAY_SHARE: u64 = 4;
 /// The pages that are being filled take this share of the limit together, within bounds on their size.
 const OPEN_PAGES_SHARE_OF_LIMIT: u64 = 16;
 
@@ -71,6 +74,8 @@ pub(super) struct Foreseen {
     pub growing_values: (u64, u64),
     /// What is enough allows this much for those.
     pub grown_bytes: u64,
+    /// The attempt has begun with this much in the pager, if that includes a log that it can replay.
+    pub replay_bytes: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -263,6 +268,18 @@ impl Budget {
         self.return_freed_memory_unless_room_for(resident_bytes());
     }
 
+    /// Says whether the attempt that begins has a log to replay. The log is the first to give way, so the stages before the replay
+    /// must then do without the working memory that they would only like to have.
+    pub fn expect_replay(&self, has_log: bool) {
+        self.foreseen.lock().replay_bytes = if has_log { self.pager.held_bytes() } else { 0 };
+    }
+
+    /// Returns how much of so many `bytes` must stay with the pager for the sake of a replay.
+    pub(super) fn for_replay(&self, bytes: u64) -> u64 {
+        let kept_bytes = self.foreseen.lock().replay_bytes;
+        (kept_bytes + kept_bytes / REPLAY_SHARE).min(bytes - bytes / REPLAY_SHARE)
+    }
+
     /// Between supersteps. Each attempt's threads leave freed memory in other arenas, which adds up over many recoveries.
     pub fn stop_keeping_freed_memory_near_limit(&self) {
         if BASE_BYTES + resident_bytes() + self.limit_bytes / RECOVERY_SHARE_OF_LIMIT > self.limit_bytes {
@@ -351,7 +368,8 @@ impl Budget {
     /// Sets the pager's allowance for the stages that read or receive, before any is admitted.
     pub fn lend_free_memory_to_pages(&self) -> Result<()> {
         let free_bytes = self.limit_bytes.saturating_sub(self.fixed_bytes() + self.unpaged_bytes());
-        self.pager.allow(free_bytes - (free_bytes / 2).min(self.threads * MOST_READING_BYTES))
+        let reading_bytes = (free_bytes / 2).min(self.threads * MOST_READING_BYTES);
+        self.pager.allow((free_bytes - reading_bytes).max(self.for_replay(free_bytes)))
     }
 
     /// Returns the size for pages of which so many are filled side by side.

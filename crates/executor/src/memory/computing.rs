@@ -71,6 +71,7 @@ impl Budget {
             wave_rows(bytes_in_supersteps + self.engine_need(counts).least_page_bytes, self.message_bytes);
         // The targets of one wave's rows are read back together.
         spare.deduct(wave_rows.min(counts.rows) * size_of::<u64>() as u64);
+        spare.pin(self.for_replay(spare.for_pages()));
         let least_bytes = self.builder_bytes(&survey.partitioning);
         let more_bytes = spare.take(spare.for_working().min(self.threads * 2 * least_bytes));
         // The lists of mirrors are many small pages, and the holes that they leave are too small for what replaces them.

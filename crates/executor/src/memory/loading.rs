@@ -139,6 +139,7 @@ impl Budget {
         let mut spare = self.admit(assignment, survey, estimate, loading, &later)?;
         // Such things as the tables of a renumbering are still held.
         spare.deduct(self.unpaged_bytes());
+        spare.pin(self.for_replay(spare.for_pages()));
 
         let (builder_bytes, bins) = (self.builder_bytes(partitioning), bins(assignment, partitioning));
         let least_bytes = builder_bytes.max(Budget::least_shuffle_bytes(assignment, partitioning));

@@ -1,8 +1,7 @@
 //! After many checkpoints in a row, a loss resumes from the last.
 
-use std::os::unix::fs::FileExt;
+use std::thread;
 use std::time::Duration;
-use std::{fs, thread};
 
 use lockstep_protocol::{JobState, JobStatus};
 
@@ -105,14 +104,7 @@ fn after_the_kept_files_are_damaged_the_next_checkpoint_is_sound() {
     let mut rig = NetworkRig::start(Bucket, 3);
     let (mut job, _) = outrun_the_store(&rig, [2, 3]);
     let damaged_at = job.statuses.latest().unwrap().superstep;
-    for name in ["w0", "w2"] {
-        let files =
-            rig.kept_files(name).into_iter().filter_map(|it| fs::File::options().write(true).open(it).ok());
-        let damage = |file: &fs::File| {
-            file.write_all_at(&vec![7; file.metadata().unwrap().len() as usize], 0).unwrap()
-        };
-        assert!(files.inspect(damage).count() > 0);
-    }
+    ["w0", "w2"].into_iter().for_each(|name| rig.damage_kept_files(name));
     let copied = advance_past_copy(&job, damaged_at + 25);
     rig.kill("w1", Target::Both);
     let (_, resumed) = finish(&mut job);

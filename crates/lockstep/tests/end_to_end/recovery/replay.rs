@@ -121,15 +121,21 @@ fn a_machine_that_wakes_with_its_old_log_after_30_seconds_changes_nothing() {
     });
 }
 
-/// Runs a job until it writes, and then loses so many disks that its only checkpoint, the final one, is gone.
-fn lose_the_final_checkpoint(mut rig: NetworkRig, program: (&str, &str)) -> JobStatus {
+/// Runs a job until it writes, and holds it there. Its only checkpoint is the final one, which the store does not get.
+fn hold_in_writing(rig: &NetworkRig, program: (&str, &str)) -> (Job, Vec<String>) {
     let is_held =
         |line: &str| line.starts_with('P') && ["/jobs/job/", "/staging-"].iter().any(|it| line.contains(it));
     let names = Vec::from_iter((0..WORKERS).map(|nth| format!("w{nth}")));
     names.iter().for_each(|name| rig.store_proxy(name).hold_requests(is_held));
-    let mut job = rig.submit("job", program, [2, WORKERS], "--checkpoint-every 1000000");
+    let job = rig.submit("job", program, [2, WORKERS], "--checkpoint-every 1000000");
     rig.network().set_gate_open(true);
     job.until_state(JobState::Writing);
+    (job, names)
+}
+
+/// Loses so many disks while the job writes that its checkpoint is gone.
+fn lose_the_final_checkpoint(rig: &mut NetworkRig, program: (&str, &str)) -> JobStatus {
+    let (mut job, names) = hold_in_writing(rig, program);
     rig.lose_with_disks(&names[2..]);
     names[..2].iter().for_each(|name| rig.store_proxy(name).heal());
     job.finish()
@@ -138,17 +144,30 @@ fn lose_the_final_checkpoint(mut rig: NetworkRig, program: (&str, &str)) -> JobS
 #[test]
 fn a_loss_while_writing_is_replayed_if_it_takes_the_final_checkpoint() {
     side_by_side([CHECKSUM, PAGERANK], |program| {
-        let report = lose_the_final_checkpoint(four_machines(Bucket, ""), program);
+        let mut rig = four_machines(Bucket, "");
+        let report = lose_the_final_checkpoint(&mut rig, program);
         assert_eq!((report.supersteps_redone, report.supersteps_replayed), (300, 300));
     });
 }
 
 #[test]
+fn the_log_outlasts_an_attempt_that_finds_the_final_checkpoint_unreadable() {
+    let mut rig = four_machines(Bucket, "");
+    let (mut job, names) = hold_in_writing(&rig, ("checksum --iterations 20", ""));
+    job.until(|status| status.peer_checkpoint_superstep.is_some());
+    names.iter().for_each(|name| rig.damage_kept_files(name));
+    rig.lose_with_disks(&names[6..]);
+    names[..6].iter().for_each(|name| rig.store_proxy(name).heal());
+    let report = job.finish();
+    assert_eq!((report.supersteps_redone, report.supersteps_replayed), (20, 20));
+}
+
+#[test]
 fn a_log_that_outgrows_the_memory_keeps_to_the_limit_and_the_job_rolls_back() {
     const LIMIT_BYTES: u64 = 96 << 20;
-    let rig = four_machines(Bucket, &format!("--memory {LIMIT_BYTES}"));
+    let mut rig = four_machines(Bucket, &format!("--memory {LIMIT_BYTES}"));
     rig.put_edges(graphs::chain(400_000).tsv());
-    let report = lose_the_final_checkpoint(rig, CHECKSUM);
+    let report = lose_the_final_checkpoint(&mut rig, CHECKSUM);
     assert_eq!((report.supersteps_redone, report.supersteps_replayed), (300, 0));
     assert!(
         report.workers.iter().all(|worker| worker.peak_memory_bytes <= LIMIT_BYTES),

@@ -9,8 +9,10 @@ mod network;
 mod rows;
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::net::SocketAddr;
 use std::ops::{Deref, DerefMut};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
@@ -199,6 +201,15 @@ impl NetworkRig {
     /// The checkpoint files on a worker's disk.
     pub fn kept_files(&self, name: &str) -> Vec<PathBuf> {
         kept_files(&self.scratch(name))
+    }
+
+    /// Overwrites each of them, in place.
+    pub fn damage_kept_files(&self, name: &str) {
+        let files =
+            self.kept_files(name).into_iter().filter_map(|it| File::options().write(true).open(it).ok());
+        let damage =
+            |file: &File| file.write_all_at(&vec![7; file.metadata().unwrap().len() as usize], 0).unwrap();
+        assert!(files.inspect(damage).count() > 0);
     }
 
     /// Kills workers at one moment, and empties their disks.
