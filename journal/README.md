@@ -82,6 +82,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [program-trait](program-trait.md): Combiners and aggregators are types with an identity, and every worker runs the master step for itself.
 - [seeds](seeds.md): Seeds, targets and initial values are tables that are joined with the vertices, by number or by string.
 - [searches](searches.md): A search stops where its output ends, and each source of a table is a round of one job.
+- [many-routes](many-routes.md): Workers that can hold the graph divide the sources, and keep it for the next query.
 - [arrays](arrays.md): Long records are copied on write, and compiled arrays lie on the stack unless they may get a second name.
 - [addressed-messages](addressed-messages.md): Messages to single vertices are sorted by counting, and wait encoded.
 - [gathering](gathering.md): Without a combiner, a message to all neighbours crosses once for each worker, and is gathered along in-edges.

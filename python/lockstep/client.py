@@ -45,6 +45,12 @@ class SearchOptions(Options, total=False):
     """Add the column `source`: the nearest of them."""
     each_source: bool
     """Give a row for each source and vertex, with the column `source`."""
+    pairs: Data
+    """Files or a table of sources and targets, in place of `source`. Each distinct pair gets a row."""
+    pair_columns: Sequence[str | int]
+    """The columns of `pairs` that hold the sources and the targets."""
+    paths: bool
+    """With `pairs`, add the column `path`: the vertices from the source to the target, if it is reached."""
 
 
 class Client:
@@ -102,8 +108,13 @@ class Client:
     ) -> list[Id]:
         """Gives the vertices of a shortest path from `source` to `target`, or an empty list if there is none.
 
-        The search goes no farther than `target` is.
+        The search goes no farther than `target` is. A cluster keeps a `PreparedGraph` for the next call.
         """
+        if isinstance(edges, PreparedGraph):
+            kind = {"number": int, "string": str}.get(edges.report["options"]["ids"])
+            if type(source) is type(target) is kind:
+                with self.sssp(edges, pairs=[(source, target)], paths=True, **options) as result:
+                    return list(result.to_dict()[source, target]["path"])
         with self.sssp(edges, source, stop_at=target, predecessors=True, **options) as result:
             return result.path(target)
 
@@ -223,10 +234,10 @@ class Client:
         rest: dict[str, Any] = dict(given)
         tables = [
             OwnTable(role, rest.pop(role.argument, None), rest.pop(role.option, None))
-            for role in (inputs.SOURCES, inputs.TARGETS)
+            for role in (inputs.SOURCES, inputs.TARGETS, inputs.PAIRS)
         ]
         values = {"source": source} | {name: rest.pop(name, None) for name in ("max_distance", "stop_at")}
-        flags = {name: rest.pop(name, None) for name in ("predecessors", "nearest", "each_source")}
+        flags = {name: rest.pop(name, None) for name in ("predecessors", "nearest", "each_source", "paths")}
         return self._run(
             [program, *option_words(values), *flag_words(**flags)], edges, cast(Options, rest), tables
         )

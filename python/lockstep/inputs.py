@@ -53,7 +53,12 @@ class Role:
     @property
     def may_be_values(self) -> bool:
         """Whether it can give a number to each id, as a dictionary does."""
-        return len(self.names) == 2
+        return len(self.names) == 2 and not self.has_ends
+
+    @property
+    def has_ends(self) -> bool:
+        """Whether each row has a source and a target."""
+        return self.names[0] == "source"
 
 
 EDGES = Role("edges", "columns", ("source", "target", "weight"), 2)
@@ -64,6 +69,7 @@ ROLES = EDGES, VERTICES, INITIAL
 SEEDS = Role("seeds", "seed_columns", ("id", "weight"), 1)
 SOURCES = Role("seeds", "seed_columns", ("id",), 1)
 TARGETS = Role("targets", "target_column", ("id",), 1)
+PAIRS = Role("pairs", "pair_columns", ("source", "target"), 2)
 
 PropertyNames = Mapping[Role, Sequence[str]]
 """The columns that a program reads as properties, beside those of the role."""
@@ -75,7 +81,7 @@ ROW_LABELS = "row label"
 
 def _like(role: Role) -> Role:
     """The one of `ROLES` whose advice suits this role."""
-    return role if role == EDGES else INITIAL if role.may_be_values else VERTICES
+    return EDGES if role.has_ends else INITIAL if role.may_be_values else VERTICES
 
 
 def as_stream(data: Any, role: Role, columns: Columns) -> ArrowStream:
@@ -417,7 +423,7 @@ def _from_frame(frame: Any, role: Role, columns: Columns) -> pa.Table:
             "`networkx.from_pandas_adjacency(it, networkx.DiGraph)`, and otherwise choose `columns` from "
             f"{list(frame.columns)}"
         )
-    if not columns and (index.names == [None] if role == EDGES else has_default_index(frame)):
+    if not columns and (index.names == [None] if role.has_ends else has_default_index(frame)):
         if is_numbered or _are_numbers_as_text(list(frame.columns)):
             _check_shape(len(frame), len(values), role)
         if is_numbered:
@@ -449,7 +455,7 @@ def _from_frame(frame: Any, role: Role, columns: Columns) -> pa.Table:
 
 def _has_row_labels(frame: Any, role: Role, columns: Columns) -> bool:
     """Whether an index without a name could hold the ids. It is never taken for anything else."""
-    if role == EDGES:
+    if role.has_ends:
         return frame.index.nlevels > 1
     names = [*frame.columns, *frame.index.names]
     return not has_default_index(frame) and bool(columns or "id" not in naming.of(names).meanings)

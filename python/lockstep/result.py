@@ -144,14 +144,16 @@ class Result:
     def to_dict(self) -> dict[Any, Any]:
         """Gives each id's value, or a dictionary of its columns if it has several.
 
-        With `each_source`, the keys are pairs of a source and an id.
+        With `pairs` or `each_source`, the keys are pairs of a source and an id.
         """
         table = self.to_arrow()
-        if "source" in table.column_names and self.report["options"].get("each-source") == "true":
-            pairs = zip(table["source"].to_pylist(), table["id"].to_pylist(), strict=True)
-            return dict(zip(pairs, table["value"].to_pylist(), strict=True))
+        keys, options = table["id"].to_pylist(), self.report["options"]
+        has_pairs = options.get("each-source") == "true" or options.get("pairs")
+        if has_pairs and self.report["program"] in ("sssp", "bfs") and "source" in table.column_names:
+            keys = list(zip(table["source"].to_pylist(), keys, strict=True))
+            table = table.drop_columns("source")
         values = table[1] if table.num_columns == 2 else table.drop_columns("id")
-        return dict(zip(table["id"].to_pylist(), _as_python(values), strict=True))
+        return dict(zip(keys, _as_python(values), strict=True))
 
     def path(self, to: Any) -> list[Any]:
         """Gives the vertices of a shortest path from a source to `to`, or none if `to` was not reached.

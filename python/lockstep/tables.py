@@ -106,7 +106,7 @@ def kind_of_ids(written: Mapping[Role, Written], columns: Mapping[Role, Columns]
 
 
 def _kind_of_table(schema: pa.Schema, role: Role, columns: Columns) -> str | None:
-    count = 2 if role == EDGES else 1
+    count = 2 if role.has_ends else 1
     chosen = columns or _positions(schema.names, role)
     kinds = {_kind_in(schema.field(it), role) for it in chosen[:count]}
     return kinds.pop() if len(kinds) == 1 else None
@@ -115,7 +115,7 @@ def _kind_of_table(schema: pa.Schema, role: Role, columns: Columns) -> str | Non
 def _positions(names: list[str], role: Role) -> list[int]:
     """Gives none if the engine will refuse these names."""
     known = naming.of(names)
-    verdicts = [known.undirected_edges] if role == EDGES else [known.vertices, known.values]
+    verdicts = [known.undirected_edges] if role.has_ends else [known.vertices, known.values]
     return next((it for it in verdicts if isinstance(it, list)), [])
 
 

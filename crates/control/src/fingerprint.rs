@@ -18,7 +18,10 @@ pub(crate) const LISTING_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) fn find_input(io: &Io, record: &JobRecord) -> Task<Result<Fingerprint, String>> {
     let url = record.spec.input.edges.clone();
-    let find = Operation::FindInput { input: record.spec.input.clone(), ignore_fstab: record.ignore_fstab };
+    let find = Operation::FindInput {
+        input: Box::new(record.spec.input.clone()),
+        ignore_fstab: record.ignore_fstab,
+    };
     Task::start(io, |io| async move {
         match io.within(LISTING_TIMEOUT, io.start(find)).await {
             Some(Ok(Answer::Objects(files))) => Ok(of(&files)),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use lockstep_net::Mesh;
 use lockstep_program::{
     Declarations, Delivery, Edges, InEdges, NamedColumn, Output, ParallelEdges, Program, Properties,
-    PropertyOwner, Rows, VertexId, Weights,
+    PropertyOwner, Routes, Rows, VertexId, Weights,
 };
 use lockstep_protocol::{CheckpointId, CodeKind, JobSpec, Layout, Position, Span, Summary};
 
@@ -50,6 +50,7 @@ pub struct ProgramInfo {
     pub value_bytes: u64,
     pub message_bytes: u64,
     pub growth_by_seeds: Option<(u64, u64)>,
+    pub routes: Option<Routes>,
 }
 
 impl ProgramInfo {
@@ -82,6 +83,7 @@ impl ProgramInfo {
             supersteps: None,
             lumps_sinks_until: 0,
             growth_by_seeds: None,
+            routes: None,
             value_bytes: size_of::<P::Value>() as u64,
             message_bytes: size_of::<P::Message>() as u64,
         }

@@ -28,6 +28,7 @@ impl<P: Program> AnyProgram for P {
             value_bytes: (size_of::<P::Value>() + self.heap_bytes().0) as u64,
             message_bytes: (size_of::<P::Message>() + self.heap_bytes().1) as u64,
             growth_by_seeds: self.growth_by_seeds(),
+            routes: self.routes(),
             supersteps: self.supersteps(),
             parallel_edges: self.parallel_edges(),
             lumps_sinks_until: lockstep_program::host::lumps_sinks_until(self),
@@ -41,15 +42,23 @@ impl<P: Program> AnyProgram for P {
         {
             return Ok(Box::new(Changing::new(self, program_info, plan, settings)?));
         }
-        let (program, own_plan) = (self.clone(), plan.clone());
-        let rounding = CallScope::Building.run(|| Rounding::new(&*self, settings.compression));
-        let engine: Box<dyn Engine<P>> = match P::DELIVERY {
-            Delivery::AnyOrder if settings.settle => {
-                let has_memory = settings.has_memory_for_index;
-                Box::new(Settling::new(program, own_plan, settings.initial, has_memory)?)
-            }
-            _ => Box::new(Strict::new(program, own_plan, settings)?),
-        };
-        Ok(Box::new(Supersteps::new(self, plan, engine, rounding)))
+        Ok(Box::new(start_supersteps(self, plan, settings)?))
     }
+}
+
+pub(crate) fn start_supersteps<P: Program>(
+    program: Arc<P>,
+    plan: Arc<Plan>,
+    settings: Settings,
+) -> Result<Supersteps<P, dyn Engine<P>>> {
+    let (own_program, own_plan) = (program.clone(), plan.clone());
+    let rounding = CallScope::Building.run(|| Rounding::new(&*program, settings.compression));
+    let engine: Box<dyn Engine<P>> = match P::DELIVERY {
+        Delivery::AnyOrder if settings.settle => {
+            let has_memory = settings.has_memory_for_index;
+            Box::new(Settling::new(own_program, own_plan, settings.initial, has_memory)?)
+        }
+        _ => Box::new(Strict::new(own_program, own_plan, settings)?),
+    };
+    Ok(Supersteps::new(program, plan, engine, rounding))
 }

@@ -8,6 +8,7 @@
 //! instead (`settle/`). Both count messages and end a superstep alike (`barrier/`), and are saved by partition (`snapshot/`).
 //! So do the supersteps that *contract* a graph to its connected components (`contract/`), which call no vertex.
 //! A program may also change its graph between strict supersteps (`change/`). After a loss, those may be replayed (`replay.rs`).
+//! Searches from many sources have a computation of their own (`routes/`).
 
 mod barrier;
 mod batching;
@@ -39,6 +40,7 @@ pub mod printed;
 mod properties;
 mod property_table;
 mod replay;
+mod routes;
 mod settle;
 mod snapshot;
 mod spill;
@@ -72,6 +74,7 @@ pub use plan::{Plan, PlanRoom};
 pub use properties::RowSender;
 pub use property_table::PropertyTable;
 pub use replay::ReplayLog;
+pub use routes::{End, PairSearch, Query, Replica, ReplicaKey, ReplicaRoom, Routing, SavedWay};
 pub use settle::settling_pays;
 pub use snapshot::{ReadPieces, WritePieces};
 pub use spill::folder::MakeRoom;

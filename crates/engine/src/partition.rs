@@ -32,6 +32,7 @@ pub struct PagedPartition {
     pub(crate) hub_degrees: Packed,
     pub(crate) original_ids: Option<OriginalIds>,
     pub strings: Strings,
+    pub is_placeholder: bool,
 }
 
 /// The vertices that a partition knows of by itself. Its fields are those of a [`Partition`].
@@ -115,6 +116,15 @@ impl PagedPartition {
             hub_degrees,
             original_ids,
             strings,
+            is_placeholder: false,
+        })
+    }
+
+    /// Returns one that stands for a partition which an attempt has no need to read. It is [spoilt](Self::is_spoilt) for any other.
+    pub fn placeholder(partitioning: &Partitioning, pager: &Arc<Pager>) -> Result<PagedPartition> {
+        Ok(PagedPartition {
+            is_placeholder: true,
+            ..PagedPartition::new(Partition::default(), partitioning, pager)?
         })
     }
 
@@ -143,7 +153,7 @@ impl PagedPartition {
 
     /// Returns whether any of its pages is [spoilt](Page::is_spoilt), in which case the partition is lost.
     pub fn is_spoilt(&self) -> bool {
-        self.pages().any(Page::is_spoilt)
+        self.is_placeholder || self.pages().any(Page::is_spoilt)
     }
 
     pub fn renumbering(&self) -> Option<Renumbering> {

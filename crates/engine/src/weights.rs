@@ -1,6 +1,8 @@
 //! The weights of a subgraph's edges, in four bytes each if that changes no bit of any. It holds for weights that were read
 //! from an `f32` column, and for decimals of up to nine digits, such as metres or tenths of a second.
 
+use serde::{Deserialize, Serialize};
+
 use crate::cache::{prefetch_past, scattered};
 
 const MOST_DECIMAL_PLACES: i32 = 9;
@@ -16,7 +18,7 @@ pub enum EdgeWeights {
 }
 
 /// Tells how some weights can be stored. The default is for none.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct WeightShape {
     is_present: bool,
     has_doubles: bool,
@@ -64,6 +66,26 @@ impl WeightShape {
         self.has_doubles
             && (self.decimal_places > MOST_DECIMAL_PLACES
                 || self.greatest * self.scale() >= f64::from(u32::MAX))
+    }
+
+    /// Returns how many words [`Self::put_words`] gives for a weight, and the scale if that is a decimal's number, or else 0.
+    pub fn words_and_scale(self) -> (u64, f64) {
+        match (self.has_doubles, self.is_wide()) {
+            (false, _) => (self.is_present.into(), 0.0),
+            (true, false) => (1, self.scale()),
+            (true, true) => (2, 0.0),
+        }
+    }
+
+    /// Takes what [`Self::words_and_scale`] has returned.
+    #[inline]
+    pub fn put_words(form: (u64, f64), weight: f64, out: &mut Vec<u32>) {
+        match form {
+            (0, _) => {}
+            (1, 0.0) => out.push((weight as f32).to_bits()),
+            (1, scale) => out.push(to_decimal(weight, scale)),
+            _ => out.extend(bytemuck::cast::<_, [u32; 2]>(weight)),
+        }
     }
 
     fn scale(self) -> f64 {

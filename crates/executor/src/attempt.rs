@@ -8,6 +8,7 @@
 //! The *survey* is the sample that chose the partitions. A *spool* is a split's parsed edges, cached on scratch.
 //! A call of `all_reduce` or `barrier` waits for all members, so whether it is made may depend only on what all of them know.
 
+use std::fs::File;
 use std::sync::Arc;
 use std::thread;
 
@@ -34,6 +35,7 @@ use crate::memory::{self, Budget, Room};
 use crate::output;
 use crate::plan::{self, Purpose};
 use crate::replicas::{self, Holdings};
+use crate::routes::{Router, Started};
 use crate::save::{self, Segments};
 use crate::scratch::Warden;
 use crate::storage::open_store;
@@ -67,6 +69,8 @@ pub struct Executor {
     had_log: bool,
     /// Whether any of its plans was for several machines.
     has_spanned_machines: bool,
+    /// It is there if the program searches from many sources.
+    router: Option<Router>,
     /// The seeds that are passed over, once this executor has read them.
     missing_seeds: Option<MissingIds>,
     /// Why the program has failed at a vertex whose string id only a peer knows.
@@ -78,7 +82,12 @@ pub struct Executor {
 }
 
 impl Executor {
-    pub fn new(job: Arc<JobSetup>, resources: Resources, build: BuildProgram) -> Result<Executor> {
+    pub fn new(
+        job: Arc<JobSetup>,
+        resources: Resources,
+        lent: Option<&File>,
+        build: BuildProgram,
+    ) -> Result<Executor> {
         memory::free_eagerly();
         let options =
             job.spec.program.with(crate::with_stand_ins(job.spec.input.ids, &job.spec.program.parameters));
@@ -105,6 +114,7 @@ impl Executor {
             note: loader.consider_prepared(&program_info),
             loader,
             kept_plan: None,
+            router: program_info.routes.as_ref().map(|_| Router::new(&job.spec, lent)).transpose()?,
             replay_log: ReplayLog::new(budget.pager),
             had_log: false,
             has_spanned_machines: false,
@@ -202,6 +212,9 @@ impl Executor {
             Task::Copy(outgoing) => {
                 replicas::copy(&assignment.mesh, &self.budget, &mut self.holdings, outgoing)
             }
+            Task::ReadPrepared { missing } if self.router.as_ref().is_some_and(Router::uses_kept) => {
+                self.loader.pass_over(assignment, &missing)
+            }
             Task::ReadGraph { .. } | Task::ReadPrepared { .. } => {
                 self.holdings.shed();
                 self.loader.perform(assignment, task)
@@ -250,6 +263,9 @@ impl Executor {
             tracing::warn!("{note}");
         }
         assignment.begin(Activity::ReadSaved);
+        if let Some(router) = &mut self.router {
+            router.link(assignment, &self.loader)?;
+        }
         if !assignment.resumes_midway() {
             foresee_tables(
                 assignment,
@@ -328,8 +344,11 @@ impl Executor {
                 Purpose::Supersteps { by_mirror: self.combine && !settles, lumps_sinks_for, may_last }
             }
         };
-        let mut plan =
-            plan::agree(assignment, &self.budget, survey, partitions, purpose, &mut self.kept_plan)?;
+        let by_kept = self.router.as_ref().map(|it| it.plan_by_kept(assignment, &self.budget, survey));
+        let mut plan = match by_kept.transpose()?.flatten() {
+            Some(plan) => plan,
+            None => plan::agree(assignment, &self.budget, survey, partitions, purpose, &mut self.kept_plan)?,
+        };
         if self.has_string_ids()
             && let Some(why) = strings::spell_message(&assignment.mesh, &plan, self.failure.clone())?
         {
@@ -504,8 +523,21 @@ impl Executor {
                 }) as _
             }),
         };
-        let mut computation =
-            memory::allowing_huge_pages(|| self.program.clone().start(plan.clone(), settings))?;
+        let (job, store, budget) = (&*self.job, &self.store, &self.budget);
+        let tables = Tables { assignment, job, store, budget, plan, ids: self.loader.survey().ids };
+        let started = match self.router.as_mut().zip(self.program_info.routes.as_ref()) {
+            Some((router, routes)) => router.start(tables, (plan, routes), segments, settings)?,
+            None => Started::Declined(Box::new(settings)),
+        };
+        let mut computation = match started {
+            Started::Routing(routing) => {
+                self.holdings.allow_memory(0);
+                routing
+            }
+            Started::Declined(settings) => {
+                memory::allowing_huge_pages(|| self.program.clone().start(plan.clone(), *settings))?
+            }
+        };
         if let Some(from) = &assignment.plan.resume_from {
             segments.restore(assignment, &self.budget, from, &mut *computation)?;
         }

@@ -23,6 +23,7 @@ mod parameters;
 mod plan;
 mod prepare;
 mod replicas;
+mod routes;
 mod save;
 mod scratch;
 mod scratch_room;
@@ -36,7 +37,7 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
 
-pub use lockstep_engine::{AnyProgram, Error as Unbuilt, ProgramInfo};
+pub use lockstep_engine::{AnyProgram, Error as Unbuilt, PairSearch, ProgramInfo};
 use lockstep_engine::{CallScope, SCRATCH_USAGE, Watched, erase, erase_component_program};
 use lockstep_program::{ComponentProgram, Parameters, Program};
 use lockstep_protocol::{CodeKind, JobSetup, ProgramSpec, Resources};
@@ -139,7 +140,12 @@ fn run_program(
         };
         let executor = match &mut executor {
             Some(executor) => executor,
-            None => executor.insert(Executor::new(job.clone(), resources.clone(), build)?),
+            None => executor.insert(Executor::new(
+                job.clone(),
+                resources.clone(),
+                control_channel.lent_file.as_ref(),
+                build,
+            )?),
         };
         pager.get_or_init(|| executor.budget.pager.clone());
         executor.run(assignment, build)

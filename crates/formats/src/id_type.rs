@@ -66,6 +66,16 @@ impl IdType {
         if self.has_negative { Integer::I64 } else { Integer::U64 }
     }
 
+    /// Fails if the table at `url`, whose ids have the `other` type, has one that a graph of this type would read as another.
+    pub(crate) fn check_same_reading(self, other: IdType, url: &str) -> Result<()> {
+        let kind = match (self.has_negative, other.has_negative, other.has_large) {
+            (false, true, _) => "a negative id",
+            (true, _, true) => "an id of 2^63 or more",
+            _ => return Ok(()),
+        };
+        Err(Error::BadInput(format!("{url} has {kind}, and no vertex has one; remove such rows")))
+    }
+
     /// The id for a `number` in the file at `url`, which is not part of the graph. It is `None` if no vertex can
     /// have that number.
     pub(crate) fn id_in(self, url: &str, number: i128) -> Result<Option<u64>> {

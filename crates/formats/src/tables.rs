@@ -64,6 +64,9 @@ impl TableLook {
     /// unless the user has chosen the columns.
     pub(crate) fn at(listing: &Listing, input: &InputSpec, table: VertexTable) -> Result<Option<TableLook>> {
         let Some(set) = listing.tables.get(&table) else { return Ok(None) };
+        if table == VertexTable::Pairs {
+            return TableLook::at_pairs(listing, set, input).map(Some);
+        }
         let look = |has_values| {
             let reader = TableReader::open(set, input, table, &TableLook { has_values, schema: None })?;
             let schema = decide(set, &reader.request, || reader.first_schema());
@@ -87,6 +90,7 @@ impl TableLook {
             VertexTable::Initial => [ColumnRole::InitialId, ColumnRole::InitialValue],
             VertexTable::Seeds => [ColumnRole::Seed, ColumnRole::SeedWeight],
             VertexTable::Targets => [ColumnRole::ListedTarget; 2],
+            VertexTable::Pairs => [ColumnRole::Seed, ColumnRole::ListedTarget],
         };
         self.schema.iter().flat_map(|schema| schema.describe(&roles)).collect()
     }
@@ -102,6 +106,7 @@ pub(crate) fn columns_of(input: &InputSpec, table: VertexTable) -> &[String] {
         VertexTable::Initial => &input.initial_columns,
         VertexTable::Seeds => input.seeds.as_ref().map_or(&[], |table| &table.columns),
         VertexTable::Targets => input.targets.as_ref().map_or(&[], |table| &table.columns),
+        VertexTable::Pairs => input.pairs.as_ref().map_or(&[], |table| &table.columns),
     }
 }
 
@@ -204,7 +209,7 @@ impl TableReader {
     /// The rules that a table borrows give their advice in terms of their own options.
     fn reword(&self, error: Error) -> Error {
         let option = match self.table {
-            VertexTable::Initial => return error,
+            VertexTable::Initial | VertexTable::Pairs => return error,
             VertexTable::Seeds => "--seed-columns",
             VertexTable::Targets => "--target-column",
         };

@@ -134,7 +134,9 @@ impl Operations {
             Operation::ListInput { input, ignore_fstab, earlier, files } => {
                 ask(Question::List { input: *input, ignore_fstab, earlier: earlier.into(), files })
             }
-            Operation::FindInput { input, ignore_fstab } => ask(Question::Find { input, ignore_fstab }),
+            Operation::FindInput { input, ignore_fstab } => {
+                ask(Question::Find { input: *input, ignore_fstab })
+            }
             Operation::CheckInput { listing, ignore_fstab } => {
                 ask(Question::Check { listing: listing.into(), ignore_fstab })
             }

@@ -56,6 +56,7 @@ mod parameters;
 mod program;
 mod properties;
 mod random;
+mod routes;
 mod signedness;
 mod vertex;
 
@@ -79,6 +80,8 @@ pub use properties::{
     VertexProperty,
 };
 pub use random::{Random, split_mix};
+#[doc(hidden)]
+pub use routes::{Metric, Routes, UNREACHED_HOPS};
 pub use serde_json::Value as Json;
 pub use signedness::{Signedness, VertexId, parse_id};
 pub use vertex::InEdge;

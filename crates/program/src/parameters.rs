@@ -35,6 +35,8 @@ pub struct Usage {
     pub seed_weights: bool,
     /// Whether it has taken `--targets` for a table.
     pub targets: bool,
+    /// Whether it has taken `--pairs` for a table.
+    pub pairs: bool,
     /// Whether it has taken `--initial` for a table of labels.
     pub labels: bool,
 }
@@ -113,6 +115,13 @@ impl Parameters {
     pub fn has_targets(&mut self) -> bool {
         self.usage.targets |= self.take_table("targets", "target-column");
         self.usage.targets
+    }
+
+    /// Whether the job has a table of `--pairs`, which only the engine's own searches read.
+    #[doc(hidden)]
+    pub fn has_pairs(&mut self) -> bool {
+        self.usage.pairs |= self.take_table("pairs", "pair-columns");
+        self.usage.pairs
     }
 
     fn take_table(&mut self, name: &str, columns: &str) -> bool {

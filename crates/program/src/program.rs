@@ -8,7 +8,7 @@ use crate::neighbourhoods::Neighbourhoods;
 use crate::properties::PropertySource;
 use crate::{
     Combiner, Datum, Declarations, Delivery, Edges, Fold, InEdges, Number, Output, ParallelEdges, Parameters,
-    Precision, Properties, Rows, VertexId, Weights,
+    Precision, Properties, Routes, Rows, VertexId, Weights,
 };
 
 /// What the vertices of program `P` add up in one superstep, and all read in the next.
@@ -204,6 +204,12 @@ pub trait Program: Sized + Send + Sync + 'static {
     /// If the job's seeds decide the [growth](Self::growth), returns what the value of a target may come to own: so many bytes,
     /// and so many more for each seed. Without a table of targets, that is any value. A refusal's advice allows for it.
     fn growth_by_seeds(&self) -> Option<(u64, u64)> {
+        None
+    }
+
+    /// Lets the engine find the program's rows by searches of its own, where the graph fits each worker.
+    #[doc(hidden)]
+    fn routes(&self) -> Option<Routes> {
         None
     }
 

@@ -1,14 +1,12 @@
 use std::collections::BTreeSet;
 
-use lockstep_program::{Delivery, Messages, Min, Parameters, Program, Vertex, VertexId};
+use lockstep_program::{Delivery, Messages, Min, Parameters, Program, UNREACHED_HOPS, Vertex, VertexId};
 
 /// The fewest edges on a path from any source, following their direction and ignoring their weights.
 /// Where there is no path it is 2^63 - 1, as in LDBC Graphalytics.
 pub struct BreadthFirst {
     sources: BTreeSet<VertexId>,
 }
-
-pub(crate) const UNREACHED: u64 = i64::MAX as u64;
 
 impl Program for BreadthFirst {
     type Value = u64;
@@ -26,7 +24,7 @@ impl Program for BreadthFirst {
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
         let mut depth = messages.combined();
         if vertex.superstep() == 0 {
-            *vertex.value = UNREACHED;
+            *vertex.value = UNREACHED_HOPS;
             if self.sources.contains(&vertex.id()) {
                 depth = 0;
             }

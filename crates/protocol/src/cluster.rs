@@ -122,6 +122,8 @@ pub struct Report {
     pub notice: Duration,
     /// The job for which the worker was started, if it is to serve no other.
     pub only_job: Option<JobId>,
+    /// The [graph](crate::JobSpec::graph_to_keep) that the worker may still have from its last job.
+    pub kept_graph: Option<u64>,
     /// Machines in one zone may fail together, so a checkpoint's fragments are spread over the zones.
     pub zone: Option<String>,
     /// It is `None` until the worker has measured its scratch disk.

@@ -15,7 +15,7 @@ use crate::{
 /// A message from a worker to its executor. An executor exits when its channel closes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToExecutor {
-    /// Always first, and only once.
+    /// Always first, and only once. It may come with the file in which the worker keeps a graph between jobs.
     Setup(Arc<JobSetup>, Resources),
     /// Comes before each `Begin`, since the secret may be replaced while a job runs.
     Credentials(Credentials),
@@ -62,6 +62,11 @@ pub struct JobSetup {
 }
 
 impl JobSetup {
+    /// Returns what a worker keeps once it has begun this job, if it has kept the graph `before` so far.
+    pub fn kept_graph(&self, before: Option<u64>) -> Option<u64> {
+        if self.spec.checkup.is_some() { before } else { self.prepared.and(self.spec.graph_to_keep()) }
+    }
+
     /// A graph that was prepared as undirected is so for every job.
     pub fn is_undirected(&self) -> bool {
         self.spec.input.undirected || self.prepared.is_some_and(|graph| graph.is_undirected)

@@ -50,6 +50,14 @@ impl JobSpec {
         self.checkpoint_every != Some(0)
     }
 
+    /// If the job's workers would keep a prepared input for the next job, returns a hash of its URL. That only says where to
+    /// look. Executors compare the graph's own digest.
+    pub fn graph_to_keep(&self) -> Option<u64> {
+        let has_many_sources = self.input.pairs.is_some() || self.program.flag("each-source") == Ok(true);
+        let keeps = self.program.code.is_none() && has_many_sources && !self.strict;
+        keeps.then(|| xxhash_rust::xxh3::xxh3_64(self.input.edges.as_bytes()))
+    }
+
     /// With every option as a user gets it who gives none.
     // The switches are explained beside their options, in crates/lockstep/src/args/job.rs.
     pub fn new(program: ProgramSpec, input: InputSpec, output: String) -> JobSpec {
@@ -191,6 +199,9 @@ pub struct InputSpec {
     /// Whether a seed that is no vertex is passed over. If not, it fails the job.
     pub skips_missing_seeds: bool,
     pub targets: Option<IdTable>,
+    /// A table of sources and targets.
+    #[serde(default)]
+    pub pairs: Option<IdTable>,
     /// Each edge also counts in the other direction.
     pub undirected: bool,
     /// The source, the target and perhaps the weight, by name or by position from 1. If this or one of the

@@ -9,10 +9,12 @@ pub enum VertexTable {
     Initial,
     Seeds,
     Targets,
+    Pairs,
 }
 
 impl VertexTable {
-    pub const ALL: [VertexTable; 3] = [VertexTable::Initial, VertexTable::Seeds, VertexTable::Targets];
+    pub const ALL: [VertexTable; 4] =
+        [VertexTable::Initial, VertexTable::Seeds, VertexTable::Targets, VertexTable::Pairs];
 
     /// Returns the option that gives the table's files.
     pub fn option(self) -> &'static str {
@@ -20,6 +22,7 @@ impl VertexTable {
             VertexTable::Initial => "--initial",
             VertexTable::Seeds => "--seeds",
             VertexTable::Targets => "--targets",
+            VertexTable::Pairs => "--pairs",
         }
     }
 }
@@ -41,6 +44,7 @@ impl InputSpec {
             VertexTable::Initial => self.initial.as_ref(),
             VertexTable::Seeds => self.seeds.as_ref().map(|table| &table.url),
             VertexTable::Targets => self.targets.as_ref().map(|table| &table.url),
+            VertexTable::Pairs => self.pairs.as_ref().map(|table| &table.url),
         }
     }
 

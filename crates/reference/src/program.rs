@@ -38,6 +38,8 @@ pub(crate) struct Search {
     pub nearest: bool,
     pub each_source: bool,
     pub predecessors: bool,
+    pub has_pairs: bool,
+    pub has_paths: bool,
 }
 
 impl Search {
@@ -51,6 +53,8 @@ impl Search {
             nearest: flag("nearest")?,
             each_source: flag("each-source")?,
             predecessors: flag("predecessors")?,
+            has_pairs: spec.parameters.contains_key("pairs"),
+            has_paths: flag("paths")?,
         };
         let leaves_rows_out =
             ["max-distance", "stop-at", "targets"].iter().any(|&name| spec.parameters.contains_key(name));
@@ -59,7 +63,7 @@ impl Search {
     }
 
     pub fn has_sources(&self) -> bool {
-        self.nearest || self.each_source
+        self.nearest || self.each_source || self.has_pairs
     }
 }
 
@@ -127,6 +131,7 @@ impl Program {
     pub fn id_columns(&self) -> &'static [usize] {
         match self {
             Program::Wcc { .. } | Program::Scc | Program::Louvain { .. } | Program::Cdlp { .. } => &[0],
+            Program::Search(Search { has_pairs: true, .. }) => &[1],
             Program::Sssp { .. } | Program::Search(_) => &[1, 2],
             _ => &[],
         }
@@ -144,7 +149,8 @@ impl Program {
 }
 
 fn sources(spec: &ProgramSpec) -> Result<BTreeSet<i128>, Error> {
-    let named = ids(spec, "source")?.or_else(|| spec.parameters.contains_key("seeds").then(BTreeSet::new));
+    let has_table = ["seeds", "pairs"].iter().any(|&name| spec.parameters.contains_key(name));
+    let named = ids(spec, "source")?.or_else(|| has_table.then(BTreeSet::new));
     named.ok_or_else(|| Error::BadProgram(format!("{} needs --source", spec.name)))
 }
 

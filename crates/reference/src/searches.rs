@@ -1,8 +1,5 @@
 //! Checks `sssp` and `bfs` where a vertex may have no row or several, or its row has a source. All rows are held.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-
 use lockstep_formats::{Part, Values, Weights};
 use lockstep_protocol::{InputSpec, VertexTable};
 use rayon::prelude::*;
@@ -12,16 +9,10 @@ use crate::algorithms::{dijkstra, lower_distances};
 use crate::graph::Graph;
 use crate::output::Parts;
 use crate::program::Search;
-use crate::{Error, Verified, tables};
+use crate::search_rows::{Row, routes};
+use crate::{Error, Verified, pairs, tables};
 
-/// Vertices are given by their indices.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Row {
-    vertex: usize,
-    source: Option<usize>,
-    distance_bits: u64,
-    predecessor: Option<usize>,
-}
+const SHOWN_PATH_VERTICES: usize = 20;
 
 pub(crate) fn check(
     search: &Search,
@@ -44,6 +35,15 @@ pub(crate) fn check(
             distance,
             vertex(" from ", row.source),
             vertex(" after ", row.predecessor),
+            search.has_paths.then(|| {
+                format!(
+                    " by a path of {} vertices{}",
+                    row.path.len(),
+                    String::from_iter(
+                        row.path.iter().take(SHOWN_PATH_VERTICES).filter_map(|&it| vertex(", ", Some(it)))
+                    )
+                )
+            }),
         ];
         String::from_iter(parts.into_iter().flatten())
     };
@@ -66,6 +66,9 @@ pub(crate) fn check(
 
 fn answer(search: &Search, input: &InputSpec, graph: &Graph) -> Result<Vec<Row>, Error> {
     let (vertices, edges) = (graph.vertices.len(), Adjacency::read(graph, Direction::Out)?);
+    if search.has_pairs {
+        return pairs::answer(search, input, graph, &edges);
+    }
     let sources = graph.all_sources(&search.sources, input)?;
     let targets = tables::read(input, graph, VertexTable::Targets)?;
     let stop_at = search.stop_at.as_ref().map(|ids| graph.indices_of_sources(ids)).transpose()?;
@@ -83,6 +86,7 @@ fn answer(search: &Search, input: &InputSpec, graph: &Graph) -> Result<Vec<Row>,
             source: None,
             distance_bits: distances[vertex].to_bits(),
             predecessor: None,
+            path: Vec::new(),
         };
         (Vec::from_iter((0..vertices).filter(is_written).map(row)), distances)
     };
@@ -128,43 +132,15 @@ fn smallest_sources(edges: &Adjacency, distances: &[f64], sources: &[usize]) -> 
     nearest
 }
 
-/// Returns each reached vertex's source and predecessor. Among the edges that give its distance exactly, it takes the
-/// one from the least source if that counts, then with the fewest edges since the distance grew, then from the least id.
-fn routes(
-    edges: &Adjacency,
-    distances: &[f64],
-    sources: &[usize],
-    by_source: bool,
-) -> Vec<Option<(usize, usize)>> {
-    let mut routes = vec![None; distances.len()];
-    let start = |&source: &usize| Reverse((0, if by_source { source } else { 0 }, 0u64, source, source));
-    let mut offers = BinaryHeap::from_iter(sources.iter().map(start));
-    while let Some(Reverse((_, source, level_edges, predecessor, vertex))) = offers.pop() {
-        if routes[vertex].is_some() {
-            continue;
-        }
-        routes[vertex] = Some((source, predecessor));
-        for (target, weight) in edges.weighted(vertex) {
-            let distance = distances[vertex] + weight;
-            if distance == distances[target]
-                && distance.is_finite()
-                && sources.binary_search(&target).is_err()
-            {
-                let level_edges = if distance == distances[vertex] { level_edges + 1 } else { 0 };
-                offers.push(Reverse((distance.to_bits(), source, level_edges, vertex, target)));
-            }
-        }
-    }
-    routes
-}
-
 fn rows_in(part: Part, path: &str, search: &Search, graph: &Graph) -> Result<Vec<Row>, Error> {
     const UNREACHED_HOPS: i128 = (1 << 63) - 1;
     let foreign = || Error::Wrong(format!("{path} does not have the columns that these options give"));
     if part.ids.is_empty() {
         return Ok(Vec::new());
     }
-    if part.columns.len() != 1 + usize::from(search.has_sources()) + usize::from(search.predecessors) {
+    if part.columns.len()
+        != 1 + usize::from(search.has_sources()) + usize::from(search.predecessors || search.has_paths)
+    {
         return Err(foreign());
     }
     let integers = |column: &Values| match column {
@@ -187,6 +163,13 @@ fn rows_in(part: Part, path: &str, search: &Search, graph: &Graph) -> Result<Vec
     let sources = search.has_sources().then(|| integers(&part.columns[1])).transpose()?;
     let predecessors =
         search.predecessors.then(|| integers(&part.columns[part.columns.len() - 1])).transpose()?;
+    let paths = search
+        .has_paths
+        .then(|| {
+            pairs::paths_in(&part, graph)
+                .ok_or_else(|| Error::Wrong(format!("{path} has a path that is no list of vertices")))
+        })
+        .transpose()?;
     let row = |row: usize| {
         let vertex_in =
             |column: &Option<Vec<i128>>| column.as_ref().map(|ids| index_of(ids[row])).transpose();
@@ -195,6 +178,7 @@ fn rows_in(part: Part, path: &str, search: &Search, graph: &Graph) -> Result<Vec
             source: vertex_in(&sources)?,
             distance_bits: distances[row].to_bits(),
             predecessor: vertex_in(&predecessors)?,
+            path: paths.as_ref().map_or_else(Vec::new, |paths| paths[row].clone()),
         })
     };
     (0..part.ids.len()).map(row).collect()

@@ -37,7 +37,7 @@ pub enum Owned {
     Beacons,
 }
 
-const CLIENT_TABLES: [&str; 5] = ["edges", "vertices", "initial", "seeds", "targets"];
+const CLIENT_TABLES: [&str; 6] = ["edges", "vertices", "initial", "seeds", "targets", "pairs"];
 
 impl Owned {
     /// Whether the cluster writes a file at this path.

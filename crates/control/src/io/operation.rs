@@ -25,7 +25,7 @@ pub enum Operation {
     /// known to have a number of `files`, it keeps to that many of the oldest.
     ListInput { input: Box<InputSpec>, ignore_fstab: bool, earlier: Bytes, files: Option<NonZeroU32> },
     /// Gives [`Answer::Objects`]: the files that `ListInput` would give, even if it would refuse them.
-    FindInput { input: InputSpec, ignore_fstab: bool },
+    FindInput { input: Box<InputSpec>, ignore_fstab: bool },
     /// Refuses if a file in this encoded listing has changed. Gives [`Error::Corrupt`] if the listing is damaged.
     CheckInput { listing: Bytes, ignore_fstab: bool },
     /// Gives [`Answer::Gone`]: whether this address refuses connections, or hangs up on them at once.

@@ -155,7 +155,7 @@ impl Preparation {
                     cluster_workers: cluster.most,
                     build,
                 };
-                let assignment = placement::first_assignment(&start, record.next_attempt(), &context.free);
+                let assignment = placement::first_assignment(&start, record, context);
                 Admission::Start(start, assignment)
             }
         }

@@ -128,7 +128,8 @@ impl Original {
         if self.check_by_listing(&io, &PinnedInput::copies_of(&self.path)[1]).await?.is_ok() {
             return Ok(());
         }
-        let find = Operation::FindInput { input: self.input.clone(), ignore_fstab: self.ignore_fstab };
+        let find =
+            Operation::FindInput { input: Box::new(self.input.clone()), ignore_fstab: self.ignore_fstab };
         match self.outlast_refusals(&io, || io.start(find.clone())).await? {
             Answer::Objects(files) if files.is_empty() => Ok(()),
             Answer::Objects(files) => check_same(fingerprint::of(&files), self.fingerprint, &loss),

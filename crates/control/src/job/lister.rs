@@ -99,7 +99,8 @@ impl Lister<'_> {
 
     /// Without the earlier names, the listing has only guessed which files are the job's, if there are more now.
     async fn is_in_doubt(&self, files: Fingerprint) -> bool {
-        let find = Operation::FindInput { input: self.input.clone(), ignore_fstab: self.ignore_fstab };
+        let find =
+            Operation::FindInput { input: Box::new(self.input.clone()), ignore_fstab: self.ignore_fstab };
         let found = || self.io.persist(|| self.io.start(find.clone()));
         self.may_hold && matches!(found().await, Ok(Answer::Objects(all)) if all.len() as u64 > files.files)
     }
@@ -131,7 +132,7 @@ impl Lister<'_> {
             Ok(other) => panic!("the driver answered a listing with {other:?}"),
             // The files may be refused only because some are missing, as parts with a gap are.
             Err(refusal @ Error::Refused(_)) if least_files > 0 => {
-                let find = Operation::FindInput { input: input.clone(), ignore_fstab };
+                let find = Operation::FindInput { input: Box::new(input.clone()), ignore_fstab };
                 match io.persist(|| io.start(find.clone())).await {
                     Ok(Answer::Objects(files)) => (files.len() as u64, Err(refusal)),
                     _ => return Err(Failure::Unseen(refusal.to_string())),

@@ -430,6 +430,11 @@ impl Membership {
         self.contact(worker.incarnation)?.report.only_job.as_ref()
     }
 
+    /// See [`lockstep_protocol::Report::kept_graph`].
+    pub fn kept_graph(&self, worker: &WorkerInfo) -> Option<u64> {
+        self.contact(worker.incarnation)?.report.kept_graph
+    }
+
     /// Whether this coordinator has heard workers on more than one machine.
     pub fn has_had_several_machines(&self) -> bool {
         self.machines.are_several

@@ -150,6 +150,10 @@ impl Coordinators {
         self.has_news |= std::mem::replace(&mut self.common.input_view, view) != view;
     }
 
+    pub fn note_job(&mut self, setup: &lockstep_protocol::JobSetup) {
+        self.common.kept_graph = setup.kept_graph(self.common.kept_graph);
+    }
+
     pub fn announce_leaving(&mut self) {
         self.common.is_leaving = true;
         self.report_soon();

@@ -235,6 +235,7 @@ impl Worker {
         if let Some(assignment) = directive.assignment.filter(|_| may_begin) {
             let supervisor =
                 self.supervisor.get_or_insert_with(|| Supervisor::new(&self.io, &assignment.setup));
+            self.coordinators.note_job(&assignment.setup);
             supervisor.begin(assignment, &self.resources, &mut self.outbox);
             self.coordinators.report_soon();
         }

@@ -58,18 +58,26 @@ impl VertexList {
 impl Plan {
     /// Hands the vertex list of each shard to `write`, as one piece.
     pub fn save_vertex_lists(&self, write: &WritePieces) -> Result<()> {
-        parallel_map(&self.shards, |(ids, bytes): &mut (Vec<u64>, Vec<u8>), shard| {
-            ids.clear();
-            ids.extend(shard.ids.iter());
-            bytes.clear();
-            put_count(bytes, self.digest_with_properties());
-            put_count(bytes, shard.edges);
-            Ascending::put(ids, bytes);
-            OriginalIds::put(shard.partition.original_ids.as_ref(), bytes);
-            shard.partition.strings.put(bytes);
-            write(shard.id, &[bytes])
+        parallel_map(&self.shards, |buffers, shard| {
+            write(shard.id, &[self.encode_vertex_list(shard, buffers)])
         })
         .map(drop)
+    }
+
+    pub(crate) fn encode_vertex_list<'a>(
+        &self,
+        shard: &Shard,
+        (ids, bytes): &'a mut (Vec<u64>, Vec<u8>),
+    ) -> &'a [u8] {
+        ids.clear();
+        ids.extend(shard.ids.iter());
+        bytes.clear();
+        put_count(bytes, self.digest_with_properties());
+        put_count(bytes, shard.edges);
+        Ascending::put(ids, bytes);
+        OriginalIds::put(shard.partition.original_ids.as_ref(), bytes);
+        shard.partition.strings.put(bytes);
+        bytes
     }
 
     /// As [`Self::agree`], for a computation that will be restored at its end and run no superstep. The plan needs no properties,

@@ -10,7 +10,7 @@
 
 mod adjacency;
 mod mailboxes;
-mod queue;
+pub(crate) mod queue;
 mod subgraph;
 mod threshold;
 

@@ -34,7 +34,7 @@ impl Key {
 #[derive(Clone, Copy)]
 #[repr(C, packed(4))]
 pub struct QueueEntry {
-    key: Key,
+    pub key: Key,
     pub vertex: u32,
 }
 

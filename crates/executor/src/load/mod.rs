@@ -16,6 +16,7 @@ mod build;
 mod changed;
 mod contract;
 mod early_refusal;
+mod kept;
 mod partitions;
 mod prepared;
 mod progress;

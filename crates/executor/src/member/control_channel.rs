@@ -3,6 +3,7 @@
 //! Two threads serve it, so that orders are heeded and signs of life go out whatever the computation
 //! is doing. In particular a new attempt's links are made at once, while the old attempt winds down.
 
+use std::fs::File;
 use std::io;
 use std::net::TcpStream;
 use std::os::unix::net::UnixStream;
@@ -42,6 +43,8 @@ pub struct ControlChannel {
     /// The state machine is given the time since this moment.
     started: Instant,
     pub state: Mutex<State>,
+    /// The worker keeps a graph in this between jobs.
+    pub lent_file: Option<File>,
     /// Signalled when the state machine may have work for a thread that waits.
     pub heard: Condvar,
     /// Signalled when a report is urgent.
@@ -89,14 +92,15 @@ impl ControlChannel {
         worker: UnixStream,
         reexec: Option<Reexec>,
     ) -> io::Result<(Arc<ControlChannel>, Arc<JobSetup>, Resources)> {
-        let (job, resources) = match &reexec {
-            Some(reexec) => (reexec.job.clone(), reexec.resources.clone()),
+        let (job, resources, file) = match &reexec {
+            Some(reexec) => (reexec.job.clone(), reexec.resources.clone(), None),
             None => match channel::receive_with_socket(&worker)? {
-                (ToExecutor::Setup(job, resources), _) => (job, resources),
+                (ToExecutor::Setup(job, resources), file) => (job, resources, file),
                 _ => return Err(io::Error::other("the worker did not begin with the job's setup")),
             },
         };
-        let control_channel = Arc::new(ControlChannel::new(job.clone()));
+        let control_channel =
+            Arc::new(ControlChannel { lent_file: file.map(File::from), ..ControlChannel::new(job.clone()) });
         if let Some(reexec) = reexec {
             control_channel.resume(reexec);
         }
@@ -120,6 +124,7 @@ impl ControlChannel {
             heeds_fstab: job.staging.heeds_fstab,
             started: Instant::now(),
             state: Mutex::new(state),
+            lent_file: None,
             heard: Condvar::new(),
             to_tell: Condvar::new(),
             reading: Mutex::new(()),

@@ -32,6 +32,6 @@ pub use self::loading::LoadingRoom;
 pub use self::records::PagedRecords;
 pub use self::system::{
     free_eagerly, keep_freed_memory, never_keep_freed_memory, private_resident_bytes,
-    resident_and_peak_bytes, return_code_pages, reusing_freed_memory,
+    resident_and_peak_bytes, return_code_pages, reusing_freed_memory, set_replica_bytes,
 };
 pub use self::table_size::TableSize;

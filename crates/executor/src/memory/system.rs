@@ -12,6 +12,7 @@ pub const ARENA_SLACK_BYTES: u64 = 4 << 20;
 const LEAST_ARENA_SLACK_BYTES: u64 = 512 << 10;
 
 static PEAK_BYTES: AtomicU64 = AtomicU64::new(0);
+static REPLICA_BYTES: AtomicU64 = AtomicU64::new(0);
 static IS_NEAR_LIMIT: AtomicBool = AtomicBool::new(false);
 static KEEPS_FREED_MEMORY: AtomicBool = AtomicBool::new(false);
 
@@ -29,7 +30,15 @@ pub fn resident_bytes() -> u64 {
 
 /// The same without the pages of files on disk, which the kernel can take back.
 pub fn private_resident_bytes() -> u64 {
-    status_bytes("self", ["RssAnon:"])[0] + children_bytes() + files::bytes_in_memory()
+    status_bytes("self", ["RssAnon:"])[0]
+        + children_bytes()
+        + files::bytes_in_memory()
+        + REPLICA_BYTES.load(Ordering::Relaxed)
+}
+
+/// Notes the size of the copy of the whole graph, which is mapped from a file in memory.
+pub fn set_replica_bytes(bytes: u64) {
+    REPLICA_BYTES.store(bytes, Ordering::Relaxed);
 }
 
 /// This leaves out the pages of files, which they share.

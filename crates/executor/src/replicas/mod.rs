@@ -52,6 +52,7 @@ fn encode(
         Source::Survey => {
             frames::encode(item, &survey.expect("the inventory said that there is one").to_bytes(), send)?
         }
+        Source::Partition(partition) if partition.is_placeholder => return Ok(Some(item)),
         Source::Partition(partition) => {
             buffer.clear();
             partition.put(buffer)?;

@@ -163,6 +163,17 @@ impl Segments {
         })
     }
 
+    /// Reads the header that [`Self::restore`] will hand to the computation.
+    pub fn read_header(
+        &self,
+        assignment: &Assignment,
+        budget: &Budget,
+        from: &ResumeFrom,
+    ) -> Result<Vec<u8>> {
+        let first = from.segments.get(..1).ok_or_else(incomplete)?;
+        self.read(assignment, budget, from, first, |only| only[0].only_piece(HEADER_KEY))
+    }
+
     /// Reads the vertex list of each of this member's partitions from a final checkpoint. It still has the `held` ones.
     pub fn read_vertex_lists(
         &self,

@@ -11,6 +11,7 @@
 
 mod exchange;
 mod look_up;
+mod numbers;
 mod order;
 mod sort;
 mod spell;
@@ -24,6 +25,7 @@ use lockstep_net::Mesh;
 use lockstep_protocol::{PartitionId, ProgramSpec, possible_string_ids, spell_vertices};
 
 pub use self::look_up::{Record, Rules, look_up};
+pub use self::numbers::numbers_of;
 pub use self::sort::sort;
 pub use self::spell::Spellings;
 pub use self::table::{Sorted, Table};

@@ -9,6 +9,7 @@ pub(crate) mod find;
 pub(crate) mod glob;
 mod list;
 mod look;
+mod pairs;
 mod path_names;
 pub(crate) mod preview;
 pub(crate) mod reach;

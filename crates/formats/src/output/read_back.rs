@@ -4,17 +4,18 @@ use std::borrow::Cow;
 use std::str::FromStr;
 
 use bytes::Bytes;
-use lockstep_program::{Signedness, parse_id};
+use lockstep_program::{Json, Signedness, parse_id};
 use parquet::basic::{ConvertedType, Type};
 use parquet::column::reader::{get_column_reader, get_typed_column_reader};
 use parquet::data_type::{ByteArrayType, DataType, DoubleType, Int32Type, Int64Type};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::ParquetMetaData;
 use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::schema::types::ColumnDescriptor;
 
 use crate::file::damaged;
 use crate::file::encoding::Encoding;
-use crate::parquet::{CheckedPages, Number, check_nesting, guarded};
+use crate::parquet::{CheckedPages, Number, check_nesting, guarded, is_unsigned};
 use crate::reader::batch::{BATCH_ROWS, NumberOf};
 use crate::{Error, Result};
 
@@ -39,7 +40,7 @@ pub enum Values {
 /// Reads what a [`PartWriter`](crate::PartWriter) wrote, in the format that `name`'s extension gives.
 ///
 /// Text does not record the kind of its values, so a column is the first of `U64`, `I64`, `F64` and `Text`
-/// that fits them all. An empty text part has one column, of `U64`.
+/// that fits them all. A column of lists is `Text` in any format, with each list as JSON. An empty text part has one column, of `U64`.
 pub fn read_part(name: &str, bytes: impl Into<Bytes>) -> Result<Part> {
     read(name, bytes.into(), None)
 }
@@ -89,7 +90,11 @@ fn read_parquet(bytes: Bytes, strings: Option<StringIds>) -> Result<Part, Parque
         read_column::<Int64Type>(&bytes, file.metadata(), index)
             .map(|all| all.into_iter().map(i64::cast_unsigned).collect())
     };
-    let values = |index: usize| match (heads[index].physical_type(), Number::of(&heads[index])) {
+    let number_of = |head: &ColumnDescriptor| match head.max_rep_level() {
+        0 => Number::of(head),
+        _ => Some(if is_unsigned(head) { Number::Unsigned } else { Number::Signed }),
+    };
+    let values = |index: usize| match (heads[index].physical_type(), number_of(&heads[index])) {
         (Type::DOUBLE, _) => read_column::<DoubleType>(&bytes, file.metadata(), index).map(Values::F64),
         (Type::INT64, Some(Number::Unsigned)) => unsigned(index).map(Values::U64),
         (Type::INT64, Some(Number::Signed)) => {
@@ -120,6 +125,7 @@ fn read_parquet(bytes: Bytes, strings: Option<StringIds>) -> Result<Part, Parque
     };
     let column = |index: usize| match strings.is_some_and(|it| it.id_columns.contains(&(index - 1))) {
         true => ids(index).map(|(ids, _)| Values::U64(ids)),
+        false if heads[index].max_rep_level() > 0 => as_json(values(index)?, &bytes, file.metadata(), index),
         false => values(index),
     };
     let (ids, signedness) = ids(0)?;
@@ -130,27 +136,68 @@ fn signedness_of(mut ids: impl Iterator<Item = i128>) -> Signedness {
     if ids.any(|id| id < 0) { Signedness::Signed } else { Signedness::Unsigned }
 }
 
+/// Of a column of lists, this gives the items.
 fn read_column<T: DataType>(
     file: &Bytes,
     footer: &ParquetMetaData,
     index: usize,
 ) -> Result<Vec<T::T>, ParquetError> {
-    let (mut values, mut levels) = (Vec::new(), Vec::new());
-    let rows = footer.file_metadata().num_rows();
+    Ok(read_with_lengths::<T>(file, footer, index)?.0)
+}
+
+/// Also returns how many items each row has, if the column has lists.
+fn read_with_lengths<T: DataType>(
+    file: &Bytes,
+    footer: &ParquetMetaData,
+    index: usize,
+) -> Result<(Vec<T::T>, Vec<usize>), ParquetError> {
+    let (mut values, mut lengths, mut levels, mut repetitions) =
+        (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+    let (rows, head) =
+        (footer.file_metadata().num_rows(), footer.file_metadata().schema_descr().column(index));
+    let count = |values: &[T::T], lengths: &[usize]| if head.max_rep_level() > 0 { lengths.len() } else { values.len() } as i64;
     for group in footer.row_groups() {
         let pages = CheckedPages::new(file.clone(), group, index)?;
-        let column = get_column_reader(group.column(index).column_descr_ptr(), pages);
-        let mut column = get_typed_column_reader::<T>(column);
-        while values.len() as i64 <= rows
-            && column.read_records(BATCH_ROWS, Some(&mut levels), None, &mut values)?.0 > 0
+        let mut column = get_typed_column_reader::<T>(get_column_reader(head.clone(), pages));
+        while count(&values, &lengths) <= rows
+            && column.read_records(BATCH_ROWS, Some(&mut levels), Some(&mut repetitions), &mut values)?.0 > 0
         {
-            levels.clear();
+            for (level, repetition) in levels.drain(..).zip(repetitions.drain(..)) {
+                lengths.extend((repetition == 0).then_some(0));
+                lengths
+                    .last_mut()
+                    .into_iter()
+                    .for_each(|it| *it += usize::from(level == head.max_def_level()));
+            }
         }
     }
-    if values.len() as i64 != rows {
+    if count(&values, &lengths) != rows {
         return Err(ParquetError::General("a column has nulls, or too few or too many rows".to_owned()));
     }
-    Ok(values)
+    Ok((values, lengths))
+}
+
+/// Puts the `items` of a column of lists together.
+fn as_json(
+    items: Values,
+    file: &Bytes,
+    footer: &ParquetMetaData,
+    index: usize,
+) -> Result<Values, ParquetError> {
+    let lengths = match footer.file_metadata().schema_descr().column(index).physical_type() {
+        Type::DOUBLE => read_with_lengths::<DoubleType>(file, footer, index)?.1,
+        Type::INT64 => read_with_lengths::<Int64Type>(file, footer, index)?.1,
+        Type::INT32 => read_with_lengths::<Int32Type>(file, footer, index)?.1,
+        _ => read_with_lengths::<ByteArrayType>(file, footer, index)?.1,
+    };
+    let mut items: Box<dyn Iterator<Item = Json>> = match items {
+        Values::F64(all) => Box::new(all.into_iter().map(Json::from)),
+        Values::U64(all) => Box::new(all.into_iter().map(Json::from)),
+        Values::I64(all) => Box::new(all.into_iter().map(Json::from)),
+        Values::Text(all) => Box::new(all.into_iter().map(Json::from)),
+    };
+    let list = |length| Json::from_iter(items.by_ref().take(length)).to_string();
+    Ok(Values::Text(lengths.into_iter().map(list).collect()))
 }
 
 fn read_delimited(name: &str, bytes: &[u8], delimiter: u8, strings: Option<StringIds>) -> Result<Part> {

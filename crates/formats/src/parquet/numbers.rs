@@ -34,7 +34,7 @@ impl Number {
     }
 }
 
-pub(super) fn is_unsigned(column: &ColumnDescriptor) -> bool {
+pub(crate) fn is_unsigned(column: &ColumnDescriptor) -> bool {
     use ConvertedType::*;
     matches!(column.converted_type(), UINT_8 | UINT_16 | UINT_32 | UINT_64)
 }

@@ -7,7 +7,7 @@ use clap::{Arg, ArgAction, ArgMatches, Args, Command, FromArgMatches};
 
 /// Each has its name, the name of its value unless it is a flag, and its help. All but the last change the question that a
 /// job answers, so they are off by default. journal/searches.md and journal/seeds.md have what they cost.
-const OPTIONS: [(&str, Option<&str>, &str); 13] = [
+const OPTIONS: [(&str, Option<&str>, &str); 16] = [
     (
         "seeds",
         Some("URL"),
@@ -37,6 +37,9 @@ const OPTIONS: [(&str, Option<&str>, &str); 13] = [
     ),
     ("sizes", None, "wcc: also write the number of vertices in each vertex's component"),
     ("each-source", None, "sssp, bfs: write a row for each source and vertex"),
+    ("pairs", Some("URL"), "sssp, bfs: a table of sources and targets; write a row for each distinct pair"),
+    ("pair-columns", Some("SOURCE,TARGET"), "The columns of --pairs, by name or by position from 1"),
+    ("paths", None, "With --pairs: also write the vertices from each source to its target"),
     (
         "registers",
         Some("M"),

@@ -127,6 +127,7 @@ impl InputArgs {
             seeds: usage.seeds.then(|| table("seeds", "seed-columns", usage.seed_weights)).transpose()?,
             skips_missing_seeds: self.missing_seeds == Some(MissingSeeds::Skip),
             targets: usage.targets.then(|| table("targets", "target-column", false)).transpose()?,
+            pairs: usage.pairs.then(|| pairs_table(program)).transpose()?,
             ignores_direction: builtin::ignores_direction(program),
             ..self.to_spec(ids)
         })
@@ -142,6 +143,7 @@ impl InputArgs {
             seeds: None,
             skips_missing_seeds: false,
             targets: None,
+            pairs: None,
             undirected: self.undirected,
             columns: self.columns.clone().unwrap_or_default(),
             vertex_column: self.vertex_column.clone(),
@@ -155,6 +157,17 @@ impl InputArgs {
             ignores_direction: false,
         }
     }
+}
+
+/// Makes the URL of `--pairs` absolute in the `program`'s parameters too.
+fn pairs_table(program: &mut ProgramSpec) -> Result<IdTable, UsageError> {
+    let columns = program.parameters.get("pair-columns").map(|names| split_names(names));
+    if columns.as_ref().is_some_and(|names| names.len() != 2 || names.iter().any(String::is_empty)) {
+        return Err(UsageError("--pair-columns takes two names, such as source,target".into()));
+    }
+    let url = program.parameters.get_mut("pairs").expect("the program has taken it");
+    *url = values::files_url(url).map_err(|why| UsageError(format!("--pairs: {why}")))?;
+    Ok(IdTable { url: url.clone(), columns: columns.unwrap_or_default(), may_have_weights: false })
 }
 
 /// The alias keeps clap from taking each name for a value of its own.

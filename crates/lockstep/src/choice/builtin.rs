@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use lockstep_executor::{AnyProgram, ProgramInfo, Unbuilt, build, build_component_program};
+use lockstep_executor::{AnyProgram, PairSearch, ProgramInfo, Unbuilt, build, build_component_program};
 use lockstep_native::{Interpreters, Library};
 use lockstep_program::{ComponentProgram, DoubleDouble, Parameters, Program, Usage};
 use lockstep_programs::{
@@ -99,6 +99,19 @@ fn paths(spec: &mut ProgramSpec) -> Result<Builtin, String> {
     }
     let (each_source, nearest) = (take_flag(spec, "each-source")?, take_flag(spec, "nearest")?);
     let (predecessors, hops) = (take_flag(spec, "predecessors")?, spec.name == "bfs");
+    if take_flag(spec, "paths")? {
+        spec.parameters.insert("paths".into(), "true".into());
+    }
+    if has_any(spec, &["pairs", "paths"]) {
+        let flags = [("each-source", each_source), ("nearest", nearest), ("predecessors", predecessors)];
+        let values = ["source", "seeds", "targets", "stop-at"].map(|name| (name, has_any(spec, &[name])));
+        if let Some((other, _)) = flags.into_iter().chain(values).find(|it| it.1 && has_any(spec, &["pairs"]))
+        {
+            return Err(format!("{}: give only one of --pairs and --{other}", spec.name));
+        }
+        spec.parameters.insert("hops".into(), hops.to_string());
+        return Ok(Builtin::of::<PairSearch>());
+    }
     let is_plain =
         !each_source && !nearest && !has_any(spec, &["seeds", "max-distance", "targets", "stop-at"]);
     match (is_plain, hops, predecessors) {

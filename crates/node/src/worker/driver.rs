@@ -17,6 +17,7 @@ use lockstep_security::{Introduction, Stream};
 use parking_lot::Mutex;
 
 use super::executor::Executor;
+use super::kept_graph::KeptGraph;
 use crate::connection::{self, ConnectionTable, HANDSHAKE_TIMEOUT, Keyring, RateLimitedLog};
 use crate::event_loop::{Driver, spawn};
 use crate::operations::Operations;
@@ -41,6 +42,7 @@ pub(super) struct WorkerDriver {
     connection_table: ConnectionTable<ToCoordinator>,
     /// Dropping one kills it.
     executors: HashMap<ExecutorId, Executor>,
+    kept_graph: KeptGraph,
 }
 
 impl WorkerDriver {
@@ -50,6 +52,7 @@ impl WorkerDriver {
         files: Service,
         keyring: Keyring,
         introduction: Introduction,
+        kept_graph: KeptGraph,
     ) -> WorkerDriver {
         let (warnings, executors) = Default::default();
         WorkerDriver {
@@ -61,6 +64,7 @@ impl WorkerDriver {
             introduction,
             connection_table: ConnectionTable::new(),
             executors,
+            kept_graph,
         }
     }
 
@@ -95,7 +99,8 @@ impl WorkerDriver {
         if let ToExecutor::Begin(..) = message {
             self.update_credentials(id);
         }
-        self.executors.get(&id).inspect(|executor| executor.send(message, None));
+        let file = if let ToExecutor::Setup(job, _) = &message { self.kept_graph.lend_to(job) } else { None };
+        self.executors.get(&id).inspect(|executor| executor.send(message, file));
     }
 
     /// An executor needs the present secret to begin an attempt, and to replace a connection at any time after that.

@@ -2,6 +2,7 @@
 
 mod driver;
 mod executor;
+mod kept_graph;
 mod state;
 
 use std::path::{Path, PathBuf};
@@ -17,6 +18,7 @@ use lockstep_security::{Caller, Connection, Introduction, Secret};
 use lockstep_store::{Store, cluster, real_url};
 
 use self::driver::{Input, WorkerDriver};
+use self::kept_graph::KeptGraph;
 pub use self::state::remove_state_of_run;
 use crate::connection::Keyring;
 use crate::connection::port::{Port, outward_ip};
@@ -100,6 +102,7 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
         build: options.build,
         only_job: options.only_job,
     };
+    let kept_graph = KeptGraph::new(!config.is_ephemeral && config.only_job.is_none());
     let _span = tracing::error_span!("worker", worker = config.name).entered();
     tracing::info!(
         "worker {} is listening at {}, and has build {}",
@@ -133,7 +136,7 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
     // A handshake has room for only a few kilobytes.
     let worker = WorkerBuild { name: config.name.chars().take(255).collect(), build: config.build };
     let introduction = Introduction { worker: Some(worker), ..Introduction::default() };
-    let driver = WorkerDriver::new(inputs, operations, files, keyring, introduction);
+    let driver = WorkerDriver::new(inputs, operations, files, keyring, introduction, kept_graph);
     let tell = driver.teller();
     notice.pass_to(move || tell(Event::Notice));
     event_loop::run(Worker::new(config, host::random(), Tick::default()), driver, inbox)

@@ -1,4 +1,4 @@
-//! `--each-source`: one search after another, in ascending order of source, on a graph that is loaded once.
+//! `--each-source` on a graph that is too large for the engine to copy: one search after another, in ascending order of source.
 //!
 //! Each search is a *round*. Values and messages carry their round, so nothing is cleared between two, and a round
 //! touches only what it reaches. A vertex keeps the distances of earlier rounds only if it will write them. The sources
@@ -6,7 +6,7 @@
 
 use lockstep_program::{
     Aggregate, Broadcast, Column, Declarations, Delivery, Fold, Master, Messages, NamedColumn, Output,
-    Parameters, Program, Rows, Vertex, VertexId, Weights, record,
+    Parameters, Program, Routes, Rows, Vertex, VertexId, Weights, record,
 };
 
 use super::earlier::Earlier;
@@ -141,7 +141,7 @@ impl Program for EachSource {
     #[inline]
     fn is_superseded(&self, found: &Found, latest: &Distances) -> bool {
         found.round == latest.round && found.distance >= latest.distance
-            || found.distance > self.0.max_distance
+            || found.distance > self.0.metric.max_distance
     }
 
     fn growth(&self, aggregated: &Aggregate<Self>, vertices: u64, held_bytes: u64) -> Option<u64> {
@@ -153,7 +153,7 @@ impl Program for EachSource {
             return Some(0);
         };
         // Searches with a limit may reach a tiny part of the graph, so those to come are taken to be like those so far.
-        let likely_bytes = match self.0.max_distance.is_finite() {
+        let likely_bytes = match self.0.metric.max_distance.is_finite() {
             true => search_bytes.saturating_mul(*all_sources).saturating_add(writers * first_bytes),
             false => u64::MAX,
         };
@@ -170,7 +170,7 @@ impl Program for EachSource {
     /// Nothing tells beforehand how far searches with a limit reach.
     fn growth_by_seeds(&self) -> Option<(u64, u64)> {
         let named_bytes = Earlier::bytes_for(1) + Earlier::bytes_for(self.0.named_sources().len() as u64);
-        self.0.max_distance.is_infinite().then_some((named_bytes, size_of::<Found>() as u64))
+        self.0.metric.max_distance.is_infinite().then_some((named_bytes, size_of::<Found>() as u64))
     }
 
     fn rows(&self, values: &[Distances], (_, _, sources): &Aggregate<Self>) -> Rows {
@@ -188,8 +188,12 @@ impl Program for EachSource {
         let sources = ("source", Column::U64(rows.iter().map(|row| row.1).collect()));
         Rows {
             vertices: Some(rows.iter().map(|row| row.0).collect()),
-            columns: vec![self.0.value_column(rows.iter().map(|row| row.2)), sources],
+            columns: vec![self.0.metric.value_column(rows.iter().map(|row| row.2)), sources],
         }
+    }
+
+    fn routes(&self) -> Option<Routes> {
+        Some(Routes { metric: self.0.metric, named_sources: self.0.named_sources(), has_paths: false })
     }
 
     fn declarations(&self) -> Declarations {

@@ -2,20 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use lockstep_program::{
-    Column, Declarations, NamedColumn, Parameters, Program, Signedness, Vertex, VertexId, Weights,
-};
-
-use crate::bfs::UNREACHED;
+use lockstep_program::{Declarations, Metric, Parameters, Program, Signedness, Vertex, VertexId};
 
 pub struct Query {
     sources: BTreeSet<VertexId>,
     has_seeds: bool,
     pub has_targets: bool,
-    /// It is infinite if there is none.
-    pub max_distance: f64,
-    /// Whether every edge counts as 1, and distances are written as integers.
-    counts_hops: bool,
+    pub metric: Metric,
     pub ids: Signedness,
 }
 
@@ -26,17 +19,11 @@ impl Query {
         if sources.is_none() && !has_seeds {
             return Err("this program needs --source or --seeds".into());
         }
-        let max_distance: Option<f64> = parameters.optional("max-distance")?;
-        if let Some(distance) = max_distance.filter(|it| it.is_nan() || *it < 0.0) {
-            return Err(format!("--max-distance {distance}: must be 0 or more"));
-        }
         Ok(Query {
             sources: sources.unwrap_or_default(),
             has_seeds,
             has_targets: parameters.has_targets(),
-            // A limit of infinity still leaves out the vertices that are not reached.
-            max_distance: max_distance.map_or(f64::INFINITY, |distance| distance.min(f64::MAX)),
-            counts_hops: parameters.optional("hops")?.unwrap_or(false),
+            metric: Metric::new(parameters)?,
             ids: parameters.signedness(),
         })
     }
@@ -59,28 +46,19 @@ impl Query {
     }
 
     pub fn declarations<P: Program>(&self) -> Declarations {
-        let weights = if self.counts_hops { Weights::Ignored } else { Weights::NonNegative };
-        Declarations { weights, ..Declarations::of::<P>() }
+        Declarations { weights: self.metric.weights(), ..Declarations::of::<P>() }
     }
 
     /// The engine calls no `along_edge` where weights are ignored, so a hop is added before a message is sent.
     /// Returns that hop, if hops are counted.
     #[inline]
     pub fn hop(&self) -> Option<f64> {
-        self.counts_hops.then_some(1.0)
+        self.metric.counts_hops.then_some(1.0)
     }
 
     /// Whether the output has a row for a vertex at this distance.
     #[inline]
     pub fn writes(&self, is_target: bool, distance: f64) -> bool {
-        (is_target || !self.has_targets) && distance <= self.max_distance
-    }
-
-    pub fn value_column(&self, distances: impl Iterator<Item = f64>) -> NamedColumn {
-        let column = match self.counts_hops {
-            true => Column::U64(distances.map(|hops| (hops as u64).min(UNREACHED)).collect()),
-            false => Column::F64(distances.collect()),
-        };
-        ("value", column)
+        (is_target || !self.has_targets) && distance <= self.metric.max_distance
     }
 }

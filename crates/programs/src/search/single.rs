@@ -117,7 +117,7 @@ impl<L: Label, N: Nearest<L>> Search<L, N> {
     #[inline]
     fn limit(&self, vertex: &Vertex<Self>) -> f64 {
         let (targets, stop_distance, round, farthest) = *vertex.aggregated();
-        let limit = targets.horizon().min(stop_distance).min(self.query.max_distance).min(f64::MAX);
+        let limit = targets.horizon().min(stop_distance).min(self.query.metric.max_distance).min(f64::MAX);
         if !L::HAS_RIVALS || round.number == 0 {
             return limit;
         }
@@ -197,7 +197,7 @@ impl<L: Label, N: Nearest<L>> Program for Search<L, N> {
 
     #[inline]
     fn is_superseded(&self, label: &L, place: &Place<L, N>) -> bool {
-        !label.improves_on(&place.label) || label.distance() > self.query.max_distance
+        !label.improves_on(&place.label) || label.distance() > self.query.metric.max_distance
     }
 
     /// Once the distances are known, any value may have rivals, and so may any message that waits.
@@ -214,7 +214,7 @@ impl<L: Label, N: Nearest<L>> Program for Search<L, N> {
         };
         let vertices = Vec::from_iter((0..places.len()).filter(is_written));
         let labels = || vertices.iter().map(|&nth| &places[nth].label);
-        let mut columns = vec![self.query.value_column(labels().map(|label| label.distance()))];
+        let mut columns = vec![self.query.metric.value_column(labels().map(|label| label.distance()))];
         if self.finds_nearest {
             // A vertex that is not reached is its own source. So is a source, even if a smaller one has passed through it.
             let source = |Place { label, nearest, .. }: &Place<L, N>| match nearest.source() {

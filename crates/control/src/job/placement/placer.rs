@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use lockstep_protocol::{Attempt, CodeKind, Footprint, Rank, WorkerInfo};
+use lockstep_protocol::{CodeKind, Footprint, Rank, WorkerInfo};
 
 use super::exclusions::Exclusions;
 use super::partitions;
@@ -22,13 +22,20 @@ pub(in crate::job) enum PlacementOutcome {
     Impossible(String),
 }
 
-pub(in crate::job) fn first_assignment(start: &Start, since: Attempt, free: &[&WorkerInfo]) -> Assignment {
-    let Ok(worker_set) =
-        worker_set::assemble((start, false), (None, &|_| u32::MAX), &[], free.to_vec(), |_| true)
+/// Takes the workers that keep the job's graph, if they are enough. Among equals, it otherwise spares those that keep another.
+pub(in crate::job) fn first_assignment(start: &Start, record: &JobRecord, context: &Context) -> Assignment {
+    let (wanted, mut free) = (start.prepared.and(record.spec.graph_to_keep()), context.free.clone());
+    let kept_by = |worker: &WorkerInfo| context.membership.kept_graph(worker);
+    let is_holder = |it: &&WorkerInfo| it.build == start.build && wanted.is_some() && kept_by(it) == wanted;
+    if free.iter().copied().filter(is_holder).count() >= start.workers as usize {
+        free.retain(is_holder);
+    }
+    free.sort_by_key(|worker| kept_by(worker).is_some());
+    let Ok(worker_set) = worker_set::assemble((start, false), (None, &|_| u32::MAX), &[], free, |_| true)
     else {
         unreachable!("admission has counted the workers, and nothing is known of the job's memory")
     };
-    worker_set::assignment(start, &worker_set, |worker| MemberRecord::new(worker, since))
+    worker_set::assignment(start, &worker_set, |worker| MemberRecord::new(worker, record.next_attempt()))
 }
 
 /// All that bears on who could be in the attempt after this one.

@@ -42,6 +42,7 @@ fn options(spec: &JobSpec) -> BTreeMap<String, Option<OptionValue>> {
                 seeds: _,
                 skips_missing_seeds,
                 targets: _,
+                pairs: _,
                 undirected,
                 columns,
                 vertex_column,

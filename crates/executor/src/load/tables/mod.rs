@@ -6,6 +6,7 @@
 mod context;
 mod copies;
 mod join;
+mod pairs;
 mod properties;
 mod rows;
 

@@ -109,6 +109,9 @@ pub(in crate::listing) fn check(set: &FileSet, role: Role, input: &InputSpec) ->
             (Table::Edges, |key| names::is_source(key) || names::is_target(key) || names::is_weight(key))
         }
         Role::Vertices => (Table::Vertices, names::is_id),
+        Role::Table(VertexTable::Pairs) => {
+            (Table::Edges, |key| names::is_source(key) || names::is_target(key))
+        }
         Role::Table(_) => (Table::InitialValues, names::is_id),
     };
     // The readers refuse a file that lacks a column which the user has named.

@@ -63,6 +63,14 @@ fn a_query_is_reported_with_its_supersteps() {
     assert!(supersteps("--prepared") * 3 < supersteps("-- --strict"));
 }
 
+#[test]
+fn a_table_of_distances_and_a_route_on_a_kept_graph_are_reported() {
+    for (question, job) in [("table", "pairs"), ("route", "kept")] {
+        let trials = trials("routes", &format!("{question} --side 60 --ends 5 --workers 2 --trials 1"));
+        assert!(trials[0][job]["total"].as_f64() > Some(0.0), "{}", trials[0]);
+    }
+}
+
 /// On a graph this small, loading and writing may pass unseen, but thousands of iterations cannot.
 #[test]
 fn the_schedule_of_faults_costs_the_job_workers() {

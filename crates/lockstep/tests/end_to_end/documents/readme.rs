@@ -5,11 +5,12 @@ use lockstep_testkit::S3Server;
 use crate::support::scripts::shell;
 use crate::support::{Process, Site, graphs};
 
-const PAGES: [&str; 4] = [
+const PAGES: [&str; 5] = [
     include_str!("../../../../../docs/generate.md"),
     include_str!("../../../../../docs/tutorial.md"),
     include_str!("../../../../../docs/prepare.md"),
     include_str!("../../../../../docs/compression.md"),
+    include_str!("../../../../../docs/paths.md"),
 ];
 
 /// The lines of the first fenced block that has `phrase`.
@@ -47,6 +48,11 @@ fn a_graph_is_prepared_once_and_queried_twice() {
     let script = example("--output roads-prepared").collect::<Vec<_>>().join("\n");
     let outcome = shell(&site, &script).finish().succeeded();
     assert!(!outcome.stderr.contains("anew"), "{}", outcome.stderr);
+}
+
+#[test]
+fn routes_between_pairs_are_found_and_verified() {
+    shell(&Site::new(), &example("trips.csv").collect::<Vec<_>>().join("\n")).finish().succeeded();
 }
 
 #[test]
