@@ -47,3 +47,23 @@ fn another_jobs_last_checkpoint_stays_and_is_not_waited_for_without_end() {
     }
     assert!(world.workers[1].machine.is_denied_room() && world.kept_supersteps(1).contains(&10));
 }
+
+#[test]
+fn a_checkpoint_that_is_being_restored_gives_way_only_once_the_store_has_it() {
+    let mut world = at_work(World::with_workers(4), 4);
+    world.begins_by_loading = true;
+    world.kill_worker(3);
+    world.run(SECOND);
+    assert_eq!(world.resumed_superstep(), Some(10));
+    keep_asking(&mut world, 0, 200);
+    assert!(world.kept_supersteps(0).contains(&10));
+
+    let mut world = at_work(World::with_workers(4), 4);
+    world.checkpoint(11);
+    world.begins_by_loading = true;
+    world.kill_worker(3);
+    world.run(SECOND);
+    assert_eq!((world.resumed_superstep(), world.kept_supersteps(0).contains(&11)), (Some(11), true));
+    keep_asking(&mut world, 0, 3);
+    assert_eq!((world.kept_supersteps(0), stored_segments(&world.plan()).is_empty()), (vec![], false));
+}

@@ -73,6 +73,7 @@ pub struct Loader {
     /// Whether partitions come from the prepared input as they are, and none is ever built.
     uses_prepared: bool,
     spools: Spools,
+    evictor: SpoolEvictor,
     survey: Option<Arc<Survey>>,
     waves: Waves,
     /// If this attempt has contracted the input, these wait for its superstep 0.
@@ -93,7 +94,8 @@ impl Loader {
         let (scratch, segments) =
             (resources.scratch.clone(), save::Segments::new(&job, resources, store.clone()));
         let spools = Spools::new(job.clone(), store.clone(), scratch, weights, layout.both_ways, budget);
-        budget.pager.when_full(Arc::new(SpoolEvictor::start(spools.by_split(), budget)));
+        let evictor = SpoolEvictor::start(spools.by_split(), budget);
+        evictor.serve(|| false);
         Loader {
             job,
             store,
@@ -103,6 +105,7 @@ impl Loader {
             supersteps,
             uses_prepared: false,
             spools,
+            evictor,
             survey: None,
             waves: Waves::default(),
             links: Links::default(),
@@ -128,6 +131,9 @@ impl Loader {
 
     /// Returns the event that ends [`Task::Link`].
     pub fn linked(&self, assignment: &Assignment) -> Event {
+        if assignment.resumes_midway() {
+            self.evictor.serve(self.segments.asker_for_room(assignment));
+        }
         let mesh = &assignment.mesh;
         let (routes, owned) = (mesh.routes(), assignment.partitions().count());
         let holders = routes.holders(mesh.rank(), owned, |_| true);

@@ -66,7 +66,13 @@ impl Segments {
 
     /// Asks for the disk of this member's worker to be freed of checkpoints. Returns whether any may yet give way.
     pub fn ask_for_room(&self, assignment: &Assignment) -> bool {
-        self.client(assignment).ask_for_room(&self.worker_address).unwrap_or(false)
+        self.asker_for_room(assignment)()
+    }
+
+    /// Returns what calls [`Self::ask_for_room`] for as long as the attempt lasts.
+    pub fn asker_for_room(&self, assignment: &Assignment) -> impl Fn() -> bool + Send + Sync + use<> {
+        let (client, address) = (self.client(assignment), self.worker_address.clone());
+        move || client.ask_for_room(&address).unwrap_or(false)
     }
 
     /// Takes a snapshot, which is collective. If the worker cannot keep it, the job goes on without this checkpoint.

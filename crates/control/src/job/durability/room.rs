@@ -25,7 +25,8 @@ impl Durability {
         let (record, stored) = (catalogue.record, catalogue.stored());
         let worth = |name| {
             let it = Some(name);
-            if it == resumed_from || self.proposed.contains(&it) {
+            // An attempt that has no room to plan beside its checkpoint can still read that from the store.
+            if (it == resumed_from && it != stored) || self.proposed.contains(&it) {
                 Worth::InUse
             } else if it <= stored {
                 Worth::Stored

@@ -1,7 +1,8 @@
-//! Gives the scratch space of spools to the pages, which the job cannot do without.
+//! Gives the scratch space of spools and checkpoints to the pages, which the job cannot do without.
 
 use std::sync::Arc;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use lockstep_engine::{Error, MakeRoom, Result, SCRATCH_USAGE, Scratch};
 use lockstep_protocol::FailureReason;
@@ -10,8 +11,17 @@ use super::spool::{SpoolMap, evict_spool, give_way};
 use crate::memory::Budget;
 use crate::scratch_room::{POLL_GAP, SIBLING_POLLS, margin_bytes};
 
-/// Makes room for pages by evicting spools. If the scratch limit is in the way even then, the graph does not fit.
-pub struct SpoolEvictor(SpoolMap, Budget);
+/// A checkpoint that the attempt resumes from gives way only once the store has it, which may be never.
+const LONGEST_WAIT_FOR_CHECKPOINTS: Duration = Duration::from_secs(20);
+
+/// Makes room for pages by evicting spools, and then checkpoints. If the scratch limit is in the way even then, the graph does not fit.
+#[derive(Clone)]
+pub struct SpoolEvictor {
+    spools: SpoolMap,
+    budget: Budget,
+    /// This returns whether any checkpoint may yet give way.
+    ask_for_room: Arc<dyn Fn() -> bool + Send + Sync>,
+}
 
 impl SpoolEvictor {
     /// For as long as the spools exist, they also give way on a disk that another member's pages are filling.
@@ -29,25 +39,39 @@ impl SpoolEvictor {
         if let Err(error) = thread::Builder::new().name("spools".into()).spawn(watch) {
             tracing::warn!("cannot watch the scratch disk: {error}");
         }
-        SpoolEvictor(spools, budget)
+        SpoolEvictor { spools, budget, ask_for_room: Arc::new(|| false) }
+    }
+
+    /// Makes room for the pages of an attempt. Checkpoints leave only as much as the last plan took, and the next may take more.
+    pub fn serve(&self, ask_for_room: impl Fn() -> bool + Send + Sync + 'static) {
+        self.budget
+            .pager
+            .when_full(Arc::new(SpoolEvictor { ask_for_room: Arc::new(ask_for_room), ..self.clone() }));
     }
 }
 
 impl MakeRoom for SpoolEvictor {
     fn make_room(&self, _: u64, write: &mut dyn FnMut() -> bool) -> Result<()> {
-        let (SpoolEvictor(spools, budget), mut polls) = (self, 0);
+        let (began, mut polls, mut has_asked) = (Instant::now(), 0, false);
         while polls <= SIBLING_POLLS {
-            let (has_evicted, refusals) = (evict_spool(spools), SCRATCH_USAGE.refusals());
+            let (has_evicted, refusals) = (evict_spool(&self.spools), SCRATCH_USAGE.refusals());
             if write() {
                 break;
-            } else if !has_evicted && SCRATCH_USAGE.refusals() > refusals {
-                let need = *budget.need_at_scratch_limit.lock();
+            } else if has_evicted {
+                continue;
+            }
+            let is_at_limit = SCRATCH_USAGE.refusals() > refusals;
+            if is_at_limit && began.elapsed() < LONGEST_WAIT_FOR_CHECKPOINTS && (self.ask_for_room)() {
+                has_asked = true;
+            // The worker tells of the room only a moment after its last file has gone.
+            } else if is_at_limit && (!has_asked || polls == SIBLING_POLLS) {
+                let need = *self.budget.need_at_scratch_limit.lock();
                 return need
                     .map_or(Ok(()), |need| Err(Error::FailureReason(FailureReason::OutOfMemory(need))));
-            } else if !has_evicted {
+            } else {
                 polls += 1;
-                thread::sleep(POLL_GAP);
             }
+            thread::sleep(POLL_GAP);
         }
         Ok(())
     }
