@@ -110,7 +110,7 @@ fn replay(repeatable: bool, start_time: Duration) -> (f64, u32) {
 #[test]
 fn shares_shorten_the_supersteps_on_hosts_that_steal_time() {
     let [(unmoved, _), (moved, moves)] = [true, false].map(|repeatable| replay(repeatable, 3 * SECOND));
-    assert!(moved < 0.85 * unmoved && moves <= 4, "{moved} s with {moves} moves, against {unmoved}");
+    assert!(moved < 0.75 * unmoved && moves <= 4, "{moved} s with {moves} moves, against {unmoved}");
 }
 
 #[test]

@@ -50,7 +50,7 @@ fn supersteps_in(job: &mut NetworkJob, seconds: u64) -> f64 {
 #[test]
 fn a_machine_with_a_slow_link_gets_a_share_that_suits_it_and_gets_all_back_when_it_recovers() {
     for (slowness, bytes, most_slowdown) in
-        [(2.0, HOST.bytes, 1.2), (6.7, HOST.bytes, 1.35), (6.7, 5e6, 1.35)]
+        [(2.0, HOST.bytes, 1.16), (6.7, HOST.bytes, 1.25), (6.7, 5e6, 1.25)]
     {
         let mut job = NetworkJob::new(vec![Host { bytes, ..HOST }; 8], 16);
         let calm = supersteps_in(&mut job, 10);
@@ -216,6 +216,7 @@ fn nobody_is_evicted_from_an_evenly_lossy_network() {
         let mut job = NetworkJob::new(vec![Host { stall_chance, bytes, ..HOST }; machines], machines);
         assert!(job.keeps_all(120), "on {machines} machines");
         assert!(keeps_all_despite_checkpoints(&mut job, 120), "on {machines} machines");
+        assert_eq!(only_moves(&mut job), 0, "on {machines} machines");
     }
 }
 

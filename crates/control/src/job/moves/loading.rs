@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use lockstep_protocol::{Activity, Footprint, Phases, Progress, WorkerInfo};
 
+use super::change::{Change, with_all, without_stragglers};
 use super::payoff::LEAST_GAIN_FOR_UNEVEN_SHARES;
-use super::shares::{Change, LEAST_COST, with_all, without_stragglers};
+use super::shares::LEAST_COST;
 use crate::job::attempt::LiveAttempt;
 use crate::job::pace::Pace;
 use crate::job::placement::Placer;

@@ -10,7 +10,7 @@
 //! | Module | Subject |
 //! |---|---|
 //! | `shares` | Members that stay slow, or recover |
-//! | `payoff` | Whether a move for them is worth its cost |
+//! | `change`, `payoff` | The shares that would suit them, and whether a move is worth its cost |
 //! | `joiners` | Workers that join or return |
 //! | `loading` | Both of those, before there is a barrier to move at |
 //! | `balance` | Which partitions move |
@@ -18,6 +18,7 @@
 //! The job's monitor decides which members leave for a notice or a fault. Their partitions are assigned as those of lost members are.
 
 mod balance;
+mod change;
 mod joiners;
 mod loading;
 mod payoff;
@@ -28,10 +29,10 @@ use std::time::Duration;
 
 use lockstep_protocol::{Phase, Rank, STOP_TIMEOUT, WorkerInfo};
 
+pub(super) use self::change::Change;
 use self::joiners::Joiners;
 use self::loading::Restart;
 use self::payoff::is_sooner_loaded;
-pub(super) use self::shares::Change;
 use self::shares::Shares;
 use super::attempt::StopOrder;
 use super::health::cost::{RESTART_PER_MEMBER, STOP_SUPERSTEPS};

@@ -24,6 +24,9 @@ const OUTLOOK_OF_RECOVERY: f64 = 3.0;
 /// A member with fewer edges hands them over in less time than the rounds of a load take, however slow it is.
 const LEAST_EDGES_TO_LOAD: u64 = 1 << 20;
 
+/// A loss counts only beyond so many standard deviations of what chance has caused before it. Noise is no reason to keep shares uneven.
+const DEVIATIONS: f64 = 3.0;
+
 /// What an assignment changes for one of the present members.
 struct Effect {
     /// Its next share over its present one.
@@ -62,17 +65,26 @@ pub(super) fn net_gain<'a>(
     if !is_steady || evidence.iter().map(surplus).sum::<f64>() < 0.0 {
         return None;
     }
-    // This is the CUSUM statistic: the loss since the best moment for the move.
-    let sums = past.scan((0.0, 0.0), |(lost, supersteps), window| {
-        (*lost, *supersteps) = (*lost + gain(window, &effects), *supersteps + window.supersteps);
-        Some((*lost, *supersteps))
-    });
-    let (lost, supersteps) = sums.max_by(|a, b| a.0.total_cmp(&b.0))?;
     let only_evens = least_gain == LEAST_GAIN && effects.iter().all(|it| it.factor > 0.0);
-    let outlook = if only_evens { OUTLOOK_OF_RECOVERY } else { 1.0 };
+    let (outlook, deviations) = if only_evens { (OUTLOOK_OF_RECOVERY, 0.0) } else { (1.0, DEVIATIONS) };
+    let gains = Vec::from_iter(past.map(|it| (gain(it, &effects), it.supersteps)));
+    let (lost, supersteps) = loss_beyond_chance(&gains, deviations)?;
     let horizon = attempt.supersteps_left().map_or(f64::MAX, |it| it as f64).min(outlook * supersteps);
     let cost = least_cost.as_secs_f64() + transfer_seconds(placer, next);
     Some(lost / supersteps * horizon - cost).filter(|&it| it > 0.0)
+}
+
+/// Takes each window's gain and supersteps, newest first. Returns their sums since the best moment for the move, which is known as CUSUM.
+fn loss_beyond_chance(windows: &[(f64, f64)], deviations: f64) -> Option<(f64, f64)> {
+    let sums = windows.iter().scan((0.0, 0.0), |(lost, supersteps), window| {
+        (*lost, *supersteps) = (*lost + window.0, *supersteps + window.1);
+        Some((*lost, *supersteps))
+    });
+    let (count, (lost, supersteps)) = (1..).zip(sums).max_by(|a, b| a.1.0.total_cmp(&b.1.0))?;
+    // Successive differences leave out any lasting change. Each has twice the variance of a window.
+    let squares = Vec::from_iter(windows[count..].array_windows().map(|[a, b]| (a.0 - b.0).powi(2)));
+    let variance = squares.iter().sum::<f64>() / (2 * squares.len().max(1)) as f64;
+    Some((lost - deviations * (variance * count as f64).sqrt(), supersteps))
 }
 
 /// Returns the seconds by which the window would have been shorter.

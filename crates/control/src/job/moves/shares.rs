@@ -9,15 +9,15 @@ use std::time::Duration;
 
 use lockstep_protocol::Rank;
 
-use super::{balance, payoff};
+use super::change::{Change, with_all, without_stragglers};
+use super::payoff;
 use crate::Tick;
 use crate::job::attempt::LiveAttempt;
 use crate::job::health::cost::MOST_DOUBLINGS;
-use crate::job::health::{Cause, Finding};
 use crate::job::pace::median;
 use crate::job::placement::Placer;
 use crate::job::slowness::{Speed, TOLERANCE, Window, Windows, have_lasted, round_to};
-use crate::ledger::{Assignment, MemberRecord, SlownessBudget};
+use crate::ledger::{MemberRecord, SlownessBudget};
 
 /// Where cores are saturated, the scheduler makes speeds swing widely. A member then counts as slow or fast only if it
 /// stands out by this many times the mean swing from one window to the next.
@@ -36,33 +36,8 @@ pub(super) const LEAST_COST: Duration = Duration::from_secs(1);
 /// A member counts as incurable only once its share has been cut by this factor.
 const LEAST_RELIEF: f64 = 2.0;
 
-/// Every barrier waits for slow cores and for the links that they serve, however little they hold. So members leave if their
-/// cores have the first slowness, or the second and their machine adds no more than the third figure to the speed of the job.
-const STRAGGLER_SLOWNESS: f64 = 3.75;
-const SMALL_STRAGGLER_SLOWNESS: f64 = 2.0;
-const SMALL_SHARE: f64 = 0.02;
-
-/// Unless spares replace them, they must add no more than this together.
-const NEGLIGIBLE_SHARE: f64 = 0.1;
-
 /// A calm period lasts this many times the cost of a move, doubled as the evidence is.
 const CALM_COSTS: u32 = 15;
-
-/// The members' next shares, and why they change.
-#[derive(Clone)]
-pub(in crate::job) struct Change {
-    pub assignment: Assignment,
-    /// These members get no share.
-    pub leavers: Vec<Finding>,
-    pub reason: String,
-}
-
-impl Change {
-    /// Suits the shares of the members that stay to these slownesses.
-    pub(super) fn by_slowness(self, placer: &Placer, slownesses: &[f64]) -> Option<Change> {
-        Some(Change { assignment: balance::by_slowness(placer, self.assignment, slownesses)?, ..self })
-    }
-}
 
 #[derive(Default)]
 pub(super) struct Shares {
@@ -152,12 +127,21 @@ fn propose(placer: &Placer, windows: &[Window], past: &Shares, budget: &Slowness
         without_stragglers(placer, &slownesses, &cores, is_incurable)
             .filter(|_| budget.has_room(placer.record.started()))
     };
-    // A member that gets its share back takes far more than any other, so a move without that may pay where the whole one does not.
-    let only_slower = |(&measured, member): (&f64, &MemberRecord)| {
-        if measured >= member.slowness() * TOLERANCE { measured } else { member.slowness() }
+    // A member that gets its share back takes far more than any other, so either half of a change may pay where the whole does not.
+    let only = |is_taken: fn(f64, f64) -> bool| {
+        let assumed = attempt.members().iter().map(MemberRecord::slowness);
+        Vec::from_iter(
+            slownesses
+                .iter()
+                .zip(assumed)
+                .map(|(&it, assumed)| if is_taken(it, assumed) { it } else { assumed }),
+        )
     };
-    let mut choices =
-        vec![slownesses.iter().zip(attempt.members()).map(only_slower).collect(), slownesses.clone()];
+    let mut choices = vec![
+        only(|it, assumed| it >= assumed * TOLERANCE),
+        slownesses.clone(),
+        only(|it, assumed| it.ln().abs() < assumed.ln().abs()),
+    ];
     choices.dedup();
     // It would be a waste to relieve members that the next windows may show to be of no use.
     if leave_out(&windows[windows.len() - 1..]).is_some() {
@@ -166,12 +150,6 @@ fn propose(placer: &Placer, windows: &[Window], past: &Shares, budget: &Slowness
         return alone.clone().into_iter().chain(with_relief).collect();
     }
     choices.iter().filter_map(|it| with_all(placer, it)).collect()
-}
-
-/// Returns the change that suits all members' shares to these slownesses, if they do not yet.
-pub(super) fn with_all(placer: &Placer, slownesses: &[f64]) -> Option<Change> {
-    let assignment = balance::by_slowness(placer, placer.present_assignment(), slownesses)?;
-    Some(Change { reason: describe(placer.attempt, &assignment)?, assignment, leavers: Vec::new() })
 }
 
 /// Returns the slownesses by which the members' shares should be set.
@@ -202,7 +180,7 @@ fn estimate(attempt: &LiveAttempt, windows: &[Window], noisy_tolerance: f64) -> 
     (0..assumed.len()).map(estimate).collect()
 }
 
-/// Lowers the slownesses that rest on waits alone to what the job's own throughput bears out.
+/// Corrects the slownesses that rest on waits alone to what the job's own throughput bears out.
 ///
 /// A link that has been idle lets a burst through at once, so the wait for one that is only just full is many times the usual
 /// one. If the throughput has fallen, that says how much slower the link is. If no sound ones have carried as much, it may
@@ -215,18 +193,28 @@ fn discount_waits(
     noise: f64,
 ) {
     let is_untried = least_throughput(windows) > past.sound_throughput * TOLERANCE;
-    for (rank, (slowness, member)) in slownesses.iter_mut().zip(attempt.members()).enumerate() {
-        let (speeds, assumed) = (windows.iter().map(|it| &it.members[rank]), member.slowness().max(1.0));
-        let stands_out = speeds.clone().all(|it| it.slowness >= assumed * noise * noise);
-        let credible = match past.fall(windows) {
-            _ if !have_lasted(windows) => assumed,
-            Some(fall) => assumed * fall * TOLERANCE,
-            None if is_untried && stands_out => f64::MAX,
-            None => assumed,
-        };
+    // Only the exchange has become longer, and so by more than the whole superstep has.
+    let busy = windows.iter().map(|it| it.busy_share).fold(1.0, f64::min);
+    let of_exchange =
+        |fall: f64| ((1.0 - busy) / (fall.recip() - busy).max(f64::EPSILON)).clamp(fall, fall * TOLERANCE);
+    // Combined messages shrink more slowly than the share. But a link that is left with room passes bursts, and seems to have recovered.
+    let most_rise = past.fall(windows).map(|it| of_exchange(it) * FINE_TOLERANCE);
+    let assumed = Vec::from_iter(attempt.members().iter().map(|it| it.slowness().max(1.0)));
+    let worst_rise = slownesses.iter().zip(&assumed).map(|(it, assumed)| it / assumed).fold(1.0, f64::max);
+    for (rank, (slowness, assumed)) in slownesses.iter_mut().zip(assumed).enumerate() {
+        let (speeds, rise) = (windows.iter().map(|it| &it.members[rank]), *slowness / assumed);
         let are_cores_slow = speeds.clone().all(|it| it.of_cores >= assumed * FINE_TOLERANCE);
-        *slowness =
-            slowness.min(speeds.filter(|_| are_cores_slow).map(|it| it.of_cores).fold(credible, f64::max));
+        let of_cores = speeds.clone().filter(|_| are_cores_slow).map(|it| it.of_cores).fold(0.0, f64::max);
+        let stands_out = speeds.clone().all(|it| it.slowness >= assumed * noise * noise);
+        let credible_rise = match most_rise {
+            _ if rise <= 1.0 || of_cores >= *slowness => continue,
+            _ if !have_lasted(windows) => 1.0,
+            // The members that send most to a slow link are late too, and their waits are as far off as the worst.
+            Some(most) => (1.0 + (rise - 1.0) * (most - 1.0) / (worst_rise - 1.0)).min(rise * TOLERANCE),
+            None if is_untried && stands_out => rise,
+            None => 1.0,
+        };
+        *slowness = of_cores.max(assumed * credible_rise);
     }
 }
 
@@ -242,66 +230,4 @@ fn swings(windows: &[Window]) -> impl Iterator<Item = f64> {
 
 fn mean_swing(windows: &[Window]) -> f64 {
     swings(windows).sum::<f64>() / swings(windows).count() as f64
-}
-
-/// Returns the change that leaves out the members which are incurable, or whose `cores` are of next to no use, if there are any.
-pub(super) fn without_stragglers(
-    placer: &Placer,
-    slownesses: &[f64],
-    cores: &[f64],
-    is_incurable: impl Fn(Rank) -> bool,
-) -> Option<Change> {
-    let (attempt, speed) = (placer.attempt, slownesses.iter().map(|it| it.recip()).sum::<f64>());
-    // The members of a machine relay for each other, so those of a slow one go together.
-    let mut by_machine = vec![Vec::new(); attempt.machine_count()];
-    attempt.machines().iter().zip(cores).for_each(|(&machine, &it)| by_machine[machine as usize].push(it));
-    let is_slow = |members: Vec<f64>| {
-        let (size, cores) = (members.len() as f64, median(members));
-        cores
-            >= if size / cores <= SMALL_SHARE * speed { SMALL_STRAGGLER_SLOWNESS } else { STRAGGLER_SLOWNESS }
-    };
-    let is_slow = Vec::from_iter(by_machine.into_iter().map(is_slow));
-    let is_straggler = |rank: Rank| {
-        cores[rank.index()] >= STRAGGLER_SLOWNESS || is_slow[attempt.machines()[rank.index()] as usize]
-    };
-    let leavers = Vec::from_iter(attempt.ranks().filter(|&rank| is_incurable(rank) || is_straggler(rank)));
-    if leavers.is_empty() || leavers.len() > attempt.members().len().div_ceil(4) {
-        return None;
-    }
-    // If all members of one of several machines leave, its spares are no better.
-    let leaves_whole = |machine: &str| {
-        let mut members = attempt.ranks().filter(|&rank| attempt.worker(rank).machine == machine).peekable();
-        attempt.machine_count() > 1 && members.peek().is_some() && members.all(|rank| leavers.contains(&rank))
-    };
-    let without = placer.assignment_without_any(|worker| match attempt.rank_of(worker.incarnation) {
-        Some(rank) => leavers.contains(&rank),
-        None => leaves_whole(&worker.machine),
-    })?;
-    let useful =
-        leavers.iter().filter(|&&rank| !is_incurable(rank)).map(|rank| slownesses[rank.index()].recip());
-    if useful.sum::<f64>() > NEGLIGIBLE_SHARE * speed && without.members.len() < attempt.members().len() {
-        return None;
-    }
-    let finding = |&rank: &Rank| {
-        let cause =
-            if leaves_whole(&attempt.worker(rank).machine) { Cause::SlowMachine } else { Cause::Slow };
-        cause.of(rank, format!("is {:.1} times as slow as the others", slownesses[rank.index()]))
-    };
-    let leavers = Vec::from_iter(leavers.iter().map(finding));
-    Some(Change { assignment: without, reason: leavers[0].sentence(attempt), leavers })
-}
-
-/// Returns a sentence about the member whose share changes most, if any does. The ranks are the attempt's.
-fn describe(attempt: &LiveAttempt, next: &Assignment) -> Option<String> {
-    let (held, quotas) = (attempt.partition_counts(), next.partition_counts());
-    let change = |rank: &Rank| quotas[rank.index()].abs_diff(held[rank.index()]);
-    let rank = attempt.ranks().max_by_key(change).filter(|rank| change(rank) > 0)?;
-    let (name, slowness) = (attempt.name(rank), next.members[rank.index()].slowness());
-    Some(match slowness.total_cmp(&1.0) {
-        std::cmp::Ordering::Greater => format!("worker {name} is {slowness:.1} times as slow as the others"),
-        std::cmp::Ordering::Equal => format!("worker {name} is as fast as most, but has another share"),
-        std::cmp::Ordering::Less => {
-            format!("worker {name} is {:.1} times as fast as the others", slowness.recip())
-        }
-    })
 }

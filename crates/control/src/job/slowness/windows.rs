@@ -55,6 +55,8 @@ pub(in crate::job) struct Window {
     pub supersteps: f64,
     /// The seconds of a mean superstep.
     pub pace: f64,
+    /// The part of it for which the median machine was busy.
+    pub busy_share: f64,
     /// The bytes a second that the median machine's link carried.
     pub throughput: f64,
     /// This is by rank.
@@ -228,6 +230,7 @@ impl Counters {
         Window {
             supersteps,
             pace,
+            busy_share: usual_busy / pace,
             throughput: self.usual(1) / self.seconds,
             members: machines.iter().enumerate().map(speed).collect(),
         }

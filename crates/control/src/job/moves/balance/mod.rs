@@ -16,9 +16,6 @@ use crate::ledger::{Assignment, MemberRecord};
 /// See [`quotas`].
 const LOAD_TOLERANCE: f64 = 0.03;
 
-/// Members whose load would come within this share of the level count as equally loaded, and the nearest is preferred.
-const NEARLY_LEVEL: f64 = 0.9;
-
 /// A member of the attempt that is being planned.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct MoveCandidate {
@@ -106,8 +103,8 @@ pub(super) fn quotas(candidates: &[MoveCandidate], tolerance: f64) -> Option<Vec
 
     let distances = distances_to_givers(candidates, &quotas);
     let claim = |index: usize, quota: u32| {
-        // Positive floats are ordered as their bits are.
-        let load = candidates[index].load(quota + 1).min(level * NEARLY_LEVEL).to_bits();
+        // The least loaded takes the next partition, and among equals the nearest. Positive floats are ordered as their bits are.
+        let load = candidates[index].load(quota + 1).to_bits();
         (quota < limits[index]).then_some(Reverse((load, distances[index], index)))
     };
     let mut claims = BinaryHeap::from_iter((0..quotas.len()).filter_map(|index| claim(index, quotas[index])));
