@@ -132,6 +132,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [table-of-health](table-of-health.md): One table says what is done about each fault of a member; no verdict changed, and no lines were saved.
 - [slowness](slowness.md): A machine is as slow as the others have waited for it, for each unit of its work.
 - [shares](shares.md): A slow machine gets a smaller share, down to none, from what the load and the supersteps show.
+- [a-move-must-pay](a-move-must-pay.md): Where a move's time goes, and why one is made only once the job has lost as much.
 - [stragglers](stragglers.md): How a slow worker is told from a busy one, and why it was at first only evicted.
 - [moving-partitions](moving-partitions.md): A move is an attempt that begins at a checkpoint on the peers, and is made when it pays.
 - [slow-links](slow-links.md): A machine with a slow or lossy link is found by its peers' time in transit, and evictions that do not help become rarer.

@@ -31,6 +31,9 @@ Runs on one machine had hidden the first of these, because few workers get parti
 A member that has read its splits begins the next round. A slow member sees the first frames of that round waiting on its links, so it learns that it is behind without any message. It then begins no further split,
 unless the rest would take under 2 s or under a quarter of the time so far. The round names what is left, and the quicker half of the members read that.
 
+At first only the links to other rows counted, but a row sends there only once all of it has begun the round. On 16 machines, every other one had a reader whose files were on a slow server. None of those gave up before 30 s,
+although half of their rows had finished after 22. We had blamed their requests in flight, which took 3 s. The member's own row now counts too.
+
 | Option | Verdict |
 |---|---|
 | Idle members ask others for splits | Not built. It needs requests outside the rounds, between members that may have no link |

@@ -13,7 +13,7 @@ There is one measure and one remedy. A member's time in a superstep is its busy 
 | When | Evidence | What happens |
 |---|---|---|
 | Most members have read their input | The time to code an edge, without the wait for a core, and the time to read one | A new attempt with other shares, which counts as a move. The spools stay |
-| Three windows of supersteps agree | The member's time, for a partition and for a unit of work | A move, if it pays within three times as long as the slowness has lasted |
+| Three windows of supersteps agree | The member's time, for a partition and for a unit of work | A move, [once the job has lost as much as that costs](a-move-must-pay.md) |
 | A smaller share has left the machine late, or its cores are of next to no use | The same, over 3 s | It leaves by a move, or else it stays. There is no rollback |
 | A link loses packets, or lets no superstep end | Time in transit and retransmissions | An eviction, by a rollback if need be. This is a fault |
 
@@ -88,14 +88,14 @@ That move came 39 supersteps after the fault, and at twice the usual time those 
 
 Most evictions in these tests rightly became smaller shares. The new rule does not require the following, and they are misses.
 
-| Case | Before, or the aim | Now |
-|---|---|---|
-| A link at half speed, and one 6.7 times as slow, over no fault | 1.15 and 1.25 | 1.154 and 1.31. The test allows 1.2 and 1.35 |
-| The trace of stolen time, with starts of 3 s | 0.75 | About 0.82. The test allows 0.85 |
-| Two lossy machines whose packets are not counted | Both leave within 20 s | 26 s |
-| A slow link while loading | It leaves within 4 s | 6.7 s, since a rollback waits for a failure timeout |
-| A link ten times as slow, on the only machine that has uploaded | It leaves within 25 s | It is relieved after 35 s, when its upload is over. With a second uploader, after 10 s |
-| Even loss of 2% on 3 to 8 machines, with tiny supersteps | No move | Up to three moves in four minutes, and no eviction |
+| Case | Before, or the aim | At first | With [the later rule](a-move-must-pay.md) |
+|---|---|---|---|
+| A link at half speed, and one 6.7 times as slow, over no fault | 1.15 and 1.25 | 1.154 and 1.31 | 1.154, for which the test allows 1.16, and under 1.25. Eight and nine partitions of 16 both give 1.154 |
+| The trace of stolen time, with starts of 3 s | 0.75 | About 0.82 | Under 0.75 |
+| Even loss of 2% on 3 to 8 machines, with tiny supersteps | No move | Up to three moves in four minutes | No move |
+| Two lossy machines whose packets are not counted | Both leave within 20 s | 26 s | The test still allows 30. A superstep takes 3 s, and both the trial of a smaller share and the verdict need three |
+| A slow link while loading | It leaves within 4 s | 6.7 s | The same. A rollback waits for a failure timeout, or a starved machine would cause one |
+| A link ten times as slow, on the only machine that has uploaded | It leaves within 25 s | It is relieved after 35 s, when its upload is over. With a second uploader, after 10 s | The same. Until another has uploaded, nothing tells it from a sound link that the upload fills |
 
 ## What is left
 

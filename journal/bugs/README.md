@@ -659,6 +659,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [The rows of `--each-source` took a worker beyond `--memory`](memory-that-is-not-foreseen.md)
 - [Labels for a prepared graph of strings take a worker past its memory limit](labels-on-prepared-strings-pass-the-memory-limit.md)
 - [A few tied paths at every vertex take `--nearest` past its memory limit](a-few-tied-paths-pass-the-memory-limit.md)
+- [A recovery had no room to plan beside its checkpoint](a-recovery-has-no-room-to-plan-beside-its-checkpoint.md)
 
 ## Other broken promises
 

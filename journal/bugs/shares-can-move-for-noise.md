@@ -1,6 +1,8 @@
 # Shares can move, and a worker can leave, for a busy host's noise
 
-**Open.** It costs time, and no answer. It has no test.
+**Open in part.** It costs time, and no answer.
 
-On a host with a load of 400 on 32 cores, sound workers of two threads were moved out for being slow. Machines on equal links still make one or two moves that gain nothing.
-On 16 separate machines, three of four jobs without faults spent 8 to 12 s outside their supersteps, most likely in moves. [The page on shares](../shares.md) has the rule, and the scripted cases that it misses.
+On a host with a load of 400 on 32 cores, sound workers of two threads were moved out for being slow. On 16 separate machines, three of four jobs without faults made a move of 8 to 12 s for a spell that had cost 3 to 5.
+
+A move now needs [a loss as large as its cost](../a-move-must-pay.md), beyond the noise before it. `machines_that_are_slow_for_a_few_supersteps_each_cause_no_move` plays the second case.
+A small job's move is priced at a second, so a host that starves one worker for a few seconds can still cause one. That has no test.
