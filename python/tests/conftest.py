@@ -39,6 +39,19 @@ def always_compile(request, monkeypatch):
         monkeypatch.setattr(building, "build", build)
 
 
+@pytest.fixture(autouse=True)
+def no_connection_stays_open() -> Generator[None, None, None]:
+    """An open connection would take the jobs of later tests that expect a local cluster."""
+    from lockstep import client
+
+    before = list(client._attached)
+    yield
+    left = [it for it in client._attached if it not in before]
+    for cluster in left:
+        client.Connection(cluster).close()
+    assert not left, "the test has left a connection open"
+
+
 @pytest.fixture
 def temporary(tmp_path, monkeypatch):
     """Where this process and its children keep temporary files. The working folder is a new one too."""

@@ -32,13 +32,13 @@ def graph():
 
 
 @pytest.fixture
-def both(store, graph):
+def both(cluster, graph):
     """Runs a program both ways, and gives the values if they agree."""
 
     def run(program, edges=None, **parameters):
         edges = edges or list(graph.edges(data="weight"))
         plain = program.run_uncompiled(edges, **parameters)
-        compiled = lockstep.connect(store).run(program, edges, **parameters).to_dict()
+        compiled = cluster.run(program, edges, **parameters).to_dict()
         if record := program.value.record:
             assert {vertex: record(**fields) for vertex, fields in compiled.items()} == plain
         else:
@@ -137,18 +137,18 @@ def test_a_record_combiner_and_undirected_loops_and_duplicates(both):
     assert [value.best for value in values.values()] == [2, 1, 4, 3]
 
 
-def test_initial_values_come_from_a_file(store, tmp_path):
+def test_initial_values_come_from_a_file(cluster, tmp_path):
     @program()
     def doubled(vertex: Vertex[int, int], messages):
         vertex.value = -1 if vertex.initial is None else 2 * vertex.initial
         vertex.vote_to_halt()
 
     (file := tmp_path / "initial.tsv").write_text("1\t21\n")
-    compiled = lockstep.connect(store).run(doubled, [(1, 2)], initial=file).to_dict()
+    compiled = cluster.run(doubled, [(1, 2)], initial=file).to_dict()
     assert compiled == doubled.run_uncompiled([(1, 2)], initial={1: 21}) == {1: 42, 2: -1}
 
 
-def test_a_sum_that_overflows_fails_both_ways(store):
+def test_a_sum_that_overflows_fails_both_ways(cluster):
     total = Sum(int)
 
     @program()
@@ -159,14 +159,14 @@ def test_a_sum_that_overflows_fails_both_ways(store):
     with pytest.raises(OverflowError, match="in superstep 0, at vertex 2"):
         greedy.run_uncompiled([(1, 2)])
     with pytest.raises(lockstep.JobError, match=r"OverflowError: .* \(test_programs.py, line \d+\)"):
-        lockstep.connect(store).run(greedy, [(1, 2)])
+        cluster.run(greedy, [(1, 2)])
 
 
-def test_parameters_are_checked_before_the_job_both_ways(store):
+def test_parameters_are_checked_before_the_job_both_ways(cluster):
     with pytest.raises(lockstep.UsageError, match="check"):
         example("pagerank").run_uncompiled([(1, 2)], damping=2)
     with pytest.raises(lockstep.UsageError, match="must satisfy `0 <= damping <= 1"):
-        lockstep.connect(store).run(example("pagerank"), [(1, 2)], damping=2)
+        cluster.run(example("pagerank"), [(1, 2)], damping=2)
 
 
 def offer(vertex, edge):
