@@ -3,6 +3,9 @@
 /// The start of a claim's name. The job's key follows it.
 pub const CLAIM_PREFIX: &str = "claim-";
 
+/// The start of the name of an *announcement*, which says that a bucket may still finish a copy into the output.
+pub const ANNOUNCEMENT_PREFIX: &str = "unanswered-";
+
 /// The folder beside the output `name` that holds its claims and its staged files.
 pub fn claims_folder(name: &str) -> String {
     format!(".{name}.lockstep")

@@ -8,7 +8,7 @@ use std::iter::successors;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::backend::STAGING_SENTINEL;
-pub use crate::claims::{CLAIM_PREFIX, STAGING_PREFIX, claims_folder, is_claims_folder};
+pub use crate::claims::{ANNOUNCEMENT_PREFIX, CLAIM_PREFIX, STAGING_PREFIX, claims_folder, is_claims_folder};
 pub use crate::staged_names::{SUCCESS, is_upload_record, published_name};
 use crate::{Error, Result, Store, calls, real_url, split_url};
 

@@ -8,14 +8,14 @@
 //!
 //! An earlier job's parts may still wait in its staging if somebody removed its claim by hand, or on S3 as uploads if
 //! somebody deleted their records. The winner does away with those before it finds the folder empty, so that no
-//! zombie can publish one afterwards.
+//! zombie can publish one afterwards. A copy that cannot be recalled is announced beside the claims, and nobody wins meanwhile.
 
 use std::cell::{Cell, OnceCell};
 use std::time::Duration;
 
 use lockstep_protocol::JobKey;
 use lockstep_store::Error;
-use lockstep_store::outputs::{CLAIM_PREFIX, STAGING_PREFIX};
+use lockstep_store::outputs::{ANNOUNCEMENT_PREFIX, CLAIM_PREFIX, STAGING_PREFIX};
 
 use super::retry::each;
 pub(crate) use super::rivals::{Claim, release};
@@ -51,6 +51,7 @@ pub(crate) async fn validate(io: Io, output: Output) -> Result<(), Error> {
     check_not_nested(&io, &output).await?;
     output.check_folder(&io).await?;
     check_unclaimed(&io, &output).await?;
+    check_unannounced(&io, &output).await?;
     output.check_empty(&io).await
 }
 
@@ -101,6 +102,7 @@ async fn win(io: &Io, output: &Output, key: JobKey, claim: &Claim) -> Result<(),
         delete_unclaimed_staging(io, output, key).await?;
         abort_orphans(io, output, key, claim).await?;
         uploads::dismiss_witnesses(io, output).await;
+        check_unannounced(io, output).await?;
         // Only now is it certain that no earlier holder is still publishing.
         output.check_empty(io).await
     };
@@ -123,6 +125,23 @@ async fn win(io: &Io, output: &Output, key: JobKey, claim: &Claim) -> Result<(),
         }
     };
     Err(Error::Refused(fault.told_as(format!("the output {} cannot be published: {trouble}", output.url))))
+}
+
+/// Refuses while a bucket may still finish an earlier job's copy into the output.
+async fn check_unannounced(io: &Io, output: &Output) -> Result<(), Error> {
+    if output.is_on_a_disk() {
+        return Ok(());
+    }
+    let names = io.persist(|| output.companions(io)).await?;
+    if !names.iter().any(|name| name.starts_with(ANNOUNCEMENT_PREFIX)) {
+        return Ok(());
+    }
+    Err(Error::refused(format!(
+        "the output {} may still get a file of an earlier job, since the bucket has not answered its copy; choose \
+         another folder, or once you are sure that the bucket has finished or dropped that request, remove {}*",
+        output.url,
+        output.url_of(&format!("{}/{ANNOUNCEMENT_PREFIX}", output.claims()))
+    )))
 }
 
 /// Some servers store a backslash as a slash. The job's own files can then be deleted only by the names that they were given.

@@ -55,10 +55,10 @@ impl OpenUploads {
     }
 }
 
-/// Whether a job gives a part or its marker this name.
+/// Whether a job gives a part, a file of a prepared graph or its marker this name.
 fn is_a_jobs(name: &str) -> bool {
     let Some((number, extension)) = name.strip_prefix("part-").and_then(|it| it.split_once('.')) else {
-        return name == SUCCESS;
+        return name == SUCCESS || name.ends_with(".prepared");
     };
     let formats = [OutputFormat::Parquet, OutputFormat::Tsv, OutputFormat::Csv];
     number.parse::<u32>().is_ok_and(|it| format!("{it:05}") == number)

@@ -33,6 +33,7 @@ const AZURE_ADVICE: &str = "Azure's settings cannot be used; check the account's
 static OPEN: Mutex<BTreeMap<Identity, Weak<Client>>> = Mutex::new(BTreeMap::new());
 
 pub(super) struct Client {
+    pub bucket: String,
     pub api: Box<dyn ObjectStore>,
     /// The same client, for listings by any prefix.
     pub pages: Box<dyn PaginatedListStore>,
@@ -137,7 +138,8 @@ fn build(
     };
     let has_fixed_token =
         settings(overrides).any(|(name, _)| name == "AWS_SESSION_TOKEN" || name == "AWS_TOKEN");
-    Ok(Client { api, pages, uploads, s3, azure_credentials, server, has_fixed_token })
+    let bucket = bucket_url.rsplit('/').next().unwrap_or_default().to_owned();
+    Ok(Client { bucket, api, pages, uploads, s3, azure_credentials, server, has_fixed_token })
 }
 
 fn in_all_roles(

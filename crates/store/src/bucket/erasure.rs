@@ -7,11 +7,12 @@
 
 use object_store::{GetOptions, ObjectStoreExt};
 
+use super::copy;
 use super::errors::ignore_absence;
 use super::hedge::Work;
-use super::lateness::Remedy;
 use super::remote::Remote;
 use super::rewrites::{Deletion, NO_OBJECTS_TAG, copy_status};
+use crate::backend::Existing;
 use crate::{Error, Result};
 
 const NO_OBJECTS_GENERATION: &str = "1";
@@ -28,9 +29,7 @@ pub(super) async fn erase(eraser: &Remote, target: &Remote) -> Result<()> {
         }
         Err(error) => return Err(error),
     }
-    // A second copy could arrive after the deletion.
-    let copy = || target.client.api.copy(&eraser.key, &target.key);
-    target.change("replace", Work::OnServer { bytes: 0 }, Remedy::Wait, copy).await?;
+    copy::send("replace", eraser, &eraser.head().await?, target, Existing::Replace).await?;
     let reply = target.ask(super::errors::READ, Work::Look, || target.client.api.get(&target.key)).await?;
     let (meta, mut found) = (reply.meta.clone(), Vec::new());
     if meta.size == content.len() as u64 && copy_status(&reply) != Some("pending") {

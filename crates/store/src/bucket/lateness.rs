@@ -10,7 +10,7 @@ use std::time::Duration;
 use lockstep_protocol::Beacon;
 
 use crate::Owned;
-use crate::claims::{CLAIM_PREFIX, is_claims_folder};
+use crate::claims::{ANNOUNCEMENT_PREFIX, CLAIM_PREFIX, is_claims_folder};
 
 /// This is set for the processes of a local cluster, which may be gone as soon as its job has ended.
 pub const LOCAL_CLUSTER_VARIABLE: &str = "LOCKSTEP_CLUSTER_IS_LOCAL";
@@ -51,6 +51,8 @@ pub(super) fn for_put(key: &str) -> Remedy {
     match names[..] {
         // A claim that came back would keep out every job that cannot read its cluster's log. On S3 it is an upload.
         _ if is_claim(key) => Remedy::Wait,
+        // So would an announcement.
+        [name, ..] if name.starts_with(ANNOUNCEMENT_PREFIX) => Remedy::Wait,
         // The copy of a commit publishes nothing without its files. The other files there are sources of copies, whose deletion
         // fences a zombie. Their writers try again by a new name.
         [name, ..] if is_beside_output(&names) => {
@@ -63,8 +65,7 @@ pub(super) fn for_put(key: &str) -> Remedy {
     }
 }
 
-/// `key` is the target's. A server that has read the source still finishes the copy after that is deleted. In an output, a
-/// loser could so put a part or `_SUCCESS` among the files of the next job. On S3 only the first part is such a copy.
+/// `key` is the target's. A server that has read the source still finishes the copy after that is deleted.
 pub(super) fn for_copy(key: &str) -> Remedy {
     if is_beside_output(&Vec::from_iter(key.rsplit('/'))) { Remedy::Repeat.if_swept() } else { Remedy::Wait }
 }
@@ -85,6 +86,12 @@ pub(super) fn is_claim(key: &str) -> bool {
     let mut names = key.rsplit('/');
     names.next().is_some_and(|name| name.starts_with(CLAIM_PREFIX))
         && names.next().is_some_and(is_claims_folder)
+}
+
+/// Returns the key of the folder beside an output, if this key lies in one.
+pub(super) fn claims_folder_of(key: &str) -> Option<&str> {
+    let mut folders = key.rmatch_indices('/').map(|(end, _)| &key[..end]);
+    folders.find(|folder| folder.rsplit('/').next().is_some_and(is_claims_folder))
 }
 
 /// A job's claim and its staging have its key in their names, and any former leader may still delete them.

@@ -17,10 +17,11 @@ use object_store::client::{
 };
 use object_store::{ClientOptions, HeaderValue};
 
+use super::announcement;
 use super::odd_keys::OddKeys;
 use super::region::Region;
 use super::rejection::{Rejection, lacks_tls};
-use super::rewrites::{Completion, Deletion, PageRequest};
+use super::rewrites::{Completion, Deletion, PageRequest, PieceCopy};
 use super::server::Server;
 
 /// No request is sent again after this long. With the last pause, that is within the limit on silence.
@@ -73,6 +74,9 @@ impl HttpService for RetryingService {
             request.headers_mut().insert("accept-encoding", HeaderValue::from_static("gzip"));
         }
         Completion::rewrite(&mut request).await?;
+        if PieceCopy::rewrite(&mut request).await? {
+            return PieceCopy::take_reply(self.send(request).await?).await;
+        }
         if let Some(deletion) = request.extensions_mut().remove::<Deletion>() {
             deletion.rewrite(&mut request).await?;
             return Ok(Deletion::take_reply(self.send(request).await?));
@@ -108,7 +112,12 @@ impl RetryingService {
 
     async fn execute(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (server, method, began) = (&self.middleware.server, request.method().clone(), Instant::now());
-        let reply = self.http.execute(request).await.map_err(|error| match server.handle_failure() {
+        announcement::note_request();
+        let reply = self.http.execute(request).await;
+        if has_ended(&reply) {
+            announcement::note_answer();
+        }
+        let reply = reply.map_err(|error| match server.handle_failure() {
             lasted if lasted >= SHORTEST_OUTAGE => HttpError::new(HttpErrorKind::Unknown, error),
             _ => error,
         })?;
@@ -136,7 +145,7 @@ impl RetryingService {
             if let Some(rejection) = Rejection::by_status(&request, &reply) {
                 return Err(rejection.into());
             }
-            let is_bare = !REPLY_IDS.iter().any(|id| reply.headers().contains_key(*id));
+            let is_bare = is_bare(&reply);
             let mut is_busy = BUSY_STATUSES.contains(&reply.status().as_u16());
             let [is_bare_400, is_bare_404] = [400, 404].map(|status| is_bare && reply.status() == status);
             let is_batch = is_batch_of_deletions(&request);
@@ -185,6 +194,21 @@ impl RetryingService {
             tokio::time::sleep(pause.mul_f64(0.5 + fastrand::f64())).await;
             pause *= 2;
         }
+    }
+}
+
+fn is_bare(reply: &HttpResponse) -> bool {
+    !REPLY_IDS.iter().any(|id| reply.headers().contains_key(*id))
+}
+
+/// Whether nothing more can come of the request. A gateway that has given up on its server says nothing of that.
+fn has_ended(outcome: &Result<HttpResponse, HttpError>) -> bool {
+    match outcome {
+        Ok(reply) if reply.status().is_server_error() => {
+            !is_bare(reply) && !matches!(reply.status().as_u16(), 502 | 504)
+        }
+        Ok(_) => true,
+        Err(error) => error.kind() == HttpErrorKind::Connect,
     }
 }
 

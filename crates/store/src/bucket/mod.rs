@@ -3,9 +3,11 @@
 //! Calls block on one small runtime, which starts with the first request: a process that uses only
 //! folders never has its threads. Every wait is bounded, as [`waiting`] describes.
 
+mod announcement;
 mod azure;
 mod causes;
 mod client;
+mod copy;
 mod credential_source;
 mod erasure;
 mod errors;
@@ -28,20 +30,20 @@ mod upload;
 mod upload_listing;
 mod versions;
 mod waiting;
+mod witness;
 
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use lockstep_protocol::StorageFault;
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectMeta, ObjectStoreExt};
+use object_store::{GetOptions, ObjectMeta};
 use tokio::runtime::Runtime;
 
 use crate::backend::{Backend, Existing, Upload, have_same_bytes};
 use crate::owned::is_stray_among_beacons;
-use crate::staged_names::{SUCCESS, is_upload_record};
+use crate::staged_names::is_upload_record;
 use crate::url::{Location, Provider, join};
 use crate::{Error, IncompleteUpload, Object, Owned, Result};
 use errors::ignore_absence;
@@ -50,8 +52,7 @@ pub use lateness::LOCAL_CLUSTER_VARIABLE;
 use pending::PendingUpload;
 use prefix_listing::NO_OFFSET;
 pub(crate) use remote::is_own_write_id;
-use remote::{Remote, is_derived, write_id};
-use rewrites::copy_status;
+use remote::{Remote, origin};
 use runtime::{RUNTIME, runtime};
 pub use upload::BUCKET_WRITER_BYTES;
 use upload::BucketUpload;
@@ -272,56 +273,7 @@ impl Backend for Bucket {
         if source.client.s3.is_some() && is_upload_record(from) {
             return runtime()?.block_on(pending::publish(&source, &target));
         }
-        let unfinished = || Error::unavailable(format!("the server has not finished copying {}", target.url));
-        // This gives whether the target is now a copy of the source, or `None` if the server cannot say, and its version.
-        let copy = async {
-            // Looking first guards the target on a server that ignores the condition on a copy.
-            let (original, found) = tokio::join!(source.head(), target.head());
-            let original = original?;
-            let found = match found {
-                Err(Error::NotFound(_)) => {
-                    let work = Work::OnServer { bytes: original.meta.size };
-                    let copy = || target.client.api.copy_if_not_exists(&source.key, &target.key);
-                    let create = async {
-                        let is_marker = target.key.filename() == Some(SUCCESS);
-                        if is_marker && pending::publish_marker(&source, &original, &target).await? {
-                            return Ok(());
-                        }
-                        target.change("publish", work, lateness::for_copy(target.key.as_ref()), copy).await
-                    };
-                    match create.await {
-                        Err(Error::AlreadyExists(_)) => target.head().await?,
-                        Err(error @ (Error::NotFound(_) | Error::Refused(_))) => {
-                            return source.head().await.and(Err(error));
-                        }
-                        Err(error) => return Err(error),
-                        // S3 may say 200 and then give up, and Azure may only have begun.
-                        Ok(()) => match target.head().await {
-                            Err(Error::NotFound(_)) => {
-                                let why = StorageFault::MissingCopy.told_as(unfinished().to_string());
-                                return Err(Error::Unavailable(why));
-                            }
-                            found => found?,
-                        },
-                    }
-                }
-                found => found?,
-            };
-            let is_ours =
-                write_id(&original).zip(write_id(&found)).map(|(ours, theirs)| is_derived(theirs, ours));
-            match copy_status(&found).filter(|_| is_ours != Some(false)) {
-                Some("pending") => Err(unfinished()),
-                Some("failed" | "aborted") => {
-                    Err(Error::Corrupt(format!("the server failed to copy {}", target.url)))
-                }
-                _ if is_ours == Some(true) && found.meta.size != original.meta.size => Err(unfinished()),
-                _ if is_ours == Some(false) && write_id(&source.head().await?) != write_id(&original) => {
-                    Err(Error::unavailable(format!("{} was replaced while it was copied", source.url)))
-                }
-                _ => Ok((is_ours, version(&found.meta))),
-            }
-        };
-        match runtime()?.block_on(copy)? {
+        match runtime()?.block_on(copy::publish(&source, &target))? {
             (Some(true), version) => Ok(Some(version)),
             (None, _) if have_same_bytes(self, [from, to])? => Ok(None),
             _ => Err(Error::already_exists(&target.url)),
@@ -345,7 +297,7 @@ impl Backend for Bucket {
         if is_upload_record(path) {
             return runtime()?.block_on(pending::origin(&remote)).map(Some);
         }
-        Ok(write_id(&runtime()?.block_on(remote.head())?).map(str::to_owned))
+        Ok(origin(&runtime()?.block_on(remote.head())?).map(str::to_owned))
     }
 
     fn list_uploads(&self, folder: &str) -> Result<Vec<IncompleteUpload>> {

@@ -13,7 +13,7 @@ use super::errors::{WRITE, ignore_absence};
 use super::hedge::Work;
 use super::lateness::{LATEST_REQUEST, Remedy};
 use super::remote::{Remote, WRITE_ID, new_write_id, write_id};
-use super::rewrites::Completion;
+use super::rewrites::{Completion, PieceCopy};
 use super::runtime::runtime;
 use super::versions::{tagged_version, version};
 use crate::backend::Existing;
@@ -128,6 +128,18 @@ impl Multipart {
         let Multipart { target, id, .. } = self;
         let put = || target.client.uploads.put_part(&target.key, id, index, piece.clone().into());
         Ok(target.ask(WRITE, Work::Upload { bytes: piece.len() as u64 }, put).await?.content_id)
+    }
+
+    /// Has S3 make the only piece from an object of so many bytes in the same bucket. Returns the server's receipt.
+    pub async fn copy_piece(&self, source: &Remote, bytes: u64) -> Result<String> {
+        let Multipart { target, id, .. } = self;
+        let copy = PieceCopy {
+            source: format!("{}/{}", source.client.bucket, source.key),
+            credentials: target.client.s3.as_ref().expect("only S3 copies pieces").credentials().clone(),
+        };
+        let put =
+            || copy.clone().amend(target.client.uploads.put_part(&target.key, id, 0, Default::default()));
+        Ok(target.ask("publish", Work::OnServer { bytes }, put).await?.content_id)
     }
 
     /// Returns the object's version, if the server tells it. Only S3 can keep an existing object.

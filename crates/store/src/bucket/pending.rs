@@ -8,27 +8,24 @@
 //! Invariant: a record is deleted with its folder only after its upload has been completed or aborted. A server
 //! accepts neither kind again, so a process that read the record and then slept has nothing left to publish.
 //!
-//! Somebody may delete a record by hand, though, and a listing does not show who began an upload. So an upload is
-//! completed only beside a *witness*: an empty upload that has its tag in a hidden name, and that was begun while the
-//! record still existed. Whoever comes later aborts the uploads that have a witness, and can leave all others alone.
+//! Somebody may delete a record by hand, though, so an upload is completed only beside a [witness](super::witness).
 //!
-//! `_SUCCESS` is [published as an upload](publish_marker) too, since nothing could stop a copy of it that a server has begun.
+//! The other files of an output, such as `_SUCCESS`, are [copied by way of an upload](copy), since nothing could stop a plain copy
+//! that a server has begun.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use object_store::path::Path;
 use object_store::{Attributes, GetResult, PutMode};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::lateness::Remedy;
 use super::multipart::{Begun, Multipart};
 use super::remote::{Remote, derived_write_id, label_of, new_write_id, write_id};
+use super::witness::Witness;
 use super::{twins, upload_listing};
 use crate::backend::Existing;
-use crate::outputs::WITNESS_PREFIX;
 use crate::staged_names::record_name;
 use crate::url::join;
 use crate::{Error, Result};
@@ -40,9 +37,6 @@ const PAUSES_BEFORE_LOSS: [Duration; 3] =
 
 /// The name in the record of an upload that is not known to be whole.
 const BEGUN: &str = "begun";
-
-/// The ids of the witnesses that this process has begun, by those of their uploads, so that all tries share one.
-static WITNESSES: Mutex<BTreeMap<String, String>> = Mutex::new(BTreeMap::new());
 
 #[derive(Serialize, Deserialize)]
 struct Record {
@@ -150,28 +144,47 @@ pub(super) async fn publish(source: &Remote, target: &Remote) -> Result<Option<S
     if record.key != target.key.as_ref() {
         return Err(Error::Corrupt(format!("{} was not staged to become {}", source.url, target.url)));
     }
-    publish_while(source, &record, target).await
+    publish_while(source, &record, target, Manner::Create).await
 }
 
-/// Makes an empty object at `target` with the label of the `original` at `source`, as a create-only copy would. Returns `false`,
+/// Makes an object at `target` with the content and the label of the `original` at `source`, as a copy would. Returns `false`,
 /// having made nothing, if this server needs that copy instead.
 ///
 /// Each call has an upload of its own, with a record beside the source. So deleting that folder recalls every call that has not
 /// been answered, whichever process has made it.
-pub(super) async fn publish_marker(source: &Remote, original: &GetResult, target: &Remote) -> Result<bool> {
-    let is_fit = target.client.s3.is_some() && original.meta.size == 0;
-    let Some(source_id) = write_id(original).filter(|_| is_fit) else { return Ok(false) };
+pub(super) async fn copy(
+    source: &Remote,
+    original: &GetResult,
+    target: &Remote,
+    existing: Existing,
+) -> Result<bool> {
+    let Some(source_id) = write_id(original).filter(|_| target.client.s3.is_some()) else { return Ok(false) };
     let begun = target
         .begin_upload(derived_write_id(source_id), label_of(original), Remedy::Repeat.if_swept())
         .await?;
-    let upload = begun.upload();
-    let (place, bare) = (beside(source, record_name(&tag(&upload.id), BEGUN)), Record::of(upload, &[], 0));
-    let (recorded, receipt) = tokio::join!(bare.write(&place), upload.put_piece(0, Default::default()));
+    let (upload, bytes) = (begun.upload(), original.meta.size);
+    let (place, bare) = (source.sibling(record_name(&tag(&upload.id), BEGUN)), Record::of(upload, &[], 0));
+    let fill = async {
+        match bytes {
+            0 => upload.put_piece(0, Default::default()).await,
+            _ => upload.copy_piece(source, bytes).await,
+        }
+    };
+    let (recorded, receipt) = tokio::join!(bare.write(&place), fill);
     recorded?;
     let outcome = match receipt {
         Err(Error::Refused(_)) => Ok(false),
-        Err(error) => Err(target.forgotten_upload_may_pass(error)),
-        Ok(receipt) => publish_while(source, &Record::of(upload, &[receipt], 0), target).await.map(|_| true),
+        Err(error) => source.head().await.and(Err(target.forgotten_upload_may_pass(error))),
+        Ok(receipt) => {
+            let record = Record::of(upload, &[receipt], bytes);
+            let manner = match existing {
+                Existing::Replace => Manner::Replace,
+                // One marker is as true as another.
+                Existing::Keep if bytes == 0 => Manner::Create,
+                Existing::Keep => Manner::Contest,
+            };
+            publish_while(source, &record, target, manner).await.map(|_| true)
+        }
     };
     // A completion that has not been answered may be under way, and only the record's folder knows when to recall it.
     let upload = begun.keep();
@@ -183,81 +196,63 @@ pub(super) async fn publish_marker(source: &Remote, original: &GetResult, target
     outcome
 }
 
-fn beside(neighbour: &Remote, name: String) -> Remote {
-    let mut key = Vec::from_iter(neighbour.key.parts());
-    key.pop();
-    key.push(name.into());
-    Remote { key: Path::from_iter(key), ..neighbour.clone() }
+#[derive(Clone, Copy, PartialEq)]
+enum Manner {
+    Create,
+    /// It creates the object, and of two uploads that race for a folder's first file only one does.
+    Contest,
+    Replace,
 }
 
 /// Completes the upload, provided that `source` still exists once it has a witness.
-async fn publish_while(source: &Remote, record: &Record, target: &Remote) -> Result<Option<String>> {
-    let witness = Witness::of(record, target);
-    let outcome = complete(&witness, source).await;
+async fn publish_while(
+    source: &Remote,
+    record: &Record,
+    target: &Remote,
+    manner: Manner,
+) -> Result<Option<String>> {
+    let upload = record.upload_to(target);
+    let witness = Witness::of(&upload, source);
+    let outcome = match manner {
+        Manner::Replace => replace(&witness, record).await,
+        Manner::Create | Manner::Contest => complete(&witness, record, manner).await,
+    };
     if outcome.is_ok() && record.may_have_twins {
-        twins::sweep(record.upload_to(target));
+        twins::sweep(upload.clone());
     }
-    if !matches!(outcome, Ok(_) | Err(Error::AlreadyExists(_))) {
-        return outcome;
-    }
-    let id = WITNESSES.lock().remove(&record.upload_id);
-    // An upload whose place is taken is of no more use.
-    if let Some(id) = id
-        && (outcome.is_ok() || target.abort_upload(&record.upload_id).await.is_ok())
-    {
-        witness.dismiss(&id).await;
+    match outcome {
+        Ok(_) => witness.dismiss().await,
+        // An upload whose place is taken is of no more use.
+        Err(Error::AlreadyExists(_)) if witness.stands() && target.abort_upload(&upload.id).await.is_ok() => {
+            witness.dismiss().await
+        }
+        Err(_) => {}
     }
     outcome
 }
 
-struct Witness<'a> {
-    record: &'a Record,
-    target: &'a Remote,
-    place: Remote,
-}
-
-impl<'a> Witness<'a> {
-    fn of(record: &'a Record, target: &'a Remote) -> Witness<'a> {
-        Witness {
-            record,
-            target,
-            place: beside(target, format!("{WITNESS_PREFIX}{}", tag(&record.upload_id))),
+async fn replace(witness: &Witness<'_>, record: &Record) -> Result<Option<String>> {
+    let Witness { upload, source, .. } = witness;
+    witness.summon().await?;
+    match upload.complete("replace", &record.parts, record.bytes, Existing::Replace).await {
+        Err(error) if is_unusable(&error) => {
+            source.head().await.and(Err(upload.target.forgotten_upload_may_pass(error)))
         }
-    }
-
-    /// It stays after a try that has failed, since that completion may still reach the server.
-    async fn summon(&self, source: &Remote) -> Result<()> {
-        if WITNESSES.lock().contains_key(&self.record.upload_id) {
-            return Ok(());
-        }
-        // Unlike any other upload, a witness is known by its name.
-        let id = self
-            .place
-            .begin_upload(new_write_id(), Attributes::new(), Remedy::Repeat.if_swept())
-            .await?
-            .keep()
-            .id;
-        if let Err(error) = source.head().await {
-            self.dismiss(&id).await;
-            return Err(error);
-        }
-        WITNESSES.lock().insert(self.record.upload_id.clone(), id);
-        Ok(())
-    }
-
-    async fn dismiss(&self, id: &str) {
-        let _the_jobs_end_tries_again = self.place.abort_upload(id).await;
+        outcome => outcome,
     }
 }
 
-async fn complete(witness: &Witness<'_>, source: &Remote) -> Result<Option<String>> {
-    let (Witness { record, target, .. }, mut pauses) = (witness, PAUSES_BEFORE_LOSS.into_iter());
-    let upload = record.upload_to(target);
+async fn complete(witness: &Witness<'_>, record: &Record, manner: Manner) -> Result<Option<String>> {
+    let (Witness { upload, source, .. }, mut pauses) = (witness, PAUSES_BEFORE_LOSS.into_iter());
+    let target = &upload.target;
+    if manner == Manner::Contest {
+        witness.await_turn().await?;
+    }
     loop {
         // Looking first guards the target on a server that ignores the condition.
         match upload.version_in_place().await? {
             Some(version) => return Ok(Some(version)),
-            None => witness.summon(source).await?,
+            None => witness.summon().await?,
         }
         let verdict = match upload.complete("publish", &record.parts, record.bytes, Existing::Keep).await {
             Err(Error::AlreadyExists(why)) => Error::unavailable(format!("{why}, but cannot be found")),

@@ -46,8 +46,9 @@ pub(super) fn derived_write_id(source_id: &str) -> String {
     format!("{source_id}-{}", random_digits())
 }
 
-pub(super) fn is_derived(id: &str, source_id: &str) -> bool {
-    id.strip_prefix(source_id).is_some_and(|rest| rest.is_empty() || rest.starts_with('-'))
+/// Returns the write id of the object, or of the one in whose image it was made.
+pub(super) fn origin(reply: &GetResult) -> Option<&str> {
+    write_id(reply)?.split('-').next()
 }
 
 /// The metadata that gives an object the label of this one.
@@ -67,6 +68,14 @@ pub(super) struct Remote {
 }
 
 impl Remote {
+    /// Returns the object of this name in the same folder. Errors still name this one.
+    pub fn sibling(&self, name: String) -> Remote {
+        let mut key = Vec::from_iter(self.key.parts());
+        key.pop();
+        key.push(name.into());
+        Remote { key: Path::from_iter(key), ..self.clone() }
+    }
+
     /// The reply's body is not to be read.
     pub async fn head(&self) -> Result<GetResult> {
         let options = GetOptions { head: true, ..GetOptions::default() };

@@ -1,5 +1,6 @@
 //! Requests that `object_store` lacks. Each is made by rewriting one of its own on the way to the server.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -9,6 +10,7 @@ use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse};
 use object_store::signer::Url;
 use object_store::{Attribute, GetResult, HeaderValue};
 use parking_lot::Mutex;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use crate::backend::Existing;
 
@@ -97,6 +99,7 @@ async fn sign_again_for_azure(
 
 tokio::task_local! {
     static COMPLETION: Completion;
+    static PIECE_COPY: PieceCopy;
 }
 
 /// What the library's completion of an upload has no option for. It takes no extensions either, so this travels with the task.
@@ -122,6 +125,60 @@ impl Completion {
         let Some((credentials, write_id)) = completion.azure else { return Ok(()) };
         request.headers_mut().insert("x-ms-meta-lockstepwrite", write_id.parse().map_err(unsendable)?);
         sign_again_for_azure(request, &credentials).await
+    }
+}
+
+/// S3's UploadPartCopy, which is made from the upload of an empty piece. This travels with the task too.
+#[derive(Clone)]
+pub(super) struct PieceCopy {
+    /// The bucket's name and the key, with a slash between them.
+    pub source: String,
+    pub credentials: AwsCredentialProvider,
+}
+
+impl PieceCopy {
+    /// The fields of a receipt, and the headers in which an uploaded piece has them.
+    const FIELDS: [(&str, &str); 3] = [
+        ("ETag", "etag"),
+        ("ChecksumSHA256", "x-amz-checksum-sha256"),
+        ("ChecksumCRC64NVME", "x-amz-checksum-crc64nvme"),
+    ];
+
+    pub async fn amend<T>(self, request: impl Future<Output = T>) -> T {
+        PIECE_COPY.scope(self, request).await
+    }
+
+    /// Returns whether the request has become such a copy.
+    pub async fn rewrite(request: &mut HttpRequest) -> Result<bool, HttpError> {
+        const ESCAPED: &AsciiSet =
+            &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'.').remove(b'_').remove(b'~');
+        let is_piece = request.uri().query().is_some_and(|query| query.contains("partNumber="));
+        let Some(copy) = PIECE_COPY.try_get().ok().filter(|_| is_piece) else { return Ok(false) };
+        let (source, headers) = (utf8_percent_encode(&copy.source, ESCAPED), request.headers_mut());
+        headers.insert("x-amz-copy-source", source.to_string().parse().map_err(unsendable)?);
+        // Those are the checksums of the empty body.
+        Self::FIELDS.iter().for_each(|(_, header)| drop(headers.remove(*header)));
+        sign_again(request, &copy.credentials, None).await.map(|()| true)
+    }
+
+    /// Moves the receipt from the body to the headers. A server may say 200 and then give up, or ignore the source.
+    pub async fn take_reply(reply: HttpResponse) -> Result<HttpResponse, HttpError> {
+        if !reply.status().is_success() {
+            return Ok(reply);
+        }
+        let (mut head, body) = reply.into_parts();
+        let body = body.bytes().await?;
+        let fields: BTreeMap<String, String> = quick_xml::de::from_reader(&body[..]).unwrap_or_default();
+        if !fields.contains_key("ETag") {
+            let is_ignored = body.is_empty() && head.headers.contains_key("etag");
+            head.status = if is_ignored { 501 } else { 500 }.try_into().expect("that is a status");
+        }
+        for (field, header) in Self::FIELDS {
+            if let Some(value) = fields.get(field) {
+                head.headers.insert(header, value.parse().map_err(unsendable)?);
+            }
+        }
+        Ok(HttpResponse::from_parts(head, body.into()))
     }
 }
 

@@ -76,9 +76,20 @@ pub(super) async fn list(s3: &AmazonS3, folder: &Remote, prefix: &str) -> Result
 
 /// Returns the ids of the incomplete uploads to this very key.
 pub(super) async fn ids_at(target: &Remote) -> Result<Vec<String>, Error> {
-    let (Some(s3), key) = (&target.client.s3, target.key.as_ref()) else { return Ok(Vec::new()) };
-    let uploads = list(s3, target, &key[..key.rfind('/').map_or(0, |slash| slash + 1)]).await?;
-    Ok(uploads.into_iter().filter(|upload| upload.key == key).map(|upload| upload.upload_id).collect())
+    let uploads = beside(target).await?.into_iter();
+    Ok(uploads.filter(|upload| upload.key == target.key.as_ref()).map(|upload| upload.upload_id).collect())
+}
+
+/// Lists the incomplete uploads in the folder of this key.
+pub(super) async fn beside(target: &Remote) -> Result<Vec<Listed>, Error> {
+    let Some(s3) = &target.client.s3 else { return Ok(Vec::new()) };
+    list(s3, target, folder_of(target)).await
+}
+
+/// Returns the key up to its last slash.
+pub(super) fn folder_of(target: &Remote) -> &str {
+    let key = target.key.as_ref();
+    &key[..key.rfind('/').map_or(0, |slash| slash + 1)]
 }
 
 pub(super) async fn has_pieces(target: &Remote, id: &str) -> Result<bool, Error> {

@@ -21,6 +21,7 @@ mod faults;
 mod fixtures;
 mod folders;
 mod hedging;
+mod late_copies;
 mod outputs;
 mod replies;
 mod staging;

@@ -7,7 +7,7 @@ use lockstep_protocol::JobState;
 use lockstep_testkit::{S3Server, Stall};
 
 use crate::support::storage_rig::*;
-use crate::support::{Cluster, Process, Storage, eventually, graphs};
+use crate::support::{Cluster, Process, Storage, Target, eventually, graphs};
 
 #[test]
 fn a_run_whose_token_expires_ends_with_that_reason_and_the_same_command_finishes_its_job() {
@@ -151,6 +151,33 @@ fn a_write_that_reaches_the_bucket_late_leaves_nothing_behind() {
         });
         site.lockstep(&format!("verify {question}")).succeeded();
     });
+}
+
+/// A server that copies no pieces gets plain copies, as Google and Azure do.
+#[test]
+fn a_folder_is_not_used_again_while_a_lost_leaders_copy_may_still_reach_it() {
+    let ((site, bucket), tap) = (Storage::Bucket.site(), Tap::new(Storage::Bucket));
+    let (bucket, mut cluster) = (bucket.unwrap(), Cluster::new(&site, "store"));
+    tap.proxy().answer_with(501, "NotImplemented", |line| line.contains("/out/_SUCCESS?partNumber"));
+    tap.proxy().stall_next(Stall::Request, |line| line.starts_with("PUT") && line.contains("/_SUCCESS "));
+    cluster.add_coordinator_in("c0", "", &tap.bucket_env());
+    cluster.add_worker("w0", "--threads 1");
+    let question = format!("wcc --input generated:chain?length=1000 --output {bucket}/out");
+    let job = cluster.submit(&question);
+    eventually(|| tap.proxy().has_stalled().then_some(()).ok_or("no marker was copied".to_owned()));
+    cluster.kill("c0", Target::Parent);
+    cluster.add_coordinator_in("c1", "", &[]);
+    cluster.await_done(&job);
+    site.lockstep(&format!("verify {question}")).succeeded();
+
+    let store = site.store(&bucket);
+    store.delete_folder("out").unwrap();
+    let refusal = ["may still get a file of an earlier job", ".out.lockstep/unanswered-*"];
+    cluster.lockstep(&format!("submit {question}")).exited_with(1, &refusal);
+    tap.reset();
+    store.delete_folder(".out.lockstep").unwrap();
+    cluster.await_done(&cluster.submit(&question));
+    site.lockstep(&format!("verify {question}")).succeeded();
 }
 
 /// Only the reply names the upload, so it is left to the bucket's lifecycle rule.
