@@ -34,7 +34,9 @@ pub(crate) fn run<M: Machine, D: Driver<M>>(
     let origin = Instant::now();
     let now = || Tick(origin.elapsed());
     loop {
-        while let Some(action) = machine.poll_action(now()) {
+        // If time went on meanwhile, a machine whose steps are slow would always have another due, and never hear anything.
+        let turn = now();
+        while let Some(action) = machine.poll_action(turn) {
             if let ControlFlow::Break(end) = driver.perform(action) {
                 return end;
             }
@@ -55,4 +57,63 @@ pub(crate) fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> io::Res
         .spawn(body)
         .map(drop)
         .map_err(lockstep_store::no_thread)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::time::Duration;
+
+    use super::*;
+
+    const INTERVAL: Duration = Duration::from_millis(1);
+
+    /// Each of its steps gives a heartbeat, which says whether it has heard anything.
+    #[derive(Default)]
+    struct Beater {
+        alarm: Tick,
+        has_heard: bool,
+    }
+
+    impl Machine for Beater {
+        type Event = ();
+        type Action = bool;
+
+        fn handle(&mut self, _: Tick, (): ()) {
+            self.has_heard = true;
+        }
+
+        fn poll_action(&mut self, now: Tick) -> Option<bool> {
+            (now >= self.alarm).then(|| self.alarm = now + INTERVAL).map(|()| self.has_heard)
+        }
+
+        fn wake_at(&self) -> Tick {
+            self.alarm
+        }
+    }
+
+    /// It counts the heartbeats, and takes longer for each than their interval.
+    struct Slow(u32);
+
+    impl Driver<Beater> for Slow {
+        type Input = ();
+
+        fn receive(&mut self, (): (), _: &Beater) -> Option<()> {
+            Some(())
+        }
+
+        fn perform(&mut self, has_heard: bool) -> ControlFlow<Result<(), Error>> {
+            self.0 += 1;
+            assert!(has_heard || self.0 == 1, "the machine has stepped again without its input");
+            thread::sleep(2 * INTERVAL);
+            if has_heard { ControlFlow::Break(Ok(())) } else { ControlFlow::Continue(()) }
+        }
+    }
+
+    #[test]
+    fn a_machine_that_cannot_keep_up_with_its_steps_still_hears_between_them() {
+        let (sender, inbox) = mpsc::channel();
+        sender.send(()).unwrap();
+        run(Beater::default(), Slow(0), inbox).unwrap();
+    }
 }
