@@ -142,9 +142,10 @@ impl Guard {
 
     fn excess_memory(&self, resident_bytes: u64) -> Option<String> {
         let margin_bytes = self.limit_bytes / MARGINS_IN_LIMIT;
+        // A compiled library's calls reserve what they take, and are refused there.
         let is_suspect = |timer: &CallTimer| {
             timer.call.call_scope.is_none()
-                && (timer.has_computed() || self.is_interpreted)
+                && (self.is_interpreted || !self.is_library && timer.has_computed())
                 && timer.first_resident_bytes + margin_bytes < resident_bytes
         };
         let suspects = self.timers.iter().filter(|(_, timer)| is_suspect(timer));
@@ -209,9 +210,24 @@ mod tests {
     use super::*;
     use crate::member::fixture;
 
+    /// Returns the timer of a call that has been seen to compute, and that began in an empty process.
+    fn long_call() -> CallTimer {
+        let thread = rustix::thread::gettid().as_raw_pid();
+        let mut timer = lockstep_engine::CallScope::Data.run(|| {
+            let caller = Caller::all().into_iter().rfind(|caller| caller.thread == thread).unwrap();
+            let mut timer = CallTimer::new(caller.call().unwrap(), 0);
+            while !timer.has_computed() {
+                timer.extend(caller, TICK);
+            }
+            timer
+        });
+        timer.call.call_scope = None;
+        timer
+    }
+
     /// Looks at a member of two partitions that computes in a process which is far over its limit. Returns the reason for
     /// which the job fails, and the failure that the member reports.
-    fn look(is_library: bool) -> (Option<String>, Option<FailureReason>) {
+    fn look(is_library: bool, call: Option<CallTimer>) -> (Option<String>, Option<FailureReason>) {
         let (control_channel, plan) = fixture::job_on([Rank(0); 2]);
         control_channel.drive(|member, _| {
             member.handle_begin(plan, Rank(0));
@@ -227,7 +243,7 @@ mod tests {
             is_interpreted: false,
             has_string_ids: false,
             most_items: 0,
-            timers: BTreeMap::new(),
+            timers: call.map(|timer| (0, timer)).into_iter().collect(),
         };
         let reason = guard.excess_memory(memory::private_resident_bytes());
         (reason, guard.control_channel.drive(|member, _| member.progress().failure.clone()))
@@ -235,9 +251,13 @@ mod tests {
 
     #[test]
     fn the_engines_excess_memory_ends_only_the_attempt_of_a_library_and_asks_for_more() {
-        let (reason, failure) = look(true);
-        assert!(matches!(failure, Some(FailureReason::OutOfMemory(need)) if 2 * need.partition_bytes > 1000));
-        assert_eq!(reason, None);
-        assert!(look(false).0.is_some_and(|reason| reason.contains("ran out of its worker's")));
+        for call in [|| None, || Some(long_call())] {
+            let (reason, failure) = look(true, call());
+            assert!(
+                matches!(failure, Some(FailureReason::OutOfMemory(need)) if 2 * need.partition_bytes > 1000)
+            );
+            assert_eq!(reason, None);
+            assert!(look(false, call()).0.is_some_and(|reason| reason.contains("ran out of its worker's")));
+        }
     }
 }
