@@ -197,6 +197,16 @@ def write(name: str, ids: str, **columns: Iterable[Any]) -> None:
     pq.write_table(pa.table({key: spelled(it) for key, it in columns.items()}), name, row_group_size=100_000)
 
 
+def test_a_worker_that_cannot_read_a_file_is_advised_enough_to_count_the_graph(temporary: Path) -> None:
+    dice, edges = numpy.random.default_rng(1), 2_000_000
+    ends = {end: dice.integers(0, 200_000, edges) for end in ("src", "dst")}
+    pq.write_table(pa.table({**ends, "weight": dice.random(edges)}), "edges.parquet")
+    words = "sssp --source 1 --input edges.parquet --workers 1 --threads 1"
+    report = run(words, advice(run(words, TINY)))
+    report = report if report["state"] == "done" else run(words, advice(report))
+    assert (report["state"], report["edges"]) == ("done", edges), report["reason"]
+
+
 @pytest.mark.parametrize("ids", ["integer", "string"])
 @pytest.mark.parametrize("table", ["vertices", "seeds", "repeated seed", "targets", "initial", "properties"])
 def test_one_advice_is_enough_whatever_a_table_holds(temporary: Path, table: str, ids: str) -> None:

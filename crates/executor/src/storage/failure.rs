@@ -81,7 +81,9 @@ pub fn of_input(error: lockstep_formats::Error) -> Error {
         lockstep_formats::Error::Unavailable(why) => Error::Unavailable(why),
         lockstep_formats::Error::NoRoom { why, needed_bytes, .. } => {
             tracing::warn!("{why}");
-            Error::FailureReason(FailureReason::OutOfMemory(Footprint::in_memory(needed_bytes, 1)))
+            // The next page may be larger, and lie beside those of the other columns.
+            let [need, enough] = [1, 2].map(|times| Footprint::in_memory(times * needed_bytes, 1));
+            Error::FailureReason(FailureReason::OutOfMemory(need.in_doubt_up_to(enough)))
         }
     }
 }
