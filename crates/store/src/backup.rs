@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rustix::process::geteuid;
 
 use crate::cluster::{FIRST_ENTRY, FOLDERS, SNAPSHOT_FOLDER};
-use crate::outputs::{SUCCESS, check_outside};
+use crate::outputs::{SUCCESS, check_outside, is_upload_record};
 use crate::owned::must_be_listed;
 use crate::{Error, Object, Result, Store, no_thread, real_url};
 
@@ -103,6 +103,8 @@ impl Backup<'_> {
         let mut files = self.store.list_from("", &|path| !self.is_stray_link(path))?;
         // The snapshot changes without an entry, so a listing may have only a part of it. The copy's leader makes its own.
         files.retain(|file| file.path.split('/').next() != Some(SNAPSHOT_FOLDER));
+        // The record of an upload would let the copy abort the original's upload, and publishes nothing there.
+        files.retain(|file| !is_upload_record(&file.path));
         let (seals, others): (Vec<_>, Vec<_>) = files.iter().partition(|it| SEALS.contains(&&*it.path));
         self.copy_all(others)?;
         if self.log()? != log {

@@ -6,6 +6,9 @@ pub const CLAIM_PREFIX: &str = "claim-";
 /// The start of the name of an *announcement*, which says that a bucket may still finish a copy into the output.
 pub const ANNOUNCEMENT_PREFIX: &str = "unanswered-";
 
+/// The start of the name of a submitter's [token](crate::outputs::token).
+pub(crate) const TOKEN_PREFIX: &str = ".lockstep-token-";
+
 /// The folder beside the output `name` that holds its claims and its staged files.
 pub fn claims_folder(name: &str) -> String {
     format!(".{name}.lockstep")

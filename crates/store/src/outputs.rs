@@ -30,7 +30,7 @@ pub fn digest_of_files<'a>(files: impl Iterator<Item = (&'a str, impl Display)>)
 /// Returns the name of the empty file that the submitter of a job leaves in the folder above its output, on a disk.
 /// It tells that folder from any other at the same path: see [`Store::at`].
 pub fn token(submission: u64) -> String {
-    format!(".lockstep-token-{submission:016x}")
+    format!("{}{submission:016x}", crate::claims::TOKEN_PREFIX)
 }
 
 /// Runs `write`, which stages files under `folder`, unless the staging folder has been deleted. A bucket takes any

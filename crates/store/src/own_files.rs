@@ -48,7 +48,8 @@ pub fn resolve(url: &str) -> Result<Cow<'_, str>> {
     })
 }
 
-pub(crate) fn path_of(url: &str) -> Option<&str> {
+/// Returns the path in the store, or `None` for any other URL.
+pub fn path_of(url: &str) -> Option<&str> {
     let path = url.strip_prefix(SCHEME)?;
     let mut names = path.split('/');
     (FOLDERS.contains(&names.next()?) && names.all(|name| name != "..")).then_some(path)

@@ -308,7 +308,8 @@ impl Store {
     ///
     /// Once `from` is deleted, the answer is [`Error::NotFound`] and nothing is created, however long
     /// the caller slept within this call. Only a request that a server has already begun may still complete. For an upload, which
-    /// `_SUCCESS` is on S3, deleting the folder of `from` stops that too.
+    /// every copy from a job's staging is on S3, deleting the folder of `from` stops that too. Any other such copy stays
+    /// [announced](crate::outputs::ANNOUNCEMENT_PREFIX) until it has been answered.
     ///
     /// An upload can be completed only once. If it was aborted, or `to` has been deleted since, the answer is
     /// [`Error::Corrupt`]. So it is if a copy has failed. While a server denies knowing an upload that it still lists, as

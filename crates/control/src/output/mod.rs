@@ -20,7 +20,7 @@
 //! | `claim`, `rivals`, `uploads` | Winning the folder against other jobs, and releasing it |
 //! | `tenure` | Keeping the claim and the staging folder while the job runs |
 //! | `commit` | Checking the staged files before they are named in the log |
-//! | `publication`, `marker` | Publishing and verifying the parts, and then creating `_SUCCESS` |
+//! | `publication`, `window`, `marker` | Publishing and verifying the parts, and then creating `_SUCCESS` |
 //! | `retraction`, `late_files` | Emptying the output again if a part is lost before that, and keeping it empty |
 //! | `settlement`, `eraser` | Removing what a job must not leave at its end, however late it comes |
 //! | `receipt`, `lost_commit` | Recognising a job's own files after the store has been restored |
@@ -49,6 +49,7 @@ mod rivals;
 pub(crate) mod settlement;
 pub(crate) mod tenure;
 mod uploads;
+mod window;
 
 use std::iter::successors;
 
@@ -68,17 +69,26 @@ pub(crate) struct Output {
     /// It has no tokens in a bucket, or for a look by the name alone.
     parent: Place,
     name: String,
+    /// Whether it is one of Lockstep's [own files](own_files). No other job writes there, and a backup of the store copies it.
+    is_in_store: bool,
     patience: patience::Patience,
 }
 
 impl Output {
     /// Returns whatever folder this URL names at the time of each call.
     pub fn at(url: &str) -> Result<Output, String> {
+        let is_in_store = own_files::path_of(url).is_some();
         let url = &*own_files::resolve(url).map_err(|error| error.to_string())?;
         let (parent_url, name) = split_url(url).ok_or_else(|| {
             format!("the output {url} is a root, but parts are staged beside the output; name a folder in it")
         })?;
-        Ok(Output { url: url.to_owned(), parent: parent_url.into(), name, patience: Default::default() })
+        Ok(Output {
+            url: url.to_owned(),
+            parent: parent_url.into(),
+            name,
+            is_in_store,
+            patience: Default::default(),
+        })
     }
 
     /// Returns the folder that the job's submitter saw.

@@ -6,7 +6,7 @@
 //!
 //! Two jobs may also publish into one folder, if it has two names or somebody removed a claim. So the first
 //! part is published alone, under the name that every job of its format begins with, and only the job whose
-//! copy that is goes on. That part is always a true copy or link, since completing an upload may not decide a
+//! copy that is goes on. That part is staged as a plain file, since only publishing one of those decides a
 //! race. The folder is listed between the steps, which stops a job of another format, and
 //! the parts are verified only if the folder holds all of them as they were written, and no other visible file.
 
@@ -16,7 +16,7 @@ use std::rc::Rc;
 
 use lockstep_protocol::OutputFormat::{self, Csv, Parquet, Tsv};
 use lockstep_protocol::{Part, StorageFault};
-use lockstep_store::outputs::SUCCESS;
+use lockstep_store::outputs::{SUCCESS, is_upload_record};
 use lockstep_store::{Error, Object};
 
 use super::proof::{
@@ -25,6 +25,7 @@ use super::proof::{
 };
 use super::retry::{LISTING_LAG, LOSS_TIMEOUT, MOST_COPIES_AT_ONCE, TIMEOUT, is_refusal, outlast};
 use super::tenure::Tenure;
+use super::window::Window;
 use super::{Output, published_name, receipt};
 use crate::fingerprint;
 use crate::io::{Answer, Io, Pending, Streak};
@@ -312,7 +313,13 @@ impl<'a> Publication<'a> {
                 if let Some(file) = self.list(&self.output.name).await?.get(&copy.to) {
                     self.check_not_late(file).await?;
                 }
-                return Err(self.output.intrusion(&copy.to).into());
+                // A backup keeps nothing that ties a part to its source.
+                return Err(match self.output.is_in_store {
+                    true => {
+                        Setback::Loss(Error::Corrupt(format!("{} is a copy", self.output.url_of(&copy.to))))
+                    }
+                    false => self.output.intrusion(&copy.to).into(),
+                });
             }
             if find(|it| matches!(it, Error::NotFound(_))).is_some() {
                 let staged = self.list(&self.staging).await?;
@@ -383,21 +390,26 @@ impl<'a> Publication<'a> {
     /// Returns the copies that failed.
     async fn try_each<'c>(&self, copies: Vec<&'c Copy<'c>>) -> Vec<(&'c Copy<'c>, Error)> {
         let store = self.output.parent(self.io);
-        let start = |copy: &'c Copy<'c>| (store.publish(&copy.from, copy.to.clone()), copy);
-        let mut waiting = copies.into_iter();
-        let mut in_flight = Vec::from_iter(waiting.by_ref().take(MOST_COPIES_AT_ONCE).map(start));
-        let mut failed = Vec::new();
-        while let Some((outcome, copy)) = Pending::first_of(&mut in_flight).await {
+        let start = |copy: &'c Copy<'c>| (store.publish(&copy.from, copy.to.clone()), (copy, self.io.now()));
+        // The time of a true copy depends on its size, and so says nothing of a queue.
+        let mut window = copies.iter().all(|copy| is_upload_record(&copy.from)).then(Window::default);
+        let (mut waiting, mut in_flight, mut failed) = (copies.into_iter(), Vec::new(), Vec::new());
+        loop {
+            let most = window.as_ref().map_or(MOST_COPIES_AT_ONCE, Window::size);
+            in_flight.extend(waiting.by_ref().take(most.saturating_sub(in_flight.len())).map(start));
+            let Some((outcome, (copy, sent))) = Pending::first_of(&mut in_flight).await else {
+                return failed;
+            };
             match outcome {
-                Ok(Answer::Version(Some(version))) => {
-                    _ = self.versions.borrow_mut().insert(copy.to.clone(), version)
+                Ok(answer) => {
+                    window.iter_mut().for_each(|it| it.handle_completion(self.io.now() - sent));
+                    if let Answer::Version(Some(version)) = answer {
+                        self.versions.borrow_mut().insert(copy.to.clone(), version);
+                    }
                 }
-                Ok(_) => {}
                 Err(error) => failed.push((copy, error)),
             }
-            in_flight.extend(waiting.next().map(start));
         }
-        failed
     }
 
     /// Only a retraction can remove a late file.

@@ -113,7 +113,8 @@ async fn check_own(
     for files in files.chunks(MOST_COPIES_AT_ONCE) {
         let mut checks = Vec::new();
         for file in files {
-            if tenure.is_late(io, file).await?
+            if (output.is_in_store && parts.contains_key(file.path.as_str()))
+                || tenure.is_late(io, file).await?
                 || (file.path == SUCCESS && tenure.owns_marker(io, file, commit).await?)
             {
                 continue;

@@ -215,7 +215,7 @@ pub(crate) async fn release(
     io.persist(|| by_name.delete(&output.claim(key))).await?;
     // An empty directory or a token that stays behind is untidy but harmless.
     by_name.remove_folder_if_empty(&output.claims()).await.ok();
-    if let Some(submission) = submission.filter(|_| output.is_on_a_disk()) {
+    if let Some(submission) = submission.filter(|_| output.is_on_a_disk() || output.is_in_store) {
         io.persist(|| by_name.delete(&token(submission.0))).await.ok();
     }
     Ok(())

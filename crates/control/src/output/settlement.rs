@@ -14,12 +14,11 @@
 use std::time::Duration;
 
 use lockstep_protocol::JobState;
-use lockstep_store::outputs::{SUCCESS, is_upload_record};
+use lockstep_store::outputs::SUCCESS;
 use lockstep_store::{Error, Object};
 
 use super::proof::{is_copy_of, unless_vanished, vanished};
 use super::provenance::{is_late, is_marker_of};
-use super::retry::each;
 use super::rivals::release;
 use super::{Output, eraser, legacy, published_name};
 use crate::io::Io;
@@ -70,14 +69,6 @@ impl Settlement {
                 return;
             }
         }
-    }
-
-    /// Deletes the records of a published commit's uploads. That spares [`Settlement::release`] two requests for each, by which
-    /// it would find out that there is nothing to abort.
-    pub async fn forget_completed_uploads(&self) {
-        let staging = self.output.staging_store(&self.io, self.remains.key);
-        let parts = self.remains.commit.iter().flat_map(|commit| &commit.parts);
-        each(parts.filter(|it| is_upload_record(&it.path)), |it| staging.delete(&it.path)).await.ok();
     }
 
     pub async fn release(&self) -> Result<(), Error> {

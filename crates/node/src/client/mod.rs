@@ -86,7 +86,8 @@ impl Client {
             mounts::check_job(store_url, &spec).map_err(Error::Refused)?;
             places::resolve_output(store_url, &spec)
         })?;
-        if own_files::resolve_in(store_url, &spec.output).is_none() {
+        let is_in_store = own_files::path_of(&spec.output).is_some();
+        if !is_in_store {
             spec.output.clone_from(&output);
         }
         let key = token::draw_key(&output);
@@ -119,7 +120,7 @@ impl Client {
             code.iter().try_for_each(|code| upload_code(store, &folder, code))?;
             let Request::Submit(.., input) = request else { unreachable!("it was made above") };
             let what = format!("the file system of the output {output}");
-            token = outlast_outage(&what, || Token::leave(&output, key))?;
+            token = outlast_outage(&what, || Token::leave(&output, is_in_store, key))?;
             *input = pin.store(store);
             Ok(())
         };

@@ -46,12 +46,17 @@ pub(super) struct Token {
 }
 
 impl Token {
-    /// Makes the folder above the output, and leaves the token there. Returns `None` for a bucket, which needs none.
+    /// Makes the folder above the output, and leaves the token there. Returns `None` for a bucket, which needs none, unless the
+    /// output `is_in_store`, whose backup may be on a disk.
     /// A user who may not write there is refused, since nothing else can show the cluster which folder is meant.
-    pub fn leave(output_url: &str, key: SubmissionKey) -> Result<Option<Token>, Error> {
-        let Some((parent, output)) = split_url(output_url).filter(|_| output_url.starts_with('/')) else {
+    pub fn leave(output_url: &str, is_in_store: bool, key: SubmissionKey) -> Result<Option<Token>, Error> {
+        let Some((parent, output)) = split_url(output_url) else { return Ok(None) };
+        if !output_url.starts_with('/') {
+            if is_in_store {
+                Store::open(&parent)?.put(&outputs::token(key.0), Bytes::new())?;
+            }
             return Ok(None);
-        };
+        }
         let made = Path::new(&parent).ancestors().take_while(|it| !it.exists()).map(Into::into).collect();
         let token = Token { key, parent: Store::open(&parent)?, output, made };
         Store::at(&Place::on_its_disk(&parent))?.check_in_place()?;
@@ -143,7 +148,8 @@ mod tests {
         for (mode, is_stuck) in [(0o1777, true), (0o777, false)] {
             let (folder, submission) = (tempfile::tempdir().unwrap(), 7);
             fs::set_permissions(&folder, fs::Permissions::from_mode(mode)).unwrap();
-            let token = Token::leave(&format!("{}/out", folder.path().display()), SubmissionKey(submission));
+            let token =
+                Token::leave(&format!("{}/out", folder.path().display()), false, SubmissionKey(submission));
             let claim = folder.path().join(".out.lockstep/claim-0000000000000001");
             fs::create_dir(claim.parent().unwrap()).unwrap();
             fs::write(&claim, serde_json::json!({"submission": SubmissionKey(submission)}).to_string())

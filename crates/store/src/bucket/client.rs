@@ -3,7 +3,7 @@
 //! All the stores that a process has open in one bucket share a client, and so its connections, its
 //! credentials and its copy of the system's certificates.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -13,6 +13,7 @@ use object_store::azure::{AzureConfigKey, AzureCredentialProvider, MicrosoftAzur
 use object_store::gcp::GoogleCloudStorageBuilder;
 use object_store::list::PaginatedListStore;
 use object_store::multipart::MultipartStore;
+use object_store::path::Path;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use parking_lot::Mutex;
 
@@ -44,6 +45,8 @@ pub(super) struct Client {
     /// These are set if the provider is Azure.
     pub azure_credentials: Option<AzureCredentialProvider>,
     pub server: Arc<Server>,
+    /// The keys of the records whose uploads it has seen completed, which need no abort.
+    pub spent_records: Mutex<BTreeSet<Path>>,
     /// Whether its session token is from the environment.
     pub has_fixed_token: bool,
 }
@@ -138,8 +141,9 @@ fn build(
     };
     let has_fixed_token =
         settings(overrides).any(|(name, _)| name == "AWS_SESSION_TOKEN" || name == "AWS_TOKEN");
+    let spent_records = Mutex::default();
     let bucket = bucket_url.rsplit('/').next().unwrap_or_default().to_owned();
-    Ok(Client { bucket, api, pages, uploads, s3, azure_credentials, server, has_fixed_token })
+    Ok(Client { bucket, api, pages, uploads, s3, azure_credentials, server, spent_records, has_fixed_token })
 }
 
 fn in_all_roles(

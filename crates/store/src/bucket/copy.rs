@@ -50,7 +50,7 @@ pub(super) async fn publish(source: &Remote, target: &Remote) -> Result<(Option<
         }
         _ if is_ours == Some(true) && found.meta.size != original.meta.size => Err(unfinished()),
         _ if is_ours == Some(false) && write_id(&source.head().await?) != write_id(&original) => {
-            Err(Error::unavailable(format!("{} was replaced while it was copied", source.url)))
+            Err(pending::replaced(source))
         }
         _ => Ok((is_ours, version(&found.meta))),
     }

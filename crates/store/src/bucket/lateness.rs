@@ -10,7 +10,7 @@ use std::time::Duration;
 use lockstep_protocol::Beacon;
 
 use crate::Owned;
-use crate::claims::{ANNOUNCEMENT_PREFIX, CLAIM_PREFIX, is_claims_folder};
+use crate::claims::{ANNOUNCEMENT_PREFIX, CLAIM_PREFIX, TOKEN_PREFIX, is_claims_folder};
 
 /// This is set for the processes of a local cluster, which may be gone as soon as its job has ended.
 pub const LOCAL_CLUSTER_VARIABLE: &str = "LOCKSTEP_CLUSTER_IS_LOCAL";
@@ -59,6 +59,8 @@ pub(super) fn for_put(key: &str) -> Remedy {
             if name.starts_with("commit-") { Remedy::Repeat } else { Remedy::GiveUp }.if_swept()
         }
         _ if is_single_use(&names) || is_beacon(&names) => Remedy::Repeat,
+        // It goes with its client's folder.
+        [name, ..] if is_token(name) => Remedy::Repeat,
         // Its name is the hash of its content.
         [name, "code", _, "jobs", ..] if name.starts_with("lockstep-") => Remedy::Repeat,
         _ => Remedy::Wait,
@@ -70,12 +72,18 @@ pub(super) fn for_copy(key: &str) -> Remedy {
     if is_beside_output(&Vec::from_iter(key.rsplit('/'))) { Remedy::Repeat.if_swept() } else { Remedy::Wait }
 }
 
+/// This is for the start of a large object's upload. Deleting a staging folder aborts the uploads in it.
+pub(super) fn for_start(key: &str) -> Remedy {
+    if claims_folder_of(key).is_some() { Remedy::Repeat.if_swept() } else { Remedy::Wait }
+}
+
 /// This is for an object that is deleted by its name. What a listing finds in a folder that is being emptied may always be
 /// deleted again, since a deposed leader may do the same.
 pub(super) fn for_delete(key: &str) -> Remedy {
     let names = Vec::from_iter(key.rsplit('/'));
     // The check of the store's create uses each of its names once. Its writes are not repeated, since nothing would remove them.
     let is_harmless = names[0].starts_with(".lockstep-race-")
+        || is_token(names[0])
         || is_beside_output(&names)
         || is_single_use(&names)
         || is_beacon(&names);
@@ -97,6 +105,11 @@ pub(super) fn claims_folder_of(key: &str) -> Option<&str> {
 /// A job's claim and its staging have its key in their names, and any former leader may still delete them.
 fn is_beside_output(names: &[&str]) -> bool {
     names.iter().skip(1).any(|name| is_claims_folder(name))
+}
+
+/// A submitter's token has a random name.
+fn is_token(name: &str) -> bool {
+    name.starts_with(TOKEN_PREFIX)
 }
 
 /// An older beacon is what a coordinator leaves that is killed, and a live one soon writes the next.

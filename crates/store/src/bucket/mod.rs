@@ -331,7 +331,16 @@ impl Backend for Bucket {
     }
 
     fn delete_folder(&self, folder: &str) -> Result<()> {
-        self.delete_under(folder, |_| true)
+        self.delete_under(folder, |_| true)?;
+        let remote = self.remote(folder)?;
+        if !crate::claims::is_staging(&remote.url) {
+            return Ok(());
+        }
+        // These can publish nothing, so a job that lacks the rights leaves them to the lifecycle rule.
+        match runtime()?.block_on(twins::abort_all_under(&remote)) {
+            Err(Error::Refused(_)) => Ok(()),
+            outcome => outcome,
+        }
     }
 
     fn delete_own(&self, folder: &str, owned: Owned) -> Result<()> {

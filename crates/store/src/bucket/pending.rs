@@ -26,7 +26,7 @@ use super::remote::{Remote, derived_write_id, label_of, new_write_id, write_id};
 use super::witness::Witness;
 use super::{twins, upload_listing};
 use crate::backend::Existing;
-use crate::staged_names::record_name;
+use crate::staged_names::{SUCCESS, record_name};
 use crate::url::join;
 use crate::{Error, Result};
 
@@ -144,7 +144,9 @@ pub(super) async fn publish(source: &Remote, target: &Remote) -> Result<Option<S
     if record.key != target.key.as_ref() {
         return Err(Error::Corrupt(format!("{} was not staged to become {}", source.url, target.url)));
     }
-    publish_while(source, &record, target, Manner::Create).await
+    let version = publish_while(source, &record, target, Manner::Create).await?;
+    source.client.spent_records.lock().insert(source.key.clone());
+    Ok(version)
 }
 
 /// Makes an object at `target` with the content and the label of the `original` at `source`, as a copy would. Returns `false`,
@@ -165,9 +167,14 @@ pub(super) async fn copy(
     let (upload, bytes) = (begun.upload(), original.meta.size);
     let (place, bare) = (source.sibling(record_name(&tag(&upload.id), BEGUN)), Record::of(upload, &[], 0));
     let fill = async {
-        match bytes {
-            0 => upload.put_piece(0, Default::default()).await,
-            _ => upload.copy_piece(source, bytes).await,
+        if bytes == 0 {
+            return upload.put_piece(0, Default::default()).await;
+        }
+        let receipt = upload.copy_piece(source, bytes).await?;
+        // The upload has the original's origin, which must not vouch for another object's content.
+        match write_id(&source.head().await?) == Some(source_id) {
+            true => Ok(receipt),
+            false => Err(replaced(source)),
         }
     };
     let (recorded, receipt) = tokio::join!(bare.write(&place), fill);
@@ -180,7 +187,7 @@ pub(super) async fn copy(
             let manner = match existing {
                 Existing::Replace => Manner::Replace,
                 // One marker is as true as another.
-                Existing::Keep if bytes == 0 => Manner::Create,
+                Existing::Keep if target.key.filename() == Some(SUCCESS) => Manner::Create,
                 Existing::Keep => Manner::Contest,
             };
             publish_while(source, &record, target, manner).await.map(|_| true)
@@ -194,6 +201,10 @@ pub(super) async fn copy(
         let _it_also_goes_with_its_folder = place.delete().await;
     }
     outcome
+}
+
+pub(super) fn replaced(source: &Remote) -> Error {
+    Error::unavailable(format!("{} was replaced while it was copied", source.url))
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -281,6 +292,9 @@ fn is_unusable(error: &Error) -> bool {
 
 /// Makes sure that the upload whose record is at `place` can never be completed from now on.
 pub(super) async fn abort(place: &Remote) -> Result<()> {
+    if place.client.spent_records.lock().remove(&place.key) {
+        return Ok(());
+    }
     let record = match Record::read(place).await {
         Err(Error::NotFound(_) | Error::Corrupt(_)) => return Ok(()),
         record => record?,

@@ -6,10 +6,12 @@
 
 use std::time::{Duration, Instant};
 
+use object_store::path::Path;
+
 use super::lateness::LATEST_REQUEST;
 use super::multipart::Multipart;
 use super::remote::Remote;
-use super::upload_listing::{has_pieces, ids_at};
+use super::upload_listing::{has_pieces, ids_at, list};
 use crate::Result;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
@@ -40,6 +42,16 @@ async fn abort_twins(upload: &Multipart) -> Result<()> {
 pub(super) async fn abort_all_at(target: &Remote) -> Result<()> {
     for id in ids_at(target).await? {
         target.abort_upload(&id).await?;
+    }
+    Ok(())
+}
+
+/// This is for a job's staging folder, in which nobody else begins an upload.
+pub(super) async fn abort_all_under(folder: &Remote) -> Result<()> {
+    let Some(s3) = &folder.client.s3 else { return Ok(()) };
+    for upload in list(s3, folder, &format!("{}/", folder.key)).await? {
+        let Ok(key) = Path::parse(&upload.key) else { continue };
+        Remote { key, ..folder.clone() }.abort_upload(&upload.upload_id).await?;
     }
     Ok(())
 }

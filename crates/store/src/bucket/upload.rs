@@ -7,7 +7,7 @@ use std::mem;
 use tokio::task::JoinSet;
 
 use super::errors::WRITE;
-use super::lateness::Remedy;
+use super::lateness;
 use super::multipart::Begun;
 use super::pending::PendingUpload;
 use super::remote::{Remote, new_write_id};
@@ -45,7 +45,8 @@ impl BucketUpload {
         let multipart = match &mut self.multipart {
             Some(multipart) => multipart,
             none => {
-                none.insert(self.remote.begin_upload(new_write_id(), Default::default(), Remedy::Wait).await?)
+                let remedy = lateness::for_start(self.remote.key.as_ref());
+                none.insert(self.remote.begin_upload(new_write_id(), Default::default(), remedy).await?)
             }
         };
         let (upload, index, part) =

@@ -183,6 +183,25 @@ fn the_twin_of_a_lost_workers_upload_is_aborted_and_another_programs_data_is_not
 }
 
 #[test]
+fn each_step_of_a_large_first_part_is_sent_again_and_what_the_loser_begins_goes_with_the_staging() {
+    let source = &format!("{STAGING}/1-1-1/part-00000.tsv");
+    let steps =
+        ["1-1-1/part-00000.tsv?uploads", "out/part-00000.tsv?partNumber", "out/part-00000.tsv?uploadId"];
+    for step in steps {
+        let Proxied { proxy, store, direct } = proxied_bucket();
+        proxy.stall_next(Stall::Reply, move |line| line.contains(step));
+        let mut writer = store.writer(source).unwrap();
+        writer.write(&pattern(9 * MIB)).and_then(|()| writer.finish()).expect(step);
+        store.publish(source, "out/part-00000.tsv").expect(step);
+        assert!(proxy.has_stalled(), "{step}");
+        proxy.refuse();
+        direct.delete_folder(STAGING).unwrap();
+        assert!(direct.get("out/part-00000.tsv").unwrap() == pattern(9 * MIB), "{step}");
+        await_uploads(&direct, 0, step);
+    }
+}
+
+#[test]
 fn a_download_that_stalls_goes_on_from_where_it_was_unless_the_object_has_changed() {
     let Proxied { proxy, store, direct } = proxied_bucket();
     let content = pattern(3 * MIB);

@@ -172,8 +172,6 @@ impl Ending {
             return Some(JobEvent::Ended);
         }
         let is_committed = record.commit.is_some();
-        // A job that is done by its receipt may have published another commit than the log has.
-        let has_published = record.stage == Stage::Published && record.tally.input_by_receipt.is_none();
         let since = *self.stopping_since.get_or_insert(io.now());
         // An executor that is still writing could leave files in a bucket after the deletion.
         let may_be_writing = !is_committed && context.membership.anyone_works_on(record.key);
@@ -184,9 +182,7 @@ impl Ending {
             return None;
         }
         self.settlement.take_if(|(stage, _)| *stage != record.stage);
-        let start = || {
-            (record.stage.clone(), Task::start(io, |io| settle(io, record.remains(), has_published, since)))
-        };
+        let start = || (record.stage.clone(), Task::start(io, |io| settle(io, record.remains(), since)));
         let (_, settlement) = self.settlement.get_or_insert_with(start);
         let event = settlement.poll().cloned();
         meter.obstruct(settlement.obstacle());
@@ -281,13 +277,10 @@ async fn retract(
 }
 
 /// Returns the next event of a job whose end has been decided `since` that time.
-async fn settle(io: Io, remains: Remains, has_published: bool, since: Tick) -> JobEvent {
+async fn settle(io: Io, remains: Remains, since: Tick) -> JobEvent {
     let is_committed = remains.commit.is_some();
     let is_cancelled_late = is_committed && remains.state == JobState::Cancelled;
     let settlement = Settlement::new(&io, remains);
-    if has_published {
-        settlement.forget_completed_uploads().await;
-    }
     // An output that refuses us may be the very reason why an uncommitted job fails.
     let is_final = |error: &Error| match error {
         Error::Unavailable(_) => error.is_misplaced(),

@@ -3,6 +3,7 @@
 //! These tests mostly wait, so each runs its cases side by side.
 
 mod admission;
+mod backups;
 mod cancelling;
 mod changed_input;
 mod checkpoints;

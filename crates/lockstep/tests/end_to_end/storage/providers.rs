@@ -6,8 +6,9 @@ use std::{fs, thread};
 use lockstep_protocol::JobState;
 use lockstep_testkit::{S3Server, Stall};
 
+use crate::support::network_rig::Target;
 use crate::support::storage_rig::*;
-use crate::support::{Cluster, Process, Storage, Target, eventually, graphs};
+use crate::support::{Cluster, Process, Storage, eventually, graphs};
 
 #[test]
 fn a_run_whose_token_expires_ends_with_that_reason_and_the_same_command_finishes_its_job() {
