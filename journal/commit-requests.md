@@ -11,6 +11,7 @@ The leader asked for that walk three times in a commit. It also did so every 2 s
 | Before | 10 |
 | A publication tells the version that it has made, and a part that is listed with that version is not published again | 8 |
 | A job that has published its commit deletes the records without asking whether their uploads need an abort | 7 |
+| The store remembers which uploads it has completed, and deletes their records with the folder, 16 in a request | 6 |
 
 Besides, all records of a try now share one folder, the claim in a bucket is looked up by its name, and the staging is not listed again to verify the parts.
 
@@ -29,5 +30,5 @@ We had guessed that latency was the limit. The longest chain of requests explain
 **Options that were not taken.**
 
 - A wholly flat staging, with the attempt in each name, would save one folder more, however many parts there are. The folder of a try lets one call fence and abort a retracted commit, also one of an earlier release.
-- The workers do not share the work. A committed job needs no workers, and the leader has 256 publications in flight.
+- The workers do not share the work. A committed job needs no workers, and the leader has [up to 256](bugs/publishing-can-swamp-the-leaders-machine.md) publications in flight.
 - Three of the six requests of a publication serve its witness. One witness for a whole commit would save them, but it could not name the uploads that a later job may abort.

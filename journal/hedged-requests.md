@@ -16,9 +16,10 @@ Nothing recalls a request, so the loser may take effect after its call has succe
 | Reads, listings, pieces, completions, aborts and conditional deletions | It is sent again. The server makes the loser harmless |
 | Entries of the log, beacons, records and witnesses of uploads, a job's saved files, and deletions of those | It is sent again. The loser changes nothing that counts |
 | A staged marker, first part or eraser | The call fails early, and its writer takes a new name. A duplicate could bring back a source whose deletion fences a zombie |
-| On S3, a claim and `_SUCCESS` | Each is [an upload](bugs/a-very-late-marker-lands-on-the-next-output.md), whose steps are sent again |
+| On S3, a claim and every copy into an output | Each is [an upload](late-copies.md), whose steps are sent again |
 | The start of the upload of a part, a claim or `_SUCCESS` | It is sent again. The loser aborts its upload when its reply comes. A worker may be gone by then, so the part's record says that it may have a *twin*. For six minutes the leader then aborts the uploads at that key which hold no data, while the object there is still that part |
-| All others: a copy into an output, which on S3 is only the first part, a claim in other buckets, the start of a saved file's upload, the history, a new `identity`, `generate`'s files, and the race at a coordinator's start | It is waited for, up to 45 s as before |
+| The start of the upload of a large staged file | It is sent again. Deleting the staging aborts the uploads in it |
+| All others: a copy into an output or a claim in other buckets, the start of a saved file's upload, the history, a new `identity`, `generate`'s files, and the race at a coordinator's start | It is waited for, up to 45 s as before |
 
 A loser can leave a staged file or a witness after the job's end, so the leader [sweeps for six minutes](bugs/overtaken-writes-stay-in-the-bucket.md). A local cluster may be gone by then, and waits for those writes.
 With SSE-KMS, two uploads of one piece have different ETags. If the loser lands last the completion fails, and the part counts as lost. No real provider was tried.
@@ -31,7 +32,7 @@ None of the first three was built.
 - **Repeating every write, and making later calls on its key wait for the loser.** The wait comes back at the next beacon, and another process's deletion is not ordered at all.
 - **Failing every late write early.** Commands that try only once would fail on a delay of a second.
 - **Repeating claims, and copies into an output,** as `6b93840b` did. We took the deletion of a source for a fence, but it stops no copy that the server has begun.
-  A late one [put `_SUCCESS` over the next job's parts](bugs/repeated-copy-marks-the-next-jobs-output.md). So the copies that are left miss the aim of 3 s for a stall.
+  A late one [put `_SUCCESS` over the next job's parts](bugs/repeated-copy-marks-the-next-jobs-output.md). So the copies that are left, on Google and Azure, miss the aim of 3 s for a stall.
 - **Repeating the start of an upload,** with only a loser that aborts its own. Executors are killed when their job ends, so 83 short jobs with 5% of their writes late left over 20 empty uploads.
 - **Repeating the creates of the race at start-up.** We took them for harmless, but SeaweedFS answers the loser of a race only after a second. Duplicates then landed after the deletion, and two tests found their files.
 

@@ -17,6 +17,9 @@ Each tester found a word or a row that the guess lacked, and each repair refused
 `listing/decision.rs` records what takes several files to know: whether a receipt shows a job's output, whether a part lacks a header, and what the numbers are called.
 A worker checks each file against that record. It still finds a file's delimiter and header by that file's first line, in `text/top`, because tables that mix them are read rightly today.
 The signs that only refuse a file, such as a name like `nodes.csv`, stayed too. Deleting them would turn refusals into wrong answers, so the crate has hardly shrunk.
+Without `output/` it went from 15,548 lines to about 15,530, and `output/` has gained 300 for nested values and fetch order. We searched for repeated passages and unused functions, and found none worth removing.
+
+We considered recording one dialect for a table, and rejected it. A worker would still have to find its own file's, in order to check it. So no code would go, and the only change would be to refuse tables that mix delimiters.
 
 To find a part without a header, the listing reads 8 KiB of each text file. Beyond 256 files it reads two parts of each write, and a worker refuses a later part that contradicts them. Parquet costs nothing more.
 

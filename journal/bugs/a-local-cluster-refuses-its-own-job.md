@@ -13,3 +13,6 @@ on at least `--min-workers` or waits, and takes the worker in when it comes. Wai
 **Test.** `a_local_cluster_does_not_refuse_its_job_for_a_worker_that_is_late`.
 
 **Cost.** None.
+
+**A wrong guess.** That test failed again after this fix, and no worker had been late. `test_programs.py` left a connection to the shared cluster of two workers open, so a later test in the same process sent its job there.
+Those tests now close their connections, and a fixture fails any test that does not.
