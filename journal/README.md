@@ -40,6 +40,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [planning](planning.md): Lists of slots are coded as Elias-Fano.
 - [prepared-graphs](prepared-graphs.md): A prepared graph is the partitions as they are, and a plain copy of the edges for jobs that need another layout.
 - [output-format](output-format.md): Parts are Parquet with delta-coded ids, and no compression.
+- [late-copies](late-copies.md): A copy into an output is an upload that can be recalled, or keeps the next job out until it is answered.
 - [hedged-requests](hedged-requests.md): A late request to a bucket is sent again, unless its duplicate could do harm. Expired credentials and throttling only make a job wait.
 - [bucket-io](bucket-io.md): A thread reads four runs of splits at once in aligned blocks, nothing saved is compressed, and a busy store is asked again for one request only.
 

@@ -7,9 +7,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 ## Open
 
 - [A job that lacks only scratch space is refused late in its load](a-lack-of-scratch-space-is-noticed-late.md)
-- [A backup of a bucket can stop Python's job in the copy](a-backup-of-a-bucket-can-stop-pythons-job.md)
 - [The status can name one superstep too many if every process restarts at the end](the-status-can-name-a-superstep-too-many.md)
-- [Publishing can swamp the leader's machine](publishing-can-swamp-the-leaders-machine.md)
 - [An interpreted vertex that is too large pauses its job after a loss](an-oversized-interpreted-vertex-pauses-after-a-loss.md)
 - [Shares can move, and a worker can leave, for a busy host's noise](shares-can-move-for-noise.md)
 - [Three gaps in the memory limit](three-gaps-in-the-memory-limit.md)
@@ -41,6 +39,8 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Late recovery
 
+- [A backup of a bucket could stop Python's job in the copy](a-backup-of-a-bucket-can-stop-pythons-job.md)
+- [Publishing could swamp the leader's machine](publishing-can-swamp-the-leaders-machine.md)
 - [A lasting partition of most workers never paused the job](a-lasting-partition-of-most-workers-never-pauses.md)
 - [A job that paused for an outage never tried its spares](a-paused-job-never-tries-its-spares.md)
 - [One pause in a small load passed for slow cores](one-pause-passes-for-slow-cores.md)
