@@ -6,8 +6,6 @@
 //! A copy reads its source before the staging is deleted, and the next job looks for announcements after that. So that job
 //! finds the announcement of every copy that may still land, whichever process has sent it.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use object_store::path::Path;
@@ -15,26 +13,12 @@ use tokio::time::{sleep, timeout};
 
 use super::lateness::LATEST_REQUEST;
 use super::remote::{Remote, new_write_id};
+use super::unanswered;
 use crate::Result;
 use crate::backend::Existing;
 use crate::claims::ANNOUNCEMENT_PREFIX;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
-
-tokio::task_local! {
-    /// How many of this task's requests may still take effect.
-    static UNANSWERED: Arc<AtomicUsize>;
-}
-
-/// Every request calls this just before it is sent.
-pub(super) fn note_request() {
-    UNANSWERED.try_with(|count| count.fetch_add(1, Relaxed)).ok();
-}
-
-/// A request calls this if it has not left this machine, or if the provider itself has answered it.
-pub(super) fn note_answer() {
-    UNANSWERED.try_with(|count| count.fetch_sub(1, Relaxed)).ok();
-}
 
 #[derive(Clone)]
 pub(super) struct Announcement(Remote);
@@ -63,9 +47,8 @@ impl Announcement {
         copy: impl Future<Output = object_store::Result<()>> + Send + 'static,
     ) -> object_store::Result<()> {
         let task = tokio::spawn(async move {
-            let unanswered = Arc::new(AtomicUsize::new(0));
-            let outcome = UNANSWERED.scope(unanswered.clone(), copy).await;
-            if unanswered.load(Relaxed) > 0 {
+            let (outcome, unanswered) = unanswered::count(copy).await;
+            if unanswered > 0 {
                 tracing::warn!("{} stays, since a try at that copy has had no answer", self.0.url);
             } else if self.0.delete().await.is_err() {
                 self.withdraw_later();

@@ -17,12 +17,12 @@ use object_store::client::{
 };
 use object_store::{ClientOptions, HeaderValue};
 
-use super::announcement;
 use super::odd_keys::OddKeys;
 use super::region::Region;
 use super::rejection::{Rejection, lacks_tls};
 use super::rewrites::{Completion, Deletion, PageRequest, PieceCopy};
 use super::server::Server;
+use super::unanswered;
 
 /// No request is sent again after this long. With the last pause, that is within the limit on silence.
 pub(super) const RETRY_LIMIT: Duration = Duration::from_secs(10);
@@ -112,10 +112,10 @@ impl RetryingService {
 
     async fn execute(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (server, method, began) = (&self.middleware.server, request.method().clone(), Instant::now());
-        announcement::note_request();
+        unanswered::note_request();
         let reply = self.http.execute(request).await;
         if has_ended(&reply) {
-            announcement::note_answer();
+            unanswered::note_answer();
         }
         let reply = reply.map_err(|error| match server.handle_failure() {
             lasted if lasted >= SHORTEST_OUTAGE => HttpError::new(HttpErrorKind::Unknown, error),

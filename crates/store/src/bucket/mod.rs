@@ -26,6 +26,7 @@ mod rewrites;
 mod runtime;
 mod server;
 mod twins;
+mod unanswered;
 mod upload;
 mod upload_listing;
 mod versions;
@@ -307,7 +308,7 @@ impl Backend for Bucket {
         let listed = runtime()?.block_on(upload_listing::list(s3, &remote, &key_prefix))?;
         let uploads = listed.into_iter().filter_map(|upload| {
             let path = join(folder, upload.key.strip_prefix(&key_prefix)?);
-            Some(IncompleteUpload { path, tag: pending::tag(&upload.upload_id), id: upload.upload_id })
+            Some(IncompleteUpload { path, tag: multipart::tag(&upload.upload_id), id: upload.upload_id })
         });
         Ok(uploads.collect())
     }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use object_store::Attributes;
 use object_store::multipart::PartId;
 use tokio::time::timeout;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::errors::{WRITE, ignore_absence};
 use super::hedge::Work;
@@ -18,6 +19,11 @@ use super::runtime::runtime;
 use super::versions::{tagged_version, version};
 use crate::backend::Existing;
 use crate::{Error, Result};
+
+/// Returns a short name for an upload.
+pub(super) fn tag(upload_id: &str) -> String {
+    format!("{:016x}", xxh3_64(upload_id.as_bytes()))
+}
 
 #[derive(Clone)]
 pub(super) struct Multipart {

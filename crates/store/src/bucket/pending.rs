@@ -18,10 +18,9 @@ use std::time::Duration;
 use object_store::path::Path;
 use object_store::{Attributes, GetResult, PutMode};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::lateness::Remedy;
-use super::multipart::{Begun, Multipart};
+use super::multipart::{Begun, Multipart, tag};
 use super::remote::{Remote, derived_write_id, label_of, new_write_id, write_id};
 use super::witness::Witness;
 use super::{twins, upload_listing};
@@ -80,10 +79,6 @@ impl Record {
         let (id, write_id) = (self.upload_id.clone(), self.write_id.clone());
         Multipart { target: target.clone(), id, write_id, may_have_twins: self.may_have_twins }
     }
-}
-
-pub(super) fn tag(upload_id: &str) -> String {
-    format!("{:016x}", xxh3_64(upload_id.as_bytes()))
 }
 
 /// Returns the write id that the upload whose record is at `place` will have.
