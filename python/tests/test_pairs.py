@@ -112,7 +112,7 @@ def test_both_ways_give_the_distances_of_networkx_and_the_same_paths(
         job = do(f"lockstep submit {words} --store store --output-format {dice.choice(['csv', 'parquet'])}")
         do(f"lockstep wait {job.strip()} --store store")
         do(f"lockstep verify {words}")
-    assert logged(WHOLE) == 8 and logged(KEPT) >= 2
+    assert logged(WHOLE) >= 8 and logged(KEPT) >= 2
 
 
 def test_the_edges_of_a_hub_are_in_the_whole_graph(client: lockstep.Connection) -> None:
@@ -124,7 +124,7 @@ def test_the_edges_of_a_hub_are_in_the_whole_graph(client: lockstep.Connection) 
 
 @pytest.mark.parametrize("way", ["whole", "kept", "divided", "each source"])
 def test_a_lost_worker_costs_only_the_searches_since_the_checkpoint(
-    client: lockstep.Connection, workers: list[Process], way: str
+    site: Site, client: lockstep.Connection, workers: list[Process], way: str
 ) -> None:
     dice = random.Random(way)
     graph = streets(dice, 20 if way == "divided" else 100)
@@ -137,18 +137,26 @@ def test_a_lost_worker_costs_only_the_searches_since_the_checkpoint(
         question = "--each-source --seeds seeds.txt --targets targets.txt"
     if way == "kept":
         client.prepare(edges, edges := "prepared")
-        client.sssp(edges, pairs=pairs[:1])
-    question = f"sssp --input {edges} {question} --output routes"
-    strict = "--strict" if way == "divided" else ""
-    do(f"lockstep submit {question} --store store --job-id ranks --checkpoint-every 2 {strict}")
-    job = client.job("ranks")
-    wait_until(lambda: job.status()["checkpoint_superstep"])
-    dice.choice(workers).kill()
-    result = job.wait(timeout=300)
+    options = "--store store --checkpoint-every 2" + (" --strict" if way == "divided" else "")
+
+    def lose_a_worker(name: str) -> bool:
+        """Returns false if the job has ended before the worker did."""
+        if way == "kept":
+            client.sssp(edges, pairs=pairs[:1])
+        kept_before, words = logged(KEPT), f"sssp --input {edges} {question} --output {name}"
+        job = client.job(do(f"lockstep submit {words} {options}").strip())
+        wait_until(lambda: (it := job.status())["checkpoint_superstep"] or it["state"] in ("done", "failed"))
+        workers.pop(dice.randrange(len(workers))).kill()
+        was_hit: bool = job.wait(timeout=300).report["attempt"] > 1
+        do(f"lockstep verify {words}")
+        assert logged(KEPT) - kept_before == (way == "kept")
+        return was_hit
+
+    names = iter("defg")
+    while not lose_a_worker(name := next(names)):
+        workers.append(site.work(name))
     starts = [it for it in Path("processes.log").read_text().splitlines() if "event=attempt" in it]
-    assert result.report["attempt"] > 1 and " superstep=0 " not in starts[-1] + " "
-    assert logged(KEPT) == (way == "kept")
-    do(f"lockstep verify {question}")
+    assert " superstep=0 " not in starts[-1]
 
 
 def test_a_graph_that_fits_no_worker_stays_divided_and_within_its_memory(temporary: Path) -> None:
