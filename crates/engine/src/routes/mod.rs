@@ -194,6 +194,8 @@ impl Computation for Routing {
         let plan = &*findings.plan;
         let read_beyond_answers: &ReadPieces = &|partition, take| {
             let shard = plan.shard_index(partition).expect("a member restores its own shards");
+            // A restore that finds a segment unreadable is tried again from the start.
+            *findings.answers[shard].lock() = Default::default();
             read_shard(
                 read,
                 &plan.shards[shard],

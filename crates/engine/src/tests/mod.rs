@@ -23,6 +23,7 @@ mod properties;
 mod replay;
 mod requests;
 mod resending;
+mod routes;
 mod serial;
 mod settling;
 mod sinks;
