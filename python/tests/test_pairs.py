@@ -12,7 +12,7 @@ from typing import Any
 import networkx as nx
 import pandas as pd
 import pytest
-from sites import Process, Site, attempt, do
+from sites import Process, Site, attempt, do, stop
 from sites import site as site
 from support import wait_until
 
@@ -223,9 +223,13 @@ def test_a_job_takes_the_workers_that_keep_its_graph_and_spares_those_of_another
     assert holders[0] == holders[3] != holders[1] == holders[2] and logged(KEPT) == 2
 
 
-def test_shortest_path_uses_the_kept_graph(client: lockstep.Connection) -> None:
-    roads = client.prepare([("a", "b", 1.0), ("b", "c", 1.0), ("a", "c", 3.0)], "prepared")
-    assert [client.shortest_path(roads, *pair) for pair in ["ac", "ca"]] == [["a", "b", "c"], []]
+def test_shortest_path_uses_the_graph_that_a_local_cluster_keeps(site: Site) -> None:
+    cluster = site.start("cluster --store store --workers 2")
+    wait_until(lambda: attempt("lockstep status --store store").returncode == 0)
+    with lockstep.connect("store") as client:
+        roads = client.prepare([("a", "b", 1.0), ("b", "c", 1.0), ("a", "c", 3.0)], "prepared", workers=2)
+        assert [client.shortest_path(roads, *pair) for pair in ["ac", "ca"]] == [["a", "b", "c"], []]
+    stop(cluster)
     assert logged(KEPT) == 1
 
 

@@ -122,6 +122,11 @@ pub struct WorkerArgs {
     // checkpoints again after a restart. Only a local cluster turns it on. See journal/kept-files.md.
     #[arg(long, hide = true)]
     pub ephemeral: bool,
+    /// Keep no graph for a later job
+    // This spares a single route the copying of its graph. It is off because a lasting worker's next job may use that copy.
+    // Only a cluster without a lasting store turns it on. See journal/many-routes.md.
+    #[arg(long, hide = true)]
+    pub one_job: bool,
     /// Take over the checkpoints of earlier workers that had this option, whatever their names
     // This is for launchers that draw new names at every start. It is off because a lasting name finds its own files at once.
     #[arg(long, hide = true)]

@@ -52,6 +52,7 @@ pub fn worker(args: WorkerArgs, build: Build) -> Result<()> {
         machine: args.machine,
         zone: args.zone,
         is_ephemeral: args.ephemeral,
+        is_lasting: !args.one_job && args.only_job.is_none(),
         notice: args.notice,
         threads: args.resources.threads,
         memory_bytes: args.resources.memory_bytes,

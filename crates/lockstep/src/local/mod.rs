@@ -69,11 +69,12 @@ impl LocalCluster {
         let is_ephemeral = !plan.is_resumable || plan.resources.scratch.is_none();
         let mut coordinator_options = plan.coordinator_options;
         coordinator_options.push(format!("--started-workers={}", plan.workers).into());
+        let mut worker_options = share_machine(plan.resources, plan.workers).to_words();
         let store_url = plan.store_url.unwrap_or_else(|| {
+            worker_options.push("--one-job".into());
             coordinator_options.push("--ephemeral".into());
             format!("{folder}/store")
         });
-        let mut worker_options = share_machine(plan.resources, plan.workers).to_words();
         worker_options.extend(plan.only_job.map(|id| format!("--only-job={id}").into()));
         worker_options.extend(is_ephemeral.then(|| "--ephemeral".into()));
         let lineup = Lineup {

@@ -55,6 +55,8 @@ pub struct WorkerOptions {
     pub scratch: Option<PathBuf>,
     /// Whether the checkpoints that it keeps in `scratch` vanish when it ends.
     pub is_ephemeral: bool,
+    /// Whether it may serve another job after its first, and so keeps a graph for that.
+    pub is_lasting: bool,
     /// It is gone within this time after SIGTERM.
     pub notice: Duration,
     /// By default the size of the scratch disk.
@@ -102,7 +104,7 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
         build: options.build,
         only_job: options.only_job,
     };
-    let kept_graph = KeptGraph::new(!config.is_ephemeral && config.only_job.is_none());
+    let kept_graph = KeptGraph::new(options.is_lasting);
     let _span = tracing::error_span!("worker", worker = config.name).entered();
     tracing::info!(
         "worker {} is listening at {}, and has build {}",
