@@ -154,6 +154,18 @@ fn an_outage_between_the_workers_that_the_leader_does_not_share_costs_no_worker(
     }
 }
 
+#[test]
+fn a_job_that_can_run_on_one_machine_does_not_wait_for_the_network_for_ever() {
+    for (min_workers, stays_whole) in [(1, false), (2, true)] {
+        let mut world =
+            World::on_machines(3, 3, JobSpec { min_workers: Some(min_workers), ..spec("out", 3) });
+        (0..3).for_each(|_| lose_the_network_between_machines(&mut world));
+        world.assert_job(Paused, 3, "3 of 3 workers cannot reach their peers");
+        world.run(3 * TIMEOUT);
+        assert_eq!((world.plan().attempt.0, world.plan().members == 3), (4, stays_whole));
+    }
+}
+
 /// The first four of six machines hear nobody for a failure timeout. All members then name the first peer that they miss.
 fn cut_four_machines_off(world: &mut World) {
     let is_cut_off = |worker: usize| worker < 4;

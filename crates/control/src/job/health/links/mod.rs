@@ -7,6 +7,8 @@ mod backoff;
 pub(super) mod broken;
 mod newcomers;
 
+use lockstep_protocol::Rank;
+
 use self::backoff::Backoff;
 use self::broken::{BrokenLinks, Complaint};
 use self::newcomers::Newcomers;
@@ -74,8 +76,12 @@ impl Links {
                 .map(|rank| Cause::CutOff.of(rank, "cannot reach any of its peers"))
                 .collect())
         } else if context.io.has_reached(since + context.config.failure_timeout * OUTAGE_PAUSE_TIMEOUTS) {
-            // A few broken links can leave most of a few members alone. Only other workers can show that, so the ends are blamed.
-            return placer.newcomers(1, &|_| true).is_empty().then(|| Ok(Vec::new()));
+            // A few broken links can leave most of a few members alone. The ends are blamed if other workers can show that, or if
+            // the job can do without any of these links.
+            let routes = attempt.routes();
+            let is_apart = |&rank: &Rank| routes.is_one_machine() || !routes.share_a_machine(Rank(0), rank);
+            let needs_a_link = !placer.can_spare(&Vec::from_iter(attempt.ranks().skip(1).filter(is_apart)));
+            return (needs_a_link && placer.newcomers(1, &|_| true).is_empty()).then(|| Ok(Vec::new()));
         } else {
             Err(format!(
                 "{count} of {members} workers cannot reach their peers; the job waits for the network, or for other workers"
