@@ -7,8 +7,7 @@
 //! A checkpoint stops the members while they write it, and then slows their supersteps while the workers protect it.
 //! Young's interval goes by both. The budget covers only the stop, so that slow links do not leave a job unprotected.
 //!
-//! The interval does not count on a [replay](crate::replay), which on separate machines costs up to 0.9 of a rollback.
-//! It goes back to the usual interval once its log is half full, since the log must last until the next one is protected.
+//! The interval does not count on a [replay](crate::replay), since a longer one would need more fresh pages for the log.
 
 use std::time::Duration;
 

@@ -3,7 +3,7 @@
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 
 use super::moves::{NEVER_SAVED, assert_only_moved, give_notice};
-use super::replicas::{block_saving, finish, oldest};
+use super::replicas::{block_saving, finish, hold_for_copy, oldest};
 use crate::support::Storage::{self, Bucket, Folder};
 use crate::support::network_rig::{Job, NetworkRig, Target, WCC};
 use crate::support::{graphs, names, side_by_side};
@@ -30,7 +30,7 @@ fn a_contraction_resumes_from_its_checkpoint_early_and_late() {
     side_by_side(cases, |(storage, program, superstep)| {
         let mut rig = start(storage, 3);
         let mut job = rig.submit("job", program, [2, 3], &format!("--checkpoint-every {superstep}"));
-        hold(&job, |status| status.peer_checkpoint_superstep.is_some());
+        hold_for_copy(&job, superstep);
         job.until(|status| status.checkpoint_superstep.is_some() && status.saving.graph_bytes > 0);
         rig.kill("w1", Target::Both);
         let (report, resumed) = (job.finish_with_the_same_rows(), job.resumed_supersteps());
@@ -45,7 +45,7 @@ fn a_contraction_whose_vertices_were_not_saved_finds_them_again_and_keeps_its_ch
         let mut rig = start(Bucket, workers);
         block_saving(&rig);
         let mut job = rig.submit("job", WCC, [2, 3], EVERY_SUPERSTEP);
-        let before = hold(&job, |status| status.peer_checkpoint_superstep >= Some(superstep));
+        let [_, before] = hold_for_copy(&job, superstep);
         rig.kill(&before.workers[1].name, Target::Both);
         let (report, resumed) = finish(&mut job);
         assert!(Some(oldest(&resumed)) >= before.peer_checkpoint_superstep, "{resumed:?}");

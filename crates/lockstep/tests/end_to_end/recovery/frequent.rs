@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{JobState, JobStatus};
 
-use super::replicas::{advance_past_copy, block_saving, finish, oldest, outrun_the_store};
+use super::replicas::{advance_past_copy, block_saving, finish, hold_for_copy, oldest, outrun_the_store};
 use crate::support::Storage::Bucket;
 use crate::support::network_rig::{
     CHECKSUM, FAILURE_TIMEOUT, Job, NetworkRig, PAGERANK, PLAIN_WCC, SSSP, Target,
@@ -20,9 +20,9 @@ const EVERY_SUPERSTEP: &str = "--checkpoint-every 1";
 /// The default schedule spends a twelfth of the time on checkpoints, so the job stands still for longer than twelve of
 /// them take. It must not do so in a copy, whose cost would put the next one off.
 fn linger_through_copies(job: &Job, count: usize) -> JobStatus {
-    let mut status = job.step_until(usize::MAX, |status| status.peer_checkpoint_superstep.is_some());
+    let [stopped, mut status] = hold_for_copy(job, 1);
     // The members' own time for the supersteps includes the first copy, however late their reports are.
-    let (mut copies, pause) = (1, 15 * Duration::from_secs_f64(status.phases.supersteps));
+    let (mut copies, pause) = (1, 15 * Duration::from_secs_f64(stopped.phases.supersteps));
     while copies < count {
         // A status shows a copy once one member has ended it. The intervals of the others may not have begun by then.
         let held = job.step_until(usize::MAX, |it| Some(it.superstep) > status.peer_checkpoint_superstep);
@@ -54,7 +54,10 @@ fn lose_a_worker_after_many_copies(schedule: &str) {
         block_saving(&rig);
         let mut job = rig.submit("job", program, [2, 3], schedule);
         let copied = match schedule {
-            EVERY_SUPERSTEP => advance_past_copy(&job, 20),
+            EVERY_SUPERSTEP => {
+                job.advance_until(|status| status.superstep >= 20);
+                hold_for_copy(&job, 20)[1].peer_checkpoint_superstep.unwrap()
+            }
             _ => linger_through_copies(&job, 4).peer_checkpoint_superstep.unwrap(),
         };
         rig.kill("w1", Target::Both);
@@ -83,11 +86,7 @@ fn lose_a_worker_of_a_short_job(schedule: &str, path_edges: u64) {
         block_saving(&rig);
         let mut job = rig.submit("job", program, [2, 3], schedule);
         let status = match schedule {
-            EVERY_SUPERSTEP => {
-                // A job does not wait for its checkpoints, so it must not get far ahead of them.
-                job.step_until(usize::MAX, |status| status.superstep > 4);
-                job.creep_until(|_| 1, |status| status.peer_checkpoint_superstep > Some(3))
-            }
+            EVERY_SUPERSTEP => hold_for_copy(&job, 4)[1].clone(),
             _ => linger_through_copies(&job, 3),
         };
         assert_eq!(status.state, JobState::Running);

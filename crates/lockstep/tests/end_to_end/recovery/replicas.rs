@@ -27,6 +27,17 @@ pub(super) fn advance_past_copy(job: &Job, superstep: u64) -> u64 {
     status.peer_checkpoint_superstep.unwrap()
 }
 
+/// Stops the job just past a `superstep` at which it takes a checkpoint, for as long as the peers need to get that or a later one.
+/// Returns the status in which it stopped, and the one that shows the copy.
+#[track_caller]
+pub(super) fn hold_for_copy(job: &Job, superstep: u64) -> [JobStatus; 2] {
+    let stopped = job.step_until(usize::MAX, |status| status.superstep > superstep);
+    job.until(|status| status.peer_checkpoint_superstep >= Some(superstep));
+    let copied = job.statuses.latest().unwrap();
+    assert_eq!(copied.state, JobState::Running);
+    [stopped, copied]
+}
+
 /// Finishes the job, and gives the superstep from which each attempt after the first has resumed.
 #[track_caller]
 pub(super) fn finish(job: &mut Job) -> (JobStatus, Vec<u64>) {
