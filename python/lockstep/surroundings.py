@@ -10,7 +10,9 @@ import functools
 import hashlib
 import io
 import itertools
+import os
 import pickle
+import random
 import sys
 import sysconfig
 from collections.abc import Iterable, Iterator, Mapping
@@ -28,7 +30,10 @@ from .source import LastingError, Place
 
 MOST_SEARCHED_ITEMS = 4096
 """A larger container is taken for data, and is not searched for functions and aggregators."""
+MOST_NAMED_LINES = 4
 CONTAINER = dict | list | tuple | set | frozenset | collections.deque
+PLAIN_DATA = CONTAINER | Mapping | int | float | str
+NAMING_STEPS = "LOAD_ATTR", "LOAD_METHOD", "LOAD_CONST", "STORE_ATTR"
 CACHED_FUNCTION: Any = type(functools.cache(len))
 DEPENDS_ON_WORKERS = (
     "no call may change it, since the answer would depend on the workers; keep such state in the vertex's "
@@ -70,6 +75,9 @@ class Surroundings:
         self.rebinding: LastingError | None = None
         """This is the refusal of a statement that assigns a global, or a variable of a closure."""
         self._variables: list[tuple[str, Mapping[str, Any], str]] = []
+        self._uses: dict[str, dict[Place, None]] = {}
+        """By its name, these are the lines that read a variable."""
+        self._private_names: dict[type, set[str]] = {}
         self._seen: dict[int, Any] = {}
         self._home = (program.function.__module__ or "").partition(".")[0]
         for name in arguments:
@@ -83,12 +91,18 @@ class Surroundings:
             self._visit("a type", class_of(datatype))
 
     def fingerprints(self) -> list[tuple[str, bytes]]:
-        """Gives the name of each variable, with a hash of what it now holds."""
+        """Gives the name and the lines of each variable, with a hash of what it now holds."""
         hashes = []
         for name, scope, key in self._variables:
-            ContentPickler(content := io.BytesIO()).dump(scope.get(key))
-            hashes.append((name, hashlib.sha1(content.getbuffer(), usedforsecurity=False).digest()))
+            ContentPickler(content := io.BytesIO(), self._private_names).dump(scope.get(key))
+            places = "; ".join(map(str, itertools.islice(self._uses.get(key, ()), MOST_NAMED_LINES)))
+            digest = hashlib.sha1(content.getbuffer(), usedforsecurity=False).digest()
+            hashes.append((f"`{name}` ({places})" if places else f"`{name}`", digest))
         return hashes
+
+    def has_array(self, array: Any) -> bool:
+        """Whether this array, or the one that it is a part of, is from outside the call."""
+        return id(array) in self._seen or id(array.base) in self._seen
 
     def _is_own(self, module_name: str | None) -> bool:
         package = (module_name or "").partition(".")[0]
@@ -149,9 +163,12 @@ class Surroundings:
         used = dict.fromkeys(enclosed)
         attributes: dict[str, None] = {}
         for step in self._instructions(function.__code__, set(function.__code__.co_freevars)):
+            if step.opname.startswith("LOAD_") and isinstance(step.argval, str) and step.positions:
+                place = Place(function.__code__.co_filename, step.positions.lineno or 1)
+                self._uses.setdefault(step.argval, {})[place] = None
             if step.opname in ("LOAD_GLOBAL", "LOAD_NAME"):
                 used[step.argval] = None
-            elif step.opname in ("LOAD_ATTR", "LOAD_METHOD", "LOAD_CONST") and isinstance(step.argval, str):
+            elif step.opname in NAMING_STEPS and isinstance(step.argval, str):
                 attributes[step.argval] = None
             elif step.opname == "IMPORT_NAME":
                 self.imports.add(step.argval)
@@ -168,10 +185,15 @@ class Surroundings:
             self._follow(f"the {key} of {function.__name__}", defaults, key)
 
     def _read_module(self, found: Any, attributes: Iterable[str], within: tuple[Any, ...]) -> None:
-        if isinstance(found, ModuleType) and found not in within and self._is_own(found.__name__):
-            for name in attributes:
+        """Of an installed module only the plain data are watched. Imports change those of `sys`."""
+        if not isinstance(found, ModuleType) or found in within or found is sys:
+            return
+        for name in attributes:
+            if self._is_own(found.__name__):
                 self._follow(name, vars(found), name)
-                self._read_module(vars(found).get(name), attributes, (*within, found))
+            elif isinstance(vars(found).get(name), PLAIN_DATA):
+                self._variables.append((f"{found.__name__}.{name}", vars(found), name))
+            self._read_module(vars(found).get(name), attributes, (*within, found))
 
     def _instructions(self, code: CodeType, enclosed: set[str]) -> Iterator[dis.Instruction]:
         """`enclosed` has the variables that outlive a call of the outermost function."""
@@ -201,40 +223,66 @@ def parts_of(found: Any) -> tuple[Any, ...]:
 
 
 def has_watched_attributes(found: Any) -> bool:
-    """A library's object may keep a cache or a random state, which is no change that the program makes."""
+    """Whether it is the user's own. A library's object says itself what its state is."""
     is_code = isinstance(found, type | FunctionType | ModuleType)
     return isinstance(found, SimpleNamespace) or not is_code and not is_installed(type(found).__module__)
 
 
 def attributes_of(found: Any) -> dict[str, Any]:
     slots = [it for base in type(found).__mro__ for it in vars(base).get("__slots__", ())]
-    attributes = {it: getattr(found, it, None) for it in slots} | getattr(found, "__dict__", {})
+    return uncached(
+        type(found), {it: getattr(found, it, None) for it in slots} | getattr(found, "__dict__", {})
+    )
+
+
+def uncached(kind: type, attributes: dict[str, Any]) -> dict[str, Any]:
     return {
         name: it
         for name, it in attributes.items()
-        if not isinstance(getattr(type(found), name, None), functools.cached_property)
+        if not isinstance(getattr(kind, name, None), functools.cached_property)
     }
 
 
 class ContentPickler(pickle.Pickler):
-    """Writes what containers and the user's objects hold, and only the identity of anything else."""
+    """Writes what an object holds, and only the identity of code. Caches and random states are left out."""
+
+    def __init__(self, file: io.BytesIO, private_names: dict[type, set[str]]) -> None:
+        super().__init__(file)
+        self._private_names = private_names
+        """These are the private attributes that a library's class had at first. A later one is a cache."""
 
     def reducer_override(self, found: Any) -> Any:
         if found is list:
             return NotImplemented
         content: Any = [id(found)]
         if isinstance(found, numpy.ndarray):
-            content = [found.tobytes()]
+            content = [found.shape, found.tolist() if found.dtype.hasobject else found.tobytes()]
         elif is_a(found, "networkx", "Graph"):
             content = [found.graph, *found.nodes(data=True), *found.edges(data=True)]
-        elif isinstance(found, CONTAINER):
-            content = found.items() if isinstance(found, dict) else found
+        elif isinstance(found, CONTAINER) or found is os.environ or is_a(found, "pandas", "DataFrame"):
+            content = found.items() if hasattr(found, "items") else found
         elif has_watched_attributes(found):
             content = attributes_of(found).items()
         elif isinstance(found, itertools.count):
             content = [repr(found)]
-        elif isinstance(found, Iterator):
-            # One that cannot be pickled, such as a file, cannot have come with the program.
-            with suppress(Exception):
-                content = [pickle.dumps(found)]
+        elif not isinstance(found, type | FunctionType | ModuleType):
+            content = self._state_of(found)
         return list, (), None, iter(content)
+
+    def _state_of(self, found: Any) -> list[Any]:
+        """Gives what a library's object would be pickled as."""
+        kind = type(found)
+        if isinstance(found, random.Random) or kind.__module__.startswith("numpy.random"):
+            return []
+        try:
+            reduced: list[Any] = [*found.__reduce_ex__(4), None, None, None]
+        except Exception:
+            # What cannot be pickled, such as a file, cannot have come with the program.
+            return []
+        arguments, state, items, pairs = reduced[1:5]
+        if isinstance(state, dict) and all(isinstance(it, str) for it in state):
+            known = self._private_names.setdefault(kind, set(state))
+            state = [
+                it for it in uncached(kind, state).items() if it[0] in known or not it[0].startswith("_")
+            ]
+        return [arguments, state, *(items or ()), *(pairs or ())]
