@@ -100,6 +100,8 @@ pub struct JobRecord {
     pub attempt: Option<AttemptRecord>,
     /// The number of the newest attempt, or 0. It outlives the job, and unlike the status's it counts moves.
     pub last_attempt: Attempt,
+    /// The most memory that a member of any of its attempts has had.
+    pub most_memory_bytes: u64,
     /// The attempts that moves have begun, oldest first, without those that turned into rollbacks.
     pub moves: Vec<Attempt>,
     pub graph: Vec<SavedFile>,
@@ -369,6 +371,7 @@ impl JobRecord {
             start: None,
             attempt: None,
             last_attempt: Attempt(0),
+            most_memory_bytes: 0,
             moves: Vec::new(),
             graph: Vec::new(),
             checkpoints: Vec::new(),
@@ -642,6 +645,8 @@ impl JobRecord {
         let next = Ancestor { attempt: plan.attempt, author, members, owners, last_superstep: u64::MAX };
         self.ancestry.begin_attempt(next, resume_from);
         self.last_attempt = plan.attempt;
+        let limits = assignment.members.iter().map(|member| member.worker.memory_bytes);
+        self.most_memory_bytes = limits.fold(self.most_memory_bytes, u64::max);
         let kept = BTreeSet::from_iter(assignment.members.iter().map(|member| member.worker.incarnation));
         let before = self.attempt.iter().flat_map(|attempt| &attempt.members).map(|member| &member.worker);
         let lost = before.filter(|worker| !kept.contains(&worker.incarnation));

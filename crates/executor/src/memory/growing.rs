@@ -1,12 +1,13 @@
 //! Grants memory to a program's values as they grow, and to its calls as they collect, since no plan can tell how far they will.
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use lockstep_engine::{Computation, Result, Step};
 use lockstep_program::fail;
 use lockstep_program::host::{MemoryRequest, set_memory_guard};
 use lockstep_protocol::{Attempt, Footprint};
+use parking_lot::Mutex;
 
 use super::Budget;
 use super::admission::refuse;
@@ -135,7 +136,7 @@ fn guarded<T>(
 ) -> Result<T, Refused> {
     let is_first_attempt = assignment.plan.attempt == Attempt(1);
     let spare_bytes = spare_bytes.max(budget.limit_bytes / SPARE_SHARE);
-    let refused = Arc::new(OnceLock::new());
+    let refused = Arc::new(Mutex::new(None::<Refused>));
     let noted = refused.clone();
     set_memory_guard(Some(Box::new(move |MemoryRequest { thread_bytes, process_bytes, call_bytes }| {
         // A call fills all that it is granted, and unwinding it then reads more of the binary.
@@ -146,14 +147,16 @@ fn guarded<T>(
             if is_first_attempt && 2 * call_bytes > all_bytes {
                 fail(budget.advice_for_call(all_bytes, call_bytes));
             }
-            noted.get_or_init(|| Refused { call_bytes, other_bytes: all_bytes.saturating_sub(call_bytes) });
+            let refused = Refused { call_bytes, other_bytes: all_bytes.saturating_sub(call_bytes) };
+            let mut noted = noted.lock();
+            *noted = noted.filter(|earlier| earlier.call_bytes >= call_bytes).or(Some(refused));
         }
-        noted.get().is_none()
+        noted.lock().is_none()
     })));
     let outcome = catch_unwind(AssertUnwindSafe(work));
     set_memory_guard(None);
-    match refused.get() {
-        Some(&refused) => Err(refused),
+    match *refused.lock() {
+        Some(refused) => Err(refused),
         None => Ok(outcome.unwrap_or_else(|panic| resume_unwind(panic))),
     }
 }

@@ -3,6 +3,7 @@
 //! `Call` and `Action` in `python/lockstep/calls.py` give their layout.
 
 use std::collections::VecDeque;
+use std::panic::{catch_unwind, resume_unwind};
 
 use lockstep_engine::Caller;
 use lockstep_program::host::{Call, Change, Superstep, take_working_memory};
@@ -45,7 +46,7 @@ impl Batch {
         &mut self,
         program: &P,
         call: Call<P>,
-        messages: impl Iterator<Item = P::Message>,
+        mut messages: impl Iterator<Item = P::Message>,
     ) {
         let (setup, out) = (program.setup(), &mut self.calls);
         Token::Parts(5).put(out);
@@ -53,15 +54,16 @@ impl Batch {
         out.extend_from_slice(call.value.or(&setup.zero));
         let mut granted_bytes = out.len() + REQUEST_BYTES;
         marshal::put_list(out, |out| {
-            let put = |message| {
+            let mut count = 0;
+            while let Some(message) = messages.next() {
                 program.carrier().put(&message, out);
+                count += 1;
                 if out.len() > granted_bytes {
-                    take_working_memory(0, PYTHON_COPIES * out.len(), || {
-                        granted_bytes = out.len() + REQUEST_BYTES
-                    });
+                    make_room(program.carrier(), out.len(), &mut messages);
+                    granted_bytes = out.len() + REQUEST_BYTES;
                 }
-            };
-            messages.map(put).count()
+            }
+            count
         });
         Token::Int(call.out_degree.into()).put(out);
         put_extras(program, &call, out);
@@ -114,6 +116,21 @@ impl Batch {
         self.answered.extend(self.unsent.drain(..));
         self.calls.clear();
     }
+}
+
+/// Asks for the memory that Python needs for so many `bytes` of calls. A refusal is for the `unread` messages too, since only
+/// the whole need of a call tells whether any worker could make it.
+fn make_room<C: Carrier>(carrier: &C, bytes: usize, unread: impl Iterator<Item = C::Message>) {
+    let ask = |bytes| take_working_memory(0, PYTHON_COPIES * bytes, || ());
+    let Err(refusal) = catch_unwind(|| ask(bytes)) else { return };
+    let mut plain = Vec::new();
+    let bytes_of = |message| {
+        plain.clear();
+        carrier.put(&message, &mut plain);
+        plain.len()
+    };
+    ask(bytes + unread.map(bytes_of).sum::<usize>());
+    resume_unwind(refusal)
 }
 
 /// Carries out the next action, and returns whether the call goes on.

@@ -508,6 +508,11 @@ impl LiveAttempt {
         self.memory_refusals().find(|(it, _)| it.phase >= Phase::Running).map(|(it, _)| it.superstep)
     }
 
+    /// Whether a member needed more than so many `bytes` in a superstep, whatever its partitions.
+    pub(super) fn outgrew_any_worker_of(&self, bytes: u64) -> bool {
+        self.memory_refusals().any(|(it, need)| it.phase >= Phase::Running && need.fixed_bytes > bytes)
+    }
+
     fn memory_refusals(&self) -> impl Iterator<Item = (&Progress, Footprint)> {
         self.progresses().filter_map(|it| match it.failure {
             Some(FailureReason::OutOfMemory(need)) => Some((it, need)),

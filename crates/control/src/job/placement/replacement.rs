@@ -202,13 +202,15 @@ fn best_worker_set<'a>(
 }
 
 /// Whether the job has run out of memory, and has never shown that it fits. One that has waits for more memory, unless
-/// its own supersteps have outgrown a cluster that exists only for it.
+/// its own supersteps have outgrown a cluster that exists only for it, or one call has outgrown every worker that it has had.
 fn is_too_large(placer: &Placer, meter: &Meter) -> bool {
     let Placer { record, attempt, context, .. } = *placer;
     let has_been_further = meter.counters().supersteps_redone > 0 || !record.checkpoints.is_empty();
     match attempt.outgrew_memory_in() {
         Some(0) if !has_been_further => true,
-        Some(_) => context.config.ephemeral.is_some(),
+        Some(_) => {
+            context.config.ephemeral.is_some() || attempt.outgrew_any_worker_of(record.most_memory_bytes)
+        }
         None => attempt.ran_out_of_memory() && !meter.tally().loaded && record.checkpoints.is_empty(),
     }
 }
