@@ -4,7 +4,6 @@ import functools
 import json
 import logging
 import os
-import posixpath
 import shutil
 import subprocess
 import threading
@@ -103,10 +102,10 @@ def absolute_url(location: Location) -> str:
         return os.path.abspath(os.path.expanduser(url))
     if url.startswith("file://"):
         return url.rstrip("/")
-    # The command too reads a path in a bucket without `.`, `..` and spare slashes.
-    scheme, _, rest = url.partition("://")
-    bucket, _, path = rest.partition("/")
-    return f"{scheme}://{bucket}{posixpath.normpath('/' + path.lstrip('/'))}".rstrip("/")
+    try:
+        return answer_to(["ask", "url", "--", url]).decode().removesuffix("\n")
+    except OSError as error:
+        raise UsageError(str(error)) from None
 
 
 def output_url(location: Location) -> str:

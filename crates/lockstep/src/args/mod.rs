@@ -105,6 +105,8 @@ pub enum AskArgs {
     Names,
     /// Print, as JSON, what the program in a file reads of its tables
     Program { file: std::path::PathBuf },
+    /// Print a URL as jobs spell it
+    Url { url: String },
 }
 
 #[derive(clap::Subcommand)]

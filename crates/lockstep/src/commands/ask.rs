@@ -18,6 +18,7 @@ pub fn ask(args: AskArgs) -> Result<()> {
             let naming = Naming::of(&Vec::from_iter(names.iter().map(String::as_str)));
             display::result(serde_json::to_string(&naming)?)
         }
+        AskArgs::Url { url } => display::result(lockstep_store::absolute_url(&url)?),
         AskArgs::Program { file } => {
             let (library, _) = compiled::load(&file, "auto").map_err(UsageError)?;
             let Properties { vertex, edge } = library.properties();
