@@ -32,7 +32,14 @@ It also needs a shared libpython, which not every Python has, and a crash in a p
 | 4 × 1 | 3.79, 3.21 | 2.4 to 2.9 | 2.7 |
 | 1 × 4 | 3.03, 3.70 | 2.5 to 2.8 | 2.4 |
 
-The work divides evenly among workers and among threads. The host did not give four cores, so the scaling in wall time is still to be measured.
+The work divides evenly among workers and among threads. That host did not give four cores, so the scaling was measured on an idle AMD EPYC of 32 virtual cores, from the installed wheel.
+These are three runs of `bench/interpreter --scale 18`:
+
+| Workers × threads | 1 × 1 | 2 × 1 | 4 × 1 | 8 × 1 | 16 × 1 | 1 × 8 |
+|---|--:|--:|--:|--:|--:|--:|
+| Million messages a second | 2.6 to 3.1 | 4.2 to 4.9 | 7.6 to 9.0 | 14.3 to 15.1 | 26.0 to 27.1 | 15.2 to 16.0 |
+
+Sixteen workers are 8.6 to 10 times as fast as one, and each core still passes 1.6 million. Eight threads gain hardly more than eight workers, so the network is not what is lost. The rest was not traced.
 
 ## Decisions
 
@@ -51,12 +58,37 @@ The work divides evenly among workers and among threads. The host did not give f
 The key is a hash of the pickled program, its source lines and the compiler's files. A program that uses another installed package than NumPy is not kept, since only that package's name would be hashed.
 Building `examples/pagerank.py` took 6.5 s of processor time, and 0.77 to 0.80 s from the cache, of which half is importing NumPy. That is 0.12 of the time.
 The package now imports its client, and so pyarrow, on first use.
+On the idle machine, a whole `lockstep run examples/pagerank.py` of two edges took 1.36 to 1.41 s at first, and 0.34 to 0.45 s in twelve later runs. The built-in PageRank took 0.16 s.
 
 ## What ten more programs met
 
 Triangles, Luby's independent set, bipartite matching, semi-clustering, a layer of a neural network, paths that carry their vertices, colouring, all-pairs hops, a histogram of degrees and speaker-listener labels
-were written without the list of what compiles. Seven needed no change. `combiner=min` refused a tuple with a list in it, which is fixed. An aggregator of a bare `Counter` was reported as hexadecimal, and now by its `repr`; with `Counter[int]` it is a map.
+were written without the list of what compiles. Seven needed no change. `combiner=min` refused a tuple with a list in it, which is fixed. An aggregator of a bare `Counter` was reported as hexadecimal, and is now a map.
 A value of a bare `dict` is still refused, with what to write, since the output has no type for it.
+
+Another ten were written from the README's example alone, and are in `python/tests/test_first_programs.py`. Seven of them needed no change, two guessed at `vertex.neighbours`, which now exists, and one had to say what its value's `dict` holds.
+
+## Compiled lists
+
+A record with a list is its fixed words, the list's length and its items, in one block that clones share. The library reads that in place, and hands over a whole new one.
+So the interface gained one callback, and libraries of version 6 still run. An older worker cannot parse a manifest with a list, and refuses it.
+
+A call copies a value's list into its arena at the first use, and out at its end. Arrays are held in the same way, which is what lets them [change in place](bugs/a-change-to-a-values-array-was-lost.md).
+Holding every array made a program with four floats and little else to do 6 to 22% slower, so a program that changes no array in place keeps its copies.
+
+`bench/lists --scale 19`, with four threads on the idle machine, in one run:
+
+| Program | Messages | Rust | Compiled | Interpreted |
+|---|--:|--:|--:|--:|
+| `routes`, whose values and messages are paths | 8.1 million | 1.20 s | 1.33 s | 14.9 s |
+| `linkers`, which appends each sender to its value | 8.3 million | 0.133 s | 0.187 s | 1.55 s |
+
+The copying is the limit: a call that only appends to a long list takes time for all of it, where Rust's does not.
+
+## Decisions that Python and Rust both made
+
+The command now spells a bucket's URL for the package. Three repeats stay. `tables.py` still picks the kind of ids, because it also answers for binary ids and for edges without rows, which the command leaves to an option.
+`in_python` only respells advice, and decides nothing. `compile/host.py` names the fields of `abi.rs`, since compiling must not need the command, and `test_abi.py` compares the two.
 
 ## Wrong guesses
 
@@ -67,6 +99,5 @@ A value of a bare `dict` is still refused, with what to write, since the output 
 
 ## What is left
 
-A list as a compiled value or message was not built. The interface passes fixed words, and `vertex.value.append` must last beyond the call, so a value's list must stay alive for the whole call and be copied out at its end.
-A compiled program that lists the edges of an undirected graph needs a new version of the interface too. Both are interpreted meanwhile.
+A program is still interpreted if it joins or slices lists, combines messages that have one, or lists the edges of a graph that it declares undirected.
 An attempt that is interrupted still finishes its present partition, which may take an interpreter a minute where compiled code took a second.

@@ -8,7 +8,6 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 - [A job that lacks only scratch space is refused late in its load](a-lack-of-scratch-space-is-noticed-late.md)
 - [The status can name one superstep too many if every process restarts at the end](the-status-can-name-a-superstep-too-many.md)
-- [An interpreted vertex that is too large pauses its job after a loss](an-oversized-interpreted-vertex-pauses-after-a-loss.md)
 - [Shares can move, and a worker can leave, for a busy host's noise](shares-can-move-for-noise.md)
 - [Three gaps in the memory limit](three-gaps-in-the-memory-limit.md)
 
@@ -135,6 +134,8 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 ## Wrong answers
 
 - [A compiled `key=` with a loop of its own read that loop's item](a-key-read-the-item-of-its-own-loop.md)
+- [A change in place to a value's array was lost](a-change-to-a-values-array-was-lost.md)
+- [The number of a string id passed for its text](a-string-ids-number-passed-for-its-text.md)
 - [A change to a function's attribute, an iterator or a NetworkX graph went unnoticed](three-kinds-of-global-changed-unnoticed.md)
 - [A master step that drew a random number gave each worker another](each-worker-drew-its-own-broadcast.md)
 - [A copy that was over 45 s late could put `_SUCCESS` over the next job's output](a-very-late-marker-lands-on-the-next-output.md)
@@ -633,6 +634,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Memory
 
+- [An interpreted vertex that was too large paused its job after a loss](an-oversized-interpreted-vertex-pauses-after-a-loss.md)
 - [A lost worker failed a job whose call had fitted](a-loss-fails-a-job-whose-call-fitted.md)
 - [Edges that are added in one partition take a worker past its memory limit](added-edges-pass-the-memory-limit.md)
 - [The collections of one call of a Python program can pass the memory limit](collections-of-one-call-pass-the-memory-limit.md)

@@ -51,6 +51,10 @@ def refuse_types(program: Definition, surroundings: Surroundings) -> None:
         raise surroundings.rebinding
     if isinstance(program.layouts, str):
         raise CompileError(place, program.layouts)
+    if program.message.last_list and (program.combiner or program.along_edge):
+        raise CompileError(place, "a message with a list cannot have a combiner or `along_edge`")
+    if program.value.last_list and program.expand:
+        raise CompileError(place, "a value with a list cannot have `expand`")
     if program.object_parameters:
         reason = "is not float, int, bool, VertexId, `int | None`, `float | None` or set[VertexId]"
         raise CompileError(place, f"parameter {program.object_parameters[0].name} {reason}")

@@ -13,13 +13,14 @@ from functools import reduce
 from itertools import repeat
 from typing import Any, NamedTuple
 
-from .datatypes import DataType, Number, Plain
+from .datatypes import DataType, Number, Plain, copy_of
 from .definition import Definition
 from .errors import UsageError
 from .folds import UNORDERED, Broadcast, Fold, greatest, least
 from .layout import FLOAT, ID, SIGNED_ID, Layout
 from .randomness import EMPTY_RANGE, random_words
 from .source import Place
+from .string_ids import NumberedId, OwnId
 from .surroundings import Surroundings
 from .vertex import UNDECLARED_PROPERTIES, Edge, InEdge
 
@@ -69,7 +70,7 @@ Aggregate = list[tuple[Plain] | None]
 """This has the datum of each aggregator that has been given any. It may be empty if none has."""
 
 USES = {
-    "edges": {"edges"},
+    "edges": {"edges", "neighbours"},
     "in_degree": {"in_degree", "in_edges", "send_to_in_neighbours"},
     "in_edges": {"in_edges"},
     "send_to_in_neighbours": {"send_to_in_neighbours"},
@@ -80,6 +81,9 @@ USES = {
 }
 """What a program may need of the engine, with the attributes of a vertex that call for it."""
 UNREAD: Any = object()
+NO_AGGREGATOR = (
+    "an aggregator is a Sum, Min, Max, Broadcast or Fold made outside the function, as Sum(Counter) is"
+)
 
 pack_id = Number(ID).pack
 
@@ -104,12 +108,25 @@ class Runner:
 
     def __init__(self, program: Definition, parameters: dict[str, Any], *, has_string_ids: bool) -> None:
         self.program, self.parameters, self.has_string_ids = program, parameters, has_string_ids
+        if has_string_ids:
+            ids = [it.name for it in program.parameters if it.word is ID and not it.is_set]
+            self.parameters = parameters | {it: NumberedId(parameters[it]) for it in ids}
         self.surroundings = Surroundings(program, parameters)
         self.folds = list(self.surroundings.aggregators)
         self.uses = uses_of(program, self.surroundings)
         self.vertex = PlainVertex(self)
         self.cursor: MutableSequence[int] | memoryview = [0]
         """Its one item is the number of the call that is under way, within its batch, or else -1."""
+
+    def unpacker(self, of: DataType) -> Callable[[Plain], Any] | None:
+        """Gives what makes the datum that a call sees, or None if that is the plain one."""
+        if self.has_string_ids and of.has_ids():
+            return lambda plain: of.unpack(of.renamed(plain, NumberedId))
+        return None if of.is_plain else of.unpack
+
+    def unpack_copy(self, of: DataType, plain: Plain) -> Any:
+        plain = copy_of(plain) if of.is_mutable else plain
+        return unpack(plain) if (unpack := self.unpacker(of)) else plain
 
     def check(self) -> None:
         program = self.program
@@ -122,20 +139,23 @@ class Runner:
         """Gives the actions of the `calls`, which it may change, and what they have aggregated."""
         program, vertex, cursor = self.program, self.vertex, self.cursor
         function, parameters, combiner = program.function, self.parameters, program.combiner
-        unpack = None if program.message_type.is_plain else program.message_type.unpack
-        pack_value, is_mutable = program.value_type.pack, program.value_type.is_mutable
+        unpack, has_string_ids = self.unpacker(program.message_type), self.has_string_ids
+        pack_value = program.value_type.pack
         vertex.superstep, vertex.vertex_count = superstep, vertex_count
         vertex._aggregated, vertex._totals = Readings(self, aggregated), {}
         actions = vertex._actions = []
         for cursor[0], call in enumerate(calls):  # noqa: B020
             vertex.id, vertex._plain, messages, vertex.out_degree, vertex._extras = call
             vertex._is_halted, vertex._value, vertex._edges, vertex._words = False, UNREAD, None, None
+            if has_string_ids:
+                vertex.id = OwnId(vertex.id)
+            if combiner and len(messages) > 1:
+                merged = reduce(combiner.merger, map(unpack, messages) if unpack else messages)
+                messages = [program.message_type.pack(merged)]
             if unpack:
                 messages = [*map(unpack, messages)]
-            if combiner and len(messages) > 1:
-                messages = [program.message_type.convert(reduce(combiner.merger, messages))]
             function(vertex, messages, **parameters)
-            if is_mutable and vertex._value is not UNREAD:
+            if vertex._value is not UNREAD:
                 vertex._plain = packed(pack_value, vertex._value, "the vertex's value")
             actions += END, vertex._is_halted, vertex._plain
         cursor[0], vertex._actions = -1, []
@@ -165,8 +185,8 @@ class Runner:
         return of.pack(expand(of.unpack_copy(own), of.unpack_copy(of_group))) if expand else of_group
 
     def known(self, aggregator: Fold[Any]) -> Fold[Any]:
-        if aggregator not in self.surroundings.aggregators:
-            raise TypeError("an aggregator is a Sum, Min, Max, Broadcast or Fold made outside the function")
+        if not isinstance(aggregator, Fold) or aggregator not in self.surroundings.aggregators:
+            raise TypeError(NO_AGGREGATOR)
         return aggregator
 
     def _packed(self, totals: Mapping[Fold[Any], Any]) -> Aggregate:
@@ -194,7 +214,7 @@ class Readings(dict[Fold[Any], Any]):
 
     def __missing__(self, fold: Fold[Any]) -> Any:
         of, given = self._runner.known(fold).datatype, self._aggregated.get(fold)
-        datum = of.unpack_copy(given[0]) if given else fold.identity
+        datum = self._runner.unpack_copy(of, given[0]) if given else fold.identity
         if of.is_mutable:
             self[fold], self._as_read[fold] = datum, of.pack(datum)
         elif of.is_plain:
@@ -216,6 +236,7 @@ class PlainVertex:
         *("id", "out_degree", "superstep", "vertex_count"),
         *("_actions", "_aggregated", "_edges", "_extras", "_is_halted", "_plain", "_totals", "_value"),
         *("_message_type", "_needs_order", "_program", "_runner", "_value_type", "_words"),
+        *("_holds_value", "_unpack_value"),
     )
     id: int
     out_degree: int
@@ -234,26 +255,29 @@ class PlainVertex:
     def __init__(self, runner: Runner) -> None:
         self._runner, self._program = runner, runner.program
         self._value_type, self._message_type = runner.program.value_type, runner.program.message_type
+        self._holds_value = self._value_type.is_mutable or self._value_type.has_arrays()
+        """Whether the value can be changed in place, and so is packed only when the call has returned."""
+        self._unpack_value = runner.unpacker(self._value_type)
         combiner = runner.program.combiner
         has_floats = Number(FLOAT) in self._message_type.walk()
         self._needs_order = has_floats and combiner is not None and combiner.function in (least, greatest)
 
     def __repr__(self) -> str:
-        return f"Vertex(id={self.id}, superstep={self.superstep}, value={self.value})"
+        return f"Vertex(id={self.id!r}, superstep={self.superstep}, value={self.value!r})"
 
     @property
     def value(self) -> Any:
-        of = self._value_type
-        if not of.is_mutable:
-            return self._plain if of.is_plain else of.unpack(self._plain)
-        if self._value is UNREAD:
-            self._value = of.unpack(self._plain)
-        return self._value
+        if self._value is not UNREAD:
+            return self._value
+        value = unpack(self._plain) if (unpack := self._unpack_value) else self._plain
+        if self._holds_value:
+            self._value = value
+        return value
 
     @value.setter
     def value(self, value: Any) -> None:
-        if self._value_type.is_mutable:
-            self._value = value
+        if self._holds_value:
+            self._value = self._value_type.assigned(value, self._runner.surroundings.has_array)
         else:
             self._plain = self._value_type.pack(value)
 
@@ -272,12 +296,24 @@ class PlainVertex:
     @property
     def edges(self) -> Sequence[Edge]:
         if self._edges is None:
-            self._edges = edges_of(Edge, self._given("edges").edges)
+            self._edges = self._edges_of(Edge, self._given("edges").edges)
         return self._edges
 
     @property
+    def neighbours(self) -> Sequence[int]:
+        return tuple(self._ends_of(self._given("edges").edges))
+
+    def _edges_of(self, kind: Any, words: tuple[bytes, bytes] | None) -> tuple[Any, ...]:
+        pairs = zip(self._ends_of(words), array("d", words[1] if words else b""), strict=True)
+        return tuple(map(tuple.__new__, repeat(kind), pairs))
+
+    def _ends_of(self, words: tuple[bytes, bytes] | None) -> Iterable[int]:
+        ends = array("q" if ID.kept_as() is SIGNED_ID else "Q", words[0] if words else b"")
+        return map(NumberedId, ends) if self._runner.has_string_ids else ends
+
+    @property
     def in_edges(self) -> Sequence[InEdge]:
-        return edges_of(InEdge, self._given("in_edges").in_edges)
+        return self._edges_of(InEdge, self._given("in_edges").in_edges)
 
     @property
     def in_degree(self) -> int:
@@ -310,7 +346,7 @@ class PlainVertex:
     @property
     def response(self) -> Any:
         response = self._given("request").response
-        return response and self._value_type.unpack_copy(response[0])
+        return response and self._runner.unpack_copy(self._value_type, response[0])
 
     def random(self) -> float:
         return (self._next_word() >> 11) / 2**53
@@ -349,7 +385,7 @@ class PlainVertex:
     def _send_along(self, edges: Iterable[tuple[int, float]], along_edge: Any, message: Any) -> None:
         plain, of = self._pack(message), self._message_type
         for target, weight in edges:
-            self._actions += SEND, target, self._pack(along_edge(of.unpack_copy(plain), weight))
+            self._actions += SEND, int(target), self._pack(along_edge(of.unpack_copy(plain), weight))
 
     def send(self, to: int, message: Any) -> None:
         self._use("send")
@@ -379,21 +415,19 @@ class PlainVertex:
         self._change(Action.REMOVE)
 
     def aggregate(self, aggregator: Fold[Any], item: Any) -> None:
-        totals, of = self._totals, aggregator.datatype
-        total = totals[aggregator] if aggregator in totals else self._runner.known(aggregator).identity
+        totals = self._totals
+        is_begun = isinstance(aggregator, Fold) and aggregator in totals
+        total = totals[aggregator] if is_begun else self._runner.known(aggregator).identity
+        of = aggregator.datatype
         totals[aggregator] = aggregator.merger(total, of.pack(item) if of.is_plain else of.convert(item))
 
     def aggregated(self, aggregator: Fold[Any]) -> Any:
-        return self._aggregated[aggregator]
+        return self._aggregated[
+            aggregator if isinstance(aggregator, Fold) else self._runner.known(aggregator)
+        ]
 
     def vote_to_halt(self) -> None:
         self._is_halted = True
-
-
-def edges_of(kind: Any, words: tuple[bytes, bytes] | None) -> tuple[Any, ...]:
-    ends, weights = words or (b"", b"")
-    pairs = zip(array("q" if ID.kept_as() is SIGNED_ID else "Q", ends), array("d", weights), strict=True)
-    return tuple(map(tuple.__new__, repeat(kind), pairs))
 
 
 class PlainMaster:
@@ -405,7 +439,9 @@ class PlainMaster:
 
     def aggregated(self, aggregator: Fold[Any]) -> Any:
         of: DataType = self._runner.known(aggregator).datatype
-        return of.convert(self._totals[aggregator]) if aggregator in self._totals else aggregator.identity
+        if aggregator not in self._totals:
+            return aggregator.identity
+        return self._runner.unpack_copy(of, of.pack(self._totals[aggregator]))
 
     def broadcast(self, aggregator: Fold[Any], item: Any) -> None:
         self._totals[aggregator] = self._runner.known(aggregator).datatype.convert(item)

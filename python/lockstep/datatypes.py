@@ -38,7 +38,7 @@ class DataType(ABC):
     is_plain = False
     """Whether `unpack` does nothing."""
     is_mutable = False
-    """Whether a datum can be changed in place. An `Array` does not count, since each reading copies it."""
+    """Whether a datum can be changed in place. An `Array` does not count, since `unpack` copies it."""
 
     @abstractmethod
     def pack(self, datum: Any) -> Plain:
@@ -76,6 +76,13 @@ class DataType(ABC):
     def convert(self, datum: Any) -> Any:
         """Gives what `datum` becomes when it is kept as this type."""
         return self.unpack(self.pack(datum))
+
+    def assigned(self, datum: Any, is_constant: Callable[[Any], bool]) -> Any:
+        """Gives the value of a vertex that is assigned `datum`. What can change in place is shared."""
+        return datum if self.is_mutable else self.convert(datum)
+
+    def has_arrays(self) -> bool:
+        return any(isinstance(it, FixedArray) for it in self.walk())
 
     def unpack_copy(self, plain: Plain) -> Any:
         return self.unpack(copy_of(plain) if self.is_mutable else plain)
@@ -180,8 +187,14 @@ class FixedArray(DataType):
     of: ArrayOf
 
     def pack(self, datum: Any) -> Plain:
-        is_exact = type(datum) is numpy.ndarray and datum.dtype == float and datum.shape == self.of.shape
-        return (datum if is_exact and self.of.item is FLOAT else self.of.convert(datum)).ravel().tolist()
+        return (datum if self._is_exact(datum) else self.of.convert(datum)).ravel().tolist()
+
+    def assigned(self, datum: Any, is_constant: Callable[[Any], bool]) -> Any:
+        return datum if self._is_exact(datum) and not is_constant(datum) else self.convert(datum)
+
+    def _is_exact(self, datum: Any) -> bool:
+        of = self.of
+        return type(datum) is numpy.ndarray and datum.shape == of.shape and datum.dtype == of.dtype != object
 
     def unpack(self, plain: Plain) -> Any:
         dtype = object if isinstance(plain[0], str) else self.of.dtype
@@ -308,6 +321,15 @@ class Record(DataType):
         return all(it.is_plain for it in self.fields)
 
     def pack(self, datum: Any) -> Plain:
+        return tuple([of.pack(field) for of, field in zip(self.fields, self._split(datum), strict=False)])
+
+    def assigned(self, datum: Any, is_constant: Callable[[Any], bool]) -> Any:
+        if not issubclass(self.python, tuple):
+            return datum
+        fields = zip(self.fields, self._split(datum), strict=False)
+        return self._join([of.assigned(field, is_constant) for of, field in fields])
+
+    def _split(self, datum: Any) -> Any:
         if issubclass(self.python, dict):
             datum = [datum[name] for name in self.names]
         elif not isinstance(datum, (tuple, list) if self.python is tuple else self.python):
@@ -320,7 +342,7 @@ class Record(DataType):
             datum = [getattr(datum, name) for name in self.names]
         if len(datum) != len(self.fields):
             raise TypeError(f"expected a tuple of {len(self.fields)}, found one of {len(datum)}")
-        return tuple([of.pack(field) for of, field in zip(self.fields, datum, strict=False)])
+        return datum
 
     def unpack(self, plain: Plain) -> Any:
         if not self._has_plain_fields:
@@ -377,6 +399,9 @@ class Optional(DataType):
 
     def unpack(self, plain: Plain) -> Any:
         return None if plain is None else self.present.unpack(plain)
+
+    def assigned(self, datum: Any, is_constant: Callable[[Any], bool]) -> Any:
+        return None if datum is None else self.present.assigned(datum, is_constant)
 
     def zero(self) -> Any:
         return None
@@ -455,13 +480,24 @@ class Pickled(DataType):
 
 
 class ShownPickled(Pickled):
-    """An aggregator of such a type is kept behind its `repr`, which a report has in its place."""
+    """In an aggregator such an object is kept behind its `repr`, which a report has in its place."""
 
     def pack(self, datum: Any) -> Plain:
-        return f"{datum!r:.{MOST_SHOWN_CHARACTERS}}", super().pack(datum)
+        text = datum if isinstance(datum, str) else repr(datum)
+        return text[:MOST_SHOWN_CHARACTERS], super().pack(datum)
 
     def unpack(self, plain: Plain) -> Any:
         return super().unpack(plain[1])
+
+    def describe(self) -> Any:
+        return "text"
+
+
+def aggregated_type_of(hint: Any) -> DataType:
+    """A report has any map's keys as strings, so a `Counter` need not say what it counts."""
+    if (get_origin(hint) or hint) is collections.Counter and not get_args(hint):
+        return Dictionary(collections.Counter, ShownPickled(Any), Number(INT))
+    return ShownPickled(hint) if isinstance(of := datatype_of(hint), Pickled) else of
 
 
 COLLECTIONS: dict[Any, Any] = {it: it for it in (list, set, frozenset, collections.deque)} | {

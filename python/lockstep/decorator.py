@@ -202,7 +202,7 @@ def fold_of(combiner: Fold[Any] | Function, message: Any) -> Fold[Any]:
 
 def layouts_of(value: Any, message: Any) -> tuple[Layout, Layout] | str:
     try:
-        return Layout(value), Layout(message)
+        return Layout(value, may_end_in_list=True), Layout(message, may_end_in_list=True)
     except TypeError as error:
         return str(error)
 

@@ -12,7 +12,7 @@ from contextvars import Context
 from typing import Any
 
 from .calls import uses_of
-from .datatypes import Collection, DataType, FixedArray, Member, Number, Optional, Record, ShownPickled, Text
+from .datatypes import Collection, DataType, FixedArray, Member, Number, Optional, Record, Text
 from .definition import NUMBERED, AscendingIds, Definition, ObjectParameter, Parameter
 from .errors import UsageError
 from .folds import Max, Min, Sum
@@ -65,7 +65,7 @@ def combiner_of_engine(program: Definition) -> str | None:
 
 def describe_columns(name: str, prefix: str, of: DataType) -> dict[str, Any]:
     """A record with names of its own has a column for each field, unless one would be taken for `id`."""
-    fields = {name: Text(str) if isinstance(of, ShownPickled) else of}
+    fields = {name: of}
     if isinstance(of, Record) and of.python is not tuple and (prefix or "id" not in of.names):
         fields = {prefix + field: part for field, part in zip(of.names, of.fields, strict=True)}
     is_named_tuple = isinstance(of, Record) and hasattr(of.python, "_fields")

@@ -8,7 +8,7 @@ from typing import Any, Generic, TypeVar
 
 import numpy
 
-from .datatypes import DataType, FixedArray, Number, Optional, Pickled, Record, ShownPickled, datatype_of
+from .datatypes import Number, Optional, Record, aggregated_type_of, datatype_of
 from .layout import BOOL, Layout, layout_of
 
 T = TypeVar("T")
@@ -23,10 +23,8 @@ class Fold(Generic[T]):
     """
 
     def __init__(self, of: type[T], function: Callable[[T, T], T], identity: T) -> None:
-        self.of, self.datatype, self.function = of, datatype_of(of), function
-        if isinstance(self.datatype, Pickled):
-            self.datatype = ShownPickled(of)
-        is_record, has_arrays = isinstance(self.datatype, Record), holds_arrays(self.datatype)
+        self.of, self.datatype, self.function = of, aggregated_type_of(of), function
+        is_record, has_arrays = isinstance(self.datatype, Record), self.datatype.has_arrays()
         # A record with an order of its own, which only the interpreter accepts, is left to that.
         if function in (min, max) and has_arrays:
             if is_record:
@@ -49,8 +47,7 @@ class Fold(Generic[T]):
         return identity
 
     def takes(self, hint: Any) -> bool:
-        of = datatype_of(hint)
-        return self.datatype in (of, Optional(of), ShownPickled(hint))
+        return self.datatype in (aggregated_type_of(hint), Optional(datatype_of(hint)))
 
     def merge(self, earlier: T, later: T) -> T:
         return self.function(earlier, later)
@@ -121,10 +118,6 @@ class Broadcast(Fold[T]):
 
     def __init__(self, of: type[T]) -> None:
         super().__init__(of, keep, datatype_of(of).zero())
-
-
-def holds_arrays(datatype: DataType) -> bool:
-    return any(isinstance(it, FixedArray) for it in datatype.walk())
 
 
 def has_its_own_order(record: type) -> bool:

@@ -94,7 +94,8 @@ class Interpreter:
         ):
             if now != earlier:
                 raise UsageError(
-                    f"it has changed `{name}`, which is from outside the call; {DEPENDS_ON_WORKERS}"
+                    f"it has changed {name}, which is from outside the call; {DEPENDS_ON_WORKERS}. "
+                    "If the object only keeps a cache, make it in a function under `functools.cache`"
                 )
         self.next_inspection = start + (time.process_time() - start) / INSPECTION_SHARE
 
@@ -132,10 +133,8 @@ class Printer(io.TextIOBase):
             return f"master step {self._interpreter.ended_superstep}: "
         if self._interpreter.cursor[0] < 0:
             return ""
-        runner = self._interpreter.runner
-        return (
-            f"superstep {runner.vertex.superstep}, vertex {'#' * runner.has_string_ids}{runner.vertex.id}: "
-        )
+        vertex = self._interpreter.runner.vertex
+        return f"superstep {vertex.superstep}, vertex {vertex.id!r}: "
 
 
 def told(error: BaseException) -> str:

@@ -1,5 +1,7 @@
 """The types that can be compiled: a number, an array, or a `NamedTuple` of those.
 
+A value or a message may also be a list of numbers, or end in one.
+
 Each number is kept in a word of 8 bytes. An integer that does not fit its word is an error, and never wraps.
 """
 
@@ -112,6 +114,14 @@ class ArrayOf:
         return kinds.get(self.item.kept_as(), numpy.int64)
 
 
+@dataclass(frozen=True)
+class ListOf:
+    """The type of a list, which is kept as a word with its length. Its items follow the record."""
+
+    item: Word
+    shape: tuple[int, ...] = ()
+
+
 class Array:
     """`Array[float, 16]` is the type of a NumPy array of 16 floats, and `Array[int, 4, 4]` is a matrix.
 
@@ -134,6 +144,11 @@ def field_for(hint: Any) -> Word | ArrayOf | None:
     return note if isinstance(note, ArrayOf) else WORDS.get(hint)
 
 
+def list_for(hint: Any) -> ListOf | None:
+    item = WORDS.get(get_args(hint)[0], BOOL) if get_origin(hint) is list and get_args(hint) else BOOL
+    return None if item is BOOL else ListOf(item)
+
+
 def spelt(hint: Any) -> str:
     """Gives a type as it would be annotated."""
     return hint.__name__ if isinstance(hint, type) else repr(hint).replace(repr(VertexId), "VertexId")
@@ -142,17 +157,19 @@ def spelt(hint: Any) -> str:
 class Layout:
     """The words of one type."""
 
-    def __init__(self, hint: Any) -> None:
+    def __init__(self, hint: Any, *, may_end_in_list: bool = False) -> None:
         self.record: Any = hint if hasattr(hint, "_fields") else None
         hints = get_type_hints(hint, include_extras=True) if self.record else {"value": hint}
         if self.record:
             # A subclass may annotate more than its fields.
             hints = {name: hints.get(name) for name in hint._fields}
         self.names = list(hints)
-        self.kinds = [kind for field in hints.values() if (kind := field_for(field))]
+        self.last_list = list_for([None, *hints.values()][-1]) if may_end_in_list else None
+        self.kinds: list[Any] = [it for it in (*map(field_for, hints.values()), self.last_list) if it]
         if not hints or len(self.kinds) < len(hints):
+            lists = ", or a list of numbers, by itself or as the last field" * may_end_in_list
             raise TypeError(
-                f"{spelt(hint)} is not float, int, VertexId, bool, an Array or a NamedTuple of those"
+                f"{spelt(hint)} is not float, int, VertexId, bool, an Array or a NamedTuple of those{lists}"
             )
         *self.offsets, self.size = accumulate((math.prod(kind.shape) for kind in self.kinds), initial=0)
         if self.size > MAX_WORDS:
@@ -189,7 +206,7 @@ class Layout:
                 "type": kind.item.kept_as().native,
                 "is_vertex": kind.item is ID,
                 "is_bool": kind is BOOL,
-                "length": math.prod(kind.shape) if kind.shape else None,
+                "length": "any" if kind is self.last_list else math.prod(kind.shape) if kind.shape else None,
             }
             for name, kind in zip(self.names, self.kinds, strict=True)
         ]

@@ -42,7 +42,7 @@ class Vertex(Protocol[Value, Sent]):
     value: Value
     """The vertex's state, and in the end its result. It starts as zero, or empty.
 
-    Lists, sets and dataclasses may be changed in place. Reading an `Array`, or a record of them, copies it.
+    Arrays, lists, sets and dataclasses may be changed in place.
     """
 
     @property
@@ -66,6 +66,10 @@ class Vertex(Protocol[Value, Sent]):
 
         A program that reads them keeps all of a vertex's edges on one worker, however many there are.
         """
+
+    @property
+    def neighbours(self) -> Sequence[VertexId]:
+        """The target of each of the `edges`."""
 
     @property
     def in_degree(self) -> int:

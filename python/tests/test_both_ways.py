@@ -12,7 +12,7 @@ import lockstep
 pytestmark = pytest.mark.interpreted
 FIRST_SEED = int(os.environ.get("LOCKSTEP_SEED", 0))
 HEAD = """\
-import os, signal
+import numpy, os, signal
 from typing import NamedTuple
 from lockstep import *
 
@@ -70,6 +70,75 @@ STATEMENTS = [
     "v.aggregate(total, x); x += v.aggregated(step)",
     "v.aggregate(least, Pair(x, v.id)); x += v.aggregated(least).sender % 5",
     "if x % 5 == 0 and v.out_degree: v.vote_to_halt()",
+]
+CHANGING = """
+class Trail(NamedTuple):
+    is_odd: bool
+    counts: Array[int, 2]
+    items: list[{item}]
+
+class Counts(NamedTuple):
+    counts: Array[int, 2]
+
+class Note(NamedTuple):
+    key: float
+    items: list[{item}]
+
+def trim(items, length):
+    while len(items) > length:
+        items.pop()
+
+def digest(items):
+    return sum(nth * (int(it) % 101) for nth, it in enumerate(items, 1))
+
+@program(combiner={combiner})
+def drawn(v: Vertex[{value}, {message}], messages, seed=0):
+    {fault}
+    x, peer, kept, counts = v.id % 7 + v.superstep, v.id, [{new}], numpy.array((1, 1))
+    for m in messages:
+        x = (x * 31 + digest({heard})) % 1009
+        if x % 2: kept = {heard}
+    {statements}
+    trim({items}, 9)
+    if v.superstep == 6:
+        v.vote_to_halt()
+"""
+ITEMS = [
+    ("VertexId", "v.id"),
+    ("float", "(v.id % 5 - 2) * (0.0 if v.id % 3 else 1.5)"),
+    ("int", "v.id % 9 - 4"),
+]
+VALUES = [
+    ("list[{item}]", "v.value", "counts", "v.value = kept", "v.response"),
+    (
+        "Trail",
+        "v.value.items",
+        "v.value.counts",
+        "v.value = Trail(x % 2 == 1, counts, kept)",
+        "v.response.items",
+    ),
+    ("Counts", "kept", "v.value.counts", "v.value = Counts(counts)", "v.response.counts"),
+]
+NOTES = [
+    ("list[{item}]", "m", "kept", "None"),
+    ("Note", "m.items", "Note(x % 2 - 1, {items})", "None"),
+    ("{item}", "[m]", "{new}", "None"),
+    ("float", "[{new} for _ in range(int(m) % 3)]", "x % 8", "sum"),
+]
+CHANGES = [
+    "if v.superstep < 6 and x % 3: v.send_to_neighbours({sent}); kept.append({new})",
+    "{items}.append({new}); {counts}[x % 2] += x",
+    "if x % 4: {assign}",
+    "if v.superstep < 6 and x % 2: v.send_to_in_neighbours({sent})",
+    "if v.superstep < 6: v.send(peer, {sent})",
+    "if v.out_degree: peer = v.neighbours[v.randrange(v.out_degree)]",
+    "if x % 5 == 0: kept = {items}; counts = {counts}",
+    "if x % 7 == 0: kept = []",
+    "kept.append({new}); counts += 3",
+    "if {items}: {items}[0] = {new}",
+    "{items}.sort(reverse=True)",
+    "x += digest({items}) + int({counts}[0]) % 11",
+    "v.request(peer); x += 0 if v.response is None else digest({response})",
 ]
 NESTED = """
 @program()
@@ -131,6 +200,25 @@ def test_programs_of_numbers(seed, cluster, tmp_path):
     assert interpreted.to_dict() == expected
     assert interpreted.aggregator_history == compiled.aggregator_history
     assert len(compiled.aggregator_history["total"]) == 8
+
+
+@pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + 6))
+def test_programs_of_lists_and_arrays_that_change_in_place(seed, cluster, tmp_path):
+    draw = random.Random(seed)
+    parts = {
+        **dict(zip(["item", "new"], ITEMS[seed // 2 % 3], strict=True)),
+        **dict(zip(["value", "items", "counts", "assign", "response"], VALUES[seed % 3], strict=True)),
+        **dict(zip(["message", "heard", "sent", "combiner"], NOTES[seed % 4], strict=True)),
+        "statements": "\n    ".join(draw.sample([*CHANGES[:3], *draw.sample(CHANGES[3:], 7)], 10)),
+    }
+    for _ in range(2):
+        parts = {name: text.format(**parts) for name, text in parts.items()}
+    sound, faulty = (written(tmp_path, CHANGING, fault=it, **parts) for it in (False, True))
+    edges = graph(draw)
+    results = cluster.run(sound, edges, compile="always"), after_a_loss(faulty, edges)
+    compiled, interpreted = (result.to_arrow().sort_by("id") for result in results)
+    assert compiled.schema == interpreted.schema
+    assert [*map(repr, compiled.to_pylist())] == [*map(repr, interpreted.to_pylist())]
 
 
 def nested_type(draw, depth):

@@ -78,7 +78,7 @@ def test_the_command_refuses_in_two_lines(tmp_path):
     refusing = command(file, tmp_path / "mistaken.so")
     assert refusing.communicate()[1] == (
         f"{file}, line 10: str is not float, int, VertexId, bool, an Array or a NamedTuple of "
-        "those\n    @program()\n"
+        "those, or a list of numbers, by itself or as the last field\n    @program()\n"
     )
     assert refusing.returncode == 2
 

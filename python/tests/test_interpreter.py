@@ -1,5 +1,6 @@
 """Programs that Python interprets on the workers: their types, parameters, errors and remarks."""
 
+import array
 import enum
 import functools
 import itertools
@@ -9,6 +10,7 @@ import os
 import random
 import re
 import runpy
+import signal
 import subprocess
 import sys
 import time
@@ -19,11 +21,13 @@ from typing import NamedTuple
 
 import networkx
 import numpy
+import pandas
 import pyarrow as pa
 import pytest
+import scipy.sparse
 
 import lockstep
-from lockstep import Broadcast, CompileError, JobError, Max, Sum, UsageError, Vertex, VertexId, program
+from lockstep import Array, Broadcast, CompileError, JobError, Max, Sum, UsageError, Vertex, VertexId, program
 
 pytestmark = pytest.mark.interpreted
 EXAMPLES = Path(__file__).resolve().parents[2] / "examples"
@@ -260,7 +264,7 @@ def test_an_exception_names_its_vertex_superstep_and_lines_and_fails_only_its_jo
 
     edges = [(f"v{nth}", f"v{nth + 1}") for nth in range(600)]
     with pytest.raises(JobError, match='(?s)vertex "v345" in superstep 2: ZeroDiv.*in divide.*return part /'):
-        cluster.run(divide, edges, zero="v345")
+        cluster.run(divide, edges, zero="v345", compile="never")
     assert len(cluster.pagerank(CHAIN)) == 3
 
 
@@ -279,7 +283,7 @@ def test_a_call_that_goes_wrong_is_named(deed, said, tmp_path):
     source = "import ctypes, os, sys\n@program()\ndef own(v: Vertex[list[int], int], messages):\n"
     source += f"    v.vote_to_halt()\n    if v.id == 2:\n        {deed}\n"
     timeout = ["--vertex-timeout", "2s"] if "while" in deed else []
-    failed = run_file(tmp_path, source, "--memory", "256MiB", *timeout)
+    failed = run_file(tmp_path, source, "--compile", "never", "--memory", "256MiB", *timeout)
     assert (failed.returncode, said in failed.stderr) == (1, True), failed.stderr
 
 
@@ -339,6 +343,107 @@ def test_a_change_to_what_is_outside_the_call_is_an_error(cluster):
             cluster.run(changing, CHAIN, change=change)
 
 
+def test_a_change_within_another_packages_object_is_an_error_that_names_its_line(cluster):
+    frame, matrix = pandas.DataFrame({"rank": [1.0, 2.0]}), scipy.sparse.eye_array(4, format="csr")
+    numbers = array.array("q")
+    changes = {
+        "frame": lambda v: frame.update({"rank": [7.0 + v.id]}),
+        "matrix": lambda v: matrix.setdiag(v.id),
+        "numbers": lambda v: numbers.append(v.id),
+        "os.environ": lambda v: os.environ.update(LAST=str(v.id)),
+        "numpy.typecodes": lambda v: numpy.typecodes.update(last=v.id),
+    }
+
+    @program()
+    def changing(v: Vertex[int, int], messages, change):
+        change(v)
+        v.vote_to_halt()
+
+    for name, change in changes.items():
+        with pytest.raises(JobError, match=f"has changed `{name}` .*line {change.__code__.co_firstlineno}"):
+            cluster.run(changing, CHAIN, change=change)
+
+
+def test_reading_another_packages_object_changes_nothing(cluster):
+    frame = pandas.DataFrame({"name": ["a", "b", "a", "c"], "day": pandas.date_range("2020", periods=4)})
+    frame["rank"], frame["size"] = numpy.arange(4.0), numpy.ones(4)
+    matrix, pattern, folder = scipy.sparse.csr_array(numpy.ones((4, 4))), re.compile("[ab]"), Path("a/b")
+
+    @program()
+    def reading(v: Vertex[float, int], messages):
+        v.value = frame.groupby("name")["rank"].sum()[frame.loc[v.id, "name"]] + len(frame.to_numpy())
+        v.value += (matrix + matrix).max() + matrix.max() + matrix[v.id, 0] + len(str(folder))
+        v.value += bool(pattern.match(frame["name"][v.id])) + bool(os.environ["PATH"])
+        v.vote_to_halt()
+
+    assert cluster.run(reading, CHAIN).to_dict() == {1: 14, 2: 15, 3: 15}
+
+
+ZEROS = numpy.zeros(2)
+
+
+@pytest.mark.parametrize("mode", ["always", "never"])
+def test_an_array_that_is_a_value_changes_in_place_as_in_python(mode, cluster):
+    @program()
+    def changing(v: Vertex[Array[float, 2], int], messages):
+        if v.superstep == 0:
+            v.value = ZEROS
+            v.value[0] += v.id
+        elif v.superstep == 1:
+            own = v.value
+            own *= 10
+        else:
+            old, new = v.value, v.value + 1
+            v.value = new
+            new[1] = old[0]
+            v.vote_to_halt()
+
+    assert cluster.run(changing, CHAIN, compile=mode).to_dict() == {1: [11, 10], 2: [21, 20], 3: [31, 30]}
+
+
+def test_a_change_to_a_copy_that_the_vertex_gives_is_refused(cluster):
+    @program()
+    def changing(v: Vertex[Array[float, 2], int], messages):
+        v.response[0] = 1
+
+    with pytest.raises(CompileError, match="the change would be lost"):
+        cluster.run(changing, CHAIN)
+
+
+def test_the_number_of_a_string_id_does_not_pass_for_its_text(cluster, capsys):
+    @program()
+    def naming(v: Vertex[VertexId, VertexId], messages, use):
+        if v.superstep == 0:
+            v.value = v.id
+            v.send_to_neighbours(v.id)
+        else:
+            use(v, messages[0])
+        v.vote_to_halt()
+
+    for use in [
+        lambda v, sender: str(v.id).startswith("a"),
+        lambda v, sender: f"{sender}",
+        lambda v, sender: str(v.value),
+        lambda v, sender: [str(edge.target) for edge in v.edges],
+        lambda v, sender: v.id == "a",
+    ]:
+        with pytest.raises(JobError, match=f"sees a number for each.*line {use.__code__.co_firstlineno}"):
+            cluster.run(naming, [("a", "b"), ("b", "a")], use=use)
+        with pytest.raises(TypeError, match="sees a number for each"):
+            print(naming.run_uncompiled([("a", "b"), ("b", "a")], use=use))
+
+    def show(v, sender):
+        print(
+            v.id,
+            f"heard {sender}",
+        )
+        logging.warning("from %s", sender)
+
+    assert cluster.run(naming, [("a", "b")], use=show).to_dict() == {"a": "a", "b": "b"}
+    lines = "#1 heard #0", "WARNING:root:from #0"
+    assert capsys.readouterr().out.splitlines() == [f"superstep 1, vertex #1: {it}" for it in lines]
+
+
 @functools.cache
 def fibonacci(nth):
     return nth if nth < 2 else fibonacci(nth - 1) + fibonacci(nth - 2)
@@ -387,6 +492,45 @@ def test_a_hub_that_does_not_fit_gets_advice_that_works_beside_a_flood():
     assert sum(result.to_dict().values()) == result.report["edges"]
     assert result.report["spilled_bytes"] > 0
     assert result.report["workers"][0]["peak_memory_bytes"] <= advised << 20
+
+
+def test_a_hub_that_fits_no_worker_fails_its_job_after_a_loss_too(tmp_path):
+    """The cluster lasts, so a job that more workers could help would wait for them."""
+
+    @program()
+    def flood(v: Vertex[int, bytes], messages, mark: str):
+        if v.superstep == 2 and v.id == 1 and not os.path.exists(mark):
+            os.mkdir(mark)
+            os.kill(os.getppid(), signal.SIGKILL)
+            signal.pause()
+        if v.superstep == 3:
+            v.send(0, bytes(100_000))
+        if v.superstep == 4:
+            v.vote_to_halt()
+
+    words = f"setpriv --pdeathsig KILL lockstep cluster --store {tmp_path}/store --workers 2 --threads 1"
+    with subprocess.Popen([*words.split(), "--memory", "256MiB"]) as processes:
+        try:
+            with lockstep.connect(tmp_path / "store") as cluster:
+                edges = [(nth, nth + 1) for nth in range(500)]
+                job = cluster.submit(flood, edges, mark=f"{tmp_path}/lost", checkpoint_every=1)
+                with pytest.raises(JobError, match=r"--memory \d+MiB") as refusal:
+                    job.wait(timeout=120)
+        finally:
+            processes.terminate()
+    assert refusal.value.report["attempt"] > 1
+    assert int(re.search(r"--memory (\d+)MiB", str(refusal.value))[1]) > 400
+
+
+def test_a_counter_is_no_aggregator_and_the_error_says_what_is(cluster):
+    degrees = Counter()
+
+    @program()
+    def count(v: Vertex[int, int], messages):
+        v.aggregate(degrees, v.out_degree)
+
+    with pytest.raises(JobError, match=r"as Sum\(Counter\) is .*line"):
+        cluster.run(count, CHAIN)
 
 
 def test_workers_that_lack_a_package_say_so_before_they_load(cluster, tmp_path, monkeypatch):

@@ -108,7 +108,7 @@ def test_aggregators_of_any_type_and_a_master_that_prints(cluster, capsys):
 
     found = cluster.run(degrees, EDGES).aggregators
     assert (found["top"], found["first"]) == ([12, 16, 17], "1")
-    assert found["histogram"].startswith("Counter({2: 11, ")
+    assert found["histogram"] == Counter(str(degree) for _, degree in GRAPH.degree)
     assert capsys.readouterr().out == "master step 0: commonest [(2, 11)]\n"
 
 

@@ -1,7 +1,7 @@
 //! The C interface between the engine and a library. `python/lockstep` generates the other side.
 //!
 //! All data are *words*: the 8 bytes of an `f64`, `i64` or `u64`. A record is its fields' words in order, and an array
-//! is its items' words.
+//! is its items' words. The last field of a value or a message may be a list, which is its length and then its items.
 //! The symbol `lockstep_manifest` is an array of JSON that ends in NUL. Each function below is the symbol of
 //! its name, such as `lockstep_along_edge`. It may be called by many threads at once, and does not unwind by
 //! itself. A callback may unwind, as when a combiner raises, and so may an [`Allocate`]. The library has nothing to clean up, and lets that pass.
@@ -89,10 +89,12 @@ pub struct Call {
     pub aggregated: *const Word,
     /// Holds other vertices' contributions already. The library folds this one's into it.
     pub aggregate: *mut Word,
+    /// A value with a list is only read. The library points this at the new one, in memory from [`Allocate`].
     pub value: *mut Word,
     /// With a combiner, all messages merged, or its identity if there are none.
     pub message: *const Word,
     /// To send to all neighbours, the library calls `flush` if `sent` is set, writes here, and sets `sent`.
+    /// If messages have a list, it points this at one and calls `flush`.
     pub outgoing: *mut Word,
     /// Whether `message` is one that the vertex was sent. Whoever takes it clears this.
     pub has_message: u64,
@@ -132,4 +134,6 @@ pub struct Callbacks {
     pub add_edge: unsafe extern "C-unwind" fn(*mut Call, target: u64, weight: Word),
     pub contract_with: unsafe extern "C-unwind" fn(*mut Call, other: u64),
     pub remove: unsafe extern "C-unwind" fn(*mut Call),
+    /// As `next_message`, for messages with a list. Gives one that lasts until the next is asked for, or null.
+    pub lend_message: unsafe extern "C-unwind" fn(*mut Call) -> *const Word,
 }

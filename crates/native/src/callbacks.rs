@@ -15,14 +15,16 @@ pub struct Frame<'a, 'm, S: Shape, P: Program> {
     pub host: &'a mut dyn Host<P>,
     pub index: usize,
     pub shape: &'a S,
-    pub extras: Option<&'a mut Extras<'a, 'm, P>>,
+    pub extras: Option<&'a mut Extras<'a, 'm, S, P>>,
 }
 
 /// For a program that has no combiner, reads its edges, has initial values or draws random numbers.
-pub struct Extras<'a, 'm, P: Program> {
+pub struct Extras<'a, 'm, S: Shape, P: Program> {
     pub edge: &'a dyn Fn(u64) -> Edge,
     /// Without a combiner, the messages after the one in the call.
     pub unread: Option<Messages<'m, P>>,
+    /// The library is reading this message, which has a list.
+    pub lent: Option<S::Unpacked>,
     pub initial: Option<Word>,
     pub random: Option<Random>,
 }
@@ -48,6 +50,7 @@ impl<S: Shape, P: Program<Value = S::Value, Message = S::Message>> Frame<'_, '_,
         add_edge: Self::add_edge,
         contract_with: Self::contract_with,
         remove: Self::remove,
+        lend_message: Self::lend_message,
     };
 
     unsafe fn of<'c>(call: *mut abi::Call) -> &'c mut Self {
@@ -56,8 +59,11 @@ impl<S: Shape, P: Program<Value = S::Value, Message = S::Message>> Frame<'_, '_,
     }
 
     unsafe fn read(&self, message: *const Word) -> S::Message {
+        let manifest = Library::running().manifest();
         // SAFETY: the caller points to a message.
-        self.shape.pack(Record::of(unsafe { std::slice::from_raw_parts(message, message_words()) }))
+        self.shape.pack(Record::of(unsafe {
+            S::Unpacked::words_at(message, manifest.message_words, &manifest.message)
+        }))
     }
 
     unsafe extern "C-unwind" fn id(call: *mut abi::Call) -> u64 {
@@ -78,6 +84,17 @@ impl<S: Shape, P: Program<Value = S::Value, Message = S::Message>> Frame<'_, '_,
             out.copy_from(Self::of(call).shape.unpack(message).words().as_ptr(), message_words());
             1
         }
+    }
+
+    unsafe extern "C-unwind" fn lend_message(call: *mut abi::Call) -> *const Word {
+        // SAFETY: the library's promise above.
+        let Frame { call, shape, extras, .. } = unsafe { Self::of(call) };
+        if std::mem::take(&mut call.has_message) != 0 {
+            return call.message;
+        }
+        let extras = extras.as_mut().expect("messages with a list have no combiner");
+        extras.lent = extras.unread.as_mut().and_then(Iterator::next).map(|message| shape.unpack(message));
+        extras.lent.as_ref().map_or(std::ptr::null(), |message| message.words().as_ptr())
     }
 
     unsafe extern "C-unwind" fn flush(call: *mut abi::Call) {

@@ -13,6 +13,7 @@ mod interpreted;
 mod library;
 mod loaded;
 mod manifest;
+mod ordered;
 mod parameters;
 mod program;
 mod record;

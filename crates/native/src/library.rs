@@ -73,7 +73,7 @@ impl Library {
 
     /// Makes a `call` of one of the library's functions.
     #[inline(always)]
-    pub(crate) fn call(&self, call: impl FnOnce() -> abi::Raised) -> abi::Raised {
+    pub(crate) fn call<T>(&self, call: impl FnOnce() -> T) -> T {
         let _scope = self.allocates.then(arena::scope);
         call()
     }

@@ -19,7 +19,7 @@ pub struct Manifest {
     /// The output's columns.
     pub value: Vec<Field>,
     pub message: Vec<Field>,
-    /// These two follow from the fields.
+    /// These two follow from the fields. They leave out the items of a list.
     #[serde(skip)]
     pub value_words: usize,
     #[serde(skip)]
@@ -85,15 +85,41 @@ pub struct Field {
     pub is_vertex: bool,
     #[serde(default)]
     pub is_bool: bool,
-    /// If there is one, the field is an array of so many numbers.
-    pub length: Option<NonZero<usize>>,
+    length: Option<Length>,
     /// Without it, the field follows the one before it.
     first_word: Option<usize>,
     /// For an aggregator's ids, this word of the aggregate is 0 until the aggregator is given anything.
     pub word_of_use: Option<usize>,
 }
 
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Length {
+    /// A worker from before lists cannot read this, and so refuses the library.
+    Any,
+    #[serde(untagged)]
+    Fixed(NonZero<usize>),
+}
+
 impl Field {
+    /// If there is one, the field is an array of so many numbers.
+    pub fn length(&self) -> Option<usize> {
+        match self.length {
+            Some(Length::Fixed(length)) => Some(length.get()),
+            _ => None,
+        }
+    }
+
+    pub fn is_list(&self) -> bool {
+        matches!(self.length, Some(Length::Any))
+    }
+
+    /// Returns the last of a record's `fields`, if that is a list.
+    #[inline]
+    pub fn list_of(fields: &[Field]) -> Option<&Field> {
+        fields.last().filter(|field| field.is_list())
+    }
+
     pub fn names_of_ids(fields: &[Field]) -> Vec<&str> {
         fields.iter().filter(|field| field.is_vertex).map(|field| field.name.as_str()).collect()
     }
@@ -102,7 +128,7 @@ impl Field {
     pub fn places(fields: &[Field]) -> impl Iterator<Item = (&Field, Range<usize>)> {
         fields.iter().scan(0usize, |end, field| {
             let start = field.first_word.unwrap_or(*end);
-            *end = start.saturating_add(field.length.map_or(1, NonZero::get));
+            *end = start.saturating_add(field.length().unwrap_or(1));
             Some((field, start..*end))
         })
     }
@@ -162,7 +188,7 @@ impl Declared {
         let property = |field: &Field| Property {
             name: field.name.clone(),
             kind: if field.is_bool { NumberKind::Bool } else { field.number.kind() },
-            length: field.length.map(NonZero::get),
+            length: field.length(),
         };
         let [vertex, edge] = [&self.vertex_properties, &self.edge_properties]
             .map(|fields| fields.iter().map(property).collect());
@@ -201,6 +227,11 @@ impl Manifest {
         }
         if self.declared.combiner.is_some() && self.message_identity.len() != messages {
             return Err("its combiner's identity is not a message".into());
+        }
+        let mut fixed = (self.value.iter().rev().skip(1).chain(&self.aggregate))
+            .chain(self.message.iter().rev().skip(self.declared.combiner.is_none().into()));
+        if fixed.any(Field::is_list) {
+            return Err("a list is the last field of a value, or of a message that has no combiner".into());
         }
         if Field::words(&self.aggregate) > self.aggregate_identity.len() {
             return Err("an aggregator has no identity".into());
@@ -294,6 +325,8 @@ mod tests {
         assert!(refusal(VERSION + 1, r#", "edges": "novel""#).unwrap().contains("same version"));
         assert!(refusal(VERSION, r#", "delivery": "any_order""#).unwrap().contains("has a combiner"));
         assert!(refusal(VERSION, r#", "combiner": "sum""#).unwrap().contains("identity"));
+        let list = r#", "aggregate": [{"name": "all", "type": "f64", "length": "any"}]"#;
+        assert!(refusal(VERSION, list).unwrap().contains("last field"));
         let too_many = format!(r#", "aggregate_identity": {:?}"#, [0; MOST_WIDE_WORDS + 1]);
         assert!(refusal(VERSION, &too_many).unwrap().contains("at most"));
     }

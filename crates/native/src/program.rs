@@ -5,8 +5,8 @@
 
 use lockstep_program::host::Call;
 use lockstep_program::{
-    Declarations, Delivery, Edges, Master, Messages, ParallelEdges, Parameters, Precision, Program,
-    Properties, Vertex, VertexId, Weights, fail,
+    Datum, Declarations, Delivery, Edges, Master, Messages, ParallelEdges, Parameters, Precision, Program,
+    Properties, Vertex, VertexId, Weights, fail, reserve_memory,
 };
 
 use crate::Library;
@@ -18,6 +18,9 @@ use crate::record::Record;
 use crate::shape::Shape;
 use crate::words::Aggregators;
 
+/// A value counts as a row of the output for each so many of its words, so that long lists are written few at a time.
+const ROW_WORDS: usize = 32;
+
 pub struct Native<S: Shape> {
     library: &'static Library,
     shape: S,
@@ -25,6 +28,8 @@ pub struct Native<S: Shape> {
     declarations: Declarations,
     no_message: S::Unpacked,
     needs_extras: bool,
+    value_has_list: bool,
+    message_has_list: bool,
 }
 
 impl<S: Shape> Program for Native<S> {
@@ -52,6 +57,8 @@ impl<S: Shape> Program for Native<S> {
                 || declarations.in_edges.are_listed()
                 || arguments.has_initial_values
                 || manifest.random,
+            value_has_list: Field::list_of(&manifest.value).is_some(),
+            message_has_list: Field::list_of(&manifest.message).is_some(),
             library,
             shape: S::of(manifest),
             arguments,
@@ -84,6 +91,7 @@ impl<S: Shape> Program for Native<S> {
             stored = Extras {
                 edge,
                 unread,
+                lent: None,
                 initial: initial.map(|number| self.as_first_field(number)),
                 random: None,
             };
@@ -94,6 +102,8 @@ impl<S: Shape> Program for Native<S> {
         let has_message = first.is_some().into();
         let message = first.map_or_else(|| self.no_message.clone(), |message| self.shape.unpack(message));
         let mut outgoing = S::Unpacked::default();
+        let value_has_list = S::Value::MAY_HAVE_LIST && self.value_has_list;
+        let message_has_list = S::Unpacked::MAY_HAVE_LIST && self.message_has_list;
         let call = abi::Call {
             superstep: superstep.number,
             vertex_count: superstep.vertex_count,
@@ -101,17 +111,27 @@ impl<S: Shape> Program for Native<S> {
             parameters: self.parameters(),
             aggregated: superstep.aggregated.words().as_ptr(),
             aggregate: aggregate.words_mut().as_mut_ptr(),
-            value: value.words_mut().as_mut_ptr(),
+            value: if value_has_list {
+                value.words().as_ptr().cast_mut()
+            } else {
+                value.words_mut().as_mut_ptr()
+            },
             message: message.words().as_ptr(),
-            outgoing: outgoing.words_mut().as_mut_ptr(),
+            outgoing: if message_has_list { std::ptr::null_mut() } else { outgoing.words_mut().as_mut_ptr() },
             has_message,
             sent: 0,
             halted: 0,
             callbacks: &Frame::<S, Self>::CALLBACKS,
         };
         let mut frame = Frame { call, host, index, shape: &self.shape, extras };
-        // SAFETY: the module's invariant. All that the call points to outlives it, and is not touched meanwhile.
-        self.library.call(|| unsafe { (self.library.compute)((&raw mut frame).cast()) }).unwind();
+        self.library.call(|| {
+            // SAFETY: the module's invariant. All that the call points to outlives it, and is not touched meanwhile.
+            unsafe { (self.library.compute)((&raw mut frame).cast()) }.unwind();
+            if value_has_list && frame.call.value.cast_const() != value.words().as_ptr() {
+                // SAFETY: the library has written a value there, and its arena lasts until this closure returns.
+                unsafe { self.replace(value, frame.call.value) };
+            }
+        });
         let abi::Call { sent, halted, .. } = frame.call;
         if sent != 0 {
             vertex.send_to_neighbours(self.shape.pack(outgoing));
@@ -196,6 +216,14 @@ impl<S: Shape> Program for Native<S> {
         (S::Value::heap_bytes_for(manifest.value_words), S::Unpacked::heap_bytes_for(manifest.message_words))
     }
 
+    fn growth(&self, _: &S::Aggregate, _: u64, held_bytes: u64) -> Option<u64> {
+        self.value_has_list.then_some(held_bytes.max(1))
+    }
+
+    fn most_rows(&self, value: &S::Value, _: &S::Aggregate) -> usize {
+        if self.value_has_list { 1 + value.words().len() / ROW_WORDS } else { 1 }
+    }
+
     fn properties(&self) -> Properties {
         self.library.manifest().declared.properties()
     }
@@ -216,7 +244,7 @@ impl<S: Shape> Program for Native<S> {
         match self.arguments.relative_error {
             0.0 => Precision::Exact,
             // The other fields of a record need not keep the promise that rounding rests on.
-            _ if self.library.manifest().value_words > 1 => Precision::Exact,
+            _ if self.value_has_list || self.library.manifest().value_words > 1 => Precision::Exact,
             relative_error => Precision::NonNegative { relative_error },
         }
     }
@@ -235,6 +263,19 @@ impl<S: Shape> Program for Native<S> {
 }
 
 impl<S: Shape> Native<S> {
+    /// # Safety
+    ///
+    /// `new` points to a value with a list.
+    unsafe fn replace(&self, value: &mut S::Value, new: *const Word) {
+        let manifest = self.library.manifest();
+        // SAFETY: the caller's promise.
+        let words = unsafe { S::Value::words_at(new, manifest.value_words, &manifest.value) };
+        if words != value.words() {
+            reserve_memory(S::Value::heap_bytes_for(words.len()).saturating_sub(value.heap_bytes()));
+            *value = Record::of(words);
+        }
+    }
+
     /// A number of the wrong kind fails the job.
     #[inline(never)]
     fn as_first_field(&self, initial: lockstep_program::Number) -> Word {

@@ -3,14 +3,16 @@
 //! The usual combiners are part of the edge loop. Any other costs a call for each edge.
 
 use std::collections::BTreeMap;
+use std::marker::PhantomData;
 use std::sync::Arc;
 
 use lockstep_engine::{AnyProgram, erase};
-use lockstep_program::{Delivery, Min, Parameters, Sum};
+use lockstep_program::{Delivery, Min, Output, Parameters, Sum};
 
 use crate::abi::Word;
 use crate::library::{Library, RUNNING};
 use crate::manifest::{Combiner, Field, Manifest, Number};
+use crate::ordered::Ordered;
 use crate::program::Native;
 use crate::record::Record;
 use crate::shape::Shape;
@@ -19,17 +21,22 @@ use crate::words::{Combine, MOST_WORDS, Words};
 
 fn build(manifest: &Manifest, options: BTreeMap<String, String>) -> Result<Arc<dyn AnyProgram>, String> {
     let sizes = (manifest.value_words, manifest.message_words);
+    let [value_grows, message_grows] =
+        [&manifest.value, &manifest.message].map(|it| Field::list_of(it).is_some());
     let build: fn(_) -> _ = match (sizes, manifest.declared.combiner, manifest.message[0].number) {
-        _ if sizes.0.max(sizes.1).max(manifest.aggregate_identity.len()) > MOST_WORDS => build_as::<Long>,
-        ((1, 1), Some(Combiner::Sum), Number::F64) => build_as::<FloatSum<1>>,
+        _ if message_grows || manifest.aggregate_identity.len() > MOST_WORDS => build_as::<Long>,
+        ((_, 1), Some(Combiner::Sum), Number::F64) if value_grows => build_as::<FloatSum<Wide<wide::Value>>>,
+        ((_, ..=2), ..) if value_grows => build_as::<Short<Wide<wide::Value>, 2>>,
+        _ if value_grows || sizes.0.max(sizes.1) > MOST_WORDS => build_as::<Long>,
+        ((1, 1), Some(Combiner::Sum), Number::F64) => build_as::<FloatSum<Words<1>>>,
         ((..=4, 1), Some(Combiner::Sum), Number::F64)
             if manifest.declared.declarations().delivery == Delivery::NextSuperstep =>
         {
-            build_as::<FloatSum<4>>
+            build_as::<FloatSum<Words<4>>>
         }
         ((1, 1), Some(Combiner::Min | Combiner::Max) | None, _) => build_as::<Ordered>,
-        ((..=4, ..=2), ..) => build_as::<Short<4, 2>>,
-        _ => build_as::<Short<MOST_WORDS, MOST_WORDS>>,
+        ((..=4, ..=2), ..) => build_as::<Short<Words<4>, 2>>,
+        _ => build_as::<Short<Words<MOST_WORDS>, MOST_WORDS>>,
     };
     build(options)
 }
@@ -38,11 +45,11 @@ fn build_as<S: Shape>(options: BTreeMap<String, String>) -> Result<Arc<dyn AnyPr
     Parameters::build::<Native<S>>(options).map(erase)
 }
 
-/// Values of up to `V` words, and messages that are floats to be summed.
-struct FloatSum<const V: usize>;
+/// Values in a `V`, and messages that are floats to be summed.
+struct FloatSum<V>(PhantomData<V>);
 
-impl<const V: usize> Shape for FloatSum<V> {
-    type Value = Words<V>;
+impl<V: Record + Output> Shape for FloatSum<V> {
+    type Value = V;
     type Unpacked = Words<1>;
     type Message = f64;
     type Combiner = Sum<f64>;
@@ -51,7 +58,7 @@ impl<const V: usize> Shape for FloatSum<V> {
     const DELIVERY: Delivery = Delivery::NextSuperstep;
 
     fn of(_: &Manifest) -> Self {
-        FloatSum
+        FloatSum(PhantomData)
     }
 
     #[inline]
@@ -62,38 +69,6 @@ impl<const V: usize> Shape for FloatSum<V> {
     #[inline]
     fn unpack(&self, message: f64) -> Words<1> {
         Words([message.to_bits()])
-    }
-}
-
-/// The least or the greatest of any kind of number, as the least of keys that sort like it.
-#[derive(Clone, Copy)]
-pub struct Ordered {
-    /// What to invert in a negative number, because floats count those the other way.
-    if_negative: Word,
-    /// What to invert then: the sign, and for the greatest everything.
-    always: Word,
-    /// What a float that is NaN counts as. With a combiner that is the identity, since NaN loses every
-    /// comparison. Without one it is a single NaN, which sorts last, since the sign of a NaN is an accident.
-    for_nan: Option<Word>,
-}
-
-const SIGN: Word = 1 << 63;
-const POSITIVE_NAN: Word = 0x7ff8 << 48;
-
-impl Ordered {
-    pub fn new(number: Number, combiner: Option<Combiner>, identity: Option<Word>) -> Ordered {
-        let sign = if number == Number::U64 { 0 } else { SIGN };
-        Ordered {
-            if_negative: if number == Number::F64 { !SIGN } else { 0 },
-            always: if combiner == Some(Combiner::Max) { !sign } else { sign },
-            for_nan: (number == Number::F64).then(|| combiner.and(identity).unwrap_or(POSITIVE_NAN)),
-        }
-    }
-
-    /// Its own inverse, as it keeps the sign.
-    #[inline]
-    fn turn_negative(&self, word: Word) -> Word {
-        word ^ ((word as i64 >> 63) as Word & self.if_negative)
     }
 }
 
@@ -116,35 +91,36 @@ impl Shape for Ordered {
 
     #[inline]
     fn pack(&self, Words([word]): Words<1>) -> u64 {
-        self.turn_negative(self.for_nan.filter(|_| f64::from_bits(word).is_nan()).unwrap_or(word))
-            ^ self.always
+        self.key(word)
     }
 
     #[inline]
     fn unpack(&self, key: u64) -> Words<1> {
-        Words([self.turn_negative(key ^ self.always)])
+        Words([self.word(key)])
     }
 }
 
-/// Values of up to `V` words, and messages of up to `M`. Without a combiner each field is held as its key, so that a vertex reads its messages in the
+/// Values in a `V`, and messages of up to `M` words. Without a combiner each field is held as its key, so that a vertex reads its messages in the
 /// order in which Python sorts tuples. With one the fields stay as they are, because the library merges them.
-struct Short<const V: usize, const M: usize> {
+struct Short<V, const M: usize> {
     keys: Option<[Ordered; M]>,
+    value: PhantomData<V>,
 }
 
-impl<const V: usize, const M: usize> Shape for Short<V, M> {
-    type Value = Words<V>;
+impl<V: Record + Output, const M: usize> Shape for Short<V, M> {
+    type Value = V;
     type Unpacked = Words<M>;
     type Message = Words<M>;
     type Combiner = Combine<M>;
     type Aggregate = Words<MOST_WORDS>;
 
-    const DELIVERY: Delivery = if M < MOST_WORDS { Delivery::AnyOrder } else { Delivery::NextSuperstep };
+    const DELIVERY: Delivery =
+        if M < MOST_WORDS && !V::MAY_HAVE_LIST { Delivery::AnyOrder } else { Delivery::NextSuperstep };
 
     fn of(manifest: &Manifest) -> Self {
         let mut keys = keys_of(manifest).chain(std::iter::repeat(Ordered::new(Number::U64, None, None)));
         let padded = || std::array::from_fn(|_| keys.next().expect("the padding has no end"));
-        Short { keys: manifest.declared.combiner.is_none().then(padded) }
+        Short { keys: manifest.declared.combiner.is_none().then(padded), value: PhantomData }
     }
 
     #[inline]
@@ -195,7 +171,8 @@ impl Shape for Long {
     const DELIVERY: Delivery = Delivery::NextSuperstep;
 
     fn of(manifest: &Manifest) -> Self {
-        Long { keys: manifest.declared.combiner.is_none().then(|| keys_of(manifest).collect()) }
+        let has_keys = manifest.declared.combiner.is_none() && Field::list_of(&manifest.message).is_none();
+        Long { keys: has_keys.then(|| keys_of(manifest).collect()) }
     }
 
     #[inline]
@@ -215,32 +192,5 @@ impl Library {
         let name = self.manifest().declared.name.clone();
         assert_eq!(RUNNING.get_or_init(|| self).manifest().declared.name, name, "a process runs one library");
         build(Library::running().manifest(), options)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn keys_sort_as_their_numbers_do_and_give_them_back() {
-        let floats = [f64::NEG_INFINITY, -2.5, -1e-300, 0.0, 1.0, f64::INFINITY].map(f64::to_bits);
-        let signed = [i64::MIN, -2, -1, 0, 1, i64::MAX].map(|number| number as Word);
-        let unsigned = [0, 1, 2, SIGN - 1, SIGN, u64::MAX];
-        for (number, ascending) in [(Number::F64, floats), (Number::I64, signed), (Number::U64, unsigned)] {
-            for combiner in [Combiner::Min, Combiner::Max] {
-                let shape = Ordered::new(number, Some(combiner), Some(0));
-                let keys = ascending.map(|word| shape.pack(Words([word])));
-                assert!(keys.is_sorted_by(|a, b| if combiner == Combiner::Min { a < b } else { a > b }));
-                assert_eq!(keys.map(|key| shape.unpack(key).0[0]), ascending);
-            }
-        }
-    }
-
-    #[test]
-    fn nan_of_either_sign_is_never_the_least() {
-        let shape = Ordered::new(Number::F64, Some(Combiner::Min), Some(f64::INFINITY.to_bits()));
-        let key = |number: f64| shape.pack(Words([number.to_bits()]));
-        assert!(key(f64::MAX) < key(f64::NAN).min(key(-f64::NAN)));
     }
 }

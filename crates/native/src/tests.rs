@@ -8,7 +8,7 @@ fn the_interface_does_not_change_unless_its_version_does() {
     let mix = |hash: u32, byte: u8| hash.wrapping_mul(31).wrapping_add(byte.into());
     assert_eq!(
         (VERSION, code.flat_map(str::bytes).fold(0, mix)),
-        (6, 3803949902),
+        (6, 3438071484),
         "abi.rs has changed. If a library that was compiled before would misread it, raise VERSION there and in \
          python/lockstep/compile/host.py. Then record the new pair here."
     );

@@ -1,17 +1,19 @@
-//! Long records, such as those with arrays. They lie on the heap, so the engine is compiled once for all lengths.
+//! Long records, such as those with arrays or a list. They lie on the heap, so the engine is compiled once for all lengths.
 //!
 //! They are copied on write. The engine clones a message for every edge, and that then costs neither a copy nor an
 //! allocation. A record that has only its starting words owns no memory at all.
 
 use std::cmp::Ordering;
 use std::marker::PhantomData;
+use std::ops::Range;
 use std::sync::Arc;
 
 use lockstep_program::{Datum, Fold, NamedColumn, Output};
 
 use crate::Library;
 use crate::abi::Word;
-use crate::manifest::{MOST_WIDE_WORDS, Manifest};
+use crate::manifest::{Field, MOST_WIDE_WORDS, Manifest};
+use crate::ordered::Ordered;
 use crate::record::{self, Record};
 
 static ZEROS: [Word; MOST_WIDE_WORDS] = [0; MOST_WIDE_WORDS];
@@ -20,6 +22,7 @@ static ZEROS: [Word; MOST_WIDE_WORDS] = [0; MOST_WIDE_WORDS];
 pub trait Kind: Clone + Default + Send + Sync + 'static {
     /// Returns the words that a record has until any is written.
     fn start(manifest: &'static Manifest) -> &'static [Word];
+    fn fields(manifest: &Manifest) -> &[Field];
 }
 
 #[derive(Clone, Default)]
@@ -33,6 +36,10 @@ impl Kind for Value {
     fn start(manifest: &Manifest) -> &'static [Word] {
         &ZEROS[..manifest.value_words]
     }
+
+    fn fields(manifest: &Manifest) -> &[Field] {
+        &manifest.value
+    }
 }
 
 impl Kind for Message {
@@ -43,11 +50,19 @@ impl Kind for Message {
             &ZEROS[..manifest.message_words]
         }
     }
+
+    fn fields(manifest: &Manifest) -> &[Field] {
+        &manifest.message
+    }
 }
 
 impl Kind for Aggregate {
     fn start(manifest: &'static Manifest) -> &'static [Word] {
         &manifest.aggregate_identity
+    }
+
+    fn fields(manifest: &Manifest) -> &[Field] {
+        &manifest.aggregate
     }
 }
 
@@ -62,6 +77,8 @@ impl<K: Kind> Wide<K> {
 }
 
 impl<K: Kind> Record for Wide<K> {
+    const MAY_HAVE_LIST: bool = true;
+
     #[inline]
     fn of(words: &[Word]) -> Self {
         Wide(Some(words.into()), PhantomData)
@@ -91,12 +108,29 @@ impl<K: Kind> Datum for Wide<K> {
 
     #[inline]
     fn decode(input: &mut &[u8]) -> Option<Self> {
-        let (words, _) = input.split_off(..size_of_val(Self::start()))?.as_chunks();
+        let manifest = Library::running().manifest();
+        let mut bytes = size_of_val(K::start(manifest));
+        if Field::list_of(K::fields(manifest)).is_some() {
+            let length = Word::from_le_bytes(*input.get(..bytes)?.last_chunk()?);
+            bytes = usize::try_from(length).ok()?.checked_mul(size_of::<Word>())?.checked_add(bytes)?;
+        }
+        let (words, _) = input.split_off(..bytes)?.as_chunks();
         Some(Wide(Some(words.iter().copied().map(Word::from_le_bytes).collect()), PhantomData))
     }
 
+    /// A record with a list is lent to the library as it is, so its words become keys only here.
     fn order(&self, other: &Self) -> Ordering {
-        self.words().cmp(other.words())
+        let (fields, own, others) = (K::fields(Library::running().manifest()), self.words(), other.words());
+        if Field::list_of(fields).is_none() {
+            return own.cmp(others);
+        }
+        let of_field = |(field, place): (&Field, Range<usize>)| {
+            let [own, others] =
+                [own, others].map(|it| if field.is_list() { &it[place.end..] } else { &it[place.clone()] });
+            let keys = Ordered::new(field.number, None, None);
+            own.iter().map(|&it| keys.key(it)).cmp(others.iter().map(|&it| keys.key(it)))
+        };
+        Field::places(fields).map(of_field).find(|order| order.is_ne()).unwrap_or_else(|| own.cmp(others))
     }
 
     fn heap_bytes(&self) -> usize {

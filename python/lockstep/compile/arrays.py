@@ -158,16 +158,18 @@ def writable(emitter: Emitter, array: Value) -> Value:
     return array
 
 
-def sum_of_list(loop: Operation, has_start: bool, emitter: Emitter, *operands: Value) -> Value:
+def sum_of_list(loop: Operation, has_start: bool, may_act: bool, emitter: Emitter, *operands: Value) -> Value:
     """Python makes the whole list first, and the `loop` adds as it goes. That shows if arrays change.
 
     The operands are what is looped over, any start, and the variables that the comprehension reads.
+    One that `may_act` can reach the vertex's value too.
     """
     marked = [Value(with_origin(it.type, Origin.OUTSIDE_A_SUM), it.ir) for it in operands]
     if has_start:
         marked[1] = operands[1]
     total = loop(emitter, *marked)
-    if is_array(total) and Origin.OUTSIDE_A_SUM in emitter.context.known.changed:
+    outside = Origin.OUTSIDE_A_SUM | Origin.VALUE if may_act else Origin.OUTSIDE_A_SUM
+    if is_array(total) and outside & emitter.context.known.changed:
         raise Refusal("arrays cannot be summed from a list while making such a list changes one; use a loop")
     return total
 

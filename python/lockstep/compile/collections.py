@@ -23,6 +23,7 @@ from .unions import as_number, plain
 
 Header = IntEnum("Header", "KEYS VALUES LENGTH CAPACITY TABLE", start=0)
 """A list's items count as keys. The table has two words for each of the capacity: 0, or a position plus 1."""
+ALIGNED_HEADER = len(Header) + len(Header) % 2
 FIRST_CAPACITY = 8
 HASHED, WITH_VALUES = ("set", "dict", "Counter"), ("dict", "Counter")
 VIEWS = {"keys": (0,), "values": (1,), "items": (0, 1)}
@@ -86,6 +87,20 @@ def new(kind: str, place: Hashable, emitter: Emitter, *items: Value) -> Value:
     step = 2 if kind in WITH_VALUES else 1
     for first in range(0, len(items), step):
         (insert if kind in HASHED else append)(emitter, made, *items[first : first + step])
+    return made
+
+
+def filled(emitter: Emitter, of: Collection, count: Any, item_at: Callable[[Any], Value]) -> Value:
+    """Makes a list of so many items. It has room for one more, since a call often appends one."""
+    builder, held, capacity = emitter.builder, of.holds(0), emitter.builder.add(count, I64(1))
+    item_words = builder.mul(capacity, I64(memory.words_in(emitter, held) if held else 0))
+    made = Value(of, memory.allocate(emitter, builder.add(item_words, I64(ALIGNED_HEADER))))
+    _write(emitter, made, Header.KEYS, items := _word(emitter, made, ALIGNED_HEADER))
+    _write(emitter, made, Header.LENGTH, count)
+    _write(emitter, made, Header.CAPACITY, capacity)
+    with cgutils.for_range(builder, count) as loop:
+        for item in _as_held(emitter, made, item_at(loop.index)) or ():
+            memory.store_item(emitter, item, items, loop.index)
     return made
 
 

@@ -18,8 +18,8 @@ from .arithmetic import as_int
 from .arrays import is_array
 from .collections import WITH_VALUES, is_collection
 from .comparisons import compare, same_item
-from .emitter import Emitter, Operation, Refusal, Value
-from .host import EdgeList, decode, pointer, read
+from .emitter import Emitter, LastingRefusal, Operation, Refusal, Value
+from .host import EdgeList
 from .kinds import (
     BOOL,
     I1,
@@ -35,6 +35,7 @@ from .kinds import (
     describe,
     may_be_numpy,
 )
+from .records import decode, pointer, read
 from .unions import cases, plain
 
 PROTOCOLS = {"vertex": Vertex, "master": Master}
@@ -208,9 +209,8 @@ def set_item(emitter: Emitter, item: Value, sequence: Value, index: Value) -> Va
 
 def refuse_copy(emitter: Emitter, owner: Value) -> Value:
     if is_a(owner, "vertex") or is_a(owner, "master"):
-        raise Refusal(
-            f"reading an array of the {owner.type}'s copies it; assign the copy to a variable, change that, "
-            "and assign any value back"
+        raise LastingRefusal(
+            f"the {owner.type} gives a copy of this, so the change would be lost; only a value can be changed"
         )
     return emitter.constant(None)
 

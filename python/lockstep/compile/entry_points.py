@@ -13,7 +13,7 @@ from numba.core import cgutils, types
 from ..definition import ABSENT, Definition, Parameter
 from ..layout import Layout
 from ..source import CompileError, Place
-from . import host, syntax
+from . import host, records, syntax
 from .arithmetic import truth, unary
 from .compiler import Compiler
 from .emitter import FAILED, Emitter, Refusal, Value, begin_function
@@ -58,7 +58,7 @@ class EntryPoints:
             text = bytearray(json.dumps(manifest(self.host, signed=signed)).encode() + b"\0")
             symbol = ir.GlobalVariable(self.module, ir.ArrayType(TEXT.pointee, len(text)), name)
             symbol.initializer, symbol.global_constant = symbol.value_type(text), True
-        host.signed_ids_flag(self.module)
+        records.signed_ids_flag(self.module)
         self.compiler.library.add_ir_module(self.module)
         return str(self.compiler.library.get_llvm_str())
 
@@ -92,14 +92,15 @@ class EntryPoints:
         values = {}
         for parameter in self.program.parameters if parameters else ():
             values[parameter.name] = read_parameter(emitter, parameter, parameters)
-            parameters = host.word_at(emitter, parameters, 2 if parameter.is_set else 1)
+            parameters = records.word_at(emitter, parameters, 2 if parameter.is_set else 1)
         named = Definition.named_by(function, values) if values else {}
         return self.compiler.operation_for(function)(emitter, *arguments, **named)
 
     def compute(self, emitter: Emitter, call: Any) -> None:
         vertex, messages = Value(Handle("vertex", self.host), call), self.host.messages(emitter, call)
-        parameters = host.pointer(emitter, call, Call.PARAMETERS)
-        self.call(emitter, self.program.function, vertex, messages, parameters=parameters)
+        parameters = records.pointer(emitter, call, Call.PARAMETERS)
+        with self.host.holding_value(emitter, call):
+            self.call(emitter, self.program.function, vertex, messages, parameters=parameters)
 
     def master(
         self, emitter: Emitter, parameters: Any, superstep: Any, vertex_count: Any, aggregated: Any, ends: Any
@@ -114,11 +115,11 @@ class EntryPoints:
             Call.HALTED: I64(0),
         }
         for nth, word in fields.items():
-            builder.store(word, host.word_at(emitter, call, nth))
+            builder.store(word, records.word_at(emitter, call, nth))
         self.call(
             emitter, self.program.master, Value(Handle("master", self.host), call), parameters=parameters
         )
-        builder.store(host.read(emitter, call, Call.HALTED), ends)
+        builder.store(records.read(emitter, call, Call.HALTED), ends)
 
     def check(self, emitter: Emitter, parameters: Any) -> None:
         refused = unary("not", emitter, self.call(emitter, self.program.check, parameters=parameters))
@@ -133,15 +134,15 @@ class EntryPoints:
             number = self.call(emitter, declared, parameters=parameters)
         else:
             number = emitter.constant(kind(declared))
-        host.store(emitter, Layout(kind), number, result)
+        records.store(emitter, Layout(kind), number, result)
 
     def is_superseded(
         self, emitter: Emitter, _parameters: Any, message: Any, value: Any, result: Any
     ) -> None:
-        sent = host.load(emitter, self.program.message, message)
-        known = host.load(emitter, self.program.value, value)
+        sent = records.load(emitter, self.program.message, message)
+        known = records.load(emitter, self.program.value, value)
         answer = self.call(emitter, self.program.is_superseded, sent, known)
-        host.store(emitter, Layout(bool), truth(emitter, answer), result)
+        records.store(emitter, Layout(bool), truth(emitter, answer), result)
 
     def combine(self, emitter: Emitter, into: Any, message: Any) -> None:
         assert self.program.combiner
@@ -149,23 +150,23 @@ class EntryPoints:
 
     def fold_aggregates(self, emitter: Emitter, into: Any, item: Any) -> None:
         for fold, first in self.host.aggregators.items():
-            earlier, later = (host.word_at(emitter, words, first) for words in (into, item))
+            earlier, later = (records.word_at(emitter, words, first) for words in (into, item))
             self.host.merge(emitter, fold, earlier, later)
             if host.notes_its_use(fold):
-                host.note_use(emitter, fold, earlier, host.read(emitter, later, fold.layout.size))
+                host.note_use(emitter, fold, earlier, records.read(emitter, later, fold.layout.size))
 
     def along_edge(self, emitter: Emitter, _parameters: Any, words: Any, weight: Any) -> None:
-        message = host.load(emitter, self.program.message, words)
+        message = records.load(emitter, self.program.message, words)
         changed = self.call(emitter, self.program.along_edge, message, Value(FLOAT, weight))
         self.host.store_message(emitter, changed, words)
 
     def expand(self, emitter: Emitter, _parameters: Any, own: Any, of_group: Any) -> None:
-        values = [host.load(emitter, self.program.value, words) for words in (own, of_group)]
-        host.store(emitter, self.program.value, self.call(emitter, self.program.expand, *values), own)
+        values = [records.load(emitter, self.program.value, words) for words in (own, of_group)]
+        records.store(emitter, self.program.value, self.call(emitter, self.program.expand, *values), own)
 
     def priority(self, emitter: Emitter, _parameters: Any, words: Any, result: Any) -> None:
-        message = host.load(emitter, self.program.message, words)
-        host.store(
+        message = records.load(emitter, self.program.message, words)
+        records.store(
             emitter,
             Layout(float),
             self.call(emitter, self.program.priority, message),
@@ -176,7 +177,7 @@ class EntryPoints:
 def read_parameter(emitter: Emitter, parameter: Parameter, words: Any) -> Value:
     if parameter.is_set:
         return Value(Handle("set"), words)
-    value = host.decode(emitter, parameter.word, bits := emitter.builder.load(words))
+    value = records.decode(emitter, parameter.word, bits := emitter.builder.load(words))
     if parameter.default is not None:
         return value
     absent = I64(parameter.word.bits(ABSENT[parameter.word]))

@@ -13,7 +13,7 @@ from .kinds import Origin
 
 @dataclass
 class Facts:
-    changed: Origin = Origin.CALL
+    changed: Origin = Origin(0)
     """Where the arrays may come from that the program writes to."""
     contents: dict[tuple[Hashable, int], Any] = field(default_factory=dict)
     """By the place that makes a collection: the type of its items or keys at 0, and of its values at 1."""

@@ -1,46 +1,52 @@
 """The vertex and its messages in compiled code: the executor's C interface, as `crates/native` defines it."""
 
-import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from enum import IntEnum
-from functools import partial
 from typing import Any
 
 from llvmlite import ir
-from numba.core import cgutils, types
+from numba.core import cgutils
 
 from .. import layout
 from ..definition import Definition
 from ..folds import ITEM_BY_ITEM, UNORDERED, Fold, Min, greatest, least
-from ..layout import ArrayOf, Layout, Word
+from ..layout import Layout
 from ..randomness import EMPTY_RANGE
 from ..vertex import SECOND_PASS, UNDECLARED_PROPERTIES, Edge, InEdge
-from . import arrays, collections, memory
-from .arithmetic import as_float, as_int
+from . import memory
+from .arithmetic import as_int
 from .emitter import Emitter, Operation, Refusal, Value
+from .facts import Facts
+from .held import HeldValue
 from .kinds import (
-    AS_PLAIN,
-    BOOL,
     F64,
     FLOAT,
-    FLOAT64,
     I64,
     I128,
     INT,
-    INT64,
-    UINT64,
     WORDS,
-    ArrayType,
     CountedHandle,
     Handle,
-    OneOf,
     Origin,
     describe,
-    may_be_numpy,
-    shape_of,
 )
-from .unions import cases, plain
+from .records import (
+    decode,
+    encode,
+    load,
+    merge_items,
+    point,
+    pointer,
+    read,
+    room_for,
+    store,
+    stored,
+    view,
+    word_at,
+    write,
+)
 
 VERSION = 6
 Call = IntEnum(
@@ -52,7 +58,7 @@ Call = IntEnum(
 Callback = IntEnum(
     "Callback",
     "ID NEXT_MESSAGE FLUSH SEND EDGE REQUEST RESPONSE INITIAL RANDOM IN_DEGREE SEND_TO_IN_NEIGHBOURS "
-    "PROPERTIES EDGE_PROPERTIES IN_EDGE REMOVE_EDGES ADD_EDGE CONTRACT_WITH REMOVE",
+    "PROPERTIES EDGE_PROPERTIES IN_EDGE REMOVE_EDGES ADD_EDGE CONTRACT_WITH REMOVE LEND_MESSAGE",
     start=0,
 )
 ON_IN_EDGES = {Callback.IN_DEGREE, Callback.SEND_TO_IN_NEIGHBOURS, Callback.IN_EDGE}
@@ -60,128 +66,6 @@ CHANGES = {Callback.REMOVE_EDGES, Callback.ADD_EDGE, Callback.CONTRACT_WITH, Cal
 Stream = IntEnum("Stream", "CALL HAS_BEGUN", start=0)
 """The words behind `messages`. They are the library's own, and no part of the interface."""
 VOID = ir.VoidType()
-
-
-def word_at(emitter: Emitter, words: Any, nth: int) -> Any:
-    return emitter.builder.gep(words, [I64(int(nth))])
-
-
-def signed_ids_flag(module: ir.Module) -> Any:
-    """The executor sets this word for a graph with a negative id. Linking merges all modules' copies."""
-    if (flag := module.globals.get("lockstep_signed_ids")) is None:
-        flag = ir.GlobalVariable(module, I64, "lockstep_signed_ids")
-        flag.initializer, flag.linkage = I64(0), "weak"
-    return flag
-
-
-def ids_are_signed(emitter: Emitter) -> Any:
-    return cgutils.is_not_null(emitter.builder, emitter.builder.load(signed_ids_flag(emitter.builder.module)))
-
-
-def decode(emitter: Emitter, word: Word, bits: Any) -> Value:
-    builder = emitter.builder
-    if word is layout.FLOAT:
-        return Value(FLOAT, builder.bitcast(bits, F64))
-    if word is layout.BOOL:
-        return Value(BOOL, builder.icmp_unsigned("!=", bits, I64(0)))
-    number = builder.sext(bits, I128)
-    if word is layout.ID:
-        number = builder.select(ids_are_signed(emitter), number, builder.zext(bits, I128))
-    return Value(INT, number)
-
-
-def encode(emitter: Emitter, word: Word, value: Value) -> Any:
-    def whole(it: Value) -> Value:
-        if AS_PLAIN.get(it.type) not in ((BOOL,) if word is layout.BOOL else (BOOL, INT)):
-            raise Refusal(f"expected {word.name}, found {describe(it.type)}")
-        return emitter.cast(plain(emitter, it), INT)
-
-    builder, value = emitter.builder, emitter.present(value)
-    if word is layout.FLOAT:
-        return builder.bitcast(as_float(emitter, value), I64)
-    number = (cases(emitter, whole, value) if may_be_numpy(value.type) else whole(plain(emitter, value))).ir
-    ranges = {word: cgutils.true_bit}
-    if word is layout.ID:
-        signed = ids_are_signed(emitter)
-        ranges = {layout.SIGNED_ID: signed, layout.UNSIGNED_ID: builder.not_(signed)}
-    for kept, applies in ranges.items():
-        beyond = builder.icmp_unsigned(">=", builder.sub(number, I128(int(kept.least))), I128(2**64))
-        emitter.fail_if(builder.and_(applies, beyond), f"OverflowError: this number {kept.out_of_range}")
-    return builder.trunc(number, I64)
-
-
-def load(emitter: Emitter, of: Layout, words: Any, origin: Origin = Origin.CALL) -> Value:
-    """Its arrays are copies."""
-    if not of.has_arrays:
-        return view(emitter, of, cgutils.make_anonymous_struct(emitter.builder, [WORDS(None), words]), origin)
-    own = arrays.new(emitter, UINT64, (of.size,)).ir
-    memory.copy_words(emitter, memory.words_of(emitter, own), words, I64(of.size))
-    return view(emitter, of, own, origin)
-
-
-def view(emitter: Emitter, of: Layout, reference: Any, origin: Origin) -> Value:
-    """Its arrays share the words. Those of ids are unsigned unless the graph has a negative id."""
-
-    def field(kind: Word | ArrayOf, offset: int) -> Value:
-        if isinstance(kind, Word):
-            return decode(emitter, kind, read(emitter, memory.words_of(emitter, reference), offset))
-        items = memory.part_of(emitter, reference, I64(offset))
-        array = Value(ArrayType(FLOAT64 if kind.item is layout.FLOAT else INT64, kind.shape, origin), items)
-        if kind.item is not layout.ID:
-            return array
-        return emitter.select(
-            ids_are_signed(emitter), array, Value(ArrayType(UINT64, kind.shape, origin), items)
-        )
-
-    fields = [field(kind, offset) for kind, offset in zip(of.kinds, of.offsets, strict=True)]
-    return emitter.pack(fields, of.record) if of.record else fields[0]
-
-
-def store(emitter: Emitter, of: Layout, value: Value, words: Any) -> None:
-    value = emitter.present(value)
-    if of.record and getattr(value.type, "instance_class", None) is not of.record:
-        raise Refusal(f"expected {of.record.__name__}, found {describe(value.type)}")
-    for kind, offset, field in zip(
-        of.kinds, of.offsets, emitter.unpack(value) if of.record else [value], strict=True
-    ):
-        store_field(emitter, kind, word_at(emitter, words, offset), field)
-
-
-def store_field(emitter: Emitter, kind: Word | ArrayOf, words: Any, value: Value) -> Value:
-    """In place of an array there may be a tuple, a list, or a number that stands for all its items."""
-    builder, value = emitter.builder, emitter.present(value)
-    if isinstance(kind, Word):
-        builder.store(encode(emitter, kind, value), words)
-    elif arrays.is_array(value) and isinstance(value.type, OneOf):
-        cases(emitter, partial(store_field, emitter, kind, words), value)
-    elif isinstance(value.type, types.BaseTuple) and len(value.type) == kind.shape[0]:
-        inner = ArrayOf(kind.item, kind.shape[1:]) if kind.shape[1:] else kind.item
-        for nth, part in enumerate(emitter.unpack(value)):
-            if inner.shape and not isinstance(part.type, types.BaseTuple):
-                part = cases(emitter, arrays.expect_array, part)
-            store_field(emitter, inner, word_at(emitter, words, nth * math.prod(inner.shape)), part)
-    else:
-        item_at = items_for(emitter, kind, value)
-        with arrays.each(emitter, math.prod(kind.shape)) as nth:
-            builder.store(encode(emitter, kind.item, item_at(nth)), builder.gep(words, [nth]))
-    return emitter.constant(None)
-
-
-def items_for(emitter: Emitter, kind: ArrayOf, value: Value) -> Callable[[Any], Value]:
-    if collections.is_collection(value, "list") and len(kind.shape) == 1:
-        return collections.numbers_of(emitter, value, *kind.shape)
-    if isinstance(value.type, types.BaseTuple) or shape_of(value.type) not in ((), kind.shape):
-        raise Refusal(f"expected {kind.name}, found {describe(value.type)}")
-    return partial(arrays.item_of, emitter, value)
-
-
-def merge_items(emitter: Emitter, of: Layout, merge: Operation, into: Any, other: Any) -> None:
-    builder = emitter.builder
-    for kind, offset in zip(of.kinds, of.offsets, strict=True):
-        with arrays.each(emitter, math.prod(kind.shape)) as nth:
-            places = [builder.gep(word_at(emitter, words, offset), [nth]) for words in (into, other)]
-            merged = merge(emitter, *(decode(emitter, kind.item, builder.load(place)) for place in places))
-            builder.store(encode(emitter, kind.item, merged), places[0])
 
 
 def notes_its_use(fold: Fold[Any]) -> bool:
@@ -197,16 +81,6 @@ def note_use(emitter: Emitter, fold: Fold[Any], words: Any, is_used: Any) -> Non
     if notes_its_use(fold):
         note = word_at(emitter, words, fold.layout.size)
         emitter.builder.store(emitter.builder.or_(emitter.builder.load(note), is_used), note)
-
-
-def room_for(emitter: Emitter, of: Layout) -> Any:
-    """Gives zeros that last until the operation ends. Arrays could overflow the stack."""
-    if of.has_arrays:
-        room = memory.words_of(emitter, arrays.new(emitter, UINT64, (of.size,)).ir)
-    else:
-        room = memory.on_stack(emitter, of.size)
-    cgutils.memset(emitter.builder, room, I64(8 * of.size), 0)
-    return room
 
 
 @dataclass(eq=False)
@@ -245,6 +119,13 @@ class EdgeList:
         return rows
 
 
+class Neighbours(EdgeList):
+    """The targets of a vertex's out-edges."""
+
+    def edge(self, emitter: Emitter, call: Any, nth: Any, exists: Any) -> Value:
+        return emitter.unpack(super().edge(emitter, call, nth, exists))[0]
+
+
 @dataclass(frozen=True)
 class HeldEdges:
     """A copy of an `EdgeList`, whose words are its length and then its rows."""
@@ -269,11 +150,14 @@ class HeldEdges:
 class Host:
     """One program's operations on its vertex. It notes which are used, and so what the program declares."""
 
-    def __init__(self, program: Definition, operation_for: Callable[[Any], Operation]) -> None:
+    def __init__(self, program: Definition, known: Facts, operation_for: Callable[[Any], Operation]) -> None:
         self.program, self.operation_for = program, operation_for
         self.used: set[Callback] = set()
+        self.holds_value = bool(program.value.last_list or program.value.has_arrays and known.changed)
+        """A program that changes no array cannot tell a copy from the value's own, and a copy costs less."""
         self.edge_lists = {
             "edges": EdgeList(self, "out_degree", Callback.EDGE, Layout(Edge)),
+            "neighbours": Neighbours(self, "out_degree", Callback.EDGE, Layout(Edge)),
             "in_edges": EdgeList(self, "in_degree", Callback.IN_EDGE, Layout(InEdge)),
         }
         if record := program.edge_properties:
@@ -304,7 +188,8 @@ class Host:
         if name == "id":
             return decode(emitter, layout.ID, self.call_back(emitter, call, Callback.ID, I64))
         if name == "value":
-            return load(emitter, self.program.value, pointer(emitter, call, Call.VALUE))
+            of, words = self.program.value, pointer(emitter, call, Call.VALUE)
+            return HeldValue(emitter, of, words).get() if self.holds_value else load(emitter, of, words)
         if name == "initial":
             words = room_for(emitter, Layout(float))
             found = self.call_back(emitter, call, Callback.INITIAL, I64, words)
@@ -327,6 +212,12 @@ class Host:
             raise Refusal(UNDECLARED_PROPERTIES)
         raise Refusal(f"{name} is a method; call it")
 
+    def words_of_message(self, emitter: Emitter, message: Value) -> Any:
+        if self.program.message.last_list:
+            return stored(emitter, self.program.message, message)
+        self.store_message(emitter, message, words := room_for(emitter, self.program.message))
+        return words
+
     def store_message(self, emitter: Emitter, message: Value, words: Any) -> None:
         """The executor merges plain numbers itself, so this raises for a NaN as `least` would."""
         combiner = self.program.combiner
@@ -340,12 +231,27 @@ class Host:
             emitter.fail_if(emitter.builder.fcmp_unordered("uno", first, first), f"ValueError: {UNORDERED}")
 
     def set_value(self, emitter: Emitter, call: Any, value: Value) -> None:
-        store(emitter, self.program.value, value, pointer(emitter, call, Call.VALUE))
+        of, words = self.program.value, pointer(emitter, call, Call.VALUE)
+        if self.holds_value:
+            HeldValue(emitter, of, words).set(value)
+        else:
+            store(emitter, of, value, words)
+
+    @contextmanager
+    def holding_value(self, emitter: Emitter, call: Any) -> Iterator[None]:
+        """Meanwhile the call points to the state of a `HeldValue`, if its value needs one."""
+        if not self.holds_value:
+            yield
+            return
+        held = HeldValue.begin(emitter, self.program.value, pointer(emitter, call, Call.VALUE))
+        point(emitter, call, Call.VALUE, held.state)
+        yield
+        point(emitter, call, Call.VALUE, held.end())
 
     def messages(self, emitter: Emitter, call: Any) -> Value:
         """The messages of one call, which every function that is handed them shares."""
         state = cgutils.alloca_once(emitter.builder, I64, size=len(Stream))
-        emitter.builder.store(emitter.builder.ptrtoint(call, I64), word_at(emitter, state, Stream.CALL))
+        point(emitter, state, Stream.CALL, call)
         write(emitter, state, Stream.HAS_BEGUN, 0)
         return Value(Handle("messages", self), state)
 
@@ -360,6 +266,12 @@ class Host:
         if self.program.combiner:
             found, words = read(emitter, call, Call.HAS_MESSAGE), pointer(emitter, call, Call.MESSAGE)
             write(emitter, call, Call.HAS_MESSAGE, 0)
+        elif self.program.message.last_list:
+            words = self.call_back(emitter, call, Callback.LEND_MESSAGE, WORDS)
+            found = builder.ptrtoint(words, I64)
+            words = builder.select(
+                cgutils.is_null(builder, words), room_for(emitter, self.program.message), words
+            )
         else:
             words = room_for(emitter, self.program.message)
             found = self.call_back(emitter, call, Callback.NEXT_MESSAGE, I64, words)
@@ -390,6 +302,10 @@ class Host:
 
     def send_to_neighbours(self, emitter: Emitter, call: Any, message: Value) -> None:
         builder = emitter.builder
+        if self.program.message.last_list:
+            point(emitter, call, Call.OUTGOING, self.words_of_message(emitter, message))
+            self.call_back(emitter, call, Callback.FLUSH, VOID)
+            return
         with builder.if_then(
             builder.icmp_unsigned("!=", read(emitter, call, Call.SENT), I64(0)), likely=False
         ):
@@ -398,13 +314,11 @@ class Host:
         write(emitter, call, Call.SENT, 1)
 
     def send_to_in_neighbours(self, emitter: Emitter, call: Any, message: Value) -> None:
-        words = room_for(emitter, self.program.message)
-        self.store_message(emitter, message, words)
+        words = self.words_of_message(emitter, message)
         self.call_back(emitter, call, Callback.SEND_TO_IN_NEIGHBOURS, VOID, words)
 
     def send(self, emitter: Emitter, call: Any, to: Value, message: Value) -> None:
-        words = room_for(emitter, self.program.message)
-        self.store_message(emitter, message, words)
+        words = self.words_of_message(emitter, message)
         self.call_back(emitter, call, Callback.SEND, VOID, encode(emitter, layout.ID, to), words)
 
     def request(self, emitter: Emitter, call: Any, of: Value) -> None:
@@ -428,9 +342,7 @@ class Host:
 
     def aggregate(self, emitter: Emitter, call: Any, aggregator: Value, item: Value) -> None:
         fold, into = self.find(emitter, pointer(emitter, call, Call.AGGREGATE), aggregator)
-        words = room_for(emitter, fold.layout)
-        store(emitter, fold.layout, item, words)
-        self.merge(emitter, fold, into, words)
+        self.merge(emitter, fold, into, stored(emitter, fold.layout, item))
         note_use(emitter, fold, into, I64(1))
 
     def aggregated(self, emitter: Emitter, call: Any, aggregator: Value) -> Value:
@@ -464,15 +376,3 @@ class Host:
         signature = ir.FunctionType(returns, [argument.type for argument in (call, *more)])
         address = read(emitter, pointer(emitter, call, Call.CALLBACKS), which)
         return emitter.builder.call(emitter.builder.inttoptr(address, signature.as_pointer()), (call, *more))
-
-
-def read(emitter: Emitter, words: Any, nth: int) -> Any:
-    return emitter.builder.load(word_at(emitter, words, nth))
-
-
-def write(emitter: Emitter, words: Any, nth: int, number: int) -> None:
-    emitter.builder.store(I64(number), word_at(emitter, words, nth))
-
-
-def pointer(emitter: Emitter, words: Any, nth: int) -> Any:
-    return emitter.builder.load(emitter.builder.bitcast(word_at(emitter, words, nth), WORDS.as_pointer()))

@@ -58,6 +58,7 @@ class Origin(Flag):
     CALL = auto()
     CONSTANT = auto()
     EDGE_PROPERTIES = auto()
+    VALUE = auto()
     OUTSIDE_A_SUM = auto()
     """It is seen from within `sum([... for ...])`, and was there before."""
 

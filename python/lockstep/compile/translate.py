@@ -173,11 +173,12 @@ class Translation:
         self.refuse(target, f"a compiled function cannot assign to {ast.unparse(target)}")
 
     def refuse_copies(self, target: ast.Subscript) -> list[ast.stmt]:
-        """Refuses `vertex.value[0] = 1` and the like, which change nothing in Python either."""
-        owner = target.value
+        """Refuses `vertex.response[0] = 1` and the like, which change nothing in Python either."""
+        owner, attribute = target.value, None
         while isinstance(owner, ast.Attribute | ast.Subscript | ast.Call):
+            attribute = getattr(owner, "attr", None)
             owner = owner.func if isinstance(owner, ast.Call) else owner.value
-        if not isinstance(owner, ast.Name) or owner.id not in self.variables or owner is target.value:
+        if not isinstance(owner, ast.Name) or owner.id not in self.variables or attribute in (None, "value"):
             return []
         return [ast.Expr(self.apply(target, containers.refuse_copy, self.value(owner)))]
 
@@ -583,7 +584,7 @@ class Translation:
         outside = ChainMap(called, self.outside)  # type: ignore[arg-type]
         inner = self.compiler.operation_from(Translation(self.compiler, source, self.file, outside))
         if sums_a_list:
-            inner = partial(arrays.sum_of_list, inner, syntax.hidden("given") in operands)
+            inner = partial(arrays.sum_of_list, inner, syntax.hidden("given") in operands, self.may_act(node))
         return self.apply(node, inner, *operands.values())
 
     def clash(self, one: ast.expr, other: ast.expr) -> bool:

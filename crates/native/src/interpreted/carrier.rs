@@ -9,8 +9,8 @@ use super::description::Description;
 use super::marshal::{Token, take_datum};
 use super::plain::{Plain, take_token};
 use crate::manifest::Number;
+use crate::ordered::Ordered;
 use crate::shape::Shape;
-use crate::shapes::Ordered;
 use crate::words::Words;
 
 pub trait Carrier: Send + Sync + 'static {

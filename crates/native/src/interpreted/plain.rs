@@ -79,6 +79,8 @@ fn cell_from(of: &CellType, first: Token, rest: &mut &[u8]) -> Cell {
         (_, Token::Bool(flag)) => Cell::Bool(flag),
         (_, Token::Float(number)) => Cell::F64(number),
         (_, Token::Text(text)) => Cell::Text(String::from_utf8_lossy(text).into_owned()),
+        // An object of no known type is its text, and then its pickle.
+        (CellType::Text, Token::Parts(2)) => (take_cell(of, rest), take_token(rest)).0,
         (_, Token::Bytes(bytes)) => Cell::Bytes(bytes.into()),
         (CellType::Record(all), _) => fields(all, rest),
         (CellType::List(item), Token::Parts(count)) => {
