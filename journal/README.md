@@ -121,6 +121,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [moves-as-guests](moves-as-guests.md): A member sheds partitions from its tape, owners merge new runs with those that stay, and the graph is no longer copied to peers.
 - [confined-recovery](confined-recovery.md): Replaying only the lost partitions from local logs was faster on PageRank, but replicas serve every program, so we keep those.
 - [replay](replay.md): Survivors log their vertices' messages in memory, and a fingerprint at each barrier decides whether a replay stands.
+- [cheaper-replay](cheaper-replay.md): The log keeps rounded differences, and a recovery no longer evicts it to plan.
 - [checkpoint-interval](checkpoint-interval.md): The interval follows Young's rule from the measured cost, and shortens when failures outrun it.
 - [checkpoints-outlive-processes](checkpoints-outlive-processes.md): Checkpoints are files that workers keep, which replaces donors, reserves and salvage. It lists the steps that are left.
 - [scheduler](scheduler.md): One function serves jobs by priority, and backfills by preemption. A machine is lost in one attempt.

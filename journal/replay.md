@@ -61,6 +61,7 @@ They are from `bench/machines/emulate --scale 21 --copies 4 --megabits 160`: 133
 ## Next steps
 
 1. **Make the log cheaper.** [On separate machines](where-the-time-goes.md#what-stands-in-the-way) its fresh pages cost 0.14 s a superstep, and a replayed superstep took 0.2 to 0.9 of an ordinary one. So `24552f02` took the longer interval out again.
+   [A later page](cheaper-replay.md) has what came of this and of the points below.
 2. **A loss while writing still plans, and stages all parts again.** On 800 workers those took 8 and 7 s. Survivors could keep their staged parts.
 3. **Survivors restore the checkpoint only to overwrite it,** which took 0.6 to 1 s on 800 workers. They need just its broadcast, and the log has that.
 4. **Copy to the log after sending,** so that the page faults overlap the network.

@@ -497,6 +497,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [Fragments on a worker whose link has healed were counted, but not used](fragments-on-a-healed-worker-are-counted-but-not-used.md)
 - [A pause for memory used up the wait for a checkpoint](a-pause-for-memory-uses-up-the-wait-for-a-checkpoint.md)
 - [A kept plan sent a guest's lump to another sink, which broke a replay](a-kept-plan-sends-a-lump-to-another-sink.md)
+- [A recovery dropped the log that it needed](a-recovery-drops-the-log-that-it-needs.md)
 
 ## Security
 
@@ -631,6 +632,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A coordinator on another machine's mount takes the store for one that has returned](another-mount-passes-for-a-return.md)
 - [An output that was put back after a later job counts as changed after a restore](an-output-that-was-put-back-is-not-recognised.md)
 - [A job that cannot write its output holds up the whole queue](a-job-that-cannot-write-holds-up-the-queue.md)
+- [A job that needed no link waited for the network for ever](a-job-that-needs-no-link-waits-for-the-network.md)
 
 ## Memory
 
