@@ -12,7 +12,7 @@ import numpy
 import pyarrow as pa
 
 from .errors import UsageError
-from .inputs import VERTICES, Role, computed, has_default_index, is_networkx_view
+from .inputs import OF_SUBGRAPH, VERTICES, Role, computed, has_default_index, is_networkx_view
 from .libraries import is_a
 
 
@@ -94,7 +94,7 @@ def spelt_columns(role: Role, names: Sequence[str]) -> str:
     def quoted(name: str) -> str:
         return '"' + name.replace('"', '""') + '"' if "," in name or '"' in name else name
 
-    return ",".join(names if role == VERTICES else map(quoted, names))
+    return ",".join(names if role in (VERTICES, *OF_SUBGRAPH) else map(quoted, names))
 
 
 def in_python(message: str, roles: Iterable[Role]) -> str:

@@ -16,7 +16,7 @@ from .decorator import Program
 from .errors import JobError, UsageError
 from .handle import Job
 from .job import Data, LoadOptions, Options, OwnTable
-from .needs import property_names
+from .needs import kept_by_file, property_names
 from .result import PreparedGraph, Result, finished
 from .storage import Location, Scratch, absolute_url, output_url
 
@@ -118,12 +118,15 @@ class Client:
         with self.sssp(edges, source, stop_at=target, predecessors=True, **options) as result:
             return result.path(target)
 
-    def wcc(self, edges: Data, *, sizes: bool = False, **options: Unpack[Options]) -> Result:
+    def wcc(
+        self, edges: Data, *, sizes: bool = False, largest: bool = False, **options: Unpack[Options]
+    ) -> Result:
         """Gives the smallest id in each vertex's component, with the direction of edges ignored.
 
         `sizes` adds the column `size`, which is the number of vertices in the component.
+        With `largest`, only the largest component has rows, so the result suits another job's `within`.
         """
-        return self._run(["wcc", *flag_words(sizes=sizes)], edges, options)
+        return self._run(["wcc", *flag_words(sizes=sizes, largest=largest)], edges, options)
 
     def bfs(
         self, edges: Data, source: Id | Iterable[Id] | None = None, **options: Unpack[SearchOptions]
@@ -152,9 +155,9 @@ class Client:
         words = option_words({"resolution": resolution, "seed": seed}) + flag_words(weighted=weighted)
         return self._run(["louvain", *words], edges, options)
 
-    def scc(self, edges: Data, **options: Unpack[Options]) -> Result:
-        """Gives each vertex the smallest id in its strong component."""
-        return self._run(["scc"], edges, options)
+    def scc(self, edges: Data, *, largest: bool = False, **options: Unpack[Options]) -> Result:
+        """Gives each vertex the smallest id in its strong component. `largest` is as for `wcc`."""
+        return self._run(["scc", *flag_words(largest=largest)], edges, options)
 
     def lcc(self, edges: Data, **options: Unpack[Options]) -> Result:
         """Gives each vertex's local clustering coefficient: the share of pairs of neighbours with a link."""
@@ -187,7 +190,10 @@ class Client:
         """
         if not isinstance(program, Program | str | os.PathLike):
             raise UsageError(f"{program!r} is no program; put `@lockstep.program()` above the function")
-        declared = {it.name for it in program.all_parameters} if isinstance(program, Program) else set()
+        if isinstance(program, Program):
+            declared = {it.name for it in program.all_parameters}
+        else:
+            declared = kept_by_file(os.fspath(program), parameters.keys())
         names = parameters.keys() & Options.__annotations__.keys() - declared
         options = cast(Options, {name: parameters.pop(name) for name in names})
         if not isinstance(program, Program):

@@ -70,6 +70,9 @@ SEEDS = Role("seeds", "seed_columns", ("id", "weight"), 1)
 SOURCES = Role("seeds", "seed_columns", ("id",), 1)
 TARGETS = Role("targets", "target_column", ("id",), 1)
 PAIRS = Role("pairs", "pair_columns", ("source", "target"), 2)
+WITHIN = Role("within", "within_column", ("id",), 1)
+WITHOUT = Role("without", "without_column", ("id",), 1)
+OF_SUBGRAPH = WITHIN, WITHOUT
 
 PropertyNames = Mapping[Role, Sequence[str]]
 """The columns that a program reads as properties, beside those of the role."""

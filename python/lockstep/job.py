@@ -1,7 +1,7 @@
 """One job from Python: its tables go to a scratch folder, the cluster runs it, and the tables are removed."""
 
 import os
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from typing import Any, Literal, NamedTuple, TypedDict, cast
 
@@ -45,6 +45,18 @@ class LoadOptions(TypedDict, total=False):
     """What separates the cells of text. By default, that is judged by the first rows."""
     min_weight: float
     """Leave out the edges that weigh less than this, and keep their vertices."""
+    within: Data
+    """Keep only these vertices, and the edges between them: files, a table, a list or a `Result`."""
+    within_column: str | int
+    """The column of `within` that holds the ids."""
+    without: Data
+    """Leave out these vertices, and their edges. Their neighbours stay vertices."""
+    without_column: str | int
+    """The column of `without` that holds the ids."""
+    reverse: bool
+    """Turn each edge round."""
+    distinct: bool
+    """Count repeated edges once, with their least weight."""
     header: bool
     """Whether text files begin with a header. By default, that is judged by the line."""
     quotes: bool
@@ -128,6 +140,9 @@ def staged(
         flag(name, options.get(name)) for name in ("header", "quotes", "undirected")
     )
     ids = options.get("ids") or (edges.report["options"]["ids"] if isinstance(edges, PreparedGraph) else None)
+    named: Mapping[str, Any] = options
+    of_subgraph = (OwnTable(it, named.get(it.argument), named.get(it.option)) for it in inputs.OF_SUBGRAPH)
+    own_tables = [*own_tables, *of_subgraph]
     chosen = {role: options.get(role.option) for role in inputs.ROLES} | {
         it.role: it.columns for it in own_tables
     }
@@ -210,6 +225,8 @@ def staged(
         }
         flags = flag_words(
             undirected=graph.undirected,
+            reverse=options.get("reverse"),
+            distinct=options.get("distinct"),
             ignore_fstab=options.get("ignore_fstab"),
             strict=options.get("strict"),
             repeatable=options.get("repeatable"),

@@ -1,7 +1,7 @@
 """What a job reads of its tables besides their ids."""
 
 import json
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from functools import cached_property
 from typing import Any
 
@@ -11,6 +11,8 @@ from .inputs import EDGES, NO_PROPERTIES, VERTICES, PropertyNames, Role
 
 WEIGHTED = {"--weighted", "--param=weighted=true"}
 """These make a built-in program use weights. `run` spells every option as a parameter."""
+OF_SUBGRAPH = {"within", "within_column", "without", "without_column", "reverse", "distinct"}
+"""A program keeps its parameters of these names, even if it is in a file."""
 
 
 def property_names(program: Definition) -> PropertyNames:
@@ -19,6 +21,18 @@ def property_names(program: Definition) -> PropertyNames:
         VERTICES: program.vertex_properties.names if program.vertex_properties else [],
         EDGES: program.edge_properties.names[1:] if program.edge_properties else [],
     }
+
+
+def kept_by_file(program: str, names: Set[str]) -> set[str]:
+    """Gives the file's parameters among `OF_SUBGRAPH`. It asks only if a call has some of those `names`."""
+    if names.isdisjoint(OF_SUBGRAPH):
+        return set()
+    return {name.replace("-", "_") for name in _about("run", program).get("keeps", ())}
+
+
+def _about(verb: str, program: str) -> dict[str, Any]:
+    is_file = verb == "run" and program.endswith((".py", ".so", ".pickle"))
+    return json.loads(call("ask", "program", "--", program)) if is_file else {}
 
 
 class Needs:
@@ -41,6 +55,4 @@ class Needs:
 
     @cached_property
     def _of_file(self) -> dict[str, Any]:
-        verb, program, *_ = self._words
-        is_file = verb == "run" and program.endswith((".py", ".so", ".pickle"))
-        return json.loads(call("ask", "program", "--", program)) if is_file else {}
+        return _about(*self._words[:2])

@@ -56,6 +56,13 @@ def test_the_worker_of_the_page_on_spot_machines_hands_over_and_exits_with_succe
     assert re.search('event="?handover', Path("coordinator.log").read_text())
 
 
+def test_the_nightly_page_ranks_a_part_of_the_crawl(temporary: Path) -> None:
+    (block,) = blocks_of("docs/nightly.md", "console")
+    script = re.sub(r"(lockstep run \w+)", r"\1 --workers 2 --threads 1", block.replace("$ ", ""))
+    ran = subprocess.run(["bash", "-ec", script], stdout=subprocess.PIPE, check=True)
+    assert b'"vertices":3' in ran.stdout and b'"edges":3' in ran.stdout
+
+
 def test_crons_command_ranks_the_links_of_the_day(store, temporary):
     (script,), (entry,) = blocks_of("docs/nightly.md", "sh"), blocks_of("docs/nightly.md", "crontab")
     Path("nightly").write_text(script.replace("s3://crawl/cluster", store).replace("s3://crawl/", ""))

@@ -13,7 +13,7 @@ use lockstep_protocol::{
 };
 use lockstep_store::Store;
 
-use crate::load::{Loader, Partitions, StringNumbers};
+use crate::load::{Loader, Partitions, Repeats, StringNumbers};
 use crate::member::{Assignment, Event, Task};
 use crate::memory::{self, Budget, Room};
 use crate::output;
@@ -139,17 +139,25 @@ impl Preparer {
 
     /// All members call this together.
     fn stage_edges(&self, assignment: &Assignment, splits: &[usize], writers: usize) -> Result<Vec<Written>> {
-        let spools = self.loader.spools();
+        let (spools, budget) = (self.loader.spools(), &self.loader.budget());
         // Strings are sorted again, since building has taken the numbers' memory, and a survivor may have new splits.
-        let (numbers, _) = StringNumbers::agree(assignment, &self.loader.budget(), spools, splits)?;
+        let (numbers, _) = StringNumbers::agree(assignment, budget, spools, splits)?;
+        let repeats = match spools.input().is_distinct {
+            true => Repeats::find(assignment, budget, (spools, splits, &numbers), self.job.is_undirected())?,
+            false => Repeats::default(),
+        };
         let by_run =
             parallel_map_on(writers, runs(splits, spools.counts(splits).chunk_bytes, writers), |(), run| {
                 self.stage(assignment, |draft| {
                     let mut copier = draft.copy_edges(run[0]);
                     for &split in run {
-                        let numbers = numbers.of(split)?;
+                        let (numbers, mut repeats) = (numbers.of(split)?, repeats.of(split)?);
                         spools.replay_as_read(assignment, split, &mut |chunk| {
                             assignment.check()?;
+                            repeats.remove_from(chunk, false);
+                            if chunk.is_empty() {
+                                return Ok(());
+                            }
                             copier.add(numbers.apply(chunk)).map_err(failure::of_store)
                         })?;
                     }

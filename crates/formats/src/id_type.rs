@@ -78,7 +78,7 @@ impl IdType {
 
     /// The id for a `number` in the file at `url`, which is not part of the graph. It is `None` if no vertex can
     /// have that number.
-    pub(crate) fn id_in(self, url: &str, number: i128) -> Result<Option<u64>> {
+    pub fn id_in(self, url: &str, number: i128) -> Result<Option<u64>> {
         match (self.signedness().id(number), self.has_negative, self.has_large) {
             (None, true, _) => Err(mixed("the graph", url)),
             (None, _, true) => Err(mixed(url, "the graph")),

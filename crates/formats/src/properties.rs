@@ -41,6 +41,11 @@ impl PropertyReader {
             (PropertyOwner::Edge, ..) if input.min_weight.is_some() => {
                 return refuse("edges, so leave out --min-weight, and have the program skip the light edges");
             }
+            (PropertyOwner::Edge, ..) if input.distinct => {
+                return refuse(
+                    "edges, so leave out --distinct, and have the program choose among repeated edges",
+                );
+            }
             (PropertyOwner::Edge, Edges::Files(set), _) => (set, Table::Edges, &listing.look.edges),
             (PropertyOwner::Edge, ..) => {
                 return refuse("edges, so --input must be Parquet or text that has them");

@@ -1,4 +1,4 @@
-//! Tables of initial values, seeds and targets: rows of an id and perhaps a number, such as an earlier job wrote.
+//! Tables of initial values, seeds, targets and a subgraph's vertices: rows of an id and perhaps a number, such as an earlier job wrote.
 //!
 //! Each row is in exactly one [`TableSplit`]. Plain text is cut at lines, and Parquet at row groups. Bare ids are read by the
 //! rules for `--vertices`, and ids with numbers by those for `--initial`.
@@ -91,6 +91,8 @@ impl TableLook {
             VertexTable::Seeds => [ColumnRole::Seed, ColumnRole::SeedWeight],
             VertexTable::Targets => [ColumnRole::ListedTarget; 2],
             VertexTable::Pairs => [ColumnRole::Seed, ColumnRole::ListedTarget],
+            VertexTable::Within => [ColumnRole::KeptVertex; 2],
+            VertexTable::Without => [ColumnRole::RemovedVertex; 2],
         };
         self.schema.iter().flat_map(|schema| schema.describe(&roles)).collect()
     }
@@ -107,6 +109,8 @@ pub(crate) fn columns_of(input: &InputSpec, table: VertexTable) -> &[String] {
         VertexTable::Seeds => input.seeds.as_ref().map_or(&[], |table| &table.columns),
         VertexTable::Targets => input.targets.as_ref().map_or(&[], |table| &table.columns),
         VertexTable::Pairs => input.pairs.as_ref().map_or(&[], |table| &table.columns),
+        VertexTable::Within => input.within.as_ref().map_or(&[], |table| &table.columns),
+        VertexTable::Without => input.without.as_ref().map_or(&[], |table| &table.columns),
     }
 }
 
@@ -212,6 +216,8 @@ impl TableReader {
             VertexTable::Initial | VertexTable::Pairs => return error,
             VertexTable::Seeds => "--seed-columns",
             VertexTable::Targets => "--target-column",
+            VertexTable::Within => "--within-column",
+            VertexTable::Without => "--without-column",
         };
         let words = [
             ("--initial-columns ID,VALUE", "--seed-columns ID[,WEIGHT]"),

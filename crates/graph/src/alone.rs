@@ -4,7 +4,9 @@ use std::convert::Infallible;
 
 use lockstep_protocol::PartitionId;
 
-use crate::{Bin, Builder, Chunk, Communicator, Partition, Partitioning, Resample, Router, Sampler};
+use crate::{
+    Bin, Builder, Chunk, Communicator, MergeWeights, Partition, Partitioning, Resample, Router, Sampler,
+};
 
 /// A communicator that has one member.
 pub struct Alone;
@@ -52,8 +54,17 @@ impl Alone {
     }
 
     pub fn build(graph: &Chunk, partitioning: &Partitioning) -> Vec<Partition> {
+        Alone::build_merging(graph, partitioning, None)
+    }
+
+    pub fn build_merging(
+        graph: &Chunk,
+        partitioning: &Partitioning,
+        merge: Option<MergeWeights>,
+    ) -> Vec<Partition> {
         let mut builder = Builder::default();
-        let build = |pages| builder.build(partitioning, pages).expect("the router's own chunks");
+        let build =
+            |pages| builder.build_merging(partitioning, pages, merge).expect("the router's own chunks");
         Alone::route(graph, partitioning).into_iter().map(build).collect()
     }
 }

@@ -28,6 +28,7 @@ pub use layout::build::{BuildError, Builder, Pages};
 pub use layout::by_sender::{EdgeOrder, OutEdges, Sender, SenderIndex};
 pub use layout::original_ids::{OriginalIds, Renumbering};
 pub use layout::partition::Partition;
+pub use layout::transpose::MergeWeights;
 pub use layout::view::{BlockView, RowShape, Rows};
 pub use prefetch::prefetch_past;
 pub use route::chunk::Chunk;

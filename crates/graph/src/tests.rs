@@ -413,6 +413,33 @@ fn a_skewed_graph_without_locality_has_many_hubs_and_keeps_every_edge() {
 }
 
 #[test]
+fn merging_leaves_the_lightest_of_parallel_edges_and_their_true_degrees() {
+    let once = [unordered_crawl(), skewed_without_locality(100_000)].concat();
+    let edges = Vec::from_iter(
+        once.iter().flat_map(|&(from, to, _)| (0..=to % 3).map(move |it| (from, to, (3 - it) as f64))),
+    );
+    for is_weighted in [true, false] {
+        let mut graph = chunk_of(&edges);
+        graph.weights.truncate(if is_weighted { edges.len() } else { 0 });
+        let partitioning = Alone::cut(&graph, 1, 64, true);
+        assert!(!partitioning.hubs().ids().is_empty());
+        let mut partitions = Alone::build_merging(&graph, &partitioning, Some(f64::min));
+        let mut expected = sorted(edges.clone());
+        expected.dedup_by_key(|edge| (edge.0, edge.1));
+        if !is_weighted {
+            expected.iter_mut().for_each(|edge| edge.2 = 1.0);
+            partitions = partitions.into_iter().map(Partition::with_unit_weights).collect();
+        }
+        assert!(sorted(edges_of(&partitioning, &partitions)) == expected);
+        for partition in partitions {
+            let mut bytes = Vec::new();
+            partition.put(&mut bytes);
+            assert!(Partition::take(&mut &bytes[..]).is_some(), "the degrees add up");
+        }
+    }
+}
+
+#[test]
 fn lesser_hubs_are_done_without_if_their_edges_would_pile_up_at_one_target() {
     let mut edges = skewed_without_locality(1_000_000);
     edges.iter_mut().step_by(2).for_each(|edge| edge.1 = 12_345);

@@ -2,6 +2,8 @@
 
 use crate::{Fold, Output, Parameters, Rows, VertexId};
 
+type Ranking<Item> = fn(&Item) -> (u64, u64);
+
 /// Gives each vertex the fold of the items of all vertices in its component, direction ignored.
 ///
 /// Such a program needs no edge once the components are known. So the engine contracts the graph as it reads it, and
@@ -18,6 +20,11 @@ pub trait ComponentProgram: Sized + Send + Sync + 'static {
 
     /// Returns the rows that some vertices give in the output, from the folds of their components.
     fn rows(&self, folds: &[<Self::Fold as Fold>::Item]) -> Rows;
+
+    /// If this is a function, only the component to whose fold it gives the greatest pair of numbers has rows.
+    fn ranking(&self) -> Option<Ranking<<Self::Fold as Fold>::Item>> {
+        None
+    }
 
     /// Returns the columns of the output whose values are ids of vertices.
     fn id_columns(&self) -> Vec<&'static str>;

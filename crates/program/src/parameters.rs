@@ -39,11 +39,17 @@ pub struct Usage {
     pub pairs: bool,
     /// Whether it has taken `--initial` for a table of labels.
     pub labels: bool,
+    /// The options among [`Parameters::OF_SUBGRAPH`] that it was given and has left.
+    pub of_subgraph: Vec<String>,
 }
 
 impl Parameters {
     /// The option by which the engine says whether the loaded graph has a negative id: `true` or `false`.
     pub const SIGNED_IDS: &str = "signed-ids";
+
+    /// These options are the program's if it takes them. Otherwise they choose a part of the graph, and it never sees them.
+    pub const OF_SUBGRAPH: [&str; 6] =
+        ["within", "within-column", "without", "without-column", "reverse", "distinct"];
 
     /// Tells a program that the graph's ids are strings, which its options part by NULs, and gives it their `numbers`.
     /// Until the graph is loaded there are none, and every string stands for 0.
@@ -83,7 +89,12 @@ impl Parameters {
         options: BTreeMap<String, String>,
         take: impl FnOnce(&mut Parameters) -> Result<T, String>,
     ) -> Result<Usage, String> {
-        Parameters::take_all(options, |parameters| take(parameters).map(|_| parameters.usage.clone()))
+        Parameters::take_all(options, |parameters| {
+            take(parameters)?;
+            let left =
+                parameters.left.extract_if(.., |name, _| Parameters::OF_SUBGRAPH.contains(&name.as_str()));
+            Ok(Usage { of_subgraph: left.map(|(name, _)| name).collect(), ..parameters.usage.clone() })
+        })
     }
 
     /// Whether the job has `--initial`, for [`Vertex::initial`](crate::Vertex::initial). A program that does not

@@ -9,7 +9,7 @@
 
 use lockstep_program::{
     Aggregate, Broadcast, Column, InEdges, Master, Max, Messages, Min, NamedColumn, Output, Parameters,
-    Program, Signedness, Sum, Vertex, VertexId, record,
+    Program, Rows, Signedness, Sum, Vertex, VertexId, record, split_mix,
 };
 
 use crate::order::Order;
@@ -17,6 +17,7 @@ use crate::order::Order;
 /// Labels each vertex with the smallest id in its strong component.
 pub struct StrongComponents {
     ids: Signedness,
+    only_largest: bool,
 }
 
 // The phases of a round. Each lasts until no message is sent.
@@ -28,6 +29,11 @@ const GATHER: u32 = 3;
 const REPORT: u32 = 4;
 const CHOOSE: u32 = 5;
 const COPY: u32 = 6;
+/// With `--largest`, the vertices are then counted at their smallest ids, a random part of them in each phase from this one on.
+/// A last phase finds the greatest count.
+const COUNT: u32 = 7;
+/// A message counts in 32 bits, so such a part has about this many vertices at most.
+const COUNTED_AT_ONCE: u64 = 1 << 31;
 
 /// As a colour this is the last, so it is never news.
 const NO_COLOUR: u64 = u64::MAX;
@@ -38,7 +44,8 @@ record! {
     pub struct Member {
         /// This is a live vertex's colour, then its root's id, and in the end the result.
         label: u64,
-        /// These count the edges from and to live vertices, up to a limit that they then keep.
+        /// These count the edges from and to live vertices, up to a limit that they then keep. In the end they are the
+        /// high and the low half of a component's size.
         live_in_edges: u32,
         live_out_edges: u32,
         is_found: bool,
@@ -58,7 +65,8 @@ impl Program for StrongComponents {
     const REQUESTS: bool = true;
 
     fn new(parameters: &mut Parameters) -> Result<Self, String> {
-        Ok(StrongComponents { ids: parameters.signedness() })
+        let only_largest = parameters.optional("largest")?.unwrap_or(false);
+        Ok(StrongComponents { ids: parameters.signedness(), only_largest })
     }
 
     #[inline]
@@ -67,6 +75,9 @@ impl Program for StrongComponents {
         let (begins, (heard, lost_in_edges, lost_out_edges)) =
             (vertex.superstep() == first_superstep, messages.combined());
         vertex.vote_to_halt();
+        if phase >= COUNT {
+            return self.count(vertex, (phase, begins), lost_in_edges);
+        }
         if phase >= REPORT {
             return self.name_component(vertex, (phase, begins), heard);
         }
@@ -91,7 +102,8 @@ impl Program for StrongComponents {
         let next = match phase {
             ELECT if live == 0 => REPORT,
             GATHER => TRIM,
-            COPY => return,
+            COPY if !self.only_largest => return,
+            COUNT.. if u64::from(phase - COUNT) == master.vertex_count().div_ceil(COUNTED_AT_ONCE) => return,
             _ => phase + 1,
         };
         if next == COLOUR {
@@ -110,6 +122,16 @@ impl Program for StrongComponents {
     #[inline]
     fn is_idle(&self, member: &Member, &(.., (phase, _), _): &Aggregate<Self>) -> bool {
         phase < REPORT && member.is_found
+    }
+
+    /// With `--largest`, the last candidate is that component's size and its inverted sort key.
+    fn rows(&self, members: &[Member], &((_, inverted_key), ..): &Aggregate<Self>) -> Rows {
+        if !self.only_largest {
+            return Rows { vertices: None, columns: Member::columns(members) };
+        }
+        let label = self.ids.sort_key(!inverted_key);
+        let vertices = Vec::from_iter((0..members.len()).filter(|&vertex| members[vertex].label == label));
+        Rows { columns: vec![("value", Column::U64(vec![label; vertices.len()]))], vertices: Some(vertices) }
     }
 
     fn aggregator_names(&self) -> Vec<&'static str> {
@@ -162,6 +184,20 @@ fn leave(vertex: &mut Vertex<StrongComponents>, root: VertexId, colour: u64) {
 }
 
 impl StrongComponents {
+    fn count(&self, vertex: &mut Vertex<Self>, (phase, begins): (u32, bool), counted: u32) {
+        let (part, parts) = (u64::from(phase - COUNT), vertex.vertex_count().div_ceil(COUNTED_AT_ONCE));
+        let Member { label, live_in_edges: high, live_out_edges: low, .. } = *vertex.value;
+        let earlier = if begins && part == 0 { 0 } else { u64::from(high) << 32 | u64::from(low) };
+        let size = earlier + u64::from(counted);
+        (vertex.value.live_in_edges, vertex.value.live_out_edges) = ((size >> 32) as u32, size as u32);
+        if begins && split_mix(vertex.id()) % parts == part {
+            vertex.send(label, (NO_COLOUR, 1, 0));
+        }
+        if part == parts && size > 0 {
+            vertex.aggregate(((size, !self.ids.sort_key(label)), 0, (0, 0), (0, 0)));
+        }
+    }
+
     fn name_component(&self, vertex: &mut Vertex<Self>, (phase, begins): (u32, bool), heard: u64) {
         let (key, label) = (self.ids.sort_key(vertex.id()), vertex.value.label);
         match phase {

@@ -38,29 +38,41 @@ impl ComponentProgram for Components {
     }
 }
 
-/// Gives each vertex the label that [`Components`] gives it, and the number of vertices in its component.
+/// Gives each vertex the label that [`Components`] gives it, and the number of vertices in its component. With `--largest`
+/// it writes only the largest component, and its size only with `--sizes`.
 #[derive(Default)]
-pub struct SizedComponents(Components);
+pub struct SizedComponents {
+    labels: Components,
+    only_largest: bool,
+    hides_sizes: bool,
+}
 
 impl ComponentProgram for SizedComponents {
     type Fold = (Min<u64>, Sum<u64>);
 
     fn new(parameters: &mut Parameters) -> Result<Self, String> {
-        Components::new(parameters).map(SizedComponents)
+        let only_largest = parameters.optional("largest")?.unwrap_or(false);
+        let hides_sizes = !parameters.optional("sizes")?.unwrap_or(!only_largest);
+        Ok(SizedComponents { labels: Components::new(parameters)?, only_largest, hides_sizes })
     }
 
     #[inline]
     fn item(&self, id: VertexId) -> (u64, u64) {
-        (self.0.item(id), 1)
+        (self.labels.item(id), 1)
     }
 
     fn rows(&self, folds: &[(u64, u64)]) -> Rows {
-        let labels = self.0.labels(folds.iter().map(|&(least_key, _)| least_key));
+        let labels = self.labels.labels(folds.iter().map(|&(least_key, _)| least_key));
         let sizes = Column::U64(folds.iter().map(|&(_, size)| size).collect());
-        Rows { vertices: None, columns: vec![labels, ("size", sizes)] }
+        let sizes = (!self.hides_sizes).then_some(("size", sizes));
+        Rows { vertices: None, columns: [labels].into_iter().chain(sizes).collect() }
+    }
+
+    fn ranking(&self) -> Option<fn(&(u64, u64)) -> (u64, u64)> {
+        self.only_largest.then_some(|&(least_key, size)| (size, !least_key))
     }
 
     fn id_columns(&self) -> Vec<&'static str> {
-        self.0.id_columns()
+        self.labels.id_columns()
     }
 }

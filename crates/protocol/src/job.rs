@@ -226,12 +226,34 @@ pub struct InputSpec {
     /// Whether the program gives the same answer if every edge is reversed, so that no name need say which end is which.
     #[serde(default)]
     pub ignores_direction: bool,
+    /// Only these vertices stay, with the edges between them. This and the next two apply in their order, after `min_weight`.
+    #[serde(default)]
+    pub within: Option<IdTable>,
+    /// These vertices are left out, with their edges.
+    #[serde(default)]
+    pub without: Option<IdTable>,
+    /// Each edge is turned round.
+    #[serde(default)]
+    pub reverse: bool,
+    /// Only the lightest edge from each source to each target stays. This applies last, after `undirected`.
+    #[serde(default)]
+    pub distinct: bool,
 }
 
 impl InputSpec {
     /// Returns the URL of every table that the job reads, with the edges first.
     pub fn urls(&self) -> impl Iterator<Item = &String> {
         self.edge_urls().chain(self.urls_beside_edges())
+    }
+
+    /// Whether the job has `within` or `without`.
+    pub fn removes_vertices(&self) -> bool {
+        self.within.is_some() || self.without.is_some()
+    }
+
+    /// Whether the job has any of `within`, `without`, `reverse` and `distinct`.
+    pub fn changes_graph(&self) -> bool {
+        self.removes_vertices() || self.reverse || self.distinct
     }
 
     pub fn edge_urls(&self) -> impl Iterator<Item = &String> {

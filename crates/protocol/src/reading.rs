@@ -40,6 +40,10 @@ pub enum ColumnRole {
     SeedWeight,
     /// An id in the table of `--targets`.
     ListedTarget,
+    /// An id in the table of `--within`.
+    KeptVertex,
+    /// An id in the table of `--without`.
+    RemovedVertex,
 }
 
 /// The values are text, because JSON's numbers can hold neither every id nor an infinite weight.
@@ -83,6 +87,8 @@ impl fmt::Display for ChosenColumn {
             ColumnRole::Seed => "the seed",
             ColumnRole::SeedWeight => "the seed's weight",
             ColumnRole::ListedTarget => "the target",
+            ColumnRole::KeptVertex => "the vertex to keep",
+            ColumnRole::RemovedVertex => "the vertex to leave out",
         };
         write!(out, "{role} is column {}", self.position)?;
         self.name.iter().try_for_each(|name| write!(out, " {name:?}"))

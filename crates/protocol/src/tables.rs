@@ -1,4 +1,4 @@
-//! The tables that say something of a graph's vertices, and are read once the graph is loaded.
+//! The tables that say something of a graph's vertices.
 
 use serde::{Deserialize, Serialize};
 
@@ -10,11 +10,19 @@ pub enum VertexTable {
     Seeds,
     Targets,
     Pairs,
+    Within,
+    Without,
 }
 
 impl VertexTable {
-    pub const ALL: [VertexTable; 4] =
-        [VertexTable::Initial, VertexTable::Seeds, VertexTable::Targets, VertexTable::Pairs];
+    pub const ALL: [VertexTable; 6] = [
+        VertexTable::Initial,
+        VertexTable::Seeds,
+        VertexTable::Targets,
+        VertexTable::Pairs,
+        VertexTable::Within,
+        VertexTable::Without,
+    ];
 
     /// Returns the option that gives the table's files.
     pub fn option(self) -> &'static str {
@@ -23,11 +31,13 @@ impl VertexTable {
             VertexTable::Seeds => "--seeds",
             VertexTable::Targets => "--targets",
             VertexTable::Pairs => "--pairs",
+            VertexTable::Within => "--within",
+            VertexTable::Without => "--without",
         }
     }
 }
 
-/// A table of seeds or of targets. It repeats the program's parameters for it.
+/// A table of ids. One of seeds or of targets repeats the program's parameters for it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct IdTable {
     /// A file, folder or glob.
@@ -45,6 +55,8 @@ impl InputSpec {
             VertexTable::Seeds => self.seeds.as_ref().map(|table| &table.url),
             VertexTable::Targets => self.targets.as_ref().map(|table| &table.url),
             VertexTable::Pairs => self.pairs.as_ref().map(|table| &table.url),
+            VertexTable::Within => self.within.as_ref().map(|table| &table.url),
+            VertexTable::Without => self.without.as_ref().map(|table| &table.url),
         }
     }
 

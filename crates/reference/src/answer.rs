@@ -1,10 +1,12 @@
 //! What a program gives on a graph.
 
+use std::cmp::Reverse;
+
 use lockstep_protocol::{InputSpec, VertexTable};
 
 use crate::graph::Graph;
 use crate::program::Program;
-use crate::vertices::Vertices;
+use crate::vertices::{IdSet, Vertices};
 use crate::{Error, algorithms, hyperball, neighbourhoods, strong_components, tables};
 
 pub(crate) struct Answer {
@@ -53,13 +55,30 @@ impl Answer {
             }
             Program::Triangles => neighbourhoods::triangles(&graph)?,
             Program::Kcore => neighbourhoods::kcore(&graph)?,
-            Program::Scc => strong_components::scc(&graph)?,
+            Program::Scc { .. } => strong_components::scc(&graph)?,
             Program::Wcc { .. } => algorithms::wcc(&graph)?,
             Program::Checksum { iterations } if is_generated => {
                 algorithms::streamed_checksum(&graph, iterations)?
             }
             Program::Checksum { iterations } => algorithms::checksum(&graph, iterations)?,
         };
-        Ok(Answer { vertices: graph.vertices, edges: graph.edges, values, close_calls })
+        let answer = Answer { vertices: graph.vertices, edges: graph.edges, values, close_calls };
+        Ok(match program {
+            Program::Wcc { largest: true, .. } | Program::Scc { largest: true } => answer.largest_component(),
+            _ => answer,
+        })
+    }
+
+    /// The values must be labels.
+    fn largest_component(self) -> Answer {
+        let (mut labels, signedness, mut ids) =
+            (self.values.clone(), self.vertices.signedness, IdSet::default());
+        labels.sort_unstable();
+        let components = labels.chunk_by(u64::eq);
+        let largest =
+            components.min_by_key(|it| (Reverse(it.len()), signedness.number(it[0]))).unwrap_or_default();
+        let members = (0..self.values.len()).filter(|&vertex| self.values[vertex] == largest[0]);
+        members.for_each(|vertex| ids.insert(self.vertices.id_of(vertex) as u64));
+        Answer { vertices: ids.into_vertices(signedness), values: largest.to_vec(), ..self }
     }
 }

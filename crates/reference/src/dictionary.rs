@@ -9,6 +9,7 @@ use lockstep_protocol::{Ids, InputSpec, ProgramSpec, spell_vertices};
 use rayon::prelude::*;
 
 use crate::Error;
+use crate::subgraph::Subgraph;
 
 /// The built-in programs name vertices by these.
 const ID_PARAMETERS: [&str; 3] = ["source", "personalise", "stop-at"];
@@ -41,7 +42,8 @@ impl Dictionary {
         };
         let splits = listing.splits(rayon::current_num_threads());
         let sets = splits.into_par_iter().map(strings_of).collect::<Result<Vec<_>, Error>>()?;
-        let mut strings: Vec<String> = sets.into_iter().flatten().collect();
+        let subgraph = Subgraph::of_strings(&listing, input)?;
+        let mut strings = Vec::from_iter(sets.into_iter().flatten().filter(|id| subgraph.has(id)));
         strings.par_sort_unstable();
         strings.dedup();
         Ok(Some(Dictionary(strings.into_iter().zip(0..).collect())))

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use lockstep_formats::{Batch, IdType, Listing, Reader, Split, Weights};
 use lockstep_protocol::InputSpec;
@@ -10,9 +11,11 @@ use rayon::prelude::*;
 
 use crate::Error;
 use crate::dictionary::Dictionary;
+use crate::subgraph::Subgraph;
 use crate::vertices::{IdSet, Vertices};
 
 const SPLITS_PER_THREAD: usize = 8;
+const HELD_EDGES_AT_ONCE: usize = 1 << 13;
 /// A thread hands over the ids that it has found when they fill this many words.
 const MOST_PRIVATE_WORDS: usize = 1 << 19;
 
@@ -27,10 +30,14 @@ pub(crate) struct Edge {
 pub(crate) struct Graph {
     pub vertices: Vertices,
     pub id_type: IdType,
-    /// With `undirected`, twice those in the input.
+    /// Those that a [scan](Self::scan) gives.
     pub edges: u64,
     pub is_weighted: bool,
     undirected: bool,
+    reverse: bool,
+    /// With `--distinct` the edges are held here, and not read again.
+    held: Option<Vec<Edge>>,
+    subgraph: Subgraph<u64>,
     reader: NumberReader,
     splits: Vec<Split>,
 }
@@ -67,20 +74,41 @@ impl Graph {
         };
         let splits = listing.splits(SPLITS_PER_THREAD * rayon::current_num_threads());
         let undirected = input.undirected || listing.prepared_graph().is_some_and(|it| it.is_undirected);
-        let ids = Mutex::new(IdSet::default());
+        let (ids, subgraph) = (Mutex::new(IdSet::default()), Subgraph::of_numbers(&listing, input)?);
         let edges: u64 =
-            splits.par_iter().map(|split| find_ids(&reader, split, &ids)).sum::<Result<_, _>>()?;
+            splits.par_iter().map(|split| find_ids(&reader, split, &subgraph, &ids)).sum::<Result<_, _>>()?;
         listing.check_edge_count(edges)?;
         let id_type = reader.reader.ids_seen().decide()?;
-        Ok(Graph {
+        let mut graph = Graph {
             vertices: ids.into_inner().into_vertices(id_type.signedness()),
             id_type,
             edges: edges << u32::from(undirected),
             is_weighted: weights != Weights::Ignored,
             undirected,
+            reverse: input.reverse,
+            held: None,
+            subgraph,
             reader,
             splits,
-        })
+        };
+        if listing.is_distinct(input) {
+            graph.hold_distinct_edges()?;
+        } else if input.removes_vertices() {
+            let edges = AtomicU64::new(0);
+            graph.scan(|some| _ = edges.fetch_add(some.len() as u64, Relaxed))?;
+            graph.edges = edges.into_inner();
+        }
+        Ok(graph)
+    }
+
+    fn hold_distinct_edges(&mut self) -> Result<(), Error> {
+        let all = Mutex::new(Vec::new());
+        self.scan(|some| all.lock().extend_from_slice(some))?;
+        let (mut all, ends) = (all.into_inner(), |edge: &Edge| (edge.source, edge.target));
+        all.par_sort_unstable_by(|a, b| ends(a).cmp(&ends(b)).then(a.weight.total_cmp(&b.weight)));
+        all.dedup_by_key(|edge| ends(edge));
+        (self.edges, self.held) = (all.len() as u64, Some(all));
+        Ok(())
     }
 
     pub fn dictionary(&self) -> Option<&Dictionary> {
@@ -95,13 +123,21 @@ impl Graph {
 
     /// Hands every edge to `visit` once, some thousands at a time, from all threads and in no order.
     pub fn scan(&self, visit: impl Fn(&[Edge]) + Sync) -> Result<(), Error> {
+        if let Some(held) = &self.held {
+            held.par_chunks(HELD_EDGES_AT_ONCE).for_each(&visit);
+            return Ok(());
+        }
         let index = |id| self.vertices.index_of(id).expect("a listing reads the same each time");
         let scan_split = |split| {
             let mut edges = Vec::new();
             self.reader.read(split, &mut |batch| {
                 if let Batch::Edges { sources, targets, weights } = batch {
                     edges.clear();
-                    edges.extend((0..sources.len()).map(|at| Edge {
+                    let (sources, targets) =
+                        if self.reverse { (targets, sources) } else { (sources, targets) };
+                    let stays =
+                        |&at: &usize| self.subgraph.has(&sources[at]) && self.subgraph.has(&targets[at]);
+                    edges.extend((0..sources.len()).filter(stays).map(|at| Edge {
                         source: index(sources[at]),
                         target: index(targets[at]),
                         weight: *weights.get(at).unwrap_or(&1.0),
@@ -119,17 +155,27 @@ impl Graph {
     }
 }
 
-/// Adds the ids of a split to `all`, and counts its edges.
-fn find_ids(reader: &NumberReader, split: &Split, all: &Mutex<IdSet>) -> Result<u64, Error> {
+/// Adds the ids of a split that are in the `subgraph` to `all`, and counts all its edges.
+fn find_ids(
+    reader: &NumberReader,
+    split: &Split,
+    subgraph: &Subgraph<u64>,
+    all: &Mutex<IdSet>,
+) -> Result<u64, Error> {
     let (mut own, mut edges) = (IdSet::default(), 0);
     reader.read(split, &mut |batch| {
+        let mut insert = |id: &u64| {
+            if subgraph.has(id) {
+                own.insert(*id);
+            }
+        };
         match batch {
             Batch::Edges { sources, targets, .. } => {
                 edges += sources.len() as u64;
-                sources.chunk_by(u64::eq).for_each(|run| own.insert(run[0]));
-                targets.iter().for_each(|&id| own.insert(id));
+                sources.chunk_by(u64::eq).for_each(|run| insert(&run[0]));
+                targets.iter().for_each(insert);
             }
-            Batch::Vertices(ids) => ids.iter().for_each(|&id| own.insert(id)),
+            Batch::Vertices(ids) => ids.iter().for_each(insert),
         }
         if own.words() >= MOST_PRIVATE_WORDS {
             own.drain_into(&mut all.lock());

@@ -17,7 +17,8 @@
 //! | `harmonic` | 4 bytes an edge, and two for each register of each vertex |
 //! | `checksum` | 16 bytes a vertex of a `generated:` input; of files, 4 an edge and 24 a vertex |
 //!
-//! String ids are all held too, and a vertex is then known by its string's place among them.
+//! String ids are all held too, and a vertex is then known by its string's place among them. So are the tables of
+//! `--within` and `--without`, and `--distinct` takes 24 more bytes an edge.
 //!
 //! Shortest paths can also be checked [without an answer](verify_by_conditions), and so without holding edges.
 //! Several machines can [each check a share](verify_share) of an output.
@@ -44,6 +45,7 @@ mod search_rows;
 mod searches;
 mod shares;
 mod strong_components;
+mod subgraph;
 mod tables;
 #[cfg(test)]
 mod tests;
@@ -145,7 +147,10 @@ fn expect(program: &Program, input: &InputSpec, cache_url: Option<&str>) -> Resu
         recipe.map(|recipe| if input.vertices.is_none() { recipe.with_hashing_apart() } else { recipe });
     let (input, lift, hashing) = match (&recipe, program) {
         (Some(recipe), Program::PageRank { bias, .. })
-            if *bias == Bias::default() && input.initial.is_none() && input.seeds.is_none() =>
+            if *bias == Bias::default()
+                && input.initial.is_none()
+                && input.seeds.is_none()
+                && !input.changes_graph() =>
         {
             (InputSpec { edges: recipe.base_url(), ..input.clone() }, recipe.lift(), recipe.hashing())
         }
@@ -163,7 +168,8 @@ fn expect(program: &Program, input: &InputSpec, cache_url: Option<&str>) -> Resu
 fn labels_of(recipe: &Recipe, program: &Program, input: &InputSpec) -> Option<Labels> {
     let plain =
         InputSpec { edges: input.edges.clone(), undirected: input.undirected, ..InputSpec::default() };
-    let is_plain = matches!(program, Program::Wcc { .. }) && recipe.lift().is_none() && *input == plain;
+    let is_plain =
+        matches!(program, Program::Wcc { largest: false, .. }) && recipe.lift().is_none() && *input == plain;
     recipe.graph().filter(|_| is_plain).and_then(Labels::of)
 }
 

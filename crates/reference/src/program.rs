@@ -15,8 +15,8 @@ pub(crate) const UNTIL_CONVERGED: u64 = u64::MAX;
 pub(crate) enum Program {
     PageRank { iterations: u64, damping: f64, tolerance: Option<f64>, bias: Bias },
     Sssp { sources: BTreeSet<i128>, predecessors: bool },
-    Wcc { sizes: bool },
-    Scc,
+    Wcc { sizes: bool, largest: bool },
+    Scc { largest: bool },
     Checksum { iterations: u64 },
     Bfs { sources: BTreeSet<i128> },
     Cdlp { iterations: u64 },
@@ -76,6 +76,7 @@ pub(crate) struct Bias {
 
 impl Program {
     pub fn parse(spec: &ProgramSpec) -> Result<Program, Error> {
+        let largest = || spec.flag("largest").map_err(Error::BadProgram);
         Ok(match spec.name.as_str() {
             "pagerank" => {
                 let tolerance = parameter(spec, "tolerance")?;
@@ -112,8 +113,10 @@ impl Program {
                 registers: parameter(spec, "registers")?.unwrap_or(64),
                 seed: parameter(spec, "seed")?.unwrap_or(0),
             },
-            "wcc" => Program::Wcc { sizes: spec.flag("sizes").map_err(Error::BadProgram)? },
-            "scc" => Program::Scc,
+            "wcc" => {
+                Program::Wcc { sizes: spec.flag("sizes").map_err(Error::BadProgram)?, largest: largest()? }
+            }
+            "scc" => Program::Scc { largest: largest()? },
             "checksum" => Program::Checksum { iterations: parameter(spec, "iterations")?.unwrap_or(20) },
             other => return Err(Error::BadProgram(format!("there is no reference for {other:?}"))),
         })
@@ -124,13 +127,15 @@ impl Program {
     }
 
     pub fn has_sizes(&self) -> bool {
-        matches!(self, Program::Wcc { sizes: true })
+        matches!(self, Program::Wcc { sizes: true, .. })
     }
 
     /// Among those after `id`.
     pub fn id_columns(&self) -> &'static [usize] {
         match self {
-            Program::Wcc { .. } | Program::Scc | Program::Louvain { .. } | Program::Cdlp { .. } => &[0],
+            Program::Wcc { .. } | Program::Scc { .. } | Program::Louvain { .. } | Program::Cdlp { .. } => {
+                &[0]
+            }
             Program::Search(Search { has_pairs: true, .. }) => &[1],
             Program::Sssp { .. } | Program::Search(_) => &[1, 2],
             _ => &[],

@@ -37,7 +37,8 @@ pub enum Owned {
     Beacons,
 }
 
-const CLIENT_TABLES: [&str; 6] = ["edges", "vertices", "initial", "seeds", "targets", "pairs"];
+const CLIENT_TABLES: [&str; 8] =
+    ["edges", "vertices", "initial", "seeds", "targets", "pairs", "within", "without"];
 
 impl Owned {
     /// Whether the cluster writes a file at this path.

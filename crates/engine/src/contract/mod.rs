@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use self::folding::Folding;
 use lockstep_net::Mesh;
-use lockstep_program::{ComponentProgram, Fold};
+use lockstep_program::{ComponentProgram, Datum, Fold};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -91,12 +91,17 @@ impl<C: ComponentProgram> Engine<Folding<C>> for Contracting<C> {
             report.late.received = received;
             report
         };
-        let (delivery, calls) = match stage {
+        let (mut delivery, calls) = match stage {
             Stage::Hook => self.hook(exchange, report),
             Stage::Jump => self.jump(exchange, report),
             Stage::Join => self.join(exchange, report),
             Stage::Fold => self.fold(exchange, report),
         }?;
+        let greatest = match self.program.0.ranking().filter(|_| stage == Stage::Fold) {
+            Some(rank) => mesh.all_reduce(self.items.iter().flatten().map(rank).max(), Ord::max)?,
+            None => None,
+        };
+        delivery.reports.iter_mut().for_each(|it| greatest.unwrap_or_default().encode(&mut it.aggregate));
         let (all, step) = global.advance(&self.program, delivery.reports, delivery.cost, calls * WORK)?;
         self.stage = match stage {
             Stage::Hook if all.sent > MOST_JOINED_LINKS.min(plan.vertices / VERTICES_A_JOINED_LINK) => {

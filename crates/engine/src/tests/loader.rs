@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lockstep_graph::{Alone, Builder, Chunk};
+use lockstep_graph::{Alone, Chunk};
 use lockstep_net::Mesh;
 use lockstep_protocol::{PartitionId, Rank};
 
@@ -39,12 +39,9 @@ impl GraphLoader for PlainLoader {
         let partitioning =
             Arc::new(Alone::cut(&graph, 1, self.owners.len() as u32, self.program_info.allows_split_hubs()));
         let mut partitions = Vec::new();
-        for (id, mut partition) in (0..).map(PartitionId).zip(Alone::build(&graph, &partitioning)) {
+        let built = Alone::build_merging(&graph, &partitioning, self.program_info.parallel_edges.merger());
+        for (id, partition) in (0..).map(PartitionId).zip(built) {
             if self.owners[id.index()] == mesh.rank() {
-                if let Some(merge) = self.program_info.parallel_edges.merger() {
-                    partition =
-                        Builder::default().merge_parallel_edges(&partitioning, partition, merge).unwrap();
-                }
                 partitions
                     .push((id, Arc::new(PagedPartition::new(partition, &partitioning, &self.room.pager)?)));
             }

@@ -5,7 +5,9 @@
 use std::collections::BTreeMap;
 
 use lockstep_engine::{Error, Result, parallel_map_on};
-use lockstep_graph::{BuildError, Builder, OriginalIds, Pages, Partition, Partitioning, Strings};
+use lockstep_graph::{
+    BuildError, Builder, MergeWeights, OriginalIds, Pages, Partition, Partitioning, Strings,
+};
 use lockstep_protocol::PartitionId;
 
 use super::arrivals::{Arrivals, Shuffled};
@@ -56,15 +58,16 @@ impl Pages for BinPages<'_> {
     }
 }
 
-/// Works on so many `builders` at once, and hands each partition to `keep` as soon as it is whole.
+/// Works on so many `builders` at once, and hands each partition to `keep` as soon as it is whole. Given a way to `merge`
+/// their weights, parallel edges become one.
 pub fn run(
     assignment: &Assignment,
     partitioning: &Partitioning,
-    builders: usize,
+    (builders, merge): (usize, Option<MergeWeights>),
     spools: Option<&Spools>,
     shuffled: Arrivals,
     UsersIds { mut original_ids, mut strings }: UsersIds,
-    keep: impl Fn(&mut Builder, PartitionId, Partition) -> Result<()> + Sync,
+    keep: impl Fn(PartitionId, Partition) -> Result<()> + Sync,
 ) -> Result<()> {
     let progress_range = ProgressRange::new(assignment, BUILDING, shuffled.len());
     let most_even_edges = partitioning.most_even_edges();
@@ -76,9 +79,10 @@ pub fn run(
             *builder = Builder::default();
         }
         let pages = bins.map(|records| BinPages { assignment, spools, records });
-        let mut partition = builder.build(partitioning, pages).map_err(|Unbuilt(error)| error)?;
+        let mut partition =
+            builder.build_merging(partitioning, pages, merge).map_err(|Unbuilt(error)| error)?;
         (partition.original_ids, partition.strings) = (original_ids, strings.unwrap_or_default());
-        keep(builder, id, partition)?;
+        keep(id, partition)?;
         progress_range.step();
         Ok(())
     })

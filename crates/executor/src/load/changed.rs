@@ -109,18 +109,12 @@ impl GraphLoader for ChangedGraphLoader {
             build::run(
                 assignment,
                 &partitioning,
-                room.builders,
+                (room.builders, self.program_info.parallel_edges.merger()),
                 None,
                 shuffled,
                 UsersIds::default(),
-                |builder, id, built| {
-                    let merged = match self.program_info.parallel_edges.merger() {
-                        Some(merge) => builder
-                            .merge_parallel_edges(&partitioning, built, merge)
-                            .expect("it was built once"),
-                        None => built,
-                    };
-                    let paged = Arc::new(PagedPartition::new(merged, &partitioning, budget.pager)?);
+                |id, built| {
+                    let paged = Arc::new(PagedPartition::new(built, &partitioning, budget.pager)?);
                     partitions.lock().push((id, paged));
                     assignment.check()
                 },

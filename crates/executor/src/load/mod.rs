@@ -5,7 +5,7 @@
 //! *Holders* are the peers that get copies of this member's partitions if it leaves, and to *adopt* a copy is to decode it for use.
 //!
 //! The first load is no special case: it is the attempt in which every partition is missing.
-//! [`Loader::build_missing`] has its stages in order: `read/`, `survey.rs`, perhaps `renumber/`,
+//! [`Loader::build_missing`] has its stages in order: `read/` with `subgraph/`, `survey.rs`, perhaps `renumber/`,
 //! `shuffle.rs` and `build.rs`. In a job that only folds over components, `contract.rs` replaces the last two.
 //!
 //! Invariant: once the partitions are loaded, all members have the same survey. The state machine is told whenever
@@ -26,6 +26,7 @@ mod rough_survey;
 mod share;
 mod shuffle;
 mod string_survey;
+mod subgraph;
 mod survey;
 pub mod tables;
 mod waves;
@@ -51,6 +52,8 @@ use self::read::{SpoolEvictor, Spools};
 use self::renumber::Renumbered;
 use self::share::{Share, TakeChunk};
 use self::shuffle::Outgoing;
+pub use self::subgraph::Repeats;
+use self::subgraph::{Merging, Sieve};
 use self::survey::Surveyor;
 pub use self::survey::{RenumberingMethod, Survey};
 use self::waves::Waves;
@@ -121,6 +124,7 @@ impl Loader {
             && mesh.members() >= LEAST_SLOWLY_LINKED
             && !self.uses_prepared
             && !has_tables
+            && !input.removes_vertices()
         {
             assignment.begin(Activity::Read);
             self.spools.fill_alone(assignment)?;
@@ -174,7 +178,14 @@ impl Loader {
                 self.waves.hear(waves);
                 return Ok(Event::Inventories(inventories.into()));
             }
-            Task::Build(inventories) => return self.build_missing(assignment, &inventories),
+            Task::Build(inventories) => {
+                let built = self.build_missing(assignment, &inventories);
+                // Only a job that prepares a graph has yet to replay its spools.
+                if self.job.spec.prepare.is_none() {
+                    self.spools.sieve_mut().into_iter().for_each(Sieve::drop_copy);
+                }
+                return built;
+            }
             _ => unreachable!("this task is no part of loading"),
         };
         Ok(Event::GraphRead {
@@ -241,6 +252,7 @@ impl Loader {
     pub fn spool_input(&mut self, assignment: &Assignment) -> Result<(Vec<usize>, InputWeights)> {
         let spooled = assignment.mesh.all_gather(self.spools.splits())?;
         let spooled: Vec<&[usize]> = spooled.iter().map(Vec::as_slice).collect();
+        self.spools.prepare_sieve(assignment, &spooled)?;
         let splits = string_survey::fill(assignment, &self.budget, self.layout, &mut self.spools, &spooled)?;
         let weights = assignment.mesh.all_reduce(self.spools.input_weights(&splits), Ord::max)?;
         if weights == InputWeights::Absent {
@@ -271,10 +283,20 @@ impl Loader {
         self.spools.clear();
     }
 
+    /// The input must be open. Repeated edges change no component, so a job that contracts its graph keeps them.
+    fn merging(&self) -> Merging {
+        match self.copies_of_edge() {
+            _ if !self.spools.input().is_distinct || self.budget.contracts => Merging::Nowhere,
+            1 => Merging::InBuilder,
+            _ => Merging::BeforeShuffle,
+        }
+    }
+
     /// All members call this together, even those that lack nothing, since they have edges for the others.
     fn build_missing(&mut self, assignment: &Assignment, inventories: &[Inventory]) -> Result<Event> {
         assignment.begin(Activity::Read);
         let spooled: Vec<&[usize]> = inventories.iter().map(|inventory| &inventory.spooled[..]).collect();
+        self.spools.prepare_sieve(assignment, &spooled)?;
         let splits = if inventory::survey_holder(inventories).is_none() && !assignment.resumes_midway() {
             early_refusal::run(assignment, &self.budget, self.layout, &mut self.spools, &spooled)?;
             string_survey::fill(assignment, &self.budget, self.layout, &mut self.spools, &spooled)?
@@ -286,9 +308,17 @@ impl Loader {
         let begun = Instant::now();
         let (spools, budget, layout) = (&self.spools, &self.budget, self.layout);
         let (numbers, strings) = StringNumbers::agree(assignment, budget, spools, &splits)?;
+        let merging = self.merging();
+        let repeats = match merging {
+            Merging::BeforeShuffle => Repeats::find(assignment, budget, (spools, &splits, &numbers), false)?,
+            _ => Repeats::default(),
+        };
         let replay = |split, take: TakeChunk| {
-            let numbers = numbers.of(split)?;
-            spools.replay(assignment, split, &mut |chunk| take(numbers.apply(chunk)))
+            let (numbers, mut repeats) = (numbers.of(split)?, repeats.of(split)?);
+            spools.replay(assignment, split, &mut |chunk| {
+                repeats.remove_from(chunk, layout.both_ways);
+                take(numbers.apply(chunk))
+            })
         };
         let share = Share { splits: &splits, replay: &replay };
         let surveyor = Surveyor { assignment, job: &self.job, budget, spools, share, layout };
@@ -306,7 +336,8 @@ impl Loader {
 
         assignment.begin(Activity::Shuffle);
         let shuffle_begun = Instant::now();
-        let has_new_ids = renumbered.is_some() || spools.input().has_string_ids;
+        let has_new_ids =
+            renumbered.is_some() || spools.input().has_string_ids || merging == Merging::BeforeShuffle;
         let outgoing = Outgoing {
             spools: Some(spools).filter(|_| !renumbered.as_ref().is_some_and(|it| it.has_moved)),
             share: renumbered.as_ref().map_or(share, Renumbered::as_share),
@@ -321,7 +352,7 @@ impl Loader {
             shuffle::run(assignment, budget.pager, &room, outgoing, &survey.partitioning, &wanted, waves)?;
         // Building needs their memory.
         drop(renumbered);
-        drop(numbers);
+        drop((numbers, repeats));
         // A sorted input is hardly shuffled. Unless it needs new ids, saving it would take at least as long as a rebuild.
         let shuffling = if has_new_ids { shuffle_begun } else { begun }.elapsed();
         let built = Event::Built { rebuilding: begun.elapsed(), shuffling };
@@ -330,11 +361,11 @@ impl Loader {
         build::run(
             assignment,
             &survey.partitioning,
-            room.builders,
+            (room.builders, (merging == Merging::InBuilder).then_some(f64::min)),
             Some(spools),
             shuffled,
             UsersIds { original_ids, strings },
-            |_, id, partition| {
+            |id, partition| {
                 assignment.tell(Event::PartitionBuilt(
                     id,
                     Arc::new(PagedPartition::new(partition, &survey.partitioning, self.budget.pager)?),

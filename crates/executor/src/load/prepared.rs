@@ -36,6 +36,11 @@ impl Loader {
             ("the job adds the labels in --initial", "give those to `lockstep prepare` as edges instead")
         } else if input.min_weight.is_some() {
             ("the job has --min-weight", "give that to `lockstep prepare` instead")
+        } else if input.changes_graph() {
+            (
+                "the job has --within, --without, --reverse or --distinct",
+                "give that to `lockstep prepare` instead",
+            )
         } else if input.undirected && !graph.layout.both_ways {
             ("the job has --undirected", "give that to `lockstep prepare` instead")
         } else if wanted.both_ways != graph.layout.both_ways {

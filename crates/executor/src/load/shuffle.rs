@@ -27,7 +27,7 @@ pub struct Outgoing<'a> {
     /// A graph that the program has changed has none.
     pub spools: Option<&'a Spools>,
     pub share: Share<'a>,
-    /// Whether the share has other ids than its spools, because of strings or a renumbering.
+    /// Whether the share has other ids than its spools, because of strings or a renumbering, or lacks their repeated edges.
     pub has_new_ids: bool,
 }
 

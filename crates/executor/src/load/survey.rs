@@ -7,7 +7,7 @@ use lockstep_engine::{Error, Result, parallel_map};
 use lockstep_formats::IdType;
 use lockstep_graph::{Communicator, Partitioning, Renumbering, Resample, Sample, Sampler};
 use lockstep_net::Mesh;
-use lockstep_protocol::{JobSetup, Layout, Rank};
+use lockstep_protocol::{InputSpec, JobSetup, Layout, Rank};
 use lockstep_recovery::inventory::Inventory;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -95,10 +95,17 @@ impl Surveyor<'_> {
         // All members have read their splits by now. If none has changed since, they are of one version of the input.
         self.spools.input().check_unchanged(self.assignment, self.budget, self.share.splits)?;
         if all.edges + all.listed == 0 {
-            let input = &self.job.spec.input.edges;
-            return Err(Error::fatal(format!(
-                "{input} has no edges: its files hold only comments, headers or blank lines"
-            )));
+            let InputSpec { edges, within, without, .. } = &self.job.spec.input;
+            return Err(Error::fatal(match (within, without) {
+                (None, None) => {
+                    format!("{edges} has no edges: its files hold only comments, headers or blank lines")
+                }
+                (Some(_), None) => format!(
+                    "no vertex of {edges} is in the table of --within; check that it has the same ids"
+                ),
+                (None, Some(_)) => format!("--without leaves no vertex of {edges}"),
+                (Some(_), Some(_)) => format!("--within and --without leave no vertex of {edges}"),
+            }));
         }
         // Files that compress well, or a long `--vertices`, make the guess far too short, and are sampled again.
         let guessed = self.spools.input().guessed_stride;
@@ -151,11 +158,16 @@ impl Surveyor<'_> {
     }
 
     fn count(&self) -> Result<(SplitCounts, IdType)> {
-        let own = (self.spools.counts(self.share.splits), self.spools.input().ids_seen());
-        let (all, ids) =
-            self.assignment.mesh.all_reduce(own, |a, b| ([a.0, b.0].into_iter().sum(), a.1.merge(b.1)))?;
-        self.spools.input().check_edge_count(all.edges)?;
-        Ok((all, ids.decide().map_err(failure::of_input)?))
+        let (input, splits) = (self.spools.input(), self.share.splits);
+        let own = (self.spools.counts(splits), input.ids_seen(), input.edges_in_files(splits));
+        let (all, ids, edges_in_files) = self
+            .assignment
+            .mesh
+            .all_reduce(own, |a, b| ([a.0, b.0].into_iter().sum(), a.1.merge(b.1), a.2 + b.2))?;
+        input.check_edge_count(edges_in_files)?;
+        let ids = ids.decide().map_err(failure::of_input)?;
+        input.sieve.iter().try_for_each(|sieve| sieve.check_against(ids))?;
+        Ok((all, ids))
     }
 
     fn cut(

@@ -55,12 +55,6 @@ impl Listing {
                 )));
             }
             folder.check_kind_of_strings(input.ids)?;
-            if folder.has_strings() && input.vertices.is_some() {
-                return Err(Error::BadInput(format!(
-                    "{url} was prepared with string ids, so a job cannot add vertices; give --vertices to \
-                     `lockstep prepare` instead"
-                )));
-            }
             if !input.columns.is_empty() || input.header.is_some() {
                 return Err(Error::BadInput(format!(
                     "{url} is a prepared graph, which has no columns or header; give those options to \

@@ -23,7 +23,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use self::preview::Look;
 use lockstep_generate::{Graph, GraphSpec, Lift};
-use lockstep_protocol::{PreparedGraph, Reading, VertexTable};
+use lockstep_protocol::{InputSpec, PreparedGraph, Reading, VertexTable};
 use lockstep_store::Object;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -76,7 +76,7 @@ impl Listing {
 
     /// Fails if a program that makes every edge lead both ways would get each edge of a symmetric matrix twice.
     pub fn check_fit_for_undirected_program(&self) -> Result<()> {
-        match self.prepared_folder() {
+        match self.prepared_files() {
             Some(folder) if folder.has_mirrored_entries() => Err(Error::BadInput(format!(
                 "{} was prepared from a symmetric matrix, whose edges it already has in both directions, and this \
                  program would double them; give --undirected to `lockstep prepare` with the matrix",
@@ -105,16 +105,26 @@ impl Listing {
 
     /// If the input is one.
     pub fn prepared_graph(&self) -> Option<PreparedGraph> {
-        self.prepared_folder().map(prepared::Folder::graph)
+        self.prepared_files().map(prepared::Folder::graph)
     }
 
-    /// Labels may add strings, which changes the numbers of the others. With them, a prepared graph of strings is read as any
-    /// list of strings is, and this gives `None`.
+    /// Whether a job with this `input` must leave out repeated edges. A graph that was prepared with `--undirected` and
+    /// `--distinct` needs that again, since loading doubles its loops.
+    pub fn is_distinct(&self, input: &InputSpec) -> bool {
+        let doubles_loops = |it: &prepared::Folder| it.provenance.is_distinct && it.graph().is_undirected;
+        input.distinct || self.prepared_files().is_some_and(doubles_loops)
+    }
+
+    /// Adding or removing strings changes the numbers of the others. If the job may do either, a prepared graph of strings is
+    /// read as any list of strings is, and this gives `None`.
     pub fn prepared_folder(&self) -> Option<&prepared::Folder> {
-        self.prepared_files().filter(|folder| self.labels.is_none() || !folder.has_strings())
+        let removes =
+            [VertexTable::Within, VertexTable::Without].iter().any(|it| self.tables.contains_key(it));
+        let changes_ids = removes || self.labels.is_some() || self.vertices.is_some();
+        self.prepared_files().filter(|folder| !changes_ids || !folder.has_strings())
     }
 
-    fn prepared_files(&self) -> Option<&prepared::Folder> {
+    pub(crate) fn prepared_files(&self) -> Option<&prepared::Folder> {
         match &self.edges {
             Edges::Prepared(folder) => Some(folder),
             _ => None,

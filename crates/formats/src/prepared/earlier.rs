@@ -5,7 +5,7 @@
 //! | 2 | `cfb7f4f` | The type of the ids, which were all unsigned, and renumbering by communities |
 //! | 4 | `2fdcd74` | The note of mirrored entries |
 //! | 5 | `8565f6d` | The provenance, which is a piece of its own |
-//! | 5 | `923f5424` | The last field of the provenance |
+//! | 5 | `923f5424` | The last two fields of the provenance |
 //!
 //! Partitions and edges are encoded alike in all of them. Postcard names no fields, so a tuple reads what a struct has written.
 
@@ -32,9 +32,9 @@ pub(super) fn manifest(format: u32, bytes: &[u8]) -> postcard::Result<Manifest> 
     Ok(Manifest { id, graph, ids, has_mirrored_entries: false, files })
 }
 
-/// Postcard reads a zero as `None`, and passes over bytes that are left.
+/// Postcard reads a zero as `None` or `false`, and passes over bytes that are left.
 pub(super) fn provenance(bytes: &[u8]) -> postcard::Result<Provenance> {
-    postcard::from_bytes(&[bytes, &[0]].concat())
+    postcard::from_bytes(&[bytes, &[0, 0]].concat())
 }
 
 type GraphOfFormat2 = (u32, [bool; 3], [bool; 3], InputWeights);

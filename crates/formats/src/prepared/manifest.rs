@@ -16,6 +16,8 @@ pub struct Provenance {
     pub(crate) narrow_floats: NarrowFloats,
     /// Why a job that uses weights would have refused the input.
     pub(crate) doubt_about_weights: Option<String>,
+    /// Whether it was prepared with `--distinct`.
+    pub(crate) is_distinct: bool,
 }
 
 impl Provenance {
@@ -26,6 +28,7 @@ impl Provenance {
             ids: self.ids.or(other.ids),
             narrow_floats: self.narrow_floats.merge(other.narrow_floats),
             doubt_about_weights: self.doubt_about_weights.or(other.doubt_about_weights),
+            is_distinct: self.is_distinct || other.is_distinct,
         }
     }
 }

@@ -54,6 +54,7 @@ pub struct Reader {
     has_mirrored: AtomicBool,
     narrow_floats: Mutex<NarrowFloats>,
     doubt_about_weights: Option<String>,
+    is_distinct: bool,
     /// Whether the caller adds the reversed copies of a symmetric matrix's entries.
     is_undirected: bool,
     /// Whether the caller will stop after the first batch.
@@ -141,12 +142,10 @@ impl Reader {
             is_in_fetch_order,
             input: input.clone(),
             id_notes,
-            has_mirrored: listing
-                .prepared_folder()
-                .is_some_and(prepared::Folder::has_mirrored_entries)
-                .into(),
+            has_mirrored: listing.prepared_files().is_some_and(prepared::Folder::has_mirrored_entries).into(),
             narrow_floats: Mutex::default(),
             doubt_about_weights: listing.doubt_about_weights().cloned(),
+            is_distinct: listing.is_distinct(input),
             is_undirected: input.undirected,
             is_glance: false,
             room: Room::default(),
@@ -188,6 +187,7 @@ impl Reader {
             ids: Some(self.input.ids),
             narrow_floats: *self.narrow_floats.lock(),
             doubt_about_weights: self.doubt_about_weights.clone(),
+            is_distinct: self.is_distinct,
         }
     }
 

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use super::gather::Edges;
-use super::transpose::Transposer;
+use super::transpose::{MergeWeights, Merging, Transposer};
 use crate::route::near::REACH;
 use crate::{Numbering, Packed, Partition, Partitioning, Record};
 
@@ -63,7 +63,17 @@ impl Builder {
     pub fn build<P: Pages>(
         &mut self,
         partitioning: &Partitioning,
+        bins: [P; 2],
+    ) -> Result<Partition, P::Error> {
+        self.build_merging(partitioning, bins, None)
+    }
+
+    /// Does the same. Given a way to `merge` their weights, it leaves one edge from each source to each target.
+    pub fn build_merging<P: Pages>(
+        &mut self,
+        partitioning: &Partitioning,
         [own, from_hubs]: [P; 2],
+        merge: Option<MergeWeights>,
     ) -> Result<Partition, P::Error> {
         // A bin that is far larger than the others, such as that of a whole hub, has a budget in which its buffers do not fit all at
         // once. The margin is for the error of the sample by which that budget was set.
@@ -76,24 +86,26 @@ impl Builder {
         self.vertices.clear();
         self.vertices.extend(self.order.iter().map(|&sender| self.edges.senders.id(sender)));
         let senders = Packed::new(&self.vertices);
-        let degrees = self.order.iter().map(|&sender| self.degrees[sender as usize]).collect();
+        let mut degrees = Vec::from_iter(self.order.iter().map(|&sender| self.degrees[sender as usize]));
         let is_large = self.edges.len() > most_reused_edges;
-        let blocks = self.transposer.blocks(&mut self.edges, &self.order, is_large);
+        let merging = merge.map(|merge| Merging { merge, degrees: &mut degrees });
+        let blocks = self.transposer.blocks(&mut self.edges, &self.order, is_large, merging);
 
         self.gather(partitioning, from_hubs, true)?;
         self.edges.count_degrees(&mut self.degrees);
-        let hub_degrees = Vec::from_iter(self.degrees.iter().copied().map(u64::from));
-        if hub_degrees.len() > partitioning.hubs().ids().len() {
+        if self.degrees.len() > partitioning.hubs().ids().len() {
             return Err(BuildError::Malformed.into());
         }
         let (hubs, is_large) =
-            (Vec::from_iter(0..hub_degrees.len() as u32), self.edges.len() > most_reused_edges);
+            (Vec::from_iter(0..self.degrees.len() as u32), self.edges.len() > most_reused_edges);
+        let merging = merge.map(|merge| Merging { merge, degrees: &mut self.degrees });
+        let hub_blocks = self.transposer.blocks(&mut self.edges, &hubs, is_large, merging);
         Ok(Partition {
             senders,
             degrees,
             blocks,
-            hub_blocks: self.transposer.blocks(&mut self.edges, &hubs, is_large),
-            hub_degrees: Packed::new(&hub_degrees),
+            hub_blocks,
+            hub_degrees: Packed::new(&Vec::from_iter(self.degrees.iter().copied().map(u64::from))),
             listed,
             original_ids: None,
             strings: Default::default(),

@@ -68,6 +68,16 @@ where
     }
 }
 
+/// Returns the weight of an edge that stands for two parallel ones.
+pub type MergeWeights = fn(f64, f64) -> f64;
+
+/// Asks for one edge from each source to each target.
+pub(super) struct Merging<'a> {
+    pub merge: MergeWeights,
+    /// These are of the senders in their order, and are lowered by the edges that go.
+    pub degrees: &'a mut [u32],
+}
+
 /// Its buffers are reused from one bin to the next.
 #[derive(Default)]
 pub(super) struct Transposer {
@@ -95,14 +105,20 @@ struct RowWriter {
 impl Transposer {
     /// Lays out the `edges`, whose degrees have been counted, with their senders in this `order`. If their bin `is_large`, the
     /// buffers are freed as it goes.
-    pub fn blocks(&mut self, edges: &mut Edges, order: &[u32], is_large: bool) -> Vec<Block> {
+    pub fn blocks(
+        &mut self,
+        edges: &mut Edges,
+        order: &[u32],
+        is_large: bool,
+        merging: Option<Merging>,
+    ) -> Vec<Block> {
         let (least, most) = bounds(edges.far.targets.iter().copied());
         if !edges.weights.is_empty() {
-            self.blocks_with::<Wide<[f64; 1]>>(edges, order, least, is_large)
+            self.blocks_with::<Wide<[f64; 1]>>(edges, order, least, is_large, merging)
         } else if most.saturating_sub(least) >> 48 == 0 {
-            self.blocks_with::<u64>(edges, order, least, is_large)
+            self.blocks_with::<u64>(edges, order, least, is_large, merging)
         } else {
-            self.blocks_with::<Wide<[f64; 0]>>(edges, order, least, is_large)
+            self.blocks_with::<Wide<[f64; 0]>>(edges, order, least, is_large, merging)
         }
     }
 
@@ -112,6 +128,7 @@ impl Transposer {
         order: &[u32],
         least: u64,
         is_large: bool,
+        mut merging: Option<Merging>,
     ) -> Vec<Block> {
         let near = first_items(&mut self.near, edges.near.targets.len());
         edges.near.group(order, near, |run, targets, _, _| run.copy_from_slice(targets));
@@ -134,6 +151,9 @@ impl Transposer {
             self.rows.add_far(below, least);
             self.rows.add_near(near, &near_bounds[first..=last], edges.window.start);
             self.rows.add_far(above, least);
+            if let Some(Merging { merge, degrees }) = &mut merging {
+                self.rows.merge_parallel_edges(Far::IS_WEIGHTED.then_some(*merge), &mut degrees[first..last]);
+            }
             Block::new(self.rows.finish(Far::IS_WEIGHTED), &mut self.for_blocks)
         };
         let blocks = (0..order.len()).step_by(BLOCK_SENDERS).map(block).collect();
@@ -225,6 +245,33 @@ impl RowWriter {
                 senders[std::mem::replace(cursor, *cursor + 1) as usize] = sender as u16;
             }
         }
+    }
+
+    /// Parallel edges are neighbours in a row, in the order of their weights' bits. So the merged weights depend only on which
+    /// edges there are. `merge` is `None` if they have no weights.
+    fn merge_parallel_edges(&mut self, merge: Option<MergeWeights>, degrees: &mut [u32]) {
+        let (senders, weights, mut start, mut kept) = (&mut self.senders[..], &mut self.weights[..], 0, 0);
+        for end in &mut first_items(&mut self.starts, self.rows + 1)[1..] {
+            let mut last = None;
+            for edge in std::mem::replace(&mut start, *end as usize)..*end as usize {
+                let sender = senders[edge];
+                let is_parallel = last.replace(sender) == Some(sender);
+                if let Some(merge) = merge {
+                    match is_parallel {
+                        true => weights[kept - 1] = merge(weights[kept - 1], weights[edge]),
+                        false => weights[kept] = weights[edge],
+                    }
+                }
+                if is_parallel {
+                    degrees[usize::from(sender)] -= 1;
+                } else {
+                    senders[kept] = sender;
+                    kept += 1;
+                }
+            }
+            *end = kept as u32;
+        }
+        self.edges = kept;
     }
 
     /// Returns the rows, and begins those of the next block.

@@ -7,7 +7,7 @@ use clap::{Arg, ArgAction, ArgMatches, Args, Command, FromArgMatches};
 
 /// Each has its name, the name of its value unless it is a flag, and its help. All but the last change the question that a
 /// job answers, so they are off by default. journal/searches.md and journal/seeds.md have what they cost.
-const OPTIONS: [(&str, Option<&str>, &str); 16] = [
+const OPTIONS: [(&str, Option<&str>, &str); 17] = [
     (
         "seeds",
         Some("URL"),
@@ -36,6 +36,7 @@ const OPTIONS: [(&str, Option<&str>, &str); 16] = [
         "sssp, bfs: also write each vertex's nearest source; a vertex that is not reached is its own",
     ),
     ("sizes", None, "wcc: also write the number of vertices in each vertex's component"),
+    ("largest", None, "wcc, scc: write only the largest component; of equal ones, that with the smallest id"),
     ("each-source", None, "sssp, bfs: write a row for each source and vertex"),
     ("pairs", Some("URL"), "sssp, bfs: a table of sources and targets; write a row for each distinct pair"),
     ("pair-columns", Some("SOURCE,TARGET"), "The columns of --pairs, by name or by position from 1"),

@@ -4,6 +4,7 @@ use clap::{Args, ValueEnum};
 use lockstep_program::Usage;
 use lockstep_protocol::{Delimiter, IdTable, Ids, InputSpec, ProgramSpec};
 
+use super::subgraph::SubgraphArgs;
 use super::{UsageError, values};
 use crate::choice::builtin;
 
@@ -39,6 +40,8 @@ pub struct InputArgs {
     // This is off because it changes the graph. Give it to cluster matches above a threshold; see docs/deduplicate.md.
     #[arg(long, value_name = "W", value_parser = finite, allow_negative_numbers = true)]
     min_weight: Option<f64>,
+    #[command(flatten)]
+    subgraph: SubgraphArgs,
     /// The columns to read, by name or by position from 1. With two, every weight is 1 [default: well-known
     /// names such as src, dst and weight, or the order of two or three columns that have no names]. Where
     /// a number could be either, write name:1 or position:1. Quote a name that has a comma, as in CSV
@@ -109,6 +112,7 @@ impl InputArgs {
         if !usage.seeds && self.missing_seeds.is_some() {
             return Err(UsageError("--missing-seeds needs --seeds".into()));
         }
+        let input = SubgraphArgs::take_from(program, &usage.of_subgraph)?.added_to(self.to_spec(ids));
         let mut table = |name: &str, columns_name: &str, may_have_weights: bool| {
             let columns =
                 program.parameters.get(columns_name).map_or_else(Vec::new, |names| split_names(names));
@@ -129,21 +133,15 @@ impl InputArgs {
             targets: usage.targets.then(|| table("targets", "target-column", false)).transpose()?,
             pairs: usage.pairs.then(|| pairs_table(program)).transpose()?,
             ignores_direction: builtin::ignores_direction(program),
-            ..self.to_spec(ids)
+            ..input
         })
     }
 
     pub fn to_spec(&self, ids: Ids) -> InputSpec {
-        InputSpec {
+        self.subgraph.clone().added_to(InputSpec {
             edges: self.edges[0].clone(),
             more_edges: self.edges[1..].to_vec(),
             vertices: self.vertices.clone(),
-            initial: None,
-            labels: None,
-            seeds: None,
-            skips_missing_seeds: false,
-            targets: None,
-            pairs: None,
             undirected: self.undirected,
             columns: self.columns.clone().unwrap_or_default(),
             vertex_column: self.vertex_column.clone(),
@@ -154,8 +152,8 @@ impl InputArgs {
             header: (self.header || self.no_header).then_some(self.header),
             ids,
             are_ids_inferred: self.ids.is_none() || self.inferred_ids,
-            ignores_direction: false,
-        }
+            ..InputSpec::default()
+        })
     }
 }
 

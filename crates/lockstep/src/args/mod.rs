@@ -10,6 +10,7 @@ mod parameters;
 mod prepare;
 mod program;
 mod store;
+mod subgraph;
 pub mod values;
 
 use std::fmt;

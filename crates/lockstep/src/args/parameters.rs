@@ -83,6 +83,7 @@ fn spell_out(commands: &clap::Command, words: Vec<OsString>) -> Vec<OsString> {
     let knows = |name: &str| {
         command.is_some_and(|it| it.get_arguments().any(|it| it.get_long() == Some(name)))
             && !BuiltinOptions::has(name)
+            && !Parameters::OF_SUBGRAPH.contains(&name)
     };
     if !knows("param") {
         return words;

@@ -87,10 +87,11 @@ fn pagerank<T: Total>(spec: &mut ProgramSpec) -> Result<Builtin, String> {
 }
 
 fn components(spec: &mut ProgramSpec) -> Result<Builtin, String> {
-    Ok(match take_flag(spec, "sizes")? {
-        true => Builtin::of_component_program::<SizedComponents>(),
-        false => Builtin::of_component_program::<Components>(),
-    })
+    if spec.flag("sizes")? | spec.flag("largest")? {
+        return Ok(Builtin::of_component_program::<SizedComponents>());
+    }
+    spec.parameters.retain(|name, _| name != "sizes" && name != "largest");
+    Ok(Builtin::of_component_program::<Components>())
 }
 
 fn paths(spec: &mut ProgramSpec) -> Result<Builtin, String> {

@@ -4,7 +4,7 @@ use std::io;
 
 use anyhow::Result;
 use lockstep_formats::Naming;
-use lockstep_program::Properties;
+use lockstep_program::{Parameters, Properties};
 use serde_json::json;
 
 use crate::args::{AskArgs, UsageError};
@@ -23,7 +23,11 @@ pub fn ask(args: AskArgs) -> Result<()> {
             let (library, _) = compiled::load(&file, "auto").map_err(UsageError)?;
             let Properties { vertex, edge } = library.properties();
             let [vertex, edge] = [vertex, edge].map(|all| Vec::from_iter(all.into_iter().map(|it| it.name)));
-            display::result(json!({"weights": library.reads_weights(), "vertices": vertex, "edges": edge}))
+            let kept = Vec::from_iter(
+                Parameters::OF_SUBGRAPH.into_iter().filter(|name| library.has_parameter(name)),
+            );
+            let weights = library.reads_weights();
+            display::result(json!({"weights": weights, "vertices": vertex, "edges": edge, "keeps": kept}))
         }
     }
 }

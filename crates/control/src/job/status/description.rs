@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Debug;
 
 use lockstep_protocol::OptionValue::{self, Count, Flag, Text};
-use lockstep_protocol::{Ids, InputSpec, JobSpec, JobStatus};
+use lockstep_protocol::{IdTable, Ids, InputSpec, JobSpec, JobStatus};
 use lockstep_store::mask_credentials;
 
 /// The value of a parameter is hidden if its name, without dashes and underscores, ends in one of these.
@@ -54,6 +54,10 @@ fn options(spec: &JobSpec) -> BTreeMap<String, Option<OptionValue>> {
                 ids,
                 are_ids_inferred: _,
                 ignores_direction: _,
+                within,
+                without,
+                reverse,
+                distinct,
             },
         output: _,
         output_format,
@@ -73,6 +77,17 @@ fn options(spec: &JobSpec) -> BTreeMap<String, Option<OptionValue>> {
     } = spec;
     let word = |variant: &dyn Debug| Text(format!("{variant:?}").to_lowercase());
     let list = |names: &[String]| (!names.is_empty()).then(|| Text(names.join(",")));
+    let url = |table: &Option<IdTable>| table.as_ref().map(|it| Text(mask_credentials(&it.url)));
+    let column = |table: &Option<IdTable>| list(&table.as_ref()?.columns);
+    // These are shown only if they are given, so a program's parameter of such a name keeps it.
+    let of_subgraph = [
+        ("within", url(within)),
+        ("within_column", column(within)),
+        ("without", url(without)),
+        ("without_column", column(without)),
+        ("reverse", reverse.then_some(Flag(true))),
+        ("distinct", distinct.then_some(Flag(true))),
+    ];
     let of_job = [
         ("vertices", vertices.as_deref().map(mask_credentials).map(Text)),
         ("undirected", Some(Flag(*undirected))),
@@ -98,7 +113,8 @@ fn options(spec: &JobSpec) -> BTreeMap<String, Option<OptionValue>> {
         ("missing_seeds", skips_missing_seeds.then(|| Text("skip".into()))),
         ("vertex_timeout", vertex_timeout.map(|timeout| Text(format!("{}s", timeout.as_secs_f64())))),
     ];
-    let mut options = BTreeMap::from_iter(of_job.map(|(name, value)| (name.to_owned(), value)));
+    let all = of_job.into_iter().chain(of_subgraph.into_iter().filter(|(_, value)| value.is_some()));
+    let mut options = BTreeMap::from_iter(all.map(|(name, value)| (name.to_owned(), value)));
     for (name, text) in &program.parameters {
         let key = if options.contains_key(name) { format!("param.{name}") } else { name.clone() };
         options.insert(key, Some(Text(shown_parameter(name, text))));

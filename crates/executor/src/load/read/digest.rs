@@ -17,6 +17,7 @@ pub(super) struct Digester {
     weights: Xxh3,
     vertices: Xxh3,
     pub batches: usize,
+    pub edges: u64,
 }
 
 impl Digester {
@@ -25,6 +26,7 @@ impl Digester {
         match batch {
             Batch::Vertices(ids) => self.vertices.update(cast_slice(ids)),
             Batch::Edges { sources, targets, weights } => {
+                self.edges += sources.len() as u64;
                 self.sources.update(cast_slice(sources));
                 self.targets.update(cast_slice(targets));
                 self.weights.update(cast_slice(weights));

@@ -4,18 +4,20 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
-use std::time::Instant;
 
 use lockstep_engine::{Error, Result};
 use lockstep_formats::prepared::{Provenance, StringReader};
 use lockstep_formats::{Batch, IdsSeen, Listing, NumberOf, ReadAhead, Reader, Split, Stamp};
 use lockstep_graph::{Chunk, Sample, Strings};
 use lockstep_program::Weights;
-use lockstep_protocol::{FailureReason, JobSetup, PartitionId};
+use lockstep_protocol::{JobSetup, PartitionId};
 use lockstep_store::Store;
 use parking_lot::Mutex;
 
 use super::digest::Digester;
+use super::listing::read_listing;
+use crate::load::subgraph::{Ask, Sieve, Sifter};
+use crate::load::tables::TableFiles;
 use crate::member::{Assignment, Need};
 use crate::memory::{Budget, Decoders};
 use crate::storage::failure;
@@ -36,12 +38,25 @@ pub struct Input {
     decoders: Decoders,
     splits: Vec<Split>,
     both_ways: bool,
-    /// For each split that this member has read, its digest and the stamp that its file had just before.
-    first_reads: Mutex<BTreeMap<usize, (u64, Option<Stamp>)>>,
+    is_reversed: bool,
+    /// Whether repeated edges count once. The chunks still have them.
+    pub is_distinct: bool,
+    /// This is `None` unless the job leaves vertices out.
+    pub sieve: Option<Sieve>,
+    first_reads: Mutex<BTreeMap<usize, FirstRead>>,
     /// Whether the splits hold strings. Those of a prepared graph hold its strings' numbers.
     pub has_string_ids: bool,
     /// For a sample, from the sizes of the files.
     pub guessed_stride: u64,
+}
+
+/// What this member found when it first read a split, before any vertex was left out.
+#[derive(Clone, Copy)]
+struct FirstRead {
+    digest: u64,
+    edges: u64,
+    /// The split's file had this just before.
+    stamp: Option<Stamp>,
 }
 
 impl Input {
@@ -67,11 +82,32 @@ impl Input {
             decoders,
             splits: listing.splits(job.partitions as usize),
             both_ways,
+            is_reversed: job.spec.input.reverse,
+            is_distinct: listing.is_distinct(&job.spec.input),
+            sieve: job.spec.input.removes_vertices().then(Sieve::default),
             first_reads: Mutex::default(),
-            has_string_ids: job.spec.input.ids.are_strings() && job.prepared.is_none(),
+            has_string_ids: job.spec.input.ids.are_strings() && listing.prepared_folder().is_none(),
             guessed_stride: Sample::stride(listing.estimated_edges() << u32::from(both_ways), job.partitions),
             listing,
         })
+    }
+
+    /// Finds out which vertices of the `splits` stay, if the job leaves any out. All members call this together.
+    pub fn prepare_sieve(&mut self, files: TableFiles, splits: &[usize]) -> Result<()> {
+        let Some(mut sieve) = self.sieve.take() else { return Ok(()) };
+        let read = |split, ask: &mut Ask| {
+            let take = &mut |chunk: &mut Chunk| {
+                files.assignment.check()?;
+                let mut ids = [&chunk.sources, &chunk.targets, &chunk.vertices].into_iter();
+                if self.has_string_ids { Ok(()) } else { ids.try_for_each(|ids| ask.numbers(ids)) }
+            };
+            let strings = self.read(files.assignment, files.budget, split, 0, take)?;
+            ask.strings(strings)
+        };
+        // While the sieve is away, reads give all vertices.
+        let prepared = sieve.prepare_for(files, (splits, self.listing.estimated_edges()), read);
+        self.sieve = Some(sieve);
+        prepared
     }
 
     /// The runs of string ids for this member's partitions, if the input is a prepared graph that has any.
@@ -141,20 +177,26 @@ impl Input {
         self.reader.provenance()
     }
 
-    /// Fails if the `edges` of all splits' chunks together are not as many as the input declares.
-    pub fn check_edge_count(&self, edges: u64) -> Result<()> {
-        self.listing.check_edge_count(edges >> u32::from(self.both_ways)).map_err(failure::of_input)
+    /// Returns how many edges the files of some spooled `splits` have.
+    pub fn edges_in_files(&self, splits: &[usize]) -> u64 {
+        let first_reads = self.first_reads.lock();
+        splits.iter().map(|split| first_reads[split].edges).sum()
     }
 
-    /// Returns the hash of a split that this member has read.
+    /// Fails if the `edges` of all splits' files together are not as many as the input declares.
+    pub fn check_edge_count(&self, edges: u64) -> Result<()> {
+        self.listing.check_edge_count(edges).map_err(failure::of_input)
+    }
+
+    /// Returns the hash of a split that this member has read, and of the tables that have sifted it.
     pub fn digest(&self, split: usize) -> u64 {
-        self.first_reads.lock()[&split].0
+        self.first_reads.lock()[&split].digest.wrapping_add(self.sieve.as_ref().map_or(0, Sieve::digest))
     }
 
     /// Fails unless the `splits` still hold what this member has read, and are as they were listed. It reads only those whose files were touched.
     pub fn check_unchanged(&self, assignment: &Assignment, budget: &Budget, splits: &[usize]) -> Result<()> {
         for &split in splits {
-            let (_, stamp) = self.first_reads.lock()[&split];
+            let stamp = self.first_reads.lock()[&split].stamp;
             if self.listing.stamp(&self.splits[split]).is_some_and(|now| Some(now) != stamp) {
                 self.read(assignment, budget, split, 0, &mut |_| assignment.check())?;
             }
@@ -187,37 +229,55 @@ impl Input {
     ) -> Result<Table> {
         let (split, mut chunk) = (&self.splits[number], Chunk::default());
         let (stamp, mut digester) = (self.listing.stamp(split), Digester::default());
+        let verdict = self.sieve.as_ref().map(|sieve| sieve.verdict_on(number)).transpose()?;
         let mut read = || {
             let (mut seen, mut taken, table) = (0, Ok(()), RefCell::new(Table::default()));
+            let (sifter, mut chunks) = (verdict.clone().map(|it| RefCell::new(Sifter::new(it))), 0);
             let admit = |bytes| budget.admit_on_each_thread(assignment, bytes);
+            let take_once = &mut |chunk: &mut Chunk| {
+                chunks += 1;
+                if chunks <= first {
+                    return Ok(());
+                }
+                first = chunks;
+                take(self.with_copies(chunk))
+            };
             let sink = &mut |batch: Batch| {
                 seen += 1;
                 if seen > digester.batches {
                     digester.add(&batch);
                 }
-                if seen > first {
-                    first = seen;
-                    self.convert(batch, &mut chunk);
-                    taken = table.borrow_mut().admit_growth(admit).and_then(|()| take(&mut chunk));
-                }
+                self.convert(batch, &mut chunk);
+                taken = table.borrow_mut().admit_growth(admit).and_then(|()| match &sifter {
+                    Some(sifter) => sifter.borrow_mut().sift(&mut chunk, admit, take_once),
+                    None => take_once(&mut chunk),
+                });
                 if taken.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
             };
-            let number_of = |id: &str| table.borrow_mut().number_of(id.as_bytes()).into();
+            let number_of = |id: &str| {
+                let number = table.borrow_mut().number_of(id.as_bytes()).into();
+                sifter.iter().for_each(|it| it.borrow_mut().note_string(number, id.as_bytes()));
+                number
+            };
             let strings = self.has_string_ids.then_some::<NumberOf>(&number_of);
             let read = self.reader.read_with(split, ahead, strings, sink);
+            let mut sifter = sifter.map(RefCell::into_inner);
             if taken.is_ok() {
                 read?;
+                taken = sifter.as_mut().map_or(Ok(()), |it| it.flush(take_once));
             }
-            Ok(taken.map(|()| table.into_inner()))
+            Ok(taken.map(|()| (table.into_inner(), sifter.map(|it| it.strings))))
         };
-        let table = assignment.retry(Need::Essential, || self.decoders.run(&mut read)?)?;
+        let (table, kept) = assignment.retry(Need::Essential, || self.decoders.run(&mut read)?)?;
         assignment.count_input(split.bytes());
         let digest = digester.finish(number, &table);
-        let (first_digest, _) = *self.first_reads.lock().entry(number).or_insert((digest, stamp));
-        if digest == first_digest { Ok(table) } else { Err(Error::input_changed()) }
+        let first_read = FirstRead { digest, edges: digester.edges, stamp };
+        let first_digest = self.first_reads.lock().entry(number).or_insert(first_read).digest;
+        if digest == first_digest { Ok(kept.unwrap_or(table)) } else { Err(Error::input_changed()) }
     }
 
     /// Hands a split's chunks to `take` with the id that `id_of` gives each string. After an outage it starts over.
+    /// It serves only estimates, and leaves no vertex out.
     pub fn read_under(
         &self,
         assignment: &Assignment,
@@ -230,7 +290,7 @@ impl Input {
             let mut taken = Ok(());
             let sink = &mut |batch: Batch| {
                 self.convert(batch, &mut chunk);
-                taken = take(&mut chunk);
+                taken = take(self.with_copies(&mut chunk));
                 if taken.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
             };
             let number_of: NumberOf = &|id| id_of(id.as_bytes());
@@ -246,14 +306,20 @@ impl Input {
         match batch {
             Batch::Vertices(ids) => chunk.vertices.extend_from_slice(ids),
             Batch::Edges { sources, targets, weights } => {
+                let (sources, targets) =
+                    if self.is_reversed { (targets, sources) } else { (sources, targets) };
                 chunk.sources.extend_from_slice(sources);
                 chunk.targets.extend_from_slice(targets);
                 chunk.weights.extend_from_slice(weights);
-                if self.both_ways {
-                    chunk.add_reversed();
-                }
             }
         }
+    }
+
+    fn with_copies<'a>(&self, chunk: &'a mut Chunk) -> &'a mut Chunk {
+        if self.both_ways {
+            chunk.add_reversed();
+        }
+        chunk
     }
 }
 
@@ -261,16 +327,4 @@ impl Input {
 /// that ask for them are defined on directed edges: `cdlp` counts both directions of a link, and `wcc` counts nothing.
 pub fn has_undirected_program(job: &JobSetup, both_ways: bool) -> bool {
     both_ways && !job.is_undirected() && job.spec.program.code.is_some()
-}
-
-pub fn read_listing(assignment: &Assignment, store: &Store, job: &JobSetup) -> Result<Listing> {
-    let damaged = |why| Error::FailureReason(FailureReason::ListingDamaged(why));
-    let judge = |error| assignment.bad_sectors.judge(Instant::now(), &job.listing, error);
-    let bytes = store.get(&job.listing).map_err(judge).map_err(|error| match error {
-        lockstep_store::Error::NotFound(_) | lockstep_store::Error::Corrupt(_) => {
-            damaged(format!("the job's list of input files is gone: {error}"))
-        }
-        _ => failure::of_store(error),
-    })?;
-    Listing::from_bytes(&bytes).map_err(|error| damaged(error.to_string()))
 }

@@ -30,6 +30,8 @@ use super::speed;
 use super::spooled_strings::SpooledStrings;
 use super::takeover::{self, Reading};
 use crate::load::progress::{ProgressRange, READING};
+use crate::load::subgraph::Sieve;
+use crate::load::tables::TableFiles;
 use crate::member::{Assignment, Need};
 use crate::memory::Budget;
 use crate::scratch_room::has_room_for_spools;
@@ -221,7 +223,23 @@ impl Spools {
         self.by_split.clone()
     }
 
+    /// Must come before the spools are filled or replayed in an attempt. All members call this together, given the splits that
+    /// each has `spooled`.
+    pub fn prepare_sieve(&mut self, assignment: &Assignment, spooled: &[&[usize]]) -> Result<()> {
+        if self.open(assignment)?.sieve.is_none() {
+            return Ok(());
+        }
+        let splits = self.own_splits(assignment, spooled);
+        let files = TableFiles { assignment, job: &self.job, store: &self.store, budget: &self.budget };
+        self.input.as_mut().expect("it has been opened").prepare_sieve(files, &splits)
+    }
+
+    pub fn sieve_mut(&mut self) -> Option<&mut Sieve> {
+        self.input.as_mut()?.sieve.as_mut()
+    }
+
     pub fn clear(&mut self) {
+        self.sieve_mut().into_iter().for_each(Sieve::forget_splits);
         let spools = std::mem::take(&mut *self.by_split.lock());
         if !spools.is_empty() {
             // Freeing a large file's pages takes longer than a superstep.
@@ -267,6 +285,7 @@ impl Spools {
     /// Strings and new ids take memory for each split, so a job that cannot do without them must not depend on who is quick.
     fn may_pass_splits_on(&self, assignment: &Assignment) -> bool {
         !(self.input().has_string_ids || assignment.resumes_midway() || self.job.spec.repeatable)
+            && self.input().sieve.as_ref().is_none_or(Sieve::serves_any_split)
     }
 
     /// Whether this member's share of the input is sure to fit.

@@ -10,13 +10,13 @@ mod pairs;
 mod properties;
 mod rows;
 
-pub use self::context::Tables;
+pub use self::context::{TableFiles, Tables};
 use lockstep_engine::{Error, InitialValues, Result};
 use lockstep_protocol::{JobSetup, MissingIds, VertexTable};
 use lockstep_store::Store;
 
 use self::join::{Joined, Matches, join};
-use self::rows::Rows;
+pub(super) use self::rows::Rows;
 use crate::all_to_all::{AllToAll, Outbox, Stop};
 use crate::member::Assignment;
 use crate::memory::{self, Asker, Budget};
@@ -95,7 +95,9 @@ impl Tables<'_> {
         finish: impl Fn(&AllToAll, usize, Matches) -> Result<T, Stop> + Sync,
     ) -> Result<Joined<T>> {
         let Tables { assignment, budget, plan, .. } = *self;
-        let Some(rows) = Rows::open(self, table)? else { return Ok(Joined::default()) };
+        let Some(rows) = Rows::open(self.files(), table, Some(self.ids))? else {
+            return Ok(Joined::default());
+        };
         let asker = Asker::new(budget, assignment);
         let has_room = |bytes| asker.has_room(bytes);
         let all_to_all = AllToAll::new(&assignment.mesh, &assignment.plan.owners, &has_room, &|_| {});

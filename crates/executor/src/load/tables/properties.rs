@@ -18,6 +18,7 @@ use super::context::Tables;
 use super::rows::own_splits;
 use crate::all_to_all::{AllToAll, Outbox, Stop};
 use crate::load::read::read_listing;
+use crate::load::subgraph::{Ask, Sieve};
 use crate::member::Need;
 use crate::memory::{self, Asker, Decoders};
 use crate::storage::failure;
@@ -93,13 +94,28 @@ impl<'a> PropertyRows<'a> {
         let splits = own_splits(assignment, &self.splits);
         let numbers =
             job.spec.input.ids.are_strings().then(|| self.number_strings(splits.clone())).transpose()?;
+        let (input, mut sieve) = (&job.spec.input, None);
+        if input.removes_vertices() && numbers.is_none() {
+            let read =
+                |split, ask: &mut Ask| self.read(split, &mut |row| ask.numbers(&row[..self.ids])).map(drop);
+            sieve.insert(Sieve::default()).prepare_for(self.tables.files(), (&splits, plan.edges), read)?;
+        }
         PropertyTable::gather(&assignment.mesh, (plan, spill), row_words, splits, |split, sender| {
             let numbers = numbers.as_ref().map(|by_split| &by_split[&split]);
+            let verdict = sieve.as_ref().map(|sieve| sieve.verdict_on(split)).transpose()?;
+            // A string that was left out has no number.
+            let stays = |&id: &u64| verdict.as_ref().map_or(id != u64::MAX, |it| it.keeps(id));
             let strings = self.read(split, &mut |row| {
                 if let Some((numbers, _)) = numbers {
                     for id in &mut row[..self.ids] {
                         *id = *numbers.get(*id as usize).ok_or_else(Error::input_changed)?;
                     }
+                }
+                if input.removes_vertices() && !row[..self.ids].iter().all(stays) {
+                    return Ok(());
+                }
+                if input.reverse {
+                    row[..self.ids].reverse();
                 }
                 if both_ways && self.ids == 2 {
                     sender.send(row)?;

@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::sync::OnceLock;
 
 use lockstep_engine::{Error, Result, parallel_map};
 use lockstep_formats::{IdType, Stamp, TableReader, TableSplit};
@@ -12,7 +13,7 @@ use lockstep_store::Store;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::context::Tables;
+use super::context::TableFiles;
 use super::copies::Copies;
 use crate::load::read::{Claims, read_listing, splits_for};
 use crate::member::{Assignment, Need};
@@ -21,7 +22,11 @@ use crate::storage::failure;
 use crate::strings::{Record, Rules, Table};
 
 pub struct Rows<'a> {
-    tables: &'a Tables<'a>,
+    files: TableFiles<'a>,
+    /// The type of the graph's ids. Without one, every id is taken modulo 2^64.
+    ids: Option<IdType>,
+    /// These are a negative id that has been read, and one of 2^63 or more.
+    extreme_ids: [OnceLock<i128>; 2],
     table: VertexTable,
     reader: TableReader,
     decoders: Decoders,
@@ -87,8 +92,8 @@ pub fn measure(
 
 impl<'a> Rows<'a> {
     /// `None` if the job has no such table.
-    pub fn open(tables: &'a Tables<'a>, table: VertexTable) -> Result<Option<Rows<'a>>> {
-        let Tables { assignment, job, store, budget, .. } = *tables;
+    pub fn open(files: TableFiles<'a>, table: VertexTable, ids: Option<IdType>) -> Result<Option<Rows<'a>>> {
+        let TableFiles { assignment, job, store, budget } = files;
         let Some(url) = job.spec.input.url_of(table) else { return Ok(None) };
         let reader = open(assignment, job, store, table)?.expect("the listing is of the job's input");
         let values = if table == VertexTable::Initial { "initial values" } else { "weights" };
@@ -101,11 +106,25 @@ impl<'a> Rows<'a> {
         };
         let decoders = Decoders::new(*budget);
         let (splits, reader) = (reader.splits(), reader.within(decoders.room()));
-        Ok(Some(Rows { tables, table, reader, decoders, splits, first_reads: Mutex::default(), rules }))
+        let (extreme_ids, first_reads) = Default::default();
+        Ok(Some(Rows { files, ids, extreme_ids, table, reader, decoders, splits, first_reads, rules }))
+    }
+
+    /// Yields ids that were taken modulo 2^64, and that some graphs could not tell from their own.
+    pub fn extreme_ids(&self) -> impl Iterator<Item = i128> {
+        self.extreme_ids.iter().filter_map(|id| id.get().copied())
+    }
+
+    fn wrapped(&self, id: Result<u64, i128>) -> u64 {
+        let number = id.map_or_else(|negative| negative, i128::from);
+        if number as u64 >> 63 == 1 {
+            self.extreme_ids[usize::from(number > 0)].get_or_init(|| number);
+        }
+        number as u64
     }
 
     pub fn own_splits(&self) -> Vec<usize> {
-        own_splits(self.tables.assignment, &self.splits)
+        own_splits(self.files.assignment, &self.splits)
     }
 
     /// Returns the ids that no vertex of such a graph can have, as a negative one cannot in a graph of unsigned ids.
@@ -116,7 +135,7 @@ impl<'a> Rows<'a> {
     /// The records have the numbers that the split's own table gives to their strings.
     pub fn read_strings(&self, split: usize) -> Result<(Table, Vec<Record>)> {
         let (table, mut records) = (RefCell::new(Table::default()), Vec::new());
-        let admit = |bytes| self.tables.budget.admit_on_each_thread(self.tables.assignment, bytes);
+        let admit = |bytes| self.files.budget.admit_on_each_thread(self.files.assignment, bytes);
         self.read_into(split, &table, &mut |record| {
             if records.len() == records.capacity() {
                 admit(2 * size_of_val(&records[..]) as u64)?;
@@ -142,7 +161,7 @@ impl<'a> Rows<'a> {
         table: &RefCell<Table>,
         take: &mut dyn FnMut(Record) -> Result<()>,
     ) -> Result<MissingIds> {
-        let Tables { assignment, job, ids, .. } = *self.tables;
+        let (TableFiles { assignment, job, .. }, ids) = (self.files, self.ids.unwrap_or(IdType::UNSIGNED));
         let stamp = self.reader.stamp(&self.splits[split]);
         let number_of = |id: &str| table.borrow_mut().number_of(id.as_bytes()).into();
         let strings = job.spec.input.ids.are_strings().then_some(&number_of as _);
@@ -154,6 +173,7 @@ impl<'a> Rows<'a> {
                 rows += 1;
                 if rows > taken_rows {
                     taken_rows = rows;
+                    let id = if self.ids.is_some() { id } else { Ok(self.wrapped(id)) };
                     match id.map(|id| to_record(id, number)) {
                         Ok(record) => {
                             digest = digest.wrapping_add(xxh3_64(bytemuck::cast_slice(&record)));

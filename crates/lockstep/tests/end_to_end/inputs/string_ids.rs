@@ -158,11 +158,12 @@ fn a_job_on_a_prepared_graph_is_told_what_its_ids_are() {
     for (question, advice) in [
         ("wcc --input strings --ids number", "pass --ids string"),
         ("wcc --input numbers --ids string", "leave out --ids string"),
-        ("wcc --input strings --ids string --vertices listed.txt", "give --vertices to"),
         ("sssp --source 10 --input strings --ids string", "from \"10\" to \"9\""),
     ] {
         site.lockstep(&format!("run {question} --output out")).exited_with(1, &[advice]);
     }
+    site.lockstep("run wcc --input strings --vertices listed.txt --output out").succeeded();
+    site.lockstep("verify wcc --input edges.tsv --ids string --vertices listed.txt --output out").succeeded();
 }
 
 #[test]

@@ -1,0 +1,89 @@
+"""How the options for a subgraph are given, and refused. test_mixtures.py checks their answers."""
+
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import pandas
+import pytest
+from sites import attempt, do
+
+import lockstep
+from lockstep import Connection, JobError, Messages, UsageError, Vertex, VertexId
+
+EDGES = [(1, 2), (2, 3), (3, 1), (3, 4), (7, 8), (8, 7)]
+OWN_REVERSE = """
+from lockstep import Vertex, program
+
+@program()
+def degrees(vertex: Vertex[int, int], messages, reverse: int = 0, within: int = 0):
+    vertex.value = vertex.out_degree + reverse + within
+    vertex.vote_to_halt()
+"""
+
+
+@pytest.mark.parametrize("name", [int, "page {}".format])
+def test_a_result_is_the_table_of_the_next_job(cluster: Connection, name: Any) -> None:
+    edges = [(name(source), name(target)) for source, target in EDGES]
+    ranks = cluster.pagerank(edges, within=cluster.scc(edges, largest=True))
+    assert ranks.to_dict() == pytest.approx({name(it): 1 / 3 for it in (1, 2, 3)})
+    largest = cluster.wcc(edges, largest=True, sizes=True, without=[])
+    assert largest.to_dict() == {name(it): {"value": name(1), "size": 4} for it in (1, 2, 3, 4)}
+    assert cluster.wcc(edges, without=largest).to_dict() == dict.fromkeys([name(7), name(8)], name(7))
+
+
+@pytest.mark.parametrize("program", ["wcc", "scc"])
+def test_of_equal_components_the_largest_has_the_smallest_id(cluster: Connection, program: str) -> None:
+    edges = [(5, 6), (6, 5), (9, -3), (-3, 9), (0, 1), (1, 0), (-7, -7)]
+    assert getattr(cluster, program)(edges, largest=True).to_dict() == {-3: -3, 9: -3}
+
+
+@pytest.mark.parametrize("format", ["tsv", "csv"])
+def test_an_output_in_text_is_a_table_of_a_generated_graph(temporary: Path, format: str) -> None:
+    graph = "--input generated:web?scale=10&copies=2"
+    do(f"lockstep run scc {graph} --largest --output core --output-format {format} --workers 2 --threads 1")
+    job = f"checksum {graph} --within core --reverse --distinct --iterations 3 --output sums"
+    do(f"lockstep run {job} --workers 2 --threads 1")
+    do(f"lockstep verify {job}")
+    assert "differ" in attempt(f"lockstep verify {job.replace('--reverse', '')}").stderr
+
+
+def test_a_program_keeps_its_parameters_of_these_names(cluster: Connection, temporary: Path) -> None:
+    Path("own.py").write_text(OWN_REVERSE)
+    Path("edges.tsv").write_text("1\t2\n1\t2\n")
+    assert cluster.run("own.py", "edges.tsv", reverse=10, within=20, distinct=True).to_dict() == {
+        1: 31,
+        2: 30,
+    }
+    do("lockstep run own.py --input edges.tsv --reverse 10 --distinct --output out --workers 1 --threads 1")
+    assert dict(pandas.read_parquet("out").to_numpy().tolist()) == {1: 11, 2: 10}
+
+
+class Link(NamedTuple):
+    target: VertexId
+    year: int
+
+
+@lockstep.program(edge_properties=Link)
+def halt(vertex: Vertex[int, int], messages: Messages[int]) -> None:
+    vertex.vote_to_halt()
+
+
+def test_a_mistake_is_refused_with_its_cause(cluster: Connection) -> None:
+    two_columns = pandas.DataFrame({"from_page": [1], "to_page": [2]})
+    refusals: list[tuple[str, dict[str, Any]]] = [
+        ("is in the table of --within", {"within": [99]}),
+        ("--without leaves no vertex", {"without": range(9)}),
+        ("`within_column", {"within": two_columns}),
+        ("--without <URL>", {"without_column": "id"}),
+        ("1, which is not a vertex", {"without": [1], "personalise": 1}),
+        ("--missing-seeds skip", {"without": [1], "seeds": [1, 2]}),
+        ("True or False", {"reverse": "yes"}),
+    ]
+    for words, options in refusals:
+        with pytest.raises((JobError, UsageError), match=words):
+            cluster.pagerank(EDGES, **options)
+    assert cluster.wcc(EDGES, within=two_columns, within_column="to_page").to_dict() == {2: 2}
+    with pytest.raises(JobError, match="has a negative id"):
+        cluster.wcc([(1, 2**64 - 1)], without=[-1])
+    with pytest.raises(JobError, match="leave out --distinct"):
+        cluster.run(halt, {"source": [1], "target": [2], "year": [3]}, distinct=True)
