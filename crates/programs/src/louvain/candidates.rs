@@ -10,7 +10,10 @@ const MOST_FIRST_PLACES: u64 = 1 << 12;
 /// Edges are fetched so many at a time before they are added, so that their cache misses overlap.
 const BATCH_EDGES: usize = 64;
 
-#[derive(Clone, Copy)]
+/// With up to so many edges, searching a list is quicker than hashing.
+const LISTED_EDGES: usize = 12;
+
+#[derive(Clone, Copy, Default)]
 pub struct Candidate {
     pub community: VertexId,
     pub volume: f64,
@@ -36,6 +39,16 @@ pub fn with_candidates(
     mut edges: impl Iterator<Item = Candidate>,
     visit: impl FnMut(&Candidate),
 ) {
+    if degree <= LISTED_EDGES as u64 {
+        let (mut list, mut length) = ([Candidate::default(); LISTED_EDGES], 0);
+        for edge in edges {
+            match list[..length].iter_mut().find(|known| known.community == edge.community) {
+                Some(known) => known.weight += edge.weight,
+                None => (list[length], length) = (edge, length + 1),
+            }
+        }
+        return list[..length].iter().for_each(visit);
+    }
     TABLE.with_borrow_mut(|table| {
         table.candidates.clear();
         table.resize((4 * degree).clamp(4, MOST_FIRST_PLACES).next_power_of_two() as usize);

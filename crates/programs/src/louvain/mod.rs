@@ -10,6 +10,9 @@
 //! Moves are synchronous, and can spoil each other's gains. So a *sweep* is divided into rounds, and each vertex moves in a random
 //! one. A hub or a contracted vertex that is alone also never joins a smaller community. Otherwise two that both gain by a small one
 //! would join it together, and so each other.
+//!
+//! After a round, two more supersteps bring all volumes up to date. Those are left out while all communities are so small that
+//! their volumes only break ties, as in the first levels of a road network. Members then go by their own estimates.
 
 mod candidates;
 
@@ -29,6 +32,8 @@ const LEAST_SWEEP_GAIN: f64 = 3e-3;
 const HUB_EDGES: u64 = 64;
 /// A vertex stays unless a move gains this share of its degree, so rounding moves none.
 const LEAST_MOVE_GAIN: f64 = 1e-12;
+/// Volumes are not brought up to date while they take less than this off the modularity.
+const NEGLIGIBLE_EXPECTED: f64 = 1e-4;
 /// The squares of degrees could underflow in a graph whose weights sum to less than this.
 const TINY_TOTAL: f64 = 1e-100;
 
@@ -120,9 +125,18 @@ impl Program for Louvain {
                 *vertex.value =
                     Member { community: vertex.id(), degree, loops, volume: degree, namesake_volume: degree };
             }
-            MOVE if vertex.aggregated().1.is_turn_of(vertex.id()) => self.try_to_move(vertex),
-            MOVE => {}
-
+            MOVE => {
+                let (id, schedule) = (vertex.id(), vertex.aggregated().1);
+                vertex.value.namesake_volume += messages.combined().1;
+                if community == id {
+                    vertex.value.volume = vertex.value.namesake_volume;
+                }
+                let square = (vertex.value.namesake_volume / schedule.unit()).powi(2);
+                vertex.aggregate((0.0, Schedule::default(), (0.0, 0.0, 0.0, square)));
+                if schedule.is_turn_of(id) {
+                    self.try_to_move(vertex);
+                }
+            }
             ADD_UP => {
                 vertex.value.namesake_volume += messages.combined().1;
                 if community != vertex.id() {
@@ -169,7 +183,7 @@ impl Program for Louvain {
                 (master.aggregated.0, schedule.sweep, schedule.level_gain) = (modularity, 0, 0.0);
                 MOVE
             }
-            MOVE if master.has_messages() => ADD_UP,
+            MOVE if master.has_messages() && self.resolution * expected >= NEGLIGIBLE_EXPECTED => ADD_UP,
             ADD_UP => LEARN,
             MOVE | LEARN => schedule.end_round(master),
             _ => {
@@ -229,7 +243,8 @@ impl Louvain {
             volume,
             weight: edge.weight,
         });
-        let (mut staying, mut best) = (-loops - expected_share * (volume - degree), (f64::NEG_INFINITY, own));
+        let (mut staying, mut best) =
+            (-loops - expected_share * (volume - degree), (f64::NEG_INFINITY, own, 0.0));
         let is_large = loops > 0.0 || vertex.out_degree() > HUB_EDGES;
         let least_to_join = (if is_large && volume <= degree { degree } else { 0.0 }, split_mix(own));
         with_candidates(vertex.out_degree(), edges, |&Candidate { community, volume, weight }| {
@@ -239,11 +254,11 @@ impl Louvain {
             } else if (gain > best.0 || (gain == best.0 && split_mix(community) < split_mix(best.1)))
                 && (volume, split_mix(community)) > least_to_join
             {
-                best = (gain, community);
+                best = (gain, community, volume);
             }
         });
         if best.0 - staying > LEAST_MOVE_GAIN * degree {
-            vertex.value.community = best.1;
+            (vertex.value.community, vertex.value.volume) = (best.1, best.2 + degree);
             vertex.send(own, (0, -degree));
             vertex.send(best.1, (0, degree));
             // A large vertex can spoil the gains of others, so its move calls for another sweep however little it gains.
