@@ -1,7 +1,8 @@
 //! Core numbers, by peeling (Matula and Beck, 1983).
 //!
 //! The vertices of degree `k` or less are peeled off, which lowers their neighbours' degrees. When there are none left, the
-//! master step raises `k` and wakes all vertices. So each edge carries two messages in the whole job.
+//! master step raises `k` and wakes all vertices. So each edge carries two messages in the whole job. Only every sixteenth
+//! level wakes the vertices whose degrees are still far above `k`.
 
 use lockstep_program::{
     Aggregate, Broadcast, Column, Edges, InEdges, Master, Messages, Min, NamedColumn, Output, Parameters,
@@ -13,6 +14,15 @@ use crate::neighbours::neighbours;
 /// Gives each vertex the greatest `k` such that it is in a subgraph where all have `k` neighbours or more. Direction,
 /// self-loops and duplicate edges change nothing.
 pub struct CoreNumbers;
+
+/// A level that is a multiple of this wakes all vertices that stay. The others wake only those that are due before the next such.
+const WINDOW_LEVELS: u64 = 16;
+
+/// Returns the least degree of the vertices that level `k` leaves asleep.
+#[inline]
+fn horizon(k: u64) -> u64 {
+    if k.is_multiple_of(WINDOW_LEVELS) { u64::MAX } else { k.next_multiple_of(WINDOW_LEVELS) }
+}
 
 record! {
     /// It is written as its number.
@@ -52,7 +62,10 @@ impl Program for CoreNumbers {
         vertex.value.number -= messages.combined();
         let k = vertex.aggregated().2;
         if vertex.value.number > k {
-            return vertex.aggregate((vertex.value.number, 0, 0));
+            if vertex.value.number < horizon(k) {
+                vertex.aggregate((vertex.value.number, 0, 0));
+            }
+            return;
         }
         // Even if no neighbour is left, since the count of messages would otherwise depend on their order.
         neighbours(vertex).for_each(|(neighbour, _)| vertex.send(neighbour, 1));
@@ -62,7 +75,7 @@ impl Program for CoreNumbers {
     fn master(&self, master: &mut Master<Self>) {
         let (least, bound, k) = *master.aggregated;
         // A bound that is not above `k` is of an earlier level.
-        let bound = if bound > k { bound.min(least) } else { least };
+        let bound = if bound > k { bound.min(least) } else { least.min(horizon(k)) };
         master.aggregated.1 = bound;
         if !master.has_messages() && bound < u64::MAX {
             master.aggregated.2 = bound;
@@ -75,8 +88,8 @@ impl Program for CoreNumbers {
     }
 
     #[inline]
-    fn is_idle(&self, core: &Core, _: &Aggregate<Self>) -> bool {
-        core.is_peeled
+    fn is_idle(&self, core: &Core, &(.., k): &Aggregate<Self>) -> bool {
+        core.is_peeled || core.number >= horizon(k)
     }
 
     fn aggregator_names(&self) -> Vec<&'static str> {
