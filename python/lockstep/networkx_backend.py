@@ -15,16 +15,17 @@ from typing import Any, TypeVar
 import networkx as nx
 import numpy
 import pyarrow as pa
+from numpy.typing import NDArray
 
-from . import networkx_graphs
+from . import networkx_edges, networkx_graphs
 from .client import default as _client
 from .errors import UsageError
+from .networkx_edges import Edges
 from .result import Result
 
 Node = Hashable
 Value = TypeVar("Value")
 Weight = Hashable | Callable[[Node, Node, Any], Any]
-Edges = list[tuple[Any, ...]]
 
 LEAST_TOLERANCE = 1e-13
 """The engine refuses a lower one, since rounding would decide where the job stops."""
@@ -33,7 +34,7 @@ MOST_WEIGHT = sys.float_info.max / 4
 
 
 def convert_from_nx(graph: Any, **_: Any) -> Any:
-    """Each call reads the graph itself, so NetworkX's cache of conversions can never be stale."""
+    """The graph stands for itself, so that a weight which is assigned later is read. See `networkx_edges`."""
     if flaw := networkx_graphs.flaw(graph):
         raise NotImplementedError(f"Lockstep cannot copy this graph, since {flaw}")
     return graph
@@ -63,7 +64,7 @@ def pagerank(
         raise nx.PowerIterationFailedConvergence(max_iter)
     # NetworkX starts from equal ranks even with a personalization, and the engine would start from that.
     initial = _shares(G, dict.fromkeys(G, 1) if nstart is None else nstart)
-    edges = [(u, v, data.get(weight, 1)) for u, v, data in networkx_graphs.edges_both_ways(G)]
+    edges = networkx_edges.both_ways(G).weighed_by(weight)
     with (
         warnings.catch_warnings(action="ignore", category=RuntimeWarning),
         _run(
@@ -73,7 +74,7 @@ def pagerank(
             damping=alpha,
             iterations=max_iter,
             tolerance=len(G) * tol,
-            weighted=any(edge[2] != 1 for edge in edges),
+            weighted=any(it != 1 for it in edges.data),
             seeds=seeds,
             initial=initial,
         ) as result,
@@ -91,7 +92,7 @@ def multi_source_dijkstra_path_length(
     _check_cutoff(cutoff)
     edges = _weighted_edges(G, weight)
     distances = _distances(_client.sssp, G, edges, list(sources), cutoff)
-    if not all(isinstance(edge[2], Integral) for edge in edges):
+    if not all(issubclass(kind, Integral) for kind in set(map(type, edges.data))):
         return distances
     return {node: int(distance) for node, distance in distances.items()}
 
@@ -104,7 +105,7 @@ def single_source_dijkstra_path_length(
 
 def single_source_shortest_path_length(G: Any, source: Node, cutoff: float | None = None) -> dict[Node, int]:
     _check_cutoff(cutoff)
-    edges = [(u, v) for u, row in G.adjacency() for v in row]
+    edges = networkx_edges.from_each_end(G)._replace(data=[])
     # NetworkX takes another hop for as long as it is short of the cutoff.
     hops = math.ceil(cutoff) if cutoff is not None and math.isfinite(cutoff) else cutoff
     return _distances(_client.bfs, G, edges, [source], hops)
@@ -166,9 +167,9 @@ def louvain_communities(
         )
     if not G:
         return []
-    edges = [(u, v, data.get(weight, 1)) for u, v, data in G.edges(data=True)]
+    edges = networkx_edges.once(G).weighed_by(weight)
     # A call that is declined must leave the generator to NetworkX as it was.
-    _as_floats([edge[2] for edge in edges])
+    _as_floats(edges.data)
     seed = nx.utils.create_py_random_state(seed).randrange(2**32)
     with _run(_client.louvain, G, edges, resolution=resolution, weighted=True, seed=seed) as result:
         return list(_groups(_by_node(G, result)))
@@ -180,32 +181,29 @@ def _chosen(graph: Any, nodes: Any, values: dict[Node, Value]) -> Value | dict[N
 
 
 def _run(program: Callable[..., Any], graph: Any, edges: Edges, *args: Any, **options: Any) -> Any:
-    """Runs a job on these pairs or triples, with each node of the graph replaced by its number."""
-    numbers = {node: number for number, node in enumerate(graph)}
-    table = {
-        name: pa.array([numbers[edge[end]] for edge in edges], pa.int64())
-        for end, name in enumerate(["source", "target"])
-    }
-    if edges and len(edges[0]) == 3:
-        table["weight"] = pa.array(_as_floats([edge[2] for edge in edges]))
+    """Runs a job on these edges, whose data are their weights if they have any."""
+    table = {"source": edges.sources, "target": edges.targets}
+    table |= {"weight": _as_floats(edges.data)} if edges.data else {}
     try:
         return program(pa.table(table), *args, vertices=numpy.arange(len(graph)), **options)
     except UsageError as error:
         raise NotImplementedError(f"Lockstep does not take these arguments: {error}") from error
 
 
-def _as_floats(weights: list[Any]) -> list[float]:
-    for weight in weights:
-        number: Any = float(weight) if isinstance(weight, numpy.floating) else weight
+def _as_floats(weights: list[Any]) -> NDArray[Any]:
+    for kind in set(map(type, weights)):
         # NumPy counts its durations among the integers.
-        is_number = isinstance(number, Integral | float) and not isinstance(number, numpy.timedelta64)
-        if not is_number or not 0 <= number < MOST_WEIGHT:
-            raise NotImplementedError(
-                f"Lockstep needs finite integers or floats of 0 or more, not {weight!r}"
-            )
-    floats = list(map(float, weights))
-    if sum(floats) >= MOST_WEIGHT:
-        raise NotImplementedError("the sum of these weights could overflow")
+        if not issubclass(kind, Integral | float | numpy.floating) or issubclass(kind, numpy.timedelta64):
+            raise NotImplementedError(f"Lockstep needs integers or floats, not a {kind.__name__}")
+    try:
+        floats = numpy.fromiter(map(float, weights), numpy.float64, len(weights))
+    except OverflowError as error:
+        raise NotImplementedError("Lockstep needs weights that fit a 64-bit float") from error
+    for weight in floats[~(numpy.isfinite(floats) & (floats >= 0))][:1]:
+        raise NotImplementedError(f"Lockstep needs finite weights of 0 or more, not {weight}")
+    with numpy.errstate(over="ignore"):
+        if floats.sum() >= MOST_WEIGHT:
+            raise NotImplementedError("the sum of these weights could overflow")
     return floats
 
 
@@ -225,7 +223,7 @@ def _values(program: Callable[..., Result], graph: Any, **options: Any) -> dict[
     """Returns each node's value under a program that reads no weights."""
     if not graph:
         return {}
-    with _run(program, graph, list(graph.edges()), **options) as result:
+    with _run(program, graph, networkx_edges.once(graph)._replace(data=[]), **options) as result:
         return _by_node(graph, result)
 
 
@@ -238,36 +236,37 @@ def _groups(labels: dict[Node, int]) -> Iterator[set[Node]]:
 
 def _shares(graph: Any, weights: Mapping[Node, float]) -> dict[int, float]:
     """Returns each node's share by its number. Like NetworkX, it ignores keys that are no nodes."""
-    values = _as_floats([weights.get(node, 0) for node in graph])
+    values = _as_floats([weights.get(node, 0) for node in graph]).tolist()
     total = sum(values)
     return {number: value / total for number, value in enumerate(values)}
 
 
 def _weighted_edges(graph: Any, weight: Weight) -> Edges:
     """A function is given all the data between two nodes at once. A weight of None hides an edge."""
-    pairs = [(u, v, data) for u, row in graph.adjacency() for v, data in row.items()]
     if callable(weight):
+        edges = networkx_edges.between_neighbours(graph)
         try:
-            edges = [(u, v, weight(u, v, data)) for u, v, data in pairs]
+            weights = [weight(u, v, data) for u, row in graph.adjacency() for v, data in row.items()]
         except Exception as error:
             # NetworkX asks only for the edges that its search reaches.
             raise NotImplementedError("Lockstep needs the weight of every edge") from error
-    elif graph.is_multigraph():
-        edges = [(u, v, data.get(weight, 1)) for u, v, parallel in pairs for data in parallel.values()]
+        edges = edges._replace(data=weights)
     else:
-        edges = [(u, v, data.get(weight, 1)) for u, v, data in pairs]
-    shown = [edge for edge in edges if edge[2] is not None]
-    _check_sums([edge[2] for edge in shown])
+        edges = networkx_edges.from_each_end(graph).weighed_by(weight)
+    shown = edges.such_that(numpy.fromiter((it is not None for it in edges.data), numpy.bool_))
+    _check_sums(shown.data)
     return shown
 
 
 def _check_sums(weights: list[Any]) -> None:
     """The engine adds 64-bit floats, and NetworkX adds weights in their own types."""
     _as_floats(weights)
-    total = sum(int(weight) for weight in weights if isinstance(weight, Integral))
-    for kind in set(map(type, weights)):
+    kinds = set(map(type, weights))
+    integral = {kind for kind in kinds if issubclass(kind, Integral)}
+    total = sum(int(weight) for weight in weights if type(weight) in integral)
+    for kind in kinds:
         most = min(2**53 - 1, numpy.iinfo(kind).max if issubclass(kind, numpy.integer) else math.inf)
-        if not (issubclass(kind, float) or issubclass(kind, Integral) and total <= most):
+        if not (issubclass(kind, float) or kind in integral and total <= most):
             raise NotImplementedError(f"Lockstep could give other sums for weights of type {kind.__name__}")
 
 

@@ -48,7 +48,7 @@ def check_symmetry(graph: Any, attributes: Sequence[Hashable]) -> None:
                 )
 
 
-def edges_both_ways(graph: Any) -> Iterator[tuple[Any, Any, Any]]:
+def _edges_both_ways(graph: Any) -> Iterator[tuple[Any, Any, Any]]:
     """Gives the edges that NetworkX's PageRank follows: an undirected one twice, unless it is a self-loop."""
     for u, v, attributes in graph.edges(data=True):
         yield u, v, attributes
@@ -57,10 +57,10 @@ def edges_both_ways(graph: Any) -> Iterator[tuple[Any, Any, Any]]:
 
 
 def as_directed(graph: Any) -> Any:
-    """Returns a graph of the same nodes and of `edges_both_ways`."""
+    """Returns a graph of the same nodes and of `_edges_both_ways`."""
     directed = sys.modules["networkx"].MultiDiGraph()
     directed.add_nodes_from(graph)
-    directed.add_edges_from((u, v, dict(attributes)) for u, v, attributes in edges_both_ways(graph))
+    directed.add_edges_from((u, v, dict(attributes)) for u, v, attributes in _edges_both_ways(graph))
     return directed
 
 

@@ -19,6 +19,7 @@ from test_pages import ROOT, run_page
 
 import lockstep
 from lockstep import networkx_backend as backend
+from lockstep import networkx_edges
 
 ITS_TESTS = [
     "components.tests.test_connected",
@@ -202,6 +203,30 @@ NOT_THEIR_EDGES = [Lonely([(0, 1)]), nx.subgraph_view(nx.path_graph(3), filter_e
 def test_a_graph_that_is_not_simply_its_edges_is_declined(graph: Any) -> None:
     with pytest.raises(NotImplementedError):
         backend.convert_from_nx(graph)
+
+
+@pytest.mark.usefixtures("cluster")
+@pytest.mark.parametrize("kind", [nx.Graph, nx.MultiDiGraph])
+def test_edges_are_listed_once_and_no_change_is_missed(kind: type) -> None:
+    graph = nx.path_graph(5, kind)
+    view = nx.subgraph_view(graph)
+
+    def assert_distances_are_networkxs() -> None:
+        for it in graph, view:
+            assert backend.single_source_dijkstra_path_length(it, 0) == nx.shortest_path_length(
+                it, 0, None, "weight"
+            )
+
+    listed = networkx_edges.from_each_end(graph)
+    next(iter(graph.edges(data=True)))[2]["weight"] = 7
+    assert_distances_are_networkxs()
+    assert networkx_edges.from_each_end(graph).sources is listed.sources
+    graph.remove_edge(3, 4)
+    graph.add_edge(0, 4, weight=2)
+    assert_distances_are_networkxs()
+    with pytest.raises(nx.NetworkXError):
+        graph.add_edges_from([(0, 2), (1,)])
+    assert_distances_are_networkxs()
 
 
 @pytest.mark.usefixtures("cluster")
