@@ -153,7 +153,8 @@ pub struct Settings {
     pub settle: bool,
     /// Only for a program with a combiner, on a plan that has mirrors.
     pub combine: bool,
-    /// Whether a program that [takes messages early](Program::takes_messages_early) may get them so. It needs `combine`.
+    /// Whether the job may depart from strict supersteps: by [early messages](Program::takes_messages_early), which also need `combine`,
+    /// or by having its [triangles](Program::TRIANGLES) counted without any.
     pub may_deliver_early: bool,
     /// Unless this is none, all members must have the memory for their mirrors' histories.
     pub compression: Compression,

@@ -9,11 +9,13 @@
 //! body       PLAIN  [mirror:u32 ...]  message ...  |  CODED, CODED_ALONE or CHANGES  (see `coding/history.rs`)
 //! LENT       ticket                        of a BY_SLOT frame in shared memory
 //! ADDRESSED  partition  ids  message ...   in a strict superstep several may share a frame, each but the last followed by its count of messages
+//! MEASURED   partition  ids  length:u32  message ...  { length  heap_bytes } ...   may stand for ADDRESSED in a strict superstep
 //! REQUESTS   partition  asking_partition  first  ids
 //! responses  asking_partition  first  value ...
 //! ```
 //! A *batch* in a `BY_MIRROR` frame lists its mirrors only if it has fewer entries than the plan has mirrors.
 
+use std::mem::needs_drop;
 use std::ops::Range;
 
 use lockstep_graph::bytes::{put_array, put_count, take_array, take_bytes, take_count};
@@ -30,6 +32,7 @@ pub const LENT: u8 = 3;
 pub const BY_GUEST_MIRROR: u8 = 4;
 /// See `in_edges/frame.rs`.
 pub const ALONG_IN_EDGES: u8 = 9;
+const MEASURED: u8 = 10;
 
 /// A member has a tape for the partitions that it had when it last planned afresh, and one for its [guests](crate::KeptPlan).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -190,20 +193,59 @@ pub fn batches_from(frame: &[u8], first: usize) -> Option<Vec<MessageBatch>> {
 /// A job that settles needs the `ids` to ascend.
 pub fn addressed<M: Datum>(partition: PartitionId, ids: &[u64], messages: &[M]) -> Vec<u8> {
     let mut frame = Vec::with_capacity(32 + size_of_val(ids) + size_of_val(messages));
-    put_addressed(&mut frame, partition, ids, messages);
+    put_addressees(&mut frame, ADDRESSED, partition, ids);
+    M::encode_all(messages, &mut frame);
     frame
 }
 
-/// Appends what [`addressed`] returns.
-pub fn put_addressed<M: Datum>(frame: &mut Vec<u8>, partition: PartitionId, ids: &[u64], messages: &[M]) {
-    frame.push(ADDRESSED);
+fn put_addressees(frame: &mut Vec<u8>, kind: u8, partition: PartitionId, ids: &[u64]) {
+    frame.push(kind);
     put_count(frame, partition.0.into());
     Packed::put_ids(ids, frame);
-    M::encode_all(messages, frame);
+}
+
+/// Appends a message for each of the `ids`. Those that may own memory are measured, so that the receiver can keep them encoded.
+#[inline]
+pub fn put_addressed<'m, M: Datum>(
+    frame: &mut Vec<u8>,
+    (partition, ids): (PartitionId, &[u64]),
+    messages: impl Iterator<Item = &'m M>,
+) {
+    if !needs_drop::<M>() {
+        put_addressees(frame, ADDRESSED, partition, ids);
+        return messages.for_each(|message| message.encode(frame));
+    }
+    put_addressees(frame, MEASURED, partition, ids);
+    0u32.encode(frame);
+    let (start, mut measures) = (frame.len(), Vec::with_capacity(2 * ids.len()));
+    for message in messages {
+        let before = frame.len();
+        message.encode(frame);
+        put_count(&mut measures, (frame.len() - before) as u64);
+        put_count(&mut measures, message.heap_bytes() as u64);
+    }
+    let length = u32::try_from(frame.len() - start).expect("a batch is shorter than 4 GiB");
+    frame[start - 4..start].copy_from_slice(&length.to_le_bytes());
+    frame.append(&mut measures);
 }
 
 pub fn is_addressed(frame: &[u8]) -> bool {
-    frame.first() == Some(&ADDRESSED)
+    matches!(frame.first(), Some(&(ADDRESSED | MEASURED)))
+}
+
+pub fn is_measured(frame: &[u8]) -> bool {
+    frame.first() == Some(&MEASURED)
+}
+
+/// Takes so many messages of a `MEASURED` frame off the `input`. Returns each as it is encoded, with what it owned on the heap.
+pub fn take_measured<'a>(input: &mut &'a [u8], count: usize) -> Option<Vec<(&'a [u8], usize)>> {
+    let length = u32::decode(input)? as usize;
+    let (mut encoded, mut messages) = (take_bytes(input, length)?, Vec::with_capacity(count));
+    for _ in 0..count {
+        let message = take_bytes(&mut encoded, take_count(input)? as usize)?;
+        messages.push((message, take_count(input)?.min(u32::MAX.into()) as usize));
+    }
+    encoded.is_empty().then_some(messages)
 }
 
 /// The partition that an `ADDRESSED` or a `REQUESTS` frame is for.
@@ -211,9 +253,9 @@ pub fn addressee(frame: &[u8]) -> Option<PartitionId> {
     Some(PartitionId(take_count(&mut frame.get(1..)?)?.try_into().ok()?))
 }
 
-/// The partition and ids of a whole `ADDRESSED` frame, and its encoded messages.
+/// The partition and ids of a whole `ADDRESSED` or `MEASURED` frame, and its encoded messages.
 pub fn open_addressed(frame: &[u8]) -> Option<(PartitionId, Vec<u64>, &[u8])> {
-    let (mut input, mut ids) = (frame.strip_prefix(&[ADDRESSED])?, Vec::new());
+    let (mut input, mut ids) = (frame.get(1..).filter(|_| is_addressed(frame))?, Vec::new());
     let partition = PartitionId(take_count(&mut input)?.try_into().ok()?);
     Packed::take_ids(&mut input, &mut ids)?;
     Some((partition, ids, input))

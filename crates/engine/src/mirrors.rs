@@ -4,6 +4,8 @@
 //! number of times, without ids. Subscriptions and data wait in pages, so only the mirrors of one partition for each thread are
 //! ever in memory.
 
+use std::ops::Range;
+
 use lockstep_graph::bytes::{put_count, take_count};
 use lockstep_graph::{Numbering, Packed};
 use lockstep_net::{Cost, Mesh};
@@ -92,6 +94,22 @@ impl MirrorIndex {
         Ok((MirrorIndex { counts, subscriptions }, kept))
     }
 
+    /// Subscribes the first shard to these `ids` for all, and returns them ascending. A member without shards must have none. All members
+    /// call this together.
+    pub fn subscribe_once(
+        mesh: &Mesh,
+        plan: &Plan,
+        ids: impl Iterator<Item = u64> + Clone + Sync,
+    ) -> Result<(MirrorIndex, Vec<u64>)> {
+        let list = |shard, out: &mut Vec<u64>| {
+            out.extend(ids.clone().take_while(|_| shard == 0));
+            Ok(())
+        };
+        let keep = |_, numbering: &mut Numbering| Ok(std::mem::take(&mut numbering.distinct));
+        let (index, kept) = MirrorIndex::subscribe(mesh, plan, list, keep, |_| Error::malformed_frame())?;
+        Ok((index, kept.into_iter().next().unwrap_or_default()))
+    }
+
     /// Sends each mirror its datum, which `encode` appends for some vertices of a shard. All members call this together.
     pub fn publish(
         &self,
@@ -134,10 +152,22 @@ impl Published {
     /// Replaces `data` by the datum of each mirror.
     pub fn read<T: Datum>(self, data: &mut Vec<T>) -> Result<()> {
         data.resize(self.count, T::default());
-        let mut take = |mut batch: &[u8]| {
-            let (first, count) = (take_count(&mut batch)? as usize, take_count(&mut batch)? as usize);
-            T::decode_all(&mut batch, data.get_mut(first..)?.get_mut(..count)?)
-        };
-        self.batches.for_each(|batch| take(batch).ok_or_else(Error::malformed_frame))
+        self.batches.for_each(|batch| {
+            let (mirrors, mut input) = self.open(batch)?;
+            T::decode_all(&mut input, &mut data[mirrors]).ok_or_else(Error::malformed_frame)
+        })
+    }
+
+    /// Hands `take` some mirrors at a time with their encoded data, in no order and on all threads.
+    pub fn read_in_parallel(self, take: impl Fn(Range<usize>, &[u8]) -> Result<()> + Sync) -> Result<()> {
+        let pages = self.batches.pages.iter().map(|page| Batches { pages: vec![page.clone()] });
+        let take = |batch: &[u8]| self.open(batch).and_then(|(mirrors, input)| take(mirrors, input));
+        parallel_map(pages, |(), page| page.for_each(take)).map(drop)
+    }
+
+    fn open<'a>(&self, mut batch: &'a [u8]) -> Result<(Range<usize>, &'a [u8])> {
+        let head = take_count(&mut batch).zip(take_count(&mut batch));
+        let mirrors = head.map(|(first, count)| first as usize..first.saturating_add(count) as usize);
+        Ok((mirrors.filter(|it| it.end <= self.count).ok_or_else(Error::malformed_frame)?, batch))
     }
 }

@@ -20,7 +20,7 @@ pub enum EdgeWeights {
 /// Tells how some weights can be stored. The default is for none.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct WeightShape {
-    is_present: bool,
+    pub is_present: bool,
     has_doubles: bool,
     /// It is above [`MOST_DECIMAL_PLACES`] if any weight is no such decimal.
     decimal_places: i32,

@@ -503,7 +503,7 @@ impl Executor {
         memory::keep_freed_memory();
         let settings = Settings {
             settle: self.budget.settles,
-            may_deliver_early: self.combine && !self.job.spec.strict,
+            may_deliver_early: !self.job.spec.strict,
             combine: self.combine,
             compression: room.compression,
             has_memory_for_index: room.for_index,

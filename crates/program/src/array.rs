@@ -109,6 +109,8 @@ macro_rules! item_by_item {
         {
             type Item = Array<T, N>;
 
+            const IS_EXACT: bool = $fold::<T>::IS_EXACT;
+
             #[inline]
             fn identity() -> Array<T, N> {
                 Array::from_fn(|_| $fold::<T>::identity())

@@ -9,6 +9,12 @@ use crate::{Datum, Json};
 pub trait Fold: 'static {
     type Item: Datum;
 
+    /// Whether every order of folding gives the same bits, as it does for integers. Messages to an id are then combined without
+    /// being sorted first.
+    // This spares a sort of each vertex's messages. It is off because it is wrong for floats. Declare it for a fold of your own if
+    // it holds. See journal/addressed-messages.md.
+    const IS_EXACT: bool = false;
+
     fn identity() -> Self::Item;
     fn fold(into: &mut Self::Item, item: Self::Item);
 
@@ -54,9 +60,11 @@ impl<T: Datum> Fold for Broadcast<T> {
 }
 
 macro_rules! fold {
-    ($name:ident<$number:ty>, $identity:expr, |$a:ident, $b:ident| $result:expr) => {
+    ($name:ident<$number:ty>, $is_exact:literal, $identity:expr, |$a:ident, $b:ident| $result:expr) => {
         impl Fold for $name<$number> {
             type Item = $number;
+
+            const IS_EXACT: bool = $is_exact;
 
             #[inline]
             fn identity() -> $number {
@@ -74,30 +82,32 @@ macro_rules! fold {
 
 macro_rules! integers {
     ($($number:ty),*) => {$(
-        fold!(Sum<$number>, 0, |a, b| a.wrapping_add(b));
-        fold!(Min<$number>, <$number>::MAX, |a, b| a.min(b));
-        fold!(Max<$number>, <$number>::MIN, |a, b| a.max(b));
+        fold!(Sum<$number>, true, 0, |a, b| a.wrapping_add(b));
+        fold!(Min<$number>, true, <$number>::MAX, |a, b| a.min(b));
+        fold!(Max<$number>, true, <$number>::MIN, |a, b| a.max(b));
     )*};
 }
 
 macro_rules! floats {
     ($($number:ty),*) => {$(
-        fold!(Sum<$number>, 0.0, |a, b| a + b);
-        fold!(Min<$number>, <$number>::INFINITY, |a, b| if b < a || b.is_nan() { b } else { a });
-        fold!(Max<$number>, <$number>::NEG_INFINITY, |a, b| if b > a || b.is_nan() { b } else { a });
+        fold!(Sum<$number>, false, 0.0, |a, b| a + b);
+        fold!(Min<$number>, false, <$number>::INFINITY, |a, b| if b < a || b.is_nan() { b } else { a });
+        fold!(Max<$number>, false, <$number>::NEG_INFINITY, |a, b| if b > a || b.is_nan() { b } else { a });
     )*};
 }
 
 integers!(u8, u16, u32, u64, i32, i64);
 floats!(f32, f64);
 // By the first number and then the second, which finds the vertex that has the most of something.
-fold!(Max<(u64, u64)>, (0, 0), |a, b| a.max(b));
+fold!(Max<(u64, u64)>, true, (0, 0), |a, b| a.max(b));
 
 macro_rules! tuples {
     ($(($($field:tt $part:ident),*))*) => {$(
         #[allow(unused_variables, clippy::unused_unit, reason = "the empty tuple has no parts")]
         impl<$($part: Fold),*> Fold for ($($part,)*) {
             type Item = ($($part::Item,)*);
+
+            const IS_EXACT: bool = true $(&& $part::IS_EXACT)*;
 
             #[inline]
             fn identity() -> Self::Item {
@@ -129,6 +139,8 @@ tuples!(() (0 A, 1 B) (0 A, 1 B, 2 C) (0 A, 1 B, 2 C, 3 D));
 /// Either a [`Fold`] of messages or [`NoCombiner`]. Implement `Fold` rather than this.
 pub trait Combiner<M>: 'static {
     const COMBINES: bool;
+    /// See [`Fold::IS_EXACT`].
+    const COMBINES_EXACTLY: bool = false;
 
     fn empty() -> M;
     fn combine(into: &mut M, message: M);
@@ -136,6 +148,7 @@ pub trait Combiner<M>: 'static {
 
 impl<F: Fold> Combiner<F::Item> for F {
     const COMBINES: bool = true;
+    const COMBINES_EXACTLY: bool = F::IS_EXACT;
 
     #[inline]
     fn empty() -> F::Item {

@@ -58,6 +58,7 @@ mod properties;
 mod random;
 mod routes;
 mod signedness;
+mod triangles;
 mod vertex;
 
 pub use array::Array;
@@ -84,4 +85,5 @@ pub use random::{Random, split_mix};
 pub use routes::{Metric, Routes, UNREACHED_HOPS};
 pub use serde_json::Value as Json;
 pub use signedness::{Signedness, VertexId, parse_id};
+pub use triangles::{TriangleCount, TriangleCredit};
 pub use vertex::InEdge;

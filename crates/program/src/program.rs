@@ -8,7 +8,7 @@ use crate::neighbourhoods::Neighbourhoods;
 use crate::properties::PropertySource;
 use crate::{
     Combiner, Datum, Declarations, Delivery, Edges, Fold, InEdges, Number, Output, ParallelEdges, Parameters,
-    Precision, Properties, Routes, Rows, VertexId, Weights,
+    Precision, Properties, Routes, Rows, TriangleCount, TriangleCredit, VertexId, Weights,
 };
 
 /// What the vertices of program `P` add up in one superstep, and all read in the next.
@@ -68,6 +68,11 @@ pub trait Program: Sized + Send + Sync + 'static {
     // Declare this only if the program needs it. It is off because it rules out renumbering, and because checkpoints
     // then hold the changed graph. See journal/changing-the-graph.md.
     const CHANGES_GRAPH: bool = false;
+    /// Asks the engine to count each vertex's [triangles](Vertex::triangles) before superstep 0. The program must declare
+    /// [`Edges::Own`] and [`InEdges::Listed`].
+    // This is several times as quick as sending lists of neighbours. It is off because few programs have a use for it. See
+    // journal/triangles.md.
+    const TRIANGLES: Option<TriangleCredit> = None;
 
     /// Unless this is 0, strict supersteps call about so many vertices at a time, in two passes. After [`Self::begin_batch`],
     /// `compute` only notes the arguments of each call. Then [`Self::conclude`] acts for the same vertices, in the same order and
@@ -456,6 +461,9 @@ pub trait Host<P: Program> {
     fn response(&self, vertex: usize) -> Option<&P::Value>;
     /// Returns `None` in a superstep without views.
     fn neighbourhoods(&self) -> Option<&Rc<Neighbourhoods<P::Message>>> {
+        None
+    }
+    fn triangles(&self, _vertex: usize) -> Option<TriangleCount> {
         None
     }
     fn change(&mut self, _vertex: usize, _change: Change) {

@@ -6,7 +6,7 @@ use crate::change::Change;
 use crate::program::{Given, Unread};
 use crate::{
     Aggregate, Combiner, Edge, EdgeProperties, Edges, Fold, InEdges, Messages, Number, Program,
-    PropertyOwner, PropertyType, Random, Vertex, VertexId, VertexProperty, combine_all, fail,
+    PropertyOwner, PropertyType, Random, TriangleCount, Vertex, VertexId, VertexProperty, combine_all, fail,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -200,6 +200,19 @@ impl<'a, P: Program> Vertex<'a, P> {
                 (all.mirrors[edge] as usize, all.weights.get(edge).copied().unwrap_or(1.0));
             (Edge { target: all.ids[mirror], weight }, all.views[mirror].clone())
         })
+    }
+
+    /// Returns the count that the program has [asked for](Program::TRIANGLES), in superstep 0. It returns `None` for all vertices
+    /// if a worker lacks the memory to count, with `--strict`, and in the harness.
+    #[inline]
+    pub fn triangles(&self) -> Option<TriangleCount> {
+        const {
+            assert!(
+                P::TRIANGLES.is_some() && matches!(P::EDGES, Edges::Own) && P::IN_EDGES.are_listed(),
+                "a program that counts triangles declares TRIANGLES, Edges::Own and InEdges::Listed"
+            )
+        };
+        self.host.triangles(self.index)
     }
 
     /// Removes all of this vertex's edges to `target`, but none that lead back. See [`Program::CHANGES_GRAPH`].

@@ -8,10 +8,9 @@ use parking_lot::Mutex;
 
 use super::frame::{FrameHead, take_places};
 use super::index::InEdgeIndex;
-use super::rows::TargetMessages;
+use super::rows::{TargetMessages, sort_by_sender};
 use super::scatter::Scatter;
 use crate::parallel_calls;
-use crate::spill::unsorted::order;
 use crate::{CallScope, Error, Page, PageBuffer, PageKind, Plan, Result};
 
 /// The frames that have arrived in this superstep.
@@ -84,16 +83,7 @@ impl<M: Datum> InEdgeMessages<M> {
                     .ok_or_else(Error::malformed_frame)?;
             }
             // Each pass of a superstep begins again with the first vertex.
-            if !mirrors.is_sorted() {
-                let mut both =
-                    Vec::from_iter(mirrors.iter().copied().zip(messages.iter_mut().map(std::mem::take)));
-                both.sort_by(order);
-                mirrors
-                    .iter_mut()
-                    .zip(messages)
-                    .zip(both)
-                    .for_each(|((mirror, message), it)| (*mirror, *message) = it);
-            }
+            sort_by_sender(mirrors, messages);
             for (index, mirror) in mirrors.iter().enumerate().rev() {
                 first_index[(mirror - range.start) as usize] = (start + index) as u32;
             }

@@ -1,7 +1,7 @@
 //! What members agree on before any vertex uses its in-edges: who has a mirror of which vertex, and the in-degrees.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use lockstep_graph::bytes::{put_count, take_count};
 use lockstep_graph::{BLOCK_SENDERS, Numbering, Packed};
@@ -34,6 +34,40 @@ pub(super) struct ShardIndex {
     pub first_edges: Packed,
     /// It is empty unless the program lists in-edges.
     pub lists: Vec<Page>,
+    /// This holds the [`InnerEdges`](super::inner::InnerEdges), once a local search has needed them.
+    pub inner: OnceLock<Page>,
+}
+
+impl ShardIndex {
+    #[inline]
+    pub fn in_degree(&self, vertex: usize) -> u64 {
+        self.first_edges.get(vertex + 1) - self.first_edges.get(vertex)
+    }
+
+    /// Returns how many edges all the lists have.
+    pub fn listed_edges(&self) -> usize {
+        self.first_edges.get(self.first_edges.len() - 1) as usize
+    }
+
+    /// Returns where a vertex's in-edges are among those, and its out-edges. Both must be listed.
+    #[inline]
+    pub fn lists_of(&self, vertex: usize) -> [Range<usize>; 2] {
+        let first = |list| self.first_edges.get(list) as usize;
+        [vertex, self.first_edges.len() / 2 + vertex].map(|list| first(list)..first(list + 1))
+    }
+
+    /// Numbers the other end of each listed edge, and then each of the `shard`'s vertices. `ids` is working memory.
+    pub fn number_ends(&self, shard: &Shard, ids: &mut Vec<u64>, numbering: &mut Numbering) -> Result<()> {
+        let mut buffer = PageBuffer::default();
+        ids.clear();
+        ids.reserve_exact(self.listed_edges() + shard.ids.len());
+        for page in &self.lists {
+            ids.extend(Packed::view(&mut page.read_as(&mut buffer)?).iter());
+        }
+        ids.extend(shard.ids.iter());
+        numbering.number_mostly_distinct(ids);
+        Ok(())
+    }
 }
 
 impl InEdgeIndex {
@@ -55,6 +89,7 @@ impl InEdgeIndex {
                 mirrored: Vec::new(),
                 first_edges: Packed::new(&[]),
                 lists: Vec::new(),
+                inner: OnceLock::new(),
             };
             InEdgeIndex { mirrors: Vec::new(), shards: plan.shards.iter().map(bare).collect() }
         };
@@ -98,6 +133,7 @@ impl InEdgeIndex {
                     mirrored,
                     first_edges: Packed::new(&degrees),
                     lists: Vec::new(),
+                    inner: OnceLock::new(),
                 })
             })?;
         Ok(InEdgeIndex { mirrors, shards })

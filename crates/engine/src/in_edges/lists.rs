@@ -10,6 +10,7 @@ use std::sync::Arc;
 use lockstep_graph::bytes::{put_count, take_count};
 use lockstep_graph::{BLOCK_SENDERS, BlockView, Chunk, Packed, SenderIndex, words};
 use lockstep_net::Mesh;
+use lockstep_program::Datum;
 use lockstep_protocol::PartitionId;
 use parking_lot::Mutex;
 
@@ -28,9 +29,57 @@ const FRAME_EDGES: usize = 16 << 10;
 const OF_TARGETS: u8 = 0;
 const OF_HUBS: u8 = 1;
 
+/// An edge as a list has it: its other end, and its weight's bits if the graph has any.
+trait End: Datum + Copy {
+    fn new(id: u64, weight: f64) -> Self;
+    fn id(self) -> u64;
+    fn weight_bits(self) -> u64;
+}
+
+impl End for u64 {
+    fn new(id: u64, _: f64) -> u64 {
+        id
+    }
+
+    fn id(self) -> u64 {
+        self
+    }
+
+    fn weight_bits(self) -> u64 {
+        1f64.to_bits()
+    }
+}
+
+impl End for (u64, u64) {
+    fn new(id: u64, weight: f64) -> Self {
+        (id, weight.to_bits())
+    }
+
+    fn id(self) -> u64 {
+        self.0
+    }
+
+    fn weight_bits(self) -> u64 {
+        self.1
+    }
+}
+
 /// Returns for each shard the first edge of each list, the total after those, and the pages. A list is in the order of the other
 /// ends, and then of the weights' bits. All members call this together.
 pub(super) fn transpose(
+    mesh: &Mesh,
+    plan: &Plan,
+    spill: &Arc<Spill>,
+    with_out_edges: bool,
+) -> Result<Vec<(Packed, Vec<Page>)>> {
+    let has_weights = plan.shards.iter().any(|shard| shard.partition.weights.is_present);
+    match mesh.all_reduce(has_weights, |a, b| a || b)? {
+        true => transpose_as::<(u64, u64)>(mesh, plan, spill, with_out_edges),
+        false => transpose_as::<u64>(mesh, plan, spill, with_out_edges),
+    }
+}
+
+fn transpose_as<E: End>(
     mesh: &Mesh,
     plan: &Plan,
     spill: &Arc<Spill>,
@@ -54,7 +103,7 @@ pub(super) fn transpose(
         let (shard, lists, edges) = open(&frame).ok_or_else(Error::malformed_frame)?;
         let mut sorter = sorters[shard].lock();
         lists.into_iter().enumerate().try_for_each(|(nth, list)| {
-            sorter.push(list, (edges.sources[nth], edges.weights.get(nth).unwrap_or(&1.0).to_bits()))
+            sorter.push(list, E::new(edges.sources[nth], edges.weights.get(nth).copied().unwrap_or(1.0)))
         })
     };
     let round = mesh.round(&receive);
@@ -139,10 +188,10 @@ fn reversed(plan: &Plan, edges: &Chunk) -> BTreeMap<PartitionId, Chunk> {
 }
 
 /// The edges that have `arrived` are the in-edges, and then any out-edges of the shard's hubs.
-fn write_lists(
+fn write_lists<E: End>(
     plan: &Plan,
     shard: &Shard,
-    mut arrived: SortedReader<(u64, u64)>,
+    mut arrived: SortedReader<E>,
     with_out_edges: bool,
 ) -> Result<(Packed, Vec<Page>)> {
     let (vertices, mut writer) =
@@ -170,7 +219,7 @@ fn write_lists(
         }
         for nth in 0..sender.degree as usize {
             let (target, weight) = index.out_edge(sender.place as usize, nth).expect("the index is built");
-            writer.push(list, (target, weight.to_bits()))?;
+            writer.push(list, E::new(target, weight))?;
         }
     }
     arrived.finish()?;
@@ -178,14 +227,13 @@ fn write_lists(
 }
 
 /// A page has the other ends, and then the weights unless all are 1.
-fn keep_page(plan: &Plan, edges: &[(u64, u64)]) -> Result<Page> {
-    let (ends, weights): (Vec<u64>, Vec<u64>) = edges.iter().copied().unzip();
+fn keep_page(plan: &Plan, edges: &[impl End]) -> Result<Page> {
+    let ends = Vec::from_iter(edges.iter().map(|edge| edge.id()));
+    let has_weights = edges.iter().any(|edge| edge.weight_bits() != 1f64.to_bits());
+    let weights = Vec::from_iter(edges.iter().take_while(|_| has_weights).map(|edge| edge.weight_bits()));
     let mut page = Vec::new();
     Packed::new(&ends).put_words(std::iter::once(0..ends.len()), &mut page);
-    words::put(
-        &mut page,
-        if weights.iter().all(|&bits| bits == 1f64.to_bits()) { &[] } else { &weights[..] },
-    );
+    words::put(&mut page, &weights);
     plan.pager.keep(PageKind::EdgeLists, page)
 }
 

@@ -9,9 +9,11 @@ use lockstep_program::{Datum, Program, VertexId};
 
 use super::frame::FrameHead;
 use super::index::{InEdgeIndex, ShardIndex};
+use super::inner::InnerEdges;
 use super::lists::ListReader;
-use super::rows::{TargetMessages, join};
+use super::rows::{TargetMessages, join, sort_by_sender};
 use super::scatter::Scatter;
+use crate::dense::totals::along;
 use crate::{Caller, Error, PageBuffer, Plan, Result, frames};
 
 /// Messages leave in batches of this size. It is a constant because the batches' borders show in the rounding.
@@ -21,11 +23,13 @@ pub(crate) struct InEdgeOutbox<'a, M> {
     plan: &'a Plan,
     shard: usize,
     index: &'a ShardIndex,
-    /// The senders of the batch, ascending, with one message each.
+    /// The senders of the batch, with one message each. They ascend within each hop of a local search.
     vertices: Vec<u32>,
     messages: Vec<M>,
     batch_bytes: usize,
     batches: u64,
+    /// So many of the batch's first messages are known not to be from inner vertices.
+    outer: usize,
 }
 
 impl<'a, M: Datum> InEdgeOutbox<'a, M> {
@@ -39,6 +43,7 @@ impl<'a, M: Datum> InEdgeOutbox<'a, M> {
             messages: Vec::new(),
             batch_bytes: 0,
             batches: 0,
+            outer: 0,
         }
     }
 
@@ -48,7 +53,7 @@ impl<'a, M: Datum> InEdgeOutbox<'a, M> {
 
     #[inline]
     pub fn in_degree(&self, vertex: usize) -> u64 {
-        self.index.first_edges.get(vertex + 1) - self.index.first_edges.get(vertex)
+        self.index.in_degree(vertex)
     }
 
     /// Returns whether the batch is full.
@@ -58,6 +63,37 @@ impl<'a, M: Datum> InEdgeOutbox<'a, M> {
         self.vertices.push(vertex as u32);
         self.messages.push(message);
         self.batch_bytes >= BATCH_BYTES
+    }
+
+    /// Takes the messages of [inner](InnerEdges) vertices out of the batch, and hands `deliver` what each of their in-edges carries,
+    /// with its source. Returns how many that were.
+    pub fn take_back_own<P: Program<Message = M>>(
+        &mut self,
+        program: &P,
+        mut deliver: impl FnMut(usize, M),
+    ) -> Result<u64> {
+        if self.outer == self.vertices.len() {
+            return Ok(0);
+        }
+        let (mut buffer, mut count) = (PageBuffer::default(), 0);
+        let inner = InnerEdges::read(self.plan, &self.plan.shards[self.shard], self.index, &mut buffer)?;
+        for nth in self.outer..self.vertices.len() {
+            let (edges, message) = (inner.of(self.vertices[nth] as usize), &self.messages[nth]);
+            if edges.is_empty() {
+                self.vertices.swap(self.outer, nth);
+                self.messages.swap(self.outer, nth);
+                self.outer += 1;
+                continue;
+            }
+            self.batch_bytes -= size_of::<(u32, M)>() + message.heap_bytes();
+            count += edges.len() as u64;
+            for edge in edges {
+                deliver(inner.sources[edge] as usize, along(program, message, || inner.weights[edge]));
+            }
+        }
+        self.vertices.truncate(self.outer);
+        self.messages.truncate(self.outer);
+        Ok(count)
     }
 
     /// Sends the batch, but leaves it to the caller to `address` the messages for hubs. Returns the number of all others, as
@@ -72,6 +108,7 @@ impl<'a, M: Datum> InEdgeOutbox<'a, M> {
         if self.vertices.is_empty() {
             return Ok(0);
         }
+        sort_by_sender(&mut self.vertices, &mut self.messages);
         self.send_to_mirrors(round)?;
         let (mut scatter, mut to_hubs, mut addressed) = (Scatter::new(program, combine), 0, 0);
         let sent = TargetMessages { targets: &self.vertices, messages: &self.messages, first_index: &[] };
@@ -93,7 +130,7 @@ impl<'a, M: Datum> InEdgeOutbox<'a, M> {
         let all: u64 = self.vertices.iter().map(|&vertex| self.in_degree(vertex as usize)).sum();
         self.vertices.clear();
         self.messages.clear();
-        (self.batch_bytes, self.batches) = (0, self.batches + 1);
+        (self.batch_bytes, self.outer, self.batches) = (0, 0, self.batches + 1);
         Ok(all - addressed)
     }
 

@@ -4,9 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use lockstep_graph::{BlockView, RowShape, words};
+use lockstep_program::Datum;
 
 use crate::cache::prefetch_past;
 use crate::partition::BlockPage;
+use crate::spill::unsorted::order;
 use crate::{Page, PageBuffer, PageKind, Pager, Result};
 
 /// Searching for a target's row costs about as much as passing over this many rows.
@@ -94,6 +96,19 @@ impl NumberedView<'_> {
             }
         }
         count
+    }
+}
+
+/// Makes the `senders` ascend, and keeps their `messages` with them.
+pub(super) fn sort_by_sender<M: Datum>(senders: &mut [u32], messages: &mut [M]) {
+    if !senders.is_sorted() {
+        let mut both = Vec::from_iter(senders.iter().copied().zip(messages.iter_mut().map(std::mem::take)));
+        both.sort_by(order);
+        senders
+            .iter_mut()
+            .zip(messages)
+            .zip(both)
+            .for_each(|((sender, message), it)| (*sender, *message) = it);
     }
 }
 

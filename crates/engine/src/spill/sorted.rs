@@ -92,10 +92,10 @@ impl<M: Datum> SortedReader<M> {
     }
 
     pub fn has_failed(&self) -> bool {
-        self.merge.has_failed()
+        self.merge.has_failed() || self.rest.loose.check().is_err()
     }
 
     pub fn finish(self) -> Result<()> {
-        self.merge.finish()
+        self.merge.finish().and(self.rest.loose.check())
     }
 }

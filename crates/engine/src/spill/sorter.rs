@@ -234,6 +234,23 @@ impl<M: Datum> Sorter<M> {
     #[inline]
     pub fn push_by_key(&mut self, key: u64, message: M, locate: Locate) -> Result<()> {
         self.buffer.push(key, message);
+        self.seal_if_full(locate)
+    }
+
+    /// See [`Unsorted::push_encoded`].
+    #[inline]
+    pub fn push_encoded(&mut self, key: u64, message: (&[u8], usize), locate: Locate) -> Result<()> {
+        self.buffer.push_encoded(key, message);
+        self.seal_if_full(locate)
+    }
+
+    /// Gives up the messages that are in no run.
+    pub fn take_buffer(&mut self) -> Unsorted<M> {
+        std::mem::take(&mut self.buffer)
+    }
+
+    #[inline]
+    fn seal_if_full(&mut self, locate: Locate) -> Result<()> {
         if self.buffer.bytes() >= self.limit_bytes { self.seal(locate) } else { Ok(()) }
     }
 
@@ -254,7 +271,7 @@ impl<M: Datum> Sorter<M> {
         if self.buffer.bytes() == 0 {
             return Ok(());
         }
-        let (mut by_vertex, mut group) = (std::mem::take(&mut self.buffer).group(locate)?, Vec::new());
+        let (mut by_vertex, mut group) = (self.take_buffer().group(locate)?, Vec::new());
         self.room = None;
         self.write_run(0, |write| {
             while let Some(vertex) = by_vertex.next_vertex() {
@@ -262,7 +279,7 @@ impl<M: Datum> Sorter<M> {
                 group.sort_unstable_by(M::order);
                 group.drain(..).try_for_each(|message| write((vertex, message)))?;
             }
-            Ok(())
+            by_vertex.check()
         })?;
         while let Some(first) = self.runs.len().checked_sub(FAN_IN)
             && self.runs[first].generation == self.runs[self.runs.len() - 1].generation
@@ -420,6 +437,22 @@ mod tests {
             Error::FailureReason(FailureReason::Refused(_))
         ));
         assert!(matches!(failure(ErrorKind::StorageFull), Error::FailureReason(FailureReason::Unfit(_))));
+    }
+
+    #[test]
+    fn a_message_that_came_encoded_and_does_not_decode_is_a_malformed_frame() {
+        let spill = Arc::new(Spill::new(std::env::temp_dir()));
+        let sorter = || {
+            let mut sorter = Sorter::<String>::new(&spill, 1);
+            sorter.push_encoded(7, (&[9; 10], 0), &mut as_vertex).unwrap();
+            sorter
+        };
+        let reader = sorter().into_sorted(&mut as_vertex).unwrap().into_reader();
+        let read = reader.read_by(|it| it.read(7, |_| {}, |messages| drop(messages.next().unwrap())));
+        let combined = sorter().take_buffer().for_each(&mut as_vertex, |_, _| {});
+        for outcome in [read, combined, sorter().finish().map(drop)] {
+            assert_eq!(outcome, Err(Error::malformed_frame()));
+        }
     }
 
     #[test]

@@ -11,8 +11,8 @@ use std::mem::needs_drop;
 use lockstep_graph::Numbering;
 use lockstep_program::Datum;
 
-use crate::Result;
 use crate::cache::{LINE_BYTES, prefetch_past};
+use crate::{Error, Result};
 
 /// The allocator takes about this much for itself beside a message's own bytes on the heap.
 const ALLOCATION_BYTES: usize = 32;
@@ -55,6 +55,8 @@ pub(crate) struct ByVertex<M> {
     messages: std::vec::IntoIter<M>,
     places: std::vec::IntoIter<u32>,
     encoded: Encoded,
+    /// Whether a message has failed to decode.
+    is_malformed: bool,
 }
 
 impl Encoded {
@@ -85,16 +87,42 @@ impl<M: Datum> Unsorted<M> {
     /// The earlier messages must take less than 4 GiB.
     #[inline]
     pub fn push(&mut self, key: u64, message: M) {
-        self.keys.push(key);
-        self.bytes += size_of::<u64>();
         if needs_drop::<M>() {
-            let (place, length) = self.encoded.push(|chunk| message.encode(chunk));
-            self.places.push(place);
-            self.bytes += (size_of::<u32>() + length).max(size_of::<M>() + message.heap_bytes());
-        } else {
-            self.messages.push(message);
-            self.bytes += size_of::<M>();
+            return self.push_with(key, message.heap_bytes(), |chunk| message.encode(chunk));
         }
+        self.keys.push(key);
+        self.messages.push(message);
+        self.bytes += size_of::<u64>() + size_of::<M>();
+    }
+
+    /// Takes a message of a type that may own memory, as it is `encoded`. It will own so many `heap_bytes`.
+    #[inline]
+    pub fn push_encoded(&mut self, key: u64, (encoded, heap_bytes): (&[u8], usize)) {
+        self.push_with(key, heap_bytes, |chunk| chunk.extend_from_slice(encoded));
+    }
+
+    #[inline]
+    fn push_with(&mut self, key: u64, heap_bytes: usize, encode: impl FnOnce(&mut Vec<u8>)) {
+        let (place, length) = self.encoded.push(encode);
+        self.keys.push(key);
+        self.places.push(place);
+        self.bytes += size_of::<u64>() + (size_of::<u32>() + length).max(size_of::<M>() + heap_bytes);
+    }
+
+    /// Hands `take` each message with its vertex, in the order in which they came.
+    #[inline]
+    pub fn for_each(self, locate: Locate, mut take: impl FnMut(u32, M)) -> Result<()> {
+        let (Unsorted { keys, messages, places, encoded, .. }, mut numbering) = (self, Numbering::default());
+        numbering.number_mostly_distinct(&keys);
+        drop(keys);
+        let vertices: Vec<_> = numbering.distinct.iter().map(|&key| locate(key)).collect::<Result<_>>()?;
+        let of_each = numbering.numbers.iter().map(|&number| vertices[number as usize]);
+        let mut take_if_known = |vertex: Option<u32>, message| _ = vertex.map(|it| take(it, message));
+        of_each.clone().zip(messages).for_each(|(vertex, message)| take_if_known(vertex, message));
+        for (vertex, place) in of_each.zip(places) {
+            take_if_known(vertex, M::decode(&mut encoded.from(place)).ok_or_else(Error::malformed_frame)?);
+        }
+        Ok(())
     }
 
     #[inline]
@@ -139,6 +167,7 @@ impl<M: Datum> Unsorted<M> {
             messages: distribute(messages, &numbers, &mut cursors, kept),
             places: distribute(places, &numbers, &mut cursors, kept),
             encoded,
+            is_malformed: false,
         })
     }
 }
@@ -185,8 +214,15 @@ impl<M: Datum> ByVertex<M> {
                 [0, LINE_BYTES].into_iter().for_each(|bytes| prefetch_past(self.encoded.from(later), bytes));
             }
             let message = self.places.next().and_then(|place| M::decode(&mut self.encoded.from(place)));
-            out.push(message.expect("a message decodes as it was encoded"));
+            self.is_malformed |= message.is_none();
+            out.extend(message);
         }
+    }
+
+    /// Fails if a message that has been taken was left out, because it did not decode.
+    #[inline]
+    pub fn check(&self) -> Result<()> {
+        if self.is_malformed { Err(Error::malformed_frame()) } else { Ok(()) }
     }
 }
 

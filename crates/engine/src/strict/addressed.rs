@@ -1,14 +1,15 @@
 //! The messages that one shard gets one by one. They wait with their targets' ids, which are looked up as they are sorted.
 
+use std::mem::needs_drop;
 use std::sync::Arc;
 
-use lockstep_program::{Datum, Signedness, host};
+use lockstep_program::{Combiner, Datum, Signedness, host};
 
 use super::unknown_ids::UnknownIds;
 use crate::bits::{self, Set};
 use crate::spill::sorted::Sorted;
 use crate::spill::sorter::Sorter;
-use crate::{Error, Plan, Result, Shard, Spill};
+use crate::{Error, Plan, Result, Shard, Spill, frames};
 
 pub(super) struct Addressed<M> {
     sorter: Sorter<M>,
@@ -30,14 +31,38 @@ impl<M: Datum> Addressed<M> {
         Addressed { sorter: Sorter::new(spill, plan.shards.len()), addressees }
     }
 
+    /// Takes a message for each of the `ids` off the `input`, which is the rest of a frame.
+    pub fn receive(
+        &mut self,
+        shard: &Shard,
+        ids: &[u64],
+        input: &mut &[u8],
+        is_measured: bool,
+    ) -> Result<()> {
+        if needs_drop::<M>() && is_measured {
+            let messages = frames::take_measured(input, ids.len()).ok_or_else(Error::malformed_frame)?;
+            return ids.iter().zip(messages).try_for_each(|(&id, message)| {
+                self.sorter.push_encoded(id, message, &mut self.addressees.locator(shard))
+            });
+        }
+        ids.iter()
+            .try_for_each(|&id| self.push(shard, id, M::decode(input).ok_or_else(Error::malformed_frame)?))
+    }
+
     #[inline]
-    pub fn push(&mut self, shard: &Shard, id: u64, message: M) -> Result<()> {
+    fn push(&mut self, shard: &Shard, id: u64, message: M) -> Result<()> {
         self.sorter.push_by_key(id, message, &mut self.addressees.locator(shard))
     }
 
     #[inline]
     pub fn push_to_vertex(&mut self, shard: &Shard, vertex: u32, message: M) -> Result<()> {
         self.push(shard, shard.ids.get(vertex as usize), message)
+    }
+
+    /// Combines the messages that are in no run with their vertices' `totals`, in the order in which they came.
+    pub fn combine_into<C: Combiner<M>>(&mut self, shard: &Shard, totals: &mut [M]) -> Result<()> {
+        let combine = |vertex: u32, message| C::combine(&mut totals[vertex as usize], message);
+        self.sorter.take_buffer().for_each(&mut self.addressees.locator(shard), combine)
     }
 
     /// See [`Sorter::rest`].

@@ -34,9 +34,11 @@ impl<P: Program> Strict<P> {
         shards: &mut [ShardOutcome<P>],
         round: &Round<Error>,
     ) -> Result<Vec<u64>> {
-        let (mut read_early, mut passes, mut sent_before) = (vec![0; shards.len()], 1, 0);
+        let (mut read_early, mut passes, mut sent_before) =
+            (Vec::from_iter(shards.iter().map(|it| it.read_early)), 1, 0);
         loop {
-            let sent: u64 = shards.iter().map(ShardOutcome::messages).sum();
+            // What a local search has read was never in a frame.
+            let sent: u64 = shards.iter().map(|outcome| outcome.messages() - outcome.read_early).sum();
             let calls: u64 = shards.iter().map(|outcome| outcome.computed.calls).sum();
             // A superstep has only one set of sums by mirror, of requests, and of changes.
             let may_go_on = calls + passes * PASS_CALLS < MOST_CALLS
@@ -48,7 +50,7 @@ impl<P: Program> Strict<P> {
             let mut later = Watched::new(compute(self, round)?);
             self.send_to_neighbours(&mut later, round)?;
             for ((outcome, later), read) in shards.iter_mut().zip(later.into_inner()).zip(&mut read_early) {
-                *read += later.received.messages;
+                *read += later.received.messages + later.read_early;
                 CallScope::Aggregating.run(|| outcome.add(later));
             }
             (passes, sent_before) = (passes + 1, sent);
@@ -79,7 +81,8 @@ impl<P: Program> Strict<P> {
 impl<P: Program> ShardOutcome<P> {
     /// Adds the outcome of a `later` pass, apart from the messages that it has received.
     fn add(&mut self, later: ShardOutcome<P>) {
-        let ShardOutcome { received, computed, sent, by_mirror } = later;
+        let ShardOutcome { received, computed, sent, by_mirror, read_early } = later;
+        self.read_early += read_early;
         self.received.work += received.work;
         P::Aggregator::fold(&mut self.computed.aggregate, computed.aggregate);
         self.computed.calls += computed.calls;

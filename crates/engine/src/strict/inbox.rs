@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use lockstep_graph::bytes::take_count;
 use lockstep_net::Forward;
-use lockstep_program::{Combiner, Datum, Program, combine_all};
+use lockstep_program::{Combiner, Datum, Delivery, Program, combine_all};
 use lockstep_protocol::Rank;
 use parking_lot::{Mutex, MutexGuard};
 
@@ -228,10 +228,7 @@ impl<'a, M: Datum> Arrivals<'a, M> {
         let (partition, ids, mut input) = frames::open_addressed(frame).ok_or_else(Error::malformed_frame)?;
         let index = self.plan.shard_index(partition).ok_or_else(Error::malformed_frame)?;
         let (shard, mut arrived) = (&self.plan.shards[index], self.lock(index));
-        for id in ids {
-            let message = M::decode(&mut input).ok_or_else(Error::malformed_frame)?;
-            arrived.singly.push(shard, id, message)?;
-        }
+        arrived.singly.receive(shard, &ids, &mut input, frames::is_measured(frame))?;
         let messages = if input.is_empty() { Some(*uncounted) } else { take_count(&mut input) };
         let messages =
             messages.filter(|messages| messages <= uncounted).ok_or_else(Error::malformed_frame)?;
@@ -322,7 +319,8 @@ impl<'a, M: Datum> Arrivals<'a, M> {
 
 impl<M: Datum> Arrived<M> {
     /// Fills the shard's empty `inbox`.
-    /// The order of folding is: batches by turn, hubs by number, messages along in-edges by row, addressed messages as sorted.
+    /// The order of folding is: batches by turn, hubs by number, messages along in-edges by row, addressed messages as sorted. Those are
+    /// not sorted if their order cannot show.
     fn deliver<P: Program<Message = M>>(
         mut self,
         program: &P,
@@ -375,6 +373,11 @@ impl<M: Datum> Arrived<M> {
 
         if is_kept && matches!(inbox.messages, Waiting::Singly(_)) {
             self.singly.seal(shard)?;
+        }
+        if let Waiting::Combined(combined) = &mut inbox.messages
+            && (P::Combiner::COMBINES_EXACTLY || program.declarations().delivery == Delivery::AnyOrder)
+        {
+            self.singly.combine_into::<P::Combiner>(shard, combined)?;
         }
         let sorted = self.singly.into_sorted(shard, &mut inbox.has_message)?;
         inbox.add_sorted::<P::Combiner>(shard, sorted).map(|()| received)

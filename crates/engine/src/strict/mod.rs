@@ -35,6 +35,7 @@ mod gather;
 mod hub_batches;
 mod hubs;
 mod inbox;
+mod local_search;
 mod logging;
 mod neighbours;
 mod outbox;
@@ -57,7 +58,7 @@ use self::respond::respond;
 use self::unknown_ids::UnknownIds;
 use lockstep_net::{Cost, Forward, Mesh, Round};
 use lockstep_program::host::{Host, Neighbourhoods, REQUEST_WITH_CHANGE, Superstep, lumps_sinks_until};
-use lockstep_program::{Datum, Declarations, Edges, Fold, InEdges, Program};
+use lockstep_program::{Datum, Declarations, Edges, Fold, InEdges, Program, TriangleCount};
 use lockstep_protocol::{CheckpointId, Rank};
 
 use self::changes::Changes;
@@ -83,7 +84,7 @@ use crate::dense::stripe::Sending;
 use crate::dense::totals::{All, Masked};
 use crate::dense::wave;
 use crate::frames::ALONG_IN_EDGES;
-use crate::in_edges::{InEdgeFrames, InEdgeIndex, InEdgeMessages, InEdgeOutbox};
+use crate::in_edges::{InEdgeFrames, InEdgeIndex, InEdgeMessages, InEdgeOutbox, count_triangles};
 use crate::plan::shard::{HUB, SendIndex};
 use crate::replay::Barrier;
 use crate::snapshot::{Snapshotter, Writer};
@@ -122,6 +123,8 @@ pub(crate) struct Strict<P: Program> {
     views: Option<Views<P::Message>>,
     /// This has the views for each shard, from the start of such a step until the shard computes.
     published: Vec<ShardViews<P::Message>>,
+    /// In superstep 0 this has each shard's counts, if the program asks for them and there is room.
+    triangles: Vec<Vec<TriangleCount>>,
     buffer_pool: BufferPool<P::Message>,
     bins: Bins<P::Message>,
     coding: Policy,
@@ -142,6 +145,8 @@ struct ShardOutcome<P: Program> {
     sent: Sent<P::Message>,
     /// How many of its messages go by mirror, or are gathered.
     by_mirror: u64,
+    /// So many of them it has read itself, in a local search.
+    read_early: u64,
 }
 
 impl<P: Program> ShardOutcome<P> {
@@ -156,7 +161,13 @@ impl<P: Program> ShardOutcome<P> {
         let to_neighbours = degrees.filter(|&degree| degree != HUB).map(u64::from).sum();
         let computed =
             Computed { aggregate: P::Aggregator::identity(), calls: 0, any_awake: false, to_neighbours };
-        ShardOutcome { received: Received::default(), computed, sent: Sent::default(), by_mirror: 0 }
+        ShardOutcome {
+            received: Received::default(),
+            computed,
+            sent: Sent::default(),
+            by_mirror: 0,
+            read_early: 0,
+        }
     }
 
     /// This holds from the end of the shard's calls until its broadcast is sent.
@@ -189,14 +200,26 @@ impl<P: Program> Engine<P> for Strict<P> {
         }
         let superstep = global.superstep();
         let (views_cost, views_work) = self.publish_views(mesh, &superstep)?;
+        let mut counting_cost = Cost::default();
+        if let Some((credit, lists)) = P::TRIANGLES.zip(self.along_in_edges.as_ref())
+            && (superstep.number, self.edges) == (0, Edges::Own)
+            && self.in_edges.are_listed()
+            && self.settings.may_deliver_early
+        {
+            let counted = count_triangles((mesh, &self.plan, &self.settings.spill), &lists.index, credit)?;
+            (self.triangles, counting_cost) = counted.unwrap_or_default();
+        }
         self.takes_messages_early = self.settings.may_deliver_early
+            && self.settings.combine
             && !P::VIEWS_NEIGHBOURS
             && CallScope::Aggregating
                 .run(|| self.program.takes_messages_early(superstep.number, &superstep.aggregated));
         let compute = |engine: &mut Self, round: &Round<Error>| engine.compute(mesh, &superstep, round);
         let (reports, cost, work) =
             self.exchange(mesh, superstep.number, &compute, &|| global.report(vote()))?;
-        let (all, step) = global.advance(&self.program, reports, cost + views_cost, work + views_work)?;
+        self.triangles = Vec::new();
+        let cost = cost + views_cost + counting_cost;
+        let (all, step) = global.advance(&self.program, reports, cost, work + views_work)?;
         if self.program.master_may_vary() {
             global.follow_first_member(mesh)?;
         }
@@ -372,6 +395,7 @@ impl<P: Program> Strict<P> {
             along_in_edges: None,
             views: None,
             published: Vec::new(),
+            triangles: Vec::new(),
             program,
             from_hubs: FromHubs::new(plan.partitioning.hubs().ids().len(), settings.has_memory_for_index),
             plan,
@@ -532,6 +556,8 @@ impl<P: Program> Strict<P> {
     ) -> Result<Vec<ShardOutcome<P>>> {
         let (program, plan) = (&*self.program, &*self.plan);
         let lumping = self.lumping.in_superstep(superstep.number);
+        // Without an index, each hop would scan a block.
+        let searches_locally = self.takes_messages_early && self.settings.has_memory_for_index;
         let mut to_read = self.pages_to_compute().into_iter();
         to_read.next().iter().flatten().for_each(|page| _ = page.read_ahead());
         let shards = plan.shards.iter().zip(&mut self.states).zip(&mut self.broadcasts).enumerate();
@@ -547,7 +573,13 @@ impl<P: Program> Strict<P> {
                     && let Some((received, computed)) =
                         logging.recall((first_shard, shard), state, broadcast, &mut buffers[0])?
                 {
-                    return Ok(ShardOutcome { received, computed, sent: Sent::default(), by_mirror: 0 });
+                    return Ok(ShardOutcome {
+                        received,
+                        computed,
+                        sent: Sent::default(),
+                        by_mirror: 0,
+                        read_early: 0,
+                    });
                 }
                 let gathered = || self.gathering.for_shard(first_shard);
                 let shared = Shared {
@@ -573,26 +605,35 @@ impl<P: Program> Strict<P> {
                     views.read(first_shard, published, unshared)?;
                     outbox.neighbourhoods = Some(neighbourhoods.clone());
                 }
-                let compute_scope = ComputeScope::Vertices {
-                    superstep: superstep.number,
-                    plan: self.plan.clone(),
-                    first_shard,
-                };
-                let computed = compute_scope.run(|caller| {
-                    state.compute(
-                        program,
-                        superstep,
-                        (shard, lumping, gathered()),
-                        broadcast,
-                        &mut outbox,
-                        caller,
-                    )
-                })??;
+                outbox.triangles = self.triangles.get(first_shard).map_or(&[], |counts| counts);
+                let call =
+                    |state: &mut ShardState<P>, broadcast: &mut _, outbox: &mut Outbox<P>, gathered| {
+                        let plan = self.plan.clone();
+                        ComputeScope::Vertices { superstep: superstep.number, plan, first_shard }.run(
+                            |caller| {
+                                state.compute(
+                                    program,
+                                    superstep,
+                                    (shard, lumping, gathered),
+                                    broadcast,
+                                    outbox,
+                                    caller,
+                                )
+                            },
+                        )?
+                    };
+                let mut computed = call(state, broadcast, &mut outbox, gathered())?;
+                let mut read_early = 0;
+                if searches_locally && computed.calls > 0 {
+                    let (vertices, so_far) = ((&mut *state, &mut *broadcast), (&mut outbox, &mut computed));
+                    read_early =
+                        local_search::search(shard, vertices, so_far, |a, b, c| call(a, b, c, None))?;
+                }
                 state.inbox.close(&self.buffer_pool);
                 let mut sent = outbox.pause()?;
                 state.changes = std::mem::take(&mut sent.changes);
                 state.responses = std::mem::take(&mut sent.requests).send(shard.id, plan, round)?;
-                let outcome = ShardOutcome { received, computed, sent, by_mirror: 0 };
+                let outcome = ShardOutcome { received, computed, sent, by_mirror: 0, read_early };
                 if let Some(logging) = &self.logging {
                     // The passes of a superstep depend on the shards' members, so they cannot be replayed.
                     let is_logged = outcome.has_only_broadcast() && !self.takes_messages_early;
@@ -739,14 +780,16 @@ impl<P: Program> Strict<P> {
     /// Roughly what the superstep took, in edges. A shard that goes by mirror passes over all its edges,
     /// whoever sent. Messages that are read singly are as expensive to receive as to send.
     fn work(&self, shards: &[ShardOutcome<P>]) -> u64 {
-        let work =
-            |(ShardOutcome { received, computed, sent, by_mirror }, shard): (&ShardOutcome<P>, &Shard)| {
-                let passed_over =
-                    sent.finding + received.work + if *by_mirror > 0 { shard.block_edges() } else { 0 };
-                let singly = sent.addressed
-                    + if self.settings.combine { 0 } else { received.messages - received.gathered };
-                computed.calls * CALL_WORK + passed_over + singly * ADDRESSED_WORK
-            };
+        let work = |(ShardOutcome { received, computed, sent, by_mirror, .. }, shard): (
+            &ShardOutcome<P>,
+            &Shard,
+        )| {
+            let passed_over =
+                sent.finding + received.work + if *by_mirror > 0 { shard.block_edges() } else { 0 };
+            let singly = sent.addressed
+                + if self.settings.combine { 0 } else { received.messages - received.gathered };
+            computed.calls * CALL_WORK + passed_over + singly * ADDRESSED_WORK
+        };
         shards.iter().zip(&self.plan.shards).map(work).sum::<u64>() + self.askers() * REQUEST_WORK
     }
 

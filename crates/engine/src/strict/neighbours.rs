@@ -20,14 +20,17 @@ const DENSE_SHARE: u64 = 32;
 /// Given how many `messages` each shard's senders have, hubs aside, gives how many go by mirror: all or none.
 /// Without a combiner, it gives those that are gathered, if the members `may_gather`.
 pub(super) fn by_mirror(plan: &Plan, settings: &Settings, may_gather: bool, messages: &[u64]) -> Vec<u64> {
-    let if_dense = |(shard, &messages): (&Shard, &u64)| {
-        if messages * DENSE_SHARE >= shard.block_edges() { messages } else { 0 }
-    };
+    let if_dense = |(shard, &messages): (&Shard, &u64)| if is_dense(shard, messages) { messages } else { 0 };
     let dense = Vec::from_iter(plan.shards.iter().zip(messages).map(if_dense));
     let passed_over = if settings.combine { plan.mirrors } else { plan.own_edges() };
     let is_worth_it =
         (settings.combine || may_gather) && dense.iter().sum::<u64>() * DENSE_SHARE >= passed_over;
     if is_worth_it { dense } else { vec![0; dense.len()] }
+}
+
+/// Returns whether so many `messages` could be worth a pass over the shard's edges.
+pub(super) fn is_dense(shard: &Shard, messages: u64) -> bool {
+    messages * DENSE_SHARE >= shard.block_edges()
 }
 
 /// Puts all of the `broadcast` that does not go by mirror in the `outbox`, which needs the shard's send indices unless `by_mirror`.

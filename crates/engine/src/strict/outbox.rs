@@ -8,9 +8,10 @@ use lockstep_graph::bytes::put_count;
 use lockstep_graph::{EdgeOrder, Numbering, OutEdges, Sender};
 use lockstep_net::Round;
 use lockstep_program::host::{Change, Given, Host, Neighbourhoods, PropertySource};
-use lockstep_program::{Datum, Edges, Program, VertexId, combine_all};
+use lockstep_program::{Datum, Edges, Program, TriangleCount, VertexId, combine_all};
 use lockstep_protocol::Rank;
 
+use super::own_frames::LEAST_OWN_SHARE;
 use super::requests::{Reader, Requests, Responses};
 use crate::change_log::ChangeLog;
 use crate::counting_sort::Grouped;
@@ -40,6 +41,8 @@ pub(super) struct Outbox<'a, P: Program> {
     settings: &'a Settings,
     batch: Vec<(VertexId, P::Message)>,
     batch_bytes: usize,
+    /// So many of the batch's first messages are not to be [taken back](Self::take_back_own).
+    leaving: usize,
     /// So many more batches will not be combined.
     uncombined_batches: u32,
     numbering: Numbering,
@@ -52,6 +55,8 @@ pub(super) struct Outbox<'a, P: Program> {
     pub in_edges: Option<InEdgeOutbox<'a, P::Message>>,
     /// The caller sets this in a superstep with views.
     pub neighbourhoods: Option<Rc<Neighbourhoods<P::Message>>>,
+    /// The caller sets this in superstep 0, if the engine has counted them.
+    pub triangles: &'a [TriangleCount],
     properties: OnceCell<Rc<dyn PropertySource>>,
     /// The program cannot be handed an error, so the first waits here, and later messages are dropped.
     failure: Option<Error>,
@@ -92,6 +97,7 @@ impl<'a, P: Program> Outbox<'a, P> {
             settings,
             batch: Vec::new(),
             batch_bytes: 0,
+            leaving: 0,
             uncombined_batches: 0,
             numbering: Numbering::default(),
             further: Vec::new(),
@@ -100,6 +106,7 @@ impl<'a, P: Program> Outbox<'a, P> {
             responses: Responses::default().into_reader(),
             in_edges: None,
             neighbourhoods: None,
+            triangles: &[],
             properties: OnceCell::new(),
             failure: None,
         }
@@ -131,6 +138,42 @@ impl<'a, P: Program> Outbox<'a, P> {
         self.flush();
         self.sent.changes.close(&self.plan.pager)?;
         self.failure.map_or(Ok(self.sent), Err)
+    }
+
+    /// Returns whether the shard has neither requests, responses nor changes, which all need its vertices in ascending order.
+    pub fn has_only_messages(&self) -> bool {
+        self.sent.requests.is_empty() && self.responses.is_empty() && self.sent.changes.is_empty()
+    }
+
+    /// Hands `deliver` the latest messages that are for the shard itself, with their vertices, unless those are too few to be worth
+    /// a hop. They still count as sent. Returns how many they were.
+    #[inline]
+    pub fn take_back_own(&mut self, mut deliver: impl FnMut(usize, P::Message)) -> Result<u64> {
+        let along_in_edges = self.in_edges.as_mut().map(|it| it.take_back_own(self.program, &mut deliver));
+        let mut count = along_in_edges.transpose()?.unwrap_or(0);
+        self.sent.along_in_edges += count;
+
+        let (partitioning, shard) = (&self.plan.partitioning, self.shard);
+        let own = partitioning.start_of(shard.id)..partitioning.end_of(shard.id).unwrap_or(u64::MAX);
+        let latest = &self.batch[self.leaving..];
+        if latest.iter().filter(|it| own.contains(&it.0)).count() as u64 * LEAST_OWN_SHARE
+            >= latest.len() as u64
+        {
+            for nth in self.leaving..self.batch.len() {
+                let (id, message) = &mut self.batch[nth];
+                if let Some(vertex) = own.contains(id).then(|| shard.ids.find(0, *id)).flatten() {
+                    self.batch_bytes -= size_of::<(VertexId, P::Message)>() + message.heap_bytes();
+                    deliver(vertex, std::mem::take(message));
+                    count += 1;
+                } else {
+                    self.batch.swap(self.leaving, nth);
+                    self.leaving += 1;
+                }
+            }
+            self.batch.truncate(self.leaving);
+        }
+        self.leaving = self.batch.len();
+        Ok(count)
     }
 
     pub fn send_from_hub(&mut self, hub: &Hub, message: P::Message) {
@@ -197,7 +240,7 @@ impl<'a, P: Program> Outbox<'a, P> {
             self.failure = self.send_batch().err();
         }
         self.batch.clear();
-        self.batch_bytes = 0;
+        (self.batch_bytes, self.leaving) = (0, 0);
     }
 
     fn send_batch(&mut self) -> Result<()> {
@@ -215,35 +258,34 @@ impl<'a, P: Program> Outbox<'a, P> {
             false => self.uncombined_batches.saturating_sub(1),
         };
         let by_key = Grouped::new(numbering.numbers.iter().copied().zip(0u32..), numbering.distinct.len());
-        let firsts = Vec::from_iter(by_key.groups().map(|same| self.batch[same[0] as usize].0));
-        let mut targets = firsts.into_iter().zip(by_key.groups()).peekable();
-        let mut take = |&nth: &u32| std::mem::take(&mut self.batch[nth as usize]);
-        let (mut ids, mut messages) = (Vec::new(), Vec::new());
+        let (batch, mut groups) = (&mut self.batch[..], by_key.groups().peekable());
+        // These are the messages that leave for one partition, by their places in the batch.
+        let (mut leaving, mut ids) = (Vec::new(), Vec::new());
         // The partitions of one member share a frame. It comes with its count of messages, and that of its last partition.
         let mut by_member = BTreeMap::<Rank, (Vec<u8>, u64, u64)>::new();
-        while let Some(&(first, _)) = targets.peek() {
-            let partition = self.plan.partitioning.partition_of(first);
+        while let Some(first) = groups.peek() {
+            let partition = self.plan.partitioning.partition_of(batch[first[0] as usize].0);
             let (end, mut count) = (self.plan.partitioning.end_of(partition), 0);
-            while let Some((id, same)) = targets.next_if(|&(id, _)| end.is_none_or(|end| id < end)) {
+            while let Some(same) = groups.next_if(|it| end.is_none_or(|end| batch[it[0] as usize].0 < end)) {
                 count += same.len() as u64;
                 if combines && same.len() > 1 {
-                    ids.push(id);
-                    messages.push(combine_all::<_, P::Combiner>(same.iter().map(|nth| take(nth).1)));
-                    continue;
+                    let messages = same.iter().map(|&nth| std::mem::take(&mut batch[nth as usize].1));
+                    batch[same[0] as usize].1 = combine_all::<_, P::Combiner>(messages);
                 }
-                for (id, message) in same.iter().map(&mut take) {
-                    ids.push(id);
-                    messages.push(message);
-                }
+                if combines { leaving.push(same[0]) } else { leaving.extend_from_slice(same) }
             }
             let (frame, all, last) = by_member.entry(self.plan.owners[partition.index()]).or_default();
             if !frame.is_empty() {
                 put_count(frame, *last);
             }
-            frames::put_addressed(frame, partition, &ids, &messages);
-            (*all, *last) = (*all + count, count);
             ids.clear();
-            messages.clear();
+            ids.extend(leaving.iter().map(|&nth| batch[nth as usize].0));
+            frames::put_addressed(
+                frame,
+                (partition, &ids),
+                leaving.drain(..).map(|it| &batch[it as usize].1),
+            );
+            (*all, *last) = (*all + count, count);
         }
         let send = |(member, (frame, count, _))| self.round.send(member, count, frame);
         Caller::waiting(|| by_member.into_iter().try_for_each(send))
@@ -305,6 +347,11 @@ impl<P: Program> Host<P> for Outbox<'_, P> {
     #[inline]
     fn neighbourhoods(&self) -> Option<&Rc<Neighbourhoods<P::Message>>> {
         self.neighbourhoods.as_ref()
+    }
+
+    #[inline]
+    fn triangles(&self, vertex: usize) -> Option<TriangleCount> {
+        self.triangles.get(vertex).copied()
     }
 
     #[inline]

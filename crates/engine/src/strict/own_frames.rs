@@ -7,8 +7,8 @@ use crate::frames::{self, ALONG_IN_EDGES};
 
 /// A member sets no more than this aside. A frontier that sends more is not thin.
 const MOST_BYTES: usize = 1 << 20;
-/// Another pass pays if one message in this many has stayed within the member.
-const LEAST_OWN_SHARE: u64 = 4;
+/// Another pass pays if one message in this many has stayed within the member, and another hop if it has within the shard.
+pub(super) const LEAST_OWN_SHARE: u64 = 4;
 
 /// The frames that a member has sent itself in the present pass, each with its count of messages.
 pub(super) struct OwnFrames(Mutex<Option<SetAside>>);

@@ -74,6 +74,10 @@ pub(super) struct Reader<V> {
 }
 
 impl Requests {
+    pub fn is_empty(&self) -> bool {
+        self.askers.is_empty()
+    }
+
     /// Replaces an earlier one of the same vertex.
     #[inline]
     pub fn add(&mut self, vertex: u32, id: VertexId) {
@@ -159,6 +163,10 @@ impl<V: Datum> Responses<V> {
 }
 
 impl<V> Reader<V> {
+    pub fn is_empty(&self) -> bool {
+        self.responses.askers.is_empty()
+    }
+
     #[inline]
     pub fn response_for(&self, vertex: u32) -> Option<&V> {
         let (Responses { askers, places, values }, mut next) = (&self.responses, self.next_asker.get());

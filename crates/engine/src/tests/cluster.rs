@@ -182,7 +182,7 @@ impl Cluster<'_> {
                 plan.clone(),
                 Settings {
                     settle,
-                    may_deliver_early: combine && !self.strict,
+                    may_deliver_early: !self.strict,
                     combine,
                     compression: self.compression,
                     has_memory_for_index: self.has_memory_for_index,

@@ -29,6 +29,7 @@ mod settling;
 mod sinks;
 mod snapshot;
 mod sparse;
+mod triangles;
 mod unknown_ids;
 
 use lockstep_program::{

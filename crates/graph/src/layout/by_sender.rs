@@ -17,6 +17,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::partition::bounds_of;
+use crate::prefetch::ITEMS_AHEAD;
 use crate::{BLOCK_SENDERS, BlockView, Packed, RowShape, Rows};
 
 /// Putting an edge with its sender's others costs as much as scanning this many.
@@ -113,6 +114,10 @@ impl SenderIndex {
     pub fn out_edge(&self, sender: usize, nth: usize) -> Option<(u64, f64)> {
         let (all, targets) = self.all.get()?;
         let OutEdges { rows, weights, .. } = all.of(sender, targets.as_view());
+        // The senders that follow in the index are mostly those that are called soon.
+        if let Some(&later) = all.rows.get(all.bounds[sender % BLOCK_SENDERS] as usize + nth + ITEMS_AHEAD) {
+            targets.prefetch(later as usize);
+        }
         Some((targets.get(rows[nth] as usize), weights.get(nth).copied().unwrap_or(1.0)))
     }
 

@@ -114,7 +114,7 @@ pub struct JobArgs<P: Choice> {
     // answer. journal/placement.md has the choice to combine, and journal/memory.md the spilling.
     #[arg(long)]
     no_combiner: bool,
-    /// Keep to strict supersteps, even if the program takes its messages in any order
+    /// Keep to strict supersteps, even if the program takes its messages in any order or lets the engine count triangles
     // This saves memory and loading: `sssp` on `web24` took 283 MiB a worker against 478, and loaded in 2.0
     // to 2.6 s against 3.1 to 3.6 (16 one-thread workers on a shared machine, journal/settling.md). It is off
     // because long graphs then take far more supersteps: `bfs` on `road24` took 8,192 and 11.5 s against 69

@@ -1,5 +1,7 @@
 //! Triangles and local clustering coefficients, by finding each triangle once, at its middle corner (Schank and Wagner, 2005).
 //!
+//! The engine counts them itself if it has the memory. What follows is the same search by messages, which needs next to none.
+//!
 //! Vertices are ordered by *size*, roughly their degree, and then by id. Each lists its *higher* neighbours, and
 //! *offers* each of them the rest of the list. A vertex that finds its own higher neighbours in an offer has found
 //! triangles, and credits their corners. In a graph of `E` edges no list is much longer than `√(2E)`, and a hub's is short.
@@ -12,7 +14,7 @@ mod message;
 
 use lockstep_program::{
     Column, Edges, InEdges, Max, Messages, NamedColumn, NoCombiner, Output, Parameters, Program, Rows,
-    Vertex, record,
+    TriangleCount, TriangleCredit, Vertex, record,
 };
 
 use self::list::{Accounts, List};
@@ -56,6 +58,8 @@ impl<const COEFFICIENT: bool> Program for TriangleSearch<COEFFICIENT> {
     const EDGES: Edges = Edges::Own;
     const IN_EDGES: InEdges = InEdges::Listed;
     const SENDS_BY_ID: bool = true;
+    const TRIANGLES: Option<TriangleCredit> =
+        Some(if COEFFICIENT { TriangleCredit::OppositeEdges } else { TriangleCredit::One });
 
     fn new(_: &mut Parameters) -> Result<Self, String> {
         Ok(TriangleSearch)
@@ -63,7 +67,12 @@ impl<const COEFFICIENT: bool> Program for TriangleSearch<COEFFICIENT> {
 
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
         match vertex.superstep() {
-            0 => return Self::tell_size(vertex),
+            0 => match vertex.triangles() {
+                Some(TriangleCount { neighbours, credit }) => {
+                    *vertex.value = Neighbourhood { neighbours, edges: credit }
+                }
+                None => return Self::tell_size(vertex),
+            },
             1 => Self::make_offers(vertex, Self::list_higher(vertex, messages)),
             _ => {
                 let higher = Self::take_offers(vertex, messages);

@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::Duration;
 
-use lockstep_protocol::JobStatus;
+use lockstep_protocol::{JobState, JobStatus};
 
 use crate::support::Storage::{Bucket, Folder};
 use crate::support::graphs::{self, Graph};
@@ -34,7 +34,7 @@ fn lists_of_neighbours_on_their_way_outlive_a_worker() {
     side_by_side([Folder, Bucket], |storage| {
         // Most pairs are neighbours, so lists are offered in supersteps 1 to 14 or so.
         let mut rig = start(storage, graphs::random(330, 110_000));
-        let mut job = rig.submit("job", ("lcc", ""), [2, 3], "--checkpoint-every 1");
+        let mut job = rig.submit("job", ("lcc", "--strict"), [2, 3], "--checkpoint-every 1");
         // A job does not wait for its checkpoints, and cannot be held for one, since they begin between supersteps.
         // So each superstep past the fifth takes twice as long as the last, which leaves a slow store many seconds.
         let tick_bytes = |status: Option<&JobStatus>| {
@@ -48,6 +48,34 @@ fn lists_of_neighbours_on_their_way_outlive_a_worker() {
         assert!(before.superstep + 2 < report.superstep, "the kill came too late");
         assert_eq!(names(&report), ["w0", "w2"]);
     });
+}
+
+#[test]
+fn a_count_of_triangles_begins_again_without_a_worker() {
+    // Superstep 0 has a dozen rounds, of which the first few list the edges. A tick ends one at the most.
+    side_by_side([0, 6], |ticks| {
+        let mut rig = start(Folder, graphs::random(330, 110_000));
+        let mut job = rig.submit("job", ("lcc", ""), [2, 3], "");
+        let before = job.step_until(usize::MAX, |status| status.state == JobState::Running);
+        for _ in 0..ticks {
+            rig.network().tick(usize::MAX);
+            thread::sleep(Duration::from_millis(50));
+        }
+        rig.kill("w1", Target::Both);
+        let report = job.finish_with_the_same_rows();
+        assert_eq!((report.superstep, report.messages_sent), (0, 0));
+        assert!(report.attempt > before.attempt, "the kill came too late");
+    });
+}
+
+#[test]
+fn communities_that_go_by_estimates_of_their_volumes_outlive_a_worker() {
+    // Volumes are negligible for as long as there are over ten thousand communities, which is the whole first level.
+    let mut rig = start(Folder, graphs::grid(250, 250));
+    let mut job = rig.submit("job", ("louvain", ""), [2, 3], "--checkpoint-every 2");
+    let before = job.advance_by(16 << 10, |status| status.checkpoint_superstep >= Some(2));
+    rig.kill("w1", Target::Both);
+    assert!(job.finish_with_the_same_rows().attempt > before.attempt, "the kill came too late");
 }
 
 #[test]
