@@ -20,3 +20,13 @@ So most of the gain of `triangles` is from sending less. A message still costs a
 - **Reading the neighbours' lists as views,** which `louvain` uses. It keeps all of a hub's edges on one worker, and without locality each worker would fetch nearly every list.
 - **Broadcasting the sizes of the largest vertices** through an aggregator. It might save another quarter of the messages, but the rest would still need to tell theirs.
 - **An engine for triangles,** as components have. These programs are meant to show what the public trait can do.
+
+## No sort where the order cannot show
+
+A combiner of integers gives the same bits in any order, and says so by `Fold::IS_EXACT`. Its messages, and those of a program that takes them in any order, are now combined as they lie.
+A message that may own memory travels with its length, so the receiver copies its bytes where it used to decode and encode them. Lists of in-edges are sorted without weights if there are none.
+These were not timed apart. Together with the narrower waking of `kcore`, they leave it at 0.90 of `923f5424` on `social`, so they gain little there.
+
+Sending floats by id still takes about 180 ns a message, against 220. Its profile is flat: reading the edges has 6%, indexing them 6%, batching 8%, receiving and grouping 7%, sorting 6%, copies 5%, and the kernel a quarter.
+No one change can halve that. Sums of floats could skip the sort if frames were folded in the order of their senders, but the bits would then depend on which frames had spilled.
+A broadcast with a weight for each edge would avoid the ids altogether, and `along_edge` already offers that.

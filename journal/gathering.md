@@ -3,6 +3,8 @@
 **Problem.** A message to all neighbours that no combiner could merge became an addressed message on each edge. It was numbered, framed, looked up,
 sorted, encoded and merged, at about 200 ns. PageRank without a combiner took 20 times as long as with one.
 
+[The manual](../docs/performance.md#each-program) has later figures from a quiet machine.
+
 **The figures are rough.** They are single runs on 8 one-thread workers that share memory, on a host of 32 cores whose load was between 150 and 550. That
 inflates processor time up to twofold, and unevenly. Counts and bytes are exact. *Processor* is that of the whole job, so it includes 3 to 7 s of loading and writing on both sides.
 `social` is `generate power-law --scale 20 --ids scrambled`, with 16.8M edges, and `cnr4` is four joined copies of cnr-2000, with 12.9M.

@@ -132,6 +132,17 @@ The crawl gains by fewer rounds, and perhaps by keeping the shared views in huge
 On the power-law graph and 16 workers, a fifth of the samples wait for a neighbour's view to come from memory, and a tenth add up the views. A quarter are in the kernel, mostly for TCP and page faults:
 each round sends every worker nearly all views, which is 5 GiB at scale 20. NetworKit's threads read one shared array of labels.
 
+## Volumes that only break ties
+
+On roads two of a round's three supersteps brought the volumes up to date, though in the first three levels those took under 5e-5 off the modularity. They are now left out while that term is under 1e-4.
+A vertex of up to 12 edges also searches a list in place of the hash table. The two were not timed apart. `roads` takes 164 supersteps where it took 304, and 0.56 of the time of `923f5424` on a quiet machine.
+A power-law graph and a crawl gain next to nothing, at 0.99 and 0.92.
+
+On `roads` the modularity is 0.99082, against 0.99087 before.
+
+What is left on roads is flat: the moves have 7% of the samples, the calls 10%, copies 6%, and the kernel a third. The levels of under 35,000 vertices take two thirds of the supersteps but a seventh of the time,
+so finishing them on one worker was not built. Nor was revisiting only what has moved: a vertex learns of a neighbour's move only by reading its view, which is most of what a visit costs.
+
 ## Next steps
 
 1. Code each batch of views by a dictionary. After the first sweeps most are repeats, so both the bytes and the cache misses would fall.

@@ -2,8 +2,9 @@
 
 **The problem.** `lockstep.pagerank(graph)` took a NetworkX graph, but only with integers or strings as nodes, and with Lockstep's defaults, which ignore weights.
 
-**Converting.** NetworkX lets a backend convert a graph once and caches the result, which goes stale when a weight is changed in place. The backend therefore converts nothing, and each call numbers the nodes and copies the edges.
-That also lets a weight be a function. A converted graph could be a prepared one, which would make repeated searches cheap. That was neither built nor timed.
+**Converting.** NetworkX lets a backend convert a graph once and caches the result, which goes stale when a weight is changed in place. The backend therefore keeps only the numbered edges and their own dictionaries there, and each call reads the weights again.
+Views and subclasses are listed anew, since nothing need clear their cache. A count of the edges also catches a method that raised halfway.
+A converted graph could be a prepared one, which would make repeated searches cheap. That was neither built nor timed.
 
 **Registering.** There is no `networkx.backend_info` entry point, because NetworkX loads those at its own import, and every user of NetworkX would pay for importing this package.
 
