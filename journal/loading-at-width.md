@@ -32,7 +32,8 @@ A member that has read its splits begins the next round. A slow member sees the 
 unless the rest would take under 2 s or under a quarter of the time so far. The round names what is left, and the quicker half of the members read that.
 
 At first only the links to other rows counted, but a row sends there only once all of it has begun the round. On 16 machines, every other one had a reader whose files were on a slow server. None of those gave up before 30 s,
-although half of their rows had finished after 22. We had blamed their requests in flight, which took 3 s. The member's own row now counts too.
+although half of their rows had finished after 22. We had blamed their requests in flight, which took 3 s. The last quarter of a row of four or more now counts as behind too.
+Counting from half of any row was wrong. In an emulation with two workers a machine and a full store, six of 16 gave up, and the load took 13.2 s against the 10.7 of `923f5424`, with a shuffle of 1.4 s.
 
 | Option | Verdict |
 |---|---|

@@ -179,16 +179,19 @@ impl Mesh {
         Some(Wait { peers: BTreeSet::from_iter(awaited.map(|it| it.rank)).into_iter().collect(), lasted })
     }
 
-    /// Whether at least half of this member's row, or of its neighbours in the other rows, have sent a frame of a round that it
-    /// has yet to begin. Another row sends only once all of it has begun. Any thread may ask between rounds.
+    /// Whether at least half of the other rows' neighbours, or of all if there is one row, have sent a frame of a round that this
+    /// member has yet to begin. Any thread may ask between rounds.
+    ///
+    /// A row sends to others only once all of it has begun, so this also holds for the last quarter of a row of four or more.
     pub fn is_behind(&self) -> bool {
-        [Hop::Along, Hop::Across].into_iter().any(|hop| {
+        let senders = |hop: Hop| {
             let links = self.0.in_turn().filter(|(_, neighbour)| neighbour.hop == hop);
-            let have_sent = Vec::from_iter(
-                links.map(|(index, _)| self.0.summary(index).has_frame.load(Ordering::Relaxed)),
-            );
-            2 * have_sent.iter().filter(|has_sent| **has_sent).count() >= have_sent.len().max(1)
-        })
+            let have_sent = links.map(|(index, _)| self.0.summary(index).has_frame.load(Ordering::Relaxed));
+            have_sent.fold((0, 0), |(senders, all), has_sent| (senders + usize::from(has_sent), all + 1))
+        };
+        let (in_row, row) = senders(Hop::Along);
+        let (early, all) = if self.routes().rows() > 1 { senders(Hop::Across) } else { (in_row, row) };
+        2 * early >= all.max(1) || 4 * in_row >= 3 * (row + 1).max(4)
     }
 
     /// See [`lockstep_protocol::Progress::silent_peers`]. Any thread may ask.

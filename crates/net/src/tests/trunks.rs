@@ -113,3 +113,22 @@ fn a_slow_member_sees_that_it_is_behind_although_every_machine_has_one() {
         mesh.all_gather(()).unwrap();
     });
 }
+
+#[test]
+fn one_quick_member_on_its_machine_does_not_put_another_behind() {
+    let machines: Arc<[u32]> = (0..6).map(|rank| rank / 2).collect();
+    let meshes = Mesh::on_loopback_as(machines, 3, Attempt(1), Duration::from_secs(60)).unwrap();
+    let looks = AtomicU64::new(0);
+    on_all(&meshes, |mesh| {
+        if mesh.rank().0 % 2 == 0 {
+            thread::sleep(Duration::from_millis(300));
+            let is_behind = mesh.is_behind();
+            looks.fetch_add(1, Ordering::Relaxed);
+            assert!(!is_behind);
+            while looks.load(Ordering::Relaxed) < 3 {
+                thread::sleep(Duration::from_millis(1));
+            }
+        }
+        mesh.all_gather(()).unwrap();
+    });
+}
