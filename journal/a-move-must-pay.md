@@ -37,6 +37,9 @@ It is ski rental. A move is made once the job has lost its cost, and if the supe
 
 On the trace of stolen time, the supersteps took 82 s with one move, against 130 with none and 106 with the old rule's four. That is 0.64, and it was measured before the last three changes to the supersteps' rule.
 
+`bench/bad-network --scale 19 --megabits 30 --iterations 200` ran once for each figure, on a busy host. A machine that stalls for half of every second costs 1.18, against an aim of 1.3.
+A link at half speed costs 1.30, against an aim of 1.15, and cost 1.28 before. Of the 20 s that are lost, 4 go before the move and 2 in it. The rest is lost because nine partitions of 16 still send 0.66 of the bytes, where seven would be right.
+
 ## What failed, or was not built
 
 - **Shedding a quarter more than a slow link's speed implies** suits real traffic, which goes with about the 0.73th power of the share, since messages are combined. But behind a large token bucket such a link seemed sound, and a second move followed.

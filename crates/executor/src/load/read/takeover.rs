@@ -3,6 +3,7 @@
 //!
 //! All members meet in one round after reading, and name the splits that they have left. See journal/loading-at-width.md.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -23,19 +24,31 @@ pub(super) struct Reading<'a> {
     began: Instant,
     splits: usize,
     begun_splits: AtomicUsize,
+    /// When this member first saw that the others wait, and how many splits it had begun.
+    behind_since: OnceLock<(Instant, usize)>,
     has_given_up: AtomicBool,
 }
 
 impl<'a> Reading<'a> {
     pub fn begin(mesh: &'a Mesh, splits: usize) -> Reading<'a> {
-        Reading { mesh, began: Instant::now(), splits, begun_splits: 0.into(), has_given_up: false.into() }
+        Reading {
+            mesh,
+            began: Instant::now(),
+            splits,
+            begun_splits: 0.into(),
+            behind_since: OnceLock::new(),
+            has_given_up: false.into(),
+        }
     }
 
     /// A thread asks this before each split.
     pub fn goes_on(&self) -> bool {
         let begun = self.begun_splits.fetch_add(1, Relaxed);
-        let gives_up =
-            is_worth_giving_up(self.began.elapsed(), begun, self.splits - begun) && self.mesh.is_behind();
+        let gives_up = self.mesh.is_behind() && {
+            let &(since, before) = self.behind_since.get_or_init(|| (Instant::now(), begun));
+            let lately = (since.elapsed(), begun.saturating_sub(before));
+            is_worth_giving_up(self.began.elapsed(), lately, self.splits - begun)
+        };
         if gives_up && !self.has_given_up.swap(true, Relaxed) {
             tracing::info!(
                 splits = self.splits - begun,
@@ -52,9 +65,15 @@ impl<'a> Reading<'a> {
     }
 }
 
-fn is_worth_giving_up(elapsed: Duration, begun_splits: usize, left_splits: usize) -> bool {
-    elapsed.mul_f64(left_splits as f64 / begun_splits.max(1) as f64)
-        > TAKEOVER_TIME.max(elapsed / TOLERATED_SHARE)
+/// Where the store is the limit, a member reads faster once the others have finished. So only its pace since then counts, and they
+/// must first have `waited` as long as a takeover takes.
+fn is_worth_giving_up(
+    elapsed: Duration,
+    (waited, begun_splits): (Duration, usize),
+    left_splits: usize,
+) -> bool {
+    let rest = waited.mul_f64(left_splits as f64 / begun_splits.max(1) as f64);
+    waited >= TAKEOVER_TIME && rest > TAKEOVER_TIME.max(elapsed / TOLERATED_SHARE)
 }
 
 /// Takes the time for which each member has read, and the splits that it has left. Those are dealt to the quicker half of the
@@ -91,7 +110,12 @@ mod tests {
 
     #[test]
     fn a_member_keeps_its_splits_if_it_will_soon_be_done() {
-        let gives_up = |seconds, begun, left| is_worth_giving_up(Duration::from_secs(seconds), begun, left);
-        assert!(gives_up(19, 18, 22) && !gives_up(19, 34, 6) && !gives_up(1, 20, 20));
+        let gives_up = |seconds: [u64; 2], begun, left| {
+            let [elapsed, waited] = seconds.map(Duration::from_secs);
+            is_worth_giving_up(elapsed, (waited, begun), left)
+        };
+        assert!(gives_up([19, 2], 2, 22) && !gives_up([19, 2], 4, 6) && !gives_up([1, 1], 20, 20));
+        // It has sped up since the others finished, or they have hardly waited.
+        assert!(!gives_up([19, 2], 12, 22) && !gives_up([19, 1], 1, 22));
     }
 }
