@@ -34,7 +34,7 @@ unless the rest would take under 2 s or under a quarter of the time so far. The 
 At first only the links to other rows counted, but a row sends there only once all of it has begun the round. On 16 machines, every other one had a reader whose files were on a slow server. None of those gave up before 30 s,
 although half of their rows had finished after 22. We had blamed their requests in flight, which took 3 s. The last quarter of a row of four or more now counts as behind too.
 Counting from half of any row was wrong. In an emulation with two workers a machine and a full store, six of 16 gave up, and the load took 13.2 s against the 10.7 of `923f5424`, with a shuffle of 1.4 s.
-Without the row, three still gave up just before their end, and it took 13.7 s against 11.2. Readers that share a full store speed up when the others finish. So the others must now have waited for 2 s, and only the pace since then counts.
+Without the row, three still gave up just before their end, and it took 13.7 s against 11.2. Readers that share a full store speed up when the others finish. So the others must now have waited for 2 s, and only the pace since then counts. The load then took 11.1 s twice, against 11.2 and 11.3.
 
 | Option | Verdict |
 |---|---|
