@@ -138,7 +138,7 @@ On roads two of a round's three supersteps brought the volumes up to date, thoug
 A vertex of up to 12 edges also searches a list in place of the hash table. The two were not timed apart. `roads` takes 164 supersteps where it took 304, and 0.56 of the time of `923f5424` on a quiet machine.
 A power-law graph and a crawl gain next to nothing, at 0.99 and 0.92.
 
-On `roads` the modularity is 0.99082, against 0.99087 before.
+On `roads` the modularity is 0.99082, against 0.99087 before. On `cnr4` it is 0.92781 against 0.92775, and `social` has the same communities.
 
 What is left on roads is flat: the moves have 7% of the samples, the calls 10%, copies 6%, and the kernel a third. The levels of under 35,000 vertices take two thirds of the supersteps but a seventh of the time,
 so finishing them on one worker was not built. Nor was revisiting only what has moved: a vertex learns of a neighbour's move only by reading its view, which is most of what a visit costs.

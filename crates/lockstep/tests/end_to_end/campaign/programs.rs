@@ -51,6 +51,10 @@ fn draw_job(plan: &Plan, rng: &mut Rng, client: usize, turn: usize) -> PlannedJo
     let mut order = plan.draw_order(rng, client, turn, question, how);
     let format = if order.is_compared_as_text() { "tsv" } else { pick(rng, &["parquet", "tsv", "csv"]) };
     order.how += &format!(" --output-format {format}");
+    if order.program() == "lcc" {
+        // The engine's own count takes a single superstep, in which no trigger of progress would fire.
+        order.how += " --strict";
+    }
     if order.program() == "katz" {
         order.min_workers = order.workers;
     }
