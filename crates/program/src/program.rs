@@ -279,11 +279,17 @@ pub trait Program: Sized + Send + Sync + 'static {
     ///
     /// The first variant gets whole messages. Checkpoints keep only the values, so the whole message of each vertex must be its value
     /// divided by its out-degree. The variants round what they send, as if each value were off by no more than
-    /// `error` times the least that it can be.
+    /// `error` times the least that it can be. No message goes through more than so many `additions` on its way into a sum.
     // This saves a third of PageRank's bytes where memory is short. It is hidden because its bound is proved only for PageRank.
     // See journal/changes.md.
     #[doc(hidden)]
-    fn by_changes(&self, _superstep: u64, _aggregated: &Aggregate<Self>, _error: f64) -> Option<Self> {
+    fn by_changes(
+        &self,
+        _superstep: u64,
+        _aggregated: &Aggregate<Self>,
+        _error: f64,
+        _additions: u64,
+    ) -> Option<Self> {
         None
     }
 

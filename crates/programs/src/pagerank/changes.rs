@@ -9,10 +9,23 @@
 //! rounded by at most `e b`. If its rank `r` is off by at most `e (r - b)`, it thus passes on an error of at most `e r`. Then `r'` is off by at
 //! most `e A r = e (r' - b)`. By induction, every rank is within `e` of itself. `journal/changes.md` adds restores and the floats' own errors.
 
-/// A float's error stays in a rank that is only ever added to, and the rank can then fall to `1 - d` of what it was. With no more
-/// updates than this times `1 - d`, such errors stay far below the part of the bound that is left to them.
+/// The floats' errors in the dangling rank stay there, and grow with `1 / (1 - d)`. A job makes fewer updates than this times `1 - d`.
 const MOST_UPDATES_OVER_TELEPORT: f64 = 1000.0;
 const MANTISSA_BITS: u32 = 52;
+/// A change is rounded this often besides its additions: when it is made, and when it is turned into a rank's.
+const OTHER_ROUNDINGS: f64 = 4.0;
+
+/// Returns whether the floats' errors fit the bound in a job that starts evenly and makes so many `updates`, if no change goes through more
+/// than so many `additions`.
+///
+/// A superstep with changes rounds no sum on a link, and so leaves its share of another `error` unspent. That must pay for the errors of its
+/// sums and of the addition to each rank, which stay in the ranks.
+pub(super) fn bound_covers(updates: u64, damping: f64, error: f64, additions: u64) -> bool {
+    let (updates, teleport) = (updates as f64, 1.0 - damping);
+    let roundings = 2.0 * (additions as f64 + OTHER_ROUNDINGS) + updates;
+    updates < MOST_UPDATES_OVER_TELEPORT * teleport
+        && roundings * f64::EPSILON / 2.0 <= teleport * error / (updates + 1.0)
+}
 
 /// What one superstep receives and sends.
 #[derive(Clone, Copy)]
@@ -30,17 +43,16 @@ pub(super) struct Changes {
 }
 
 impl Changes {
-    /// Returns what follows the `latest`, if any, in a job that starts evenly and makes so many `updates`. Returns `None` if the bound
-    /// does not cover that job.
+    /// Returns what follows the `latest`, if any, in a job that starts evenly and makes so many `updates`.
     pub fn after(
         latest: Option<Changes>,
         (superstep, updates): (u64, u64),
         damping: f64,
         dangling: f64,
         error: f64,
-    ) -> Option<Changes> {
+    ) -> Changes {
         let (teleport, before) = (1.0 - damping, latest.filter(|before| before.sends_changes));
-        ((updates as f64) < MOST_UPDATES_OVER_TELEPORT * teleport).then_some(Changes {
+        Changes {
             receives_changes: before.is_some(),
             // Lumped sinks have no ranks to add to until the last update but one, so that one is made of whole messages.
             sends_changes: latest.is_some() && superstep + 2 != updates,
@@ -48,7 +60,7 @@ impl Changes {
             undelivered: dangling - before.map_or(0.0, |before| before.dangling),
             damping,
             scale: 2.0 * error * teleport * (1u64 << MANTISSA_BITS) as f64,
-        })
+        }
     }
 
     /// Returns the dangling rank after this superstep, given what its vertices have `aggregated`.
@@ -76,5 +88,18 @@ impl Changes {
             if rank * fraction < bias { (rank * fraction + bias) - bias } else { rank * fraction }
         };
         share_of(rank) - if self.sends_changes { share_of(old) } else { 0.0 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn deeper_sums_longer_jobs_and_more_damping_each_rule_changes_out() {
+        let covers = |updates, damping, additions| bound_covers(updates, damping, 3.7e-10, additions);
+        assert!(covers(50, 0.85, 4800) && covers(149, 0.85, 1500));
+        assert!(!covers(50, 0.85, 5000) && !covers(100, 0.85, 4800) && !covers(50, 0.9, 4800));
+        assert!(!covers(200, 0.85, 0) && !covers(0, 1.0, 0));
     }
 }

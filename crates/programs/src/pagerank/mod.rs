@@ -229,11 +229,18 @@ impl<T: Total> Program for PageRank<T> {
         self.stop_at_tolerance(master);
     }
 
-    fn by_changes(&self, superstep: u64, &(dangling, _): &(T, T), error: f64) -> Option<Self> {
+    fn by_changes(
+        &self,
+        superstep: u64,
+        &(dangling, _): &(T, T),
+        error: f64,
+        additions: u64,
+    ) -> Option<Self> {
         let changes =
             Changes::after(self.changes, (superstep, self.iterations), self.damping, dangling.into(), error);
-        changes
-            .filter(|_| !self.starts_warm && self.tolerance == 0.0)
+        let is_covered = changes::bound_covers(self.iterations, self.damping, error, additions);
+        Some(changes)
+            .filter(|_| is_covered && !self.starts_warm && self.tolerance == 0.0)
             .map(|it| PageRank { changes: Some(it), ..*self })
     }
 
