@@ -15,7 +15,7 @@ pub(super) struct Census {
     pub edges: u64,
     /// This is the first partition that has a vertex.
     pub first_occupied: Option<PartitionId>,
-    /// These are the most vertices and the most edges that any partition has.
+    /// These are the most senders and the most edges that any partition has.
     pub most_in_a_partition: [u64; 2],
 }
 
@@ -31,7 +31,7 @@ impl Census {
             first_occupied: shards.iter().find(|shard| !shard.ids.is_empty()).map(|shard| shard.id),
             most_in_a_partition: shards
                 .iter()
-                .map(|it| [it.ids.len() as u64, it.edges])
+                .map(|it| [it.partition.senders(), it.edges])
                 .fold([0; 2], greater),
         };
         let renumberings = Renumberings::from_iter(shards.iter().map(|shard| shard.partition.renumbering()));

@@ -77,7 +77,7 @@ pub struct Plan {
     pub edges: u64,
     /// The first partition that has a vertex.
     pub first_occupied: Option<PartitionId>,
-    /// The most vertices and the most edges that any partition has.
+    /// The most senders and the most edges that any partition has.
     pub(crate) most_in_a_partition: [u64; 2],
     /// Errors name vertices by this. It is unsigned until the caller sets it.
     pub signedness: Signedness,

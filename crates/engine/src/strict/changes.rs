@@ -52,8 +52,8 @@ impl Changes {
 /// Every vertex sends, so each superstep is dense. A row's total joins a mirror with one from each other block of its member. A relay
 /// and then an inbox each take up to two mirrors from every member, since guests have their own.
 fn most_additions(plan: &Plan, members: usize) -> u64 {
-    let ([vertices, edges], mut owned) = (plan.most_in_a_partition, vec![0; members]);
+    let ([senders, edges], mut owned) = (plan.most_in_a_partition, vec![0; members]);
     plan.owners.iter().for_each(|owner| owned[owner.index()] += 1);
-    let blocks = owned.into_iter().fold(0, u64::max) * vertices.div_ceil(BLOCK_SENDERS as u64);
+    let blocks = owned.into_iter().fold(0, u64::max) * senders.div_ceil(BLOCK_SENDERS as u64);
     totals::most_combinings(edges) + blocks + 4 * members as u64
 }
