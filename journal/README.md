@@ -73,6 +73,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [communities](communities.md): A crawl whose ids hide its sites is renumbered by label propagation, for long jobs and in `prepare`.
 - [changes](changes.md): Where histories do not fit, PageRank rounds at its senders and sends only the changes. It has the proof.
 - [sorting-strings](sorting-strings.md): String ids are sorted by words, and each split still numbers its own.
+- [hashed-at-scale](hashed-at-scale.md): What a rehearsal of the hashed Lean job found, and why one machine seeks communities less often.
 - [move-then-number](move-then-number.md): A crawl's edges move to their communities under their names, and only distinct names ask for ids.
 - [labels-by-position](labels-by-position.md): Labels travel by position between lists of fingerprints, which go to scratch if memory is short.
 - [components](components.md): `wcc` contracts the graph as it reads it. The earlier vertex program is why programs have requests.

@@ -19,12 +19,19 @@ Let `N` be the number of vertices, `d` the damping and `b = (1 - d) / N`. Let `A
 4. **Attempts with histories** give each sum an absolute error, of at most `e b` in the rank, and round nothing at the sender. From `|x[k] - r[k]| ≤ e r[k]` they get `e A r[k] + e b = e r[k+1]`. That is the same bound, but without the slack of `e b` that step 3 needs.
    An attempt with changes regains it first. It resumes only from a checkpoint whose messages are sent again, and it sends those with no absolute error, which gives `e A r[k] = e (r[k+1] - b)`. So the two kinds may follow each other in any order, and `e` counts once.
 5. **Relative errors** come from supersteps with whole sums and from rounded checkpoints. Each multiplies non-negative terms by a factor, so they add to `e` as before: up to 7/16 and 2/16 of the declared error. No change is ever rounded this way, or saved.
-6. **The floats' own errors** differ from those of whole sums, because one that is made in a rank stays there until the next whole superstep. Let `u` be 1.1e-16, let a sum be off by `c u` times the sum of its terms' sizes, and let there be `K` updates.
-   - `r[k] = b (1 + A + ... + A^(k-1)) 1 + A^k 1 / N`. So `r[k] ≥ (1 - d) r[j]` for `j < k`: no rank falls below `1 - d` of an earlier one. The additions to a rank thus leave at most `K u / (1 - d)` of it.
-   - `r[j] - r[j-1] = (A^j 1 - d A^(j-1) 1) / N`. So the sizes of all changes that a vertex receives up to update `k` add up to at most `2 r[k] / (1 - d)`, and the errors of their sums to `2 c u / (1 - d)` of its rank.
-   - Such an error is passed on in each later superstep, so it counts up to `K` times. In all that is `K u (2 c + K) / (1 - d)`.
+6. **The floats' own errors** differ from those of whole sums, because one that is made in a rank stays there until the next whole superstep. Let `u` be 1.1e-16, let no term of a sum be rounded more than `c` times, and let there be `K` updates.
+   An error `y` that stays from update `j` on adds `y + A y + ... + A^(k-j) y` to the ranks of update `k`. Terms in `u` squared or `u e` are left out.
+   - `r[k] = b (1 + A + ... + A^(k-1)) 1 + A^k 1 / N`. So `r[k] ≥ (1 - d) (1 + A + ... + A^k) 1 / N`, and `r[k] ≥ (1 - d) r[j]` for `j < k`.
+   - `r[j] - r[j-1] = (A^j 1 - d A^(j-1) 1) / N`. So the sums of update `j` are off by at most `c u (A^j 1 + d A^(j-1) 1) / N`, which adds at most `2 c u r[k] / (1 - d)`.
+   - The addition to the rank is off by at most `u r[j]`. Since `A r[j] ≤ r[j+1]`, that adds at most `K u r[k] / (1 - d)`.
 
-   PageRank sends changes only if `K / (1 - d)` is below 1,000. The declared error leaves 1.5e-10, which then allows a `c` of 180 at worst, and of 2,000 for 50 updates at 0.85. Most sums of changes are exact, since they are small multiples of one power of two.
+   So each superstep with changes costs a relative error of `u (2 c + K) / (1 - d)`. It rounds no sum on a link, and so leaves its share of step 5 unspent, which is `e / (K + 1)`.
+   **PageRank sends changes only if the cost is within that share** (`bound_covers`), and otherwise sends whole sums. For 50 updates at 0.85 that allows a `c` of 4,800.
+7. **The engine bounds `c`** from its plan (`most_additions`). A row is summed in stretches of 4,096 edges and four lanes, which takes 1,029 additions, and one more for each stretch. A mirror gets one total from each block of its member, and a relay and
+   an inbox two mirrors from each member. With Lean's partitions of 4.2M edges and 200,000 senders that is about 3,300. Stretches used to have 16,384 edges, which would have failed the test.
+
+**What is still assumed.** The dangling rank is a sum too, of the sinks' changes. An error in it acts like a change of `b`, so it is not passed on `K` times. With `c'` roundings it costs `2 c' u d² / (1 - d)²` in all. The 1.5e-10 that the declared
+error leaves allows a `c'` of 21,000 at 0.85, and PageRank also requires that `K / (1 - d)` is below 1,000. The code does not bound `c'`: a shard whose sinks are not lumped adds them up one by one, as it does with whole sums.
 
 Steps 1 to 4 need only `r ≥ b`, but step 6 needs the uniform start. So seeds, initial values, `--weighted`, `--tolerance` and `--repeatable` keep whole sums.
 

@@ -1,0 +1,58 @@
+# Hashed ids at the size of Lean, and on one machine
+
+This continues [moving before numbering](move-then-number.md). The question was what would break or crawl in [the Lean job](lean.md) with hashed ids, which can be run only once.
+
+## The rehearsal
+
+Eight workers, named as eight machines, ranked 267M links of `web` in fetch order. Each had 3.3 bytes an edge of memory besides its fixed needs, and 22 of scratch, as a Lean worker has. One was lost while communities were sought and two
+after superstep 35, and empty ones took their places. The job ended, and the worst rank was off by 6.1e-11. A second load had 1,024 homes, so that a pair of them shared 256 edges, as at full size.
+The host had a load average of 100 to 160 on 32 cores, so only counts and processor times say anything.
+
+| Found | Evidence | Change |
+|---|---|---|
+| After a late loss, each pass of the next attempt read the evicted splits from the input | A smaller job read its input 4.2 times | A member that has begun to renumber forgets its evicted spools, and all share the work of spooling those again |
+| Freeing a page on scratch punches a hole, and pages had 64 KiB at most | With pages of 93 KiB, numbering the sections took 7.6 s both in an optimised build and in a slow one, for 2,600 holes | Pages have up to 384 KiB, and a small one grows in place. That should take Lean from 400,000 holes to 70,000 |
+| Each page was copied in case scratch was full | | The pager takes the items only if it succeeds |
+| The disk was idle while a home was worked on | | The next home's pages are read ahead |
+| The bar stood still in six steps, and gave the stage a fifth where it takes two thirds | | It moves with each home, from 0.35 to 0.7 |
+| The test for communities had little slack, and failing it costs Lean two hours | Copies of `web` scored 149 and 169 of 1,024, against a limit of 102 | The limit is 64 |
+| Generated files in fetch order took 14.5 bytes an edge | Deltas between hashes have 64 bits | Sources go into a dictionary, which gives 8.7. A `generated:` URL can be read in fetch order too |
+
+The second to fourth changes were not timed apart, nor against the old code on a disk like Lean's.
+
+- **Scratch** peaked at 18 to 19 bytes an edge with the spools, which give way if they must.
+- **A plan takes 40 bytes a vertex,** of which 8 are the names. So 56 Lean workers just hold the graph and 48 do not, and the job pauses until the lost machines have successors.
+- **A wrong guess.** I expected the work for each pair of homes to dominate with many homes. With 256 edges a pair the profile is as flat as with 16,000. The whole load took 515 ns an edge, of which the kernel had 42%.
+
+## A loss still begins the stage again
+
+Only the spools outlast it. Before the last sweep no label is final, and each survivor's lists and ballots refer by position to the lost homes' lists. To go on, the members would have to:
+
+1. Replay all spools once more, and send only the runs of the lost homes. The splits that were read again would ask for their labels anew.
+2. Subscribe again between the lost homes and all others, which changes no survivor's ballot, since a list's order follows from the graph.
+3. Have every label after each turn so far. The ids must not depend on losses, because a rebuild after a checkpoint has to find them again. So the lost homes would vote again against a log of the survivors' news, which takes 3 bytes an edge.
+
+That saves at most three quarters of what the interrupted attempt had done. It was not built. Saving the final labels would be much simpler, at 3 bytes a page, but helps only in the last two fifths of the stage.
+
+## One machine
+
+These are processor seconds, with the kernel's, for `web24` from Parquet on 8 workers of one thread. The load and the supersteps were told apart in one profile each.
+
+| Hashed ids in fetch order | Load | A superstep |
+|---|--:|--:|
+| With communities | 118 | 0.74 |
+| Without | 55 | 1.21 |
+
+The search pays from about 130 supersteps on, where [the earlier rule](communities.md#when-to-try) began at 40 for this graph. That was measured with ids of 24 bits in the order of their URLs. **One machine now needs 100 supersteps,** for any
+size and order, which replaces three thresholds.
+
+The main job then took 126 and 127 s with hashed ids, in turns with 59 and 51 for ordered ones. **That is 2.1 and 2.5 times, and misses the aim of 1.8.** With communities it took 167 s beside 51, or 3.3 times.
+
+**What stands in the way of 1.8.** Without communities a superstep alone takes twice as long as with ordered ids. With them the load may take 52 s, or 190 ns an edge, and takes 440. No function has more than 6% of that: the kernel has a quarter,
+mostly for sockets and fresh pages, and copies and packing a sixth. Routing while reading would not help, since pages in fetch order cannot be routed before they have labels. What is left is to hand columns to the other workers of a machine
+through shared memory, without packing them, and the prototype's 71 ns an edge is the limit of that.
+
+## Bytes
+
+A load still sends 17 bytes an edge from fetch order, and 31 from shuffled rows, against an aim of 30. A row could travel with its source's hash in place of the name, since the hash can be inverted and its home implies the first byte.
+That needs 256 homes or more, and would save one byte. It was not built.
