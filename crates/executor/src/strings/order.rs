@@ -8,9 +8,6 @@ use lockstep_graph::{common_prefix, prefetch_past, radix_sort_by_key};
 const KEY_BYTES: usize = 7;
 /// The string that comes so much later is prefetched.
 const STRINGS_AHEAD: usize = 8;
-/// The strings of small groups are prefetched at least so many at a time, so that the misses for their places overlap.
-const FETCHED_TOGETHER: usize = 64;
-const MOST_CACHED_STRINGS: usize = 2048;
 /// A comparison sort of the keys is quicker for fewer strings.
 const LEAST_RADIX_STRINGS: usize = 512;
 
@@ -21,61 +18,37 @@ struct Item {
     number: u32,
 }
 
-/// Yields the numbers below `count` in the byte order of their strings.
-///
-/// Groups are sorted only when their turn has come. So a string is fetched from memory once for all the small groups that it is in, and
-/// is still in the cache when its number is yielded.
-pub fn order<'a>(count: u32, string_of: impl Fn(u32) -> &'a [u8]) -> impl Iterator<Item = u32> {
+/// Returns the numbers below `count` in the byte order of their strings.
+pub fn order<'a>(count: u32, string_of: impl Fn(u32) -> &'a [u8]) -> Vec<u32> {
     let mut items = Vec::from_iter((0..count).map(|number| Item { key: 0, number }));
-    // Each group's strings share so many bytes, and have more. The first group is the last here.
+    let mut spare = vec![Item::default(); items.len()];
+    // Each group's strings share so many bytes, and have more.
     let mut groups = Vec::from_iter((count > 1).then_some((0..items.len(), 0)));
-    let mut fetched = 0;
-    (0..items.len()).map(move |place| {
-        loop {
-            let group = groups.pop_if(|(places, _)| places.start == place);
-            let end = group.as_ref().map_or(place + 1, |(places, _)| places.end);
-            if end - place > MOST_CACHED_STRINGS {
-                fetched = place;
-            } else if fetched < items.len().min(end + STRINGS_AHEAD) {
-                let later = fetched..items.len().min(end + FETCHED_TOGETHER);
-                fetched = later.end;
-                for item in &items[later] {
-                    (0..2).for_each(|line| prefetch_past(string_of(item.number), 63 * line));
-                }
+    while let Some((places, mut depth)) = groups.pop() {
+        let group = &mut items[places.clone()];
+        let mut shared = &string_of(group[0].number)[depth..];
+        for nth in 1..group.len() {
+            if let Some(later) = group.get(nth + STRINGS_AHEAD) {
+                prefetch_past(string_of(later.number), depth);
             }
-            let Some((places, depth)) = group else { return items[place].number };
-            let depth = sort_by_next_bytes(&mut items[places.clone()], depth, &string_of);
-            let mut end = places.end;
-            for tied in items[places].chunk_by(|a, b| { a.key } == { b.key }).rev() {
-                if tied.len() > 1 && tied[0].key as u8 as usize > KEY_BYTES {
-                    groups.push((end - tied.len()..end, depth));
-                }
-                end -= tied.len();
+            shared = &shared[..common_prefix(shared, &string_of(group[nth].number)[depth..])];
+        }
+        depth += shared.len();
+        group.iter_mut().for_each(|item| item.key = key_of(&string_of(item.number)[depth..]));
+        match group.len() {
+            ..LEAST_RADIX_STRINGS => group.sort_unstable_by_key(|item| item.key),
+            len => radix_sort_by_key(group, &mut spare[..len], |item| item.key),
+        }
+        let mut start = places.start;
+        for tied in group.chunk_by(|a, b| { a.key } == { b.key }) {
+            if tied.len() > 1 && tied[0].key as u8 as usize > KEY_BYTES {
+                groups.push((start..start + tied.len(), depth + KEY_BYTES));
             }
+            start += tied.len();
         }
-    })
-}
-
-/// Sorts a `group` whose strings share `depth` bytes by the first in which they differ. Returns how many those with one key then share.
-fn sort_by_next_bytes<'a>(
-    group: &mut [Item],
-    mut depth: usize,
-    string_of: &impl Fn(u32) -> &'a [u8],
-) -> usize {
-    let mut shared = &string_of(group[0].number)[depth..];
-    for nth in 1..group.len() {
-        if let Some(later) = group.get(nth + STRINGS_AHEAD).filter(|_| group.len() > MOST_CACHED_STRINGS) {
-            prefetch_past(string_of(later.number), depth);
-        }
-        shared = &shared[..common_prefix(shared, &string_of(group[nth].number)[depth..])];
     }
-    depth += shared.len();
-    group.iter_mut().for_each(|item| item.key = key_of(&string_of(item.number)[depth..]));
-    match group.len() {
-        ..LEAST_RADIX_STRINGS => group.sort_unstable_by_key(|item| item.key),
-        len => radix_sort_by_key(group, &mut vec![Item::default(); len], |item| item.key),
-    }
-    depth + KEY_BYTES
+    drop(spare);
+    items.iter().map(|item| item.number).collect()
 }
 
 /// Returns the first bytes, padded with zeros, and then the length up to one more than those. So a prefix sorts before what it begins.
@@ -112,7 +85,7 @@ mod tests {
             random.shuffle(&mut strings);
             let order = order(strings.len() as u32, |number| &strings[number as usize]);
             assert!(
-                order.map(|number| &strings[number as usize]).eq(&sorted),
+                order.iter().map(|&number| &strings[number as usize]).eq(&sorted),
                 "{count} of up to {longest} bytes"
             );
         }

@@ -3,14 +3,16 @@
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 use lockstep_engine::Result;
-use lockstep_graph::Strings;
 use lockstep_graph::bytes::{put_array, take_array};
+use lockstep_graph::{Strings, prefetch_past};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::order::order;
 
 /// A string takes its end, and then its entry in a table that may be half empty, or its key and its places while it is sorted.
 const STRING_BYTES: u64 = 8 + 28;
+/// The string that comes so much later in the order is prefetched.
+const STRINGS_AHEAD: usize = 8;
 
 #[derive(Default)]
 pub struct Table {
@@ -77,10 +79,15 @@ impl Table {
     pub fn into_sorted(self) -> Sorted {
         let Table { entries, bytes, ends, .. } = self;
         drop(entries);
-        let (mut places, string_of) = (vec![0; ends.len()], |number| nth(&bytes, &ends, number));
-        let sorted = order(ends.len() as u32, string_of).zip(0..).map(|(number, place)| {
-            places[number as usize] = place;
-            string_of(number)
+        let order = order(ends.len() as u32, |number| nth(&bytes, &ends, number));
+        let mut places = vec![0; order.len()];
+        (0..).zip(&order).for_each(|(place, &number)| places[number as usize] = place);
+        let sorted = order.iter().enumerate().map(|(place, &number)| {
+            if let Some(&[nearer, .., later]) = order.get(place + STRINGS_AHEAD..place + 2 * STRINGS_AHEAD) {
+                prefetch_past(&ends[later as usize], 0);
+                (0..2).for_each(|line| prefetch_past(nth(&bytes, &ends, nearer), 63 * line));
+            }
+            nth(&bytes, &ends, number)
         });
         Sorted { strings: Strings::from_sorted(sorted), places }
     }
