@@ -43,8 +43,8 @@ These are processor seconds, with the kernel's, for `web24` from Parquet on 8 wo
 | With communities | 118 | 0.74 |
 | Without | 55 | 1.21 |
 
-The search pays from about 130 supersteps on, where [the earlier rule](communities.md#when-to-try) began at 40 for this graph. That was measured with ids of 24 bits in the order of their URLs. **One machine now needs 100 supersteps,** for any
-size and order, which replaces three thresholds.
+The search pays from about 130 supersteps on, where [the earlier rule](communities.md#when-to-try) began at 40 for this graph. That rested on about 45, measured on a quiet host with ids of 24 bits in the order of their URLs.
+**One machine now needs 60 supersteps for a graph of any size,** as small graphs did. That lies between the two measurements, and a quiet host may show that it should be higher.
 
 The main job then took 126 and 127 s with hashed ids, in turns with 59 and 51 for ordered ones. **That is 2.1 and 2.5 times, and misses the aim of 1.8.** With communities it took 167 s beside 51, or 3.3 times.
 

@@ -20,4 +20,23 @@ Old and new took turns, twice, on a host with a load average of 260. The bytes t
 | `web20` | 35.9, 40.7 | 20.2, 24.6 | 0.56, 0.60 |
 | 5 copies of cnr-2000 | 30.9, 35.1 | 17.3, 20.0 | 0.56, 0.57 |
 
-**That misses the aim of 0.2,** and I had guessed 0.3. What remains was not profiled. Each split still hashes, sorts and codes most of its strings, and their run does so again, so routing first is the next step.
+**That misses the aim of 0.2,** and I had guessed 0.3. Each split still hashes, sorts and codes most of its strings, and their run does so again, so routing first is the next step.
+
+## Where the rest goes
+
+This is one profile of `web20`, in nanoseconds of processor time an edge, on a host with a load average of 100. A split has 0.7 distinct strings an edge, and the graph 0.06.
+
+| Work | ns |
+|---|--:|
+| Decompressing, decoding and spooling | about 110 |
+| The splits' tables | about 130 |
+| Sorting and coding the splits' strings | about 120 |
+| Sending them, and numbering them in the runs | 171 |
+| Shuffle and build | 69 |
+
+The aim is about 220, and the first and last rows take 180 whatever numbers the strings. So even the prototype that routes pages first, at 90 ns on a quiet host, would come to about a quarter of the time of `923f5424`. It is still the next step, and
+**was not built:** it replaces each split's own numbers, on which spools, loops in undirected graphs, subgraphs and tables rest.
+
+- **Sorting each group only when its strings are about to be coded** fetches a string once where it was fetched three or four times. Alone it took 196, 183 and 206 ns a string for 216, 271 and 231 with 700,000 strings, and gained nothing with 95,000.
+  A whole job took 14.2, 14.6 and 14.6 s for 14.1, 15.2 and 14.4 without it, and 21.7, 23.5 and 23.0 for `923f5424`. It is in the commit "Sort a split's strings group by group as they are coded", and was reverted. **The ratio stays at about 0.63.**
+- **Dealing a split's strings to the runs unsorted** would save the third row. Finding each string's run and coding it twice should cost most of that, and it would send half as many bytes again. That is an estimate, and was not run.

@@ -406,11 +406,11 @@ fn communities_are_not_sought_if_the_members_have_far_too_little_memory_for_them
 }
 
 #[test]
-fn on_one_machine_communities_need_a_hundred_supersteps_in_any_order_of_the_edges() {
+fn on_one_machine_a_small_graph_needs_more_supersteps_and_scattered_edges_more_still() {
     let answers = |edges: Edges| {
-        [50, 99, 100].map(|it| THREE_FOR_COMMUNITIES.would_pay_within(it, u64::MAX, edges.clone()))
+        [50, 60, 100].map(|it| THREE_FOR_COMMUNITIES.would_pay_within(it, u64::MAX, edges.clone()))
     };
-    assert_eq!(answers(scrambled(crawl(40_000))), [false, false, true]);
+    assert_eq!(answers(scrambled(crawl(40_000))), [false, true, true]);
     assert_eq!(answers(shuffled(scrambled(crawl(40_000)))), [false, false, true]);
 }
 

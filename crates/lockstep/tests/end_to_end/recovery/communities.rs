@@ -74,7 +74,7 @@ fn renumbered_vertices_keep_their_ids_in_options_and_in_the_output() {
         (format!("{pagerank} --input signed.tsv --personalise={}", seed.cast_signed()), "--workers 2"),
         (format!("{pagerank} --input strings.tsv --ids string --personalise page-{seed:x}"), ""),
         ("checksum --iterations 40 --input signed.tsv --undirected".into(), "--no-combiner"),
-        ("checksum --iterations 100 --input hashed.tsv".into(), "--workers 1"),
+        ("checksum --iterations 60 --input hashed.tsv".into(), "--workers 1"),
         ("cdlp --iterations 40 --input signed.tsv".into(), ""),
     ] {
         assert!(cluster.check(&question, how).phases.regions > 0.0, "{question}");

@@ -20,7 +20,9 @@ use crate::load::renumber::filter::Filter;
 /// Finding communities takes about as long as it saves in this many dense supersteps.
 const LEAST_SUPERSTEPS: u64 = 40;
 /// On one machine, only copies and misses of the cache are saved. See journal/hashed-at-scale.md.
-const LEAST_SUPERSTEPS_ON_ONE_MACHINE: u64 = 100;
+const LEAST_SUPERSTEPS_ON_ONE_MACHINE: u64 = 60;
+/// On one machine, if the edges of a vertex are not together in the input. They must then be grouped first.
+const LEAST_SUPERSTEPS_FOR_SCATTERED_EDGES: u64 = 100;
 const LEAST_VERTICES: u64 = 1 << 15;
 /// Finding communities takes more than this much memory for each vertex, however much goes to scratch. With less, the
 /// passes over the edges that come before the refusal would be wasted, and such a job reads them from disk.
@@ -55,8 +57,8 @@ pub fn would_pay(
     let [edges, vertices] =
         [partitioning.edges(), partitioning.vertices()].map(|counts| counts.iter().sum::<u64>());
     let least_edges = LEAST_EDGES_A_PAIR_OF_PARTITIONS * (partitioning.partitions() as u64).pow(2);
-    let least_supersteps =
-        if mesh.routes().is_one_machine() { LEAST_SUPERSTEPS_ON_ONE_MACHINE } else { LEAST_SUPERSTEPS };
+    let is_one_machine = mesh.routes().is_one_machine();
+    let least_supersteps = if is_one_machine { LEAST_SUPERSTEPS_ON_ONE_MACHINE } else { LEAST_SUPERSTEPS };
     if supersteps < least_supersteps
         || vertices < LEAST_VERTICES
         || edges < least_edges
@@ -70,6 +72,9 @@ pub fn would_pay(
                 "the ids have no locality, and there is too little memory to look for communities"
             );
         }
+        return Ok(false);
+    }
+    if is_one_machine && supersteps < LEAST_SUPERSTEPS_FOR_SCATTERED_EDGES && are_scattered(mesh, share)? {
         return Ok(false);
     }
     let edges = tested_edges(mesh, sample)?;
