@@ -18,11 +18,13 @@ The host had a load average of 100 to 160 on 32 cores, so only counts and proces
 | The test for communities had little slack, and failing it costs Lean two hours | Copies of `web` scored 149 and 169 of 1,024, against a limit of 102 | The limit is 64 |
 | Generated files in fetch order took 14.5 bytes an edge | Deltas between hashes have 64 bits | Sources go into a dictionary, which gives 8.7. A `generated:` URL can be read in fetch order too |
 
-The second to fourth changes were not timed apart, nor against the old code on a disk like Lean's.
+The second to fourth changes were not timed apart. **On 16 separate workers with Lean's load, they gained nothing up to the end of the first sweep:** that took 617 s, and 605 s before, though in URL order. The later steps, which free the most
+pages, were not compared. The cores were full and the disks nearly idle. Sampling took 253 s, subscribing 144 and enrolling 96, which is four to seven times as long for each edge as here. Those workers have 16,384 homes too, so a pair shares only 64 edges and
+a batch has about 35 links. The next step is to sample in one lot for each thread, and not one for each home, so that its batches are full.
 
 - **Scratch** peaked at 18 to 19 bytes an edge with the spools, which give way if they must.
 - **A plan takes 40 bytes a vertex,** of which 8 are the names. So 56 Lean workers just hold the graph and 48 do not, and the job pauses until the lost machines have successors.
-- **A wrong guess.** I expected the work for each pair of homes to dominate with many homes. With 256 edges a pair the profile is as flat as with 16,000. The whole load took 515 ns an edge, of which the kernel had 42%.
+- **With 256 edges for each pair of homes** the profile is as flat as with 16,000, though 1,024 bins still fit the cache and 16,384 do not. The whole load took 515 ns an edge, of which the kernel had 42%.
 
 ## A loss still begins the stage again
 
