@@ -24,6 +24,8 @@ Besides, all records of a try now share one folder, the claim in a bucket is loo
 | Requests | 8,063 | 5,613 |
 | Requests in a row, second series | 75 to 92 | 65 to 69 |
 
+With the last change, the window and [the first part as an upload](late-copies.md), a dev build took 3.7, 3.5 and 3.7 s in 4,886 requests. `923f5424` took 5.1, 3.9 and 6.1 s between them, in 8,064. The load was about 150.
+
 The changes were not timed one by one. The target of 5 s is met, but the old version sometimes meets it too: one machine does not show the fleet's 55 s, so only a run there can confirm the cure.
 We had guessed that latency was the limit. The longest chain of requests explains only 1.4 s of the time, and the rest is work in the server, the proxy and the leader.
 

@@ -50,6 +50,21 @@ None of the first three was built.
 A request that was never answered was sent again after 0.5 to 1.5 s, in one run for each of 12 kinds on a smaller graph. Copies into an output were then repeated too, and now wait.
 In one more run of each, that job of 2.8 s took 3.2 to 3.8 s with a stalled read, listing, entry, piece or deletion. `923f5424` took 22.8, 4.6, 47.7, 50.9 and 23.2 s.
 With claims and `_SUCCESS` as uploads, a job of 4.4, 4.5 and 5.0 s on three workers took 5.5, 5.7 and 6.5 s with a stalled claim, 5.6, 6.0 and 6.0 s with a stalled start of an upload, and 5.3, 5.4 and 5.4 s with a stalled `_SUCCESS`.
+With the first part as an upload too, a dev build ran a smaller job on four workers three times for each case, at a load of 120 to 230. Without a fault it took 7.8, 5.9 and 5.9 s.
+
+| What stalls | Seconds | Sent again after |
+|---|--:|--:|
+| One read in a hundred | 6.9, 5.5, 6.2 | |
+| The staging of the first part | 7.0, 6.7, 4.9 | 0.6 to 0.7 |
+| The start of its upload | 8.1, 6.8, 6.8 | 0.5 |
+| Its copy | 7.3, 7.6, 6.8 | 0.5 |
+| The start of a claim | 7.6, 7.0, 8.5 | 1.0 |
+| Its completion | 8.0, 7.2, 6.9 | 1.0 |
+| The start of another part's upload | 8.6, 6.5, 6.7 | 1.0 |
+| A witness | 7.4, 6.2, 5.8 | 0.5 |
+| `_SUCCESS` | 7.6, 5.5, 5.0 | 0.5 |
+
+A local cluster [still waits](bugs/overtaken-writes-stay-in-the-bucket.md) for the start of an upload and for a staged file, since it would be gone before it could remove the loser's.
 The stalled history did not hold its job up. The race at a coordinator's start is not in the benchmark, and still waits.
 
 ## Providers
