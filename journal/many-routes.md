@@ -22,6 +22,23 @@ to their targets' partitions, so checkpoints and the output work as for any job.
 
 The rejected options were judged by reading the code, and were not built.
 
+## Figures
+
+**A short route** among 4 million junctions, by `bench/routes route --side 2000`: eight one-thread workers on a quiet machine, nine trials in turns, all verified.
+The times are the report's totals. The two commands that submit and wait add 0.03 s. `923f5424` has no `--pairs`, so the first row is the same question in the earlier way, on the same build.
+
+| Job | Median | Range | Load | Write |
+|---|--:|--:|--:|--:|
+| `--source --stop-at --predecessors` | 0.45 s | 0.38 to 0.51 | 0.18 | 0.24 |
+| `--pairs --paths`, which makes the copy | 0.60 s | 0.52 to 0.71 | 0.52 | 0.08 |
+| The same on the kept graph | 0.114 s | 0.098 to 0.139 | 0.05 | 0.06 |
+
+The search itself takes 3 to 13 ms. The rest is the queue, starting and linking the executors, the last checkpoint and the commit.
+
+**A table** of 16 × 100 on 45 million edges ran once, with eight one-thread workers on a host that had four times as much work as cores. The job took 128 s and 191 s of processor time, with its load.
+`lockstep verify`, which reads the graph and runs a binary heap's Dijkstra search on each of eight threads, took 192 s and 461 s. That is 0.67 and 0.41.
+It does not stop at the last target, which 100 random targets make a small matter. The full 100 × 100 has no figure yet: on the quiet machine, the job and its check together passed the 140 s that were allowed.
+
 ## What is left
 
 - Only `--pairs` and `--each-source` keep a graph or use one. Any other job frees it, even one that would fit beside it, since an executor plans with all of its worker's memory.
@@ -29,6 +46,10 @@ The rejected options were judged by reading the code, and were not built.
 - A recovery makes the copy again on all workers, so that the reload has their memory.
 - A job keeps to its way. If its rows outgrow the memory beside a copy, it pauses, and does not fall back to the divided graph.
 
-## A wrong guess
+## Wrong guesses
+
+A restore was taken to run once. It starts again if one segment must come from the store, and the shards that it had read then got their rows twice. One of the first twenty runs with a lost worker failed `verify`, and this is the cause that was found.
+
+Workers whose checkpoints vanish with them were taken to serve one job, so `lockstep cluster` kept no graph.
 
 A partition's senders were taken to ascend. They are in order of degree within each block, which the first test on a graph of five edges could not show.

@@ -8,7 +8,7 @@ import os
 import random
 import signal
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -105,6 +105,12 @@ def sssp(case: Case) -> None:
     source = max(sorted(case.graph), key=case.graph.out_degree)
     expected = dict.fromkeys(case.graph, math.inf) | nx.single_source_dijkstra_path_length(case.graph, source)
     assert case.run("sssp", source=source) == expected
+    # The workers may keep the graph of the first of these for the second.
+    targets = case.dice.sample(sorted(case.graph), min(5, len(case.graph)))
+    pairs = write(case.folder / "pairs.parquet", source=[source] * len(targets), target=targets)
+    for name in "first", "again":
+        routes = replace(case, folder=case.folder / name, victim=None).run("sssp", pairs=pairs, paths=True)
+        assert {it: row["value"] for (_, it), row in routes.items()} == {it: expected[it] for it in targets}
 
 
 def components(case: Case) -> None:
