@@ -83,6 +83,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 
 - [program-trait](program-trait.md): Combiners and aggregators are types with an identity, and every worker runs the master step for itself.
 - [seeds](seeds.md): Seeds, targets and initial values are tables that are joined with the vertices, by number or by string.
+- [subgraphs](subgraphs.md): Vertices are left out as each split is read, and repeated edges as a partition is built.
 - [searches](searches.md): A search stops where its output ends, and each source of a table is a round of one job.
 - [many-routes](many-routes.md): Workers that can hold the graph divide the sources, and keep it for the next query.
 - [arrays](arrays.md): Long records are copied on write, and compiled arrays lie on the stack unless they may get a second name.
