@@ -73,8 +73,8 @@ Another ten were written from the README's example alone, and are in `python/tes
 A record with a list is its fixed words, the list's length and its items, in one block that clones share. The library reads that in place, and hands over a whole new one.
 So the interface gained one callback, and libraries of version 6 still run. An older worker cannot parse a manifest with a list, and refuses it.
 
-A call copies a value's list into its arena at the first use, and out at its end. Arrays are held in the same way, which is what lets them [change in place](bugs/a-change-to-a-values-array-was-lost.md).
-Holding every array made a program with four floats and little else to do 6 to 22% slower, so a program that changes no array in place keeps its copies.
+A call copies a value's list into its arena at the first use, and out at its end. Arrays beside a list are held in the same way.
+Holding every array made a program with four floats and little else to do 6 to 22% slower, and [changed old programs' answers](bugs/a-change-to-a-values-array-was-lost.md), so a value without a list is still copied.
 
 `bench/lists --scale 19`, with four threads on the idle machine, in one run:
 

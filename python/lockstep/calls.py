@@ -6,6 +6,7 @@ A `Runner` is given plain data (see `datatypes`) and gives plain data back, so t
 
 import math
 import operator
+import sys
 from array import array
 from collections.abc import Callable, Iterable, Iterator, Mapping, MutableSequence, Sequence
 from enum import IntEnum
@@ -17,6 +18,7 @@ from .datatypes import DataType, Number, Plain, copy_of
 from .definition import Definition
 from .errors import UsageError
 from .folds import UNORDERED, Broadcast, Fold, greatest, least
+from .in_place import begins_a_change
 from .layout import FLOAT, ID, SIGNED_ID, Layout
 from .randomness import EMPTY_RANGE, random_words
 from .source import Place
@@ -236,7 +238,7 @@ class PlainVertex:
         *("id", "out_degree", "superstep", "vertex_count"),
         *("_actions", "_aggregated", "_edges", "_extras", "_is_halted", "_plain", "_totals", "_value"),
         *("_message_type", "_needs_order", "_program", "_runner", "_value_type", "_words"),
-        *("_holds_value", "_unpack_value"),
+        *("_copies_arrays", "_holds_value", "_unpack_value"),
     )
     id: int
     out_degree: int
@@ -255,8 +257,9 @@ class PlainVertex:
     def __init__(self, runner: Runner) -> None:
         self._runner, self._program = runner, runner.program
         self._value_type, self._message_type = runner.program.value_type, runner.program.message_type
-        self._holds_value = self._value_type.is_mutable or self._value_type.has_arrays()
-        """Whether the value can be changed in place, and so is packed only when the call has returned."""
+        self._holds_value = self._value_type.is_mutable
+        """Whether all readings share the value, which is then packed only when the call has returned."""
+        self._copies_arrays = self._value_type.has_arrays() and not self._holds_value
         self._unpack_value = runner.unpacker(self._value_type)
         combiner = runner.program.combiner
         has_floats = Number(FLOAT) in self._message_type.walk()
@@ -267,10 +270,13 @@ class PlainVertex:
 
     @property
     def value(self) -> Any:
+        is_shared = self._holds_value or self._copies_arrays and begins_a_change(sys._getframe(1))
         if self._value is not UNREAD:
-            return self._value
+            if is_shared:
+                return self._value
+            self._plain = self._value_type.pack(self._value)
         value = unpack(self._plain) if (unpack := self._unpack_value) else self._plain
-        if self._holds_value:
+        if is_shared:
             self._value = value
         return value
 
@@ -279,7 +285,7 @@ class PlainVertex:
         if self._holds_value:
             self._value = self._value_type.assigned(value, self._runner.surroundings.has_array)
         else:
-            self._plain = self._value_type.pack(value)
+            self._plain, self._value = self._value_type.pack(value), UNREAD
 
     def _use(self, use: str) -> None:
         if use not in self._runner.uses:

@@ -42,7 +42,8 @@ class Vertex(Protocol[Value, Sent]):
     value: Value
     """The vertex's state, and in the end its result. It starts as zero, or empty.
 
-    Arrays, lists, sets and dataclasses may be changed in place.
+    Lists, sets and dataclasses may be changed in place. A value of only numbers and arrays is copied when it
+    is read or assigned, but `vertex.value[0] += 1` changes it.
     """
 
     @property

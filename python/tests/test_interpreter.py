@@ -383,22 +383,61 @@ ZEROS = numpy.zeros(2)
 
 
 @pytest.mark.parametrize("mode", ["always", "never"])
-def test_an_array_that_is_a_value_changes_in_place_as_in_python(mode, cluster):
+def test_reading_or_assigning_a_value_copies_its_arrays(mode, cluster):
     @program()
-    def changing(v: Vertex[Array[float, 2], int], messages):
+    def copying(v: Vertex[Array[float, 2], int], messages):
+        old = v.value
+        v.value += 3
+        moved = v.value - old
+        halved = v.value
+        halved *= 0.5
+        total = v.value + 10 * moved + 100 * halved
+        v.value = total
+        total[0] = 0
+        v.vote_to_halt()
+
+    assert cluster.run(copying, CHAIN, compile=mode).to_dict()[1] == [183, 183]
+
+
+class Tally(NamedTuple):
+    grid: Array[int, 2, 2]
+    value: Array[float, 2]
+
+
+@pytest.mark.parametrize("mode", ["always", "never"])
+def test_an_assignment_to_an_item_of_a_value_changes_the_value(mode, cluster):
+    def count(vertex, row):
+        vertex.value.grid[row][1] += 1 + vertex.randrange(1)
+
+    @program()
+    def changing(v: Vertex[Tally, int], messages):
         if v.superstep == 0:
-            v.value = ZEROS
-            v.value[0] += v.id
-        elif v.superstep == 1:
-            own = v.value
-            own *= 10
-        else:
-            old, new = v.value, v.value + 1
-            v.value = new
-            new[1] = old[0]
+            v.value = v.value._replace(value=ZEROS)
+        old = v.value
+        v.value.value[0] += v.id
+        between = v.value
+        v.value.grid[0], v.value.grid[1][0] = 5, old.grid[1][0] + 1
+        v.value.grid[0] *= 2
+        count(v, 1)
+        between.value[0] *= 10
+        v.value.value[1] = between.value[0] + old.value[0] + between.grid[1][1]
+        if v.superstep == 1:
             v.vote_to_halt()
 
-    assert cluster.run(changing, CHAIN, compile=mode).to_dict() == {1: [11, 10], 2: [21, 20], 3: [31, 30]}
+    found = cluster.run(changing, CHAIN, compile=mode).to_dict()
+    assert found[3] == {"grid": [10, 10, 2, 2], "value": [6, 64]}
+
+
+def test_a_method_changes_a_values_array_in_place(cluster):
+    @program()
+    def filling(v: Vertex[Array[int, 3], int], messages):
+        old = v.value
+        v.value.fill(7)
+        v.value[1:] = old[1:] + (9, 8)
+        v.value.sort()
+        v.vote_to_halt()
+
+    assert cluster.run(filling, CHAIN).to_dict()[1] == [7, 8, 9]
 
 
 def test_a_change_to_a_copy_that_the_vertex_gives_is_refused(cluster):

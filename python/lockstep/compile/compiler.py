@@ -32,7 +32,7 @@ class Compiler:
         self.context.operation_for = self.operation_for
         self.context.subclassed = {}
         self.library = self.context.codegen().create_library("program")
-        self.host = Host(program, known, self.operation_for)
+        self.host = Host(program, self.operation_for)
         self.aggregator = self.host.aggregator
         self.operations: dict[Any, Operation | None] = {}
         """For the user's functions. None while one is being translated."""

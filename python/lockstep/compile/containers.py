@@ -71,6 +71,14 @@ def get_attribute(name: str, emitter: Emitter, owner: Value) -> Value:
     return emitter.unpack(owner)[int(owner.type.fields.index(name))]
 
 
+def get_own_value(emitter: Emitter, owner: Value) -> Value:
+    """Gives the `value` in `owner.value[0] = 1`."""
+    if not is_a(owner := emitter.present(owner), "vertex"):
+        return get_attribute("value", emitter, owner)
+    value: Value = owner.type.meaning.own_value(emitter, owner.ir)
+    return value
+
+
 def lasting(emitter: Emitter, value: Value) -> Value:
     """Makes a list of edges fit to be read more than once."""
     if isinstance(edges := getattr(value.type, "meaning", None), EdgeList):

@@ -1,4 +1,4 @@
-"""A vertex's value that can be changed in place, because it has arrays or a list.
+"""A vertex's value that can be changed in place, because it has a list.
 
 As in Python, every reading gives the same arrays and the same list, and an assignment shares what it is
 given. So the call holds the fields from their first use, and writes them to the executor's words at its end.

@@ -18,7 +18,6 @@ from ..vertex import SECOND_PASS, UNDECLARED_PROPERTIES, Edge, InEdge
 from . import memory
 from .arithmetic import as_int
 from .emitter import Emitter, Operation, Refusal, Value
-from .facts import Facts
 from .held import HeldValue
 from .kinds import (
     F64,
@@ -150,11 +149,10 @@ class HeldEdges:
 class Host:
     """One program's operations on its vertex. It notes which are used, and so what the program declares."""
 
-    def __init__(self, program: Definition, known: Facts, operation_for: Callable[[Any], Operation]) -> None:
+    def __init__(self, program: Definition, operation_for: Callable[[Any], Operation]) -> None:
         self.program, self.operation_for = program, operation_for
         self.used: set[Callback] = set()
-        self.holds_value = bool(program.value.last_list or program.value.has_arrays and known.changed)
-        """A program that changes no array cannot tell a copy from the value's own, and a copy costs less."""
+        self.holds_value = bool(program.value.last_list)
         self.edge_lists = {
             "edges": EdgeList(self, "out_degree", Callback.EDGE, Layout(Edge)),
             "neighbours": Neighbours(self, "out_degree", Callback.EDGE, Layout(Edge)),
@@ -229,6 +227,14 @@ class Host:
         ):
             first = decode(emitter, layout.FLOAT, read(emitter, words, 0)).ir
             emitter.fail_if(emitter.builder.fcmp_unordered("uno", first, first), f"ValueError: {UNORDERED}")
+
+    def own_value(self, emitter: Emitter, call: Any) -> Value:
+        """Gives the value with no copy of its arrays, for a statement that assigns to an item of it."""
+        if self.holds_value:
+            return self.attribute(emitter, call, "value")
+        words = [WORDS(None), pointer(emitter, call, Call.VALUE)]
+        reference = cgutils.make_anonymous_struct(emitter.builder, words)
+        return view(emitter, self.program.value, reference, Origin.VALUE)
 
     def set_value(self, emitter: Emitter, call: Any, value: Value) -> None:
         of, words = self.program.value, pointer(emitter, call, Call.VALUE)

@@ -75,6 +75,7 @@ class Translation:
         self.place = Place(file, source.lineno)
         self.sites: list[Site] = []
         self.temporaries = 0
+        self.changed_values: set[ast.Attribute] = set()
         if source.args.vararg or source.args.kwarg:
             self.refuse(source, "a compiled function cannot take *arguments or **keywords")
         parameters = [
@@ -159,6 +160,7 @@ class Translation:
                 setter = partial(containers.set_attribute, name)
                 return [ast.Expr(self.apply(target, setter, self.value(owner), value))]
             case ast.Subscript(owner, index):
+                self.note_change(target)
                 assigned = self.apply(
                     target, containers.set_item, value, self.value(owner), self.value(index)
                 )
@@ -171,6 +173,13 @@ class Translation:
                 bound = (self.bind(part, field(load(whole), nth)) for nth, part in enumerate(parts))
                 return [unpack, *(statement for statements in bound for statement in statements)]
         self.refuse(target, f"a compiled function cannot assign to {ast.unparse(target)}")
+
+    def note_change(self, target: ast.expr) -> None:
+        """The `vertex.value` with which an assigned item begins is the vertex's own, and no copy."""
+        while isinstance(target, ast.Attribute | ast.Subscript):
+            if isinstance(target, ast.Attribute) and target.attr == "value":
+                self.changed_values.add(target)
+            target = target.value
 
     def refuse_copies(self, target: ast.Subscript) -> list[ast.stmt]:
         """Refuses `vertex.response[0] = 1` and the like, which change nothing in Python either."""
@@ -196,6 +205,8 @@ class Translation:
         if self.may_act(node.target):
             self.refuse(node, "a call cannot be a part of what is updated; assign its result first")
         target, before = node.target, []
+        if isinstance(target, ast.Subscript):
+            self.note_change(target)
         if isinstance(target, ast.Subscript) and self.may_act(node.value):
             # The call could change what the container or the index is.
             parts = ast.copy_location(ast.Name(self.temporary(), ast.Load()), node)
@@ -310,6 +321,8 @@ class Translation:
         return self.apply(node, check, load(flag_of(node.id)), load(node.id))
 
     def on_Attribute(self, node: ast.Attribute) -> ast.expr:
+        if node in self.changed_values:
+            return self.apply(node, containers.get_own_value, self.value(node.value))
         attribute = partial(containers.get_attribute, node.attr)
         return self.apply(
             node,
@@ -319,7 +332,7 @@ class Translation:
 
     def read_once(self, node: ast.expr) -> Any:
         """As `value`, for what is only measured, indexed or looped over. Edges need no memory for that."""
-        if isinstance(node, ast.Attribute) and self.known(node) is VARIES:
+        if isinstance(node, ast.Attribute) and self.known(node) is VARIES and node not in self.changed_values:
             return self.apply(node, partial(containers.get_attribute, node.attr), self.value(node.value))
         return self.value(node)
 
