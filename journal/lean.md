@@ -103,6 +103,10 @@ Spools and pages filled the disks in both.
 A load of 30 minutes, 51 such supersteps and the losses come to **about three hours, against an aim of 60 minutes and a requirement of two hours.** The bare exchanges alone would take 42 minutes, so the aim needs fewer values to cross,
 which only finding the graph's communities would give.
 
+## Hashed ids with label propagation
+
+The questions are whether 4 GiB and 24 GB hold the new renumbering of a full share, what a superstep then costs, and what the three losses cost with guests. One host cannot hold 16 full shares.
+
 ## A trillion links, by projection
 
 A thousand such workers would hold 1.07 trillion links in URL order. Nothing of that size has been run.
