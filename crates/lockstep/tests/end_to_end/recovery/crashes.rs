@@ -159,10 +159,11 @@ fn the_uploads_of_an_attempt_that_is_lost_while_writing_are_freed() {
     rig.kill("w1", Target::Both);
     assert_eq!(job.finish().attempt, Attempt(2));
     assert_eq!(incomplete_uploads(), 0);
-    // Only a copy can decide between two jobs, so the first part is not published like the others.
-    assert_eq!(rig.count_writes("c0", "/out/part-00000"), 1);
-    assert_eq!(rig.count_writes("c0", "/out/part-"), 1 + rig.count_writes("c0", ".parquet?uploadId="));
-    assert_eq!(rig.count_writes("c0", ".parquet?uploadId="), 1);
+    // The first part decides between two jobs, so it is copied into an upload of its own, in three requests.
+    // The second is only completed.
+    assert_eq!(rig.count_writes("c0", "/out/part-00000"), 3);
+    assert_eq!(rig.count_writes("c0", "/out/part-"), 4);
+    assert_eq!(rig.count_writes("c0", ".parquet?uploadId="), 2);
 }
 
 #[test]
