@@ -63,9 +63,12 @@ def temporary(tmp_path, monkeypatch):
     return folder
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def store(tmp_path_factory):
-    """The URL of a running cluster's store: a folder, unless the Rust tests have lent their S3 server."""
+    """The URL of a running cluster's store: a folder, unless the Rust tests have lent their S3 server.
+
+    Each module has its own, since a result that an earlier test still holds would lie in it.
+    """
     url = os.environ.get("LOCKSTEP_TEST_STORE") or str(tmp_path_factory.mktemp("store"))
     words = f"setpriv --pdeathsig KILL lockstep cluster --workers 2 --threads 1 --store {url}".split()
     with subprocess.Popen(words) as cluster:
