@@ -3,7 +3,7 @@
 Each page gives a problem, the options, what was measured, and what failed. Its figures are those of the day, often from
 a busy machine; the current ones are in [docs/](../docs/performance.md). These are the decisions.
 [The bugs](bugs/README.md) have an index of their own, and one page says [what their fixes cost](cost-of-the-fixes.md).
-[One page](where-the-time-goes.md) shows where the time goes on 800 workers. The fleet has [its own page](fleet.md), as do [16 machines](sixteen-machines.md) and [three versions on one](three-versions.md). Earlier runs are kept: on [one machine](runs-on-one-machine.md), on [separate machines](runs-on-separate-machines.md), and [under faults](runs-under-faults.md).
+[One page](where-the-time-goes.md) shows where the time goes on 800 workers. The fleet has [its own page](fleet.md), as do [16 machines](sixteen-machines.md) and [three versions on one](three-versions.md). [The figures of earlier versions](earlier-figures.md) are kept, and so are their runs: on [one machine](runs-on-one-machine.md), on [separate machines](runs-on-separate-machines.md), and [under faults](runs-under-faults.md).
 
 The testers, readers and reviewers whom these pages and the audit mention were language models.
 

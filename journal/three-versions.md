@@ -1,6 +1,6 @@
 # Version 0.2.0 beside `8565f6d` and the baseline
 
-`b9c77da2`, `8565f6d`, `d119af3` and the yardstick took turns, in that order, for three rounds of `bench/tables` on a machine that ran nothing else. [The manual](../docs/performance.md#one-machine) has the method
+`b9c77da2`, `8565f6d`, `d119af3` and the yardstick took turns, in that order, for three rounds of `bench/tables` on a machine that ran nothing else. [Another page](earlier-figures.md#one-machine) has the method
 and the whole jobs, and [every trial](../bench/results/tables-b9c77da2.csv) is kept. `web24` had the seeds 90411 to 90413, one for each round, and the other generated graphs had 90411. Nothing was tuned on them.
 The Python row is left out of that file, since it could not be compiled without a package that the machine lacked.
 

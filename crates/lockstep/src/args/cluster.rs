@@ -177,8 +177,8 @@ pub struct ResourceArgs {
     // `always` also encrypts links within a machine; turn it on if policy asks for that. It is off because
     // such a link never reaches the network, and encrypting it added 9 to 11% to the main job (16 one-core
     // workers of one machine, medians of three, docs/security.md). `never` saves what TLS costs between
-    // machines, which was 8% of a PageRank job on 16 of them (docs/performance.md). It is off because whoever is on
-    // a link's path can then read and change it, so use it only on a network that you trust. See
+    // machines, which was 8% of a PageRank job on 16 of them (journal/earlier-figures.md). It is off because
+    // whoever is on a link's path can then read and change it, so use it only on a network that you trust. See
     // journal/authentication.md.
     #[arg(long, value_name = "WHEN", value_parser = values::tls())]
     pub tls: Option<Tls>,
