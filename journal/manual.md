@@ -26,6 +26,9 @@ The speeds for WebGraph in the formats crate's page were recorded at `e9cef0c`.
 
 **A third pass** took about 1,000 words, mostly where one page repeated another or the reference. The conditions for lumping sinks and for `teleport` now stand only in the reference of each language.
 
+**A fourth pass** took the manual from 32,400 words to under 27,000, after new features had lengthened it. The guarantees now begin with the four promises. Thresholds went to `audit/tests.md`, mechanisms to `INTERNALS.md`,
+and [the figures of earlier versions](earlier-figures.md) to the journal.
+
 ## From a fresh clone
 
 In a clone of `6e98d98b` with nothing beside it, `scripts/demo` passed. It took 29 minutes of processor time, nearly all of it the build. The examples in the docs of `8565f6d` then ran against that build, with folders for buckets.
