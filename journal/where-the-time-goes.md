@@ -132,3 +132,7 @@ With the usual interval, replaying took 6 s instead of 13 to 25. That job's reco
 6. **Sorted input is sometimes shuffled over one link.** That took 8 s on 100 machines in one job, although a lone sender now gets four times the credit.
 
 The status counts the wait for the last reader as `read_saved`, since wide jobs now read before they are linked. The tables above take the phases from the workers' logs.
+
+## With moves that must pay, and the coded log
+
+The question is whether 16 machines are still slower than with `923f5424`. Both causes that we suspected showed only on separate virtual machines.
