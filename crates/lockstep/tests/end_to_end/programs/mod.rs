@@ -36,8 +36,14 @@ fn parse(text: &str) -> Answer {
 /// Of a job that `verify` has accepted too.
 #[track_caller]
 fn answer(cluster: &Cluster, question: &str) -> Answer {
+    answer_with(cluster, question, "")
+}
+
+/// Only the job gets the options in `how`, since `verify` does not take them.
+#[track_caller]
+fn answer_with(cluster: &Cluster, question: &str, how: &str) -> Answer {
     let folder = cluster.site.path("answer");
-    cluster.check_into("answer", question, "--output-format tsv");
+    cluster.check_into("answer", question, &format!("--output-format tsv {how}"));
     let read = |name: String| fs::read_to_string(folder.join(name)).unwrap();
     let text: String = cluster.site.names_in("answer").into_iter().map(read).collect();
     fs::remove_dir_all(folder).unwrap();

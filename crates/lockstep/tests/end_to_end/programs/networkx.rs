@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use super::{answer, assert_agree, parse};
+use super::{answer_with, assert_agree, parse};
 use crate::support::{Cluster, Process, Site};
 
 #[test]
@@ -16,7 +16,12 @@ fn every_program_agrees_on_a_graph_with_hubs_duplicates_self_loops_and_lone_vert
     let cluster = Cluster::start(&site, 3);
     for (number, question) in questions.lines().enumerate() {
         let expected = fs::read_to_string(site.path(&format!("expected-{number}.txt"))).unwrap();
-        let found = answer(&cluster, &format!("{question} --input edges.txt --vertices vertices.txt"));
-        assert_agree(&found, &parse(&expected), 1e-9, question);
+        let question = format!("{question} --input edges.txt --vertices vertices.txt");
+        // The engine counts the triangles of so small a graph itself, unless it has to search by messages.
+        let counts_triangles = question.starts_with("lcc") || question.starts_with("triangles");
+        for how in [""].into_iter().chain(counts_triangles.then_some("--strict")) {
+            let found = answer_with(&cluster, &question, how);
+            assert_agree(&found, &parse(&expected), 1e-9, &format!("{question} {how}"));
+        }
     }
 }

@@ -14,7 +14,7 @@ SOURCES = [3, 1005]
 def make_graph():
     dice = random.Random(7)
     graph = nx.MultiDiGraph(nx.scale_free_graph(300, seed=7))
-    # So dense that lcc takes several supersteps over it.
+    # So dense that `lcc --strict` takes several supersteps over it.
     graph.add_edges_from((1000 + a, 1000 + b) for a, b in nx.gnp_random_graph(60, 0.5, 7, True).edges)
     graph.add_edges_from((dice.randrange(300), 1000 + dice.randrange(60)) for _ in range(40))
     graph.add_edges_from([(2000, 2001), (2002, 2002), (3, 3)])
