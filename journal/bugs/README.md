@@ -667,6 +667,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Other broken promises
 
+- [Reading a package's object failed the job](reading-a-packages-object-failed-the-job.md)
 - [A local cluster refused its own job, because one of its workers was late](a-local-cluster-refuses-its-own-job.md)
 - [A job that was submitted again read the top of every input file](a-resumed-job-reads-its-headers-again.md)
 - [A late report of a crash cost an attempt](a-late-report-of-a-crash-costs-an-attempt.md)

@@ -4,6 +4,6 @@ import sys
 from typing import Any
 
 
-def is_a(data: Any, module: str, name: str) -> bool:
+def is_a(data: Any, module: str, *names: str) -> bool:
     """Imports nothing, as the module need not be installed."""
-    return isinstance(data, getattr(sys.modules.get(module), name, ()))
+    return any(isinstance(data, getattr(sys.modules.get(module), name, ())) for name in names)

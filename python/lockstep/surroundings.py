@@ -5,6 +5,7 @@ taken from the names in its bytecode, which errs towards declaring too much.
 """
 
 import collections
+import decimal
 import dis
 import functools
 import hashlib
@@ -235,6 +236,11 @@ def attributes_of(found: Any) -> dict[str, Any]:
     )
 
 
+def is_cache(name: str, first: Any) -> bool:
+    """Whether a library's private attribute looks like something that is filled in on first use."""
+    return "cache" in name or first is None or isinstance(first, dict) and not first
+
+
 def uncached(kind: type, attributes: dict[str, Any]) -> dict[str, Any]:
     return {
         name: it
@@ -249,7 +255,7 @@ class ContentPickler(pickle.Pickler):
     def __init__(self, file: io.BytesIO, private_names: dict[type, set[str]]) -> None:
         super().__init__(file)
         self._private_names = private_names
-        """These are the private attributes that a library's class had at first. A later one is a cache."""
+        """These attributes of a library's class were filled in at first. Other private ones are caches."""
 
     def reducer_override(self, found: Any) -> Any:
         if found is list:
@@ -261,6 +267,15 @@ class ContentPickler(pickle.Pickler):
             content = [found.graph, *found.nodes(data=True), *found.edges(data=True)]
         elif isinstance(found, CONTAINER) or found is os.environ or is_a(found, "pandas", "DataFrame"):
             content = found.items() if hasattr(found, "items") else found
+        elif is_a(found, "pandas", "DatetimeIndex", "TimedeltaIndex"):
+            content = [found.name, str(found.dtype), found.values]
+        elif is_a(found, "scipy.sparse", "sparray", "spmatrix") and hasattr(found, "sum_duplicates"):
+            # Even `sum` and `max` put a matrix's entries in order.
+            (ordered := found.copy()).sum_duplicates()
+            content = [ordered.shape, ordered.data, *ordered.nonzero()]
+        elif isinstance(found, decimal.Context):
+            # Any rounding sets one of its flags.
+            content = [found.prec, found.rounding, found.Emin, found.Emax, found.clamp, *found.traps.values()]
         elif has_watched_attributes(found):
             content = attributes_of(found).items()
         elif isinstance(found, itertools.count):
@@ -281,7 +296,7 @@ class ContentPickler(pickle.Pickler):
             return []
         arguments, state, items, pairs = reduced[1:5]
         if isinstance(state, dict) and all(isinstance(it, str) for it in state):
-            known = self._private_names.setdefault(kind, set(state))
+            known = self._private_names.setdefault(kind, {it for it in state if not is_cache(it, state[it])})
             state = [
                 it for it in uncached(kind, state).items() if it[0] in known or not it[0].startswith("_")
             ]

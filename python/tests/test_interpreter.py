@@ -1,6 +1,7 @@
 """Programs that Python interprets on the workers: their types, parameters, errors and remarks."""
 
 import array
+import decimal
 import enum
 import functools
 import itertools
@@ -25,6 +26,7 @@ import pandas
 import pyarrow as pa
 import pytest
 import scipy.sparse
+import scipy.spatial
 
 import lockstep
 from lockstep import Array, Broadcast, CompileError, JobError, Max, Sum, UsageError, Vertex, VertexId, program
@@ -345,10 +347,13 @@ def test_a_change_to_what_is_outside_the_call_is_an_error(cluster):
 
 def test_a_change_within_another_packages_object_is_an_error_that_names_its_line(cluster):
     frame, matrix = pandas.DataFrame({"rank": [1.0, 2.0]}), scipy.sparse.eye_array(4, format="csr")
-    numbers = array.array("q")
+    numbers, context = array.array("q"), decimal.Context()
+    daily = pandas.Series(0, pandas.date_range("2020", periods=4))
     changes = {
         "frame": lambda v: frame.update({"rank": [7.0 + v.id]}),
         "matrix": lambda v: matrix.setdiag(v.id),
+        "daily": lambda v: daily.update(daily + 1),
+        "context": lambda v: setattr(context, "prec", v.id),
         "numbers": lambda v: numbers.append(v.id),
         "os.environ": lambda v: os.environ.update(LAST=str(v.id)),
         "numpy.typecodes": lambda v: numpy.typecodes.update(last=v.id),
@@ -377,6 +382,23 @@ def test_reading_another_packages_object_changes_nothing(cluster):
         v.vote_to_halt()
 
     assert cluster.run(reading, CHAIN).to_dict() == {1: 14, 2: 15, 3: 15}
+
+
+def test_a_package_may_tidy_its_object_or_fill_a_cache_as_it_is_read(cluster):
+    context, sizes = decimal.Context(prec=3), numpy.vectorize(abs, otypes=[float])
+    repeated = scipy.sparse.coo_array(([1, 2, 3], ([1, 0, 1], [1, 0, 1])))
+    unsorted = scipy.sparse.csr_array(([1, 2], [1, 0], [0, 2, 2]))
+    daily = pandas.Series([1, 2, 3, 4], pandas.date_range("2020", periods=4, tz="UTC"))
+    groups = pandas.DataFrame({"name": ["a", "b", "a"]}).groupby("name")
+    mesh = scipy.spatial.Delaunay([(0, 0), (0, 3), (3, 0)])
+
+    @program()
+    def reading(v: Vertex[list[float], int], messages):
+        v.value = [float(context.divide(2, 3)), sizes(-2).item(), repeated.max(), unsorted.max()]
+        v.value += [daily.resample("2D").sum().max(), groups.size()["a"], mesh.find_simplex((1, 1)).item()]
+        v.vote_to_halt()
+
+    assert cluster.run(reading, CHAIN).to_dict()[1] == [0.667, 2, 4, 2, 7, 2, 0]
 
 
 ZEROS = numpy.zeros(2)
