@@ -38,6 +38,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Late recovery
 
+- [A job that other files had left short-handed failed once they had gone](a-short-handed-job-fails-once-other-files-have-gone.md)
 - [A backup of a bucket could stop Python's job in the copy](a-backup-of-a-bucket-can-stop-pythons-job.md)
 - [Publishing could swamp the leader's machine](publishing-can-swamp-the-leaders-machine.md)
 - [A lasting partition of most workers never paused the job](a-lasting-partition-of-most-workers-never-pauses.md)

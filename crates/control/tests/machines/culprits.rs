@@ -696,6 +696,18 @@ fn workers_that_lacked_room_in_a_short_worker_set_are_taken_again_once_it_can_be
 }
 
 #[test]
+fn a_job_that_other_files_have_left_short_handed_is_made_whole_once_those_have_gone() {
+    for (workers, seconds) in [(4, 1), (4, 2), (4, 3), (4, 12), (4, 33), (8, 2), (8, 20)] {
+        let mut world = World::on_machines(workers, workers, spec("out", workers as u32));
+        world.checkpoint(7);
+        crowd_short_worker_sets(&mut world, usize::MAX, &FailureReason::CrowdedOut("amiss".into()), seconds);
+        crowd_short_worker_sets(&mut world, workers, &FailureReason::Overflow("amiss".into()), 100);
+        let status = world.status();
+        assert!(status.state == Running && status.workers.len() == workers, "after {seconds} s: {status:?}");
+    }
+}
+
+#[test]
 fn a_job_still_waits_for_its_whole_worker_set_if_it_has_advanced_since_a_short_one_overflowed() {
     let mut world = World::running(4, spec("out", 4));
     world.checkpoint(7);

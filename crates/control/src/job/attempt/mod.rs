@@ -494,6 +494,11 @@ impl LiveAttempt {
         self.reports().filter_map(|(rank, work)| Some((rank, work.progress.failure.as_ref()?)))
     }
 
+    /// Whether the files of others have kept a member from its scratch space.
+    pub(super) fn was_crowded_out(&self) -> bool {
+        self.failures().any(|(_, it)| matches!(it, FailureReason::CrowdedOut(_)))
+    }
+
     pub(super) fn ran_out_of_memory(&self) -> bool {
         self.memory_refusals().next().is_some()
     }

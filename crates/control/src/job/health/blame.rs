@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lockstep_protocol::{Attempt, FailureReason, PartitionId, Rank, WorkerInfo};
+use lockstep_protocol::{Attempt, PartitionId, Rank, WorkerInfo};
 
 use super::case::{Case, Sites};
 use super::table::{Cause, Finding, Patience, Scope};
@@ -111,9 +111,7 @@ impl Blame {
         let may_be_own = match cause {
             // A job that is refused before it has loaded names files that the cluster may not read.
             Cause::Refusal => !has_loaded,
-            Cause::Overflow => {
-                gives_up || attempt.failures().all(|(_, it)| !matches!(it, FailureReason::CrowdedOut(_)))
-            }
+            Cause::Overflow => gives_up || !attempt.was_crowded_out(),
             Cause::Breakdown => {
                 gives_up
                     || extent != Extent::OnlySite

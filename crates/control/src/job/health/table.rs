@@ -203,9 +203,10 @@ pub(super) fn apply(
         // No checkpoint may count on the files of a worker that cannot reach its peers.
         exclusion.is_for_links = matches!(cause, Cause::CutOff | Cause::MachineCutOff | Cause::FailedRead);
         // These may have lacked room, and may do in a larger worker set.
+        let is_certain = *cause == Cause::Overflow && !attempt.was_crowded_out();
         exclusion.crowding =
             matches!(cause, Cause::Overflow | Cause::Unfit | Cause::Misread | Cause::FailedRead)
-                .then_some(Crowding { members, is_certain: *cause == Cause::Overflow });
+                .then_some(Crowding { members, is_certain });
     }
     Some((remedy, Departure { leavers, reason: last.sentence(attempt) }))
 }

@@ -29,7 +29,7 @@ pub(crate) struct Exclusion {
 #[derive(Clone, Copy)]
 pub(crate) struct Crowding {
     pub members: usize,
-    /// Whether the job's own messages filled its disk. A worker that says that it is unfit may have any fault.
+    /// Whether the job's own messages filled its disk. Other files may go again, and a worker that says that it is unfit may have any fault.
     pub is_certain: bool,
 }
 

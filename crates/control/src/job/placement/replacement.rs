@@ -171,6 +171,7 @@ impl Replacement {
 
 /// Evicted workers are taken only if their exclusion has expired and there is no worker set without them, or if they lacked room in
 /// a smaller worker set than they would now be in. If that lack is not certain, there must again be no worker set without them.
+/// Then it may also have passed, so one whose exclusion has expired helps to make up such a larger worker set.
 fn best_worker_set<'a>(
     placer: &Placer<'a>,
     is_wanted: impl Fn(&WorkerInfo) -> bool,
@@ -188,7 +189,10 @@ fn best_worker_set<'a>(
     let sizes = BTreeSet::from_iter(placer.context.membership.joined().filter_map(crowded_among));
     let larger_than = |size: usize| {
         let may_do = |worker: &WorkerInfo| {
-            !placer.exclusions.is_excluded(worker) || crowded_among(worker).is_some_and(|it| it <= size)
+            !placer.exclusions.is_excluded(worker)
+                || crowded_among(worker).is_some_and(|it| it <= size)
+                || (placer.exclusions.crowding_of(worker).is_some_and(|it| !it.is_certain)
+                    && has_served(worker))
         };
         let worker_set = placer.worker_set(|worker| is_wanted(worker) && may_do(worker)).ok()?;
         (worker_set.len() > size.max(without_excluded.as_ref().map_or(0, Vec::len))).then_some(worker_set)
