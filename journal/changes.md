@@ -22,8 +22,10 @@ Let `N` be the number of vertices, `d` the damping and `b = (1 - d) / N`. Let `A
 6. **The floats' own errors** differ from those of whole sums, because one that is made in a rank stays there until the next whole superstep. Let `u` be 1.1e-16, let no term of a sum be rounded more than `c` times, and let there be `K` updates.
    An error `y` that stays from update `j` on adds `y + A y + ... + A^(k-j) y` to the ranks of update `k`. Terms in `u` squared or `u e` are left out.
    - `r[k] = b (1 + A + ... + A^(k-1)) 1 + A^k 1 / N`. So `r[k] ≥ (1 - d) (1 + A + ... + A^k) 1 / N`, and `r[k] ≥ (1 - d) r[j]` for `j < k`.
-   - `r[j] - r[j-1] = (A^j 1 - d A^(j-1) 1) / N`. So the sums of update `j` are off by at most `c u (A^j 1 + d A^(j-1) 1) / N`, which adds at most `2 c u r[k] / (1 - d)`.
+   - `r[j] - r[j-1] = (A^j 1 - d A^(j-1) 1) / N`. So the sums of update `j` are off by at most `c u (A^j 1 + d A^(j-1) 1) / N`, which adds at most `(1 + d) c u r[k] / (1 - d)`.
    - The addition to the rank is off by at most `u r[j]`. Since `A r[j] ≤ r[j+1]`, that adds at most `K u r[k] / (1 - d)`.
+   - The whole sums with which an attempt begins are off by at most `c u r[j]`, and that stays too. If `L` supersteps with changes follow, it adds at most `c u (L + 1 + 1 / (1 - d)) r[k]`.
+     Each of those takes on one `c u`, which makes its `1 + d` a 2. The whole superstep rounds nothing on a link either, so its own share pays for the rest.
 
    So each superstep with changes costs a relative error of `u (2 c + K) / (1 - d)`. It rounds no sum on a link, and so leaves its share of step 5 unspent, which is `e / (K + 1)`.
    **PageRank sends changes only if the cost is within that share** (`bound_covers`), and otherwise sends whole sums. For 50 updates at 0.85 that allows a `c` of 4,800.

@@ -38,7 +38,6 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Late recovery
 
-- [A job that other files had left short-handed failed once they had gone](a-short-handed-job-fails-once-other-files-have-gone.md)
 - [A backup of a bucket could stop Python's job in the copy](a-backup-of-a-bucket-can-stop-pythons-job.md)
 - [Publishing could swamp the leader's machine](publishing-can-swamp-the-leaders-machine.md)
 - [A lasting partition of most workers never paused the job](a-lasting-partition-of-most-workers-never-pauses.md)
@@ -813,6 +812,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [The doctor passes a worker that nobody can dial](doctor-passes-a-worker-whose-port-is-closed.md)
 - [`wcc --initial` refuses an empty Delta table and a prepared graph](earlier-labels-are-refused-beside-some-inputs.md)
 - [Small spares, or another program's files, failed a job that fitted](faults-of-others-fail-a-job.md)
+- [A job that other files had left short-handed failed once they had gone](a-short-handed-job-fails-once-other-files-have-gone.md)
 - [Transfers of fragments ignored the failure timeout](fragments-ignore-the-failure-timeout.md)
 - [A dictionary of NumPy's 32-bit floats is no longer taken as initial values](initial-values-of-32-bits-are-refused.md)
 - [A job shows as paused while its next attempt is on its way to the log](job-shows-as-paused-before-its-next-attempt.md)
