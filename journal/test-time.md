@@ -138,3 +138,9 @@ That order has not been timed, and we expect about 19 minutes.
 - **Two S3 servers that started together chose the same ports,** and one test used the other's buckets. A server now reserves its ports.
 - **Idle threads are the next saving.** A job of 4,000 edges on three workers took 11.5 s of processor time for 5,000 supersteps with ten threads each, and 1.9 s with one. No case of policy has moved to `control`'s tests yet.
 - **`test_hits_agrees_with_networkx` failed once in four runs of Python's suite,** at `675c7ae8`. That was [a bug of admission](bugs/a-local-cluster-refuses-its-own-job.md). The test is unchanged.
+
+## The suites take turns again
+
+With all suites together, the load was 150 to 280 on 32 cores, and the host withheld up to 30% of them. In two such runs, 8 and 5 end-to-end tests failed that pass alone. In the first, the logs showed links that could not be made in several tests
+at the same moments, so their proxies, which share one process, probably stood still. The end-to-end tests now run eight at a time, and the other suites follow them. No test was changed for that. CI takes longer, and misses its aim of 15 minutes.
+A process for each few tests should let them run together again. The simulated run of 2,000 workers took 15 minutes on that host, mostly in polling every socket at each wake.
