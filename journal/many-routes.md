@@ -37,7 +37,7 @@ The search itself takes 3 to 13 ms. The rest is the queue, starting and linking 
 
 **A table** of 16 × 100 on 45 million edges ran once, with eight one-thread workers on a host that had four times as much work as cores. The job took 128 s and 191 s of processor time, with its load.
 `lockstep verify`, which reads the graph and runs a binary heap's Dijkstra search on each of eight threads, took 192 s and 461 s. That is 0.67 and 0.41.
-It does not stop at the last target, which 100 random targets make a small matter. The full 100 × 100 has no figure yet: on the quiet machine, the job and its check together passed the 140 s that were allowed.
+It does not stop at the last target, which 100 random targets make a small matter. The full 100 × 100 took 69 s on the quiet machine, once. Its check was cut off after about 210 s, so that answer is not verified, and the ratio is not known.
 
 ## What is left
 

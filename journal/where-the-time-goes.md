@@ -136,3 +136,29 @@ The status counts the wait for the last reader as `read_saved`, since wide jobs 
 ## With moves that must pay, and the coded log
 
 The question is whether 16 machines are still slower than with `923f5424`. Both causes that we suspected showed only on separate virtual machines.
+
+Sixteen machines of 8 workers ranked 11 billion links of `web`, with the store on eight machines of 4 cores. Each job ran once, in the order of these rows, and every rank was verified. The new version is `f61e35ef`.
+
+| Seconds | Whole job | Load | Supersteps | Recovery | The ending |
+|---|--:|--:|--:|--:|--:|
+| `923f5424`, three lost, on cold machines | 142 | 44 | 71 | 19 | 8 |
+| New, three lost | **161** | 60 | 74 | 21 | 6 |
+| New, no faults | **126** | 42 | 77 | | 6 |
+| `923f5424`, no faults | 115 | 43 | 62 | | 9 |
+
+**That is 1.13 and 1.09 times the baseline's time, where it was 1.3, so there is still no gain at this size.** One turn cannot tell those ratios from 1. These are the phases of the new version without faults.
+
+| Phase | Begun, s | Half done | 90% | All | Engine | Kernel | Sending | Stolen | Idle | Why the last was last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| Read | 0.9 | 30.9 | 31.1 | 31.1 | 4% | 4% | 9% | 7% | 77% | The store gave 1.5 GB/s, and one read had no answer for 20 s |
+| Shuffle | 31.5 | 32.4 | 32.7 | 32.7 | 24% | 15% | 7% | 6% | 48% | Its host took 30% |
+| Build | 32.4 | 34.9 | 35.7 | 36.5 | 54% | 36% | 3% | 2% | 6% | Not traced |
+| Plan | 34.2 | 42.7 | 42.7 | 42.7 | 22% | 24% | 4% | 3% | 48% | Each round waits for the slowest |
+| Supersteps | 42.7 | 120.0 | 120.0 | 120.0 | 26% | 11% | 9% | 6% | 49% | See below |
+| Write the parts | 120.3 | 123.8 | 123.9 | 124.6 | 5% | 7% | 11% | 6% | 70% | Its host took 47% |
+
+- **One machine was last in 48 of the 50 supersteps, and kept its whole share.** Its host took 34% of its time, and it was busy for 67 s beside the median's 33. No move was made, so the rule that a move must pay now errs on the other side, or underrates this machine. That cost up to 30 s, and is the first thing to trace.
+- **A read had no answer for 20 s in both of the new version's jobs,** in spite of hedging. The store was at its limit, and a hedge goes to the same machine.
+- **Replay now works as meant.** All 19 supersteps that were redone were replayed, in 2.4 s for each loss, and no worker gave its log up. Reading and planning the lost shares took the rest of the 8 and 11 s.
+
+The job on 100 machines has not been run with these changes.

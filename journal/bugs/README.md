@@ -6,6 +6,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Open
 
+- [A job whose own pages fill a shared scratch disk waits instead of failing](pages-that-fill-a-shared-disk-pause-the-job.md)
 - [A job that lacks only scratch space is refused late in its load](a-lack-of-scratch-space-is-noticed-late.md)
 - [The status can name one superstep too many if every process restarts at the end](the-status-can-name-a-superstep-too-many.md)
 - [Shares can move, and a worker can leave, for a busy host's noise](shares-can-move-for-noise.md)
