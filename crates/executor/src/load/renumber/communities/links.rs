@@ -19,6 +19,9 @@ use crate::load::renumber::index::Index;
 
 /// About so many fingerprints wait for all homes together, if those are few enough.
 const WAITING_FINGERPRINTS: usize = 1 << 15;
+/// A lot has about so many edges for each home, unless the threads need more lots or the member has too few homes.
+const LOT_EDGES_A_HOME: u64 = 2048;
+const LEAST_LOTS_A_THREAD: usize = 4;
 const VOTER_BITS: u32 = u64::BITS - fingerprints::MOST_BITS;
 const LINK_SALT: u64 = 7;
 const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -57,17 +60,27 @@ pub struct Queries {
     pub sampled: Vec<(usize, u64)>,
 }
 
+/// Returns in how many *lots* this member goes through its splits, for a graph of so many `edges`.
+///
+/// Each lot ends with a short batch for every home, so few are better. But the labels of a lot's runs are held in memory together
+/// when its edges move. A lot's answers come to the home that has its place among this member's.
+pub fn count_lots(all_to_all: &AllToAll, edges: u64) -> usize {
+    let (homes, own) = (all_to_all.homes() as u64, all_to_all.own.len());
+    let lots = (edges / homes * own as u64 / homes / LOT_EDGES_A_HOME) as usize;
+    lots.max(LEAST_LOTS_A_THREAD * rayon::current_num_threads()).min(own)
+}
+
 /// Returns the runs by home. A source may have several, with more than [`MOST_LINKS`] targets in all.
 pub fn sample(
     all_to_all: &AllToAll,
     fingerprints: Fingerprints,
-    share: Share,
+    (share, lots): (Share, usize),
     popular: &Popular,
 ) -> Result<Vec<RecordBatches<1>>, Stop> {
-    let step = all_to_all.step(all_to_all.own.iter().enumerate(), |(nth, &home), outbox| {
+    let step = all_to_all.step(all_to_all.own[..lots].iter().enumerate(), |(nth, &home), outbox| {
         outbox.set_label(home as u64)?;
         let (mut bins, mut seen) = (vec![Vec::new(); all_to_all.homes()], Seen::default());
-        for split in share.lot(nth, all_to_all.own.len()) {
+        for split in share.lot(nth, lots) {
             (share.replay)(split, &mut |chunk| {
                 all_to_all.note_edges(chunk.len());
                 send_runs(fingerprints, chunk, popular, &mut seen, &mut bins, outbox)

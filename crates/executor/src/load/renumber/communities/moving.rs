@@ -38,11 +38,11 @@ pub fn open_head(head: u64) -> (Label, usize) {
 }
 
 /// Returns the runs of each of this member's sections. The `voters` of each home have their labels, and what was asked
-/// about them when the `share` was sampled. `release` is told of each split that has been sent.
+/// about them when the `share` was sampled in so many `lots`. `release` is told of each split that has been sent.
 pub fn run(
     all_to_all: &AllToAll,
     fingerprints: Fingerprints,
-    share: Share,
+    (share, lots): (Share, usize),
     release: &(dyn Fn(usize) + Sync),
     popular: &Popular,
     voters: Vec<(Vec<Label>, Queries)>,
@@ -60,7 +60,8 @@ pub fn run(
         })?;
     let splitters = splitters(all_to_all, answers.results.concat())?;
 
-    let moved = all_to_all.step(answers.delivered.into_iter().enumerate(), |(nth, answers), outbox| {
+    let answers = answers.delivered.into_iter().take(lots);
+    let moved = all_to_all.step(answers.enumerate(), |(nth, answers), outbox| {
         let mut bins = Bins::new(all_to_all, outbox, answers.records() * 8)?;
         let mut labels = vec![Vec::new(); all_to_all.homes()];
         answers.for_each_batch(|home, [more]| {
@@ -70,7 +71,7 @@ pub fn run(
         })?;
         drop(answers);
         let mut labels = Vec::from_iter(labels.into_iter().map(Vec::into_iter));
-        for split in share.lot(nth, all_to_all.own.len()) {
+        for split in share.lot(nth, lots) {
             (share.replay)(split, &mut |chunk| {
                 all_to_all.note_edges(chunk.len());
                 let links = |run: std::ops::Range<usize>| {
