@@ -13,12 +13,11 @@ use super::ballots::{Label, MOST_LINKS, label_from};
 use super::fingerprints::{self, Fingerprints};
 use super::popular::Popular;
 use super::runs::runs;
-use crate::all_to_all::{AllToAll, Outbox, RecordBatches, Stop, hash};
+use super::waiting::Waiting;
+use crate::all_to_all::{AllToAll, RecordBatches, Stop, hash};
 use crate::load::Share;
 use crate::load::renumber::index::Index;
 
-/// About so many fingerprints wait for all homes together, if those are few enough.
-const WAITING_FINGERPRINTS: usize = 1 << 15;
 /// A lot has about so many edges for each home, unless the threads need more lots or the member has too few homes.
 const LOT_EDGES_A_HOME: u64 = 2048;
 const LEAST_LOTS_A_THREAD: usize = 4;
@@ -79,15 +78,19 @@ pub fn sample(
 ) -> Result<Vec<RecordBatches<1>>, Stop> {
     let step = all_to_all.step(all_to_all.own[..lots].iter().enumerate(), |(nth, &home), outbox| {
         outbox.set_label(home as u64)?;
-        let (mut bins, mut seen) = (vec![Vec::new(); all_to_all.homes()], Seen::default());
+        let (mut column, mut seen) = (Vec::new(), Seen::default());
+        let mut waiting = Waiting::new(all_to_all, |home, runs| {
+            column.clear();
+            runs.iter().for_each(|run| column.extend_from_slice(run));
+            outbox.send_columns(home, [&column])
+        })?;
         for split in share.lot(nth, lots) {
             (share.replay)(split, &mut |chunk| {
                 all_to_all.note_edges(chunk.len());
-                send_runs(fingerprints, chunk, popular, &mut seen, &mut bins, outbox)
+                send_runs(fingerprints, chunk, popular, &mut seen, &mut waiting)
             })?;
         }
-        let mut rest = bins.iter().enumerate().filter(|(_, bin)| !bin.is_empty());
-        Ok(rest.try_for_each(|(home, bin)| outbox.send_columns(home, [bin]))?)
+        Ok(waiting.send_all()?)
     })?;
     Ok(step.delivered)
 }
@@ -214,17 +217,15 @@ impl Seen {
     }
 }
 
-/// Of consecutive edges with one source, only those are sent that it might keep. They wait in the `bins` of their homes.
+/// Of consecutive edges with one source, only those are sent that it might keep.
 fn send_runs(
     fingerprints: Fingerprints,
     chunk: &Chunk,
     popular: &Popular,
     seen: &mut Seen,
-    bins: &mut [Vec<u64>],
-    outbox: &mut Outbox<1>,
+    waiting: &mut Waiting<impl FnMut(usize, &[&[u64]]) -> Result<()>>,
 ) -> Result<()> {
-    let (bin_len, mut links) =
-        ((WAITING_FINGERPRINTS / bins.len()).max(2 * MOST_LINKS), vec![0; chunk.len()]);
+    let mut links = vec![0; chunk.len()];
     for (name, run) in runs(chunk).filter(|&(name, _)| !popular.includes(name)) {
         let mut count = 0;
         for &target in &chunk.targets[run] {
@@ -233,14 +234,8 @@ fn send_runs(
         }
         let (source, count) =
             (fingerprints.of(name), seen.drop_repeats(&mut links[..count], |target| target));
-        let home = fingerprints.home_of(source);
-        let bin = &mut bins[home];
-        bin.push(1 << fingerprints.bits | source);
-        bin.extend_from_slice(keep_least(source, &mut links[..count], |target| target));
-        if bin.len() >= bin_len {
-            outbox.send_columns(home, [bin])?;
-            bin.clear();
-        }
+        let kept = keep_least(source, &mut links[..count], |target| target);
+        waiting.add(fingerprints.home_of(source), [&[1 << fingerprints.bits | source], kept])?;
     }
     Ok(())
 }

@@ -19,6 +19,7 @@ mod popular;
 mod propagation;
 mod runs;
 mod section;
+mod waiting;
 
 use std::collections::BTreeMap;
 
