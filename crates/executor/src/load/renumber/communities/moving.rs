@@ -73,6 +73,7 @@ pub fn run(
         })?;
         drop(answers);
         let mut labels = Vec::from_iter(labels.into_iter().map(Vec::into_iter));
+        let (mut found, mut sections) = (Vec::new(), Vec::new());
         for split in share.lot(nth, lots) {
             (share.replay)(split, &mut |chunk| {
                 all_to_all.note_edges(chunk.len());
@@ -81,18 +82,27 @@ pub fn run(
                     let weights = bytemuck::cast_slice(chunk.weights.get(links.clone()).unwrap_or_default());
                     waiting.add(section, [&[source, head], &chunk.targets[links], weights])
                 };
-                for (source, run) in runs(chunk) {
-                    if popular.includes(source) {
-                        for link in run {
-                            let home = all_to_all.home_of(chunk.targets[link]);
-                            add(home, source, STRAY, link..link + 1)?;
-                        }
-                        continue;
-                    }
-                    let fingerprint = fingerprints.of(source);
+                // Labels and sections are looked up in loops of their own, so that the misses of the cache overlap.
+                found.clear();
+                found.extend(runs(chunk).map(|(source, run)| (source, run, None)));
+                for (source, _, key) in found.iter_mut().filter(|(source, ..)| !popular.includes(*source)) {
+                    let fingerprint = fingerprints.of(*source);
                     let label =
                         labels[fingerprints.home_of(fingerprint)].next().ok_or_else(Error::input_changed)?;
-                    let section = splitters.partition_point(|&it| it <= key_of(label, fingerprint));
+                    *key = Some(key_of(label, fingerprint));
+                }
+                sections.clear();
+                sections.extend(
+                    found.iter().map(|&(.., key)| splitters.partition_point(|&it| it <= key.unwrap_or(0))),
+                );
+                for ((source, run, key), &section) in found.drain(..).zip(&sections) {
+                    let Some(key) = key else {
+                        for link in run {
+                            add(all_to_all.home_of(chunk.targets[link]), source, STRAY, link..link + 1)?;
+                        }
+                        continue;
+                    };
+                    let label = (key >> fingerprints::MOST_BITS) as Label;
                     for first in run.clone().step_by(LONGEST_RUN) {
                         add(section, source, label, first..run.end.min(first + LONGEST_RUN))?;
                     }
