@@ -6,6 +6,8 @@
 //! The sample travels as *runs*: a source, marked by the bit above a fingerprint's, and then its targets. Each run also asks for
 //! its source's final label, so one is sent even if it has no targets left.
 
+use std::hint::select_unpredictable;
+
 use lockstep_engine::{Error, Result};
 use lockstep_graph::{Chunk, radix_sort_by_key};
 
@@ -22,6 +24,8 @@ use crate::load::renumber::index::Index;
 const LOT_EDGES_A_HOME: u64 = 2048;
 const LEAST_LOTS_A_THREAD: usize = 4;
 const VOTER_BITS: u32 = u64::BITS - fingerprints::MOST_BITS;
+/// This is no fingerprint.
+const UNUSED: u64 = u64::MAX;
 const LINK_SALT: u64 = 7;
 const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
 
@@ -225,12 +229,21 @@ fn send_runs(
     seen: &mut Seen,
     waiting: &mut Waiting<impl FnMut(usize, &[&[u64]]) -> Result<()>>,
 ) -> Result<()> {
-    let mut links = vec![0; chunk.len()];
+    // The filter may be larger than the cache. Its misses overlap only in a loop that does not end with each run.
+    let link = |(&source, &target): (&u64, &u64)| {
+        select_unpredictable(
+            popular.may_include(target) | (target == source),
+            UNUSED,
+            fingerprints.of(target),
+        )
+    };
+    let mut links = Vec::from_iter(chunk.sources.iter().zip(&chunk.targets).map(link));
     for (name, run) in runs(chunk).filter(|&(name, _)| !popular.includes(name)) {
-        let mut count = 0;
-        for &target in &chunk.targets[run] {
-            links[count] = fingerprints.of(target);
-            count += usize::from(!popular.may_include(target) & (target != name));
+        let (links, mut count) = (&mut links[run], 0);
+        for nth in 0..links.len() {
+            let link = links[nth];
+            links[count] = link;
+            count += usize::from(link != UNUSED);
         }
         let (source, count) =
             (fingerprints.of(name), seen.drop_repeats(&mut links[..count], |target| target));
