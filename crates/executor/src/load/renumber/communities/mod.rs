@@ -114,3 +114,6 @@ fn send_names(
     })?;
     Ok(sent.delivered)
 }
+
+#[cfg(test)]
+mod bench;

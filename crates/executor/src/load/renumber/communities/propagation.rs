@@ -251,3 +251,7 @@ impl Electorate {
         Ok(())
     }
 }
+
+#[cfg(test)]
+#[path = "one.rs"]
+mod one;
