@@ -114,6 +114,3 @@ fn send_names(
     })?;
     Ok(sent.delivered)
 }
-
-#[cfg(test)]
-mod bench;

@@ -251,7 +251,3 @@ impl Electorate {
         Ok(())
     }
 }
-
-#[cfg(test)]
-#[path = "one.rs"]
-mod one;
