@@ -13,8 +13,6 @@ const PAGE_BYTES: usize = 64 << 10;
 /// With one they are larger, since freeing each on scratch takes about a millisecond. They stay below the size from which the
 /// allocator maps fresh memory.
 const MOST_PAGED_BYTES: usize = 384 << 10;
-/// The first page starts with this size, so that all grow through the same few sizes, which the allocator finds at once.
-const FIRST_PAGE_BYTES: usize = 4 << 10;
 /// A smaller page is not worth a write of its own.
 const LEAST_PAGED_BYTES: usize = 8 << 10;
 
@@ -78,8 +76,8 @@ impl<const K: usize> RecordBatches<K> {
             if self.paging.is_none() || len + bytes > most_bytes {
                 self.close_page();
             }
-            let grown_bytes = (2 * capacity).max(FIRST_PAGE_BYTES).min(most_bytes);
-            self.open.reserve_exact(grown_bytes.saturating_sub(self.open.len()).max(bytes));
+            self.open
+                .reserve_exact((2 * capacity).min(most_bytes).saturating_sub(self.open.len()).max(bytes));
         }
         &mut self.open
     }
@@ -90,7 +88,6 @@ impl<const K: usize> RecordBatches<K> {
         match &self.paging {
             _ if page.is_empty() => {}
             Some(paging) if page.len() >= LEAST_PAGED_BYTES => self.full.push(Kept::new(Some(paging), page)),
-            _ if page.len() < page.capacity() / 2 => self.full.push(Kept::Held(page.to_vec())),
             _ => self.full.push(Kept::Held(page)),
         }
     }

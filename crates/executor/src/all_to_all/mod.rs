@@ -6,7 +6,6 @@
 
 mod batches;
 mod hash;
-mod inboxes;
 mod kept;
 
 use std::sync::Arc;
@@ -15,13 +14,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use bytemuck::Pod;
 pub use lockstep_engine::Frames;
 use lockstep_engine::{Error, Pager, Result, SCRATCH_USAGE, parallel_map};
+use lockstep_graph::bytes::{take_bytes, take_count};
 use lockstep_net::{Mesh, Round};
 use lockstep_protocol::Rank;
 use parking_lot::Mutex;
 
 pub use self::batches::RecordBatches;
 pub use self::hash::{draw, hash};
-use self::inboxes::Inboxes;
 use self::kept::Paging;
 pub use self::kept::{Kept, reading_ahead};
 
@@ -146,14 +145,15 @@ impl<'a> AllToAll<'a> {
         items: impl IntoIterator<Item = T, IntoIter: Send>,
         work: impl Fn(T, &mut Outbox<K>) -> Result<U, Stop> + Sync,
     ) -> Result<Step<U, K>, Stop> {
-        let delivered = Inboxes::new(self);
+        let delivered: Vec<Mutex<RecordBatches<K>>> =
+            self.own.iter().map(|_| Mutex::new(self.new_batches())).collect();
         let is_short = &self.is_short;
         let receive = |_, _, frame: Vec<u8>| {
             if is_short.load(Relaxed) || self.admit(frame.len() as u64).is_err() {
                 is_short.store(true, Relaxed);
                 return Ok(());
             }
-            delivered.add(&frame).ok_or_else(Error::malformed_frame)
+            self.deliver(&frame, &delivered).ok_or_else(Error::malformed_frame)
         };
         let round = self.mesh.round(&receive);
         let outboxes = Mutex::new(Vec::new());
@@ -179,9 +179,19 @@ impl<'a> AllToAll<'a> {
         }
         (self.on_step)(records_sent);
         tracing::trace!(target: "lockstep_timing", records_sent, scratch_bytes = SCRATCH_USAGE.bytes(), "took a step");
-        let mut delivered = delivered.into_batches();
+        let mut delivered = Vec::from_iter(delivered.into_iter().map(Mutex::into_inner));
         delivered.iter_mut().for_each(RecordBatches::close_page);
         Ok(Step { results: results.into_iter().flatten().collect(), delivered, records_sent })
+    }
+
+    /// A frame is a series of `home, records, length, batch`.
+    fn deliver<const K: usize>(&self, mut frame: &[u8], delivered: &[Mutex<RecordBatches<K>>]) -> Option<()> {
+        while !frame.is_empty() {
+            let nth = self.own.binary_search(&(take_count(&mut frame)? as usize)).ok()?;
+            let (records, length) = (take_count(&mut frame)?, take_count(&mut frame)?);
+            delivered[nth].lock().add_packed(take_bytes(&mut frame, length as usize)?, records);
+        }
+        Some(())
     }
 }
 

@@ -121,13 +121,8 @@ impl Packed {
 
     /// As `ids.extend(Packed::take(input)?.iter())`, without the copy.
     pub fn take_ids(input: &mut &[u8], ids: &mut Vec<u64>) -> Option<()> {
-        let all = *input;
         let (shape, low_bytes) = Shape::take(input)?;
-        if input.len() >= SLACK {
-            ids.extend(shape.unpack(&all[all.len() - input.len() - low_bytes.len()..], 0..shape.len));
-            return Some(());
-        }
-        // At the end of the input, the last few ids have no whole word behind them, and are read from a padded copy.
+        // The last few ids have no whole word behind them, and are read from a padded copy.
         let whole = low_bytes.len().saturating_sub(SLACK) / shape.width;
         ids.extend(shape.unpack(low_bytes, 0..whole));
         let (rest, mut padded) = (&low_bytes[whole * shape.width..], [0; 3 * SLACK]);

@@ -26,8 +26,6 @@ const MOST_SWEEPS: u64 = 6;
 const SETTLED_RATIO: u64 = 10;
 /// The homes vote in this many turns, so that a label can travel several links in a sweep.
 const TURNS: usize = 16;
-/// Short lists are looked up together, about so many targets at a time, since prefetching needs a start.
-const LOOKUP_TARGETS: usize = 1024;
 
 /// The state of label propagation at one home.
 #[derive(Default)]
@@ -142,34 +140,25 @@ impl Electorate {
         all_to_all.note_edges(links);
         let index = Index::of_distinct(all_to_all, take(&mut self.fingerprints).into_vec()?, 0)?;
         let mut voters = OpenLists::new(all_to_all, links);
-        let (mut news, mut numbers) = (Vec::new(), Vec::new());
+        let (mut column, mut numbers) = (Vec::new(), Vec::new());
         // All sinks count as one more voter, which has no label.
         let (labels, first_sink) =
             ([&self.first_labels[..], &[BLANK]].concat(), self.first_labels.len() as u32);
         outbox.set_label(self.home as u64)?;
-        // The `lists` have the home and the length of each part of the `targets`.
-        let mut answer = |targets: &mut Vec<u64>, lists: &mut Vec<(usize, usize)>| {
-            index.find_all(targets, &mut numbers);
-            targets.clear();
-            let mut rest = &numbers[..];
-            lists.drain(..).try_for_each(|(other, len)| {
-                let list = rest.split_off(..len).expect("they add up");
-                voters.set(other, list.iter().map(|&number| (number, number < first_sink)))?;
-                let has_news = write_news(list, |number| labels[number.min(first_sink) as usize], &mut news);
-                if has_news { outbox.send_columns(other, [&news]) } else { Ok(()) }
-            })
-        };
-        let (mut targets, mut lists, first) = (Vec::new(), Vec::new(), fingerprints.first_at(self.home));
         subscriptions.for_each_batch(|other, [gaps]| {
-            let mut last = first;
-            targets.extend(gaps.iter().map(|&gap| {
+            let mut last = fingerprints.first_at(self.home);
+            column.clear();
+            column.extend(gaps.iter().map(|&gap| {
                 last = last.wrapping_add(gap);
                 last
             }));
-            lists.push((other as usize, gaps.len()));
-            if targets.len() >= LOOKUP_TARGETS { answer(&mut targets, &mut lists) } else { Ok(()) }
+            index.find_all(&column, &mut numbers);
+            voters.set(other as usize, numbers.iter().map(|&number| (number, number < first_sink)))?;
+            if write_news(&numbers, |number| labels[number.min(first_sink) as usize], &mut column) {
+                outbox.send_columns(other as usize, [&column])?;
+            }
+            Ok::<_, Stop>(())
         })?;
-        answer(&mut targets, &mut lists)?;
         self.linked_voters = voters.close(all_to_all);
         Ok(())
     }
