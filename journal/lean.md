@@ -107,6 +107,30 @@ which only finding the graph's communities would give.
 
 The questions are whether 4 GiB and 24 GB hold the new renumbering of a full share, what a superstep then costs, and what the three losses cost with guests. One host cannot hold 16 full shares.
 
+**A rehearsal of `abe06d4b` on 16 workers ended after 97 minutes, and all 1,073,351,808 ranks were verified.** The worst was off by 7.1e-11 of itself. That is within the two hours that are required, and misses the aim of 60 minutes.
+It had all three losses, and only the six victims were evicted. Its 17 billion links came from `generated:web?scale=24&copies=64&ids=random&order=fetch`, **and not from files,** which would add a few minutes. The full size has not been run.
+
+| | Seconds |
+|---|--:|
+| The first attempt, until the loss in its third sweep | 847 |
+| On 14 workers, until the successors joined and the load began again | 120 |
+| Survey | 35 |
+| Sampling 359, subscribing 217, enrolling 176 | 752 |
+| Six sweeps | 495 |
+| Moving the edges | 626 |
+| Numbering and translating | 341 |
+| Shuffle, build and plan | 298 |
+| 53 supersteps, with a median of 31 s | 1,868 |
+| Recovery from two machines, with 120 s of waiting for their successors | 331 |
+| Write | 135 |
+| **Whole job** | **5,848** |
+
+- **The renumbering takes 37 minutes, and the loss repeats 12 of them.** We had projected 18 to 25. The cores were full and the disks nearly idle. [Its page](hashed-at-scale.md#many-homes) has what is known of the cause.
+- **The communities do their work.** A worker sent about 370 MiB in a superstep, where it had sent 2,240 at full size without them, and a superstep took 31 s instead of 152.
+- **Memory and scratch held.** The workers had 51 GiB at the peak, and 278 GiB of scratch.
+- The successors of the first machine got no spools, so the others did 8/7 of each pass. The workers that had notice left by a rollback, and not by a move.
+- The loss now comes earlier than in the runs above, since the progress bar gives the renumbering a larger part. Verifying took another 504 s.
+
 ## A trillion links, by projection
 
 A thousand such workers would hold 1.07 trillion links in URL order. Nothing of that size has been run.
