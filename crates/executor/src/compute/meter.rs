@@ -28,6 +28,8 @@ impl<'a> Meter<'a> {
 
     /// `step` is the one that `computation` has just run.
     pub fn record(&mut self, computation: &dyn Computation, step: &Step) {
+        // `LOCKSTEP_LOG=lockstep_timing=trace` shows where each superstep's time goes. It is off, since it logs every superstep
+        // and request of every worker. Turn it on to find what a job waits for, as in journal/where-the-time-goes.md.
         tracing::trace!(
             target: "lockstep_timing",
             computing = step.spent.computing.as_micros() as u64,
