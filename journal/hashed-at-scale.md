@@ -28,8 +28,6 @@ a batch has about 35 links.
 
 ## Many homes
 
-**These changes are not in the product yet.** `ba2a9c04` has them, and the next commit takes them out, since no test of real processes has run them. Restore them, and run the tests of communities with tight memory.
-
 On those 16 workers, moving the edges took over 600 s, of which the allocator had a quarter. A member went through its splits in one lot for each of its homes, and each lot set up a bin and a list of labels for every home.
 
 The probes are ignored tests in `5b496f16`. *Whole* renumbers 268M links of a made-up crawl on two members of one thread, with 2,048 homes and so 64 edges a pair. *Wide* times one sender of 67M links to 16,384 homes. Pages stay in memory.

@@ -279,6 +279,26 @@ fn communities_do_not_depend_on_members_routes_threads_or_the_order_of_edges() {
     assert!(THREE_FOR_COMMUNITIES.renumber(&splits_of(&shuffled(edges))).0 == expected);
 }
 
+/// A rebuild after a checkpoint has to find the same ids again, so a change that only saves time must keep these digests.
+#[test]
+fn communities_have_the_recorded_ids_with_few_homes_and_with_many() {
+    let (edges, with_hub) = (scrambled(crawl(40_000)), scrambled(with_depot(crawl(12_000))));
+    let cases =
+        [(edges.clone(), 24, 1), (edges, 104, 2), (with_hub.clone(), 400, 3), (shuffled(with_hub), 60, 2)];
+    let digests = cases.map(|(edges, homes, members)| {
+        let splits = Vec::from_iter(edges.chunks(5000).map(chunk_of));
+        let owners = Vec::from_iter((0..homes).map(|home| Rank(home * members / homes)));
+        Cluster { members: members as usize, ..THREE_FOR_COMMUNITIES }.run(&splits, |mesh, share| {
+            let all_to_all = AllToAll::new(mesh, &owners, &|_| true, &drop);
+            find(&all_to_all, original(share, &splits), Communities).unwrap().renumbering.0
+        })[0]
+    });
+    assert_eq!(
+        digests,
+        [3789568860562633271, 10086052320296348251, 13940809904117960836, 11061440389279367670]
+    );
+}
+
 #[test]
 fn communities_do_not_depend_on_what_goes_to_scratch() {
     let (splits, owners) = (splits_of(&scrambled(crawl(40_000))), THREE.owners());

@@ -6,6 +6,8 @@
 //! The sample travels as *runs*: a source, marked by the bit above a fingerprint's, and then its targets. Each run also asks for
 //! its source's final label, so one is sent even if it has no targets left.
 
+use std::hint::select_unpredictable;
+
 use lockstep_engine::{Error, Result};
 use lockstep_graph::{Chunk, radix_sort_by_key};
 
@@ -13,13 +15,17 @@ use super::ballots::{Label, MOST_LINKS, label_from};
 use super::fingerprints::{self, Fingerprints};
 use super::popular::Popular;
 use super::runs::runs;
-use crate::all_to_all::{AllToAll, Outbox, RecordBatches, Stop, hash};
+use super::waiting::Waiting;
+use crate::all_to_all::{AllToAll, RecordBatches, Stop, hash};
 use crate::load::Share;
 use crate::load::renumber::index::Index;
 
-/// About so many fingerprints wait for all homes together, if those are few enough.
-const WAITING_FINGERPRINTS: usize = 1 << 15;
+/// A lot has about so many edges for each home, unless the threads need more lots or the member has too few homes.
+const LOT_EDGES_A_HOME: u64 = 2048;
+const LEAST_LOTS_A_THREAD: usize = 4;
 const VOTER_BITS: u32 = u64::BITS - fingerprints::MOST_BITS;
+/// This is no fingerprint.
+const UNUSED: u64 = u64::MAX;
 const LINK_SALT: u64 = 7;
 const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
 
@@ -57,24 +63,38 @@ pub struct Queries {
     pub sampled: Vec<(usize, u64)>,
 }
 
+/// Returns in how many *lots* this member goes through its splits, for a graph of so many `edges`.
+///
+/// Each lot ends with a short batch for every home, so few are better. But the labels of a lot's runs are held in memory together
+/// when its edges move. A lot's answers come to the home that has its place among this member's.
+pub fn count_lots(all_to_all: &AllToAll, edges: u64) -> usize {
+    let (homes, own) = (all_to_all.homes() as u64, all_to_all.own.len());
+    let lots = (edges / homes * own as u64 / homes / LOT_EDGES_A_HOME) as usize;
+    lots.max(LEAST_LOTS_A_THREAD * rayon::current_num_threads()).min(own)
+}
+
 /// Returns the runs by home. A source may have several, with more than [`MOST_LINKS`] targets in all.
 pub fn sample(
     all_to_all: &AllToAll,
     fingerprints: Fingerprints,
-    share: Share,
+    (share, lots): (Share, usize),
     popular: &Popular,
 ) -> Result<Vec<RecordBatches<1>>, Stop> {
-    let step = all_to_all.step(all_to_all.own.iter().enumerate(), |(nth, &home), outbox| {
+    let step = all_to_all.step(all_to_all.own[..lots].iter().enumerate(), |(nth, &home), outbox| {
         outbox.set_label(home as u64)?;
-        let (mut bins, mut seen) = (vec![Vec::new(); all_to_all.homes()], Seen::default());
-        for split in share.lot(nth, all_to_all.own.len()) {
+        let (mut column, mut seen) = (Vec::new(), Seen::default());
+        let mut waiting = Waiting::new(all_to_all, |home, runs| {
+            column.clear();
+            runs.iter().for_each(|run| column.extend_from_slice(run));
+            outbox.send_columns(home, [&column])
+        })?;
+        for split in share.lot(nth, lots) {
             (share.replay)(split, &mut |chunk| {
                 all_to_all.note_edges(chunk.len());
-                send_runs(fingerprints, chunk, popular, &mut seen, &mut bins, outbox)
+                send_runs(fingerprints, chunk, popular, &mut seen, &mut waiting)
             })?;
         }
-        let mut rest = bins.iter().enumerate().filter(|(_, bin)| !bin.is_empty());
-        Ok(rest.try_for_each(|(home, bin)| outbox.send_columns(home, [bin]))?)
+        Ok(waiting.send_all()?)
     })?;
     Ok(step.delivered)
 }
@@ -201,33 +221,34 @@ impl Seen {
     }
 }
 
-/// Of consecutive edges with one source, only those are sent that it might keep. They wait in the `bins` of their homes.
+/// Of consecutive edges with one source, only those are sent that it might keep.
 fn send_runs(
     fingerprints: Fingerprints,
     chunk: &Chunk,
     popular: &Popular,
     seen: &mut Seen,
-    bins: &mut [Vec<u64>],
-    outbox: &mut Outbox<1>,
+    waiting: &mut Waiting<impl FnMut(usize, &[&[u64]]) -> Result<()>>,
 ) -> Result<()> {
-    let (bin_len, mut links) =
-        ((WAITING_FINGERPRINTS / bins.len()).max(2 * MOST_LINKS), vec![0; chunk.len()]);
+    // The filter may be larger than the cache. Its misses overlap only in a loop that does not end with each run.
+    let link = |(&source, &target): (&u64, &u64)| {
+        select_unpredictable(
+            popular.may_include(target) | (target == source),
+            UNUSED,
+            fingerprints.of(target),
+        )
+    };
+    let mut links = Vec::from_iter(chunk.sources.iter().zip(&chunk.targets).map(link));
     for (name, run) in runs(chunk).filter(|&(name, _)| !popular.includes(name)) {
-        let mut count = 0;
-        for &target in &chunk.targets[run] {
-            links[count] = fingerprints.of(target);
-            count += usize::from(!popular.may_include(target) & (target != name));
+        let (links, mut count) = (&mut links[run], 0);
+        for nth in 0..links.len() {
+            let link = links[nth];
+            links[count] = link;
+            count += usize::from(link != UNUSED);
         }
         let (source, count) =
             (fingerprints.of(name), seen.drop_repeats(&mut links[..count], |target| target));
-        let home = fingerprints.home_of(source);
-        let bin = &mut bins[home];
-        bin.push(1 << fingerprints.bits | source);
-        bin.extend_from_slice(keep_least(source, &mut links[..count], |target| target));
-        if bin.len() >= bin_len {
-            outbox.send_columns(home, [bin])?;
-            bin.clear();
-        }
+        let kept = keep_least(source, &mut links[..count], |target| target);
+        waiting.add(fingerprints.home_of(source), [&[1 << fingerprints.bits | source], kept])?;
     }
     Ok(())
 }

@@ -19,6 +19,7 @@ mod popular;
 mod propagation;
 mod runs;
 mod section;
+mod waiting;
 
 use std::collections::BTreeMap;
 
@@ -77,10 +78,11 @@ fn move_to_sections(
     original: Original,
 ) -> Result<Vec<Moved>, Stop> {
     let (popular, sampled) = Popular::find(all_to_all, fingerprints, original.share, original.edges)?;
+    let lots = links::count_lots(all_to_all, original.edges);
     let label_and_move = |share, release: &(dyn Fn(usize) + Sync)| {
-        let runs = links::sample(all_to_all, fingerprints, share, &popular)?;
+        let runs = links::sample(all_to_all, fingerprints, (share, lots), &popular)?;
         let voters = propagation::run(all_to_all, fingerprints, runs, &sampled)?;
-        moving::run(all_to_all, fingerprints, share, release, &popular, voters)
+        moving::run(all_to_all, fingerprints, (share, lots), release, &popular, voters)
     };
     if !are_scattered(all_to_all.mesh, original.share)? {
         return label_and_move(original.share, original.release);

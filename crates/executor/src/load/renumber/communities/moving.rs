@@ -3,6 +3,8 @@
 //! The sections are ranges of *keys*, one for each home, with about as many edges each. A key is a label followed by a
 //! fingerprint, so a community that is too large for one section is cut by hash.
 
+use std::ops::Range;
+
 use lockstep_engine::{Error, Result};
 
 use super::ballots::{LABEL_BITS, Label};
@@ -10,6 +12,7 @@ use super::fingerprints::{self, Fingerprints};
 use super::links::Queries;
 use super::popular::Popular;
 use super::runs::runs;
+use super::waiting::Waiting;
 use crate::all_to_all::{AllToAll, Outbox, RecordBatches, Stop};
 use crate::load::Share;
 
@@ -18,10 +21,6 @@ const LENGTH_BITS: u32 = 7;
 const LONGEST_RUN: usize = (1 << LENGTH_BITS) - 1;
 /// This is the label of a *stray* run, whose source belongs to any section: a link of a popular page, or a listed vertex with none.
 pub const STRAY: Label = 1 << LABEL_BITS;
-/// About so many links wait for all sections together, if those are few enough.
-const WAITING_LINKS: usize = 1 << 16;
-/// The head of a batch then takes about 2% of it.
-const LEAST_BATCH_LINKS: usize = 160;
 
 /// The columns of a batch are the runs' sources, their heads, their links' targets, and the bits of any weights.
 pub type Moved = RecordBatches<4>;
@@ -38,11 +37,11 @@ pub fn open_head(head: u64) -> (Label, usize) {
 }
 
 /// Returns the runs of each of this member's sections. The `voters` of each home have their labels, and what was asked
-/// about them when the `share` was sampled. `release` is told of each split that has been sent.
+/// about them when the `share` was sampled in so many `lots`. `release` is told of each split that has been sent.
 pub fn run(
     all_to_all: &AllToAll,
     fingerprints: Fingerprints,
-    share: Share,
+    (share, lots): (Share, usize),
     release: &(dyn Fn(usize) + Sync),
     popular: &Popular,
     voters: Vec<(Vec<Label>, Queries)>,
@@ -60,8 +59,12 @@ pub fn run(
         })?;
     let splitters = splitters(all_to_all, answers.results.concat())?;
 
-    let moved = all_to_all.step(answers.delivered.into_iter().enumerate(), |(nth, answers), outbox| {
-        let mut bins = Bins::new(all_to_all, outbox, answers.records() * 8)?;
+    let answers = answers.delivered.into_iter().take(lots);
+    let moved = all_to_all.step(answers.enumerate(), |(nth, answers), outbox| {
+        let mut columns = Default::default();
+        let mut waiting =
+            Waiting::new(all_to_all, |section, runs| send(section, runs, &mut columns, outbox))?;
+        all_to_all.admit(answers.records() * 8)?;
         let mut labels = vec![Vec::new(); all_to_all.homes()];
         answers.for_each_batch(|home, [more]| {
             let labels = labels.get_mut(home as usize).ok_or_else(Error::malformed_frame)?;
@@ -70,36 +73,45 @@ pub fn run(
         })?;
         drop(answers);
         let mut labels = Vec::from_iter(labels.into_iter().map(Vec::into_iter));
-        for split in share.lot(nth, all_to_all.own.len()) {
+        let (mut found, mut sections) = (Vec::new(), Vec::new());
+        for split in share.lot(nth, lots) {
             (share.replay)(split, &mut |chunk| {
                 all_to_all.note_edges(chunk.len());
-                let links = |run: std::ops::Range<usize>| {
-                    (&chunk.targets[run.clone()], chunk.weights.get(run).unwrap_or_default())
+                let mut add = |section, source, label: Label, links: Range<usize>| {
+                    let head = u64::from(label) << LENGTH_BITS | links.len() as u64;
+                    let weights = bytemuck::cast_slice(chunk.weights.get(links.clone()).unwrap_or_default());
+                    waiting.add(section, [&[source, head], &chunk.targets[links], weights])
                 };
-                for (source, run) in runs(chunk) {
-                    if popular.includes(source) {
-                        for link in run {
-                            let home = all_to_all.home_of(chunk.targets[link]);
-                            bins.add(home, source, STRAY, links(link..link + 1))?;
-                        }
-                        continue;
-                    }
-                    let fingerprint = fingerprints.of(source);
+                // Labels and sections are looked up in loops of their own, so that the misses of the cache overlap.
+                found.clear();
+                found.extend(runs(chunk).map(|(source, run)| (source, run, None)));
+                for (source, _, key) in found.iter_mut().filter(|(source, ..)| !popular.includes(*source)) {
+                    let fingerprint = fingerprints.of(*source);
                     let label =
                         labels[fingerprints.home_of(fingerprint)].next().ok_or_else(Error::input_changed)?;
-                    let section = splitters.partition_point(|&it| it <= key_of(label, fingerprint));
+                    *key = Some(key_of(label, fingerprint));
+                }
+                sections.clear();
+                sections.extend(
+                    found.iter().map(|&(.., key)| splitters.partition_point(|&it| it <= key.unwrap_or(0))),
+                );
+                for ((source, run, key), &section) in found.drain(..).zip(&sections) {
+                    let Some(key) = key else {
+                        for link in run {
+                            add(all_to_all.home_of(chunk.targets[link]), source, STRAY, link..link + 1)?;
+                        }
+                        continue;
+                    };
+                    let label = (key >> fingerprints::MOST_BITS) as Label;
                     for first in run.clone().step_by(LONGEST_RUN) {
-                        bins.add(section, source, label, links(first..run.end.min(first + LONGEST_RUN)))?;
+                        add(section, source, label, first..run.end.min(first + LONGEST_RUN))?;
                     }
                 }
-                chunk
-                    .vertices
-                    .iter()
-                    .try_for_each(|&it| bins.add(all_to_all.home_of(it), it, STRAY, (&[], &[])))
+                chunk.vertices.iter().try_for_each(|&it| add(all_to_all.home_of(it), it, STRAY, 0..0))
             })?;
             release(split);
         }
-        Ok((0..all_to_all.homes()).try_for_each(|section| bins.empty(section))?)
+        Ok(waiting.send_all()?)
     })?;
     Ok(moved.delivered)
 }
@@ -115,37 +127,16 @@ fn splitters(all_to_all: &AllToAll, own: Vec<u64>) -> Result<Vec<u64>> {
     ))
 }
 
-/// The runs that wait for each section.
-struct Bins<'a, 'b> {
-    outbox: &'a mut Outbox<'b, 4>,
-    bins: Vec<[Vec<u64>; 4]>,
-    batch_links: usize,
-}
-
-impl<'a, 'b> Bins<'a, 'b> {
-    /// Also asks for room for so many `more_bytes`.
-    fn new(all_to_all: &AllToAll, outbox: &'a mut Outbox<'b, 4>, more_bytes: u64) -> Result<Self, Stop> {
-        let batch_links = (WAITING_LINKS / all_to_all.homes()).max(LEAST_BATCH_LINKS);
-        all_to_all.admit((all_to_all.homes() * batch_links * 24) as u64 + more_bytes)?;
-        Ok(Bins { outbox, bins: vec![Default::default(); all_to_all.homes()], batch_links })
+/// Each of the `runs` has its source, its head, its targets and any weights. The `columns` are working memory.
+fn send(section: usize, runs: &[&[u64]], columns: &mut [Vec<u64>; 4], outbox: &mut Outbox<4>) -> Result<()> {
+    columns.iter_mut().for_each(Vec::clear);
+    let [sources, heads, targets, weights] = columns;
+    for run in runs {
+        let (more_targets, more_weights) = run[2..].split_at(open_head(run[1]).1);
+        sources.push(run[0]);
+        heads.push(run[1]);
+        targets.extend_from_slice(more_targets);
+        weights.extend_from_slice(more_weights);
     }
-
-    #[inline]
-    fn add(&mut self, section: usize, source: u64, label: Label, links: (&[u64], &[f64])) -> Result<()> {
-        let [sources, heads, targets, weights] = &mut self.bins[section];
-        sources.push(source);
-        heads.push(u64::from(label) << LENGTH_BITS | links.0.len() as u64);
-        targets.extend_from_slice(links.0);
-        weights.extend_from_slice(bytemuck::cast_slice(links.1));
-        if targets.len().max(sources.len()) >= self.batch_links { self.empty(section) } else { Ok(()) }
-    }
-
-    fn empty(&mut self, section: usize) -> Result<()> {
-        let bin = &mut self.bins[section];
-        if !bin[0].is_empty() {
-            self.outbox.send_columns(section, bin.each_ref().map(Vec::as_slice))?;
-            bin.iter_mut().for_each(Vec::clear);
-        }
-        Ok(())
-    }
+    outbox.send_columns(section, [sources, heads, targets, weights])
 }

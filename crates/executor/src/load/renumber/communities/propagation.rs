@@ -114,8 +114,9 @@ impl Electorate {
         while let Some(first) = rest.first() {
             let other = fingerprints.home_of(first.target());
             let (mut last, end) = (fingerprints.first_at(other), fingerprints.first_at(other + 1));
+            // A binary search would miss the cache more often than a short list does.
             let list: &[Link];
-            (list, rest) = rest.split_at(rest.partition_point(|link| link.target() < end));
+            (list, rest) = rest.split_at(rest.iter().take_while(|link| link.target() < end).count());
             gaps.clear();
             gaps.extend(list.iter().map(|link| link.target() - std::mem::replace(&mut last, link.target())));
             outbox.send_columns(other, [&gaps])?;
