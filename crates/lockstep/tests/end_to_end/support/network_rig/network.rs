@@ -14,13 +14,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, Weak};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use lockstep_protocol::{Attempt, Directive, FromCoordinator, JobKey, Rank, Tls, ToCoordinator, channel};
 use lockstep_security::{Caller, Connection, Handshake, Identity, Secret, Stream};
-use parking_lot::{Condvar, Mutex};
 
 /// The name of every caller that is not a worker.
 pub const CLIENT: &str = "client";
@@ -55,6 +54,8 @@ pub enum Mishap {
 
 pub struct Network {
     identity: Identity,
+    /// Hundreds of threads want this at each tick. `parking_lot` would hand it to one after another while each still waits
+    /// for a core, and on a busy host that queue silences the whole network for seconds.
     state: Mutex<State>,
     changed: Condvar,
 }
@@ -98,9 +99,9 @@ impl Network {
     pub fn front(self: &Arc<Self>, name: &str, target: SocketAddr, is_coordinator: bool) -> SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let (address, network, name) = (listener.local_addr().unwrap(), self.clone(), name.to_owned());
-        self.state.lock().fronts.push(address);
+        self.state().fronts.push(address);
         thread::spawn(move || {
-            for caller in listener.incoming().flatten().take_while(|_| !network.state.lock().is_dismantled) {
+            for caller in listener.incoming().flatten().take_while(|_| !network.state().is_dismantled) {
                 let (network, name) = (network.clone(), name.clone());
                 thread::spawn(move || network.serve(caller, name, target, is_coordinator));
             }
@@ -115,7 +116,7 @@ impl Network {
 
     /// Makes a worker hang up on another that asks to put or get files. Links between their executors still work.
     pub fn block_files(&self, from: &str, to: &str) {
-        self.state.lock().files_blocked.push((from.into(), to.into()));
+        self.state().files_blocked.push((from.into(), to.into()));
     }
 
     /// Undoes one [`Network::block`]. What was sent meanwhile arrives now.
@@ -128,31 +129,31 @@ impl Network {
 
     /// Slows each connection down in one direction.
     pub fn throttle(&self, from: &str, to: &str, bytes_per_second: usize) {
-        self.state.lock().throttles.insert((from.into(), to.into()), bytes_per_second);
+        self.state().throttles.insert((from.into(), to.into()), bytes_per_second);
     }
 
     /// Strikes the next `count` calls to a process. Before a handshake nobody knows who calls.
     pub fn stall_handshakes(&self, to: &str, count: usize, stall: Stall) {
-        self.state.lock().stalls.insert(to.into(), (stall, count));
+        self.state().stalls.insert(to.into(), (stall, count));
     }
 
     pub fn handshakes_left_to_stall(&self, to: &str) -> usize {
-        self.state.lock().stalls[to].1
+        self.state().stalls[to].1
     }
 
     fn take_stall(&self, to: &str) -> Option<Stall> {
-        let mut state = self.state.lock();
+        let mut state = self.state();
         let (stall, left) = state.stalls.get_mut(to)?;
         *left = left.checked_sub(1)?;
         Some(*stall)
     }
 
     pub fn strike_in_mid_frame(&self, from: &str, to: &str, mishaps: &[Mishap]) {
-        self.state.lock().mishaps.extend(mishaps.iter().map(|&mishap| ((from.into(), to.into()), mishap)));
+        self.state().mishaps.extend(mishaps.iter().map(|&mishap| ((from.into(), to.into()), mishap)));
     }
 
     pub fn mishaps_left(&self) -> usize {
-        self.state.lock().mishaps.len()
+        self.state().mishaps.len()
     }
 
     /// Closes the links or control connections that two processes have now, and says how many there were.
@@ -172,7 +173,7 @@ impl Network {
     }
 
     fn connections(&self, one: &str, other: &str) -> Vec<Arc<[Stream; 2]>> {
-        let state = self.state.lock();
+        let state = self.state();
         let is_theirs = |(from, to): &Route| BTreeSet::from([&**from, to]) == BTreeSet::from([one, other]);
         let theirs = state.connections.iter().filter(|(route, _)| is_theirs(route));
         theirs.filter_map(|(_, ends)| ends.upgrade()).collect()
@@ -196,12 +197,27 @@ impl Network {
     /// Ends the network's threads.
     pub fn dismantle(&self) {
         self.change(|state| (state.is_dismantled, state.gate_is_open, state.blocked) = (true, true, vec![]));
-        let fronts = self.state.lock().fronts.clone();
+        let fronts = self.state().fronts.clone();
         fronts.into_iter().for_each(|front| drop(TcpStream::connect(front)));
     }
 
+    /// A test that has failed must still be able to dismantle its network.
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn wait_while(&self, is_held: impl FnMut(&mut State) -> bool) {
+        drop(self.changed.wait_while(self.state(), is_held));
+    }
+
+    /// Waits no longer than a link may be silent.
+    fn wait_briefly_while(&self, is_held: impl FnMut(&mut State) -> bool) -> MutexGuard<'_, State> {
+        let waited = self.changed.wait_timeout_while(self.state(), TRICKLE_INTERVAL, is_held);
+        waited.unwrap_or_else(PoisonError::into_inner).0
+    }
+
     fn change(&self, change: impl FnOnce(&mut State)) {
-        change(&mut self.state.lock());
+        change(&mut self.state());
         self.changed.notify_all();
     }
 
@@ -272,9 +288,7 @@ impl Network {
     ) -> io::Result<(String, [Stream; 2], bool)> {
         let (call, socket) = match caller.take_caller(TIMEOUT)? {
             Caller::Executor(call, socket) => (call, socket),
-            Caller::Files(from, _)
-                if self.state.lock().files_blocked.contains(&(from.clone(), to.into())) =>
-            {
+            Caller::Files(from, _) if self.state().files_blocked.contains(&(from.clone(), to.into())) => {
                 return Err(io::ErrorKind::ConnectionRefused.into());
             }
             Caller::Files(from, caller) => {
@@ -285,7 +299,7 @@ impl Network {
             }
         };
         let member_key = (call.hello.job, call.hello.attempt, call.hello.from);
-        let from = self.state.lock().members.get(&member_key).cloned().ok_or(io::ErrorKind::InvalidData)?;
+        let from = self.state().members.get(&member_key).cloned().ok_or(io::ErrorKind::InvalidData)?;
         let callee = self.dial(&from, to, target)?.call(&self.identity, call.hello, TIMEOUT)?;
         let caller = Stream::answer(&self.identity, call, socket, TIMEOUT)?;
         Ok((from, [caller.with_buffers(BUFFER_BYTES), callee.with_buffers(BUFFER_BYTES)], true))
@@ -318,7 +332,7 @@ impl Network {
                 self.await_repetition(route, bytes);
             }
             let is_due = |(doomed, _): &mut (Route, Mishap)| gated && doomed == route && bytes >= BULK_BYTES;
-            let mishap = self.state.lock().mishaps.pop_front_if(is_due);
+            let mishap = self.state().mishaps.pop_front_if(is_due);
             if let Some((_, mishap)) = mishap {
                 is_struck.store(true, Ordering::Relaxed);
                 self.change(|state| state.awaits_repetition = Some(route.clone()));
@@ -339,13 +353,12 @@ impl Network {
     }
 
     fn await_repetition(&self, route: &Route, bytes: usize) {
-        let mut state = self.state.lock();
-        if state.awaits_repetition.take_if(|struck| struck == route && bytes >= BULK_BYTES).is_some() {
+        if self.state().awaits_repetition.take_if(|struck| struck == route && bytes >= BULK_BYTES).is_some() {
             self.changed.notify_all();
         }
         let is_back = |(from, to): &Route| (to, from) == (&route.0, &route.1);
         let is_held = |state: &mut State| state.awaits_repetition.as_ref().is_some_and(is_back);
-        self.changed.wait_while_for(&mut state, is_held, TRICKLE_INTERVAL);
+        drop(self.wait_briefly_while(is_held));
     }
 
     /// An error closes both ends.
@@ -354,14 +367,14 @@ impl Network {
         let calls = |state: &State| {
             state.connections.iter().filter(|((from, to), _)| BTreeSet::from([from, to]) == ends).count()
         };
-        let ((early, late), calls_before) = (bytes.split_at(bytes.len() / 2), calls(&self.state.lock()));
+        let ((early, late), calls_before) = (bytes.split_at(bytes.len() / 2), calls(&self.state()));
         to.write_all(early).and_then(|()| to.flush())?;
         match mishap {
             Mishap::Close => Err(io::ErrorKind::ConnectionReset.into()),
             Mishap::Stall => Ok(()),
             Mishap::DeliverLate => {
                 let is_held = |state: &mut State| calls(state) == calls_before && !state.is_dismantled;
-                self.changed.wait_while(&mut self.state.lock(), is_held);
+                self.wait_while(is_held);
                 to.write_all(late).and_then(|()| to.flush())
             }
         }
@@ -372,7 +385,7 @@ impl Network {
             let message = channel::receive(from)?;
             if let FromCoordinator::Directive(Directive { assignment: Some(assignment), .. }) = &message {
                 let member_key = (assignment.setup.key, assignment.plan.attempt, assignment.rank);
-                self.state.lock().members.insert(member_key, route.1.clone());
+                self.state().members.insert(member_key, route.1.clone());
             }
             self.await_passage(route, to);
             channel::send(to, &message)?;
@@ -380,7 +393,7 @@ impl Network {
     }
 
     fn await_route(&self, route: &Route) {
-        self.changed.wait_while(&mut self.state.lock(), |state| state.blocked.contains(route));
+        self.wait_while(|state| state.blocked.contains(route));
     }
 
     /// Waits while the route is blocked, or the connection to `receiver` is stalled in that direction.
@@ -389,25 +402,24 @@ impl Network {
             *from == route.0 && ends.iter().any(|end| std::ptr::eq(end, receiver))
         };
         let is_held = |state: &mut State| !state.is_dismantled && state.stalled.iter().any(is_stalled);
-        self.changed.wait_while(&mut self.state.lock(), is_held);
+        self.wait_while(is_held);
         self.await_route(route);
     }
 
     /// Returns how many bytes may pass.
     fn await_throttle(&self, route: &Route) -> usize {
         const TURNS_PER_SECOND: u32 = 20;
-        let Some(&bytes_per_second) = self.state.lock().throttles.get(route) else { return usize::MAX };
+        let Some(&bytes_per_second) = self.state().throttles.get(route) else { return usize::MAX };
         thread::sleep(Duration::from_secs(1) / TURNS_PER_SECOND);
         bytes_per_second / TURNS_PER_SECOND as usize
     }
 
     /// Returns how many bytes may pass.
     fn await_gate(&self, (from, to): &Route, used_tick: &mut u64) -> usize {
-        let (mut state, deadline) = (self.state.lock(), Instant::now() + TRICKLE_INTERVAL);
         let is_open =
             |state: &State| state.gate_is_open || [from, to].iter().all(|it| state.ungated.contains(it));
         let is_shut = |state: &mut State| !is_open(state) && state.ticks == *used_tick;
-        self.changed.wait_while_until(&mut state, is_shut, deadline);
+        let state = self.wait_briefly_while(is_shut);
         match std::mem::replace(used_tick, state.ticks) {
             _ if is_open(&state) => usize::MAX,
             used if used == state.ticks => 1,
