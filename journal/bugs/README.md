@@ -11,6 +11,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [The status can name one superstep too many if every process restarts at the end](the-status-can-name-a-superstep-too-many.md)
 - [Shares can move, and a worker can leave, for a busy host's noise](shares-can-move-for-noise.md)
 - [Three gaps in the memory limit](three-gaps-in-the-memory-limit.md)
+- A member that takes in only a few kilobytes a second can get a sound worker evicted. This has no page and no test yet.
 
 ## Documented limits
 
