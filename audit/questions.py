@@ -1,7 +1,12 @@
 """The jobs that the audit submits, and how an output measures against the reference."""
 
+import csv
 import io
+import itertools
+import json
+import math
 import pickle
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -26,6 +31,18 @@ class Question:
     edges: int = None
     ids: np.ndarray = None
     values: np.ndarray = None
+    # The graph's, if it has more than the output has rows.
+    vertices: int = None
+    # The content of the table that each of these options names.
+    tables: dict = field(default_factory=dict)
+
+    def table_url(self, data: str, option: str) -> str:
+        return f"{data}/tables/{storage.digest(self.tables[option])}.tsv"
+
+    def command(self, data: str) -> list:
+        """Paths are filled in only now, so that the answers can be worked out on another machine."""
+        words = [IN_PYTHON.get(self.words[0], self.words[0]), *self.words[1:]]
+        return words + [word for option in self.tables for word in (option, self.table_url(data, option))]
 
     def is_doomed(self):
         return "--doom" in self.words
@@ -39,7 +56,7 @@ class Question:
         rows = sorted(row for name in parts for row in self.parse(name, storage.read(f"{output}/{name}")))
         ids = np.array([vertex for vertex, _ in rows], np.uint64)
         values = np.array([value for _, value in rows], self.values.dtype)
-        facts = {"program": self.program, "vertices": len(self.ids), "edges": self.edges}
+        facts = {"program": self.program, "vertices": self.vertices or len(self.ids), "edges": self.edges}
         facts["ids"] = [storage.digest(it.tobytes()) for it in (ids, self.ids)]
         facts["values"] = [storage.digest(it.tobytes()) for it in (values, self.values)]
         if self.program in ["pagerank", "katz", "heat"] and len(ids) == len(self.ids):
@@ -48,16 +65,59 @@ class Question:
         return facts
 
     def parse(self, name, content):
-        if name.endswith(".parquet"):
-            table = pyarrow.parquet.ParquetFile(io.BytesIO(content)).read(use_threads=False)
-            rows = zip(table["id"].to_pylist(), table["value"].to_pylist(), strict=True)
-        else:
-            rows = (
-                line.split("," if name.endswith(".csv") else "\t") for line in content.decode().splitlines()
-            )
         parse_id = parse_string_id if "string" in self.words else int
         parse_value = float if self.values.dtype == float else parse_id
-        return [(parse_id(vertex), parse_value(value)) for vertex, value in rows if vertex != "id"]
+        return [(parse_id(vertex), parse_value(value)) for vertex, value, *_ in read_rows(name, content)]
+
+
+@dataclass
+class Routes(Question):
+    """No two pairs have the same target. A row whose source or path is wrong counts as having no distance."""
+
+    sources: dict = field(default_factory=dict)
+    weights: dict = field(default_factory=dict)
+
+    def parse(self, name: str, content: bytes) -> list[tuple[int, float]]:
+        return [self.judge(*row) for row in read_rows(name, content)]
+
+    def judge(self, target: str | int, value: str | float, source: str | int, path: str | list) -> tuple:
+        target, value, source = int(target), float(value), int(source)
+        path, length = json.loads(path) if isinstance(path, str) else path, 0.0
+        for arc in itertools.pairwise(path):
+            length += self.weights.get(arc, math.nan)
+        is_path = (path[0], path[-1], length) == (source, target, value) if path else value == math.inf
+        return target, value if is_path and self.sources.get(target) == source else math.nan
+
+
+def read_rows(name: str, content: bytes) -> Iterable:
+    if name.endswith(".parquet"):
+        table = pyarrow.parquet.ParquetFile(io.BytesIO(content)).read(use_threads=False)
+        return zip(*(column.to_pylist() for column in table.columns), strict=True)
+    rows = csv.reader(content.decode().splitlines(), delimiter="," if name.endswith(".csv") else "\t")
+    return (row for row in rows if row[0] != "id")
+
+
+def write_table(header: str, rows: Iterable) -> bytes:
+    return "".join(f"{row}\n" for row in [header, *rows]).encode()
+
+
+def draw_routes(graph: reference.Graph, source_count: int = 12) -> dict:
+    """Targets lie near their sources, so that a job with `--strict` ends soon too."""
+    random, sources, distances = np.random.default_rng(6), {}, {}
+    for start in random.choice(len(graph.ids) * 8 // 10, source_count, replace=False):
+        found = reference.sssp(graph, source := int(graph.ids[start]))
+        for end in start + random.integers(0, 2000, 4):
+            sources[int(graph.ids[end])], distances[int(graph.ids[end])] = source, found[end]
+    arcs = zip(graph.ids[graph.sources].tolist(), graph.ids[graph.targets].tolist(), strict=True)
+    return {
+        "edges": len(graph.sources),
+        "vertices": len(graph.ids),
+        "ids": np.array(sorted(distances), np.uint64),
+        "values": np.array([distances[it] for it in sorted(distances)]),
+        "tables": {"--pairs": write_table("source\ttarget", (f"{it}\t{to}" for to, it in sources.items()))},
+        "sources": sources,
+        "weights": dict(zip(arcs, graph.weights.tolist(), strict=True)),
+    }
 
 
 def parse_string_id(text):
@@ -80,14 +140,21 @@ def work_out():
     files = {name: graphs[name].files("{}") for name in ["web", "ribbon", "eightfold"]}
     files |= {"pages": web.files(STRING_ID), "prepared": {}, "crawl": graphs["crawl"].parquet_files()}
 
-    def ask(program, name, *flags, **options):
-        graph, words = (
-            graphs[name],
-            [*[IN_PYTHON.get(program, program)] * (program != "katz"), *flags],
-        )
+    def ask(program, name, *flags, subgraph=None, tables=(), **options):
+        graph, words = subgraph or graphs[name], [*[program] * (program != "katz"), *flags]
         words += [word for option, value in options.items() for word in (f"--{option}", value)]
         values = getattr(reference, program)(graph, **options)
-        return Question(program, words, name, files[name], len(graph.sources), graph.ids, values)
+        edges = len(graph.sources)
+        return Question(program, words, name, files[name], edges, graph.ids, values, tables=dict(tables))
+
+    def without(graph, left_out):
+        subgraph = reference.within(graph, np.setdiff1d(graph.ids, left_out))
+        return {"subgraph": subgraph, "tables": {"--without": write_table("id", left_out)}}
+
+    # The last of these ids is no vertex.
+    most = np.append(np.delete(web.ids, np.s_[2::5]), np.uint64(1))
+    turned, routes = reference.reversed_and_distinct(reference.within(web, most)), draw_routes(ribbon)
+    narrowed = {"subgraph": turned, "tables": {"--within": write_table("id", most)}}
 
     return [
         ask("checksum", "web", iterations=200),
@@ -123,6 +190,14 @@ def work_out():
         # These take enough supersteps to be renumbered, even on one machine.
         ask("checksum", "crawl", iterations=100),
         ask("pagerank", "crawl", iterations=100, damping=0.999),
+        ask("stir", "web", "--compile", "never", rounds=100),
+        ask("letters", "web", rounds=15),
+        ask("checksum", "web", "--reverse", "--distinct", **narrowed, iterations=200),
+        ask("pagerank", "web", **without(web, web.ids[::7]), iterations=200, damping=0.85),
+        ask("sssp", "prepared", **without(ribbon, ribbon.ids[5::41]), source=0),
+        Routes("sssp", ["sssp", "--paths"], "ribbon", files["ribbon"], **routes),
+        # A worker that has served one of these keeps its copy of the graph for the next.
+        *[Routes("sssp", ["sssp", "--paths"], "prepared", {}, **routes)] * 2,
     ]
 
 

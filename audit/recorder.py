@@ -18,7 +18,14 @@ STATUS_FIELDS = ["state", "reason", "attempt", "superstep", "checkpoint_superste
 STATUS_FIELDS += ["peer_checkpoint_superstep", "moves", "supersteps_redone"]
 REPORT_FIELDS = [*STATUS_FIELDS, "vertices", "edges", "seconds"]
 REPORT_FIELDS += ["messages_sent", "messages_received", "submitted_unix_seconds", "ended_unix_seconds"]
-REPORT_FIELDS += ["phases", "network_bytes", "exchange"]
+REPORT_FIELDS += [
+    "phases",
+    "network_bytes",
+    "exchange",
+    "supersteps_replayed",
+    "input_bytes_read",
+    "compiled",
+]
 LOOK_EVERY_SECONDS = 0.2
 SUBMIT_LIMIT_SECONDS = 300
 

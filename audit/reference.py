@@ -18,8 +18,10 @@ PARQUET_STYLES = [
 
 
 class Graph:
-    def __init__(self, sources, targets, weights=None):
-        self.ids, ends = np.unique(np.concatenate([sources, targets]).astype(np.uint64), return_inverse=True)
+    def __init__(self, sources, targets, weights=None, vertices=()):
+        listed = [np.asarray(it, np.uint64) for it in (sources, targets, vertices)]
+        self.ids, ends = np.unique(np.concatenate(listed), return_inverse=True)
+        ends = ends[: 2 * len(sources)]
         by_target = np.argsort(ends[len(sources) :], kind="stable")
         self.sources, self.targets = ends[: len(sources)][by_target], ends[len(sources) :][by_target]
         self.weights = None if weights is None else weights[by_target]
@@ -84,6 +86,18 @@ def ribbon(width, length):
     is_cut = (sources > cells.size * 0.9) & (sources // (7 * width) != targets // (7 * width))
     kept = (random.random(len(sources)) > 0.05) & ~is_cut
     return Graph(sources[kept], targets[kept], random.random(kept.sum()) * 100)
+
+
+def within(graph: Graph, table: np.ndarray) -> Graph:
+    is_kept = np.isin(graph.ids, table)
+    edges = is_kept[graph.sources] & is_kept[graph.targets]
+    ends = graph.ids[graph.sources[edges]], graph.ids[graph.targets[edges]]
+    return Graph(*ends, None if graph.weights is None else graph.weights[edges], graph.ids[is_kept])
+
+
+def reversed_and_distinct(graph: Graph) -> Graph:
+    targets, sources = np.unique([graph.sources, graph.targets], axis=1)
+    return Graph(graph.ids[sources], graph.ids[targets], None, graph.ids)
 
 
 def checksum(graph, iterations):
@@ -215,6 +229,9 @@ def stir(graph, rounds):
     for _ in range(rounds):
         values = (values * 31 + graph.sum_over_in_edges(values) + values.sum()) % prime
     return values
+
+
+letters = stir
 
 
 def reshape(graph: Graph, rounds: int, every: int) -> np.ndarray:

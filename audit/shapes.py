@@ -5,7 +5,7 @@ from random import Random
 
 import numpy as np
 import reference
-from questions import IN_PYTHON, Question
+from questions import Question
 
 Ends = tuple[np.ndarray, np.ndarray]
 SIZES = [2, 3, 9, 70, 600, 3000, 3000, 20_000, 20_000, 60_000]
@@ -60,7 +60,7 @@ def draw(random: Random) -> Question:
         "bfs": {"source": int(ids[sources[0]])},
     }
     options = choices.get(program, {})
-    words = [IN_PYTHON.get(program, program), *(f"--{name}={value}" for name, value in options.items())]
+    words = [program, *(f"--{name}={value}" for name, value in options.items())]
     files = graph.files("{}") if program == "sssp" or random.random() < 0.5 else graph.parquet_files()
     name, values = f"{shape}-{size}-{random.getrandbits(32)}", getattr(reference, program)(graph, **options)
     return Question(program, words, name, files, len(sources), graph.ids, values)

@@ -8,6 +8,22 @@ from collections import Counter
 from promises.cluster import twins
 from promises.outcome import UNROUNDED_BOUND
 from promises.recovery import lone_hits
+from records import Job
+
+
+def features(job: Job) -> list[str]:
+    """Returns the mechanisms that only some jobs use, as far as this one's record shows them."""
+    words, report = job.last("submit").get("words", ""), job.last("wait").get("report", {})
+    running = [it for it in job.of("status") if it["state"] == "running"]
+    shown = {
+        "replay": report.get("supersteps_replayed"),
+        "guests": any(set(b["workers"]) < set(a["workers"]) for a, b in itertools.pairwise(running)),
+        "interpreted": report.get("compiled") is False,
+        "subgraph": re.search("--within|--without", words),
+        "routes": "--pairs" in words,
+        "kept graph": "--pairs" in words and report.get("input_bytes_read") == 0,
+    }
+    return [name for name, is_shown in shown.items() if is_shown and report.get("state") == "done"]
 
 
 def count(clusters):
@@ -29,6 +45,7 @@ def count(clusters):
         yield tally(f"  by {setting}", (str(job.last("settings").get(setting)) for job in hit))
     inputs = (found[1] for job in hit if (found := re.search(r"/inputs/(\S+)", job.last("submit")["words"])))
     yield tally("  by input", (it if it.isalpha() else "another" for it in inputs))
+    yield tally("  by feature", (name for job in hit for name in features(job)))
     yield f"  by SIGTERM: {sum(any('SIGTERM' in it['what'] for it in job.hits()) for job in hit)}"
     rollbacks = [job.last("status")["attempt"] - 1 for job in hit]
     yield f"  rolled back: {sum(map(bool, rollbacks))}, {sum(rollbacks)} times in all"

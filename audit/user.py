@@ -40,7 +40,7 @@ class User:
             insist(lambda name=name, content=content: storage.write(f"{graph}/{name}", content) or True)
         self.recorders.append(recorder)
         binary = options.katz if question.program == "katz" else None
-        if not recorder.submit([*question.words, *words], min_workers, binary):
+        if not recorder.submit([*question.command(options.data), *words], min_workers, binary):
             return
         meddler = in_background(meddle, recorder, fate, Random(random.random()), graph, question)
         code = recorder.follow(options.limit)

@@ -104,6 +104,7 @@ def messages_add_up(job):
     if words.startswith(("pagerank", "checksum")) or job.last("answer").get("program") in [
         "katz",
         "stir",
+        "letters",
         "heat",
     ]:
         counts.append((report.get("edges") or 0) * (report.get("superstep") or 0))
