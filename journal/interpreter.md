@@ -49,7 +49,7 @@ Sixteen workers are 8.6 to 10 times as fast as one, and each core still passes 1
 - **A shared word names the vertex.** Python notes in it which call of the batch it has come to, so a timeout, a crash, an exception and a slow call all name their vertex.
 - **Only the engine's own combiners run on the way.** A request for each edge would cost tens of microseconds. `along_edge` runs at the sender for the same reason.
 - **What a program uses is read from the names in its bytecode.** That can declare too much: `list.remove` counts as a change of the graph, which costs the renumbering.
-- **A changed constant is found by hashing,** in at most a thirty-second of the time, and once more before the output is written. A library's objects are not hashed, since NetworkX keeps caches in its graphs.
+- **A changed constant is found by hashing,** in at most a thirty-second of the time, and once more before the output is written. A library's objects are hashed [without their known caches](bugs/a-change-passed-for-a-cache.md).
 - **`messages` is a list,** because most textbook programs test or index it. A compiled program still gets a stream, so a use that always follows a pass makes `auto` interpret.
 - **The aggregators' history is in no checkpoint.** Every member notes it, and the last ones join theirs. That leaves the checkpoint's header alone, and loses old values only if all workers are replaced.
 
@@ -64,9 +64,32 @@ On the idle machine, a whole `lockstep run examples/pagerank.py` of two edges to
 
 Triangles, Luby's independent set, bipartite matching, semi-clustering, a layer of a neural network, paths that carry their vertices, colouring, all-pairs hops, a histogram of degrees and speaker-listener labels
 were written without the list of what compiles. Seven needed no change. `combiner=min` refused a tuple with a list in it, which is fixed. An aggregator of a bare `Counter` was reported as hexadecimal, and is now a map.
-A value of a bare `dict` is still refused, with what to write, since the output has no type for it.
+A value of a bare `dict` was refused, since the output had no type for it.
 
 Another ten were written from the README's example alone, and are in `python/tests/test_first_programs.py`. Seven of them needed no change, two guessed at `vertex.neighbours`, which now exists, and one had to say what its value's `dict` holds.
+
+A third ten were written from the README's example too, but with bare `dict`, `list` and `set` or no annotations, and four of them for string ids. **None ran at first try.** Seven were refused for their annotations.
+The others compared an id with a string, held a `numpy.finfo`, and guessed at `master.halt()`. Nine now run unchanged. The tenth reads a letter of its id, and gets an error that says why it cannot.
+
+## Values without a type
+
+Such a value is kept as its pickle, behind its JSON, which the output has in a column of Parquet's type JSON. The JSON is cut at each string id, so the engine spells those like any others.
+It is made anew by every call that touches the value. That was not measured, and an annotation avoids it.
+
+We did not infer a type from the first values, because all workers need one schema before any has seen the last value. A column of pickles would have served only Python, and would have had numbers for string ids.
+JSON's keys are strings, which would turn `{1: 0.5}` into `{"1": 0.5}`, so such a dictionary is written as its pairs.
+
+## String ids that a program names
+
+`vertex.id in {"a", "b"}` [found nothing](bugs/a-string-id-was-in-no-set-of-strings.md). These options were weighed, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Refuse in the id's `__hash__`, by reading the caller's bytecode | An intersection of sets uses stored hashes, and `"a" in ids` calls nothing of the id |
+| Replace the program's sets by ones that refuse ids | It misses those that a call builds from a list |
+| Give every worker all strings while they are few | A program would pass its tests, and go wrong on the large graph |
+| Give a named vertex's number the hash of its string | A plain copy of the number, as from NumPy, would then be missed in a set of ids |
+| Give a named vertex as its string, which refuses to be a number | It misses only the strings that a call makes or reads |
 
 ## Compiled lists
 

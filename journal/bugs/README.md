@@ -12,6 +12,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [Shares can move, and a worker can leave, for a busy host's noise](shares-can-move-for-noise.md)
 - [Three gaps in the memory limit](three-gaps-in-the-memory-limit.md)
 - A member that takes in only a few kilobytes a second can get a sound worker evicted. This has no page and no test yet.
+- [A string id is in no set of strings that a call has made](a-string-id-was-in-no-set-of-strings.md)
 
 ## Documented limits
 
@@ -138,6 +139,8 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A compiled `key=` with a loop of its own read that loop's item](a-key-read-the-item-of-its-own-loop.md)
 - [A change in place to a value's array was lost](a-change-to-a-values-array-was-lost.md)
 - [The number of a string id passed for its text](a-string-ids-number-passed-for-its-text.md)
+- [A change to a private attribute or a cached property went unnoticed](a-change-passed-for-a-cache.md)
+- [A deque lost its bound, and a defaultdict its default](a-deque-lost-its-bound.md)
 - [A change to a function's attribute, an iterator or a NetworkX graph went unnoticed](three-kinds-of-global-changed-unnoticed.md)
 - [A master step that drew a random number gave each worker another](each-worker-drew-its-own-broadcast.md)
 - [A copy that was over 45 s late could put `_SUCCESS` over the next job's output](a-very-late-marker-lands-on-the-next-output.md)

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_package_may_tidy_its_object_or_fill_a_cache_as_it_is_read`.
 
-**Cost.** A change goes unnoticed if a package keeps it only in such an attribute. A package that caches in another way still fails the job, and the error gives the remedy.
+**Cost.** A change went unnoticed if a package kept it only in such an attribute, so [the rule now holds for a few packages](a-change-passed-for-a-cache.md). A package that caches in another way still fails the job, and the error gives the remedy.

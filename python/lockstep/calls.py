@@ -14,7 +14,7 @@ from functools import reduce
 from itertools import repeat
 from typing import Any, NamedTuple
 
-from .datatypes import DataType, Number, Plain, copy_of
+from .datatypes import DataType, Number, Plain
 from .definition import Definition
 from .errors import UsageError
 from .folds import UNORDERED, Broadcast, Fold, greatest, least
@@ -22,7 +22,7 @@ from .in_place import begins_a_change
 from .layout import FLOAT, ID, SIGNED_ID, Layout
 from .randomness import EMPTY_RANGE, random_words
 from .source import Place
-from .string_ids import NumberedId, OwnId
+from .string_ids import OwnId, StringIds, explain, seeing
 from .surroundings import Surroundings
 from .vertex import UNDECLARED_PROPERTIES, Edge, InEdge
 
@@ -106,13 +106,18 @@ def as_read(kind: type, cell: Any) -> Any:
 
 
 class Runner:
-    """It is made and used within `ids_of_graph`."""
+    """It is made and used within `ids_of_graph`, and used while `seeing` its `string_ids`."""
 
-    def __init__(self, program: Definition, parameters: dict[str, Any], *, has_string_ids: bool) -> None:
-        self.program, self.parameters, self.has_string_ids = program, parameters, has_string_ids
-        if has_string_ids:
-            ids = [it.name for it in program.parameters if it.word is ID and not it.is_set]
-            self.parameters = parameters | {it: NumberedId(parameters[it]) for it in ids}
+    def __init__(
+        self, program: Definition, parameters: dict[str, Any], numbers: Mapping[str, int] | None
+    ) -> None:
+        """If the ids are strings, `numbers` has at least those that the program holds."""
+        self.string_ids: StringIds | None = None
+        if numbers is not None:
+            self.string_ids = StringIds(Surroundings(program, parameters).strings(), numbers)
+            with seeing(self.string_ids):
+                parameters = {it.name: it.among_strings(parameters[it.name]) for it in program.all_parameters}
+        self.program, self.parameters = program, parameters
         self.surroundings = Surroundings(program, parameters)
         self.folds = list(self.surroundings.aggregators)
         self.uses = uses_of(program, self.surroundings)
@@ -122,13 +127,9 @@ class Runner:
 
     def unpacker(self, of: DataType) -> Callable[[Plain], Any] | None:
         """Gives what makes the datum that a call sees, or None if that is the plain one."""
-        if self.has_string_ids and of.has_ids():
-            return lambda plain: of.unpack(of.renamed(plain, NumberedId))
+        if self.string_ids and of.may_have_string_ids:
+            return of.seen
         return None if of.is_plain else of.unpack
-
-    def unpack_copy(self, of: DataType, plain: Plain) -> Any:
-        plain = copy_of(plain) if of.is_mutable else plain
-        return unpack(plain) if (unpack := self.unpacker(of)) else plain
 
     def check(self) -> None:
         program = self.program
@@ -141,7 +142,7 @@ class Runner:
         """Gives the actions of the `calls`, which it may change, and what they have aggregated."""
         program, vertex, cursor = self.program, self.vertex, self.cursor
         function, parameters, combiner = program.function, self.parameters, program.combiner
-        unpack, has_string_ids = self.unpacker(program.message_type), self.has_string_ids
+        unpack, string_ids = self.unpacker(program.message_type), self.string_ids
         pack_value = program.value_type.pack
         vertex.superstep, vertex.vertex_count = superstep, vertex_count
         vertex._aggregated, vertex._totals = Readings(self, aggregated), {}
@@ -149,16 +150,20 @@ class Runner:
         for cursor[0], call in enumerate(calls):  # noqa: B020
             vertex.id, vertex._plain, messages, vertex.out_degree, vertex._extras = call
             vertex._is_halted, vertex._value, vertex._edges, vertex._words = False, UNREAD, None, None
-            if has_string_ids:
-                vertex.id = OwnId(vertex.id)
+            if string_ids:
+                vertex.id = string_ids.named.get(vertex.id) or OwnId(vertex.id)
             if combiner and len(messages) > 1:
                 merged = reduce(combiner.merger, map(unpack, messages) if unpack else messages)
                 messages = [program.message_type.pack(merged)]
             if unpack:
                 messages = [*map(unpack, messages)]
-            function(vertex, messages, **parameters)
-            if vertex._value is not UNREAD:
-                vertex._plain = packed(pack_value, vertex._value, "the vertex's value")
+            try:
+                function(vertex, messages, **parameters)
+                if vertex._value is not UNREAD:
+                    vertex._plain = packed(pack_value, vertex._value, "the vertex's value")
+            except (TypeError, AttributeError) as error:
+                explain(error)
+                raise
             actions += END, vertex._is_halted, vertex._plain
         cursor[0], vertex._actions = -1, []
         vertex._aggregated.check_unchanged()
@@ -216,7 +221,7 @@ class Readings(dict[Fold[Any], Any]):
 
     def __missing__(self, fold: Fold[Any]) -> Any:
         of, given = self._runner.known(fold).datatype, self._aggregated.get(fold)
-        datum = self._runner.unpack_copy(of, given[0]) if given else fold.identity
+        datum = of.unpack_copy(given[0]) if given else fold.identity
         if of.is_mutable:
             self[fold], self._as_read[fold] = datum, of.pack(datum)
         elif of.is_plain:
@@ -240,7 +245,7 @@ class PlainVertex:
         *("_message_type", "_needs_order", "_program", "_runner", "_value_type", "_words"),
         *("_copies_arrays", "_holds_value", "_unpack_value"),
     )
-    id: int
+    id: Any
     out_degree: int
     superstep: int
     vertex_count: int
@@ -315,7 +320,7 @@ class PlainVertex:
 
     def _ends_of(self, words: tuple[bytes, bytes] | None) -> Iterable[int]:
         ends = array("q" if ID.kept_as() is SIGNED_ID else "Q", words[0] if words else b"")
-        return map(NumberedId, ends) if self._runner.has_string_ids else ends
+        return map(ids.id_of, ends) if (ids := self._runner.string_ids) else ends
 
     @property
     def in_edges(self) -> Sequence[InEdge]:
@@ -338,21 +343,22 @@ class PlainVertex:
 
     @property
     def edge_properties(self) -> tuple[Any, ...]:
-        return tuple(self._rows(self._program.edge_properties, 1))
+        rows, ids = self._rows(self._program.edge_properties, 1), self._runner.string_ids
+        return tuple((it._replace(target=ids.id_of(it.target)) for it in rows) if ids else rows)
 
     @property
     def initial(self) -> Any:
         if (number := self._given("initial").initial) is None:
             return None
         word = next((it.word for it in self._value_type.walk() if isinstance(it, Number)), FLOAT)
-        if word is ID and self._runner.has_string_ids:
+        if word is ID and self._runner.string_ids:
             raise UsageError("`initial` gives only numbers, which name no vertex among string ids")
         return word.convert(as_read(word.python, number))
 
     @property
     def response(self) -> Any:
         response = self._given("request").response
-        return response and self._runner.unpack_copy(self._value_type, response[0])
+        return response and self._value_type.unpack_copy(response[0])
 
     def random(self) -> float:
         return (self._next_word() >> 11) / 2**53
@@ -365,7 +371,7 @@ class PlainVertex:
     def _next_word(self) -> int:
         if self._words is None:
             seed = self._runner.parameters["seed"] if self._program.seed else 0
-            self._words = random_words(seed, self.id, self.superstep)
+            self._words = random_words(seed, int(self.id), self.superstep)
         return next(self._words)
 
     def _pack(self, message: Any) -> Plain:
@@ -425,7 +431,8 @@ class PlainVertex:
         is_begun = isinstance(aggregator, Fold) and aggregator in totals
         total = totals[aggregator] if is_begun else self._runner.known(aggregator).identity
         of = aggregator.datatype
-        totals[aggregator] = aggregator.merger(total, of.pack(item) if of.is_plain else of.convert(item))
+        is_plain = of.is_plain and not self._runner.string_ids
+        totals[aggregator] = aggregator.merger(total, of.pack(item) if is_plain else of.convert(item))
 
     def aggregated(self, aggregator: Fold[Any]) -> Any:
         return self._aggregated[
@@ -447,10 +454,12 @@ class PlainMaster:
         of: DataType = self._runner.known(aggregator).datatype
         if aggregator not in self._totals:
             return aggregator.identity
-        return self._runner.unpack_copy(of, of.pack(self._totals[aggregator]))
+        return of.convert(self._totals[aggregator])
 
     def broadcast(self, aggregator: Fold[Any], item: Any) -> None:
         self._totals[aggregator] = self._runner.known(aggregator).datatype.convert(item)
 
     def end_job(self) -> None:
         self._has_ended = True
+
+    halt = end_job

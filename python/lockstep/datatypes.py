@@ -23,7 +23,10 @@ from typing import Annotated, Any, Literal, get_args, get_origin, get_type_hints
 
 import numpy
 
-from .layout import BOOL, FLOAT, ID, INT, ArrayOf, Word, field_for, spelt
+from . import string_ids
+from .json_values import json_parts
+from .layout import BOOL, FLOAT, ID, INT, ArrayOf, Word, field_for
+from .string_ids import NamedId, NumberedId
 
 MARSHAL_VERSION = 2
 """Later versions refer to repeated objects, so a datum could not be cut out of a list."""
@@ -73,9 +76,19 @@ class DataType(ABC):
     def has_ids(self) -> bool:
         return Number(ID) in self.walk()
 
+    @cached_property
+    def may_have_string_ids(self) -> bool:
+        return self.has_ids() or Text(str) in self.walk()
+
+    def seen(self, plain: Plain) -> Any:
+        """Unpacks a datum as a call sees it, which may be among string ids."""
+        if (ids := string_ids.current.get()) and self.may_have_string_ids:
+            plain = self.renamed(plain, ids.id_of)
+        return self.unpack(plain)
+
     def convert(self, datum: Any) -> Any:
         """Gives what `datum` becomes when it is kept as this type."""
-        return self.unpack(self.pack(datum))
+        return self.seen(self.pack(datum))
 
     def assigned(self, datum: Any, is_constant: Callable[[Any], bool]) -> Any:
         """Gives the value of a vertex that is assigned `datum`. What can change in place is shared."""
@@ -85,7 +98,7 @@ class DataType(ABC):
         return any(isinstance(it, FixedArray) for it in self.walk())
 
     def unpack_copy(self, plain: Plain) -> Any:
-        return self.unpack(copy_of(plain) if self.is_mutable else plain)
+        return self.seen(copy_of(plain) if self.is_mutable else plain)
 
 
 def copy_of(plain: Plain) -> Plain:
@@ -98,7 +111,7 @@ def order(plain: Plain) -> Any:
         return (2,) if math.isnan(plain) else (1, plain, math.copysign(1, plain))
     if isinstance(plain, list | tuple):
         return 1, [*map(order, plain)]
-    return (0,) if plain is None else (1, plain)
+    return (0,) if plain is None else (3 if isinstance(plain, str) else 1, plain)
 
 
 def mismatch(expected: str, datum: Any) -> TypeError:
@@ -141,10 +154,12 @@ class Number(DataType):
 @dataclass(frozen=True)
 class Text(DataType):
     python: type
-    """This is `str` or `bytes`."""
+    """This is `str` or `bytes`. A `str` may be a string id, which is kept as its number."""
     is_plain = True
 
     def pack(self, datum: Any) -> Plain:
+        if isinstance(datum, NumberedId | NamedId) and self.python is str:
+            return int(datum)
         if isinstance(datum, str) and self.python is str:
             # This refuses half of a surrogate pair, which the output could not hold.
             return datum.encode().decode()
@@ -157,6 +172,9 @@ class Text(DataType):
 
     def describe(self) -> Any:
         return "text" if self.python is str else "bytes"
+
+    def renamed(self, plain: Plain, rename: Rename) -> Plain:
+        return rename(plain) if type(plain) is int else plain
 
 
 @dataclass(frozen=True)
@@ -197,7 +215,7 @@ class FixedArray(DataType):
         return type(datum) is numpy.ndarray and datum.shape == of.shape and datum.dtype == of.dtype != object
 
     def unpack(self, plain: Plain) -> Any:
-        dtype = object if isinstance(plain[0], str) else self.of.dtype
+        dtype = object if self.of.item is ID and any(isinstance(it, str) for it in plain) else self.of.dtype
         return numpy.array(plain, dtype).reshape(self.of.shape)
 
     def zero(self) -> Any:
@@ -232,6 +250,8 @@ class Collection(DataType):
         if type(datum) not in (list, set, tuple, frozenset):
             if isinstance(datum, str | bytes | abc.Mapping) or not isinstance(datum, abc.Iterable):
                 raise mismatch(self.python.__name__, datum)
+            if self.python is collections.deque and getattr(datum, "maxlen", None) is not None:
+                raise TypeError("a deque[T] keeps no `maxlen`; annotate a bare deque, which does")
             datum = datum.tolist() if isinstance(datum, numpy.ndarray) else list(datum)
         item = self.item
         plain = item.pack_all(datum) if isinstance(item, Number) else [*map(item.pack, datum)]
@@ -272,11 +292,21 @@ class Dictionary(DataType):
     def pack(self, datum: Any) -> Plain:
         if not isinstance(datum, abc.Mapping):
             raise mismatch(self.python.__name__, datum)
+        if self.python is collections.defaultdict and not self._keeps(
+            getattr(datum, "default_factory", None)
+        ):
+            raise TypeError(
+                "a defaultdict[K, V] defaults to V's zero; for another, annotate a bare defaultdict"
+            )
         keys, values = (
             of.pack_all(data) if isinstance(of, Number) else map(of.pack, data)
             for of, data in ((self.key, [*datum]), (self.value, [*datum.values()]))
         )
         return [*zip(keys, values, strict=True)]
+
+    def _keeps(self, factory: Callable[[], Any] | None) -> bool:
+        of = self.value
+        return factory is None or factory == of.zero or bool(of.pack(factory()) == of.pack(of.zero()))
 
     def unpack(self, plain: Plain) -> Any:
         if not (self.key.is_plain and self.value.is_plain):
@@ -291,7 +321,8 @@ class Dictionary(DataType):
     def describe(self) -> Any:
         entry = [["key", self.key.describe()], ["value", self.value.describe()]]
         # Most readers of Parquet take only simple keys in a map.
-        return {"map": entry} if isinstance(entry[0][1], str) else {"list": {"record": entry}}
+        is_simple = isinstance(entry[0][1], str) and not isinstance(self.key, Untyped)
+        return {"map": entry} if is_simple else {"list": {"record": entry}}
 
     def parts(self) -> tuple[DataType, ...]:
         return self.key, self.value
@@ -454,7 +485,7 @@ class Choice(DataType):
 
 @dataclass(frozen=True)
 class Pickled(DataType):
-    """Any other object, which can be anything but a part of the output."""
+    """Any other object."""
 
     hint: Any
     is_mutable = True
@@ -473,7 +504,11 @@ class Pickled(DataType):
 
     def zero(self) -> Any:
         kind = get_origin(self.hint) or self.hint
-        return kind() if kind in (list, set, dict, tuple, collections.Counter) else None
+        return (
+            kind()
+            if kind in (tuple, collections.Counter, *COLLECTIONS.values(), *DICTIONARIES.values())
+            else None
+        )
 
     def describe(self) -> Any:
         return "bytes"
@@ -491,6 +526,19 @@ class ShownPickled(Pickled):
 
     def describe(self) -> Any:
         return "text"
+
+
+class Untyped(Pickled):
+    """In a value such an object is kept behind its JSON, which the output has in its place."""
+
+    def pack(self, datum: Any) -> Plain:
+        return json_parts(datum), super().pack(datum)
+
+    def unpack(self, plain: Plain) -> Any:
+        return super().unpack(plain[1])
+
+    def describe(self) -> Any:
+        return "json"
 
 
 def aggregated_type_of(hint: Any) -> DataType:
@@ -559,12 +607,7 @@ def datatype_of(hint: Any, *, is_output: bool = False, within: tuple[Any, ...] =
             return Record(hint, names, tuple(of(hints.get(name, Any)) for name in names))
     if hint in (None, type(None)):
         return Optional(Number(BOOL))
-    if is_output:
-        raise TypeError(
-            f"the output has no type for {spelt(hint)}; say what a value holds, as in list[VertexId] or "
-            "dict[str, float], or make its class a dataclass"
-        )
-    return Pickled(hint)
+    return Untyped(hint) if is_output else Pickled(hint)
 
 
 def fields_of(record: Any) -> tuple[str, ...]:

@@ -201,6 +201,8 @@ def fold_of(combiner: Fold[Any] | Function, message: Any) -> Fold[Any]:
 
 
 def layouts_of(value: Any, message: Any) -> tuple[Layout, Layout] | str:
+    if value is Any or message is Any:
+        return "it does not name the types of its value and its messages, as in Vertex[float, int]"
     try:
         return Layout(value, may_end_in_list=True), Layout(message, may_end_in_list=True)
     except TypeError as error:
@@ -223,7 +225,8 @@ def read_signature(function: Function) -> tuple[Any, Any, list[Parameter | Objec
     """The types of the value and the messages, and the parameters."""
     arguments = list(inspect.signature(function).parameters.values())
     hints = get_type_hints(function, include_extras=True)
-    if len(arguments) < 2 or get_origin(hints.get(arguments[0].name)) is not Vertex:
+    hint = hints.get(arguments[0].name, Vertex) if len(arguments) >= 2 else None
+    if (get_origin(hint) or hint) is not Vertex:
         raise TypeError("a program begins `def name(vertex: Vertex[ValueType, MessageType], messages`")
-    value, message = get_args(hints[arguments[0].name])
+    value, message = get_args(hint) or (Any, Any)
     return value, message, [Parameter.read(argument, hints.get(argument.name)) for argument in arguments[2:]]

@@ -13,6 +13,7 @@ from .errors import UsageError
 from .folds import Fold, Max, Min, Sum
 from .layout import FLOAT, ID, INT, WORDS, Layout, VertexId, Word
 from .source import CompileError, Place
+from .string_ids import id_of
 
 Function = Callable[..., Any]
 COMBINERS: dict[Any, Callable[[Any], Fold[Any]]] = {sum: Sum, min: Min, max: Max}
@@ -26,7 +27,7 @@ class AscendingIds(frozenset[Any]):
     """A set that is looped over in the order in which a compiled program has it."""
 
     def __iter__(self) -> Iterator[Any]:
-        return iter(sorted(super().__iter__(), key=lambda it: (isinstance(it, str), it)))
+        return iter(sorted(super().__iter__(), key=lambda it: (type(it) is str, it)))
 
 
 @dataclass(frozen=True)
@@ -78,6 +79,15 @@ class Parameter:
             raise UsageError(f"`{self.name}` cannot be {given}, which a compiled program would take for None")
         return AscendingIds(values) if self.is_set else values[0]
 
+    def is_vertex_among_strings(self) -> bool:
+        return self.word is ID or self.word is INT and self.name in NUMBERED
+
+    def among_strings(self, given: Any) -> Any:
+        """Gives the argument as a call sees it, once it has numbers for its ids."""
+        if given is None or not self.is_vertex_among_strings():
+            return given
+        return AscendingIds(map(id_of, given)) if self.is_set else id_of(given)
+
 
 @dataclass(frozen=True)
 class ObjectParameter:
@@ -93,6 +103,10 @@ class ObjectParameter:
             return self.datatype.convert(given) if given is not None and self.datatype.has_ids() else given
         except (TypeError, OverflowError) as error:
             raise UsageError(f"`{self.name}`: {error}") from None
+
+    def among_strings(self, given: Any) -> Any:
+        """Gives the argument as a call sees it, once it has numbers for its ids."""
+        return self.datatype.convert(given) if self.ids_in(given) else given
 
     def ids_in(self, given: Any) -> list[Any]:
         ids: list[Any] = []

@@ -136,7 +136,9 @@ def object_argument(parameter: ObjectParameter, option: Any, shipment: Shipment,
         raise ValueError(
             "string ids in a default or in a nested parameter can be given only by `lockstep.run`"
         )
-    if has_string_ids and parameter.name in NUMBERED and given is not None:
+    # The engine has put a number in the place of such an option's text.
+    is_text = option is None and isinstance(given, str)
+    if has_string_ids and parameter.name in NUMBERED and given is not None and not is_text:
         raise ValueError("a program sees a number for each string id, so declare this parameter a VertexId")
     return given
 

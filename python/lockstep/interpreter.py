@@ -24,9 +24,10 @@ from .description import arguments_of, describe
 from .errors import UsageError
 from .layout import ids_of_graph
 from .source import Place
+from .string_ids import seeing
 from .surroundings import DEPENDS_ON_WORKERS
 
-INTERFACE = "2"
+INTERFACE = "3"
 INSPECTION_SHARE = 1 / 32
 """Looking for changed constants takes at most this share of the time."""
 MOST_ERROR_CHARACTERS = 4000
@@ -50,20 +51,23 @@ class Interpreter:
         self.shipment = shipping.receive(code)
         return json.dumps(describe(self.shipment))
 
-    def configure(self, options: tuple[bool, bool, bool, tuple[Any, ...]]) -> tuple[Plain, list[Plain]]:
-        """Gives what a value starts as, and the aggregators' identities."""
-        (is_signed, has_string_ids, is_graph_loaded, given), program = options, self.shipment.program
+    def configure(self, options: tuple[Any, ...]) -> tuple[Plain, list[Plain], list[str]]:
+        """Gives what a value starts as, the aggregators' identities, and the strings that may be ids."""
+        is_signed, has_string_ids, is_graph_loaded, given, numbers = options
+        program = self.shipment.program
         self.inspect()
         self.ids.close()
         # Until then an id may be of either kind.
         if is_graph_loaded:
             self.ids.enter_context(ids_of_graph(signed=is_signed))
         arguments = arguments_of(self.shipment, given, has_string_ids=has_string_ids)
-        self.runner = runner = Runner(program, arguments, has_string_ids=has_string_ids)
+        self.runner = runner = Runner(program, arguments, dict(numbers) if has_string_ids else None)
+        self.ids.enter_context(seeing(runner.string_ids))
         runner.cursor, self.fingerprints = self.cursor, None
         runner.check()
         identities = [fold.datatype.pack(fold.identity) for fold in runner.folds]
-        return program.value_type.pack(program.value_type.zero()), identities
+        strings = [*runner.string_ids.held] if runner.string_ids else []
+        return program.value_type.pack(program.value_type.zero()), identities, strings
 
     def compute(self, *arguments: Any) -> tuple[Aggregate, list[Plain]]:
         actions, aggregate = self._watched(self.runner.compute, arguments)

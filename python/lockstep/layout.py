@@ -17,6 +17,8 @@ from typing import Annotated, Any, TypeAlias, get_args, get_origin, get_type_hin
 
 import numpy
 
+from .string_ids import number_of
+
 VertexId: TypeAlias = Annotated[int, "vertex id"]
 """An `int` from 0 to 2**64 - 1, or from -2**63 to 2**63 - 1 if the graph has a negative id.
 
@@ -53,6 +55,7 @@ class Word:
 
     def convert(self, number: Any) -> Any:
         number = bool(number) if isinstance(number, numpy.bool_) else number
+        number = number_of(number) if self is ID and isinstance(number, str) else number
         accepted: Any = {float: Real, int: Integral, bool: bool}[self.python]
         if not isinstance(number, accepted):
             raise TypeError(f"expected {self.name}, found {type(number).__name__}")

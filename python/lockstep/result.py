@@ -21,6 +21,7 @@ import pyarrow.parquet as pq
 
 from . import spark
 from .errors import Error, UnavailableError, UsageError
+from .json_values import from_json
 from .storage import Scratch, Version, output_digest, reading, versions
 
 if TYPE_CHECKING:
@@ -99,6 +100,8 @@ class Result:
         by = by or best.column_names[1]
         if by not in best.column_names or k < 0:
             raise UsageError(f"`k` must be 0 or more, and `by` one of {best.column_names}")
+        if _has_json(best.schema.field(by).type):
+            raise UsageError(f"the column {by!r} has no order, as it is JSON; annotate the value's type")
         order = [(by, "ascending" if ascending else "descending"), ("id", "ascending")]
         for batch in self.batches():
             rows = pa.concat_tables([best, pa.Table.from_batches([batch])]).combine_chunks()
@@ -311,12 +314,26 @@ def _as_id(given: object, kind: pa.DataType) -> pa.Scalar:
 
 
 def _as_python(values: pa.Table | pa.ChunkedArray) -> list[Any]:
-    """Arrow would give a map as a list of pairs."""
-    if isinstance(values, pa.Table):
-        return list(values.to_pylist(maps_as_pydicts="strict"))
-    return list(
-        values.to_pylist(maps_as_pydicts="strict") if pa.types.is_nested(values.type) else values.to_pylist()
-    )
+    """Arrow would give a map as a list of pairs, and JSON as its text."""
+    kind = pa.struct(values.schema) if isinstance(values, pa.Table) else values.type
+    items = values.to_pylist(maps_as_pydicts="strict") if pa.types.is_nested(kind) else values.to_pylist()
+    return [_decoded(kind, it) for it in items] if _has_json(kind) else list(items)
+
+
+def _has_json(kind: pa.DataType) -> bool:
+    return kind == pa.json_() or any(_has_json(kind.field(nth).type) for nth in range(kind.num_fields))
+
+
+def _decoded(kind: pa.DataType, item: Any) -> Any:
+    if item is None:
+        return None
+    if pa.types.is_struct(kind):
+        return {it.name: _decoded(it.type, item[it.name]) for it in kind}
+    if pa.types.is_map(kind):
+        return {key: _decoded(kind.item_type, it) for key, it in item.items()}
+    if pa.types.is_list(kind):
+        return [_decoded(kind.value_type, it) for it in item]
+    return from_json(item) if kind == pa.json_() else item
 
 
 def _html_row(tag: str, cells: Iterable[object]) -> str:

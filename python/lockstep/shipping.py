@@ -75,6 +75,11 @@ def receive(code: bytes) -> Shipment:
         shipment: Shipment = pickle.loads(pickled)
     except ModuleNotFoundError as error:
         raise UsageError(f"it has no module {error.name}; install the package of that module") from None
+    except Exception as error:
+        raise UsageError(
+            f"an object that the program uses cannot be unpickled: {type(error).__name__}: {error}; "
+            "make that object within a function, under `functools.cache`"
+        ) from None
     for file, lines in shipment.lines.items():
         linecache.cache[file] = 0, None, lines, file
     # `pickle` can then name a message's class, where cloudpickle would send all of that with each message.
@@ -135,6 +140,9 @@ class RepeatablePickler(cloudpickle.Pickler):
         if isinstance(found, CACHED_FUNCTION) and not is_installed(found.__module__):
             # The function comes second, since it may call its own cache.
             return cached_later, (found.cache_parameters(),), found.__wrapped__, None, None, fill_cached
+        if type(found) is functools.cached_property:
+            # In Python 3.11 it has a lock, which cannot be pickled.
+            return type(found), (found.func,), {"attrname": found.attrname}
         if isinstance(found, CodeType):
             # cloudpickle would leave out the file's name, which a traceback needs.
             return marshal.loads, (marshal.dumps(found, MARSHAL_VERSION),)
@@ -143,6 +151,9 @@ class RepeatablePickler(cloudpickle.Pickler):
             return type(found), ()
         if is_a(found, "numpy.random", "Generator"):
             return sys.modules["numpy.random"].default_rng, ()
+        if is_a(found, "numpy", "finfo"):
+            # NumPy's own pickle of it cannot be loaded.
+            return type(found), (found.dtype,)
         if found is dataclasses.MISSING:
             return getattr, (dataclasses, "MISSING")
         reduced = super().reducer_override(found)

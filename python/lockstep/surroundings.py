@@ -18,6 +18,7 @@ import sys
 import sysconfig
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
+from pathlib import Path
 from types import CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
@@ -35,6 +36,8 @@ MOST_NAMED_LINES = 4
 CONTAINER = dict | list | tuple | set | frozenset | collections.deque
 PLAIN_DATA = CONTAINER | Mapping | int | float | str
 NAMING_STEPS = "LOAD_ATTR", "LOAD_METHOD", "LOAD_CONST", "STORE_ATTR"
+CACHING_MODULES = "numpy.", "pandas.", "scipy.interpolate.", "scipy.sparse.", "scipy.spatial.", "scipy.stats."
+"""Their objects fill private caches as they are read. In any other object all attributes are its state."""
 CACHED_FUNCTION: Any = type(functools.cache(len))
 DEPENDS_ON_WORKERS = (
     "no call may change it, since the answer would depend on the workers; keep such state in the vertex's "
@@ -54,7 +57,24 @@ def is_installed(module_name: str | None) -> bool:
         or not file.endswith(".py")
         or file.startswith(standard_library())
         or not {"site-packages", "dist-packages"}.isdisjoint(file.split("/"))
+        or is_recorded(module.__name__, file)
     )
+
+
+def is_recorded(module_name: str, file: str) -> bool:
+    """Whether an installer has put the module into its folder, as `pip install --target` does."""
+    depth = module_name.count(".") + 1 + file.endswith("/__init__.py")
+    folder, *parts = file.rsplit("/", depth)
+    return "/".join(parts) in recorded_files(folder)
+
+
+@functools.cache
+def recorded_files(folder: str) -> set[str]:
+    files: set[str] = set()
+    for record in Path(folder).glob("*.dist-info/RECORD"):
+        with suppress(OSError):
+            files.update(line.partition(",")[0] for line in record.read_text(errors="replace").splitlines())
+    return files
 
 
 @functools.cache
@@ -80,6 +100,8 @@ class Surroundings:
         """By its name, these are the lines that read a variable."""
         self._private_names: dict[type, set[str]] = {}
         self._seen: dict[int, Any] = {}
+        self._filled: dict[int, list[str]] = {}
+        """By an object's identity, these are its cached properties that are watched."""
         self._home = (program.function.__module__ or "").partition(".")[0]
         for name in arguments:
             self._follow(name, arguments, name)
@@ -93,13 +115,34 @@ class Surroundings:
 
     def fingerprints(self) -> list[tuple[str, bytes]]:
         """Gives the name and the lines of each variable, with a hash of what it now holds."""
+        self._fill_properties()
         hashes = []
         for name, scope, key in self._variables:
-            ContentPickler(content := io.BytesIO(), self._private_names).dump(scope.get(key))
+            ContentPickler(content := io.BytesIO(), self._private_names, self._filled).dump(scope.get(key))
             places = "; ".join(map(str, itertools.islice(self._uses.get(key, ()), MOST_NAMED_LINES)))
             digest = hashlib.sha1(content.getbuffer(), usedforsecurity=False).digest()
             hashes.append((f"`{name}` ({places})" if places else f"`{name}`", digest))
         return hashes
+
+    def strings(self) -> set[str]:
+        """Gives the strings in the functions' code, and in all that they reach."""
+        self._fill_properties()
+        finder = StringFinder(self._private_names, self._filled)
+        finder.dump(
+            [it.__code__ for it in self.functions] + [scope.get(key) for _, scope, key in self._variables]
+        )
+        return finder.strings
+
+    def _fill_properties(self) -> None:
+        """A `cached_property` that is filled before the first call can be watched like any attribute."""
+        for found in filter(has_watched_attributes, self._seen.values()):
+            if id(found) not in self._filled:
+                names = sorted(self.names.intersection(dir(type(found))))
+                self._filled[id(found)] = [it for it in names if is_cached_property(type(found), it)]
+                for name in self._filled[id(found)]:
+                    # If it raises, so will the call that reads it.
+                    with suppress(Exception):
+                        getattr(found, name)
 
     def has_array(self, array: Any) -> bool:
         """Whether this array, or the one that it is a part of, is from outside the call."""
@@ -219,6 +262,8 @@ def parts_of(found: Any) -> tuple[Any, ...]:
         return found.__func__, found.__self__
     if isinstance(found, property):
         return found.fget, found.fset
+    if isinstance(found, functools.cached_property):
+        return (found.func,)
     is_wrapper = isinstance(found, staticmethod | classmethod | CACHED_FUNCTION)
     return (found.__wrapped__,) if is_wrapper else ()
 
@@ -241,21 +286,24 @@ def is_cache(name: str, first: Any) -> bool:
     return "cache" in name or first is None or isinstance(first, dict) and not first
 
 
+def is_cached_property(kind: type, name: str) -> bool:
+    return isinstance(getattr(kind, name, None), functools.cached_property)
+
+
 def uncached(kind: type, attributes: dict[str, Any]) -> dict[str, Any]:
-    return {
-        name: it
-        for name, it in attributes.items()
-        if not isinstance(getattr(kind, name, None), functools.cached_property)
-    }
+    return {name: it for name, it in attributes.items() if not is_cached_property(kind, name)}
 
 
 class ContentPickler(pickle.Pickler):
     """Writes what an object holds, and only the identity of code. Caches and random states are left out."""
 
-    def __init__(self, file: io.BytesIO, private_names: dict[type, set[str]]) -> None:
+    def __init__(
+        self, file: io.BytesIO, private_names: dict[type, set[str]], filled: dict[int, list[str]]
+    ) -> None:
         super().__init__(file)
+        self._filled = filled
         self._private_names = private_names
-        """These attributes of a library's class were filled in at first. Other private ones are caches."""
+        """These attributes of a caching class were filled in at first. Other private ones are caches."""
 
     def reducer_override(self, found: Any) -> Any:
         if found is list:
@@ -265,7 +313,9 @@ class ContentPickler(pickle.Pickler):
             content = [found.shape, found.tolist() if found.dtype.hasobject else found.tobytes()]
         elif is_a(found, "networkx", "Graph"):
             content = [found.graph, *found.nodes(data=True), *found.edges(data=True)]
-        elif isinstance(found, CONTAINER) or found is os.environ or is_a(found, "pandas", "DataFrame"):
+        elif is_a(found, "pandas", "DataFrame"):
+            content = [found.index, *found.items()]
+        elif isinstance(found, CONTAINER) or found is os.environ:
             content = found.items() if hasattr(found, "items") else found
         elif is_a(found, "pandas", "DatetimeIndex", "TimedeltaIndex"):
             content = [found.name, str(found.dtype), found.values]
@@ -277,7 +327,10 @@ class ContentPickler(pickle.Pickler):
             # Any rounding sets one of its flags.
             content = [found.prec, found.rounding, found.Emin, found.Emax, found.clamp, *found.traps.values()]
         elif has_watched_attributes(found):
-            content = attributes_of(found).items()
+            content = [
+                *attributes_of(found).items(),
+                *(vars(found).get(it) for it in self._filled.get(id(found), ())),
+            ]
         elif isinstance(found, itertools.count):
             content = [repr(found)]
         elif not isinstance(found, type | FunctionType | ModuleType):
@@ -296,8 +349,37 @@ class ContentPickler(pickle.Pickler):
             return []
         arguments, state, items, pairs = reduced[1:5]
         if isinstance(state, dict) and all(isinstance(it, str) for it in state):
-            known = self._private_names.setdefault(kind, {it for it in state if not is_cache(it, state[it])})
-            state = [
-                it for it in uncached(kind, state).items() if it[0] in known or not it[0].startswith("_")
-            ]
+            state = uncached(kind, state)
+            if f"{kind.__module__}.".startswith(CACHING_MODULES):
+                known = self._private_names.setdefault(
+                    kind, {it for it in state if not is_cache(it, state[it])}
+                )
+                state = {name: it for name, it in state.items() if name in known or not name.startswith("_")}
         return [arguments, state, *(items or ()), *(pairs or ())]
+
+
+class StringFinder(ContentPickler):
+    def __init__(self, private_names: dict[type, set[str]], filled: dict[int, list[str]]) -> None:
+        super().__init__(io.BytesIO(), private_names, filled)
+        self.strings: set[str] = set()
+
+    def persistent_id(self, found: Any) -> int | None:
+        if isinstance(found, str):
+            self.strings.add(str.__str__(found))
+        # The name of this class is none of the program's strings.
+        return 0 if found is list else None
+
+    def reducer_override(self, found: Any) -> Any:
+        if isinstance(found, CodeType):
+            content: Any = found.co_consts
+        elif isinstance(found, numpy.ndarray) and found.dtype.kind in "TU":
+            content = found.ravel().tolist()
+        elif is_a(found, "pyarrow", "Array", "ChunkedArray", "Table", "RecordBatch"):
+            content = found.to_pylist()
+        elif is_a(found, "polars", "Series", "DataFrame"):
+            content = found.to_arrow().to_pylist()
+        elif isinstance(found, Fold):
+            content = ()
+        else:
+            return super().reducer_override(found)
+        return list, (), None, iter(content)

@@ -15,11 +15,12 @@ from .arguments import column_names, flag
 from .calls import Action, Aggregate, Call, Extras, Runner, as_read
 from .changes import Changes
 from .datatypes import Plain, copy_of, order
-from .definition import NUMBERED, Definition
+from .definition import Definition
 from .errors import UsageError
 from .inputs import EDGES, INITIAL, ROLES, VERTICES, Role, Table
-from .layout import FLOAT, ID, INT, Layout, ids_of_graph
+from .layout import FLOAT, ID, Layout, ids_of_graph
 from .needs import property_names
+from .string_ids import StringIds, seeing
 from .vertex import Edge, InEdge
 
 OPTIONS = {"undirected", *(role.option for role in ROLES)}
@@ -150,10 +151,14 @@ class Job:
     def run(self, parameters: dict[str, Any]) -> dict[Any, Any]:
         parameters, of = parameters | self.vertices_in(parameters), self.program.value_type
         with ids_of_graph(signed=self.has_signed_ids()):
-            self.runner = Runner(self.program, parameters, has_string_ids=bool(self.strings))
-            self.runner.check()
-            values = self.run_supersteps().items()
-            return {self.name(vertex): of.unpack_copy(of.renamed(it, self.name)) for vertex, it in values}
+            self.runner = Runner(self.program, parameters, self.numbers or None)
+            with seeing(self.runner.string_ids):
+                self.runner.check()
+                values = self.run_supersteps().items()
+            spelling = StringIds(set(), {})
+            spelling.id_of = self.name
+            with seeing(spelling if self.strings else None):
+                return {self.name(vertex): of.unpack_copy(it) for vertex, it in values}
 
     def vertices_in(self, parameters: dict[str, Any]) -> dict[str, Any]:
         """Gives the parameters that name vertices, with numbers for any strings."""
@@ -169,7 +174,7 @@ class Job:
                 [number(it.name, each) for each in given] if it.is_set else number(it.name, given)
             )
             for it in self.program.parameters
-            if it.word is ID or self.strings and it.name in NUMBERED and it.word is INT
+            if it.word is ID or self.strings and it.is_vertex_among_strings()
             if (given := parameters[it.name]) is not None
         } | {
             it.name: it.with_ids(given, [number(it.name, each) for each in it.ids_in(given)])

@@ -168,3 +168,6 @@ class Master(Protocol):
 
     def end_job(self) -> None:
         """Halts every vertex for good, so the values that they have now are the result."""
+
+    def halt(self) -> None:
+        """The same as `end_job`, by Giraph's word for it."""

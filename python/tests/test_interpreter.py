@@ -2,6 +2,7 @@
 
 import array
 import decimal
+import email.message
 import enum
 import functools
 import itertools
@@ -11,6 +12,7 @@ import os
 import random
 import re
 import runpy
+import shutil
 import signal
 import subprocess
 import sys
@@ -20,11 +22,13 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
+import cloudpickle
 import networkx
 import numpy
 import pandas
 import pyarrow as pa
 import pytest
+import scipy.cluster.hierarchy
 import scipy.sparse
 import scipy.spatial
 
@@ -345,11 +349,22 @@ def test_a_change_to_what_is_outside_the_call_is_an_error(cluster):
             cluster.run(changing, CHAIN, change=change)
 
 
+class Register:
+    @functools.cached_property
+    def seen(self):
+        return []
+
+
 def test_a_change_within_another_packages_object_is_an_error_that_names_its_line(cluster):
     frame, matrix = pandas.DataFrame({"rank": [1.0, 2.0]}), scipy.sparse.eye_array(4, format="csr")
     numbers, context = array.array("q"), decimal.Context()
     daily = pandas.Series(0, pandas.date_range("2020", periods=4))
+    groups, register = scipy.cluster.hierarchy.DisjointSet(), Register()
+    letter = email.message.Message()
     changes = {
+        "groups": lambda v: groups.add(v.id),
+        "letter": lambda v: letter.set_payload(str(v.id)),
+        "register": lambda v: register.seen.append(v.id),
         "frame": lambda v: frame.update({"rank": [7.0 + v.id]}),
         "matrix": lambda v: matrix.setdiag(v.id),
         "daily": lambda v: daily.update(daily + 1),
@@ -390,12 +405,13 @@ def test_a_package_may_tidy_its_object_or_fill_a_cache_as_it_is_read(cluster):
     unsorted = scipy.sparse.csr_array(([1, 2], [1, 0], [0, 2, 2]))
     daily = pandas.Series([1, 2, 3, 4], pandas.date_range("2020", periods=4, tz="UTC"))
     groups = pandas.DataFrame({"name": ["a", "b", "a"]}).groupby("name")
-    mesh = scipy.spatial.Delaunay([(0, 0), (0, 3), (3, 0)])
+    mesh, register = scipy.spatial.Delaunay([(0, 0), (0, 3), (3, 0)]), Register()
 
     @program()
     def reading(v: Vertex[list[float], int], messages):
         v.value = [float(context.divide(2, 3)), sizes(-2).item(), repeated.max(), unsorted.max()]
         v.value += [daily.resample("2D").sum().max(), groups.size()["a"], mesh.find_simplex((1, 1)).item()]
+        v.value += register.seen
         v.vote_to_halt()
 
     assert cluster.run(reading, CHAIN).to_dict()[1] == [0.667, 2, 4, 2, 7, 2, 0]
@@ -486,7 +502,7 @@ def test_the_number_of_a_string_id_does_not_pass_for_its_text(cluster, capsys):
         lambda v, sender: f"{sender}",
         lambda v, sender: str(v.value),
         lambda v, sender: [str(edge.target) for edge in v.edges],
-        lambda v, sender: v.id == "a",
+        lambda v, sender: v.id == "A".lower(),
     ]:
         with pytest.raises(JobError, match=f"sees a number for each.*line {use.__code__.co_firstlineno}"):
             cluster.run(naming, [("a", "b"), ("b", "a")], use=use)
@@ -611,11 +627,30 @@ def test_workers_that_lack_a_package_say_so_before_they_load(cluster, tmp_path, 
     assert failure.value.report["input_bytes_read"] == 0
 
 
-def test_a_value_without_a_type_for_the_output_is_refused():
-    with pytest.raises(UsageError, match="say what a value holds"):
+def test_a_package_that_pip_has_put_into_any_folder_is_not_the_users_own(tmp_path):
+    packages, installed = tmp_path / "packages", Path(cloudpickle.__file__).parents[1]
+    for folder in installed.glob("cloudpickle*"):
+        shutil.copytree(folder, packages / folder.name)
+    (packages / "helper.py").write_text("def shout(word):\n    return word.upper()\n")
+    path = f"{packages}:{os.environ['PYTHONPATH']}"
+    done = run_file(tmp_path, TAGGER, "--words", "a", "--among", "1", PYTHONPATH=path)
+    assert rows_in(tmp_path) == ['1\t"[""A""]"', "2\t", "3\t"], done.stderr
 
-        @program()
-        def vague(v: Vertex[dict, int], messages): ...
+
+class Unloadable:
+    def __reduce__(self):
+        return int, ("no number",)
+
+
+def test_an_object_that_workers_cannot_unpickle_gets_advice_and_numpys_limits_need_none(cluster):
+    @program()
+    def using(v: Vertex[float, int], messages, limits):
+        v.value = limits.tiny
+        v.vote_to_halt()
+
+    assert cluster.run(using, CHAIN, limits=numpy.finfo("f4")).to_dict()[1] == 2**-126
+    with pytest.raises(UsageError, match="cannot be unpickled: ValueError.*under `functools.cache`"):
+        cluster.run(using, CHAIN, limits=Unloadable())
 
 
 def test_what_a_program_prints_and_logs_reaches_its_user_within_a_bound(cluster, capsys):

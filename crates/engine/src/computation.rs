@@ -44,6 +44,7 @@ pub struct ProgramInfo {
     pub id_columns: Vec<&'static str>,
     pub id_aggregators: Vec<&'static str>,
     pub required_vertices: Vec<VertexId>,
+    pub held_strings: Vec<String>,
     pub supersteps: Option<u64>,
     pub lumps_sinks_until: u64,
     /// The sizes of a value and of a message.
@@ -80,6 +81,7 @@ impl ProgramInfo {
             id_aggregators: Vec::new(),
             properties: Properties::default(),
             required_vertices: Vec::new(),
+            held_strings: Vec::new(),
             supersteps: None,
             lumps_sinks_until: 0,
             growth_by_seeds: None,

@@ -383,7 +383,8 @@ impl Executor {
     /// Builds the program again, now that the ids' signedness is known and the strings in its options have numbers.
     fn rebuild_program(&mut self, assignment: &Assignment, plan: &Plan, build: BuildProgram) -> Result<()> {
         let given = &self.job.spec.program;
-        let number_strings = || strings::number_parameters(&assignment.mesh, plan, given);
+        let held = &self.program_info.held_strings;
+        let number_strings = || strings::number_parameters(&assignment.mesh, plan, given, held);
         let numbers = self.has_string_ids().then(number_strings).transpose()?;
         let with_numbers_raised_by = |step: u64| {
             let mut options = given.clone();

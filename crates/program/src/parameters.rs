@@ -185,6 +185,12 @@ impl Parameters {
         self.numbers.is_some()
     }
 
+    /// The strings that have been found to be vertices, with their numbers.
+    #[doc(hidden)]
+    pub fn string_numbers(&self) -> impl Iterator<Item = (&str, VertexId)> {
+        self.numbers.iter().flatten().filter_map(|(id, number)| Some((id.as_str(), number.parse().ok()?)))
+    }
+
     /// Whether [`Self::signedness`] is final.
     pub fn is_graph_loaded(&self) -> bool {
         self.of_graph.is_some()

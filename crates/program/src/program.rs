@@ -229,6 +229,12 @@ pub trait Program: Sized + Send + Sync + 'static {
         Vec::new()
     }
 
+    /// Strings that it holds apart from its options. If the ids are strings, it is given the numbers of those that are vertices.
+    #[doc(hidden)]
+    fn held_strings(&self) -> Vec<String> {
+        Vec::new()
+    }
+
     /// The columns of its output whose values are ids of vertices. They are written in the input's type, as `id` is.
     fn id_columns(&self) -> Vec<&'static str> {
         Vec::new()

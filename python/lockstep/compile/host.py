@@ -363,7 +363,7 @@ class Host:
         store(emitter, fold.layout, item, words)
         note_use(emitter, fold, words, I64(1))
 
-    end_job = vote_to_halt
+    end_job = halt = vote_to_halt
 
     def find(self, emitter: Emitter, words: Any, aggregator: Value) -> tuple[Fold[Any], Any]:
         fold = getattr(aggregator.type, "meaning", None)

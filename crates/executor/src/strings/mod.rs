@@ -61,14 +61,21 @@ fn runs(plan: &Plan) -> impl Iterator<Item = (PartitionId, &Strings)> {
     plan.shards.iter().map(|shard| (shard.id, &shard.partition.strings))
 }
 
-/// The number of each string in the `program`'s parameters that is a vertex. All members call this together.
-pub fn number_parameters(mesh: &Mesh, plan: &Plan, program: &ProgramSpec) -> Result<BTreeMap<String, u64>> {
+/// The number of each string in the `program`'s parameters, or among those `held`, that is a vertex. All members call this
+/// together.
+pub fn number_parameters(
+    mesh: &Mesh,
+    plan: &Plan,
+    program: &ProgramSpec,
+    held: &[String],
+) -> Result<BTreeMap<String, u64>> {
     let bounds = Bounds::agree(mesh, runs(plan))?;
     let find = |string: &str| {
         let (id, place) = runs(plan).find_map(|(id, run)| Some((id, run.search(string.as_bytes()).ok()?)))?;
         Some((string.to_owned(), bounds.first_of(id) + place as u64))
     };
-    let own: BTreeMap<String, u64> = possible_string_ids(&program.parameters).filter_map(find).collect();
+    let strings = possible_string_ids(&program.parameters).chain(held.iter().map(String::as_str));
+    let own: BTreeMap<String, u64> = strings.filter_map(find).collect();
     Ok(mesh.all_reduce(own, |a, b| a.into_iter().chain(b).collect())?)
 }
 

@@ -38,6 +38,7 @@ pub(super) fn schema(name: &str, of: &CellType, ids: IdKind, repetition: Repetit
         CellType::Bool => (PhysicalType::BOOLEAN, None),
         CellType::Text => IdKind::Text.parquet_types(),
         CellType::Bytes => IdKind::Bytes.parquet_types(),
+        CellType::Json => (PhysicalType::BYTE_ARRAY, Some(LogicalType::Json)),
         CellType::Id => ids.parquet_types(),
     };
     let leaf = Type::primitive_type_builder(name, physical).with_logical_type(logical);
@@ -123,6 +124,9 @@ impl Shredder<'_> {
             }
             Cell::Text(text) => leaf.texts.push(text.as_str().into()),
             Cell::Bytes(bytes) => leaf.texts.push(bytes.clone().into()),
+            Cell::Parts(_) if *of == CellType::Json => {
+                leaf.texts.push(cell.joined_json().into_bytes().into())
+            }
             Cell::Null | Cell::Parts(_) => panic!("{cell:?} is no {of:?}"),
         }
         self.bytes += leaf.texts.last().map_or(0, |text| size_of::<ByteArray>() + text.len());

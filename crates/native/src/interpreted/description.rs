@@ -61,8 +61,13 @@ impl Columns {
         self.heads.iter().any(|head| matches!(head.empty_column(), Column::Nested(..)))
     }
 
-    pub fn names_with_ids(&self) -> impl Iterator<Item = &str> {
-        self.heads.iter().filter(|head| head.of.has_ids()).map(|head| head.name.as_str())
+    /// A string id may also be where text is.
+    pub fn names_with_ids(&self, has_string_ids: bool) -> impl Iterator<Item = &str> {
+        let has_text =
+            |of: &CellType| of.leaves().iter().any(|it| matches!(it, CellType::Text | CellType::Json));
+        let heads =
+            self.heads.iter().filter(move |head| head.of.has_ids() || has_string_ids && has_text(&head.of));
+        heads.map(|head| head.name.as_str())
     }
 
     pub fn of_all<'a>(&'static self, data: impl Iterator<Item = &'a [u8]>) -> Vec<NamedColumn> {
@@ -118,9 +123,16 @@ fn cell_type<'de, D: Deserializer<'de>>(json: D) -> Result<CellType, D::Error> {
 /// This reads what `describe` in `datatypes.py` writes.
 fn parse(json: &Json) -> Option<CellType> {
     let Some((name, inner)) = json.as_object().and_then(|object| object.iter().next()) else {
-        let names = ["f64", "i64", "bool", "text", "bytes", "id"];
-        let leaves =
-            [CellType::F64, CellType::I64, CellType::Bool, CellType::Text, CellType::Bytes, CellType::Id];
+        let names = ["f64", "i64", "bool", "text", "bytes", "json", "id"];
+        let leaves = [
+            CellType::F64,
+            CellType::I64,
+            CellType::Bool,
+            CellType::Text,
+            CellType::Bytes,
+            CellType::Json,
+            CellType::Id,
+        ];
         return names.into_iter().zip(leaves).find_map(|(name, leaf)| (json == name).then_some(leaf));
     };
     let field = |field: &Json| Some((field[0].as_str()?.to_owned(), parse(&field[1])?));

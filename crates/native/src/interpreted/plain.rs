@@ -74,13 +74,15 @@ fn cell_from(of: &CellType, first: Token, rest: &mut &[u8]) -> Cell {
     match (of, first) {
         (_, Token::None) => Cell::Null,
         (CellType::Optional(inner), _) => cell_from(inner, first, rest),
-        (CellType::Id, Token::Int(id)) => Cell::Id(id as u64),
+        // Text may be a string id.
+        (CellType::Id | CellType::Text, Token::Int(id)) => Cell::Id(id as u64),
         (_, Token::Int(number)) => Cell::I64(number as i64),
         (_, Token::Bool(flag)) => Cell::Bool(flag),
         (_, Token::Float(number)) => Cell::F64(number),
         (_, Token::Text(text)) => Cell::Text(String::from_utf8_lossy(text).into_owned()),
-        // An object of no known type is its text, and then its pickle.
+        // An object of no known type is its text or its JSON, and then its pickle.
         (CellType::Text, Token::Parts(2)) => (take_cell(of, rest), take_token(rest)).0,
+        (CellType::Json, _) => (take_cell(&CellType::List(CellType::Text.into()), rest), take_token(rest)).0,
         (_, Token::Bytes(bytes)) => Cell::Bytes(bytes.into()),
         (CellType::Record(all), _) => fields(all, rest),
         (CellType::List(item), Token::Parts(count)) => {

@@ -46,6 +46,7 @@ pub struct Setup {
     pub zero: Vec<u8>,
     /// This is a list with the identity of each aggregator.
     pub identities: Vec<u8>,
+    pub held_strings: Vec<String>,
 }
 
 impl Interpreters {
@@ -113,8 +114,13 @@ impl Interpreters {
         let (signedness, has_string_ids) = (options.signedness(), options.has_string_ids());
         let mut argument = Vec::new();
         let flags = [signedness == Signedness::Signed, has_string_ids, options.is_graph_loaded()];
-        [Token::Parts(4)].into_iter().chain(flags.map(Token::Bool)).for_each(|it| it.put(&mut argument));
+        [Token::Parts(5)].into_iter().chain(flags.map(Token::Bool)).for_each(|it| it.put(&mut argument));
         argument.extend(given);
+        Token::Parts(options.string_numbers().count()).put(&mut argument);
+        for (id, number) in options.string_numbers() {
+            let pair = [Token::Parts(2), Token::Text(id.as_bytes()), Token::Int(number.into())];
+            pair.iter().for_each(|it| it.put(&mut argument));
+        }
         let argument = Arc::from(argument);
         let reply = self.with_one(|it| it.configure(&argument))?;
         let mut parts = marshal::parts(&reply).map(<[u8]>::to_vec);
@@ -126,6 +132,7 @@ impl Interpreters {
             required_vertices: ids,
             zero: parts.next().unwrap_or_default(),
             identities: parts.next().unwrap_or_default(),
+            held_strings: marshal::parts(&parts.next().unwrap_or_default()).filter_map(as_string).collect(),
         });
         self.turn_to(&setup);
         Ok(setup)
@@ -203,6 +210,11 @@ impl Interpreter {
             }
         })
     }
+}
+
+fn as_string(mut datum: &[u8]) -> Option<String> {
+    let Token::Text(text) = Token::take(&mut datum)? else { return None };
+    String::from_utf8(text.into()).ok()
 }
 
 /// Writes None for a `parameter` that is not given, or else a list of its ids, or else its text.

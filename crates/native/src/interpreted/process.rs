@@ -24,7 +24,7 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 use super::marshal::Token;
 
 /// Python's side refuses any other. It goes up with each change of the requests or their replies.
-const INTERFACE: &str = "2";
+const INTERFACE: &str = "3";
 /// Any Python can run this, and say what it lacks.
 const BOOTSTRAP: &str = "\
 import sys

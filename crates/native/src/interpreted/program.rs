@@ -14,7 +14,7 @@ use lockstep_program::{
 use super::aggregators::{Aggregators, EMPTY_LIST};
 use super::batch::{Batch, Batched};
 use super::carrier::{Anything, Carrier, Keys, Summed};
-use super::description::{Columns, Description};
+use super::description::Description;
 use super::marshal::{Token, parts};
 use super::plain::Plain;
 use super::pool::{Interpreters, Setup};
@@ -175,8 +175,12 @@ impl<C: Carrier> Program for Interpreted<C> {
         self.setup.required_vertices.clone()
     }
 
+    fn held_strings(&self) -> Vec<String> {
+        self.setup.held_strings.clone()
+    }
+
     fn id_columns(&self) -> Vec<&'static str> {
-        self.description.value.names_with_ids().collect()
+        self.description.value.names_with_ids(self.setup.has_string_ids).collect()
     }
 
     fn aggregator_names(&self) -> Vec<&'static str> {
@@ -184,7 +188,11 @@ impl<C: Carrier> Program for Interpreted<C> {
     }
 
     fn id_aggregators(&self) -> Vec<&'static str> {
-        self.description.aggregators.iter().flat_map(Columns::names_with_ids).collect()
+        self.description
+            .aggregators
+            .iter()
+            .flat_map(|it| it.names_with_ids(self.setup.has_string_ids))
+            .collect()
     }
 }
 
