@@ -54,6 +54,12 @@ impl Error {
         Error::Inaccessible { url: url.to_owned(), fault, why }
     }
 
+    /// A table that borrows another's rules gets their advice, whose options are replaced by its own.
+    pub(crate) fn reworded(self, words: &[(&str, &str)]) -> Error {
+        let Error::BadInput(why) = self else { return self };
+        Error::BadInput(words.iter().fold(why, |why, (old, new)| why.replace(old, new)))
+    }
+
     pub(crate) fn missing(url: &str, why: String) -> Error {
         Error::Inaccessible { url: url.to_owned(), fault: InputFault::Missing, why }
     }
@@ -61,5 +67,13 @@ impl Error {
     /// For bytes that fail a checksum or do not decode, which may be the fault of this machine's memory or cache.
     pub(crate) fn damaged(url: &str, why: String) -> Error {
         Error::Inaccessible { url: url.to_owned(), fault: InputFault::Damaged, why }
+    }
+}
+
+/// For a look that may be refused or find nothing readable. Only an outage is then an error.
+pub(crate) fn if_readable<T>(looked: Result<T>) -> Result<Option<T>> {
+    match looked {
+        Err(outage @ Error::Unavailable(_)) => Err(outage),
+        looked => Ok(looked.ok()),
     }
 }

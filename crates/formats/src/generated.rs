@@ -5,7 +5,8 @@ use std::ops::ControlFlow;
 use lockstep_generate::{Graph, Hashing, Lift};
 
 use crate::id_type::IdNotes;
-use crate::reader::batch::{Batch, Content, Rows, Sink, Weights};
+use crate::reader::batch::{Batch, Rows, Sink, Weights};
+use crate::reader::columns::Table;
 use crate::{Error, Result, Split};
 
 /// The most work that is wasted after the sink has had enough.
@@ -29,20 +30,22 @@ pub(crate) fn read(graph: &Graph, weights: Weights, split: &Split, notes: &IdNot
         graph.edges(start..positions.end.min(start + STRIDE_POSITIONS), |edge| {
             if is_wanted {
                 rows.push(edge.source, edge.target, is_weighted.then_some(edge.weight));
-                is_wanted = !rows.is_full() || rows.flush(Content::Edges, sink).is_continue();
+                is_wanted = !rows.is_full() || rows.flush(Table::Edges, sink).is_continue();
             }
         });
         if !is_wanted {
             return;
         }
     }
-    let _nothing_follows = rows.flush(Content::Edges, sink);
+    let _nothing_follows = rows.flush(Table::Edges, sink);
 }
 
-/// Gives `sink` what `read_base` reads, as it is in the copy that `copy_of` gives for each source.
+/// Gives `sink` what `read_base` reads, as it is in the copy that `copy_of` gives for each source. `rename` then
+/// has the last word on each column of ids.
 pub(crate) fn lifted(
     lift: Lift,
     copy_of: impl Fn(u64) -> u64,
+    rename: impl Fn(&mut [u64]),
     sink: &mut Sink<'_>,
     read_base: impl FnOnce(&mut Sink<'_>) -> Result<()>,
 ) -> Result<()> {
@@ -59,12 +62,9 @@ pub(crate) fn lifted(
         own.clear();
         own.extend(sources.iter().map(|&source| lift.id(copy_of(source), source)));
         arrivals.clear();
-        arrivals.extend(
-            sources
-                .iter()
-                .zip(targets)
-                .map(|(&source, &target)| lift.target(copy_of(source), source, target)),
-        );
+        let arrival = |(&source, &target)| lift.target(copy_of(source), source, target);
+        arrivals.extend(sources.iter().zip(targets).map(arrival));
+        [&mut own, &mut arrivals].into_iter().for_each(|ids| rename(ids));
         sink(match batch {
             Batch::Edges { weights, .. } => Batch::Edges { sources: &own, targets: &arrivals, weights },
             Batch::Vertices(_) => Batch::Vertices(&own),
@@ -73,29 +73,9 @@ pub(crate) fn lifted(
     checked
 }
 
-/// Returns a sink that hashes all ids and passes them on to `sink`.
-pub(crate) fn hashed<'a>(
-    hashing: &'a Hashing,
-    notes: &'a IdNotes,
-    sink: &'a mut Sink<'_>,
-) -> impl FnMut(Batch<'_>) -> ControlFlow<()> + 'a {
-    let (mut first, mut second) = (Vec::new(), Vec::new());
-    let hash = move |ids: &[u64], hashes: &mut Vec<u64>| {
-        hashes.clear();
-        hashes.extend(ids.iter().map(|&id| hashing.hash(id)));
-        notes.note_column(ORIGIN, hashes, false);
-    };
-    move |batch| match batch {
-        Batch::Edges { sources, targets, weights } => {
-            hash(sources, &mut first);
-            hash(targets, &mut second);
-            sink(Batch::Edges { sources: &first, targets: &second, weights })
-        }
-        Batch::Vertices(ids) => {
-            hash(ids, &mut first);
-            sink(Batch::Vertices(&first))
-        }
-    }
+pub(crate) fn hash(ids: &mut [u64], hashing: &Hashing, notes: &IdNotes) {
+    ids.iter_mut().for_each(|id| *id = hashing.hash(*id));
+    notes.note_column(ORIGIN, ids, false);
 }
 
 /// Fails if one of these ids of the base would reach into the next copy.

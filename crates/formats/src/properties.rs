@@ -9,12 +9,13 @@ use crate::file::InputFile;
 use crate::file::encoding::Encoding;
 use crate::listing::Edges;
 use crate::listing::find::{FileSet, Stores};
+use crate::parquet::Parquet;
 use crate::reader::batch::TakeWords;
 use crate::reader::columns::{Request, Table};
 use crate::reader::opened::Opened;
 use crate::recognise::Format;
 use crate::text::Text;
-use crate::{Error, Listing, NumberOf, Result, Room, TableSplit, Weights, parquet};
+use crate::{Error, Listing, NumberOf, Result, Room, TableSplit, Weights};
 
 /// Reads one table of a listing, from any number of threads.
 pub struct PropertyReader {
@@ -36,7 +37,7 @@ impl PropertyReader {
         let names = Vec::from_iter(properties.iter().map(|property| &property.name));
         let refuse =
             |why: &str| Err(Error::BadInput(format!("the program reads the columns {names:?} of the {why}")));
-        let (set, table, schema) = match (owner, &listing.edges, &listing.vertices) {
+        let (set, table) = match (owner, &listing.edges, &listing.vertices) {
             _ if listing.lift.is_some() => return refuse("input, which copies of a graph do not have"),
             (PropertyOwner::Edge, ..) if input.min_weight.is_some() => {
                 return refuse("edges, so leave out --min-weight, and have the program skip the light edges");
@@ -46,16 +47,16 @@ impl PropertyReader {
                     "edges, so leave out --distinct, and have the program choose among repeated edges",
                 );
             }
-            (PropertyOwner::Edge, Edges::Files(set), _) => (set, Table::Edges, &listing.look.edges),
+            (PropertyOwner::Edge, Edges::Files(set), _) => (set, Table::Edges),
             (PropertyOwner::Edge, ..) => {
                 return refuse("edges, so --input must be Parquet or text that has them");
             }
-            (PropertyOwner::Vertex, _, Some(set)) => (set, Table::Vertices, &listing.look.vertices),
+            (PropertyOwner::Vertex, _, Some(set)) => (set, Table::Vertices),
             (PropertyOwner::Vertex, _, None) => {
                 return refuse("vertices; give a table that has them as --vertices");
             }
         };
-        let request = Request::new(table, input, Weights::Ignored, schema.as_ref());
+        let request = Request::new(table, input, Weights::Ignored, listing.look.schema(table));
         let request = Request { properties: names.into_iter().cloned().collect(), ..request };
         Ok(PropertyReader {
             stores: set.open()?,
@@ -74,16 +75,11 @@ impl PropertyReader {
     /// Hands the rows to `take` in the order of the file, until that breaks. `strings` must be there if the ids are strings.
     pub fn read(&self, split: &TableSplit, strings: Option<NumberOf<'_>>, take: TakeWords) -> Result<()> {
         let file = InputFile { room: self.room.clone(), ..self.stores.file(&self.set.files[split.file]) };
-        let bytes = split.bytes.clone();
-        match Opened::read(&file, false)? {
-            Opened::Parquet(footer) => parquet::read_properties(
-                file,
-                &footer,
-                bytes,
-                (&self.request, &self.properties),
-                strings,
-                take,
-            ),
+        let (file, bytes, PropertyReader { request, properties, .. }) = (&file, split.bytes.clone(), self);
+        match Opened::read(file, false)? {
+            Opened::Parquet(footer) => {
+                Parquet { file, footer: &footer, request, strings }.read_properties(bytes, properties, take)
+            }
             Opened::Text { format: Format::Declared(declared), .. } => Err(Error::BadInput(format!(
                 "the program reads the column {:?}, but {} is a {} file, which names none; convert it",
                 self.properties[0].name,
@@ -94,14 +90,8 @@ impl PropertyReader {
                 "{} is compressed, but properties are read from Parquet or plain text; convert it",
                 file.url
             ))),
-            Opened::Text { encoding, first_bytes, .. } => {
-                Text { file: &file, encoding, request: &self.request, strings }.read_properties(
-                    first_bytes,
-                    bytes,
-                    &self.properties,
-                    take,
-                )
-            }
+            Opened::Text { encoding, first_bytes, .. } => Text { file, encoding, request, strings }
+                .read_properties(first_bytes, bytes, properties, take),
         }
     }
 }

@@ -15,6 +15,7 @@ use crate::listing::decision::{decide, read_top};
 use crate::listing::evidence::Evidence;
 use crate::listing::find::{self, FileSet, Stores};
 use crate::listing::preview::TableLook;
+use crate::parquet::Parquet;
 use crate::reader::batch::NumberOf;
 use crate::reader::columns::{Request, Table};
 use crate::reader::names::is_named_as_a_part;
@@ -22,7 +23,7 @@ use crate::reader::opened::Opened;
 use crate::reader::schema::Schema;
 use crate::recognise::Format;
 use crate::text::Text;
-use crate::{Error, IdType, Listing, Result, Room, Stamp, Weights, parquet};
+use crate::{Error, IdType, Listing, Result, Room, Stamp, Weights};
 
 const SPLIT_BYTES: u64 = BUCKET_READ_BYTES;
 
@@ -203,14 +204,13 @@ impl TableReader {
                 Text { file: &file, encoding, request, strings }.read_table(first_bytes, bytes, take)
             }
             Opened::Parquet(footer) => {
-                parquet::read_table(file.clone(), &footer, bytes, request, strings, take)
+                Parquet { file: &file, footer: &footer, request, strings }.read_table(bytes, take)
             }
         }
         .map_err(|error| self.reword(error))?;
         misfit
     }
 
-    /// The rules that a table borrows give their advice in terms of their own options.
     fn reword(&self, error: Error) -> Error {
         let option = match self.table {
             VertexTable::Initial | VertexTable::Pairs => return error,
@@ -219,7 +219,7 @@ impl TableReader {
             VertexTable::Within => "--within-column",
             VertexTable::Without => "--without-column",
         };
-        let words = [
+        error.reworded(&[
             ("--initial-columns ID,VALUE", "--seed-columns ID[,WEIGHT]"),
             ("--initial-columns", option),
             ("--vertex-column", option),
@@ -227,13 +227,7 @@ impl TableReader {
                 "as an initial value must be;",
                 "as a seed's weight must be; pass --seed-columns ID if there are none, or",
             ),
-        ];
-        match error {
-            Error::BadInput(why) => {
-                Error::BadInput(words.iter().fold(why, |why, (old, new)| why.replace(old, new)))
-            }
-            error => error,
-        }
+        ])
     }
 
     /// Reads the top of each file until one shows its columns.

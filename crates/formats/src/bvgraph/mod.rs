@@ -21,7 +21,7 @@ use self::properties::Properties;
 use crate::file::encoding::Encoding;
 use crate::file::{GLANCE_BYTES, InputFile};
 use crate::listing::find::{self, FileSet};
-use crate::{Error, Result, Room};
+use crate::{Error, Result};
 
 const GRAPH_SUFFIX: &str = ".graph";
 
@@ -36,26 +36,17 @@ pub(crate) struct BvGraph {
 impl BvGraph {
     /// The graph among the files `found` at a URL, or the one whose `NAME` that URL is.
     pub(crate) fn among(found: &FileSet) -> Result<Option<BvGraph>> {
-        let Some((name, graph, properties)) = BvGraph::locate(found)? else { return Ok(None) };
-        BvGraph::list(graph, properties, one_file(&name, ".offsets")?).map(Some)
+        let Some((sets, properties)) = BvGraph::locate(found)? else { return Ok(None) };
+        let graph = open(&sets[0])?;
+        let marks = match sets.get(2) {
+            Some(offsets) => marks::from_offsets(&open(offsets)?, &graph, &properties)?,
+            None => marks::by_scanning(&graph, &properties)?,
+        };
+        Ok(Some(BvGraph { sets, properties, marks }))
     }
 
-    /// The number of vertices of the graph that [`Self::among`] would give. This reads only its properties.
-    pub(crate) fn nodes_among(found: &FileSet) -> Result<Option<u64>> {
-        let Some((_, _, properties)) = BvGraph::locate(found)? else { return Ok(None) };
-        Ok(Some(Properties::read(&open(&properties)?)?.nodes))
-    }
-
-    /// The files of the graph that [`Self::among`] would give. This reads only its properties.
-    pub(crate) fn sets_among(found: &FileSet) -> Result<Option<Vec<FileSet>>> {
-        let Some((name, graph, properties)) = BvGraph::locate(found)? else { return Ok(None) };
-        let uses_offsets = Properties::read(&open(&properties)?)?.lead_lists.is_some();
-        let offsets = one_file(&name, ".offsets")?.filter(|_| uses_offsets);
-        Ok(Some([graph, properties].into_iter().chain(offsets).collect()))
-    }
-
-    /// The graph's `NAME`, its graph file and its properties.
-    fn locate(found: &FileSet) -> Result<Option<(String, FileSet, FileSet)>> {
+    /// Returns the files of that graph, and its properties. It reads no other file.
+    pub(crate) fn locate(found: &FileSet) -> Result<Option<(Vec<FileSet>, Properties)>> {
         let urls = found.files.iter().map(|file| found.url_of(file));
         let mut names: Vec<String> =
             urls.clone().filter_map(|url| Some(url.strip_suffix(GRAPH_SUFFIX)?.into())).collect();
@@ -83,19 +74,9 @@ impl BvGraph {
                 found.url, graph.url
             )));
         }
-        Ok(Some((name.clone(), graph, properties)))
-    }
-
-    fn list(graph_set: FileSet, properties_set: FileSet, offsets_set: Option<FileSet>) -> Result<BvGraph> {
-        let graph = open(&graph_set)?;
-        let properties = Properties::read(&open(&properties_set)?)?;
-        let offsets_set = offsets_set.filter(|_| properties.lead_lists.is_some());
-        let marks = match &offsets_set {
-            Some(offsets) => marks::from_offsets(&open(offsets)?, &graph, &properties)?,
-            None => marks::by_scanning(&graph, &properties)?,
-        };
-        let sets = [graph_set, properties_set].into_iter().chain(offsets_set).collect();
-        Ok(BvGraph { sets, properties, marks })
+        let read = Properties::read(&open(&properties)?)?;
+        let offsets = one_file(name, ".offsets")?.filter(|_| read.lead_lists.is_some());
+        Ok(Some(([graph, properties].into_iter().chain(offsets).collect(), read)))
     }
 
     pub(crate) fn open_graph_file(&self) -> Result<InputFile> {
@@ -124,14 +105,7 @@ fn one_file(name: &str, suffix: &str) -> Result<Option<FileSet>> {
 }
 
 fn open(set: &FileSet) -> Result<InputFile> {
-    Ok(InputFile {
-        store: find::open(&set.root)?,
-        object: set.files[0].clone(),
-        url: set.url.clone(),
-        is_glance: false,
-        room: Room::default(),
-        read_ahead: Default::default(),
-    })
+    Ok(InputFile::new(find::open(&set.root)?, set.files[0].clone(), set.url.clone()))
 }
 
 /// Edge lists are named `.graph` too.

@@ -20,9 +20,9 @@ const MOST_WINDOW_LISTS: usize = 1 << 16;
 const MOST_LEAD_LISTS: usize = 1 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Properties {
+pub(crate) struct Properties {
     url: String,
-    pub(super) nodes: u64,
+    pub(crate) nodes: u64,
     pub(super) arcs: u64,
     /// How many lists before its own a list may copy from.
     pub(super) window_lists: usize,

@@ -12,7 +12,8 @@ use super::error::damaged;
 use super::marks::Mark;
 use super::properties::Properties;
 use crate::file::InputFile;
-use crate::reader::batch::{Content, Rows, Sink};
+use crate::reader::batch::{Rows, Sink};
+use crate::reader::columns::Table;
 use crate::{Result, Split};
 
 impl BvGraph {
@@ -48,8 +49,8 @@ impl BvGraph {
                 ));
             }
         }
-        if edges.flush(Content::Edges, sink).is_continue() {
-            let _nothing_follows = dead_ends.flush(Content::Vertices, sink);
+        if edges.flush(Table::Edges, sink).is_continue() {
+            let _nothing_follows = dead_ends.flush(Table::Vertices, sink);
         }
         Ok(())
     }
@@ -65,13 +66,13 @@ fn give(
     if targets.is_empty() {
         dead_ends.push(node, node, None);
         if dead_ends.is_full() {
-            dead_ends.flush(Content::Vertices, sink)?;
+            dead_ends.flush(Table::Vertices, sink)?;
         }
     }
     for &target in targets {
         edges.push(node, target as u64, None);
         if edges.is_full() {
-            edges.flush(Content::Edges, sink)?;
+            edges.flush(Table::Edges, sink)?;
         }
     }
     ControlFlow::Continue(())

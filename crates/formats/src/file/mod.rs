@@ -52,6 +52,17 @@ pub(crate) struct InputFile {
 }
 
 impl InputFile {
+    pub(crate) fn new(store: Store, object: Object, url: String) -> InputFile {
+        InputFile {
+            store,
+            object,
+            url,
+            is_glance: false,
+            room: Room::default(),
+            read_ahead: ReadAhead::default(),
+        }
+    }
+
     /// Appends the part of `range` that lies within the file, and returns its length.
     pub(crate) fn read(&self, range: Range<u64>, into: &mut Vec<u8>) -> Result<u64> {
         let range = range.start..range.end.min(self.object.bytes);
@@ -125,14 +136,7 @@ mod tests {
         let store = Store::open(disk.to_str().unwrap()).unwrap();
         store.put("edges", "1 2".into()).unwrap();
         let object = store.head("edges").unwrap();
-        let file = InputFile {
-            store,
-            object,
-            url: "edges".into(),
-            is_glance: false,
-            room: Room::default(),
-            read_ahead: ReadAhead::default(),
-        };
+        let file = InputFile::new(store, object, "edges".into());
         let read_while_away = |at_third_pause: &dyn Fn()| {
             let (mut bytes, mut pauses) = (Vec::new(), 1..);
             let pause = || pauses.next().filter(|it| *it == 3).map_or((), |_| at_third_pause());

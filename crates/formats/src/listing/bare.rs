@@ -57,8 +57,8 @@ pub fn with_listed_folders(input: &InputSpec) -> InputSpec {
 
 fn of_edges(url: &str) -> Result<Vec<FileSet>> {
     let (mut set, all) = FileSet::find_among(url)?;
-    match BvGraph::sets_among(&set) {
-        Ok(Some(sets)) => return Ok(sets),
+    match BvGraph::locate(&set) {
+        Ok(Some((sets, _))) => return Ok(sets),
         // Files that no longer make a graph in that format are compared as they are.
         Ok(None) | Err(Error::BadInput(_) | Error::Inaccessible { fault: InputFault::Damaged, .. }) => {}
         Err(error) => return Err(error),

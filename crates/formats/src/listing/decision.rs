@@ -13,8 +13,10 @@ use rayon::prelude::*;
 use super::checks::parts::{matches_receipt, write_of};
 use super::find::{FileSet, at_once};
 use super::several::{self, LIST_SCHEME};
+use crate::error::if_readable;
 use crate::file::InputFile;
 use crate::file::encoding::Encoding;
+use crate::parquet::Parquet;
 use crate::reader::batch::NumberOf;
 use crate::reader::columns::{Request, Table};
 use crate::reader::names::is_named_as_a_part;
@@ -130,11 +132,9 @@ fn with_other_files(mut schema: Schema, set: &FileSet, request: &Request) -> Res
 pub(super) fn own_schema(file: InputFile, request: &Request) -> Result<Option<Schema>> {
     let file = InputFile { is_glance: true, room: Room::for_a_look(), ..file };
     let request = Request { schema: OnceLock::new(), ..request.clone() };
-    match Opened::read(&file, false).and_then(|opened| read_top(&file, opened, &request)) {
-        Err(outage @ Error::Unavailable(_)) => Err(outage),
-        // Whoever reads the rows reports a file that cannot be read.
-        _ => Ok(request.schema.into_inner()),
-    }
+    // Whoever reads the rows reports a file that cannot be read.
+    if_readable(Opened::read(&file, false).and_then(|opened| read_top(&file, opened, &request)))?;
+    Ok(request.schema.into_inner())
 }
 
 /// Gives the `request` the schema of the file, if that has a header or a row.
@@ -145,6 +145,8 @@ pub(crate) fn read_top(file: &InputFile, opened: Opened, request: &Request) -> R
         Opened::Text { encoding, first_bytes, .. } => {
             Text { file, encoding, request, strings }.read_top(first_bytes)
         }
-        Opened::Parquet(footer) => footer.table_columns(&file.url, request, strings).map(drop),
+        Opened::Parquet(footer) => {
+            Parquet { file, footer: &footer, request, strings }.table_columns().map(drop)
+        }
     }
 }

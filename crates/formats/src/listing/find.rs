@@ -12,10 +12,11 @@ use serde::{Deserialize, Serialize};
 
 use super::glob::{GLOB_CHARACTERS, Glob, is_visible};
 use super::table_kinds::tables_logged_at;
+use crate::error::if_readable;
 use crate::file::InputFile;
 use crate::file::encoding::Encoding;
 use crate::output::marker::MARKER;
-use crate::{Error, Result, Room};
+use crate::{Error, Result};
 
 const LOOKS_AT_ONCE: usize = 32;
 
@@ -50,7 +51,7 @@ impl FileSet {
         // A real name wins over a pattern, so that `edges[2024]` needs no escaping.
         let is_read = |path: &str| is_visible(path, "");
         let all = list(url, &is_read, &is_read);
-        let all = if file.is_ok() { all? } else { unless_refused(all)? };
+        let all = if file.is_ok() { all? } else { if_readable(all)?.unwrap_or_default() };
         let files: Vec<Object> = all.iter().filter(|file| is_read(&file.path)).cloned().collect();
         match (file, files.is_empty()) {
             (_, false) => Ok((set(url, files).without_other_objects(&all)?, all)),
@@ -174,14 +175,8 @@ impl Stores {
         let (path, store) = roots
             .find_map(|(start, store)| Some((listed.path.strip_prefix(start)?, store)))
             .expect("the file is in the set");
-        InputFile {
-            store: store.clone(),
-            object: Object { path: path.to_owned(), ..listed.clone() },
-            url: format!("{}{}", self.url_prefix, listed.path),
-            is_glance: false,
-            room: Room::default(),
-            read_ahead: Default::default(),
-        }
+        let object = Object { path: path.to_owned(), ..listed.clone() };
+        InputFile::new(store.clone(), object, format!("{}{}", self.url_prefix, listed.path))
     }
 
     pub(crate) fn are_local(&self) -> bool {
@@ -233,15 +228,8 @@ fn may_be_a_marker(FileSet { url, files, .. }: &FileSet) -> Result<bool> {
 
 fn holds_anything(url: &str) -> Result<bool> {
     let names = open(url)?.sample_names("", 1).map_err(|error| Error::from_store(url, error));
-    Ok(!unless_refused(names)?.is_empty())
-}
-
-/// For a listing that only settles what a name stands for. The right to read a file need not allow one.
-fn unless_refused<T>(listed: Result<Vec<T>>) -> Result<Vec<T>> {
-    match listed {
-        Err(outage @ Error::Unavailable(_)) => Err(outage),
-        listed => Ok(listed.unwrap_or_default()),
-    }
+    // The right to read a file need not allow a listing.
+    Ok(if_readable(names)?.is_some_and(|names| !names.is_empty()))
 }
 
 pub(crate) fn open(url: &str) -> Result<Store> {
@@ -287,9 +275,9 @@ fn list_for(root: &str, glob: &Glob) -> Result<Vec<Object>> {
             Err(Error::Inaccessible { .. }) => {}
             Err(error) => return Err(error),
             // The marker of `lockstep generate` names files that the glob may leave out.
-            Ok(_) if !unless_refused(list_from(MARKER))?.is_empty() => {}
+            Ok(_) if if_readable(list_from(MARKER))?.is_some_and(|found| !found.is_empty()) => {}
             Ok(mut objects) => {
-                objects.extend(unless_refused(list_from("_"))?);
+                objects.extend(if_readable(list_from("_"))?.unwrap_or_default());
                 objects.sort_by(|a, b| a.path.cmp(&b.path));
                 objects.dedup_by(|a, b| a.path == b.path);
                 return Ok(objects);

@@ -81,21 +81,15 @@ impl Listing {
         };
         let vertices = beside_edges(input.vertices.as_ref(), Role::Vertices)?;
         let labels = beside_edges(input.labels.as_ref(), Role::Table(VertexTable::Initial))?;
-        if let Some(set) = &labels {
-            if recipe.is_some() || !matches!(edges, Edges::Files(_) | Edges::Prepared(_)) {
-                return Err(Error::BadInput(format!(
-                    "{} is a whole graph, so the labels in --initial cannot be added to it; give the new edges as files",
-                    input.edges
-                )));
-            }
-            tables::check_complete(set, VertexTable::Initial)?;
+        if labels.is_some() && (recipe.is_some() || !matches!(edges, Edges::Files(_) | Edges::Prepared(_))) {
+            return Err(Error::BadInput(format!(
+                "{} is a whole graph, so the labels in --initial cannot be added to it; give the new edges as files",
+                input.edges
+            )));
         }
         let mut tables = BTreeMap::new();
         for table in VertexTable::ALL {
-            if let Some(set) = beside_edges(input.url_of(table), Role::Table(table))? {
-                tables::check_complete(&set, table)?;
-                tables.insert(table, set);
-            }
+            tables.extend(beside_edges(input.url_of(table), Role::Table(table))?.map(|set| (table, set)));
         }
         let lift = recipe.and_then(|recipe| recipe.lift());
         let listing = Listing {
@@ -158,6 +152,9 @@ fn find_beside(
     checks::check(&set, &all, role, input)?;
     if let Edges::Files(edges) = edges {
         checks::check_apart(edges, &set, role)?;
+    }
+    if let Role::Table(table) = role {
+        tables::check_complete(&set, table)?;
     }
     Ok(set)
 }

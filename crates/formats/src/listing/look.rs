@@ -13,7 +13,7 @@ use super::decision::decide;
 use super::find::FileSet;
 use super::preview::{Look, MOST_SHOWN_CHARACTERS, TableLook};
 use super::{Edges, Listing, warnings};
-use crate::reader::batch::{Batch, Content, Weights};
+use crate::reader::batch::{Batch, Weights};
 use crate::reader::columns::{Request, Table};
 use crate::reader::schema::Schema;
 use crate::tables::columns_of;
@@ -21,26 +21,24 @@ use crate::{Error, Reader, Result, Room};
 
 impl Look {
     pub(super) fn at(listing: &Listing, input: &InputSpec) -> Result<Look> {
-        let mut look = Look::default();
         let request = |table| Request::new(table, input, Weights::Ignored, None);
+        let mut look = Look::default();
         if let Edges::Files(set) = &listing.edges {
             // The program is not known here. If the weights are at fault, only a program that reads them fails.
-            let rows = match first_rows(listing, input, Content::Edges, Weights::Any) {
+            look = match first_rows(listing, input, Table::Edges, Weights::Any) {
                 Err(Error::BadInput(_) | Error::Inaccessible { .. }) => {
-                    first_rows(listing, input, Content::Edges, Weights::Ignored)?
+                    first_rows(listing, input, Table::Edges, Weights::Ignored)?
                 }
                 outcome => outcome?,
             };
-            look.edges = decide(set, &request(Table::Edges), || Ok(rows.schema))?;
-            (look.first_edge, look.parquet_rows, look.warnings) =
-                (rows.first_edge, rows.parquet_rows, rows.warnings);
+            look.edges = decide(set, &request(Table::Edges), || Ok(look.edges.take()))?;
         }
-        let schema_of = |set: &Option<FileSet>, table, content| {
-            let first = || first_rows(listing, input, content, Weights::Ignored).map(|rows| rows.schema);
+        let schema_of = |set: &Option<FileSet>, table| {
+            let first = || first_rows(listing, input, table, Weights::Ignored).map(|rows| rows.edges);
             set.as_ref().map_or(Ok(None), |set| decide(set, &request(table), first))
         };
-        look.vertices = schema_of(&listing.vertices, Table::Vertices, Content::Vertices)?;
-        look.labels = schema_of(&listing.labels, Table::Labels, Content::Labels)?;
+        look.vertices = schema_of(&listing.vertices, Table::Vertices)?;
+        look.labels = schema_of(&listing.labels, Table::Labels)?;
         for table in VertexTable::ALL {
             look.tables.extend(TableLook::at(listing, input, table)?.map(|found| (table, found)));
         }
@@ -71,16 +69,8 @@ impl Look {
     }
 }
 
-/// Its fields are as in a [`Look`].
-struct FirstRows {
-    schema: Option<Schema>,
-    first_edge: Option<FirstEdge>,
-    parquet_rows: Option<u64>,
-    warnings: Vec<String>,
-}
-
-/// Reads files until one gives a batch.
-fn first_rows(listing: &Listing, input: &InputSpec, content: Content, weights: Weights) -> Result<FirstRows> {
+/// Reads files until one gives a batch, and returns what they would show as the edges.
+fn first_rows(listing: &Listing, input: &InputSpec, table: Table, weights: Weights) -> Result<Look> {
     let mut reader = Reader::new(listing, input, weights)?.within(Room::for_a_look());
     reader.is_glance = true;
     let strings = RefCell::new(Vec::new());
@@ -91,23 +81,23 @@ fn first_rows(listing: &Listing, input: &InputSpec, content: Content, weights: W
     };
     let has_strings = input.ids.are_strings();
     let (mut has_rows, mut ends, mut first_weights) = (false, Vec::new(), Vec::new());
-    for (file, _) in listing.wholes().iter().filter(|(file, _)| file.content == content) {
-        let read = reader.read_base(
+    for (file, _) in listing.wholes().iter().filter(|(file, _)| file.table == table) {
+        let sink = &mut |batch: Batch| {
+            if let Batch::Edges { sources, targets, weights } = batch {
+                ends.extend(sources.iter().zip(targets).map(|(&source, &target)| [source, target]));
+                first_weights = weights.to_vec();
+            }
+            has_rows = true;
+            ControlFlow::Break(())
+        };
+        match reader.read_base(
             file,
             &Default::default(),
             has_strings.then_some(&number_of),
             &Default::default(),
-            &mut |batch| {
-                if let Batch::Edges { sources, targets, weights } = batch {
-                    ends.extend(sources.iter().zip(targets).map(|(&source, &target)| [source, target]));
-                    first_weights = weights.to_vec();
-                }
-                has_rows = true;
-                ControlFlow::Break(())
-            },
-        );
-        match read {
-            Err(Error::NoRoom { .. }) if reader.schema(content).is_some() => break,
+            sink,
+        ) {
+            Err(Error::NoRoom { .. }) if reader.schema(table).is_some() => break,
             read => read?,
         }
         if has_rows {
@@ -119,7 +109,7 @@ fn first_rows(listing: &Listing, input: &InputSpec, content: Content, weights: W
         true => strings.borrow()[id as usize].clone(),
         false => signedness.number(id).to_string(),
     };
-    let (ends, schema) = (Vec::from_iter(ends.iter().map(|ends| ends.map(show))), reader.schema(content));
+    let (ends, schema) = (Vec::from_iter(ends.iter().map(|ends| ends.map(show))), reader.schema(table));
     let weight = first_weights.first().map(|weight| format!("{weight:?}"));
     let first_edge = ends.first().cloned().map(|[source, target]| FirstEdge { source, target, weight });
     let unnamed = schema
@@ -129,5 +119,5 @@ fn first_rows(listing: &Listing, input: &InputSpec, content: Content, weights: W
     let has_whole_weights = !first_weights.is_empty() && first_weights.iter().all(|it| it.fract() == 0.0);
     let warnings =
         Vec::from_iter(unnamed.and_then(|file| warnings::about_first_edges(file, &ends, has_whole_weights)));
-    Ok(FirstRows { schema, first_edge, parquet_rows: reader.parquet_rows(), warnings })
+    Ok(Look { edges: schema, first_edge, parquet_rows: reader.parquet_rows(), warnings, ..Look::default() })
 }

@@ -36,7 +36,7 @@ pub use self::stamp::{Stamp, with_strict_versions};
 use crate::bvgraph::BvGraph;
 use crate::file::InputFile;
 use crate::file::encoding::Encoding;
-use crate::reader::batch::Content;
+use crate::reader::columns::Table;
 use crate::{Error, Result, prepared};
 
 /// Two ids of seven digits, a separator and a newline.
@@ -145,7 +145,7 @@ impl Listing {
 
     /// Returns a rough guess from the files' sizes, or from a Parquet footer if that gives more.
     pub fn estimated_edges(&self) -> u64 {
-        let edges = self.wholes().into_iter().filter(|(whole, _)| whole.content != Content::Vertices);
+        let edges = self.wholes().into_iter().filter(|(whole, _)| whole.table != Table::Vertices);
         let by_size = edges.map(|(whole, _)| whole.file_cost).sum::<u64>().div_ceil(TYPICAL_LINE_BYTES);
         by_size.max(self.look.parquet_rows.unwrap_or(0)) * self.copies()
     }
@@ -206,7 +206,7 @@ impl Listing {
     }
 
     fn url_of(&self, split: &Split) -> Option<String> {
-        Some(match self.sets().find(|(content, _)| *content == split.content) {
+        Some(match self.sets().find(|(table, _)| *table == split.table) {
             Some((_, set)) => set.url_of(&set.files[split.file]),
             None => self.bv_graph()?.sets[0].url.clone(),
         })
@@ -255,8 +255,8 @@ impl Listing {
 
     /// Each file of the first copy as one split, and whether it can be cut.
     fn wholes(&self) -> Vec<(Split, bool)> {
-        let whole = |content, file, file_bytes, file_cost| Split {
-            content,
+        let whole = |table, file, file_bytes, file_cost| Split {
+            table,
             file,
             piece: 0,
             pieces: 1,
@@ -267,19 +267,19 @@ impl Listing {
         let mut wholes = Vec::new();
         if let Edges::Generated(spec) = &self.edges {
             let edges = Graph::new(spec).expect("its recipe was checked").estimated_edges();
-            wholes.push((whole(Content::Edges, 0, 0, edges.saturating_mul(TYPICAL_LINE_BYTES)), true));
+            wholes.push((whole(Table::Edges, 0, 0, edges.saturating_mul(TYPICAL_LINE_BYTES)), true));
         }
         for (file, bytes, rows) in self.prepared_files().into_iter().flat_map(prepared::Folder::edge_files) {
-            wholes.push((whole(Content::Edges, file, bytes, rows * TYPICAL_LINE_BYTES), true));
+            wholes.push((whole(Table::Edges, file, bytes, rows * TYPICAL_LINE_BYTES), true));
         }
         if let Some(graph) = self.bv_graph() {
-            wholes.push((whole(Content::Edges, 0, graph.bytes(), graph.edges() * TYPICAL_LINE_BYTES), true));
+            wholes.push((whole(Table::Edges, 0, graph.bytes(), graph.edges() * TYPICAL_LINE_BYTES), true));
         }
-        for (content, set) in self.sets() {
+        for (table, set) in self.sets() {
             for (file, Object { path, bytes, .. }) in set.files.iter().enumerate() {
                 let encoding = Encoding::from_name(path);
                 wholes.push((
-                    whole(content, file, *bytes, bytes * encoding.expansion()),
+                    whole(table, file, *bytes, bytes * encoding.expansion()),
                     encoding.is_splittable(),
                 ));
             }
@@ -287,19 +287,19 @@ impl Listing {
         wholes
     }
 
-    fn sets(&self) -> impl Iterator<Item = (Content, &FileSet)> {
+    pub(crate) fn sets(&self) -> impl Iterator<Item = (Table, &FileSet)> {
         let edges = match &self.edges {
-            Edges::Files(set) => Some((Content::Edges, set)),
+            Edges::Files(set) => Some((Table::Edges, set)),
             Edges::Generated(_) | Edges::Prepared(_) | Edges::BvGraph(_) => None,
         };
-        let vertices = self.vertices.iter().map(|set| (Content::Vertices, set));
-        edges.into_iter().chain(vertices).chain(self.labels.iter().map(|set| (Content::Labels, set)))
+        let vertices = self.vertices.iter().map(|set| (Table::Vertices, set));
+        edges.into_iter().chain(vertices).chain(self.labels.iter().map(|set| (Table::Labels, set)))
     }
 }
 
 /// The least scale that has room for the ids of the base at `url`. `None` unless that is a graph in WebGraph's format,
 /// which declares its ids without being read.
 pub fn declared_scale(url: &str) -> Result<Option<u32>> {
-    let nodes = BvGraph::nodes_among(&FileSet::find(url)?)?;
-    Ok(nodes.map(|nodes| nodes.next_power_of_two().ilog2()))
+    let found = BvGraph::locate(&FileSet::find(url)?)?;
+    Ok(found.map(|(_, properties)| properties.nodes.next_power_of_two().ilog2()))
 }

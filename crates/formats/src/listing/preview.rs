@@ -27,11 +27,17 @@ pub(crate) struct Look {
 }
 
 impl Look {
+    pub(crate) fn schema(&self, table: Table) -> Option<&Schema> {
+        match table {
+            Table::Edges => self.edges.as_ref(),
+            Table::Vertices => self.vertices.as_ref(),
+            Table::InitialValues | Table::Labels => self.labels.as_ref(),
+        }
+    }
+
     pub(super) fn reading(&self) -> Reading {
-        let schemas =
-            [(&self.edges, Table::Edges), (&self.vertices, Table::Vertices), (&self.labels, Table::Labels)];
-        let columns =
-            schemas.into_iter().filter_map(|(schema, table)| Some(schema.as_ref()?.describe(table.roles())));
+        let tables = [Table::Edges, Table::Vertices, Table::Labels].into_iter();
+        let columns = tables.filter_map(|table| Some(self.schema(table)?.describe(table.roles())));
         let mut columns: Vec<_> =
             columns.chain(self.tables.iter().map(|(&table, look)| look.describe(table))).flatten().collect();
         for name in columns.iter_mut().filter_map(|column| column.name.as_mut()) {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::ReadAhead;
-use crate::reader::batch::Content;
+use crate::reader::columns::Table;
 
 /// One of the equal pieces of one file. Of text it holds the lines that start in its bytes, and of
 /// Parquet the same fraction of the rows. A generated graph is cut like one file, by its sources.
@@ -12,7 +12,7 @@ use crate::reader::batch::Content;
 /// neighbours' rows and the others have none.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Split {
-    pub(crate) content: Content,
+    pub(crate) table: Table,
     pub(crate) file: usize,
     pub(crate) piece: u64,
     pub(crate) pieces: u64,

@@ -28,7 +28,8 @@ impl Stamp {
 /// and small, and otherwise its change time. Their paths are whole URLs.
 pub fn with_strict_versions(mut files: Vec<Object>) -> Vec<Object> {
     let local = Vec::from_iter(files.iter_mut().filter(|file| file.path.starts_with('/')));
-    let is_small = are_few_and_small(local.iter().map(|file| file.bytes));
+    let bytes = local.iter().map(|file| file.bytes).fold(0, u64::saturating_add);
+    let is_small = local.len() <= MOST_HASHED_FILES && bytes <= MOST_HASHED_BYTES;
     for file in local {
         if is_small && let Some(hash) = hash_of(&file.path, file.bytes) {
             file.version += &format!(" {hash:016x}");
@@ -37,10 +38,6 @@ pub fn with_strict_versions(mut files: Vec<Object>) -> Vec<Object> {
         }
     }
     files
-}
-
-fn are_few_and_small(sizes: impl ExactSizeIterator<Item = u64>) -> bool {
-    sizes.len() <= MOST_HASHED_FILES && sizes.fold(0, u64::saturating_add) <= MOST_HASHED_BYTES
 }
 
 fn hash_of(path: &str, bytes: u64) -> Option<u64> {

@@ -1,7 +1,5 @@
 //! The columns that a part can have.
 
-use std::ops::Range;
-
 use lockstep_program::{Cell, CellType};
 use parquet::basic::{LogicalType, Type as PhysicalType};
 
@@ -24,20 +22,20 @@ pub enum Column<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ColumnKind {
     F64,
-    U64,
-    I64,
-    Text,
-    Bytes,
-    Ids(Integer),
+    Plain(IdKind),
     Nested(&'static CellType, IdKind),
 }
 
-/// The type of the ids within a nested column.
+/// The type of a column of integers or strings, or of the ids within a nested column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IdKind {
     Integer(Integer),
     Text,
     Bytes,
+}
+
+impl ColumnKind {
+    pub const U64: ColumnKind = ColumnKind::Plain(IdKind::Integer(Integer::U64));
 }
 
 impl IdKind {
@@ -63,23 +61,31 @@ impl<'a> Column<'a> {
         match self {
             Column::F64(values) => (ColumnKind::F64, values.len()),
             Column::U64(values) => (ColumnKind::U64, values.len()),
-            Column::I64(values) => (ColumnKind::I64, values.len()),
-            Column::Text(values) => (ColumnKind::Text, values.len()),
-            Column::Bytes(values) => (ColumnKind::Bytes, values.len()),
-            Column::Ids(integer, ids) => (ColumnKind::Ids(integer), ids.len()),
+            Column::I64(values) => (ColumnKind::Plain(IdKind::Integer(Integer::I64)), values.len()),
+            Column::Text(values) => (ColumnKind::Plain(IdKind::Text), values.len()),
+            Column::Bytes(values) => (ColumnKind::Plain(IdKind::Bytes), values.len()),
+            Column::Ids(integer, ids) => (ColumnKind::Plain(IdKind::Integer(integer)), ids.len()),
             Column::Nested(of, ids, cells) => (ColumnKind::Nested(of, ids), cells.len()),
         }
     }
+}
 
-    pub(super) fn slice(self, rows: Range<usize>) -> Column<'a> {
-        match self {
-            Column::F64(values) => Column::F64(&values[rows]),
-            Column::U64(values) => Column::U64(&values[rows]),
-            Column::I64(values) => Column::I64(&values[rows]),
-            Column::Text(values) => Column::Text(&values[rows]),
-            Column::Bytes(values) => Column::Bytes(&values[rows]),
-            Column::Ids(integer, ids) => Column::Ids(integer, &ids[rows]),
-            Column::Nested(of, ids, cells) => Column::Nested(of, ids, &cells[rows]),
-        }
+/// Describes a column.
+#[derive(Clone, Copy, Debug)]
+pub struct Head {
+    pub name: &'static str,
+    pub kind: ColumnKind,
+    /// If there is one, each row has a list of so many entries. It is at least 1.
+    pub list_length: Option<usize>,
+}
+
+impl Head {
+    pub fn new(name: &'static str, kind: ColumnKind) -> Head {
+        Head { name, kind, list_length: None }
+    }
+
+    /// Returns how many entries each row has in this column.
+    pub(super) fn entries(&self) -> usize {
+        self.list_length.unwrap_or(1)
     }
 }

@@ -10,8 +10,7 @@ use std::ops::Range;
 pub use lockstep_program::as_list_item;
 use lockstep_program::{Cell, CellType, Json};
 
-use super::column::{Column, IdKind};
-use super::row_groups::ParquetField;
+use super::column::{Column, Head, IdKind};
 
 const BUFFER_BYTES: usize = 256 << 10;
 
@@ -26,15 +25,10 @@ impl<W: Write> DelimitedWriter<W> {
         DelimitedWriter { delimiter, buffer: Vec::new(), sink }
     }
 
-    pub(super) fn write(
-        &mut self,
-        fields: &[ParquetField],
-        columns: &[Column<'_>],
-        rows: usize,
-    ) -> io::Result<()> {
+    pub(super) fn write(&mut self, heads: &[Head], columns: &[Column<'_>], rows: usize) -> io::Result<()> {
         for row in 0..rows {
-            for (index, (field, &column)) in fields.iter().zip(columns).enumerate() {
-                match field.list_length {
+            for (index, (head, &column)) in heads.iter().zip(columns).enumerate() {
+                match head.list_length {
                     None => self.push_entry(column, row),
                     Some(length) => self.push_list(column, row * length..(row + 1) * length),
                 }

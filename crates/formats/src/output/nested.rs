@@ -46,13 +46,13 @@ pub(super) fn schema(name: &str, of: &CellType, ids: IdKind, repetition: Repetit
 }
 
 /// What one of Parquet's columns has of the unfinished group. Only the vector for its type is used.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Leaf {
     defined: Vec<i16>,
     repeated: Vec<i16>,
-    integers: Vec<i64>,
-    floats: Vec<f64>,
-    texts: Vec<ByteArray>,
+    pub(super) integers: Vec<i64>,
+    pub(super) floats: Vec<f64>,
+    pub(super) texts: Vec<ByteArray>,
 }
 
 /// The place of a cell in its row.
@@ -156,8 +156,16 @@ pub(super) fn binary_id(id: &str) -> Result<ByteArray> {
 }
 
 impl Leaf {
-    pub(super) fn write(self, column: &mut ColumnWriter) -> Result<usize> {
-        let (defined, repeated) = (Some(&self.defined[..]), Some(&self.repeated[..]));
+    /// Gives levels to the items of so many `rows`, which are lists of one `length`.
+    pub(super) fn mark_lists(&mut self, rows: usize, length: usize) {
+        self.defined = vec![1; rows * length];
+        self.repeated = Vec::from_iter((0..rows * length).map(|nth| i16::from(nth % length > 0)));
+    }
+
+    /// Leaves it empty. A flat column has no levels.
+    pub(super) fn write(&mut self, column: &mut ColumnWriter) -> Result<()> {
+        let [defined, repeated] =
+            [&self.defined, &self.repeated].map(|it| (!it.is_empty()).then_some(&it[..]));
         let integers = self.integers.iter().copied();
         match column {
             ColumnWriter::BoolColumnWriter(it) => {
@@ -170,6 +178,11 @@ impl Leaf {
             ColumnWriter::DoubleColumnWriter(it) => it.write_batch(&self.floats, defined, repeated),
             ColumnWriter::ByteArrayColumnWriter(it) => it.write_batch(&self.texts, defined, repeated),
             _ => unreachable!("the schema has no other types"),
-        }
+        }?;
+        [&mut self.defined, &mut self.repeated].into_iter().for_each(Vec::clear);
+        self.integers.clear();
+        self.floats.clear();
+        self.texts.clear();
+        Ok(())
     }
 }

@@ -11,7 +11,6 @@ use parquet::data_type::{ByteArrayType, DataType, DoubleType, Int32Type, Int64Ty
 use parquet::errors::ParquetError;
 use parquet::file::metadata::ParquetMetaData;
 use parquet::file::reader::{FileReader, SerializedFileReader};
-use parquet::schema::types::ColumnDescriptor;
 
 use crate::file::damaged;
 use crate::file::encoding::Encoding;
@@ -53,20 +52,11 @@ pub fn read_part_with_strings(
     number_of: NumberOf<'_>,
     id_columns: &[usize],
 ) -> Result<Part> {
-    read(name, bytes.into(), Some(StringIds { number_of, id_columns }))
+    read(name, bytes.into(), Some((number_of, id_columns)))
 }
 
-#[derive(Clone, Copy)]
-struct StringIds<'a> {
-    number_of: NumberOf<'a>,
-    id_columns: &'a [usize],
-}
-
-impl StringIds<'_> {
-    fn numbers(self, strings: &[impl AsRef<str>]) -> Vec<u64> {
-        strings.iter().map(|string| (self.number_of)(string.as_ref())).collect()
-    }
-}
+/// What numbers the strings, and the columns that have them besides the first.
+type StringIds<'a> = (NumberOf<'a>, &'a [usize]);
 
 fn read(name: &str, bytes: Bytes, strings: Option<StringIds>) -> Result<Part> {
     match name.rsplit_once('.') {
@@ -86,33 +76,23 @@ fn read_parquet(bytes: Bytes, strings: Option<StringIds>) -> Result<Part, Parque
     if heads.len() < 2 {
         return Err(not_a_part());
     }
-    let unsigned = |index| {
-        read_column::<Int64Type>(&bytes, file.metadata(), index)
-            .map(|all| all.into_iter().map(i64::cast_unsigned).collect())
-    };
-    let number_of = |head: &ColumnDescriptor| match head.max_rep_level() {
-        0 => Number::of(head),
-        _ => Some(if is_unsigned(head) { Number::Unsigned } else { Number::Signed }),
-    };
-    let values = |index: usize| match (heads[index].physical_type(), number_of(&heads[index])) {
-        (Type::DOUBLE, _) => read_column::<DoubleType>(&bytes, file.metadata(), index).map(Values::F64),
-        (Type::INT64, Some(Number::Unsigned)) => unsigned(index).map(Values::U64),
-        (Type::INT64, Some(Number::Signed)) => {
-            read_column::<Int64Type>(&bytes, file.metadata(), index).map(Values::I64)
-        }
-        (Type::INT32, Some(Number::Unsigned)) => read_column::<Int32Type>(&bytes, file.metadata(), index)
-            .map(|all| Values::U64(all.into_iter().map(|it| it.cast_unsigned().into()).collect())),
-        (Type::INT32, Some(Number::Signed)) => read_column::<Int32Type>(&bytes, file.metadata(), index)
-            .map(|all| Values::I64(all.into_iter().map(i64::from).collect())),
-        (Type::BYTE_ARRAY, _) => {
-            let texts = read_column::<ByteArrayType>(&bytes, file.metadata(), index)?;
-            if heads[index].converted_type() == ConvertedType::NONE {
-                return Ok(Values::Text(texts.iter().map(hex::encode).collect()));
+    let values = |index: usize| {
+        let (head, at) = (&heads[index], (&bytes, file.metadata(), index));
+        let has_integers = head.max_rep_level() > 0 || Number::of(head).is_some();
+        match (head.physical_type(), has_integers.then(|| is_unsigned(head))) {
+            (Type::DOUBLE, _) => read_column::<DoubleType, _>(at, Values::F64, Ok),
+            (Type::INT64, Some(true)) => read_column::<Int64Type, _>(at, Values::U64, |it| Ok(it as u64)),
+            (Type::INT64, Some(false)) => read_column::<Int64Type, _>(at, Values::I64, Ok),
+            (Type::INT32, Some(true)) => {
+                read_column::<Int32Type, _>(at, Values::U64, |it| Ok((it as u32).into()))
             }
-            let texts = texts.iter().map(|text| text.as_utf8().map(str::to_owned));
-            texts.collect::<Result<_, _>>().map(Values::Text)
+            (Type::INT32, Some(false)) => read_column::<Int32Type, _>(at, Values::I64, |it| Ok(it.into())),
+            (Type::BYTE_ARRAY, _) => read_column::<ByteArrayType, _>(at, Values::Text, |it| {
+                let is_binary = head.converted_type() == ConvertedType::NONE;
+                if is_binary { Ok(hex::encode(it)) } else { it.as_utf8().map(str::to_owned) }
+            }),
+            _ => Err(not_a_part()),
         }
-        _ => Err(not_a_part()),
     };
     let ids = |index| match (strings, values(index)?) {
         (None, Values::U64(ids)) => Ok((ids, Signedness::Unsigned)),
@@ -120,12 +100,14 @@ fn read_parquet(bytes: Bytes, strings: Option<StringIds>) -> Result<Part, Parque
             let signedness = signedness_of(ids.iter().map(|&id| id.into()));
             Ok((bytemuck::cast_vec(ids), signedness))
         }
-        (Some(strings), Values::Text(ids)) => Ok((strings.numbers(&ids), Signedness::Unsigned)),
+        (Some((number_of, _)), Values::Text(ids)) => {
+            Ok((ids.iter().map(|id| number_of(id)).collect(), Signedness::Unsigned))
+        }
         _ => Err(not_a_part()),
     };
-    let column = |index: usize| match strings.is_some_and(|it| it.id_columns.contains(&(index - 1))) {
+    let column = |index: usize| match strings.is_some_and(|(_, id_columns)| id_columns.contains(&(index - 1)))
+    {
         true => ids(index).map(|(ids, _)| Values::U64(ids)),
-        false if heads[index].max_rep_level() > 0 => as_json(values(index)?, &bytes, file.metadata(), index),
         false => values(index),
     };
     let (ids, signedness) = ids(0)?;
@@ -136,26 +118,19 @@ fn signedness_of(mut ids: impl Iterator<Item = i128>) -> Signedness {
     if ids.any(|id| id < 0) { Signedness::Signed } else { Signedness::Unsigned }
 }
 
-/// Of a column of lists, this gives the items.
-fn read_column<T: DataType>(
-    file: &Bytes,
-    footer: &ParquetMetaData,
-    index: usize,
-) -> Result<Vec<T::T>, ParquetError> {
-    Ok(read_with_lengths::<T>(file, footer, index)?.0)
-}
-
-/// Also returns how many items each row has, if the column has lists.
-fn read_with_lengths<T: DataType>(
-    file: &Bytes,
-    footer: &ParquetMetaData,
-    index: usize,
-) -> Result<(Vec<T::T>, Vec<usize>), ParquetError> {
-    let (mut values, mut lengths, mut levels, mut repetitions) =
-        (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+/// Makes an item of each stored value. Those of a column of lists are put together as JSON, and any others are wrapped.
+fn read_column<T: DataType, Item: Into<Json>>(
+    (file, footer, index): (&Bytes, &ParquetMetaData, usize),
+    wrap: fn(Vec<Item>) -> Values,
+    item_of: impl Fn(T::T) -> Result<Item, ParquetError>,
+) -> Result<Values, ParquetError> {
+    let (mut values, mut lengths) = (Vec::new(), Vec::new());
+    let (mut levels, mut repetitions) = (Vec::new(), Vec::new());
     let (rows, head) =
         (footer.file_metadata().num_rows(), footer.file_metadata().schema_descr().column(index));
-    let count = |values: &[T::T], lengths: &[usize]| if head.max_rep_level() > 0 { lengths.len() } else { values.len() } as i64;
+    let has_lists = head.max_rep_level() > 0;
+    let count =
+        |values: &[T::T], lengths: &[usize]| if has_lists { lengths.len() } else { values.len() } as i64;
     for group in footer.row_groups() {
         let pages = CheckedPages::new(file.clone(), group, index)?;
         let mut column = get_typed_column_reader::<T>(get_column_reader(head.clone(), pages));
@@ -164,48 +139,30 @@ fn read_with_lengths<T: DataType>(
         {
             for (level, repetition) in levels.drain(..).zip(repetitions.drain(..)) {
                 lengths.extend((repetition == 0).then_some(0));
-                lengths
-                    .last_mut()
-                    .into_iter()
-                    .for_each(|it| *it += usize::from(level == head.max_def_level()));
+                if let Some(length) = lengths.last_mut() {
+                    *length += usize::from(level == head.max_def_level());
+                }
             }
         }
     }
     if count(&values, &lengths) != rows {
         return Err(ParquetError::General("a column has nulls, or too few or too many rows".to_owned()));
     }
-    Ok((values, lengths))
-}
-
-/// Puts the `items` of a column of lists together.
-fn as_json(
-    items: Values,
-    file: &Bytes,
-    footer: &ParquetMetaData,
-    index: usize,
-) -> Result<Values, ParquetError> {
-    let lengths = match footer.file_metadata().schema_descr().column(index).physical_type() {
-        Type::DOUBLE => read_with_lengths::<DoubleType>(file, footer, index)?.1,
-        Type::INT64 => read_with_lengths::<Int64Type>(file, footer, index)?.1,
-        Type::INT32 => read_with_lengths::<Int32Type>(file, footer, index)?.1,
-        _ => read_with_lengths::<ByteArrayType>(file, footer, index)?.1,
-    };
-    let mut items: Box<dyn Iterator<Item = Json>> = match items {
-        Values::F64(all) => Box::new(all.into_iter().map(Json::from)),
-        Values::U64(all) => Box::new(all.into_iter().map(Json::from)),
-        Values::I64(all) => Box::new(all.into_iter().map(Json::from)),
-        Values::Text(all) => Box::new(all.into_iter().map(Json::from)),
-    };
-    let list = |length| Json::from_iter(items.by_ref().take(length)).to_string();
-    Ok(Values::Text(lengths.into_iter().map(list).collect()))
+    let mut items = values.into_iter().map(item_of);
+    if !has_lists {
+        return items.collect::<Result<_, _>>().map(wrap);
+    }
+    let list = |length| items.by_ref().take(length).collect::<Result<Json, _>>().map(|it| it.to_string());
+    lengths.into_iter().map(list).collect::<Result<_, _>>().map(Values::Text)
 }
 
 fn read_delimited(name: &str, bytes: &[u8], delimiter: u8, strings: Option<StringIds>) -> Result<Part> {
     let mut rest = str::from_utf8(bytes).map_err(|error| damaged(name, Encoding::Plain, error))?;
     let (mut ids, mut columns, mut row) = (Vec::new(), vec![Vec::new()], Vec::new());
     while !rest.is_empty() {
-        let id = take_row(&mut rest, delimiter, &mut row)
-            .and_then(|id| strings.map_or_else(|| parse_id(&id).ok(), |it| Some((it.number_of)(&id).into())));
+        let id = take_row(&mut rest, delimiter, &mut row).and_then(|id| {
+            strings.map_or_else(|| parse_id(&id).ok(), |(number_of, _)| Some(number_of(&id).into()))
+        });
         if ids.is_empty() {
             columns.resize(row.len(), Vec::new());
         }
@@ -216,7 +173,9 @@ fn read_delimited(name: &str, bytes: &[u8], delimiter: u8, strings: Option<Strin
         columns.iter_mut().zip(row.drain(..)).for_each(|(column, field)| column.push(field));
     }
     let column = |(index, fields): (usize, Vec<Cow<str>>)| match strings {
-        Some(strings) if strings.id_columns.contains(&index) => Values::U64(strings.numbers(&fields)),
+        Some((number_of, id_columns)) if id_columns.contains(&index) => {
+            Values::U64(fields.iter().map(|id| number_of(id)).collect())
+        }
         _ => parse_column(fields),
     };
     let signedness = signedness_of(ids.iter().copied());

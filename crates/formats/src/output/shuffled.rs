@@ -13,6 +13,7 @@ use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::file_sizes::FileSizes;
+use crate::reader::batch::Sink;
 use crate::{Batch, ExportError, Listing, Reader, Split, generated};
 
 /// A pass gathers about this many edges, or one file if that has more. They take 1.5 GiB, and up to
@@ -118,13 +119,8 @@ fn for_each_edge(
         }
         ControlFlow::Continue(())
     };
-    match recipe.lift() {
-        Some(lift) => generated::lifted(
-            lift,
-            |_| 0,
-            sink,
-            |sink| reader.read_base(split, &Default::default(), None, &Default::default(), sink),
-        ),
-        None => reader.read(split, sink),
-    }
+    let Some(lift) = recipe.lift() else { return reader.read(split, sink) };
+    let read_base =
+        |sink: &mut Sink| reader.read_base(split, &Default::default(), None, &Default::default(), sink);
+    generated::lifted(lift, |_| 0, |_| (), sink, read_base)
 }

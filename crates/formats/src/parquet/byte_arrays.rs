@@ -10,8 +10,8 @@ use lockstep_graph::bytes::take_bytes;
 use parquet::basic::{Encoding, Type};
 use parquet::schema::types::ColumnDescriptor;
 
-use super::column::Fault;
 use super::encodings::{Deltas, Runs};
+use super::guard::Fault;
 
 pub(super) struct ByteArrays {
     /// Every array has this many bytes, if the column's type says so.

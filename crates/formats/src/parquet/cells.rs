@@ -1,18 +1,15 @@
 //! A chosen column of any type that a job reads, as a 64-bit word for each row.
 
+use bytes::Bytes;
 use lockstep_protocol::Ids;
-use parquet::basic::{LogicalType, Type};
-use parquet::errors::Result;
-use parquet::file::metadata::RowGroupMetaData;
+use parquet::basic::{Encoding, LogicalType, Type};
 use parquet::schema::types::ColumnDescriptor;
 
 use super::byte_arrays::ByteArrays;
-use super::column::{ColumnReader, Fault, Nulls, is_flat};
 use super::decimals::{Decimals, holds_decimals};
-use super::halves::{Halves, has_halves};
-use super::numbers::{Number, Numbers, integer_of};
-use super::strings::{Strings, holds_bytes, holds_strings};
-use super::window::Window;
+use super::guard::Fault;
+use super::numbers::{Number, Numbers, has_halves, integer_of, is_flat, widen_half};
+use super::strings::{holds_bytes, holds_strings, number_of_id};
 use crate::reader::batch::NumberOf;
 
 /// What a column's values are turned into.
@@ -69,56 +66,76 @@ fn stored_number(column: &ColumnDescriptor) -> Option<Number> {
     Number::of(column).or(has_only_nulls.then_some(Number::Signed))
 }
 
-pub(super) enum Cells<'a> {
-    Halves(ColumnReader<Halves>),
-    Numbers(ColumnReader<Numbers>),
-    Decimals(ColumnReader<Decimals>),
-    Strings(ColumnReader<Strings<'a>>),
+/// Decodes the values of a column's pages. A null has no value. `None` means that the page is damaged.
+pub(super) struct Decoder<'a> {
+    stored: Stored,
+    kind: CellKind<'a>,
+    decimals: Option<Decimals>,
 }
 
-impl<'a> Cells<'a> {
-    /// `kind` must suit the column at `index`.
-    pub(super) fn open(
-        file: Window,
-        group: &RowGroupMetaData,
-        index: usize,
-        kind: CellKind<'a>,
-    ) -> Result<Self> {
-        let (column, as_floats) = (group.column(index).column_descr(), matches!(kind, CellKind::Floats));
-        match (kind, stored_number(column)) {
-            (CellKind::Strings(number_of) | CellKind::Bytes(number_of), _) => {
-                let strings = Strings::new(column, number_of, matches!(kind, CellKind::Bytes(_)));
-                ColumnReader::open(file, group, index, strings).map(Cells::Strings)
-            }
-            (_, Some(number)) => {
-                ColumnReader::open(file, group, index, Numbers::new(column, number, as_floats))
-                    .map(Cells::Numbers)
-            }
-            (_, None) if has_halves(column) => {
-                ColumnReader::open(file, group, index, Halves(ByteArrays::new(column))).map(Cells::Halves)
-            }
-            (_, None) => {
-                ColumnReader::open(file, group, index, Decimals::new(column, as_floats)).map(Cells::Decimals)
-            }
+enum Stored {
+    Numbers(Numbers),
+    Arrays(ByteArrays),
+}
+
+impl<'a> Decoder<'a> {
+    pub(super) fn new(column: &ColumnDescriptor, kind: CellKind<'a>) -> Self {
+        let as_floats = matches!(kind, CellKind::Floats);
+        let stored = match (stored_number(column), column.physical_type()) {
+            (Some(number), _) => Stored::Numbers(Numbers::new(column, number, as_floats)),
+            (None, Type::INT32 | Type::INT64) => Stored::Numbers(Numbers::new(column, Number::Signed, false)),
+            (None, _) => Stored::Arrays(ByteArrays::new(column)),
+        };
+        Decoder { stored, kind, decimals: holds_decimals(column).then(|| Decimals::new(column, as_floats)) }
+    }
+
+    /// Says how to understand the words that have been read so far, unless they stand for strings.
+    pub(super) fn number(&self) -> Option<Number> {
+        match (&self.stored, &self.decimals) {
+            (_, Some(decimals)) => Some(decimals.number()),
+            (Stored::Numbers(numbers), None) => Some(numbers.number()),
+            (Stored::Arrays(_), None) => matches!(self.kind, CellKind::Floats).then_some(Number::Float),
         }
     }
 
-    pub(super) fn skip(&mut self, rows: usize) -> Result<(), Fault> {
-        match self {
-            Cells::Numbers(column) => column.skip(rows),
-            Cells::Decimals(column) => column.skip(rows),
-            Cells::Halves(column) => column.skip(rows),
-            Cells::Strings(column) => column.skip(rows),
+    pub(super) fn set_dictionary(&mut self, page: Bytes, entries: usize) -> Option<()> {
+        match &mut self.stored {
+            Stored::Numbers(numbers) => numbers.set_dictionary(page, entries),
+            Stored::Arrays(arrays) => arrays.set_dictionary(page, entries),
         }
     }
 
-    /// Returns the words of the next `rows`, and which kind of number they are, unless they stand for strings.
-    pub(super) fn next(&mut self, rows: usize, nulls: Nulls) -> Result<(&[u64], Option<Number>), Fault> {
-        match self {
-            Cells::Numbers(column) => column.next(rows, nulls).map(|(words, it)| (words, Some(it.number()))),
-            Cells::Decimals(column) => column.next(rows, nulls).map(|(words, it)| (words, Some(it.number()))),
-            Cells::Halves(column) => column.next(rows, nulls).map(|(words, _)| (words, Some(Number::Float))),
-            Cells::Strings(column) => column.next(rows, nulls).map(|(words, _)| (words, None)),
+    pub(super) fn begin_page(&mut self, page: Bytes, encoding: Encoding, rows: usize) -> Option<()> {
+        match &mut self.stored {
+            Stored::Numbers(numbers) => numbers.begin_page(page, encoding, rows),
+            Stored::Arrays(arrays) => arrays.begin_page(page, encoding),
+        }
+    }
+
+    /// Fills `into` with the page's next values.
+    pub(super) fn read(&mut self, into: &mut [u64]) -> Result<(), Fault> {
+        match (&mut self.stored, &self.decimals, self.kind) {
+            (Stored::Numbers(numbers), None, _) => numbers.read(into),
+            (Stored::Numbers(numbers), Some(decimals), _) => {
+                numbers.read(into)?;
+                into.iter_mut().enumerate().try_for_each(|(index, word)| {
+                    let converted = decimals.word(word.cast_signed().into());
+                    converted.map(|it| *word = it).map_err(|problem| Fault::Value { index, problem })
+                })
+            }
+            (Stored::Arrays(arrays), Some(decimals), _) => arrays.read(into, |it| decimals.word_of_bytes(it)),
+            (Stored::Arrays(arrays), None, kind @ (CellKind::Strings(of) | CellKind::Bytes(of))) => {
+                arrays.read(into, |id| number_of_id(id, of, matches!(kind, CellKind::Bytes(_))))
+            }
+            (Stored::Arrays(arrays), None, _) => arrays.read(into, |half| Ok(widen_half(half).to_bits())),
+        }
+    }
+
+    /// Passes over as many values as `scratch` has room for.
+    pub(super) fn skip(&mut self, scratch: &mut [u64]) -> Option<()> {
+        match &mut self.stored {
+            Stored::Numbers(numbers) => numbers.decode(scratch),
+            Stored::Arrays(arrays) => arrays.skip(scratch),
         }
     }
 }

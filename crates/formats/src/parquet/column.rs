@@ -7,54 +7,16 @@
 use bytes::{Buf, Bytes};
 use parquet::basic::Encoding;
 use parquet::column::page::{Page, PageReader};
+use parquet::errors::ParquetError;
 use parquet::file::metadata::RowGroupMetaData;
-use parquet::schema::types::ColumnDescriptor;
 
+use super::CheckedPages;
+use super::cells::{CellKind, Decoder};
 use super::encodings::{Runs, take};
+use super::guard::{Fault, guarded};
+use super::numbers::Number;
 use super::window::Window;
-use super::{CheckedPages, guarded};
 use crate::reader::batch::BATCH_ROWS;
-
-/// Whether the column is neither in a list nor in a struct.
-pub(super) fn is_flat(column: &ColumnDescriptor) -> bool {
-    column.max_rep_level() == 0 && column.path().parts().len() == 1
-}
-
-pub(super) enum Fault {
-    Damaged(String),
-    /// `index` counts from the start of the batch.
-    Value {
-        index: usize,
-        problem: String,
-    },
-}
-
-impl Fault {
-    pub(super) fn undecodable() -> Fault {
-        Fault::Damaged("a page cannot be decoded".to_owned())
-    }
-
-    fn after(self, rows: usize) -> Fault {
-        match self {
-            Fault::Value { index, problem } => Fault::Value { index: rows + index, problem },
-            damaged => damaged,
-        }
-    }
-}
-
-/// Decodes the values of one physical type. A null has no value. `None` means that the page is damaged.
-pub(super) trait ValueDecoder {
-    fn set_dictionary(&mut self, page: Bytes, entries: usize) -> Option<()>;
-
-    /// `page` holds at most `rows` values.
-    fn begin_page(&mut self, page: Bytes, encoding: Encoding, rows: usize) -> Option<()>;
-
-    /// Fills `into` with the page's next values.
-    fn read(&mut self, into: &mut [u64]) -> Result<(), Fault>;
-
-    /// Passes over as many values as `scratch` has room for.
-    fn skip(&mut self, scratch: &mut [u64]) -> Option<()>;
-}
 
 /// Says what becomes of a row that is null.
 #[derive(Clone, Copy)]
@@ -64,9 +26,9 @@ pub(super) enum Nulls {
     Become(u64),
 }
 
-pub(super) struct ColumnReader<V> {
+pub(super) struct ColumnReader<'a> {
     pages: Box<CheckedPages>,
-    values: V,
+    values: Decoder<'a>,
     allows_nulls: bool,
     left_in_page: usize,
     /// The page's definition levels, if the column allows nulls: 0 for a null, and 1 for a value.
@@ -76,17 +38,18 @@ pub(super) struct ColumnReader<V> {
     words: Vec<u64>,
 }
 
-impl<V: ValueDecoder> ColumnReader<V> {
+impl<'a> ColumnReader<'a> {
+    /// `kind` must suit the column at `index`.
     pub(super) fn open(
         file: Window,
         group: &RowGroupMetaData,
         index: usize,
-        values: V,
-    ) -> parquet::errors::Result<ColumnReader<V>> {
+        kind: CellKind<'a>,
+    ) -> Result<Self, ParquetError> {
         let (chunk, rows) = (group.column(index), usize::try_from(group.num_rows())?);
         Ok(ColumnReader {
             pages: CheckedPages::new(file, group, index)?,
-            values,
+            values: Decoder::new(chunk.column_descr(), kind),
             allows_nulls: chunk.column_descr().max_def_level() > 0,
             left_in_page: 0,
             page_levels: None,
@@ -117,8 +80,8 @@ impl<V: ValueDecoder> ColumnReader<V> {
         Ok(())
     }
 
-    /// Returns the next `rows`, which must not be more than a batch has, and their decoder.
-    pub(super) fn next(&mut self, rows: usize, nulls: Nulls) -> Result<(&[u64], &V), Fault> {
+    /// Returns the next `rows`, which must not be more than a batch has, and which kind of number they are.
+    pub(super) fn next(&mut self, rows: usize, nulls: Nulls) -> Result<(&[u64], Option<Number>), Fault> {
         let mut done = 0;
         while done < rows {
             while self.left_in_page == 0 {
@@ -128,7 +91,7 @@ impl<V: ValueDecoder> ColumnReader<V> {
             self.read_within_page(done..done + count, nulls).map_err(|fault| fault.after(done))?;
             done += count;
         }
-        Ok((&self.words[..rows], &self.values))
+        Ok((&self.words[..rows], self.values.number()))
     }
 
     fn read_within_page(&mut self, rows: std::ops::Range<usize>, nulls: Nulls) -> Result<(), Fault> {

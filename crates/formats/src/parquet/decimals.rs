@@ -5,13 +5,10 @@
 
 use std::cell::Cell;
 
-use bytes::Bytes;
-use parquet::basic::{ConvertedType, Encoding, Type};
+use parquet::basic::ConvertedType;
 use parquet::schema::types::ColumnDescriptor;
 
-use super::byte_arrays::ByteArrays;
-use super::column::{Fault, ValueDecoder, is_flat};
-use super::numbers::{Number, Numbers};
+use super::numbers::{Number, is_flat};
 
 /// Ten to this power is the greatest that 128 bits hold.
 const GREATEST_SCALE: i32 = 38;
@@ -22,17 +19,8 @@ pub(super) fn holds_decimals(column: &ColumnDescriptor) -> bool {
         && (0..=GREATEST_SCALE).contains(&column.type_scale())
 }
 
+/// Turns a decimal into the bits of the nearest `f64`, or else into the whole number modulo 2^64.
 pub(super) struct Decimals {
-    stored: StoredDecimals,
-    conversion: Conversion,
-}
-
-enum StoredDecimals {
-    Integers(Numbers),
-    Bytes(ByteArrays),
-}
-
-struct Conversion {
     scale: u32,
     /// This is ten to the power of `scale`.
     divisor: i128,
@@ -42,29 +30,21 @@ struct Conversion {
 }
 
 impl Decimals {
-    /// Returns the bits of the nearest `f64`, or else the whole number modulo 2^64.
     pub(super) fn new(column: &ColumnDescriptor, gives_floats: bool) -> Decimals {
-        let stored = match column.physical_type() {
-            Type::INT32 | Type::INT64 => {
-                StoredDecimals::Integers(Numbers::new(column, Number::Signed, false))
-            }
-            _ => StoredDecimals::Bytes(ByteArrays::new(column)),
-        };
         let scale = column.type_scale().cast_unsigned();
-        let conversion =
-            Conversion { scale, divisor: 10i128.pow(scale), gives_floats, top_bit: Cell::new(None) };
-        Decimals { stored, conversion }
+        Decimals { scale, divisor: 10i128.pow(scale), gives_floats, top_bit: Cell::new(None) }
     }
 
-    /// Says how to understand the words that have been read so far.
+    /// Says how to understand the words that it has given so far.
     pub(super) fn number(&self) -> Number {
-        let Conversion { gives_floats, top_bit, .. } = &self.conversion;
-        if *gives_floats { Number::Float } else { top_bit.get().unwrap_or(Number::Signed) }
+        if self.gives_floats { Number::Float } else { self.top_bit.get().unwrap_or(Number::Signed) }
     }
-}
 
-impl Conversion {
-    fn word(&self, unscaled: i128) -> Result<u64, String> {
+    pub(super) fn word_of_bytes(&self, bytes: &[u8]) -> Result<u64, String> {
+        self.word(from_big_endian(bytes).ok_or("the decimal has over 38 digits; cast the column")?)
+    }
+
+    pub(super) fn word(&self, unscaled: i128) -> Result<u64, String> {
         if self.gives_floats {
             return Ok(self.float(unscaled).to_bits());
         }
@@ -107,44 +87,4 @@ fn from_big_endian(bytes: &[u8]) -> Option<i128> {
     rest.iter().try_fold(i128::from(first.cast_signed()), |high, &low| {
         Some(high.checked_mul(256)? | i128::from(low))
     })
-}
-
-impl ValueDecoder for Decimals {
-    fn set_dictionary(&mut self, page: Bytes, entries: usize) -> Option<()> {
-        match &mut self.stored {
-            StoredDecimals::Integers(integers) => integers.set_dictionary(page, entries),
-            StoredDecimals::Bytes(arrays) => arrays.set_dictionary(page, entries),
-        }
-    }
-
-    fn begin_page(&mut self, page: Bytes, encoding: Encoding, rows: usize) -> Option<()> {
-        match &mut self.stored {
-            StoredDecimals::Integers(integers) => integers.begin_page(page, encoding, rows),
-            StoredDecimals::Bytes(arrays) => arrays.begin_page(page, encoding),
-        }
-    }
-
-    fn read(&mut self, into: &mut [u64]) -> Result<(), Fault> {
-        match &mut self.stored {
-            StoredDecimals::Integers(integers) => {
-                integers.read(into)?;
-                into.iter_mut().enumerate().try_for_each(|(index, word)| {
-                    let converted = self.conversion.word(word.cast_signed().into());
-                    converted.map(|it| *word = it).map_err(|problem| Fault::Value { index, problem })
-                })
-            }
-            StoredDecimals::Bytes(arrays) => arrays.read(into, |bytes| {
-                let unscaled =
-                    from_big_endian(bytes).ok_or("the decimal has over 38 digits; cast the column")?;
-                self.conversion.word(unscaled)
-            }),
-        }
-    }
-
-    fn skip(&mut self, scratch: &mut [u64]) -> Option<()> {
-        match &mut self.stored {
-            StoredDecimals::Integers(integers) => integers.skip(scratch),
-            StoredDecimals::Bytes(arrays) => arrays.skip(scratch),
-        }
-    }
 }

@@ -5,8 +5,9 @@ use std::ops::{ControlFlow, Range};
 use parquet::basic::Compression;
 use parquet::file::metadata::RowGroupMetaData;
 
-use super::cells::Cells;
-use super::column::{Fault, Nulls};
+use super::column::{ColumnReader, Nulls};
+use super::decimals::holds_decimals;
+use super::guard::Fault;
 use super::numbers::{Number, checked_weights};
 use super::schema::{Chosen, Leaf};
 use super::window::Window;
@@ -19,46 +20,59 @@ pub(super) struct Group<'a> {
     pub(super) window: &'a Window,
     pub(super) metadata: &'a RowGroupMetaData,
     pub(super) first_row: u64,
+    pub(super) wanted: Range<u64>,
+}
+
+/// A column of a group, from its first wanted row on.
+pub(super) struct Cells<'a> {
+    group: &'a Group<'a>,
+    name: &'a str,
+    reader: ColumnReader<'a>,
+}
+
+impl Cells<'_> {
+    /// As [`ColumnReader::next`].
+    pub(super) fn next(&mut self, rows: &Range<u64>, nulls: Nulls) -> Result<(&[u64], Option<Number>)> {
+        let next = self.reader.next((rows.end - rows.start) as usize, nulls);
+        next.map_err(|fault| self.group.explain(fault, self.name, rows.start))
+    }
 }
 
 impl Group<'_> {
+    /// Cuts the wanted rows into batches of up to so many `rows`.
+    pub(super) fn batches(&self, rows: usize) -> impl Iterator<Item = Range<u64>> {
+        self.wanted.clone().step_by(rows).map(move |row| row..self.wanted.end.min(row + rows as u64))
+    }
+
     pub(super) fn read(
         &self,
-        chosen: &Chosen<'_>,
-        rows: Range<u64>,
+        chosen: &Chosen,
         request: &Request,
-        sink: &mut Sink<'_>,
+        sink: &mut Sink,
     ) -> Result<ControlFlow<()>> {
         self.window.guarded(|| self.window.prefetch(chosen.bytes_in(self.metadata)))?;
-        let open = |leaf| self.open(leaf, rows.start).map(|cells| (leaf.name, cells));
-        let (source, mut source_column) = open(&chosen.source)?;
-        let mut target_column = chosen.target.as_ref().map(open).transpose()?;
-        let mut weight_column = chosen.weight.as_ref().map(open).transpose()?;
-        let note = |ids: &[u64], number: Option<Number>| {
-            if let Some(number) = number {
-                request.id_notes.note_column(self.window.url(), ids, number == Number::Signed);
-            }
-        };
-        for row in rows.clone().step_by(BATCH_ROWS) {
-            let count = (rows.end - row).min(BATCH_ROWS as u64) as usize;
-            let explain = |name| move |fault| self.explain(fault, name, row);
-            let (sources, number) =
-                source_column.next(count, Nulls::Refused("id")).map_err(explain(source))?;
-            note(sources, number);
-            let weights = match &mut weight_column {
-                Some((name, column)) => column
-                    .next(count, Nulls::Become(1f64.to_bits()))
-                    .and_then(|(words, _)| checked_weights(words, request.weights))
-                    .map_err(explain(name))?,
+        let mut sources = self.open(&chosen.source)?;
+        let mut targets = chosen.target.as_ref().map(|leaf| self.open(leaf)).transpose()?;
+        let mut weights = chosen.weight.as_ref().map(|leaf| self.open(leaf)).transpose()?;
+        for rows in self.batches(BATCH_ROWS) {
+            let noted = |(ids, number): (_, Option<Number>)| {
+                if let Some(number) = number {
+                    request.id_notes.note_column(self.window.url(), ids, number == Number::Signed);
+                }
+                ids
+            };
+            let sources = noted(sources.next(&rows, Nulls::Refused("id"))?);
+            let weights = match &mut weights {
+                Some(column) => {
+                    let name = column.name;
+                    let (words, _) = column.next(&rows, Nulls::Become(1f64.to_bits()))?;
+                    checked_weights(words, request.weights)
+                        .map_err(|it| self.explain(it, name, rows.start))?
+                }
                 None => &[],
             };
-            let batch = match &mut target_column {
-                Some((name, column)) => {
-                    let (targets, number) =
-                        column.next(count, Nulls::Refused("id")).map_err(explain(name))?;
-                    note(targets, number);
-                    Batch::Edges { sources, targets, weights }
-                }
+            let batch = match targets.as_mut().map(|it| it.next(&rows, Nulls::Refused("id"))).transpose()? {
+                Some(targets) => Batch::Edges { sources, targets: noted(targets), weights },
                 None => Batch::Vertices(sources),
             };
             if sink(batch).is_break() {
@@ -68,26 +82,16 @@ impl Group<'_> {
         Ok(ControlFlow::Continue(()))
     }
 
-    /// Reads the ids and any values of all its rows, which end before `end_row`.
-    pub(super) fn read_table(
-        &self,
-        id: &Leaf<'_>,
-        value: Option<&Leaf<'_>>,
-        end_row: u64,
-        take: TakeRow,
-    ) -> Result<ControlFlow<()>> {
-        let mut ids = self.open(id, self.first_row)?;
-        let mut values =
-            value.map(|leaf| self.open(leaf, self.first_row).map(|cells| (leaf.name, cells))).transpose()?;
-        let is_rounded = matches!(values, Some((_, Cells::Decimals(_))));
-        for row in (self.first_row..end_row).step_by(BATCH_ROWS) {
-            let count = (end_row - row).min(BATCH_ROWS as u64) as usize;
-            let explain = |name| move |fault| self.explain(fault, name, row);
-            let (ids, id_kind) = ids.next(count, Nulls::Refused("id")).map_err(explain(id.name))?;
-            let (values, kind) = match &mut values {
-                Some((name, cells)) => cells.next(count, Nulls::Refused("value")).map_err(explain(name))?,
-                None => (&[][..], None),
-            };
+    /// Reads the ids of a table as the sources, and any values as the targets.
+    pub(super) fn read_table(&self, chosen: &Chosen, take: TakeRow) -> Result<ControlFlow<()>> {
+        let (mut ids, value) = (self.open(&chosen.source)?, chosen.target.as_ref());
+        let mut values = value.map(|leaf| self.open(leaf)).transpose()?;
+        let is_rounded =
+            value.is_some_and(|it| holds_decimals(self.metadata.column(it.index).column_descr()));
+        for rows in self.batches(BATCH_ROWS) {
+            let (ids, id_kind) = ids.next(&rows, Nulls::Refused("id"))?;
+            let values = values.as_mut().map(|it| it.next(&rows, Nulls::Refused("value")));
+            let (values, kind) = values.transpose()?.unwrap_or_default();
             for (nth, &id) in ids.iter().enumerate() {
                 let id = if id_kind == Some(Number::Signed) { id.cast_signed().into() } else { id.into() };
                 let value = kind.map(|kind| match kind {
@@ -104,26 +108,23 @@ impl Group<'_> {
         Ok(ControlFlow::Continue(()))
     }
 
-    /// The column's next row is `first_row`.
-    pub(super) fn open<'a>(&self, leaf: &Leaf<'a>, first_row: u64) -> Result<Cells<'a>> {
-        self.check_codec(leaf.index)?;
-        let mut cells = self.window.guarded(|| {
-            let file = self.window.ending_at(leaf.bytes_in(self.metadata).end);
-            Cells::open(file, self.metadata, leaf.index, leaf.kind)
-        })?;
-        let skipped = cells.skip((first_row - self.first_row) as usize);
-        skipped.map_err(|fault| self.explain(fault, leaf.name, self.first_row))?;
-        Ok(cells)
-    }
-
-    pub(super) fn check_codec(&self, column: usize) -> Result<()> {
-        if self.metadata.columns().get(column).is_some_and(|chunk| chunk.compression() == Compression::LZO) {
+    pub(super) fn open<'a>(&'a self, leaf @ &Leaf { index, name, kind }: &Leaf<'a>) -> Result<Cells<'a>> {
+        if self.metadata.columns().get(index).is_some_and(|chunk| chunk.compression() == Compression::LZO) {
             return Err(Error::BadInput(format!(
                 "{} is compressed with LZO, which Lockstep does not read; write it with zstd or snappy",
                 self.window.url()
             )));
         }
-        Ok(())
+        let mut reader =
+            self.window.guarded(|| ColumnReader::open(self.window_on(leaf), self.metadata, index, kind))?;
+        let skipped = reader.skip((self.wanted.start - self.first_row) as usize);
+        skipped.map_err(|fault| self.explain(fault, name, self.first_row))?;
+        Ok(Cells { group: self, name, reader })
+    }
+
+    /// This panics on some damaged footers, so it must be guarded.
+    pub(super) fn window_on(&self, leaf: &Leaf) -> Window {
+        self.window.ending_at(leaf.bytes_in(self.metadata).end)
     }
 
     /// `fault` lies in the batch that starts at `batch_row`.

@@ -11,7 +11,6 @@ mod decimals;
 mod encodings;
 mod group;
 mod guard;
-mod halves;
 mod nesting;
 mod numbers;
 mod pages;
@@ -31,15 +30,16 @@ use lockstep_program::Property;
 use parquet::basic::Type;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData};
 use parquet::file::reader::{ChunkReader, Length};
+use parquet::schema::types::ColumnDescriptor;
 
 use self::cells::CellKind;
 use self::group::Group;
 pub(crate) use self::guard::guarded;
 pub(crate) use self::nesting::check_nesting;
-use self::numbers::integer_of;
 pub(crate) use self::numbers::{Number, is_unsigned};
+use self::numbers::{has_halves, integer_of};
 pub(crate) use self::pages::CheckedPages;
-use self::schema::{Leaf, choose_columns, choose_fields, column_names, has_string_ids, leaf};
+use self::schema::{Chosen, Leaf, choose_columns, choose_fields, column_names, has_string_ids, leaf};
 use self::window::Window;
 use crate::file::{BUCKET_READ_BYTES, InputFile};
 use crate::reader::batch::{NumberOf, Sink, TakeRow, TakeWords};
@@ -87,32 +87,12 @@ impl Footer {
         Ok(Footer { metadata, first_bytes })
     }
 
-    /// Returns whether a `request` reads nearly all bytes of the file, and in their order. The columns of a large row group are
-    /// read side by side instead.
-    pub(crate) fn is_read_through(
-        &self,
-        file: &InputFile,
-        request: &Request,
-        strings: Option<NumberOf<'_>>,
-    ) -> bool {
-        let Ok(chosen) = choose_columns(&file.url, self.metadata.file_metadata(), request, strings) else {
-            return false;
-        };
-        let sizes = self.metadata.row_groups().iter().map(|group| chosen.bytes_in(group));
-        let add = |(all, most): (u64, u64), range: Range<u64>| {
-            let bytes = range.end.saturating_sub(range.start);
-            (all.saturating_add(bytes), most.max(bytes))
-        };
-        guarded(|| Ok(sizes.fold((0, 0), add)))
-            .is_ok_and(|(all, most)| all >= file.object.bytes / 8 * 7 && most <= BUCKET_READ_BYTES)
-    }
-
     pub(crate) fn is_by_pyarrow(&self) -> bool {
         self.metadata.file_metadata().created_by().is_some_and(|writer| writer.starts_with("parquet-cpp"))
     }
 
-    pub(crate) fn column_names(&self) -> impl Iterator<Item = &str> {
-        self.metadata.file_metadata().schema().get_fields().iter().map(|field| field.name())
+    pub(crate) fn column_names(&self) -> Vec<&str> {
+        column_names(self.metadata.file_metadata().schema_descr())
     }
 
     pub(crate) fn has_string_ids(&self, url: &str, request: &Request) -> bool {
@@ -125,45 +105,23 @@ impl Footer {
             && self.metadata.row_groups().iter().all(|group| group.num_rows() == 0)
     }
 
-    /// Returns the columns of a table's ids and of any numbers, unless there are no rows.
-    pub(crate) fn table_columns<'a>(
-        &'a self,
-        url: &str,
-        request: &Request,
-        strings: Option<NumberOf<'a>>,
-    ) -> Result<Option<(Leaf<'a>, Option<Leaf<'a>>)>> {
-        if self.has_no_rows() {
-            return Ok(None);
-        }
-        let refuse = |why| Error::BadInput(format!("{url}: {why}"));
-        let schema = self.metadata.file_metadata().schema_descr();
-        let names = column_names(schema);
-        let columns = choose_fields(url, self.metadata.file_metadata(), request).map_err(refuse)?;
-        let lacks = |field: usize, what: &str| {
-            refuse(format!(
-                "column {:?} does not hold {what}; cast it, or pass {}",
-                names[field],
-                request.table.option()
-            ))
-        };
-        let (kind, what) = CellKind::of_ids(request.ids, strings);
-        let ids = leaf(schema, columns.source, |it| kind.suits(it).then_some(kind));
-        let values = |field| match request.values_are_weights {
-            true => leaf(schema, field, |it| CellKind::Floats.suits(it).then_some(CellKind::Floats))
-                .ok_or_else(|| lacks(field, "numbers")),
-            false => leaf(schema, field, CellKind::of_initial_values)
-                .ok_or_else(|| lacks(field, "integers, decimals or 64-bit floats")),
-        };
-        Ok(Some((ids.ok_or_else(|| lacks(columns.source, what))?, columns.target.map(values).transpose()?)))
-    }
-
     /// The first row of each group, and then the number of rows.
     fn bounds(&self, window: &Window) -> Result<Vec<u64>> {
-        group_bounds(self.metadata.row_groups())
-            .filter(|bounds| {
-                bounds.last().copied() == self.metadata.file_metadata().num_rows().try_into().ok()
-            })
-            .ok_or_else(|| window.blame("its counts of rows disagree"))
+        let mut bounds = vec![0];
+        let total = self.metadata.row_groups().iter().try_fold(0u64, |first, group| {
+            first.checked_add(group.num_rows().try_into().ok()?).inspect(|&end| bounds.push(end))
+        });
+        let agree = total.is_some_and(|it| Ok(it) == self.metadata.file_metadata().num_rows().try_into());
+        agree.then_some(bounds).ok_or_else(|| window.blame("its counts of rows disagree"))
+    }
+
+    /// Returns the groups that have any of the `wanted` rows. Their `bounds` are known.
+    fn groups<'a>(&'a self, window: &'a Window, bounds: &[u64], wanted: &Range<u64>) -> Vec<Group<'a>> {
+        let group = |(metadata, &[first_row, end]): (_, &[u64; 2])| {
+            let wanted = wanted.start.max(first_row)..wanted.end.min(end);
+            (!wanted.is_empty()).then_some(Group { window, metadata, first_row, wanted })
+        };
+        self.metadata.row_groups().iter().zip(bounds.array_windows()).filter_map(group).collect()
     }
 }
 
@@ -221,120 +179,125 @@ fn is_joined(
     Ok(false)
 }
 
-/// Reads the row groups of a table that would start in `bytes` if all rows were equally long.
-pub(crate) fn read_table(
-    file: InputFile,
-    footer: &Footer,
-    bytes: Range<u64>,
-    request: &Request,
-    strings: Option<NumberOf<'_>>,
-    take: TakeRow,
-) -> Result<()> {
-    let window = Window::new(file, footer.first_bytes.clone());
-    let Some((ids, values)) = footer.table_columns(window.url(), request, strings)? else { return Ok(()) };
-    for_groups_in(&window, footer, bytes, |group, end_row| {
-        group.read_table(&ids, values.as_ref(), end_row, take)
-    })
+/// A Parquet file, and what is wanted from it.
+pub(crate) struct Parquet<'a> {
+    pub(crate) file: &'a InputFile,
+    pub(crate) footer: &'a Footer,
+    pub(crate) request: &'a Request,
+    /// This must be there if the ids are strings.
+    pub(crate) strings: Option<NumberOf<'a>>,
 }
 
-/// As [`read_table`], for the ids that the request chooses and some properties.
-pub(crate) fn read_properties(
-    file: InputFile,
-    footer: &Footer,
-    bytes: Range<u64>,
-    (request, properties): (&Request, &[Property]),
-    strings: Option<NumberOf<'_>>,
-    take: TakeWords,
-) -> Result<()> {
-    if footer.has_no_rows() {
-        return Ok(());
+impl<'a> Parquet<'a> {
+    fn refusal(&self, why: String) -> Error {
+        Error::BadInput(format!("{}: {why}", self.file.url))
     }
-    let (window, metadata) = (Window::new(file, footer.first_bytes.clone()), footer.metadata.file_metadata());
-    let refuse = |why| Error::BadInput(format!("{}: {why}", window.url()));
-    let ids = choose_columns(window.url(), metadata, request, strings).map_err(refuse)?;
-    let with_column =
-        |property| Ok((property, properties::find(metadata.schema_descr(), property).map_err(refuse)?));
-    let columns: Vec<_> = properties.iter().map(with_column).collect::<Result<_>>()?;
-    for_groups_in(&window, footer, bytes, |group, end_row| {
-        properties::read_group(group, &ids, &columns, group.first_row..end_row, take)
-    })
-}
 
-/// Hands `read` each row group that belongs to the `bytes`, and the row after its last.
-fn for_groups_in(
-    window: &Window,
-    footer: &Footer,
-    bytes: Range<u64>,
-    mut read: impl FnMut(&Group, u64) -> Result<ControlFlow<()>>,
-) -> Result<()> {
-    let all_bounds = footer.bounds(window)?;
-    let byte_of = |row: u64| {
-        (u128::from(row) * u128::from(window.len()) / u128::from(all_bounds[all_bounds.len() - 1])) as u64
-    };
-    for (metadata, bounds) in footer.metadata.row_groups().iter().zip(all_bounds.windows(2)) {
-        let group = Group { window, metadata, first_row: bounds[0] };
-        if bounds[0] < bounds[1] && bytes.contains(&byte_of(bounds[0])) && read(&group, bounds[1])?.is_break()
-        {
-            break;
+    fn columns(&self) -> Result<Chosen<'a>> {
+        let Parquet { file, footer, request, strings } = *self;
+        choose_columns(&file.url, footer.metadata.file_metadata(), request, strings)
+            .map_err(|why| self.refusal(why))
+    }
+
+    /// Returns whether nearly all bytes of the file are read, and in their order. The columns of a large row group are read
+    /// side by side instead.
+    pub(crate) fn is_read_through(&self) -> bool {
+        let Ok(chosen) = self.columns() else { return false };
+        let sizes = self.footer.metadata.row_groups().iter().map(|group| chosen.bytes_in(group));
+        let add = |(all, most): (u64, u64), range: Range<u64>| {
+            let bytes = range.end.saturating_sub(range.start);
+            (all.saturating_add(bytes), most.max(bytes))
+        };
+        guarded(|| Ok(sizes.fold((0, 0), add)))
+            .is_ok_and(|(all, most)| all >= self.file.object.bytes / 8 * 7 && most <= BUCKET_READ_BYTES)
+    }
+
+    /// Returns the columns of a table's ids and of any numbers, unless there are no rows.
+    pub(crate) fn table_columns(&self) -> Result<Option<Chosen<'a>>> {
+        let Parquet { file, footer, request, strings } = *self;
+        if footer.has_no_rows() {
+            return Ok(None);
         }
+        let metadata = footer.metadata.file_metadata();
+        let columns = choose_fields(&file.url, metadata, request).map_err(|why| self.refusal(why))?;
+        let find = |field: usize, what: &str, kind_of: &dyn Fn(&ColumnDescriptor) -> Option<CellKind<'a>>| {
+            leaf(metadata.schema_descr(), field, kind_of).ok_or_else(|| {
+                let (name, option) = (footer.column_names()[field], request.table.option());
+                self.refusal(format!("column {name:?} does not hold {what}; cast it, or pass {option}"))
+            })
+        };
+        let (kind, what) = CellKind::of_ids(request.ids, strings);
+        let source = find(columns.source, what, &|it| kind.suits(it).then_some(kind))?;
+        let values = |field| match request.values_are_weights {
+            true => find(field, "numbers", &|it| CellKind::Floats.suits(it).then_some(CellKind::Floats)),
+            false => find(field, "integers, decimals or 64-bit floats", &CellKind::of_initial_values),
+        };
+        Ok(Some(Chosen { source, target: columns.target.map(values).transpose()?, weight: None }))
     }
-    Ok(())
+
+    /// Reads the row groups of a table that would start in `bytes` if all rows were equally long.
+    pub(crate) fn read_table(&self, bytes: Range<u64>, take: TakeRow) -> Result<()> {
+        let Some(chosen) = self.table_columns()? else { return Ok(()) };
+        self.for_groups_in(bytes, |group| group.read_table(&chosen, take))
+    }
+
+    /// As [`Self::read_table`], for the ids that the request chooses and some properties.
+    pub(crate) fn read_properties(
+        &self,
+        bytes: Range<u64>,
+        properties: &[Property],
+        take: TakeWords,
+    ) -> Result<()> {
+        if self.footer.has_no_rows() {
+            return Ok(());
+        }
+        let (ids, schema) = (self.columns()?, self.footer.metadata.file_metadata().schema_descr());
+        let with_column = |it| Ok((it, properties::find(schema, it).map_err(|why| self.refusal(why))?));
+        let columns: Vec<_> = properties.iter().map(with_column).collect::<Result<_>>()?;
+        self.for_groups_in(bytes, |group| properties::read_group(group, &ids, &columns, take))
+    }
+
+    fn for_groups_in(
+        &self,
+        bytes: Range<u64>,
+        read: impl FnMut(&Group) -> Result<ControlFlow<()>>,
+    ) -> Result<()> {
+        let window = Window::new(self.file.clone(), self.footer.first_bytes.clone());
+        let (bounds, rows) = (self.footer.bounds(&window)?, self.footer.rows());
+        let byte_of = |row: u64| (u128::from(row) * u128::from(window.len()) / u128::from(rows)) as u64;
+        let first_from = |byte| bounds.iter().copied().find(|&row| byte_of(row) >= byte).unwrap_or(rows);
+        read_groups(
+            &self.footer.groups(&window, &bounds, &(first_from(bytes.start)..first_from(bytes.end))),
+            read,
+        )
+    }
+
+    /// Reads the edges or vertices of a `split`.
+    pub(crate) fn read(&self, split: &Split, narrow: &Cell<NarrowFloats>, sink: &mut Sink<'_>) -> Result<()> {
+        let Parquet { file, footer, request, .. } = *self;
+        if footer.has_no_rows() {
+            return Ok(());
+        }
+        let chosen = self.columns()?;
+        let head = |leaf: &Leaf| footer.metadata.file_metadata().schema_descr().column(leaf.index);
+        let ends = chosen.ids().filter(|_| chosen.target.is_some());
+        ends.filter_map(|leaf| integer_of(&head(leaf))).for_each(|integer| request.id_notes.declare(integer));
+        if let Some(column) = chosen.weight.as_ref().map(head) {
+            let has_32_bits = column.physical_type() == Type::FLOAT;
+            narrow.set(NarrowFloats { has_32_bits, has_16_bits: has_halves(&column) });
+        }
+        let window = Window::new(file.clone(), footer.first_bytes.clone());
+        let bounds = footer.bounds(&window)?;
+        let wanted = rows_of(split, &bounds, if file.store.is_local() { 0 } else { BUCKET_SNAP_ROWS });
+        let groups = footer.groups(&window, &bounds, &wanted);
+        let end = window.guarded(|| Ok(groups.iter().map(|it| chosen.bytes_in(it.metadata).end).max()))?;
+        let window = window.ending_at(end.unwrap_or(0));
+        read_groups(&footer.groups(&window, &bounds, &wanted), |group| group.read(&chosen, request, sink))
+    }
 }
 
-pub(crate) fn read(
-    file: InputFile,
-    footer @ Footer { metadata, first_bytes }: &Footer,
-    split: &Split,
-    request: &Request,
-    strings: Option<NumberOf<'_>>,
-    narrow: &Cell<NarrowFloats>,
-    sink: &mut Sink<'_>,
-) -> Result<()> {
-    if footer.has_no_rows() {
-        return Ok(());
-    }
-    let least_snap_rows = if file.store.is_local() { 0 } else { BUCKET_SNAP_ROWS };
-    let window = Window::new(file, first_bytes.clone());
-    let chosen = choose_columns(window.url(), metadata.file_metadata(), request, strings)
-        .map_err(|problem| Error::BadInput(format!("{}: {problem}", window.url())))?;
-    for leaf in chosen.target.iter().flat_map(|target| [&chosen.source, target]) {
-        if let Some(integer) = integer_of(&metadata.file_metadata().schema_descr().column(leaf.index)) {
-            request.id_notes.declare(integer);
-        }
-    }
-    if let Some(column) =
-        chosen.weight.as_ref().map(|leaf| metadata.file_metadata().schema_descr().column(leaf.index))
-    {
-        narrow.set(NarrowFloats {
-            has_32_bits: column.physical_type() == Type::FLOAT,
-            has_16_bits: halves::has_halves(&column),
-        });
-    }
-    let bounds = footer.bounds(&window)?;
-
-    let wanted = rows_of(split, &bounds, least_snap_rows);
-    let groups = metadata.row_groups().iter().zip(bounds.windows(2));
-    let groups = groups
-        .map(|(group, bounds)| (group, bounds[0], wanted.start.max(bounds[0])..wanted.end.min(bounds[1])))
-        .filter(|(_, _, rows)| !rows.is_empty());
-    let end = window.guarded(|| Ok(groups.clone().map(|(group, ..)| chosen.bytes_in(group).end).max()))?;
-    let window = window.ending_at(end.unwrap_or(0));
-    for (metadata, first_row, rows) in groups {
-        let group = Group { window: &window, metadata, first_row };
-        if group.read(&chosen, rows, request, sink)?.is_break() {
-            break;
-        }
-    }
-    Ok(())
-}
-
-/// The first row of each group, and then the number of rows; `None` if a count is impossible.
-fn group_bounds(groups: &[RowGroupMetaData]) -> Option<Vec<u64>> {
-    let mut bounds = vec![0u64];
-    for group in groups {
-        bounds.push(bounds.last()?.checked_add(group.num_rows().try_into().ok()?)?);
-    }
-    Some(bounds)
+fn read_groups(groups: &[Group], read: impl FnMut(&Group) -> Result<ControlFlow<()>>) -> Result<()> {
+    groups.iter().map(read).find(|flow| *flow != Ok(ControlFlow::Continue(()))).transpose().map(drop)
 }
 
 /// Neighbouring splits move their common end alike, and no end passes another.

@@ -1,13 +1,14 @@
 //! Columns of numbers, as ids or as weights.
 
 use bytes::{Buf, Bytes};
+use half::f16;
 use multiversion::multiversion;
 use parquet::basic::{ConvertedType, Encoding, LogicalType, Type};
 use parquet::data_type::{DoubleType, FloatType};
 use parquet::schema::types::ColumnDescriptor;
 
-use super::column::{Fault, ValueDecoder, is_flat};
 use super::encodings::{Alp, Deltas, Runs};
+use super::guard::Fault;
 use crate::Integer;
 use crate::reader::batch::{Weights, check_weight};
 
@@ -32,6 +33,21 @@ impl Number {
             _ => None,
         }
     }
+}
+
+/// Whether the column is neither in a list nor in a struct.
+pub(super) fn is_flat(column: &ColumnDescriptor) -> bool {
+    column.max_rep_level() == 0 && column.path().parts().len() == 1
+}
+
+/// Whether it has 16-bit floats, which are stored as arrays of two bytes. The column may lie in a list.
+pub(super) fn has_halves(column: &ColumnDescriptor) -> bool {
+    column.logical_type_ref() == Some(&LogicalType::Float16)
+}
+
+/// Bytes of another length give NaN.
+pub(super) fn widen_half(bytes: &[u8]) -> f64 {
+    bytes.try_into().map_or(f64::NAN, |bytes| f16::from_le_bytes(bytes).into())
 }
 
 pub(crate) fn is_unsigned(column: &ColumnDescriptor) -> bool {
@@ -96,7 +112,7 @@ impl Numbers {
     }
 
     /// Leaves the stored bits of each value in the low bytes of its word.
-    fn decode(&mut self, into: &mut [u64]) -> Option<()> {
+    pub(super) fn decode(&mut self, into: &mut [u64]) -> Option<()> {
         match &mut self.page {
             EncodedNumbers::Plain(input) => read_plain(input, self.value_bytes, into),
             EncodedNumbers::Deltas(deltas) => deltas.read(into),
@@ -118,15 +134,14 @@ impl Numbers {
             }
         }
     }
-}
 
-impl ValueDecoder for Numbers {
-    fn set_dictionary(&mut self, mut page: Bytes, entries: usize) -> Option<()> {
+    pub(super) fn set_dictionary(&mut self, mut page: Bytes, entries: usize) -> Option<()> {
         self.dictionary = vec![0; (entries <= page.len() / self.value_bytes).then_some(entries)?];
         read_plain(&mut page, self.value_bytes, &mut self.dictionary)
     }
 
-    fn begin_page(&mut self, page: Bytes, encoding: Encoding, rows: usize) -> Option<()> {
+    /// `page` holds at most `rows` values.
+    pub(super) fn begin_page(&mut self, page: Bytes, encoding: Encoding, rows: usize) -> Option<()> {
         self.page = match encoding {
             Encoding::PLAIN => EncodedNumbers::Plain(page),
             Encoding::RLE_DICTIONARY | Encoding::PLAIN_DICTIONARY => {
@@ -149,7 +164,7 @@ impl ValueDecoder for Numbers {
         Some(())
     }
 
-    fn read(&mut self, into: &mut [u64]) -> Result<(), Fault> {
+    pub(super) fn read(&mut self, into: &mut [u64]) -> Result<(), Fault> {
         self.decode(into).ok_or_else(Fault::undecodable)?;
         match (self.value_bytes, self.number) {
             (4, Number::Signed) => convert(into, |bits| i64::from(bits as i32).cast_unsigned()),
@@ -163,10 +178,6 @@ impl ValueDecoder for Numbers {
             _ => {}
         }
         Ok(())
-    }
-
-    fn skip(&mut self, scratch: &mut [u64]) -> Option<()> {
-        self.decode(scratch)
     }
 }
 

@@ -1,6 +1,6 @@
 //! Columns of properties. They may be lists, flags or times, so the library's own decoders read them.
 
-use std::ops::{ControlFlow, Range};
+use std::ops::ControlFlow;
 
 use lockstep_program::{Number, Property};
 use parquet::basic::Type;
@@ -10,22 +10,19 @@ use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 
 use super::CheckedPages;
 use super::cells::CellKind;
-use super::column::{Fault, Nulls, is_flat};
+use super::column::Nulls;
 use super::decimals::holds_decimals;
 use super::group::Group;
-use super::guard::guarded;
-use super::halves::{has_halves, widen};
-use super::numbers;
-use super::schema::{Chosen, column_names, leaf};
+use super::guard::{Fault, guarded};
+use super::numbers::{has_halves, is_flat, is_unsigned, widen_half};
+use super::schema::{Chosen, Leaf, column_names, leaf};
 use crate::Result;
 use crate::reader::batch::{BATCH_ROWS, TakeWords};
 use crate::reader::names::position_of_property;
 
-/// Returns the index of the column that holds a `property`.
-pub(super) fn find(
-    schema: &SchemaDescriptor,
-    Property { name, length, .. }: &Property,
-) -> Result<usize, String> {
+/// Returns the column that holds a `property`.
+pub(super) fn find<'a>(schema: &'a SchemaDescriptor, property: &Property) -> Result<Leaf<'a>, String> {
+    let Property { name, length, .. } = property;
     let field = position_of_property(name, &column_names(schema))?;
     let leaves =
         (0..schema.num_columns()).filter(|&index| schema.get_column_root_idx(index) == field).count();
@@ -38,31 +35,30 @@ pub(super) fn find(
             if length.is_some() { column.max_rep_level() == 1 && leaves == 1 } else { is_flat(column) };
         (is_number && has_shape && !holds_decimals(column)).then_some(CellKind::Floats)
     };
-    leaf(schema, field, suits).map(|leaf| leaf.index).ok_or_else(|| {
+    leaf(schema, field, suits).ok_or_else(|| {
         let shape = length.map_or(String::new(), |length| format!("lists of {length} "));
         format!("column {name:?} does not hold {shape}integers, floats, booleans or times; cast it")
     })
 }
 
-/// Reads the `rows` of a group. Each property comes with the index of its column.
+/// Reads a whole group. Each property comes with its column.
 pub(super) fn read_group(
     group: &Group,
     ids: &Chosen,
-    properties: &[(&Property, usize)],
-    rows: Range<u64>,
+    properties: &[(&Property, Leaf)],
     take: TakeWords,
 ) -> Result<ControlFlow<()>> {
-    let ids = std::iter::once(&ids.source).chain(&ids.target);
-    let mut ids: Vec<_> =
-        ids.map(|leaf| Ok((leaf.name, group.open(leaf, rows.start)?))).collect::<Result<_>>()?;
-    let mut columns: Vec<_> = properties
-        .iter()
-        .map(|&(property, index)| PropertyColumn::open(group, property, index))
-        .collect::<Result<_>>()?;
+    let mut ids: Vec<_> = ids.ids().map(|leaf| group.open(leaf)).collect::<Result<_>>()?;
+    let open = |(_, leaf): &(_, Leaf)| {
+        let pages = CheckedPages::new(group.window_on(leaf), group.metadata, leaf.index)?;
+        let head = group.metadata.column(leaf.index).column_descr_ptr();
+        Ok((is_unsigned(&head), get_column_reader(head, pages)))
+    };
+    let mut columns: Vec<_> = group.window.guarded(|| properties.iter().map(open).collect())?;
     let width = ids.len() + properties.iter().map(|(property, _)| property.words()).sum::<usize>();
-    let (batch_rows, mut batch) = (BATCH_ROWS.div_ceil(width), Vec::new());
-    for row in rows.clone().step_by(batch_rows) {
-        let (count, mut first_word) = (batch_rows.min((rows.end - row) as usize), 0);
+    let mut batch = Vec::new();
+    for rows in group.batches(BATCH_ROWS.div_ceil(width)) {
+        let (count, mut first_word) = ((rows.end - rows.start) as usize, 0);
         batch.resize(count * width, 0);
         let mut put_column = |words: &[u64]| {
             let cell_words = words.len() / count;
@@ -71,15 +67,12 @@ pub(super) fn read_group(
             }
             first_word += cell_words;
         };
-        for (name, cells) in &mut ids {
-            put_column(
-                cells.next(count, Nulls::Refused("id")).map_err(|fault| group.explain(fault, name, row))?.0,
-            );
+        for cells in &mut ids {
+            put_column(cells.next(&rows, Nulls::Refused("id"))?.0);
         }
-        for column in &mut columns {
-            put_column(
-                &column.next(count).map_err(|fault| group.explain(fault, &column.property.name, row))?,
-            );
+        for ((is_unsigned, reader), &(property, _)) in columns.iter_mut().zip(properties) {
+            let words = next_words(reader, *is_unsigned, (property, count));
+            put_column(&words.map_err(|fault| group.explain(fault, &property.name, rows.start))?);
         }
         if batch.chunks_mut(width).try_for_each(&mut *take).is_break() {
             return Ok(ControlFlow::Break(()));
@@ -88,54 +81,26 @@ pub(super) fn read_group(
     Ok(ControlFlow::Continue(()))
 }
 
-struct PropertyColumn<'a> {
-    property: &'a Property,
-    reader: ColumnReader,
+/// Returns the words of a property's next rows, of which so many are `wanted`.
+fn next_words(
+    reader: &mut ColumnReader,
     is_unsigned: bool,
-}
-
-impl<'a> PropertyColumn<'a> {
-    fn open(group: &Group, property: &'a Property, index: usize) -> Result<Self> {
-        group.window.guarded(|| {
-            let chunk = group.metadata.column(index);
-            let (start, bytes) = chunk.byte_range();
-            let pages = CheckedPages::new(
-                group.window.ending_at(start.saturating_add(bytes)),
-                group.metadata,
-                index,
-            )?;
-            let is_unsigned = numbers::is_unsigned(chunk.column_descr());
-            Ok(PropertyColumn {
-                property,
-                reader: get_column_reader(chunk.column_descr_ptr(), pages),
-                is_unsigned,
-            })
-        })
-    }
-
-    /// Returns the words of the next `rows`.
-    fn next(&mut self, rows: usize) -> Result<Vec<u64>, Fault> {
-        let wanted = (self.property, rows);
-        match (&mut self.reader, self.is_unsigned) {
-            (ColumnReader::BoolColumnReader(it), _) => words(it, wanted, |flag| Number::U64(flag.into())),
-            (ColumnReader::Int32ColumnReader(it), true) => {
-                words(it, wanted, |it| Number::U64(it.cast_unsigned().into()))
-            }
-            (ColumnReader::Int32ColumnReader(it), false) => words(it, wanted, |it| Number::I64(it.into())),
-            (ColumnReader::Int64ColumnReader(it), true) => {
-                words(it, wanted, |it| Number::U64(it.cast_unsigned()))
-            }
-            (ColumnReader::Int64ColumnReader(it), false) => words(it, wanted, Number::I64),
-            (ColumnReader::Int96ColumnReader(it), _) => checked_words(it, wanted, microseconds),
-            (ColumnReader::FloatColumnReader(it), _) => {
-                words(it, wanted, |it| Number::of_stored_float(it.into()))
-            }
-            (ColumnReader::DoubleColumnReader(it), _) => words(it, wanted, Number::of_stored_float),
-            (ColumnReader::FixedLenByteArrayColumnReader(it), _) => {
-                words(it, wanted, |it| Number::F64(widen(it.data())))
-            }
-            _ => unreachable!("the column's type was checked when it was found"),
+    wanted: (&Property, usize),
+) -> Result<Vec<u64>, Fault> {
+    use ColumnReader::*;
+    match (reader, is_unsigned) {
+        (BoolColumnReader(it), _) => words(it, wanted, |flag| Ok(Number::U64(flag.into()))),
+        (Int32ColumnReader(it), true) => words(it, wanted, |it| Ok(Number::U64(it.cast_unsigned().into()))),
+        (Int32ColumnReader(it), false) => words(it, wanted, |it| Ok(Number::I64(it.into()))),
+        (Int64ColumnReader(it), true) => words(it, wanted, |it| Ok(Number::U64(it.cast_unsigned()))),
+        (Int64ColumnReader(it), false) => words(it, wanted, |it| Ok(Number::I64(it))),
+        (Int96ColumnReader(it), _) => words(it, wanted, microseconds),
+        (FloatColumnReader(it), _) => words(it, wanted, |it| Ok(Number::of_stored_float(it.into()))),
+        (DoubleColumnReader(it), _) => words(it, wanted, |it| Ok(Number::of_stored_float(it))),
+        (FixedLenByteArrayColumnReader(it), _) => {
+            words(it, wanted, |it| Ok(Number::F64(widen_half(it.data()))))
         }
+        _ => unreachable!("the column's type was checked when it was found"),
     }
 }
 
@@ -149,14 +114,6 @@ fn microseconds(time: Int96) -> Result<Number, String> {
 }
 
 fn words<T: DataType>(
-    reader: &mut ColumnReaderImpl<T>,
-    wanted: (&Property, usize),
-    number: impl Fn(T::T) -> Number,
-) -> Result<Vec<u64>, Fault> {
-    checked_words(reader, wanted, |it| Ok(number(it)))
-}
-
-fn checked_words<T: DataType>(
     reader: &mut ColumnReaderImpl<T>,
     (property, rows): (&Property, usize),
     number: impl Fn(T::T) -> Result<Number, String>,

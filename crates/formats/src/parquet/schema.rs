@@ -14,13 +14,13 @@ use crate::reader::columns::{Columns, Request, Table};
 use crate::reader::names;
 
 /// A column that will be read.
-pub(crate) struct Leaf<'a> {
+pub(super) struct Leaf<'a> {
     pub(super) index: usize,
     pub(super) name: &'a str,
     pub(super) kind: CellKind<'a>,
 }
 
-pub(super) struct Chosen<'a> {
+pub(crate) struct Chosen<'a> {
     pub(super) source: Leaf<'a>,
     pub(super) target: Option<Leaf<'a>>,
     pub(super) weight: Option<Leaf<'a>>,
@@ -33,11 +33,14 @@ impl Leaf<'_> {
     }
 }
 
-impl Chosen<'_> {
+impl<'a> Chosen<'a> {
+    pub(super) fn ids(&self) -> impl Iterator<Item = &Leaf<'a>> {
+        [&self.source].into_iter().chain(&self.target)
+    }
+
     /// The least range of the file that holds these columns of `group`.
     pub(super) fn bytes_in(&self, group: &RowGroupMetaData) -> Range<u64> {
-        let others = self.target.iter().map(|leaf| leaf.bytes_in(group));
-        let others = others.chain(self.weight.iter().map(|leaf| leaf.bytes_in(group)));
+        let others = self.target.iter().chain(&self.weight).map(|leaf| leaf.bytes_in(group));
         others.fold(self.source.bytes_in(group), |all, one| all.start.min(one.start)..all.end.max(one.end))
     }
 }
@@ -55,11 +58,7 @@ pub(super) fn choose_columns<'a>(
         format!("column {name:?} does not hold {what}; {remedy}, or choose {option} from {names:?}")
     };
     let of_kind = |field, kind: CellKind<'a>| leaf(schema, field, |it| kind.suits(it).then_some(kind));
-    let holds = |field, is_wanted: fn(&ColumnDescriptor) -> bool| {
-        leaf(schema, field, |it| is_wanted(it).then_some(CellKind::Integers)).is_some()
-    };
-    let ids_all_hold =
-        |is_wanted| [columns.source].iter().chain(&columns.target).all(|&it| holds(it, is_wanted));
+    let ids_all_hold = |is_wanted| ids_all_hold(schema, columns, is_wanted);
     let id = |field| match strings {
         None => of_kind(field, CellKind::Integers).ok_or_else(|| {
             let remedy = if ids_all_hold(holds_strings) {
@@ -91,14 +90,17 @@ pub(super) fn choose_columns<'a>(
 
 /// Whether the columns of ids are marked as text. Bare bytes could be binary ids too.
 pub(super) fn has_string_ids(url: &str, metadata: &FileMetaData, request: &Request) -> bool {
-    let is_text =
-        |it: &ColumnDescriptor| (holds_strings(it) && !holds_bytes(it)).then_some(CellKind::Integers);
-    choose_fields(url, metadata, request).is_ok_and(|columns| {
-        [columns.source]
-            .iter()
-            .chain(&columns.target)
-            .all(|&it| leaf(metadata.schema_descr(), it, is_text).is_some())
-    })
+    let is_text = |it: &ColumnDescriptor| holds_strings(it) && !holds_bytes(it);
+    choose_fields(url, metadata, request).is_ok_and(|it| ids_all_hold(metadata.schema_descr(), it, is_text))
+}
+
+fn ids_all_hold(
+    schema: &SchemaDescriptor,
+    columns: Columns,
+    is_wanted: fn(&ColumnDescriptor) -> bool,
+) -> bool {
+    let holds = |field| leaf(schema, field, |it| is_wanted(it).then_some(CellKind::Integers)).is_some();
+    holds(columns.source) && columns.target.is_none_or(holds)
 }
 
 /// An index of pandas that has a name counts as a column. If it is a range, only the file's metadata has it.

@@ -1,6 +1,8 @@
 //! Walks Thrift's compact protocol, in which footers and the headers of pages are written.
 
-use lockstep_graph::bytes::take_bytes;
+use lockstep_graph::bytes::{take_bytes, take_count};
+
+use super::encodings::take_zigzag;
 
 pub(super) const MOST_DEPTH: usize = 100;
 
@@ -27,7 +29,7 @@ impl Thrift<'_> {
             _ if depth > MOST_DEPTH => None,
             kind::TRUE | kind::FALSE => Some(()),
             kind::BYTE => self.byte().map(drop),
-            kind::I16..=kind::I64 => self.varint().map(drop),
+            kind::I16..=kind::I64 => take_count(&mut self.0).map(drop),
             kind::DOUBLE => take_bytes(&mut self.0, 8).map(drop),
             kind::BINARY => self.binary().map(drop),
             kind::LIST => {
@@ -60,29 +62,17 @@ impl Thrift<'_> {
     /// Returns the number and the type of its items.
     pub(super) fn list(&mut self) -> Option<(u64, u8)> {
         let byte = self.byte()?;
-        Some((if byte >> 4 == 15 { self.varint()? } else { (byte >> 4).into() }, byte & 15))
+        Some((if byte >> 4 == 15 { take_count(&mut self.0)? } else { (byte >> 4).into() }, byte & 15))
     }
 
     /// Returns its length.
     pub(super) fn binary(&mut self) -> Option<u64> {
-        let bytes = self.varint()?;
+        let bytes = take_count(&mut self.0)?;
         take_bytes(&mut self.0, bytes.try_into().ok()?).map(|_| bytes)
     }
 
     pub(super) fn integer(&mut self) -> Option<i64> {
-        self.varint().map(|zigzag| (zigzag >> 1).cast_signed() ^ -(zigzag & 1).cast_signed())
-    }
-
-    fn varint(&mut self) -> Option<u64> {
-        let mut number = 0;
-        for shift in (0..u64::BITS).step_by(7) {
-            let byte = self.byte()?;
-            number |= u64::from(byte & 127) << shift;
-            if byte < 128 {
-                return Some(number);
-            }
-        }
-        None
+        take_zigzag(&mut self.0).map(u64::cast_signed)
     }
 
     fn byte(&mut self) -> Option<u8> {

@@ -20,9 +20,12 @@ mod partitions;
 mod strings;
 mod write;
 
-use self::manifest::Manifest;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 pub use self::manifest::{File, Provenance};
-use lockstep_protocol::{Ids, InputFault, PreparedGraph};
+use self::manifest::{Holds, Manifest};
+use lockstep_protocol::{Ids, InputFault, PartitionId, PreparedGraph};
 use lockstep_store::bundle::BundleReader;
 use lockstep_store::{Object, Store};
 use serde::{Deserialize, Serialize};
@@ -43,6 +46,8 @@ const BODY_KEY: u64 = 1;
 /// A manifest need not have this piece.
 const PROVENANCE_KEY: u64 = 2;
 const ADVICE: &str = "prepare the graph again, and leave its folder alone while jobs run on it";
+
+type Bundles = BTreeMap<PartitionId, Arc<BundleReader>>;
 
 /// A complete prepared graph, and the versions of its files.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -118,6 +123,22 @@ impl Folder {
     fn open(&self, store: &Store, file: &File) -> Result<BundleReader> {
         let (object, label) = (object(&self.set, &file.name)?, label(&self.manifest.id, &file.name));
         BundleReader::open_labelled(store, object.clone(), &label).map_err(|error| self.failure(error))
+    }
+
+    /// Opens the files that hold any of the `wanted` partitions, which ascend. `held` gives those that a file has.
+    fn open_each<'a>(
+        &'a self,
+        wanted: &[PartitionId],
+        held: fn(&'a Holds) -> &'a [PartitionId],
+    ) -> Result<Bundles> {
+        let (store, mut bundles) = (find::open(&self.set.root)?, Bundles::new());
+        for file in &self.manifest.files {
+            if held(&file.holds).iter().any(|id| wanted.binary_search(id).is_ok()) {
+                let bundle = Arc::new(self.open(&store, file)?);
+                bundles.extend(held(&file.holds).iter().map(|&id| (id, bundle.clone())));
+            }
+        }
+        Ok(bundles)
     }
 
     fn failure(&self, error: lockstep_store::Error) -> Error {
@@ -197,10 +218,9 @@ fn malformed(url: &str, what: &str) -> Error {
 #[cfg(test)]
 mod tests {
     use lockstep_graph::Chunk;
-    use lockstep_protocol::{InputWeights, Layout, PartitionId};
+    use lockstep_protocol::{InputWeights, Layout};
     use lockstep_store::bundle::BundleWriter;
 
-    use super::manifest::Holds;
     use super::*;
 
     fn graph_of(partitions: u32) -> PreparedGraph {

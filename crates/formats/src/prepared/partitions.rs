@@ -1,15 +1,11 @@
 //! Reads a prepared graph's partitions as they are.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
 use lockstep_graph::Partition;
 use lockstep_protocol::{InputWeights, PartitionId};
 use lockstep_store::Store;
-use lockstep_store::bundle::BundleReader;
 
 use super::manifest::Holds;
-use super::{BODY_KEY, Folder, StringReader, earlier};
+use super::{BODY_KEY, Bundles, Folder, StringReader, earlier};
 use crate::Result;
 use crate::listing::find;
 
@@ -17,7 +13,7 @@ use crate::listing::find;
 pub struct PartitionReader<'a> {
     folder: &'a Folder,
     store: Store,
-    bundles: BTreeMap<PartitionId, Arc<BundleReader>>,
+    bundles: Bundles,
     strings: StringReader<'a>,
 }
 
@@ -29,21 +25,12 @@ pub(super) fn keys(PartitionId(id): PartitionId) -> [u64; 2] {
 impl<'a> PartitionReader<'a> {
     /// Opens only the files that hold any of the `wanted`, which ascend.
     pub fn open(folder: &'a Folder, wanted: &[PartitionId]) -> Result<Self> {
-        let (store, mut bundles) = (find::open(&folder.set.root)?, BTreeMap::new());
-        for file in &folder.manifest.files {
-            if let Holds::Partitions(held) = &file.holds
-                && held.iter().any(|id| wanted.binary_search(id).is_ok())
-            {
-                let bundle = Arc::new(folder.open(&store, file)?);
-                bundles.extend(held.iter().map(|&id| (id, bundle.clone())));
-            }
+        let held = |holds: &'a Holds| if let Holds::Partitions(held) = holds { &held[..] } else { &[] };
+        let (store, bundles) = (find::open(&folder.set.root)?, folder.open_each(wanted, held)?);
+        if !wanted.iter().all(|id| bundles.contains_key(id)) {
+            return Err(folder.malformed("the list of partitions"));
         }
-        match wanted.iter().all(|id| bundles.contains_key(id)) {
-            true => {
-                Ok(PartitionReader { folder, store, bundles, strings: StringReader::open(folder, wanted)? })
-            }
-            false => Err(folder.malformed("the list of partitions")),
-        }
+        Ok(PartitionReader { folder, store, bundles, strings: StringReader::open(folder, wanted)? })
     }
 
     pub fn is_remote(&self) -> bool {

@@ -3,37 +3,24 @@
 //! Everything else in the graph calls a vertex by its string's place in byte order. Each partition has one run of
 //! the strings, and the runs ascend with the partitions.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
 use lockstep_graph::Strings;
 use lockstep_protocol::PartitionId;
-use lockstep_store::bundle::BundleReader;
 
-use super::Folder;
 use super::manifest::Holds;
-use crate::listing::find;
+use super::{Bundles, Folder};
 use crate::{Result, Room};
 
 /// Reads some partitions' runs, from any number of threads.
 pub struct StringReader<'a> {
     folder: &'a Folder,
-    bundles: BTreeMap<PartitionId, Arc<BundleReader>>,
+    bundles: Bundles,
 }
 
 impl<'a> StringReader<'a> {
     /// Opens only the files that hold any of the `wanted`, which ascend.
     pub fn open(folder: &'a Folder, wanted: &[PartitionId]) -> Result<Self> {
-        let (store, mut bundles) = (find::open(&folder.set.root)?, BTreeMap::new());
-        for file in &folder.manifest.files {
-            if let Holds::Strings(held) = &file.holds
-                && held.iter().any(|id| wanted.binary_search(id).is_ok())
-            {
-                let bundle = Arc::new(folder.open(&store, file)?);
-                bundles.extend(held.iter().map(|&id| (id, bundle.clone())));
-            }
-        }
-        Ok(StringReader { folder, bundles })
+        let held = |holds: &'a Holds| if let Holds::Strings(held) = holds { &held[..] } else { &[] };
+        Ok(StringReader { folder, bundles: folder.open_each(wanted, held)? })
     }
 
     /// What [`Self::read`] reads, which is about what the run takes in memory.

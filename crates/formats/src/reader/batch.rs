@@ -5,12 +5,13 @@ use std::ops::ControlFlow;
 use lockstep_program::Number;
 pub use lockstep_program::Weights;
 
+use super::columns::Table;
 use crate::Result;
 
 /// Rows in every batch but a split's last. Three columns of them stay in the second-level cache.
 pub(crate) const BATCH_ROWS: usize = 8192;
 
-/// Returns `weight` back if it is one that the program `accepts`, and otherwise what is wrong with it.
+/// Gives `weight` back if it is one that the program `accepts`, and otherwise what is wrong with it.
 pub(crate) fn check_weight(weight: f64, accepts: Weights) -> Result<f64, &'static str> {
     if weight.is_nan() {
         Err("is not a number; correct it, or leave it out for a weight of 1")
@@ -37,14 +38,6 @@ pub(crate) type Sink<'s> = dyn FnMut(Batch<'_>) -> ControlFlow<()> + 's;
 
 /// Gives the number that stands for a string id in a batch. A reader may use one answer for many rows with that id.
 pub type NumberOf<'a> = &'a dyn Fn(&str) -> u64;
-
-/// What the rows of a file are.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Content {
-    Edges,
-    Vertices,
-    Labels,
-}
 
 /// A batch that is filled row by row. A vertex is kept as a source.
 pub(crate) struct Rows {
@@ -93,7 +86,7 @@ impl Rows {
     }
 
     /// Hands the rows, if any, to `sink`, and forgets them.
-    pub(crate) fn flush(&mut self, content: Content, sink: &mut Sink<'_>) -> ControlFlow<()> {
+    pub(crate) fn flush(&mut self, table: Table, sink: &mut Sink<'_>) -> ControlFlow<()> {
         let count = std::mem::take(&mut self.count);
         if count == 0 {
             return ControlFlow::Continue(());
@@ -102,9 +95,9 @@ impl Rows {
             self.weights.resize(count, 1.0);
         }
         let (sources, targets) = (&self.sources[..count], &self.targets[..count]);
-        let flow = sink(match content {
-            Content::Edges | Content::Labels => Batch::Edges { sources, targets, weights: &self.weights },
-            Content::Vertices => Batch::Vertices(sources),
+        let flow = sink(match table.id_columns() {
+            2 => Batch::Edges { sources, targets, weights: &self.weights },
+            _ => Batch::Vertices(sources),
         });
         self.weights.clear();
         flow

@@ -6,9 +6,9 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
+use lockstep_program::Weights;
 use lockstep_protocol::{ColumnRole, Delimiter, Ids, InputSpec};
 
-use super::batch::Weights;
 use super::names;
 use super::schema::{Schema, Unit};
 use crate::id_type::IdNotes;
@@ -144,6 +144,11 @@ impl Request {
             schema: schema.cloned().map_or_else(OnceLock::new, OnceLock::from),
             id_notes: Arc::default(),
         }
+    }
+
+    /// Whether a job has written the table as text, so that each line is a row and each id stands for itself.
+    pub(crate) fn is_output(&self) -> bool {
+        self.written_with.is_some()
     }
 
     /// Returns the schema of a part of the table that has rows and no header, if there is one.

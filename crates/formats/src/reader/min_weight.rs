@@ -8,16 +8,12 @@ use super::precision::NarrowFloats;
 
 #[derive(Clone, Copy)]
 pub(super) struct MinWeight {
-    least: f64,
+    pub(super) least: f64,
     /// These are the weights that the program accepts.
-    wanted: Weights,
+    pub(super) wanted: Weights,
 }
 
 impl MinWeight {
-    pub(super) fn new(least: f64, wanted: Weights) -> MinWeight {
-        MinWeight { least, wanted }
-    }
-
     /// Returns the weights to read. A negative one is no fault if its edge is left out.
     pub(super) fn weights_to_read(self) -> Weights {
         if self.wanted == Weights::NonNegative && self.least < 0.0 {

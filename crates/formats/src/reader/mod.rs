@@ -19,7 +19,7 @@ use lockstep_store::{Object, Store};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use self::batch::{Batch, Content, NumberOf, Sink, Weights};
+use self::batch::{Batch, NumberOf, Sink, Weights};
 use self::columns::{Request, Table};
 use self::min_weight::MinWeight;
 use self::opened::{Opened, RecentFiles};
@@ -31,10 +31,11 @@ use crate::file::encoding::Encoding;
 use crate::id_type::IdNotes;
 use crate::listing::Edges;
 use crate::listing::find::{self, FileSet, Stores};
+use crate::parquet::Parquet;
 use crate::recognise::Format;
 use crate::text::Text;
 use crate::text::declared::Wanted;
-use crate::{Error, IdsSeen, Integer, Listing, ReadAhead, Result, Room, Split, generated, parquet, prepared};
+use crate::{Error, IdsSeen, Integer, Listing, ReadAhead, Result, Room, Split, generated, prepared};
 
 /// A footer may claim any number of rows, so no more than this is believed.
 const MOST_ROWS_A_BYTE: f64 = 2.0;
@@ -42,8 +43,8 @@ const MOST_ROWS_A_BYTE: f64 = 2.0;
 /// Reads the splits of one listing, from any number of threads.
 pub struct Reader {
     edges: EdgeSource,
-    vertices: Option<Source>,
-    labels: Option<Source>,
+    /// There is one for each table that has files.
+    sources: Vec<Source>,
     lift: Option<Lift>,
     min_weight: Option<MinWeight>,
     /// It is applied to the ids of the lift.
@@ -63,7 +64,7 @@ pub struct Reader {
 }
 
 enum EdgeSource {
-    Files(Source),
+    Files,
     Generated(Graph, Weights),
     Prepared(prepared::Folder, Store, Weights),
     BvGraph(BvGraph, InputFile),
@@ -96,7 +97,7 @@ impl Reader {
                 "--columns takes the names of the source, the target and optionally the weight, not {names:?}"
             )));
         }
-        let min_weight = input.min_weight.map(|least| MinWeight::new(least, weights));
+        let min_weight = input.min_weight.map(|least| MinWeight { least, wanted: weights });
         if min_weight.is_some() && matches!(listing.edges, Edges::BvGraph(_)) {
             return Err(Error::BadInput(format!("{} has no weights; leave out --min-weight", input.edges)));
         }
@@ -104,27 +105,24 @@ impl Reader {
         if min_weight.is_some() {
             listing.check_fit_for_weights()?;
         }
-        let source = |set: &FileSet, request| {
+        let id_notes = Arc::<IdNotes>::default();
+        let source = |(table, set): (Table, &FileSet)| {
+            let weights = if table == Table::Labels { Weights::Ignored } else { weights };
+            let request = Request::new(table, input, weights, listing.look.schema(table));
             set.open().map(|stores| Source {
                 stores,
                 set: set.clone(),
-                request,
+                request: Request { id_notes: id_notes.clone(), ..request },
                 recent: RecentFiles::default(),
                 rows_a_byte: OnceLock::new(),
                 is_read_through: false.into(),
             })
         };
-        let edges = Request::new(Table::Edges, input, weights, listing.look.edges.as_ref());
-        let id_notes = edges.id_notes.clone();
-        let vertices = Request::new(Table::Vertices, input, weights, listing.look.vertices.as_ref());
-        let vertices = Request { id_notes: id_notes.clone(), ..vertices };
-        let labels = Request::new(Table::Labels, input, Weights::Ignored, listing.look.labels.as_ref());
-        let labels = Request { id_notes: id_notes.clone(), ..labels };
         let recipe = Recipe::from_url(&input.edges)?;
         let is_in_fetch_order = recipe.as_ref().is_some_and(Recipe::is_in_fetch_order);
         Ok(Reader {
             edges: match &listing.edges {
-                Edges::Files(set) => EdgeSource::Files(source(set, edges)?),
+                Edges::Files(_) => EdgeSource::Files,
                 Edges::Generated(spec) if is_in_fetch_order => {
                     EdgeSource::Generated(Graph::new(spec)?.in_fetch_order(), weights)
                 }
@@ -134,8 +132,7 @@ impl Reader {
                 }
                 Edges::BvGraph(graph) => EdgeSource::BvGraph(graph.clone(), graph.open_graph_file()?),
             },
-            vertices: listing.vertices.as_ref().map(|set| source(set, vertices)).transpose()?,
-            labels: listing.labels.as_ref().map(|set| source(set, labels)).transpose()?,
+            sources: listing.sets().map(source).collect::<Result<_>>()?,
             lift: listing.lift,
             min_weight,
             hashing: recipe.and_then(|recipe| recipe.hashing()),
@@ -165,7 +162,7 @@ impl Reader {
     /// Whether reads wait for a network, so that it pays to read more splits at once than there are cores.
     pub fn is_remote(&self) -> bool {
         match &self.edges {
-            EdgeSource::Files(source) => !source.stores.are_local(),
+            EdgeSource::Files => self.source(Table::Edges).is_some_and(|it| !it.stores.are_local()),
             EdgeSource::Prepared(_, store, _) => !store.is_local(),
             EdgeSource::BvGraph(_, file) => !file.store.is_local(),
             EdgeSource::Generated(..) => false,
@@ -191,7 +188,7 @@ impl Reader {
         }
     }
 
-    /// Returns `sink` the rows of `split` in file order, until it breaks. Batches have at most 16,384 rows,
+    /// Hands `sink` the rows of `split` in file order, until it breaks. Batches have at most 16,384 rows,
     /// and their boundaries depend only on the split. `undirected` is left to the caller, who is
     /// then given only one direction of the edges of a symmetric matrix.
     ///
@@ -209,40 +206,24 @@ impl Reader {
         sink: &mut dyn FnMut(Batch<'_>) -> ControlFlow<()>,
     ) -> Result<()> {
         let narrow = &Cell::default();
-        let read = |sink: &mut Sink<'_>| match strings {
-            Some(_) => self.read_base(split, ahead, strings, narrow, sink),
-            None => self.read_copy(split, ahead, narrow, sink),
+        let read = |sink: &mut Sink<'_>| {
+            let read_base = |sink: &mut Sink<'_>| self.read_base(split, ahead, strings, narrow, sink);
+            let Some(lift) = self.lift else { return read_base(sink) };
+            let copy_of = |source| {
+                if self.is_in_fetch_order { lift.fetched_copy(split.copy, source) } else { split.copy }
+            };
+            let rename =
+                |ids: &mut [u64]| self.hashing.iter().for_each(|it| generated::hash(ids, it, &self.id_notes));
+            generated::lifted(lift, copy_of, rename, sink, read_base)
         };
         // Earlier labels have no weights, and all count.
-        match self.min_weight.filter(|_| split.content != Content::Labels) {
+        match self.min_weight.filter(|_| split.table != Table::Labels) {
             Some(min_weight) => read(&mut min_weight.filter(narrow, sink))?,
             None => read(sink)?,
         }
         let mut all = self.narrow_floats.lock();
         *all = all.merge(narrow.get());
         Ok(())
-    }
-
-    fn read_copy(
-        &self,
-        split: &Split,
-        ahead: &ReadAhead,
-        narrow: &Cell<NarrowFloats>,
-        sink: &mut Sink<'_>,
-    ) -> Result<()> {
-        let read_base = |sink: &mut Sink<'_>| self.read_base(split, ahead, None, narrow, sink);
-        let Some(lift) = self.lift else { return read_base(sink) };
-        let copy_of =
-            |source| if self.is_in_fetch_order { lift.fetched_copy(split.copy, source) } else { split.copy };
-        match &self.hashing {
-            None => generated::lifted(lift, copy_of, sink, read_base),
-            Some(hashing) => generated::lifted(
-                lift,
-                copy_of,
-                &mut generated::hashed(hashing, &self.id_notes, sink),
-                read_base,
-            ),
-        }
     }
 
     /// As [`Self::read`], for an input whose ids are strings. The calls of `number_of`, and their order,
@@ -258,10 +239,8 @@ impl Reader {
 
     /// Whether a split of the edges can give vertices too. This reads the start of each file.
     pub(crate) fn edge_files_list_vertices(&self) -> Result<bool> {
-        let Source { stores, set, .. } = match &self.edges {
-            EdgeSource::Files(source) => source,
-            EdgeSource::Generated(..) => return Ok(false),
-            EdgeSource::BvGraph(..) | EdgeSource::Prepared(..) => return Ok(true),
+        let Some(Source { stores, set, .. }) = self.source(Table::Edges) else {
+            return Ok(!matches!(self.edges, EdgeSource::Generated(..)));
         };
         let lists_vertices = |object: &Object| {
             let file = InputFile { is_glance: true, ..stores.file(object) };
@@ -272,20 +251,18 @@ impl Reader {
 
     /// Returns about how many rows the edge files have, if one has been read and is Parquet. It takes all to be as dense.
     pub(crate) fn parquet_rows(&self) -> Option<u64> {
-        let EdgeSource::Files(Source { set, rows_a_byte, .. }) = &self.edges else { return None };
+        let Source { set, rows_a_byte, .. } = self.source(Table::Edges)?;
         let bytes: u64 = set.files.iter().map(|file| file.bytes).sum();
         Some((rows_a_byte.get()?.min(MOST_ROWS_A_BYTE) * bytes as f64) as u64)
     }
 
-    /// Returns the schema of the first file of this content that has been read.
-    pub(crate) fn schema(&self, content: Content) -> Option<Schema> {
-        let source = match (content, &self.edges) {
-            (Content::Edges, EdgeSource::Files(source)) => source,
-            (Content::Edges, _) => return None,
-            (Content::Vertices, _) => self.vertices.as_ref()?,
-            (Content::Labels, _) => self.labels.as_ref()?,
-        };
-        source.request.schema.get().cloned()
+    /// Returns the schema of the first file of this table that has been read.
+    pub(crate) fn schema(&self, table: Table) -> Option<Schema> {
+        self.source(table)?.request.schema.get().cloned()
+    }
+
+    fn source(&self, table: Table) -> Option<&Source> {
+        self.sources.iter().find(|source| source.request.table == table)
     }
 
     /// Before the first batch, `narrow` is told how the split's weights were stored.
@@ -297,28 +274,27 @@ impl Reader {
         narrow: &Cell<NarrowFloats>,
         sink: &mut Sink<'_>,
     ) -> Result<()> {
-        let Source { stores, set, request, recent, rows_a_byte, is_read_through } =
-            match (split.content, &self.edges) {
-                (Content::Edges, EdgeSource::Generated(graph, weights)) => {
+        let Some(Source { stores, set, request, recent, rows_a_byte, is_read_through }) =
+            self.source(split.table)
+        else {
+            return match &self.edges {
+                EdgeSource::Generated(graph, weights) => {
                     generated::read(graph, *weights, split, &self.id_notes, sink);
-                    return Ok(());
+                    Ok(())
                 }
-                (Content::Edges, EdgeSource::Prepared(folder, store, weights)) => {
+                EdgeSource::Prepared(folder, store, weights) => {
                     narrow.set(folder.provenance.narrow_floats);
-                    return match strings {
+                    match strings {
                         Some(number_of) => {
                             folder.read_strings(store, split, *weights, &self.room, number_of, sink)
                         }
                         None => folder.read(store, split, *weights, &self.id_notes, sink),
-                    };
+                    }
                 }
-                (Content::Edges, EdgeSource::BvGraph(graph, file)) => return graph.read(file, split, sink),
-                (Content::Edges, EdgeSource::Files(source)) => source,
-                (Content::Labels, _) => self.labels.as_ref().expect("the split is of this reader's listing"),
-                (Content::Vertices, _) => {
-                    self.vertices.as_ref().expect("the split is of this reader's listing")
-                }
+                EdgeSource::BvGraph(graph, file) => graph.read(file, split, sink),
+                EdgeSource::Files => panic!("the split is of another listing"),
             };
+        };
         let mut file = InputFile {
             is_glance: self.is_glance,
             room: self.room.clone(),
@@ -339,24 +315,27 @@ impl Reader {
             rows_a_byte.get_or_init(|| footer.rows() as f64 / file.object.bytes as f64);
         }
         let goes_through = match &*opened {
-            Opened::Parquet(footer) => is_remote && footer.is_read_through(&file, request, strings),
+            Opened::Parquet(footer) => {
+                is_remote && Parquet { file: &file, footer, request, strings }.is_read_through()
+            }
             Opened::Text { .. } => true,
         };
         is_read_through.store(goes_through, Ordering::Relaxed);
         file.read_ahead = ahead_if(goes_through);
         let (encoding, format, first_bytes) = match &*opened {
             Opened::Parquet(footer) => {
-                return parquet::read(file, footer, split, request, strings, narrow, sink);
+                return Parquet { file: &file, footer, request, strings }.read(split, narrow, sink);
             }
             Opened::Text { encoding, format, first_bytes } => (*encoding, *format, first_bytes.clone()),
         };
-        format.check_use(&file.url, split.content, &self.input)?;
+        format.check_use(&file.url, split.table, &self.input)?;
         let range = match encoding {
             Encoding::Plain => file.in_grains(split.share_of(file.object.bytes)),
             // If its name hid the compression, the file was cut into pieces; the first then takes it all.
             _ if split.piece > 0 => return Ok(()),
             _ => 0..file.object.bytes,
         };
+        let text = Text { file: &file, encoding, request, strings };
         match format {
             Format::Declared(declared) => {
                 let wanted = Wanted {
@@ -371,9 +350,9 @@ impl Reader {
                     }
                     sink(batch)
                 };
-                declared.read(&file, encoding, first_bytes, range, wanted, sink)
+                declared.read(&text, first_bytes, range, wanted, sink)
             }
-            _ => Text { file: &file, encoding, request, strings }.read(first_bytes, range, sink),
+            _ => text.read(first_bytes, range, sink),
         }
     }
 }

@@ -23,7 +23,7 @@ pub(crate) enum Opened {
 impl Opened {
     /// As [`Self::read`], for a file of the table that the `request` is for.
     pub(crate) fn for_request(request: &Request, file: &InputFile, is_whole: bool) -> Result<Opened> {
-        if request.written_with.is_none() {
+        if !request.is_output() {
             return Opened::read(file, is_whole);
         }
         // A job's first id may look like the start of any format.

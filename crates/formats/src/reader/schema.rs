@@ -3,8 +3,6 @@
 //! Invariant: a role or a property means the same in every file that is read. Files may order their columns differently,
 //! and may spell a well-known name in other ways. One that differs in more is refused.
 
-use std::fmt;
-
 use lockstep_protocol::{ChosenColumn, ColumnRole};
 use serde::{Deserialize, Serialize};
 
@@ -42,16 +40,9 @@ pub(crate) enum Unit {
     Nanoseconds,
 }
 
-impl fmt::Display for Unit {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        out.write_str(match self {
-            Unit::Plain | Unit::Any => "plain numbers",
-            Unit::Days => "days",
-            Unit::Seconds => "seconds",
-            Unit::Milliseconds => "milliseconds",
-            Unit::Microseconds => "microseconds",
-            Unit::Nanoseconds => "nanoseconds",
-        })
+impl Unit {
+    fn name(self) -> String {
+        if self == Unit::Plain { "plain numbers".to_owned() } else { format!("{self:?}").to_lowercase() }
     }
 }
 
@@ -134,7 +125,9 @@ impl Schema {
                 let name =
                     self.names.get(own).or(first.names.get(firsts)).expect("a column with a unit has a name");
                 return Err(format!(
-                    "the column {name:?} is in {unit} here, but in {firsts_unit} in {}; cast it to one type in all files",
+                    "the column {name:?} is in {} here, but in {} in {}; cast it to one type in all files",
+                    unit.name(),
+                    firsts_unit.name(),
                     first.file
                 ));
             }

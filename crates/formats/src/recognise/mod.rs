@@ -15,7 +15,7 @@ use crate::file::decoders::{GzipMembers, zstd_context};
 use crate::file::encoding::Encoding;
 use crate::file::room::UNASKED_BYTES;
 use crate::file::{FOLDER_READ_BYTES, GLANCE_BYTES, InputFile, extension};
-use crate::reader::batch::Content;
+use crate::reader::columns::Table;
 use crate::text::BYTE_ORDER_MARK;
 use crate::text::declared::Declared;
 use crate::text::declared::dimacs::has_problem_line;
@@ -60,13 +60,13 @@ impl Format {
     }
 
     /// Fails if the job's options would be ignored for the file at `url`, or would make another graph of it.
-    pub(crate) fn check_use(self, url: &str, content: Content, input: &InputSpec) -> Result<()> {
+    pub(crate) fn check_use(self, url: &str, table: Table, input: &InputSpec) -> Result<()> {
         let (name, objection) = match self {
-            Format::UndirectedRows if content == Content::Edges && !input.undirected => (
+            Format::UndirectedRows if table == Table::Edges && !input.undirected => (
                 "KONECT",
                 "whose `% sym` says that each line is an edge in both directions; pass --undirected",
             ),
-            Format::Declared(declared) if content != Content::Edges => (
+            Format::Declared(declared) if table != Table::Edges => (
                 declared.name(),
                 "not a list of vertices; give it as --input, which keeps all of its vertices",
             ),

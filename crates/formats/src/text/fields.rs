@@ -55,7 +55,7 @@ impl Dialect {
         Dialect { delimiter, quotes: Some(true), trims: false }
     }
 
-    /// Returns `take` each field of `line` with its position, and returns how many there are.
+    /// Hands `take` each field of `line` with its position, and returns how many there are.
     #[inline]
     pub(super) fn split<'a>(
         self,

@@ -12,51 +12,37 @@ use crate::reader::batch::{Rows, Weights, check_weight};
 use crate::reader::columns::{Columns, Request, Table};
 
 /// How to read the rows of one file.
-pub(super) struct Grammar {
+pub(super) struct Grammar<'r> {
+    pub(super) request: &'r Request,
     pub(super) dialect: Dialect,
     pub(super) columns: Columns,
-    pub(super) weights: Weights,
     /// The largest magnitudes so far of a source and of a target that leave out digits, such as `1.2e+07`.
     pub(super) largest_short_ids: [Cell<Option<u128>>; 2],
     /// How many fields a row may have. With any other number, its columns may have shifted.
     pub(super) widths: RangeInclusive<usize>,
     /// The names of the columns, from a header or a comment.
     pub(super) header: Option<Vec<String>>,
-    pub(super) table: Table,
     /// How many fields the first line has.
-    first_width: usize,
+    pub(super) first_width: usize,
     /// How many fields a row has if it lacks none. The first may lack one itself.
     pub(super) full_width: usize,
-    has_strings: bool,
-    pub(super) has_binary_ids: bool,
-    /// Whether a string id such as `1.0` is an error, as its writer may have taken the id `1` for a number.
-    pub(super) refuses_floats: bool,
-    has_given_positions: bool,
     /// Whether a row of string ids that has only well-known names is an error.
     pub(super) refuses_late_headers: bool,
-    /// Whether a tab in an unquoted string id is an error, as nothing has shown that it is not the delimiter.
-    pub(super) refuses_tabs: bool,
-    /// Whether an unquoted string id that starts or ends with a space is an error, as that may be padding.
-    pub(super) refuses_padding: bool,
-    has_given_delimiter: bool,
-    is_undirected: bool,
     /// Whether text after the ids is an error, as it is most likely the rest of an id that holds the delimiter.
     refuses_further_text: bool,
-    /// Whether a job has written the file, so that each line is a row and each id stands for itself.
-    pub(super) is_output: bool,
     /// Whether two backslashes in a quoted id may stand for one, by the file's name or its first rows.
     pub(super) may_escape_backslashes: bool,
 }
 
-impl Grammar {
+impl<'r> Grammar<'r> {
     pub(super) fn new(
-        request: &Request,
+        request: &'r Request,
         dialect: Dialect,
         columns: Columns,
         first_width: usize,
         header: Option<Vec<String>>,
-    ) -> Grammar {
-        let Request { table, weights, .. } = *request;
+    ) -> Self {
+        let table = request.table;
         let (needed, is_named, has_strings) =
             (table.needed_columns(), header.is_some(), request.ids.are_strings());
         let has_no_weights = request.names.len() == 2;
@@ -76,29 +62,20 @@ impl Grammar {
             }
             _ => first_width..=first_width,
         };
-        let is_output = request.written_with.is_some();
-        let refuses_further_text = has_strings && !is_output && !is_named && request.names.is_empty();
         Grammar {
+            request,
             dialect,
             columns,
-            weights,
             largest_short_ids: Default::default(),
             widths,
             header,
-            table,
             first_width,
             full_width: first_width,
-            has_strings,
-            has_binary_ids: request.ids == lockstep_protocol::Ids::Binary,
-            refuses_floats: request.are_ids_inferred && !is_output,
-            has_given_positions: request.positions().is_some(),
             refuses_late_headers: request.positions().is_none() && request.header != Some(false),
-            refuses_tabs: !is_named && first_width == 1,
-            refuses_padding: request.quotes.is_none(),
-            has_given_delimiter: request.delimiter.is_some_and(|it| it.byte == dialect.delimiter),
-            is_undirected: request.is_undirected,
-            refuses_further_text,
-            is_output,
+            refuses_further_text: has_strings
+                && !request.is_output()
+                && !is_named
+                && request.names.is_empty(),
             may_escape_backslashes: false,
         }
     }
@@ -122,14 +99,17 @@ impl Grammar {
 
     /// Returns the cells of a row that hold its ids.
     pub(super) fn ids_in(&self, line: &[u8]) -> Result<Vec<String>, LineProblem> {
-        let ids =
-            self.wanted_fields(checked_line(line)?)?.into_iter().take(self.table.id_columns()).flatten();
+        let ids = self
+            .wanted_fields(checked_line(line)?)?
+            .into_iter()
+            .take(self.request.table.id_columns())
+            .flatten();
         Ok(ids.map(|id| String::from_utf8_lossy(id.text).into_owned()).collect())
     }
 
     /// Whether a comment above the first row would be read as a row further down.
     pub(super) fn could_be_a_row(&self, comment: &[u8]) -> bool {
-        if self.has_strings {
+        if self.request.ids.are_strings() {
             return self.dialect.delimiter != b' ' && self.wanted_fields(comment).is_ok();
         }
         let found = self.fields_with_numbers(comment);
@@ -153,23 +133,23 @@ impl Grammar {
     /// Fails if a comment says that the rows below it are not like those above.
     #[cold]
     fn check_late_comment(&self, comment: &[u8]) -> Result<(), LineProblem> {
-        if !self.has_given_positions
-            && reorders_columns(comment, self.header.as_deref(), self.table, self.first_width)
+        if self.request.positions().is_none()
+            && reorders_columns(comment, self.header.as_deref(), self.request.table, self.first_width)
         {
-            return Err(LineProblem::LateOrder(excerpt(comment), self.table.option()));
+            return Err(LineProblem::LateOrder(excerpt(comment), self.request.table.option()));
         }
-        check_no_mark(comment, self.is_undirected)
+        check_no_mark(comment, self.request.is_undirected)
     }
 
     #[inline]
     pub(super) fn dialect_of_row(&self, line: &[u8]) -> Result<Dialect, LineProblem> {
-        let (mut dialect, is_named) = (self.dialect, self.header.is_some());
-        let may_mix =
-            dialect.delimiter == b' ' || dialect.delimiter == b'\t' && !self.has_strings && !is_named;
-        if may_mix && !self.has_given_delimiter {
+        let (mut dialect, is_named, has_strings) =
+            (self.dialect, self.header.is_some(), self.request.ids.are_strings());
+        let may_mix = dialect.delimiter == b' ' || dialect.delimiter == b'\t' && !has_strings && !is_named;
+        if may_mix && self.request.delimiter.is_none_or(|it| it.byte != dialect.delimiter) {
             // Lists of numbers mix lines that have tabs with lines that have spaces.
             dialect.delimiter = if line.contains(&b'\t') { b'\t' } else { b' ' };
-            if dialect != self.dialect && self.has_strings {
+            if dialect != self.dialect && has_strings {
                 return Err(LineProblem::UnclearDelimiter(excerpt(line)));
             }
         }
@@ -191,7 +171,7 @@ impl Grammar {
             if !field.text.is_empty() {
                 filled = column + 1;
                 has_further_text |= self.refuses_further_text
-                    && column >= self.table.needed_columns()
+                    && column >= self.request.table.needed_columns()
                     && as_number(field.text.trim_ascii()).is_none();
             }
         })?;
@@ -201,10 +181,10 @@ impl Grammar {
         let may_hide_a_gap = dialect.delimiter == b' '
             && width < self.full_width
             && (line.starts_with(b" ") || line.trim_ascii_end().windows(2).any(|pair| pair == b"  "));
-        if width < self.table.needed_columns() {
-            Err(LineProblem::TooFewColumns(excerpt(line), self.table.needs()))
+        if width < self.request.table.needed_columns() {
+            Err(LineProblem::TooFewColumns(excerpt(line), self.request.table.needs()))
         } else if has_further_text {
-            Err(LineProblem::TooManyColumns(excerpt(line), self.table.option()))
+            Err(LineProblem::TooManyColumns(excerpt(line), self.request.table.option()))
         } else if !self.widths.contains(&width) || may_hide_a_gap && width < self.first_width {
             Err(LineProblem::Ragged { line: excerpt(line), found: width, expected: self.first_width })
         } else if may_hide_a_gap && found[1].is_some_and(|it| as_number(it.text).is_some()) {
@@ -218,28 +198,34 @@ impl Grammar {
     /// An empty field is a missing weight.
     pub(super) fn weight(&self, field: Option<Field<'_>>) -> Result<Option<f64>, LineProblem> {
         let text = field.map(|field| field.text.trim_ascii()).filter(|text| !text.is_empty());
-        text.map(|text| parse_weight(text, self.weights)).transpose()
+        text.map(|text| parse_weight(text, self.request.weights)).transpose()
     }
 }
 
 /// The source, the target and the weight.
 pub(super) type WantedFields<'a> = [Option<Field<'a>>; 3];
 
-/// Returns `parse_line` the whole lines of `text` until `rows` is full, and returns the bytes that they took.
-pub(super) fn parse_each_line(
-    text: &[u8],
+/// Parses the whole lines of `text` until `rows` is full, and returns the bytes that they took. `parse_common` may take a
+/// line, and then gives the text after it. Any other line goes to `parse_line`, without its newline.
+#[inline]
+pub(super) fn parse_each_line<'a>(
+    text: &'a [u8],
     rows: &mut Rows,
+    parse_common: impl Fn(&'a [u8], &mut Rows) -> Option<&'a [u8]>,
     parse_line: impl Fn(&[u8], &mut Rows) -> Result<(), LineProblem>,
 ) -> Result<usize, BadLine> {
-    let mut start = 0;
-    for end in memchr::memchr_iter(b'\n', text) {
-        if rows.is_full() {
-            break;
+    let mut rest = text;
+    while !rest.is_empty() && !rows.is_full() {
+        if let Some(after) = parse_common(rest, rows) {
+            rest = after;
+            continue;
         }
-        parse_line(&text[start..end], rows).map_err(|problem| BadLine { start, problem })?;
-        start = end + 1;
+        let end = memchr::memchr(b'\n', rest).expect("every line ends in a newline");
+        parse_line(&rest[..end], rows)
+            .map_err(|problem| BadLine { start: text.len() - rest.len(), problem })?;
+        rest = &rest[end + 1..];
     }
-    Ok(start)
+    Ok(text.len() - rest.len())
 }
 
 fn as_number(field: &[u8]) -> Option<f64> {

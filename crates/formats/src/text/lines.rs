@@ -63,6 +63,12 @@ impl<'a> Lines<'a> {
         self.peek_lines_before(self.offset() + 1)
     }
 
+    pub(super) fn skip_byte_order_mark(&mut self) -> Result<(), Stop> {
+        self.consumed +=
+            if self.peek_line()?.starts_with(BYTE_ORDER_MARK) { BYTE_ORDER_MARK.len() } else { 0 };
+        Ok(())
+    }
+
     pub(super) fn skip_line(&mut self) -> Result<(), Stop> {
         self.consumed += self.peek_line()?.len();
         Ok(())

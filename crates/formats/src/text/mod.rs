@@ -29,8 +29,8 @@ use self::problem::{BadLine, LineProblem};
 use self::stream::Stream;
 use crate::file::InputFile;
 use crate::file::encoding::Encoding;
-use crate::reader::batch::{Content, NumberOf, Rows, Sink};
-use crate::reader::columns::Request;
+use crate::reader::batch::{NumberOf, Rows, Sink};
+use crate::reader::columns::{Request, Table};
 use crate::{Error, Result};
 
 /// Options are tried on this much of a refused file before they are advised.
@@ -51,7 +51,6 @@ impl<'a> Text<'a> {
     /// Reads the edges or vertices that belong to `range`.
     pub(crate) fn read(&self, first_bytes: Vec<u8>, range: Range<u64>, sink: &mut Sink<'_>) -> Result<()> {
         let Text { file, request, strings, .. } = *self;
-        let content = if request.table.id_columns() == 2 { Content::Edges } else { Content::Vertices };
         self.read_lines(first_bytes, range, |grammar, lines, end| {
             let parse = |text: &[u8], rows: &mut Rows| match strings {
                 None => {
@@ -66,11 +65,14 @@ impl<'a> Text<'a> {
                     );
                     Ok(parsed)
                 }
-                Some(number_of) => {
-                    parse_each_line(text, rows, |line, rows| grammar.parse_string_line(line, number_of, rows))
-                }
+                Some(number_of) => parse_each_line(
+                    text,
+                    rows,
+                    |_, _| None,
+                    |line, rows| grammar.parse_string_line(line, number_of, rows),
+                ),
             };
-            read_rows(lines, end, content, parse, sink).map(drop)
+            read_rows(lines, end, request.table, parse, sink).map(drop)
         })
     }
 
@@ -81,11 +83,7 @@ impl<'a> Text<'a> {
         range: Range<u64>,
         read: impl FnOnce(&Grammar, &mut Lines<'a>, u64) -> Result<(), Stop>,
     ) -> Result<()> {
-        let range = match self.encoding {
-            Encoding::Plain if !range.is_empty() => range,
-            _ if range.contains(&0) => 0..u64::MAX,
-            _ => return Ok(()),
-        };
+        let Some(range) = self.own_bytes(range) else { return Ok(()) };
         let read_all = || {
             let mut lines = self.lines_from_top(first_bytes, range.end)?;
             let Some(grammar) = top::read(&mut lines, range.end, &self.file.url, self.request)? else {
@@ -105,6 +103,14 @@ impl<'a> Text<'a> {
             })
         };
         read_all().map_err(|stop| self.advise(stop))
+    }
+
+    /// Returns the decoded bytes in which the lines of a `range` start, if it has any.
+    fn own_bytes(&self, range: Range<u64>) -> Option<Range<u64>> {
+        match self.encoding {
+            Encoding::Plain if !range.is_empty() => Some(range),
+            _ => range.contains(&0).then_some(0..u64::MAX),
+        }
     }
 
     /// A plain file is read ahead up to `end`.
@@ -149,7 +155,7 @@ fn skip_to<'a>(lines: &mut Lines<'a>, file: &'a InputFile, range: &Range<u64>) -
 fn read_rows(
     lines: &mut Lines<'_>,
     end: u64,
-    content: Content,
+    table: Table,
     mut parse: impl FnMut(&[u8], &mut Rows) -> Result<usize, BadLine>,
     sink: &mut Sink<'_>,
 ) -> Result<ControlFlow<()>, Stop> {
@@ -158,12 +164,12 @@ fn read_rows(
         let offset = lines.offset();
         let text = lines.peek_lines_before(end)?;
         if text.is_empty() {
-            return Ok(rows.flush(content, sink));
+            return Ok(rows.flush(table, sink));
         }
         let parsed = parse(text, &mut rows)
             .map_err(|BadLine { start, problem }| Stop::Line { offset: offset + start as u64, problem })?;
         lines.consume(parsed);
-        if rows.is_full() && rows.flush(content, sink).is_break() {
+        if rows.is_full() && rows.flush(table, sink).is_break() {
             return Ok(ControlFlow::Break(()));
         }
     }

@@ -1,26 +1,15 @@
 //! Lines whose ids are plain whole numbers and that have no quotes, on any processor and in any order of
 //! columns. Any other line, and so every error, is left to the general parser.
 
-use super::grammar::{Grammar, parse_weight, with_sign};
+use super::grammar::{Grammar, parse_each_line, parse_weight, with_sign};
 use super::problem::{BadLine, MAX_LINE_BYTES};
 use crate::reader::batch::Rows;
 use crate::reader::columns::Columns;
 
-/// As [`parse_each_line`](super::grammar::parse_each_line) with the general parser.
+/// As [`parse_each_line`] with the general parser.
 pub(super) fn parse_lines(text: &[u8], grammar: &Grammar, rows: &mut Rows) -> Result<usize, BadLine> {
-    let mut rest = text;
-    while !rest.is_empty() && !rows.is_full() {
-        let start = text.len() - rest.len();
-        rest = match parse_common_line(rest, grammar, rows) {
-            Some(rest) => rest,
-            None => {
-                let end = memchr::memchr(b'\n', rest).expect("every line ends in a newline");
-                grammar.parse_line(&rest[..end], rows).map_err(|problem| BadLine { start, problem })?;
-                &rest[end + 1..]
-            }
-        };
-    }
-    Ok(text.len() - rest.len())
+    let common = |text, rows: &mut _| parse_common_line(text, grammar, rows);
+    parse_each_line(text, rows, common, |line, rows| grammar.parse_line(line, rows))
 }
 
 /// Returns what follows the line, if it was taken.
@@ -39,7 +28,7 @@ fn parse_common_line<'a>(text: &'a [u8], grammar: &Grammar, rows: &mut Rows) -> 
                 return None;
             }
             if Some(width) == weight_at && end > 0 {
-                weight = Some(parse_weight(&rest[..end], grammar.weights).ok()?);
+                weight = Some(parse_weight(&rest[..end], grammar.request.weights).ok()?);
             }
             rest = &rest[end..];
         }

@@ -21,8 +21,8 @@ pub(super) enum LineProblem {
     #[error("{0:?} is not a vertex id, but stands for a missing one; correct or remove the line")]
     NullId(String),
     #[error(
-        "{0:?} is not a vertex id, but several values; Lockstep does not read an adjacency list, so write one edge \
-         on each line"
+        "{0:?} is not a vertex id, but several values or groups of digits; write ids in plain digits, and one edge on \
+         each line, since Lockstep does not read an adjacency list"
     )]
     List(String),
     #[error("an id is out of range: {0:?}; ids run from -2^63 to 2^64 - 1, so renumber the vertices")]
@@ -128,8 +128,24 @@ pub(super) enum LineProblem {
          folder instead, or pass {1} with positions from 1"
     )]
     LateOrder(String, &'static str),
-    #[error(transparent)]
-    Declared(#[from] super::declared::problem::DeclaredProblem),
+    #[error("expected {expected}, not {found:?}; {advice}")]
+    Unexpected { expected: &'static str, found: String, advice: &'static str },
+    #[error("{vertices} vertices are too many for {entries} edges; correct this line")]
+    TooManyVertices { vertices: u64, entries: u64 },
+    #[error("there is no vertex {id}: the file declares 1 to {vertices}; correct this line or that number")]
+    Undeclared { id: u64, vertices: u64 },
+    #[error(
+        "the matrix has {rows} rows and {columns} columns, and only a square matrix is a graph; if it is \
+         bipartite, write a list of edges in which rows and columns have different ids"
+    )]
+    NotSquare { rows: u64, columns: u64 },
+    #[error(
+        "the banner says that each entry stands for both directions, but there are both {row} {column} and {column} \
+         {row}; call the matrix general, or keep one triangle"
+    )]
+    BothTriangles { row: u64, column: u64 },
+    #[error("{0}")]
+    Unsuitable(&'static str),
 }
 
 #[derive(Debug, PartialEq)]

@@ -3,6 +3,8 @@
 //! Such a format gives an exponent to every number from some length on, and R only to round ones. So a short id counts as exact
 //! only if its column has an equally long id in plain digits. That may be anywhere, so the verdict is the same for any splits.
 
+use std::ops::ControlFlow;
+
 use super::grammar::{Grammar, parse_id};
 use super::lines::{Lines, Stop};
 use crate::Error;
@@ -23,10 +25,19 @@ pub(super) fn check<'a>(
         // pandas rounds only its columns of floats, so the other column is no sign for a long id.
         let (ends, least) = match short {
             LEAST_ROUNDED_BY_DEFAULT.. => (&[end][..], 10u128.pow(short.ilog10())),
-            _ if grammar.table == Table::Edges => (&[0, 1][..], 0),
+            _ if grammar.request.table == Table::Edges => (&[0, 1][..], 0),
             _ => continue,
         };
-        let is_found_from = |start| has_a_plain_id(lines_from(start)?, grammar, ends, least);
+        let is_found_from = |start| {
+            let mut is_found = false;
+            grammar.for_each_row(&mut lines_from(start)?, u64::MAX, |_, fields| {
+                let ids = ends.iter().take(grammar.request.table.id_columns()).filter_map(|&end| fields[end]);
+                let plain = ids.filter(|id| !id.text.contains(&b'e')).filter_map(|id| parse_id(id.text).ok());
+                is_found = plain.map(i128::unsigned_abs).any(|it| it >= least);
+                Ok(if is_found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+            })?;
+            Ok::<_, Stop>(is_found)
+        };
         if !(start > 0 && is_found_from(start)? || is_found_from(0)?) {
             return Err(Stop::Read(Error::BadInput(format!(
                 "{url} has the id {short} with an exponent and too few digits, and no plain id of that length in its \
@@ -35,23 +46,4 @@ pub(super) fn check<'a>(
         }
     }
     Ok(())
-}
-
-fn has_a_plain_id(
-    mut lines: Lines<'_>,
-    grammar: &Grammar,
-    ends: &[usize],
-    least_magnitude: u128,
-) -> Result<bool, Stop> {
-    loop {
-        let offset = lines.offset();
-        let Some((_newline, line)) = lines.peek_line()?.split_last() else { return Ok(false) };
-        let fields = grammar.fields_with_numbers(line).map_err(|problem| Stop::Line { offset, problem })?;
-        let ids = ends.iter().take(grammar.table.id_columns()).filter_map(|&end| fields?[end]);
-        let plain = ids.filter(|id| !id.text.contains(&b'e')).filter_map(|id| parse_id(id.text).ok());
-        if plain.map(i128::unsigned_abs).any(|it| it >= least_magnitude) {
-            return Ok(true);
-        }
-        lines.skip_line()?;
-    }
 }

@@ -3,7 +3,7 @@
 //! Nearly any byte may be part of an id, so comments can only come before the first row, and `#a` is an id.
 //! A space around an id is dropped or kept only if the header or an option says which is meant.
 
-use lockstep_protocol::Delimiter;
+use lockstep_protocol::{Delimiter, Ids};
 
 use super::fields::{Field, Quoting};
 use super::grammar::{Grammar, WantedFields, checked_line};
@@ -13,7 +13,7 @@ use super::problem::{LineProblem, excerpt};
 use crate::reader::batch::{NumberOf, Rows};
 use crate::reader::names;
 
-impl Grammar {
+impl Grammar<'_> {
     /// `line` comes without its newline.
     pub(super) fn parse_string_line(
         &self,
@@ -34,7 +34,7 @@ impl Grammar {
         line: &'a [u8],
     ) -> Result<Option<WantedFields<'a>>, LineProblem> {
         let line = checked_line(line)?;
-        if self.is_output && !line.is_empty() {
+        if self.request.is_output() && !line.is_empty() {
             return self.wanted_fields(line).map(Some);
         }
         if self.dialect.is_blank(line) {
@@ -69,27 +69,32 @@ impl Grammar {
         number_of: NumberOf<'_>,
     ) -> Result<u64, LineProblem> {
         let (text, line) = (field.text, line.strip_suffix(b"\r").unwrap_or(line));
-        let is_quoted = field.quoting.is_some();
+        let (request, is_quoted) = (self.request, field.quoting.is_some());
+
         match str::from_utf8(text).map_err(|_| LineProblem::NotText)? {
             "" => Err(LineProblem::EmptyId(excerpt(line))),
             // MySQL, PostgreSQL and Hive write a null in this way.
-            "\\N" if !is_quoted && !self.is_output => Err(LineProblem::EmptyId(excerpt(line))),
+            "\\N" if !is_quoted && !request.is_output() => Err(LineProblem::EmptyId(excerpt(line))),
             // A UUID is usually written with hyphens.
-            id if self.has_binary_ids => match hex::decode(id.replace('-', "")) {
+            id if request.ids == Ids::Binary => match hex::decode(id.replace('-', "")) {
                 Ok(bytes) if !bytes.is_empty() => Ok(number_of(&hex::encode(bytes))),
                 _ => Err(LineProblem::NotHexadecimal(excerpt(text))),
             },
-            id if self.refuses_floats && is_a_whole_float(id) => {
+            // Its writer may have taken the id `1` for a number.
+            id if request.are_ids_inferred && !request.is_output() && is_a_whole_float(id) => {
                 Err(LineProblem::FloatOrString(excerpt(text)))
             }
             "#" | "%" if !is_quoted && self.dialect.delimiter == b' ' => {
                 Err(LineProblem::LateComment(excerpt(line)))
             }
-            _ if self.refuses_padding && field.is_padded() => Err(LineProblem::Padding(
-                excerpt(line),
-                Delimiter { byte: self.dialect.delimiter, is_padded: true },
-            )),
-            id if self.refuses_tabs && !is_quoted && id.contains('\t') => {
+            _ if field.is_padded() && request.quotes.is_none() && !request.is_output() => {
+                Err(LineProblem::Padding(
+                    excerpt(line),
+                    Delimiter { byte: self.dialect.delimiter, is_padded: true },
+                ))
+            }
+            // Nothing has shown that a tab is not the delimiter.
+            id if self.first_width == 1 && self.header.is_none() && !is_quoted && id.contains('\t') => {
                 Err(LineProblem::UnclearDelimiter(excerpt(line)))
             }
             // In a line that has no escaped quote to show its dialect, this id would be read as another.

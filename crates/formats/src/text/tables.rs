@@ -9,7 +9,7 @@ use lockstep_program::Property;
 
 use super::fields::Field;
 use super::grammar::{Grammar, WantedFields, checked_line};
-use super::lines::Stop;
+use super::lines::{Lines, Stop};
 use super::numbers::{parse_value, parse_word};
 use super::problem::{LineProblem, excerpt};
 use super::{Text, top};
@@ -27,11 +27,13 @@ impl Text<'_> {
 
     /// Reads the id and any number of each row that belongs to `range`.
     pub(crate) fn read_table(&self, first_bytes: Vec<u8>, range: Range<u64>, take: TakeRow) -> Result<()> {
-        self.for_each_row(first_bytes, range, |grammar, line, [id, value, _]| {
-            let id = grammar.id(0, id.expect("each row has one"), line, self.strings)?;
-            let number =
-                |it: Field| parse_value(it.text).ok_or_else(|| LineProblem::NotAValue(excerpt(it.text)));
-            Ok(take(id, value.map(number).transpose()?))
+        self.read_lines(first_bytes, range, |grammar, lines, end| {
+            grammar.for_each_row(lines, end, |line, [id, value, _]| {
+                let id = grammar.id(0, id.expect("each row has one"), line, self.strings)?;
+                let number =
+                    |it: Field| parse_value(it.text).ok_or_else(|| LineProblem::NotAValue(excerpt(it.text)));
+                Ok(take(id, value.map(number).transpose()?))
+            })
         })
     }
 
@@ -44,13 +46,10 @@ impl Text<'_> {
         take: TakeWords,
     ) -> Result<()> {
         let (mut columns, mut row) = (Vec::new(), Vec::new());
-        self.for_each_row(first_bytes, range, |grammar, line, [source, target, _]| {
+        let mut read_row = |grammar: &Grammar, line: &[u8], [source, target, _]: WantedFields| {
             if columns.is_empty() {
-                columns = properties
-                    .iter()
-                    .map(|it| grammar.column_of(it))
-                    .collect::<Result<_, _>>()
-                    .map_err(LineProblem::Columns)?;
+                let found = properties.iter().map(|it| grammar.column_of(it).map_err(LineProblem::Columns));
+                columns = found.collect::<Result<_, _>>()?;
             }
             row.clear();
             for (end, id) in [source, target].into_iter().flatten().enumerate() {
@@ -63,38 +62,39 @@ impl Text<'_> {
                 row.push(word.map_err(|why| LineProblem::Property(name.clone(), why))?);
             }
             Ok(take(&mut row))
-        })
-    }
-
-    fn for_each_row(
-        &self,
-        first_bytes: Vec<u8>,
-        range: Range<u64>,
-        mut take: impl FnMut(&Grammar, &[u8], WantedFields) -> Result<ControlFlow<()>, LineProblem>,
-    ) -> Result<()> {
+        };
         self.read_lines(first_bytes, range, |grammar, lines, end| {
-            while lines.offset() < end {
-                let offset = lines.offset();
-                let stop = |problem| Stop::Line { offset, problem };
-                let Some((_newline, line)) = lines.peek_line()?.split_last() else { break };
-                let fields = match self.strings {
-                    Some(_) => grammar.fields_with_strings(line),
-                    None => grammar.fields_with_numbers(line),
-                };
-                if let Some(fields) = fields.map_err(stop)?
-                    && take(grammar, line, fields).map_err(stop)?.is_break()
-                {
-                    break;
-                }
-                let bytes = line.len() + 1;
-                lines.consume(bytes);
-            }
-            Ok(())
+            grammar.for_each_row(lines, end, |line, fields| read_row(grammar, line, fields))
         })
     }
 }
 
-impl Grammar {
+impl Grammar<'_> {
+    /// Hands `take` each row that starts before `end`, and its fields, until that breaks.
+    pub(super) fn for_each_row(
+        &self,
+        lines: &mut Lines<'_>,
+        end: u64,
+        mut take: impl FnMut(&[u8], WantedFields) -> Result<ControlFlow<()>, LineProblem>,
+    ) -> Result<(), Stop> {
+        while lines.offset() < end {
+            let offset = lines.offset();
+            let stop = |problem| Stop::Line { offset, problem };
+            let Some((_newline, line)) = lines.peek_line()?.split_last() else { break };
+            let has_strings = self.request.ids.are_strings();
+            let fields =
+                if has_strings { self.fields_with_strings(line) } else { self.fields_with_numbers(line) };
+            if let Some(fields) = fields.map_err(stop)?
+                && take(line, fields).map_err(stop)?.is_break()
+            {
+                break;
+            }
+            let bytes = line.len() + 1;
+            lines.consume(bytes);
+        }
+        Ok(())
+    }
+
     fn id(
         &self,
         end: usize,

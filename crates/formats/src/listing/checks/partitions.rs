@@ -159,7 +159,7 @@ pub(in crate::listing) fn check(set: &FileSet, role: Role, input: &InputSpec) ->
 /// For text, these are the words of its first line.
 fn column_names(file: &InputFile) -> Result<Vec<String>> {
     Ok(match Opened::read(file, false)? {
-        Opened::Parquet(footer) => footer.column_names().map(String::from).collect(),
+        Opened::Parquet(footer) => footer.column_names().into_iter().map(String::from).collect(),
         Opened::Text { encoding, mut first_bytes, .. } => {
             let top = recognise::decoded_top(file, encoding, &mut first_bytes, GLANCE_BYTES)?;
             let top = String::from_utf8_lossy(&top);

@@ -12,6 +12,7 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 
 use super::paths::find;
+use crate::error::if_readable;
 use crate::file::InputFile;
 use crate::listing::find::{FileSet, open};
 use crate::listing::path_names::split_path;
@@ -124,10 +125,7 @@ fn is_parquet_of_another_writer(set: &FileSet) -> Result<bool> {
 
 /// A sign that the user may not read is no sign.
 fn unless_unreadable<T>(set: &FileSet, read: lockstep_store::Result<T>) -> Result<Option<T>> {
-    match read {
-        Err(outage @ lockstep_store::Error::Unavailable(_)) => Err(Error::from_store(&set.url, outage)),
-        read => Ok(read.ok()),
-    }
+    if_readable(read.map_err(|error| Error::from_store(&set.url, error)))
 }
 
 /// Hadoop's committers for buckets write JSON into `_SUCCESS`. This gives the files that it has directly in the folder.
@@ -186,13 +184,9 @@ pub(in crate::listing) fn matches_receipt(set: &FileSet) -> Result<bool> {
         return Ok(false);
     }
     let Some(recorded) = digest_in_receipt(set, folder)? else { return Ok(false) };
-    match FileSet::find(folder) {
-        Err(outage @ Error::Unavailable(_)) => Err(outage),
-        whole => Ok(whole.is_ok_and(|mut whole| {
-            whole.files.retain(|file| is_own(&file.path));
-            digest(&whole) == recorded
-        })),
-    }
+    let Some(mut whole) = if_readable(FileSet::find(folder))? else { return Ok(false) };
+    whole.files.retain(|file| is_own(&file.path));
+    Ok(digest(&whole) == recorded)
 }
 
 /// Whether a job names its parts so.

@@ -4,10 +4,11 @@
 //! files. Lockstep does not read the logs, so it refuses files that lie in a table at any depth.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
 use std::path::Path;
-use std::{fs, thread};
 
 use lockstep_store::{Object, absolute_url, split_url};
+use rayon::prelude::*;
 
 use super::paths::has_file_under;
 use crate::listing::find::{self, FileSet};
@@ -73,14 +74,8 @@ pub(super) fn check(set: &FileSet, all: &[Object]) -> Result<()> {
     if set.url != set.root {
         above.insert(root, tops.into_iter().map(str::to_owned).collect());
     }
-    // Each request to a bucket waits for a round trip, so the folders above the root are asked at once.
-    thread::scope(|scope| {
-        let ask = |folder| (folder, thread::Builder::new().spawn_scoped(scope, move || check_folder(folder)));
-        Vec::from_iter(above.iter().map(ask)).into_iter().try_for_each(|(folder, thread)| match thread {
-            Ok(thread) => thread.join().expect("listing a folder does not panic"),
-            Err(_) => check_folder(folder),
-        })
-    })
+    let verdicts: Vec<_> = find::at_once(above.len(), || above.par_iter().map(check_folder).collect())?;
+    verdicts.into_iter().collect()
 }
 
 /// Gives each folder above any of `urls` once, with the names in it that lead to them.

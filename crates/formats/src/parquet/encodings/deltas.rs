@@ -108,7 +108,7 @@ impl Deltas {
     }
 }
 
-fn take_zigzag(input: &mut &[u8]) -> Option<u64> {
+pub(crate) fn take_zigzag(input: &mut &[u8]) -> Option<u64> {
     take_count(input).map(|zigzag| zigzag >> 1 ^ (zigzag & 1).wrapping_neg())
 }
 

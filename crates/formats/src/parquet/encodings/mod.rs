@@ -11,7 +11,7 @@ mod runs;
 use bytes::{Buf, Bytes};
 
 pub(super) use self::alp::Alp;
-pub(super) use self::deltas::Deltas;
+pub(super) use self::deltas::{Deltas, take_zigzag};
 pub(super) use self::runs::Runs;
 
 /// Takes the first `count` bytes of `input`.

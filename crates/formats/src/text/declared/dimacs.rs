@@ -1,6 +1,5 @@
 //! Graphs of the 9th DIMACS challenge: comments `c`, one line `p sp N M`, and then M arcs `a U V W`.
 
-use super::problem::DeclaredProblem;
 use super::syntax::{Entry, Sizes, Syntax, Wanted, whole_number, words};
 use crate::reader::batch::Weights;
 use crate::text::grammar::parse_weight;
@@ -27,7 +26,7 @@ impl Syntax for Dimacs {
         Ok(Dimacs(wanted.weights))
     }
 
-    fn parse_sizes(line: &[u8]) -> Result<Sizes, DeclaredProblem> {
+    fn parse_sizes(line: &[u8]) -> Result<Sizes, LineProblem> {
         let advice = match split_problem_line(line) {
             Some((b"sp", sizes)) => return Ok(sizes),
             Some(_) => {
@@ -36,7 +35,7 @@ impl Syntax for Dimacs {
             }
             None => "if this is no DIMACS file, do not end its name in .gr",
         };
-        Err(DeclaredProblem::unexpected("p sp VERTICES ARCS", line, advice))
+        Err(LineProblem::unexpected("p sp VERTICES ARCS", line, advice))
     }
 
     fn parse_common_entry<'a>(&self, text: &'a [u8]) -> Option<(Entry, &'a [u8])> {
@@ -55,7 +54,7 @@ impl Syntax for Dimacs {
             return Ok(([source, target], weight.transpose()?));
         }
         let expected = "a SOURCE TARGET WEIGHT, or c and a comment";
-        Err(DeclaredProblem::unexpected(expected, line, "correct or remove the line").into())
+        Err(LineProblem::unexpected(expected, line, "correct or remove the line"))
     }
 
     fn starts_entry(byte: u8) -> bool {

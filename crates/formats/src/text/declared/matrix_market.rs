@@ -5,7 +5,6 @@
 //! matrix an entry off the diagonal also stands for the reverse edge. An undirected job adds that edge itself,
 //! so it is given the stored entries alone.
 
-use super::problem::DeclaredProblem;
 use super::syntax::{Entry, Sizes, Syntax, Wanted, skip_lines_while, whole_number, words};
 use crate::reader::batch::Weights;
 use crate::text::grammar::parse_weight;
@@ -36,19 +35,19 @@ impl MatrixMarket {
     fn from_banner(
         line: &[u8],
         Wanted { weights, is_undirected, .. }: Wanted,
-    ) -> Result<MatrixMarket, DeclaredProblem> {
+    ) -> Result<MatrixMarket, LineProblem> {
         if !is_banner(line) {
             let advice = "if this is a plain list of edges, rename it so that it does not end in .mtx";
-            return Err(DeclaredProblem::unexpected(BANNER, line, advice));
+            return Err(LineProblem::unexpected(BANNER, line, advice));
         }
-        let malformed = || DeclaredProblem::unexpected(BANNER, line, "correct the line");
+        let malformed = || LineProblem::unexpected(BANNER, line, "correct the line");
         let lowered = line.to_ascii_lowercase();
         let [_, b"matrix", layout, field, symmetry] = words(&lowered).collect::<Vec<_>>()[..] else {
             return Err(malformed());
         };
         let has_values = match (layout, field) {
-            (b"array", _) => return Err(DeclaredProblem::Unsuitable(DENSE)),
-            (_, b"complex") => return Err(DeclaredProblem::Unsuitable(COMPLEX)),
+            (b"array", _) => return Err(LineProblem::Unsuitable(DENSE)),
+            (_, b"complex") => return Err(LineProblem::Unsuitable(COMPLEX)),
             (b"coordinate", b"pattern") => false,
             (b"coordinate", b"real" | b"double" | b"integer" | b"unsigned-integer") => true,
             _ => return Err(malformed()),
@@ -58,10 +57,10 @@ impl MatrixMarket {
             // A Hermitian matrix without imaginary parts is symmetric.
             (b"symmetric" | b"hermitian", _) | (b"skew-symmetric", Weights::Ignored) => Some(1.0),
             (b"skew-symmetric", Weights::NonNegative) => {
-                return Err(DeclaredProblem::Unsuitable(SKEW_NEGATIVE));
+                return Err(LineProblem::Unsuitable(SKEW_NEGATIVE));
             }
             (b"skew-symmetric", _) if is_undirected => {
-                return Err(DeclaredProblem::Unsuitable(SKEW_UNDIRECTED));
+                return Err(LineProblem::Unsuitable(SKEW_UNDIRECTED));
             }
             (b"skew-symmetric", _) => Some(-1.0),
             _ => return Err(malformed()),
@@ -101,17 +100,15 @@ impl Syntax for MatrixMarket {
         MatrixMarket::from_banner(lines.peek_line()?, wanted).map_err(|problem| problem.at(offset))
     }
 
-    fn parse_sizes(line: &[u8]) -> Result<Sizes, DeclaredProblem> {
+    fn parse_sizes(line: &[u8]) -> Result<Sizes, LineProblem> {
         match words(line).map(whole_number).collect::<Vec<_>>()[..] {
             [Some(rows), Some(columns), Some(entries)] if rows == columns => {
                 Ok(Sizes { vertices: rows, entries })
             }
-            [Some(rows), Some(columns), Some(_)] => Err(DeclaredProblem::NotSquare { rows, columns }),
-            _ => Err(DeclaredProblem::unexpected(
-                "the size line, ROWS COLUMNS ENTRIES",
-                line,
-                "add or correct it",
-            )),
+            [Some(rows), Some(columns), Some(_)] => Err(LineProblem::NotSquare { rows, columns }),
+            _ => {
+                Err(LineProblem::unexpected("the size line, ROWS COLUMNS ENTRIES", line, "add or correct it"))
+            }
         }
     }
 
@@ -136,7 +133,7 @@ impl Syntax for MatrixMarket {
             }
             _ => {
                 let expected = if self.has_values { "ROW COLUMN VALUE" } else { "ROW COLUMN" };
-                Err(DeclaredProblem::unexpected(expected, line, "correct the line or the banner").into())
+                Err(LineProblem::unexpected(expected, line, "correct the line or the banner"))
             }
         }
     }

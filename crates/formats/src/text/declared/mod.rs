@@ -7,26 +7,24 @@
 
 pub(crate) mod dimacs;
 pub(crate) mod matrix_market;
-pub(super) mod problem;
 mod syntax;
 mod triangles;
 
 use std::ops::{ControlFlow, Range};
 use std::sync::atomic::Ordering;
 
-use self::syntax::{Entry, Sizes, Syntax, skip_lines_while};
+use self::syntax::{Sizes, Syntax, skip_lines_while};
 pub(crate) use self::syntax::{Wanted, whole_number, words};
-use memchr::memchr;
 
-use self::problem::DeclaredProblem;
 use self::triangles::Triangles;
-use super::lines::{BYTE_ORDER_MARK, Lines, Stop};
+use super::grammar::parse_each_line;
+use super::lines::{Lines, Stop};
 use super::problem::{BadLine, LineProblem};
-use super::stream::Stream;
-use super::{explain, read_rows, skip_to};
+use super::{Text, explain, read_rows, skip_to};
 use crate::file::encoding::Encoding;
 use crate::file::{InputFile, extension};
-use crate::reader::batch::{BATCH_ROWS, Batch, Content, Rows, Sink};
+use crate::reader::batch::{BATCH_ROWS, Batch, Rows, Sink};
+use crate::reader::columns::Table;
 use crate::{Error, ReadAhead, Result};
 
 /// Beyond this many vertices that no entry can name, N is taken for a mistake: listing them might never end.
@@ -61,37 +59,30 @@ impl Declared {
     /// prefix of the file.
     pub(crate) fn read(
         self,
-        file: &InputFile,
-        encoding: Encoding,
+        text: &Text,
         first_bytes: Vec<u8>,
         range: Range<u64>,
         wanted: Wanted,
-        sink: &mut Sink<'_>,
+        sink: &mut Sink,
     ) -> Result<()> {
         let read = match self {
             Declared::Dimacs => read::<dimacs::Dimacs>,
             Declared::MatrixMarket => read::<matrix_market::MatrixMarket>,
         };
-        read(file, encoding, first_bytes, range, wanted, sink).map_err(|stop| explain(stop, file, encoding))
+        read(text, first_bytes, range, wanted, sink).map_err(|stop| explain(stop, text.file, text.encoding))
     }
 }
 
 fn read<S: Syntax>(
-    file: &InputFile,
-    encoding: Encoding,
+    text @ &Text { file, encoding, .. }: &Text,
     first_bytes: Vec<u8>,
     range: Range<u64>,
     wanted: Wanted,
     sink: &mut Sink<'_>,
 ) -> Result<(), Stop> {
-    let (mut lines, range, end) = match encoding {
-        Encoding::Plain if range.is_empty() => return Ok(()),
-        Encoding::Plain => {
-            let ahead = first_bytes.len() as u64..if range.start == 0 { file.object.bytes } else { 0 };
-            (Lines::new(Stream::plain(file, ahead), 0, first_bytes), range, file.object.bytes)
-        }
-        _ => (Lines::new(Stream::whole(file, encoding, first_bytes)?, 0, Vec::new()), 0..u64::MAX, u64::MAX),
-    };
+    let Some(range) = text.own_bytes(range) else { return Ok(()) };
+    let end = if encoding == Encoding::Plain { file.object.bytes } else { u64::MAX };
+    let mut lines = text.lines_from_top(first_bytes, if range.start == 0 { end } else { 0 })?;
     let (syntax, sizes) = read_top::<S>(&mut lines, wanted)?;
     wanted.has_mirrored.fetch_or(syntax.mirror_factor().is_some(), Ordering::Relaxed);
     // The first split will find the count wrong, and the others must not list the vertices that go with it.
@@ -114,7 +105,7 @@ fn read<S: Syntax>(
     if let Some(triangles) = triangles {
         let file = &InputFile { read_ahead: ReadAhead::default(), ..file.clone() };
         triangles.check(file, || {
-            let mut lines = Lines::new(Stream::whole(file, encoding, Vec::new())?, 0, Vec::new());
+            let mut lines = Text { file, ..*text }.lines_from_top(Vec::new(), end)?;
             read_top::<S>(&mut lines, wanted).map(|_| lines)
         })?;
     }
@@ -125,16 +116,14 @@ fn read<S: Syntax>(
 
 /// Passes over everything before the first entry.
 fn read_top<S: Syntax>(lines: &mut Lines<'_>, wanted: Wanted) -> Result<(S, Sizes), Stop> {
-    if lines.peek_line()?.starts_with(BYTE_ORDER_MARK) {
-        lines.consume(BYTE_ORDER_MARK.len());
-    }
+    lines.skip_byte_order_mark()?;
     let syntax = S::read_preamble(lines, wanted)?;
     skip_lines_while(lines, S::is_comment)?;
     let offset = lines.offset();
     let sizes @ Sizes { vertices, entries } =
         S::parse_sizes(lines.peek_line()?).map_err(|problem| problem.at(offset))?;
     if vertices.saturating_sub(entries.saturating_mul(2)) > MOST_ISOLATED {
-        return Err(DeclaredProblem::TooManyVertices { vertices, entries }.at(offset));
+        return Err(LineProblem::TooManyVertices { vertices, entries }.at(offset));
     }
     lines.skip_line()?;
     Ok((syntax, sizes))
@@ -152,7 +141,7 @@ fn read_entries<S: Syntax>(
     let mut entries = 0;
     let parse = |text: &[u8], rows: &mut Rows| parse_lines(syntax, sizes, text, rows);
     let mut mirrored = syntax.mirror_factor().map(|factor| (factor, Rows::new()));
-    let flow = read_rows(lines, end, Content::Edges, parse, &mut |batch| {
+    let flow = read_rows(lines, end, Table::Edges, parse, &mut |batch| {
         let Batch::Edges { sources, targets, weights } = batch else { unreachable!("entries are edges") };
         entries += sources.len() as u64;
         if let Some(triangles) = triangles {
@@ -162,7 +151,7 @@ fn read_entries<S: Syntax>(
         // Each reverse edge follows its entry, so the order of the edges does not depend on the splits.
         for (row, (&source, &target)) in sources.iter().zip(targets).enumerate() {
             if rows.count + 2 > BATCH_ROWS {
-                rows.flush(Content::Edges, sink)?;
+                rows.flush(Table::Edges, sink)?;
             }
             let weight = weights.get(row).copied();
             rows.push(source, target, weight);
@@ -170,35 +159,28 @@ fn read_entries<S: Syntax>(
                 rows.push(target, source, weight.map(|weight| weight * *factor));
             }
         }
-        rows.flush(Content::Edges, sink)
+        rows.flush(Table::Edges, sink)
     })?;
     Ok(flow.is_continue().then_some(entries))
 }
 
 /// Parses the whole lines of `text` until `rows` is full, and returns the bytes that they took.
 fn parse_lines<S: Syntax>(syntax: &S, sizes: &Sizes, text: &[u8], rows: &mut Rows) -> Result<usize, BadLine> {
-    let mut rest = text;
-    while !rest.is_empty() && !rows.is_full() {
-        let start = text.len() - rest.len();
-        let bad = |problem| BadLine { start, problem };
-        let Some((ends, weight)) = take_line(syntax, &mut rest).map_err(bad)? else { continue };
-        if let Some(&id) = ends.iter().find(|id| !(1..=sizes.vertices).contains(id)) {
-            return Err(bad(DeclaredProblem::Undeclared { id, vertices: sizes.vertices }.into()));
+    let undeclared = |ends: [u64; 2]| ends.into_iter().find(|id| !(1..=sizes.vertices).contains(id));
+    let common = |text, rows: &mut Rows| {
+        let ((ends, weight), rest) = syntax.parse_common_entry(text)?;
+        undeclared(ends).is_none().then(|| rows.push(ends[0], ends[1], weight)).map(|()| rest)
+    };
+    parse_each_line(text, rows, common, |line, rows| {
+        if !S::is_comment(line) {
+            let (ends, weight) = syntax.parse_entry(line)?;
+            if let Some(id) = undeclared(ends) {
+                return Err(LineProblem::Undeclared { id, vertices: sizes.vertices });
+            }
+            rows.push(ends[0], ends[1], weight);
         }
-        rows.push(ends[0], ends[1], weight);
-    }
-    Ok(text.len() - rest.len())
-}
-
-/// Takes the first line off `rest`, and gives its entry unless it is a comment.
-fn take_line<S: Syntax>(syntax: &S, rest: &mut &[u8]) -> Result<Option<Entry>, LineProblem> {
-    if let Some((entry, after)) = syntax.parse_common_entry(rest) {
-        *rest = after;
-        return Ok(Some(entry));
-    }
-    let line;
-    (line, *rest) = rest.split_at(memchr(b'\n', rest).expect("every line ends in a newline") + 1);
-    if S::is_comment(line) { Ok(None) } else { syntax.parse_entry(line).map(Some) }
+        Ok(())
+    })
 }
 
 /// Counts the entries in all the lines that are left.

@@ -2,19 +2,18 @@
 
 use std::sync::atomic::AtomicBool;
 
-use super::problem::DeclaredProblem;
 use crate::Result;
 use crate::reader::batch::Weights;
 use crate::text::lines::{Lines, Stop};
 use crate::text::problem::{LineProblem, excerpt};
 
-impl DeclaredProblem {
-    pub(super) fn unexpected(expected: &'static str, line: &[u8], advice: &'static str) -> DeclaredProblem {
-        DeclaredProblem::Unexpected { expected, found: excerpt(line.trim_ascii_end()), advice }
+impl LineProblem {
+    pub(super) fn unexpected(expected: &'static str, line: &[u8], advice: &'static str) -> LineProblem {
+        LineProblem::Unexpected { expected, found: excerpt(line.trim_ascii_end()), advice }
     }
 
     pub(super) fn at(self, offset: u64) -> Stop {
-        Stop::Line { offset, problem: self.into() }
+        Stop::Line { offset, problem: self }
     }
 }
 
@@ -42,7 +41,7 @@ pub(super) trait Syntax: Sized {
 
     /// Reads up to the line of sizes.
     fn read_preamble(lines: &mut Lines<'_>, wanted: Wanted) -> Result<Self, Stop>;
-    fn parse_sizes(line: &[u8]) -> Result<Sizes, DeclaredProblem>;
+    fn parse_sizes(line: &[u8]) -> Result<Sizes, LineProblem>;
     /// Parses an entry in its most common spelling, and also gives the text after its line.
     fn parse_common_entry<'a>(&self, text: &'a [u8]) -> Option<(Entry, &'a [u8])>;
     /// Parses any line that is not a comment.

@@ -8,11 +8,11 @@ use std::cmp::Ordering;
 use memchr::memchr_iter;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::problem::DeclaredProblem;
 use super::syntax::{whole_number, words};
 use crate::file::InputFile;
 use crate::text::lines::{Lines, Stop};
 use crate::text::portable::number;
+use crate::text::problem::LineProblem;
 
 const MOST_HELD_BYTES: u64 = 1 << 30;
 
@@ -67,7 +67,7 @@ impl Triangles {
             held.sort_unstable();
             each_of(sparser.reverse(), &mut |ends| twice = twice.or_else(|| held.binary_search(&ends).ok()))?;
             if let Some([row, column]) = twice.map(|at| held[at]) {
-                return Err(DeclaredProblem::BothTriangles { row, column }.at(0));
+                return Err(LineProblem::BothTriangles { row, column }.at(0));
             }
         }
         Ok(())

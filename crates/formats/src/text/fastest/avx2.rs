@@ -222,7 +222,7 @@ impl<'a> LineWindow<'a> {
             Some(weight) => weight,
             None => {
                 let weight = str::from_utf8(&line[target_end + 1..end]).ok()?.parse().ok()?;
-                check_weight(weight, grammar.weights).ok()?
+                check_weight(weight, grammar.request.weights).ok()?
             }
         };
         Some((ids, minuses, Some(weight)))

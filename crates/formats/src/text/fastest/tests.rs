@@ -7,7 +7,7 @@ use proptest::prelude::*;
 use proptest::sample::{Index, select};
 
 use super::*;
-use crate::reader::batch::{BATCH_ROWS, Batch, Content, Weights};
+use crate::reader::batch::{BATCH_ROWS, Batch, Weights};
 use crate::reader::columns::{Request, Table};
 use crate::text::grammar::parse_each_line;
 use crate::text::lines::Lines;
@@ -29,7 +29,7 @@ fn parse_all(parser: Parser, text: &[u8], grammar: &Grammar, room: usize) -> Res
             .map_err(|bad| BadLine { start: start + bad.start, ..bad })?;
         if rows.is_full() || start == text.len() {
             let noted = (rows.id_bits, rows.negative_ids);
-            let _ = rows.flush(Content::Edges, &mut |batch| {
+            let _ = rows.flush(Table::Edges, &mut |batch| {
                 let Batch::Edges { sources, targets, weights } = batch else { unreachable!() };
                 batches.push(([sources, targets, bytemuck::cast_slice(weights)].map(<[u64]>::to_vec), noted));
                 ControlFlow::Continue(())
@@ -40,24 +40,22 @@ fn parse_all(parser: Parser, text: &[u8], grammar: &Grammar, room: usize) -> Res
 }
 
 /// Each kind of first line that leads to the fast parsers: without names, and with two, three and more, and reordered.
-fn grammars(delimiter: &str) -> Vec<Grammar> {
-    let mut grammars = Vec::new();
+fn for_each_grammar(delimiter: &str, check: impl Fn(&Grammar)) {
     for first_line in ["1 2 3", "src dst", "src dst weight", "src dst weight seen", "weight dst id src"] {
         for weights in [Weights::Ignored, Weights::Any, Weights::NonNegative] {
             let request = &Request::new(Table::Edges, &InputSpec::default(), weights, None);
             let row = vec!["7"; first_line.split(' ').count()].join(" ");
             let text = format!("{first_line}\n{row}\n").replace(' ', delimiter);
             let grammar = top::read(&mut Lines::of(text.as_bytes()), u64::MAX, "edges", request);
-            grammars.push(grammar.ok().flatten().unwrap());
+            check(&grammar.ok().flatten().unwrap());
         }
     }
-    grammars
 }
 
 /// The delimiter is the first that `text` has.
 fn assert_parsers_agree(text: &[u8], room: usize) {
     let delimiter = text.iter().find(|byte| b"\t ,;".contains(byte)).map_or('\t', |&byte| byte.into());
-    grammars(&delimiter.to_string()).iter().for_each(|grammar| assert_agree_under(grammar, text, room));
+    for_each_grammar(&delimiter.to_string(), |grammar| assert_agree_under(grammar, text, room));
 }
 
 fn assert_agree_under(grammar: &Grammar, text: &[u8], room: usize) {
@@ -67,11 +65,12 @@ fn assert_agree_under(grammar: &Grammar, text: &[u8], room: usize) {
         // SAFETY: the processor has the features.
         parsers.push(|text, grammar, rows| unsafe { avx2::parse_lines(text, grammar, rows) });
     }
-    let general: Parser =
-        |text, grammar, rows| parse_each_line(text, rows, |line, rows| grammar.parse_line(line, rows));
+    let general: Parser = |text, grammar, rows| {
+        parse_each_line(text, rows, |_, _| None, |line, rows| grammar.parse_line(line, rows))
+    };
     let expected = parse_all(general, text, grammar, room);
     for parser in parsers {
-        let Grammar { weights, header, .. } = grammar;
+        let Grammar { request: Request { weights, .. }, header, .. } = grammar;
         assert!(
             parse_all(parser, text, grammar, room) == expected,
             "{weights:?} under {header:?}: {}",
@@ -173,11 +172,10 @@ fn negative_ids_of_every_length_and_any_byte_among_them_agree() {
 #[test]
 fn every_byte_in_every_place_of_a_line_agrees() {
     for delimiter in ["\t", " ", ",", ";"] {
-        let grammars = grammars(delimiter);
         for line in ["12 34", "12 34 5.6\r", "12 34 5.6 78", "1 2 3 4 5"].map(|it| it.replace(' ', delimiter))
         {
             // The lines around it must have as many fields as the grammar asks, or none would reach it.
-            for grammar in &grammars {
+            for_each_grammar(delimiter, |grammar| {
                 let plain = vec!["1234567"; *grammar.widths.start()].join(delimiter) + "\n";
                 let mut text =
                     [plain.repeat(5), line.clone(), "\n".into(), plain.repeat(20)].concat().into_bytes();
@@ -189,7 +187,7 @@ fn every_byte_in_every_place_of_a_line_agrees() {
                     }
                     text[place] = original;
                 }
-            }
+            });
         }
     }
 }

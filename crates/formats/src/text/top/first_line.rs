@@ -13,15 +13,15 @@ use crate::text::problem::{LineProblem, excerpt};
 pub(super) const MOST_ROWS_BELOW: usize = 1000;
 
 /// The first line that is neither blank nor a comment.
-pub(super) struct FirstLine<'a> {
+pub(super) struct FirstLine<'a, 'r> {
     pub(super) line: &'a [u8],
     /// The following lines, as far as they have been read.
     pub(super) below: &'a [u8],
     pub(super) url: &'a str,
-    pub(super) request: &'a Request,
+    pub(super) request: &'r Request,
 }
 
-impl FirstLine<'_> {
+impl FirstLine<'_, '_> {
     pub(super) fn is_blank(&self) -> bool {
         let Dialect { delimiter, .. } = self.dialect_of(self.line);
         // Punctuation can be a string id, so it is a delimiter here only if nothing else could be.

@@ -13,7 +13,7 @@ use crate::text::fields::{Dialect, Field, could_be_header, possible_delimiters};
 use crate::text::grammar::checked_line;
 use crate::text::problem::{LineProblem, excerpt};
 
-impl FirstLine<'_> {
+impl FirstLine<'_, '_> {
     /// Whether the line is surely a header, and no row has been seen below it. Such a part agrees with any schema that
     /// has names. Beside files without them it may be their header, and is checked like any other. pandas writes `""` for a frame
     /// without columns.

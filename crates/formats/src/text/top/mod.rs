@@ -13,7 +13,7 @@ use self::first_line::{FirstLine, MOST_ROWS_BELOW, borrowed};
 use self::first_row::is_integer;
 use super::fields::{Dialect, Quoting};
 use super::grammar::{Grammar, checked_line, is_comment};
-use super::lines::{BYTE_ORDER_MARK, Lines, Stop};
+use super::lines::{Lines, Stop};
 use super::marks::check_no_mark;
 use super::problem::{LineProblem, excerpt};
 use crate::file::{GLANCE_BYTES, extension};
@@ -25,23 +25,19 @@ use crate::reader::schema::Schema;
 const LEAST_BYTES_AHEAD: u64 = GLANCE_BYTES * 3 / 4;
 
 /// Passes over what comes before the first row. `None` means that no row starts before `end`.
-pub(super) fn read(
+pub(super) fn read<'r>(
     lines: &mut Lines<'_>,
     end: u64,
     url: &str,
-    request: &Request,
-) -> Result<Option<Grammar>, Stop> {
-    if lines.peek_line()?.starts_with(BYTE_ORDER_MARK) {
-        lines.consume(BYTE_ORDER_MARK.len());
-    }
+    request: &'r Request,
+) -> Result<Option<Grammar<'r>>, Stop> {
+    lines.skip_byte_order_mark()?;
     if let Some(dialect) = request.written_with.map(Dialect::of_output) {
         let stop = |problem| Stop::Line { offset: 0, problem };
         let Some((_newline, line)) = lines.peek_line()?.split_last() else { return Ok(None) };
         let width = dialect.split(line, |_, _| ()).map_err(stop)?;
         let columns = request.by_position(url, width).map_err(LineProblem::Columns).map_err(stop)?;
-        let mut grammar = Grammar::new(request, dialect, columns, width, None);
-        grammar.refuses_padding = false;
-        return Ok(Some(grammar));
+        return Ok(Some(Grammar::new(request, dialect, columns, width, None)));
     }
     // If the first column may hold text, then `#rust` may be the start of a row.
     let starts_with_number =
@@ -106,9 +102,9 @@ fn below_first(text: &[u8]) -> &[u8] {
     text.splitn(2, |&byte| byte == b'\n').nth(1).unwrap_or_default()
 }
 
-impl FirstLine<'_> {
+impl<'r> FirstLine<'_, 'r> {
     /// Also tells whether the line is a header. `comments` are those above it.
-    fn grammar(&self, comments: &Comments) -> Result<(Grammar, bool), LineProblem> {
+    fn grammar(&self, comments: &Comments) -> Result<(Grammar<'r>, bool), LineProblem> {
         let (mut grammar, is_header) = self.choose_grammar(comments)?;
         let mut lines = self.below.split(|&byte| byte == b'\n').take(MOST_ROWS_BELOW).chain([self.line]);
         // Between tabs, any quoted id needs `--quotes`, so there it says nothing of backslashes.
@@ -119,7 +115,7 @@ impl FirstLine<'_> {
         Ok((grammar, is_header))
     }
 
-    fn choose_grammar(&self, comments: &Comments) -> Result<(Grammar, bool), LineProblem> {
+    fn choose_grammar(&self, comments: &Comments) -> Result<(Grammar<'r>, bool), LineProblem> {
         let FirstLine { line, url, request, .. } = *self;
         let has_strings = request.ids.are_strings();
         let mut dialect = self.dialect_of(line);
