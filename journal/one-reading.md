@@ -16,8 +16,7 @@ Each tester found a word or a row that the guess lacked, and each repair refused
 
 `listing/decision.rs` records what takes several files to know: whether a receipt shows a job's output, whether a part lacks a header, and what the numbers are called.
 A worker checks each file against that record. It still finds a file's delimiter and header by that file's first line, in `text/top`, because tables that mix them are read rightly today.
-The signs that only refuse a file, such as a name like `nodes.csv`, stayed too. Deleting them would turn refusals into wrong answers, so the crate has hardly shrunk.
-Without `output/` it went from 15,548 lines to about 15,530, and `output/` has gained 300 for nested values and fetch order. We searched for repeated passages and unused functions, and found none worth removing.
+The signs that only refuse a file, such as a name like `nodes.csv`, stayed too. Deleting them would turn refusals into wrong answers.
 
 We considered recording one dialect for a table, and rejected it. A worker would still have to find its own file's, in order to check it. So no code would go, and the only change would be to refuse tables that mix delimiters.
 
@@ -36,6 +35,33 @@ That made 23,729 listings, most of them seeded random ones. None became another 
 | Refused: an id with an exponent | 6 |
 | Refused: a reordered header beside a part without one | 1 |
 | Read: the id `1.0` | 3 |
+
+## The size of the crate
+
+Deleting the guesses saved about as much as the new readings cost, and new features took the sources of `formats` from 16,864 lines to 17,325. These are all lines of its `src`, with unit tests and comments.
+A search for repeated passages found nothing worth removing, but reading the whole crate found the same logic in different words. Writing that once has left 16,844 lines. `node` went from 5,585 to 5,399.
+
+| What was there several times | Lines saved |
+|---|--:|
+| Parquet's reader had four decoders behind one trait, two walks over row groups, three loops over batches, and its own varint | 206 |
+| The writer had one path for flat columns and one for nested ones, and a list was read back twice. A lift and its hashing each copied the ids | 156 |
+| Text had three loops over lines, and the grammar copied its request's fields. Files, bundles and WebGraph's graphs were each opened in several ways | 78 |
+| Two enums said what a table's rows are, two what is wrong with a line, and four functions told an outage from a refusal | 36 |
+
+The builds from before and after wrote the same bytes for 39 files of outputs and generated graphs, and gave the same result for 509 variants of twelve tables, but for the changes below.
+The aim of 16,000 lines is missed. What is left is formats, vectorised parsers and refusals, each of which has its test.
+
+## Tables as users save them
+
+Those variants, and what pandas, NumPy and R write, found these:
+
+- No option could read `--pairs` without a header if it began with `0,1` or had string ids, and the refusal advised an option of the edges. `position:1,position:2` now says that there is none.
+- `--within` or `--without` with two ids on its only line silently lost the second. It is refused.
+- A table of no bytes, as a failed export leaves, silently removed no vertex. An empty list is valid, so it gets a warning.
+- pandas' `Unnamed: 0` made a header pass for a row, unless another name was well known, and the refusal of its `,0` blamed a missing id.
+- `1.001E+03` was refused, although it has all of its digits.
+
+Ids that differ only in their Unicode form stay different ids, so in `--within` one in the other form is ignored like any id that is no vertex.
 
 ## Wrong guesses
 

@@ -138,6 +138,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 - [A compiled `key=` with a loop of its own read that loop's item](a-key-read-the-item-of-its-own-loop.md)
 - [A change in place to a value's array was lost](a-change-to-a-values-array-was-lost.md)
+- [A subgraph's table with two ids on its only line lost the second](two-ids-on-a-line-lost-the-second.md)
 - [The number of a string id passed for its text](a-string-ids-number-passed-for-its-text.md)
 - [A change to a private attribute or a cached property went unnoticed](a-change-passed-for-a-cache.md)
 - [A deque lost its bound, and a defaultdict its default](a-deque-lost-its-bound.md)

@@ -130,7 +130,9 @@ impl TableReader {
             return Err(Error::BadInput(format!("the columns of {option} are {needs}, not {names:?}")));
         }
         let request = Request::new(look.rules(), input, Weights::Ignored, look.schema.as_ref());
-        let request = Request { names, values_are_weights: table == VertexTable::Seeds, ..request };
+        let is_of_subgraph = matches!(table, VertexTable::Within | VertexTable::Without);
+        let request =
+            Request { names, values_are_weights: table == VertexTable::Seeds, is_of_subgraph, ..request };
         Ok(TableReader {
             table,
             stores: set.open()?,

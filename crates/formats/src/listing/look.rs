@@ -45,6 +45,7 @@ impl Look {
         for set in listing.sets().map(|(_, set)| set).chain(listing.tables.values()) {
             look.warnings.extend(warnings::about_files(set)?);
         }
+        look.warnings.extend(listing.tables.values().filter_map(warnings::about_empty_table));
         look.check_paths(listing, input)?;
         Ok(look)
     }

@@ -7,7 +7,7 @@ use lockstep_protocol::{InputSpec, VertexTable};
 use super::find::FileSet;
 use super::preview::{Look, TableLook};
 use super::{Edges, Listing};
-use crate::reader::columns::Table;
+use crate::reader::columns::{Request, Table};
 use crate::tables::columns_of;
 use crate::{Batch, Error, IdType, NumberOf, Reader, Result, Room, Weights};
 
@@ -24,25 +24,23 @@ fn as_edges(listing: &Listing, set: &FileSet, input: &InputSpec) -> (Listing, In
         look: Look::default(),
         evidence: listing.evidence.on(set),
     };
-    (listing, InputSpec { edges, columns, delimiter, quotes, ids, are_ids_inferred, ..InputSpec::default() })
+    let pairs =
+        InputSpec { edges, columns, delimiter, quotes, ids, are_ids_inferred, ..InputSpec::default() };
+    // As for the other tables, `position:1` stands for `--no-header`, which is an option of the edges alone.
+    let header =
+        Request::new(Table::Edges, &pairs, Weights::Ignored, None).insists_on_positions().then_some(false);
+    (listing, InputSpec { header, ..pairs })
 }
 
-/// The rules for edges give their advice in terms of their own options.
 fn reword(error: Error) -> Error {
-    let words = [
-        (
-            Table::Edges.header_advice(),
-            "pass --pair-columns position:1,position:2 if it is a pair, or else the columns' names",
-        ),
+    error.reworded(&[
+        (Table::Edges.header_advice(), "pass --no-header if it is an edge, or else the columns' names"),
         ("[,WEIGHT]", ""),
+        ("--header --columns", "--columns"),
         ("--columns", "--pair-columns"),
-    ];
-    match error {
-        Error::BadInput(why) => {
-            Error::BadInput(words.iter().fold(why, |why, (old, new)| why.replace(old, new)))
-        }
-        error => error,
-    }
+        ("--no-header", "--pair-columns position:1,position:2"),
+        ("it is an edge", "it is a pair"),
+    ])
 }
 
 impl TableLook {

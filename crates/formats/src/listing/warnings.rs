@@ -36,6 +36,12 @@ pub(super) fn about_files(set: &FileSet) -> Result<Vec<String>> {
         .collect())
 }
 
+/// A table may have no rows, but the job would then silently remove no vertex, or start from no values.
+pub(super) fn about_empty_table(set: &FileSet) -> Option<String> {
+    let is_empty = matches!(&set.files[..], [file] if file.bytes == 0 && set.url != set.root);
+    is_empty.then(|| format!("{} has no bytes, so check that its writer has not failed", set.url))
+}
+
 fn unended_line(set: &FileSet) -> Result<Option<String>> {
     let stores = set.open()?;
     let mut files = Vec::from_iter(

@@ -94,6 +94,8 @@ pub(crate) struct Request {
     pub(crate) ignores_direction: bool,
     /// Whether the numbers beside the ids are seeds' weights, and so may be named and typed as weights are.
     pub(crate) values_are_weights: bool,
+    /// Whether the table is that of `--within` or `--without`.
+    pub(crate) is_of_subgraph: bool,
     /// The names of the columns that are read as a program's properties.
     pub(crate) properties: Vec<String>,
     /// If the table is text that a job has written, this is its delimiter.
@@ -139,6 +141,7 @@ impl Request {
             is_undirected: input.undirected,
             ignores_direction: input.undirected || input.ignores_direction,
             values_are_weights: false,
+            is_of_subgraph: false,
             properties: Vec::new(),
             written_with: schema.and_then(|it| it.written_with),
             schema: schema.cloned().map_or_else(OnceLock::new, OnceLock::from),

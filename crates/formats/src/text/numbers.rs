@@ -35,7 +35,7 @@ pub(super) fn parse_word(cell: &[u8], kind: NumberKind) -> Result<u64, String> {
 /// Returns an id that has an exponent, unless its writer may have rounded it.
 ///
 /// NumPy writes every digit, as in `5.000000000000000000e+00`. R writes `1e+05` where that is exact and shorter than the
-/// digits. A spreadsheet's `1.2E+11` and the six digits of C's `1.23457e+11` are rounded.
+/// digits. A spreadsheet's `1.2E+11` and the six digits of C's `1.23457e+11` are rounded, but `1.001E+03` is not.
 pub(super) fn id_with_exponent(cell: &[u8]) -> Option<i128> {
     with_exponent(cell, MOST_SHORT_DIGITS)
 }
@@ -66,12 +66,15 @@ pub(super) fn is_short(cell: &[u8]) -> bool {
 fn with_exponent(cell: &[u8], most_short_digits: usize) -> Option<i128> {
     let text = str::from_utf8(cell).ok()?;
     let magnitude = text.strip_prefix('-').unwrap_or(text);
-    let (mantissa, exponent) = magnitude.split_once("e+")?;
+    let (mantissa, exponent) = magnitude.split_once("e+").or(magnitude.split_once("E+"))?;
     let (written, needed) =
         (mantissa.bytes().filter(u8::is_ascii_digit).count(), usize::from(exponent.parse::<u8>().ok()?) + 1);
     let is_exact = matches!(mantissa.as_bytes(), [b'0'..=b'9'] | [b'0'..=b'9', b'.', ..])
         && (written >= needed
-            || written <= most_short_digits && magnitude.len() < needed && !mantissa.ends_with('0'));
+            || !text.contains('E')
+                && written <= most_short_digits
+                && magnitude.len() < needed
+                && !mantissa.ends_with('0'));
     as_whole(text).filter(|&id| is_exact && fits_a_float(id))
 }
 

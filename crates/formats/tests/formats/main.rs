@@ -15,6 +15,7 @@ mod matrix_market;
 mod one_reading;
 mod other_writers;
 mod output;
+mod pairs;
 mod parquet;
 mod parquet_encodings;
 mod parts;

@@ -25,6 +25,7 @@ fn two_names_that_differ_only_in_their_end_are_the_ends() {
         ("year,Origin Airport,seats,Destination Airport", (2, 4)),
         ("from_account,to_account,amount,booking_date,currency", (1, 2)),
         (",host_to,host_from", (3, 2)),
+        ("Unnamed: 0,from_account,to_account", (2, 3)),
         ("from_port,to_port", (1, 2)),
         ("src_port,dst_port,src,dst", (3, 4)),
     ] {

@@ -28,12 +28,15 @@ fn a_quote_may_be_escaped_by_a_backslash() {
 fn an_id_with_an_exponent_is_read_unless_it_may_be_rounded() {
     let folder = Folder::new();
     let to = |id: &str| folder.write("edges.csv", format!("src,dst\n7,{id}\n"));
-    for (text, id) in [("1e+05", 100_000), ("5.000000000000000000e+00", 5), ("0.000000e+00", 0)] {
+    for (text, id) in
+        [("1e+05", 100_000), ("5.000000000000000000e+00", 5), ("0.000000e+00", 0), ("1.001E+03", 1001)]
+    {
         assert_eq!(edges(&to(text)), [(7, id, 1.0)]);
     }
     for text in [
         "1.23457E+11",
         "1.2E+11",
+        "1E+05",
         "1.23457e+11",
         "1.2346e+06",
         "1.2e+02",

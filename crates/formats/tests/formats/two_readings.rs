@@ -2,9 +2,11 @@
 //! where a sound file can have the same sign.
 
 use lockstep_formats::{Listing, Weights};
-use lockstep_protocol::{Ids, InputSpec};
+use lockstep_protocol::{IdTable, Ids, InputSpec, VertexTable};
 
-use crate::support::{Folder, assert_bad_input, edges, read, string_edges, string_vertices, with_columns};
+use crate::support::{
+    Folder, assert_bad_input, edges, read, string_edges, string_vertices, table_rows, with_columns,
+};
 
 fn warnings(input: &InputSpec) -> String {
     Listing::list(input).unwrap().reading().warnings.concat()
@@ -217,4 +219,32 @@ fn a_receipt_shows_that_a_first_line_is_a_row() {
     assert_eq!(vertices_at("out/part-*").unwrap(), ["node", "v1"]);
     folder.write(name, format!("id,value\n{rows}"));
     assert_bad_input(vertices_at("out/part-*"), &["receipt"]);
+}
+
+fn without(folder: &Folder, text: &str, columns: &[&str]) -> InputSpec {
+    let (url, columns) =
+        (folder.write("spam.csv", text).edges, columns.iter().map(|&it| it.into()).collect());
+    let without = Some(IdTable { url, columns, may_have_weights: false });
+    InputSpec { without, ..folder.write("edges.csv", "src,dst\n1,2\n") }
+}
+
+#[test]
+fn a_table_that_is_one_file_without_bytes_is_warned_of() {
+    let folder = Folder::new();
+    assert!(warnings(&without(&folder, "", &[])).contains("spam.csv has no bytes"));
+    assert_eq!(warnings(&without(&folder, "id\n", &[])), "");
+}
+
+#[test]
+fn the_ids_of_a_subgraph_are_read_as_pandas_writes_them_and_two_on_a_line_are_refused() {
+    let folder = Folder::new();
+    let ids = |text, columns: &[&str]| {
+        let rows = table_rows(&without(&folder, text, columns), VertexTable::Without);
+        rows.map(|rows| Vec::from_iter(rows.into_iter().map(|(id, _)| id)).join(" "))
+    };
+    assert_eq!(ids("Unnamed: 0,account\n0,7\n1,9\n", &[]).unwrap(), "7 9");
+    assert_bad_input(ids(",0\n0,7\n1,9\n", &[]), &["pandas", "--without-column", "name:0"]);
+    assert_eq!(ids(",0\n0,7\n1,9\n", &["name:0"]).unwrap(), "7 9");
+    assert_bad_input(ids("7 9\n", &[]), &["a line of its own", "--without-column"]);
+    assert_eq!(ids("7 9\n", &["1"]).unwrap(), "7");
 }

@@ -1,7 +1,8 @@
 //! Finds an entry of a symmetric matrix whose mirror image is stored too, and whose edge would so count twice.
 //!
+//! A symmetric Matrix Market file should list only one *triangle*: the entries on one side of the diagonal.
 //! Published files use either triangle, and a few mix them. Only those few are searched. The search is exact: it sorts the
-//! entries of the sparser triangle, in as many shares as memory demands, and looks the others up.
+//! entries of the sparser triangle, and looks the others up. If memory is short, it does so for one hashed share of them at a time.
 
 use std::cmp::Ordering;
 

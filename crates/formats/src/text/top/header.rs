@@ -97,7 +97,9 @@ impl FirstLine<'_, '_> {
             return match could_be_a_row && has_a_word() {
                 true => doubt(request.table.header_advice()),
                 false if fields.is_empty() => Ok(could_be_header(self.line)),
-                false => Ok(fields.iter().all(|it| could_be_header(it.as_bytes()))),
+                false => {
+                    Ok(fields.iter().all(|it| names::is_row_label(it) || could_be_header(it.as_bytes())))
+                }
             };
         }
         if !request.names.is_empty() && (request.table == Table::Vertices || request.positions().is_none()) {
@@ -157,7 +159,8 @@ impl FirstLine<'_, '_> {
         let numbers = Vec::from_iter(fields.iter().filter(|field| !could_be_header(field.as_bytes())));
         let has_number = |nth: usize| numbers.iter().any(|field| **field == nth.to_string());
         let are_in_order = numbers.iter().zip(0..).all(|(field, nth): (_, usize)| **field == nth.to_string());
-        if numbers.len() < fields.len().clamp(1, 2) || !(0..numbers.len()).all(has_number) {
+        let beside_an_index = fields.strip_prefix(&[""]).unwrap_or(fields);
+        if numbers.len() < beside_an_index.len().clamp(1, 2) || !(0..numbers.len()).all(has_number) {
             return false;
         }
         // The index has an empty name, which between spaces shows only in the rows below.

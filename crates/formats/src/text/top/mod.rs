@@ -203,17 +203,19 @@ impl<'r> FirstLine<'_, 'r> {
 
     /// Fails if the first row of a file without names leaves it open whether the ids are in its first columns.
     fn check_ids_are_first(&self, fields: &[&str], below: &[Vec<String>]) -> Result<(), LineProblem> {
-        let Request { table, names: given, values_are_weights, .. } = self.request;
-        // A lone seed needs no weight.
-        let may_list_seeds = *values_are_weights
-            && below.is_empty()
+        let Request { table, names: given, values_are_weights, is_of_subgraph, .. } = self.request;
+        let may_list_two_ids = below.is_empty()
             && !self.url.contains("/part-")
             && self.dialect_of(self.line).delimiter != b'\t'
-            && matches!(fields, [one, other] if is_integer(one) && is_integer(other) && *other != "1");
+            && matches!(fields, [one, other] if is_integer(one) && is_integer(other));
         let why = match table {
             _ if !given.is_empty() => return Ok(()),
-            _ if may_list_seeds => {
+            // A lone seed needs no weight.
+            _ if may_list_two_ids && *values_are_weights && fields[1] != "1" => {
                 "the second number could be a weight or another seed, and each seed needs a line of its own"
+            }
+            _ if may_list_two_ids && *is_of_subgraph => {
+                "the second number could be a label or another id, and each id needs a line of its own"
             }
             _ if fields.len() <= table.needed_columns() => return Ok(()),
             Table::Edges if first_row::may_start_with_an_index(fields, below, self.has_commas()) => {
