@@ -40,6 +40,32 @@ On the trace of stolen time, the supersteps took 82 s with one move, against 130
 `bench/bad-network --scale 19 --megabits 30 --iterations 200` ran once for each figure, on a busy host. A machine that stalls for half of every second costs 1.18, against an aim of 1.3.
 A link at half speed costs 1.30, against an aim of 1.15, and cost 1.28 before. Of the 20 s that are lost, 4 go before the move and 2 in it. The rest is lost because nine partitions of 16 still send 0.66 of the bytes, where seven would be right.
 
+## The first prices were too high
+
+On 16 machines, one was busy twice as long as the median in 48 of 50 supersteps, and [kept its share](where-the-time-goes.md). A scripted job with that run's figures and eight workers a machine did the same.
+It had lost 25 s at its end, against a price of 22 to 24, where its move takes 7. That price was half of the reading's 31 s, which had mostly been a wait for the store.
+
+| Rule, in the scripted job | Supersteps with their move, in six runs |
+|---|--:|
+| A move is priced by the reading | 73 to 76 s, with no move |
+| It is priced by the shuffle, the build and the plan, for the part that moves, and at a whole plan at least | 66 to 68 s |
+| Also, a slowness that spans three quarters of the attempt's supersteps is as old as the attempt, up to three times its own length | 60 to 61 s |
+
+The second row prices half a share at 10 s on 16 machines and at about 18 on 100, where we saw 5 to 8 and about 16. It knows nothing of a link's speed, so the first move on narrow links can cost more than its price.
+The third row does not move for a machine that is three times as slow for the first 8 s, since long first supersteps raise the price too. We did not count the reading as a first window, because a mostly idle machine loses little to its host.
+
+With the trace of stolen time, bursts, and moves of 9 to 23 s, 100 machines took 100 to 147 s with shares and 136 to 172 without. Most of that comes from the load's shares. **A move in the supersteps only about breaks even there in a job of 50 supersteps,** and the last machine stays three times as busy as the median.
+With five of 100 machines at 1.9 and 2.3 times the usual time from the first superstep on, one move shortened 96 s to 90 and 114 to 92. Bursts alone caused none. These runs had one worker for a machine.
+Relief used to wait whenever the latest window alone suggested that somebody should leave, which among many machines is nearly always so. It now takes two windows. With three, a worker that had just become five times as slow was relieved instead of left out.
+
+The load's rule had two faults, both from the takeover of splits.
+
+- **The time to read an edge included the wait for the last reader,** so all machines had the same. A worker that ran 2 ms in 42 coded for 0.4 s beside the others' 0.025, which is too short to count, and kept its share. Members now report their own time.
+  That time also shows a slow server of the store, so it must differ by a factor of 2.5 and not 1.5. We have not measured that factor.
+- **In a wide job, that wait counted as work that a new attempt loses,** and only the quickest reader's time as reading. We found this in the code. Linking no longer counts as lost either, since connections are kept.
+
+The leader's log has these figures as `move_weighed`, and `lockstep_timing=trace` has them for each window.
+
 ## What failed, or was not built
 
 - **Shedding a quarter more than a slow link's speed implies** suits real traffic, which goes with about the 0.73th power of the share, since messages are combined. But behind a large token bucket such a link seemed sound, and a second move followed.

@@ -97,6 +97,8 @@ Most evictions in these tests rightly became smaller shares. The new rule does n
 | A slow link while loading | It leaves within 4 s | 6.7 s | The same. A rollback waits for a failure timeout, or a starved machine would cause one |
 | A link ten times as slow, on the only machine that has uploaded | It leaves within 25 s | It is relieved after 35 s, when its upload is over. With a second uploader, after 10 s | The same. Until another has uploaded, nothing tells it from a sound link that the upload fills |
 
+The later [prices](a-move-must-pay.md#the-first-prices-were-too-high) change none of these. The first and the fourth case still fail with their old limits.
+
 ## What is left
 
 - [A sound machine can get a smaller share](bugs/a-full-link-passes-for-a-slow-one.md) if all links are saturated.

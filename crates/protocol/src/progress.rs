@@ -256,6 +256,8 @@ pub struct Share {
     /// The time that this attempt's reading has spent on coding so many edges. It shows the speed of the cores before any superstep.
     pub coding: Duration,
     pub coded_edges: u64,
+    /// The whole time that it has taken to read those edges, without its waits for other readers.
+    pub reading: Duration,
     /// The memory that this member needs for its partitions, once known.
     pub footprint: Option<Footprint>,
     pub links: u32,

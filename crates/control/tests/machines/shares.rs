@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lockstep_protocol::JobState::Loading;
-use lockstep_protocol::{EventKind, Footprint, JobSpec, Reply, Request};
+use lockstep_protocol::{Activity, EventKind, Footprint, JobSpec, Reply, Request};
 
 use crate::world::*;
 
@@ -131,6 +131,66 @@ fn a_machine_whose_input_arrives_slowly_gets_a_smaller_share_but_stays() {
     assert_eq!((counts(&mut job), job.share(3)), ((1, 1), 4));
 }
 
+#[test]
+fn a_slow_reader_is_found_although_the_others_have_spent_as_long_waiting_for_it() {
+    let mut job = loading(4, spec("out", 4));
+    for _ in 0..110 {
+        for (_, executor) in job.world.executors.iter_mut().filter(|(worker, _)| **worker != 3) {
+            executor.progress.own.reading = executor.progress.own.reading.min(2 * SECOND);
+        }
+        job.run(SECOND / 10);
+    }
+    assert_eq!((counts(&mut job), job.share(3)), ((1, 1), 4));
+}
+
+#[test]
+fn a_wide_jobs_wait_for_its_last_reader_does_not_count_against_new_shares() {
+    let mut job = loading(40, spec("out", 40));
+    job.slownesses.insert(3, 2.5);
+    job.run(9 * SECOND);
+    // This member was done after a second, and has waited in the first round since.
+    let micros = &mut job.world.executor(0).progress.own.timing.activity_micros;
+    (micros[Activity::Read as usize], micros[Activity::ReadSaved as usize]) = (1_000_000, 8_000_000);
+    job.run(2 * SECOND);
+    assert_eq!((counts(&mut job), job.share(3)), ((1, 1), 0));
+}
+
+/// Plays the main job on machines of eight workers, and returns the seconds of its supersteps and its moves. The median machine is
+/// busy for 0.66 s in each. Reading mostly waits for the store, and shows no slowness. A move of half a share takes 7 s.
+fn main_job(machines: usize, repeatable: bool, slowness: impl Fn(usize, u32) -> f64) -> (u32, u32) {
+    let (mut world, workers) = (World::with_workers(0), 8 * machines);
+    world.begins_by_loading = true;
+    let spec = JobSpec { repeatable, ..spec("out", workers as u32) };
+    let mut job = ComputingJob::of(world.run_on_machines(machines, workers, spec));
+    (job.read_time, job.build_time, job.start_time) = (31 * SECOND, 10 * SECOND, 2 * SECOND);
+    (job.partition_time, job.exchange_time) = (Duration::from_millis(27), Duration::from_millis(160));
+    (job.noise, job.last_superstep) = (0.4, Some(50));
+    job.run(43 * SECOND);
+    let mut second = 0;
+    while job.world.status().superstep < 50 {
+        let burst =
+            |machine: usize| 1.0 + 0.4 * ((machine * 7 + second as usize * 5) % 16).pow(2) as f64 / 256.0;
+        let of_worker = |worker| (worker, slowness(worker % machines, second) * burst(worker % machines));
+        job.slownesses = (0..workers).map(of_worker).collect();
+        job.run(SECOND);
+        second += 1;
+    }
+    (second, counts(&mut job).1)
+}
+
+#[test]
+fn a_machine_at_half_speed_from_the_first_superstep_is_relieved_early_although_reading_took_long() {
+    let slowness = |machine, _| if machine == 5 { 2.0 } else { 1.0 };
+    let [(unmoved, _), (moved, moves)] = [true, false].map(|repeatable| main_job(16, repeatable, slowness));
+    assert!(moved + 12 <= unmoved && moves == 1, "{moved} s with {moves} moves, against {unmoved}");
+}
+
+#[test]
+fn a_machine_that_is_slow_only_in_the_first_supersteps_or_in_a_few_later_ones_causes_no_move() {
+    let is_slow = |machine, second| [(5, 0), (9, 3)].contains(&(machine, second / 8));
+    assert_eq!(main_job(16, false, |machine, second| if is_slow(machine, second) { 3.0 } else { 1.0 }).1, 0);
+}
+
 /// These are the main job's times on 16 machines, where a move took 8 to 12 s.
 #[test]
 fn machines_that_are_slow_for_a_few_supersteps_each_cause_no_move() {
@@ -152,7 +212,8 @@ fn a_slow_machine_is_relieved_without_waiting_for_one_that_has_recovered_to_take
     let mut job = loading(16, spec("out", 16));
     (job.partition_time, job.read_time, job.slownesses) =
         (Duration::from_millis(20), 40 * SECOND, [(3, 3.5)].into());
-    job.run(42 * SECOND);
+    job.build_time = 38 * SECOND;
+    job.run(82 * SECOND);
     let small = job.share(3);
     assert!(small < 6 && counts(&mut job) == (1, 1));
     job.slownesses = [(9, 1.6)].into();

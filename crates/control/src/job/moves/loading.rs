@@ -10,9 +10,10 @@ use std::time::Duration;
 use lockstep_protocol::{Activity, Footprint, Phases, Progress, WorkerInfo};
 
 use super::change::{Change, with_all, without_stragglers};
-use super::payoff::LEAST_GAIN_FOR_UNEVEN_SHARES;
+use super::payoff::{LEAST_GAIN_FOR_UNEVEN_SHARES, reading_seconds};
 use super::shares::LEAST_COST;
 use crate::job::attempt::LiveAttempt;
+use crate::job::health::cost::RESTART_PER_MEMBER;
 use crate::job::pace::Pace;
 use crate::job::placement::Placer;
 use crate::job::slowness::{self, TOLERANCE, round_to};
@@ -28,32 +29,36 @@ const REST_OF_JOB: f64 = 3.0;
 /// Even among equal machines, the last one of a superstep takes about this many times as long as the mean.
 const LAST_OF_EQUALS: f64 = 1.5;
 
-/// The speed of reading shows a slow link, but the storage and the files vary it too. So it must differ by this factor.
-const READING_TOLERANCE: f64 = 1.5;
+/// The speed of reading shows a slow link, but so would a slow server that holds a machine's files. It must differ by this factor.
+const READING_TOLERANCE: f64 = 2.5;
 
 /// The job's footprint is not known yet, so a member gets more partitions only if it has so much memory for each of their edges.
 const AMPLE_BYTES_AN_EDGE: u64 = 32;
 
-/// Returns the shares that the first load has shown to be better, once most members have done their reading.
-pub(super) fn reshare(placer: &Placer) -> Option<Change> {
-    let Placer { record, attempt, context, .. } = *placer;
+/// Returns the shares that the first load has shown to be better, once most members have done their reading. The log gets the
+/// figures when that is so or all have read, unless it `has_explained` them.
+pub(super) fn reshare(placer: &Placer, has_explained: &mut bool) -> Option<Change> {
+    let Placer { record, attempt, .. } = *placer;
     let has_read = |progress: &&Progress| progress.own.timing.activity_micros[Activity::Survey as usize] > 0;
+    let readers_done = attempt.progresses().filter(has_read).count();
     if record.spec.repeatable
         || record.tally.loaded
         || record.tally.status.moves > 0
         || attempt.plan().resume_from.is_some()
         || attempt.furthest().is_some()
         || attempt.is_inherited()
-        || 2 * attempt.progresses().filter(has_read).count() <= attempt.members().len()
+        || 2 * readers_done <= attempt.members().len()
     {
         return None;
     }
-    let (read, lost) = read_and_lost_seconds(attempt, context.io.now() - attempt.known_since());
+    // The next attempt keeps the links and what has been read.
+    let phases @ Phases { survey, regions, shuffle, build, plan, .. } = attempt.phases();
+    let restart = LEAST_COST.max(RESTART_PER_MEMBER * attempt.members().len() as u32).as_secs_f64();
+    let (read, cost) = (reading_seconds(&phases), restart + survey + regions + shuffle + build + plan);
     // The loads are those of the last member, where a usual one has 1. What a member has read and then `shed` crosses its link again.
     let pays = |present: f64, next: f64, shed: f64| {
         let gain = 1.0 - next.max(LAST_OF_EQUALS) / present;
-        gain >= LEAST_GAIN_FOR_UNEVEN_SHARES
-            && (gain * REST_OF_JOB - shed) * read > lost + LEAST_COST.as_secs_f64()
+        gain >= LEAST_GAIN_FOR_UNEVEN_SHARES && (gain * REST_OF_JOB - shed) * read > cost
     };
     let (cores, reading) = (slowness::of_cores(attempt, None), slowness::of_reading(attempt));
     let by_rank = |figures: &[f64], tolerance| {
@@ -62,32 +67,45 @@ pub(super) fn reshare(placer: &Placer) -> Option<Change> {
         )
     };
     let (cores, reading) = (by_rank(&cores, TOLERANCE), by_rank(&reading, READING_TOLERANCE));
-    let (slownesses, start) =
-        (Vec::from_iter(cores.iter().zip(reading).map(|(it, reading)| it.max(reading))), record.started());
-    if !pays(slownesses.iter().copied().fold(1.0, f64::max), 1.0, 0.0) {
-        return None;
+    let slownesses = Vec::from_iter(cores.iter().zip(&reading).map(|(it, &reading)| it.max(reading)));
+    let [at_coding, at_reading] = [&cores, &reading].map(|it| it.iter().copied().fold(1.0, f64::max));
+    let worst = at_coding.max(at_reading);
+    let change = pays(worst, 1.0, 0.0).then(|| best_shares(placer, &slownesses, &cores, &pays)).flatten();
+    let is_settled = change.is_some() || (worst > 1.0 && readers_done == attempt.members().len());
+    if is_settled && !std::mem::replace(has_explained, true) {
+        let verdict = if change.is_some() { "pay" } else { "would not pay" };
+        tracing::info!(
+            event = "move_weighed",
+            "other shares {verdict}: in {read:.1} s of reading, the slowest machines took {at_coding:.1} times as long as most to \
+             code an edge and {at_reading:.1} times as long to read one, and a new attempt would cost {cost:.1} s"
+        );
     }
+    change
+}
+
+/// Returns the change that suits the `slownesses`, if it `pays`.
+fn best_shares(
+    placer: &Placer,
+    slownesses: &[f64],
+    cores: &[f64],
+    pays: &dyn Fn(f64, f64, f64) -> bool,
+) -> Option<Change> {
+    let (attempt, start) = (placer.attempt, placer.record.started());
     let ample =
         Footprint::in_memory(0, AMPLE_BYTES_AN_EDGE * start.estimated_edges / u64::from(start.partitions));
     let placer = &Placer { footprint: placer.footprint.or(Some(ample)), ..*placer };
-    let change = match without_stragglers(placer, &slownesses, &cores, |_| false) {
-        Some(change) => change.by_slowness(placer, &slownesses)?,
-        None => with_all(placer, &slownesses)?,
+    let change = match without_stragglers(placer, slownesses, cores, |_| false) {
+        Some(change) => change.by_slowness(placer, slownesses)?,
+        None => with_all(placer, slownesses)?,
     };
     let share = |partitions: u32| {
         f64::from(partitions) * attempt.members().len() as f64 / f64::from(start.partitions)
     };
-    let present = attempt.partition_counts().into_iter().zip(&slownesses).map(|(held, it)| share(held) * it);
+    let present = attempt.partition_counts().into_iter().zip(slownesses).map(|(held, it)| share(held) * it);
     let quotas = change.assignment.partition_counts();
     let next = quotas.iter().zip(&change.assignment.members).map(|(&quota, it)| share(quota) * it.slowness());
     let shed = 1.0 - share(*quotas.iter().min()?).min(1.0);
     pays(present.fold(0.0, f64::max), next.fold(0.0, f64::max), shed).then_some(change)
-}
-
-/// Divides the time for which an attempt has been `loading` into the reading, which the next keeps, and the rest.
-fn read_and_lost_seconds(attempt: &LiveAttempt, loading: Duration) -> (f64, f64) {
-    let read = attempt.phases().read;
-    (read, (loading.as_secs_f64() - read).max(0.0))
 }
 
 #[derive(Default)]
@@ -129,7 +147,8 @@ impl Restart {
         let seconds_left = loading.as_secs_f64() + self.worker_seconds_left / members as f64;
         let gained_seconds = seconds_left * joiners.len() as f64 / (members + joiners.len()) as f64
             + avoided_move_seconds(record);
-        let (_, lost_seconds) = read_and_lost_seconds(attempt, loading);
+        // The next attempt keeps what has been read.
+        let lost_seconds = (loading.as_secs_f64() - attempt.phases().read).max(0.0);
         (are_gathered && !context.queue_position.is_blocked && gained_seconds > lost_seconds)
             .then_some(joiners)
     }

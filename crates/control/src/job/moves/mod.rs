@@ -70,6 +70,8 @@ pub(super) struct Mover {
     shares: Shares,
     joiners: Joiners,
     restart: Restart,
+    /// Whether the log has said what this attempt's reading means for the shares.
+    has_explained_load: bool,
     order: Option<Order>,
     /// The time of the last barrier before a move, until the members compute again.
     last_barrier_at: Option<Tick>,
@@ -111,7 +113,7 @@ impl Mover {
     pub fn begin_attempt(&mut self, is_move: bool) {
         self.shares.begin_attempt();
         self.joiners.begin_attempt();
-        self.order = None;
+        (self.order, self.has_explained_load) = (None, false);
         self.last_barrier_at.take_if(|_| !is_move);
     }
 
@@ -157,11 +159,10 @@ impl Mover {
         let io = context.io;
         if !attempt.all_compute() {
             self.withdraw();
-            let reshare = || loading::reshare(placer).map(Step::Reshare);
             return self
                 .restart_for_joiners(io, placer)
                 .map(Step::Restart)
-                .or_else(reshare)
+                .or_else(|| loading::reshare(placer, &mut self.has_explained_load).map(Step::Reshare))
                 .unwrap_or(Step::Nothing);
         }
         self.restart.observe(attempt, pace);

@@ -1,11 +1,16 @@
 //! Whether a move for speed pays, by the rule of ski rental: the job must already have lost as much as the move costs, and have
 //! enough supersteps left to win that back. So a slowness that ends right after the move costs twice what it had to, and no more.
 //!
+//! A slowness that was there when the attempt began to compute is older than its loss shows, and so may move sooner.
+//!
 //! The loss is worked out for each of the shortest windows from that window's times. Among many machines a different one is often
 //! the last, and a smaller share for one of them then gains little, or loses.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::time::Duration;
+
+use lockstep_protocol::Phases;
 
 use crate::job::attempt::LiveAttempt;
 use crate::job::checkpoints::is_graph_saved;
@@ -18,8 +23,11 @@ use crate::ledger::{Assignment, JobRecord, MemberRecord};
 const LEAST_GAIN: f64 = 0.02;
 pub(super) const LEAST_GAIN_FOR_UNEVEN_SHARES: f64 = 0.1;
 
-/// Soundness is the usual state, so it is expected to last this many times as long as it has. Slowness gets no such credit.
-const OUTLOOK_OF_RECOVERY: f64 = 3.0;
+/// Soundness is the usual state, so it is expected to last this many times as long as it has. No slowness gets more credit.
+const LONGEST_OUTLOOK: f64 = 3.0;
+
+/// A loss has been there from the start if it spans this share of the attempt's supersteps. The first ones vary too much to tell.
+const NEARLY_ALL: f64 = 0.75;
 
 /// A member with fewer edges hands them over in less time than the rounds of a load take, however slow it is.
 const LEAST_EDGES_TO_LOAD: u64 = 1 << 20;
@@ -36,15 +44,47 @@ struct Effect {
     recovered: Option<f64>,
 }
 
-/// Returns the seconds that the `next` assignment is expected to save beyond its cost, if it saves any. It was proposed on the
-/// `evidence`, the `past` has the shortest windows with the newest first, and any move costs at least `least_cost`.
-pub(super) fn net_gain<'a>(
+/// What speaks for and against a move, in seconds.
+pub(super) struct Payoff {
+    /// What the job has lost for want of the move, beyond chance, in so many supersteps.
+    lost: f64,
+    supersteps: f64,
+    /// What the move is expected to save. It is `None` if the latest windows would have gained too little.
+    saving: Option<f64>,
+    cost: f64,
+}
+
+impl Payoff {
+    /// The move pays if this is above zero.
+    pub fn net_gain(&self) -> f64 {
+        self.saving.map_or(f64::MIN, |it| it - self.cost)
+    }
+}
+
+impl fmt::Display for Payoff {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Payoff { lost, supersteps, saving, cost } = self;
+        write!(
+            f,
+            "{:.1} s were lost in {supersteps:.0} supersteps, and a move costs {cost:.1} s ",
+            lost.max(0.0)
+        )?;
+        match saving {
+            Some(saving) => write!(f, "and should save {:.1} s", saving.max(0.0)),
+            None => write!(f, "and would have gained too little in the latest ones"),
+        }
+    }
+}
+
+/// Weighs a move to the `next` assignment. It was proposed on the `evidence`, the `past` has the shortest windows with the newest
+/// first, and any move costs at least `least_cost`.
+pub(super) fn weigh<'a>(
     placer: &Placer,
     evidence: &[Window],
-    past: impl Iterator<Item = &'a Window>,
+    past: impl Iterator<Item = &'a Window> + Clone,
     next: &Assignment,
     least_cost: Duration,
-) -> Option<f64> {
+) -> Payoff {
     let attempt = placer.attempt;
     let shares = next.members.iter().zip(next.partition_counts());
     let shares = BTreeMap::from_iter(shares.map(|it| (it.0.worker.incarnation, (it.0.slowness(), it.1))));
@@ -62,29 +102,36 @@ pub(super) fn net_gain<'a>(
     let surplus = |window: &Window| gain(window, &effects) - window.seconds() * least_gain;
     // A short spell must not owe its gain to one window.
     let is_steady = have_lasted(evidence) || evidence.iter().all(|it| surplus(it) >= 0.0);
-    if !is_steady || evidence.iter().map(surplus).sum::<f64>() < 0.0 {
-        return None;
-    }
+    let is_lately_worth_it = is_steady && evidence.iter().map(surplus).sum::<f64>() >= 0.0;
     let only_evens = least_gain == LEAST_GAIN && effects.iter().all(|it| it.factor > 0.0);
-    let (outlook, deviations) = if only_evens { (OUTLOOK_OF_RECOVERY, 0.0) } else { (1.0, DEVIATIONS) };
-    let gains = Vec::from_iter(past.map(|it| (gain(it, &effects), it.supersteps)));
-    let (lost, supersteps) = loss_beyond_chance(&gains, deviations)?;
+    let gains = Vec::from_iter(past.clone().map(|it| (gain(it, &effects), it.supersteps)));
+    let (lost, supersteps) = loss_beyond_chance(&gains, if only_evens { 0.0 } else { DEVIATIONS });
+    let outlook = if only_evens {
+        LONGEST_OUTLOOK
+    } else if supersteps >= NEARLY_ALL * past.clone().map(|it| it.supersteps).sum::<f64>() {
+        // Nobody saw this slowness begin, so it is taken to be as old as the attempt.
+        let age = (placer.context.io.now() - attempt.known_since()).as_secs_f64();
+        (age / past.map(Window::seconds).sum::<f64>()).clamp(1.0, LONGEST_OUTLOOK)
+    } else {
+        1.0
+    };
     let horizon = attempt.supersteps_left().map_or(f64::MAX, |it| it as f64).min(outlook * supersteps);
-    let cost = least_cost.as_secs_f64() + transfer_seconds(placer, next);
-    Some(lost / supersteps * horizon - cost).filter(|&it| it > 0.0)
+    let saving = is_lately_worth_it.then(|| lost / supersteps * horizon);
+    Payoff { lost, supersteps, saving, cost: least_cost.as_secs_f64() + transfer_seconds(placer, next) }
 }
 
 /// Takes each window's gain and supersteps, newest first. Returns their sums since the best moment for the move, which is known as CUSUM.
-fn loss_beyond_chance(windows: &[(f64, f64)], deviations: f64) -> Option<(f64, f64)> {
+fn loss_beyond_chance(windows: &[(f64, f64)], deviations: f64) -> (f64, f64) {
     let sums = windows.iter().scan((0.0, 0.0), |(lost, supersteps), window| {
         (*lost, *supersteps) = (*lost + window.0, *supersteps + window.1);
         Some((*lost, *supersteps))
     });
-    let (count, (lost, supersteps)) = (1..).zip(sums).max_by(|a, b| a.1.0.total_cmp(&b.1.0))?;
+    let (count, (lost, supersteps)) =
+        (1..).zip(sums).max_by(|a, b| a.1.0.total_cmp(&b.1.0)).expect("the evidence is in the past");
     // Successive differences leave out any lasting change. Each has twice the variance of a window.
     let squares = Vec::from_iter(windows[count..].array_windows().map(|[a, b]| (a.0 - b.0).powi(2)));
     let variance = squares.iter().sum::<f64>() / (2 * squares.len().max(1)) as f64;
-    Some((lost - deviations * (variance * count as f64).sqrt(), supersteps))
+    (lost - deviations * (variance * count as f64).sqrt(), supersteps)
 }
 
 /// Returns the seconds by which the window would have been shorter.
@@ -99,7 +146,8 @@ fn gain(window: &Window, effects: &[Effect]) -> f64 {
     (1.0 - next / present) * present.min(window.pace) * window.supersteps
 }
 
-/// All wait for the member that gives or takes the most. That crosses its link, as its share of the input did.
+/// Returns what a move takes beyond a plan. All wait for the member that gives or takes the most, which takes about as long for a
+/// partition as the load did once it had read. The reading itself is no guide, since it mostly waits for the store.
 fn transfer_seconds(&Placer { record, attempt, .. }: &Placer, next: &Assignment) -> f64 {
     let mut held = attempt.partition_counts().to_vec();
     let take = |(member, quota): (&MemberRecord, u32)| {
@@ -109,19 +157,26 @@ fn transfer_seconds(&Placer { record, attempt, .. }: &Placer, next: &Assignment)
     let changed = next.members.iter().zip(next.partition_counts()).map(take).max().unwrap_or(0);
     let handed_over = held.into_iter().max().filter(|&it| it > 0 && !is_sooner_loaded(record, attempt));
     let share = f64::from(record.started().partitions) / f64::from(record.started().workers);
-    f64::from(changed + handed_over.unwrap_or(0)) / share
-        * record.tally.status.phases.read.max(attempt.phases().read)
+    let Phases { shuffle, build, plan, .. } = phases_of_job(record, attempt);
+    (f64::from(changed + handed_over.unwrap_or(0)) / share * (shuffle + build + plan) - plan).max(0.0)
+}
+
+fn phases_of_job(record: &JobRecord, attempt: &LiveAttempt) -> Phases {
+    let logged = record.attempt.as_ref().map(|it| it.phases_before).unwrap_or_default();
+    logged.with_attempt(attempt.progresses().map(|it| &it.own.timing))
+}
+
+/// The members of a wide job read before their first round, and their wait for the last reader then counts as the earlier phase.
+pub(super) fn reading_seconds(phases: &Phases) -> f64 {
+    phases.read_saved + phases.read
 }
 
 /// Whether the others load a slow machine's partitions sooner than its one link could hand them over. They do if the graph
 /// is saved, or if the input needed next to no shuffle.
 pub(super) fn is_sooner_loaded(record: &JobRecord, attempt: &LiveAttempt) -> bool {
-    let logged = record.attempt.as_ref().map(|it| it.phases_before).unwrap_or_default();
-    let (edges, phases) = (
-        record.started().estimated_edges,
-        logged.with_attempt(attempt.progresses().map(|it| &it.own.timing)),
-    );
+    let (edges, phases) = (record.started().estimated_edges, phases_of_job(record, attempt));
     attempt.machine_count() > 1
         && edges >= LEAST_EDGES_TO_LOAD * attempt.members().len() as u64
-        && (is_graph_saved(record, attempt) || phases.regions + phases.shuffle < phases.read / 2.0)
+        && (is_graph_saved(record, attempt)
+            || phases.regions + phases.shuffle < reading_seconds(&phases) / 2.0)
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use lockstep_protocol::Rank;
 
 use super::change::{Change, with_all, without_stragglers};
-use super::payoff;
+use super::payoff::{self, Payoff};
 use crate::Tick;
 use crate::job::attempt::LiveAttempt;
 use crate::job::health::cost::MOST_DOUBLINGS;
@@ -39,6 +39,9 @@ const LEAST_RELIEF: f64 = 2.0;
 /// A calm period lasts this many times the cost of a move, doubled as the evidence is.
 const CALM_COSTS: u32 = 15;
 
+/// The log says why a slow member keeps its share after so long, and then ever more rarely.
+const FIRST_EXPLANATION: Duration = Duration::from_secs(10);
+
 #[derive(Default)]
 pub(super) struct Shares {
     windows: Windows,
@@ -49,11 +52,14 @@ pub(super) struct Shares {
     /// The same of sound links: nobody was late in those windows, or a move has answered a fall from it.
     sound_throughput: f64,
     calm_since: Tick,
+    /// The seconds that this attempt's windows have lasted, in all and when the log last said why nothing moves.
+    watched_seconds: f64,
+    explained_at: f64,
 }
 
 impl Shares {
     pub fn begin_attempt(&mut self) {
-        self.windows = Windows::default();
+        (self.windows, self.watched_seconds, self.explained_at) = Default::default();
     }
 
     /// This is called while all members compute. `cost` is that of a move.
@@ -68,9 +74,8 @@ impl Shares {
             (budget.doublings, self.calm_since) = (budget.doublings.saturating_sub(1), now);
         }
         let levels = self.windows.observe(now, placer.attempt);
-        if levels > 0
-            && let Some(latest) = self.windows.latest(0, placer.attempt)
-        {
+        self.watched_seconds += self.windows.past().next().filter(|_| levels > 0)?.seconds();
+        if let Some(latest) = self.windows.latest(0, placer.attempt) {
             self.best_throughput = self.best_throughput.max(least_throughput(&latest));
             if latest.iter().flat_map(|it| &it.members).all(|it| it.slowness < TOLERANCE) {
                 self.sound_throughput = self.sound_throughput.max(least_throughput(&latest));
@@ -78,22 +83,61 @@ impl Shares {
             let upper_median = -median(swings(&latest[1..]).map(|it| -it).collect());
             self.unrest += (upper_median - self.unrest) / UNREST_WINDOWS;
         }
-        let (change, is_for_fall) = (budget.doublings as usize..levels).find_map(|level| {
-            let windows = self.windows.latest(level, placer.attempt)?;
+        // The lowest level at which a change pays decides. If there is none, this keeps the change that came nearest.
+        let mut best: Option<(Payoff, Change, bool)> = None;
+        for windows in
+            (budget.doublings as usize..levels).filter_map(|it| self.windows.latest(it, placer.attempt))
+        {
             let weigh = |it: Change| {
-                Some((payoff::net_gain(placer, &windows, self.windows.past(), &it.assignment, cost)?, it))
+                let payoff = payoff::weigh(placer, &windows, self.windows.past(), &it.assignment, cost);
+                (payoff, it, self.fall(&windows).is_some())
             };
-            let gains = propose(placer, &windows, self, budget).into_iter().filter_map(weigh);
-            gains
-                .max_by(|a, b| a.0.total_cmp(&b.0))
-                .map(|(_, change)| (change, self.fall(&windows).is_some()))
-        })?;
+            let weighed = propose(placer, &windows, self, budget).into_iter().map(weigh);
+            best = best.into_iter().chain(weighed).max_by(|a, b| a.0.net_gain().total_cmp(&b.0.net_gain()));
+            if best.as_ref().is_some_and(|it| it.0.net_gain() > 0.0) {
+                break;
+            }
+        }
+        self.explain(placer.attempt, best.as_ref().map(|(payoff, change, _)| (payoff, change)));
+        let (_, change, is_for_fall) = best.filter(|it| it.0.net_gain() > 0.0)?;
         (budget.doublings, self.calm_since) = ((budget.doublings + 1).min(MOST_DOUBLINGS), now);
         if is_for_fall {
             self.sound_throughput = self.best_throughput;
         }
         self.begin_attempt();
         Some(change)
+    }
+
+    /// Logs why partitions move, or why they do not although a member is slow. The trace of timings has that for each window.
+    fn explain(&mut self, attempt: &LiveAttempt, best: Option<(&Payoff, &Change)>) {
+        let pays = best.is_some_and(|(payoff, _)| payoff.net_gain() > 0.0);
+        let sentence = match best {
+            Some((payoff, Change { reason, .. })) => {
+                format!("a move {}: {reason}; {payoff}", if pays { "pays" } else { "would not pay" })
+            }
+            None => {
+                let speeds = self.windows.past().take(1).flat_map(|it| attempt.ranks().zip(&it.members));
+                let rises =
+                    speeds.map(|(rank, it)| (rank, it.slowness / attempt.members()[rank.index()].slowness()));
+                let Some((rank, rise)) =
+                    rises.filter(|it| it.1 >= TOLERANCE).max_by(|a, b| a.1.total_cmp(&b.1))
+                else {
+                    return;
+                };
+                format!(
+                    "no move is proposed: worker {} has just been {rise:.1} times as slow as its share assumes, but the windows \
+                     that count suggest no other shares, and noise reaches a factor of {:.1}",
+                    attempt.name(rank),
+                    (SWINGS * self.unrest).exp()
+                )
+            }
+        };
+        if pays || self.watched_seconds >= FIRST_EXPLANATION.as_secs_f64().max(2.0 * self.explained_at) {
+            self.explained_at = self.watched_seconds;
+            tracing::info!(event = "move_weighed", "{sentence}");
+        } else {
+            tracing::trace!(target: "lockstep_timing", "{sentence}");
+        }
     }
 
     /// Returns the factor by which the throughput has fallen in the worst window, if it has fallen in all.
@@ -143,8 +187,9 @@ fn propose(placer: &Placer, windows: &[Window], past: &Shares, budget: &Slowness
         only(|it, assumed| it.ln().abs() < assumed.ln().abs()),
     ];
     choices.dedup();
-    // It would be a waste to relieve members that the next windows may show to be of no use.
-    if leave_out(&windows[windows.len() - 1..]).is_some() {
+    // It would be a waste to relieve members that the next windows may show to be of no use. One window is too little for that
+    // suspicion, since among many machines nearly each has such a member.
+    if leave_out(&windows[1..]).is_some() {
         let alone = leave_out(windows).filter(|_| have_lasted(windows));
         let with_relief = choices.iter().filter_map(|it| alone.clone()?.by_slowness(placer, it));
         return alone.clone().into_iter().chain(with_relief).collect();

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lockstep_net::Hop;
-use lockstep_protocol::{Activity, LinkUse, MachineHistory, Phase, Rank};
+use lockstep_protocol::{LinkUse, MachineHistory, Phase, Rank};
 
 use crate::job::attempt::LiveAttempt;
 use crate::job::pace::median;
@@ -72,12 +72,12 @@ pub(in crate::job) fn of_cores(attempt: &LiveAttempt, computed: Option<Duration>
 pub(in crate::job) fn of_reading(attempt: &LiveAttempt) -> Vec<f64> {
     let mut sums = vec![[0.0; 2]; attempt.machine_count()];
     for (rank, work) in attempt.reports() {
-        let [micros, edges] = &mut sums[attempt.machines()[rank.index()] as usize];
-        *micros += work.progress.own.timing.activity_micros[Activity::Read as usize] as f64;
+        let [seconds, edges] = &mut sums[attempt.machines()[rank.index()] as usize];
+        *seconds += work.progress.own.reading.as_secs_f64();
         *edges += work.progress.own.coded_edges as f64;
     }
     let usual = median(sums.iter().map(|it| it[1]).collect());
-    let each = |[micros, edges]: &[f64; 2]| micros / edges.max(usual * LEAST_READ_SHARE);
+    let each = |[seconds, edges]: &[f64; 2]| seconds / edges.max(usual * LEAST_READ_SHARE);
     relative(sums.iter().map(|sum| if usual >= LEAST_READ_EDGES { each(sum) } else { 1.0 }).collect())
 }
 

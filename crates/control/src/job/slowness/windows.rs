@@ -128,7 +128,7 @@ impl Windows {
         unreachable!("a new level has only one window")
     }
 
-    pub fn past(&self) -> impl Iterator<Item = &Window> {
+    pub fn past(&self) -> impl Iterator<Item = &Window> + Clone {
         self.past.iter()
     }
 

@@ -23,9 +23,13 @@ pub struct ComputingJob {
     pub start_time: Duration,
     /// How much longer the first load reads, before that time begins.
     pub read_time: Duration,
+    /// How much longer an attempt takes for each first share that its busiest member gives or takes. The first takes all.
+    pub build_time: Duration,
     pub last_superstep: Option<u64>,
     pub footprint: Option<Footprint>,
     attempt: Attempt,
+    /// By worker, the partitions that each had when the job last computed.
+    built: BTreeMap<usize, usize>,
     /// The time that has passed in the present superstep, or since the attempt began.
     spent: Duration,
     /// By worker, the time that each needs for the present superstep.
@@ -51,6 +55,8 @@ impl ComputingJob {
             exchange_time: Duration::ZERO,
             start_time: Duration::from_millis(200),
             read_time: Duration::ZERO,
+            build_time: Duration::ZERO,
+            built: BTreeMap::new(),
             last_superstep: Some(100_000),
             footprint: None,
             spent: Duration::ZERO,
@@ -83,18 +89,28 @@ impl ComputingJob {
                 let own = &mut executor.progress.own;
                 own.coding += STEP.mul_f64(*self.slownesses.get(worker).unwrap_or(&1.0) / 10.0);
                 (own.coded_edges, own.footprint) = (own.coded_edges + 10_000, self.footprint);
+                own.reading += STEP;
                 let activity = if self.read_time.is_zero() { Activity::Survey } else { Activity::Read };
                 own.timing.activity_micros[activity as usize] += STEP.as_micros() as u64;
             }
             return;
         }
         self.spent += STEP;
+        let shares = BTreeMap::from_iter(executors.iter().map(|(&worker, it)| (worker, partitions_of(it))));
+        let change = |(worker, share): (_, &usize)| share.abs_diff(*self.built.get(worker).unwrap_or(&0));
+        let building = self.build_time * shares.iter().map(change).max().unwrap_or(0).min(16) as u32 / 16;
         for progress in executors.values_mut().map(|executor| &mut executor.progress) {
             (progress.last_superstep, progress.own.footprint) = (self.last_superstep, self.footprint);
-            progress.own.timing.activity_micros[Activity::Plan as usize] = self.start_time.as_micros() as u64;
+            let (micros, mut planning) = (&mut progress.own.timing.activity_micros, self.start_time);
+            if progress.phase == Phase::Loading {
+                micros[Activity::Build as usize] = building.min(self.spent).as_micros() as u64;
+                planning = planning.min(self.spent.saturating_sub(building));
+            }
+            micros[Activity::Plan as usize] = planning.as_micros() as u64;
         }
         if executors.values().any(|it| it.progress.phase == Phase::Loading) {
-            if self.spent >= self.start_time {
+            if self.spent >= self.start_time + building {
+                self.built = shares;
                 executors.values_mut().for_each(|it| it.progress.phase = Phase::Running);
                 self.spent = Duration::ZERO;
             }

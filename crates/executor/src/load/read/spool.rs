@@ -26,7 +26,7 @@ use super::adopted::{Adopted, SpooledChunk, free_unshared};
 use super::assign;
 use super::claims::{self, Claims};
 use super::input::{IdOf, Input, UseChunk};
-use super::speed;
+use super::speed::Speedometer;
 use super::spooled_strings::SpooledStrings;
 use super::takeover::{self, Reading};
 use crate::load::progress::{ProgressRange, READING};
@@ -337,12 +337,12 @@ impl Spools {
         let runs = self.input().runs(&unread, readers);
         let progress_range = ProgressRange::new(assignment, (READING.0, fraction), unread.len());
         let sampled = AtomicUsize::new(self.sampled_items());
-        let begun = Instant::now();
+        let (begun, speedometer) = (Instant::now(), Speedometer::start());
         let read = overlap::on_threads(readers.min(runs.len()), || {
             parallel_map(runs, |spooler: &mut Spooler, run| {
                 self.input().begin_run(run, &mut spooler.ahead);
                 run.iter().filter(|_| goes_on()).try_for_each(|&split| {
-                    let spool = self.read(assignment, split, spooler, &sampled)?;
+                    let spool = self.read(assignment, split, spooler, &sampled, &speedometer)?;
                     self.by_split.lock().insert(split, Arc::new(spool));
                     progress_range.step();
                     Ok(())
@@ -448,6 +448,7 @@ impl Spools {
         split: usize,
         Spooler { ahead, encoder, scratch }: &mut Spooler,
         sampled: &AtomicUsize,
+        speedometer: &Speedometer,
     ) -> Result<Spool> {
         assignment.check()?;
         if scratch.is_none() {
@@ -463,7 +464,7 @@ impl Spools {
             sampler.take_if(|sampler| {
                 sampled.fetch_add(sampler.observe(chunk), Ordering::Relaxed) > most_samples
             });
-            let bytes = speed::timed(assignment, chunk.sources.len(), || encoder.chunk(chunk));
+            let bytes = speedometer.timed(assignment, chunk.sources.len(), || encoder.chunk(chunk));
             spool.append(chunk, scratch.as_mut().filter(|_| has_room()), bytes);
             Ok(())
         })?;
