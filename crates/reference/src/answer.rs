@@ -9,6 +9,11 @@ use crate::program::Program;
 use crate::vertices::{IdSet, Vertices};
 use crate::{Error, algorithms, hyperball, neighbourhoods, strong_components, tables};
 
+/// This many edges of a generated graph take 64 MiB, and holding them is far quicker than making them for each iteration.
+const MOST_HELD_EDGES: u64 = 1 << 24;
+/// Grouping the edges by their targets takes this many passes over them.
+const PASSES_TO_HOLD: u64 = 2;
+
 pub(crate) struct Answer {
     pub vertices: Vertices,
     pub edges: u64,
@@ -19,7 +24,7 @@ pub(crate) struct Answer {
 }
 
 impl Answer {
-    /// An input that `is_generated` may be of any size, so it is made again for each pass if that will do.
+    /// An input that `is_generated` may be of any size, so a large one is made again for each pass if that will do.
     pub fn compute(program: &Program, input: &InputSpec, is_generated: bool) -> Result<Answer, Error> {
         let graph = Graph::read(input, program.weights())?;
         let mut close_calls = Vec::new();
@@ -57,7 +62,9 @@ impl Answer {
             Program::Kcore => neighbourhoods::kcore(&graph)?,
             Program::Scc { .. } => strong_components::scc(&graph)?,
             Program::Wcc { .. } => algorithms::wcc(&graph)?,
-            Program::Checksum { iterations } if is_generated => {
+            Program::Checksum { iterations }
+                if is_generated && (graph.edges > MOST_HELD_EDGES || iterations <= PASSES_TO_HOLD) =>
+            {
                 algorithms::streamed_checksum(&graph, iterations)?
             }
             Program::Checksum { iterations } => algorithms::checksum(&graph, iterations)?,
