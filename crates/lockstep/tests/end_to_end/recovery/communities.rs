@@ -133,7 +133,7 @@ fn communities_are_found_again_to_fit_a_checkpoint_and_pagerank_keeps_its_bits()
         let mut rig = start(&hashed_crawl(), 4);
         let mut job = rig.submit("job", ("pagerank --iterations 60 --damping 0.99", ""), [3, 3], OFTEN);
         let before = job.advance_past_checkpoint(10);
-        delete_saved_graph(&rig, lost_files);
+        delete_saved_graph(&rig, &job, lost_files);
         rig.kill(&before.workers[1].name, Target::Both);
         if loses_copies {
             rig.kill(&before.workers[2].name, Target::Executor);

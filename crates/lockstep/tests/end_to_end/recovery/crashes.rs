@@ -50,6 +50,7 @@ fn a_killed_workers_part_is_spread_over_the_survivors() {
             }
             _ => job.advance_past_checkpoint(10),
         };
+        job.until_graph_is_saved();
         rig.kill("w1", target);
         let report = job.finish();
         assert!(before.superstep < report.superstep, "the kill came too late");
@@ -203,6 +204,7 @@ fn below_its_minimum_a_job_pauses_until_workers_return_with_old_or_empty_disks()
         let mut rig = NetworkRig::start(storage, 3);
         let mut job = rig.submit("job", program, [2, 3], OFTEN);
         job.advance_past_checkpoint(10);
+        job.until_graph_is_saved();
         rig.kill("w0", Target::Both);
         if !at_once {
             job.until(|status| status.attempt == Attempt(2));
@@ -251,6 +253,7 @@ fn a_cluster_that_is_killed_whole_resumes_from_its_last_checkpoint() {
         let mut rig = NetworkRig::start(storage, 3);
         let mut job = rig.submit("job", program, [3, 3], OFTEN);
         let before = job.advance_past_checkpoint(30);
+        job.until_graph_is_saved();
         rig.names().iter().for_each(|name| rig.kill(name, Target::Both));
         rig.names().iter().for_each(|name| rig.launch(name));
         assert!(Some(job.await_recovery(&before).superstep) >= before.checkpoint_superstep);

@@ -82,7 +82,7 @@ fn the_loss_of_all_executors_or_of_every_process_costs_the_work_since_the_last_l
         if target == Target::Both {
             fleet.rig.kill("c0", Target::Parent);
         }
-        (0..3).for_each(|number| fleet.rig.kill(&name(number), target));
+        fleet.rig.kill_together(&[0, 1, 2].map(name), target);
         if target == Target::Both {
             (0..3).for_each(|number| fleet.launch(number));
             fleet.rig.launch("c0");

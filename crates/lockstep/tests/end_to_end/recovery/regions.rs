@@ -15,7 +15,8 @@ pub fn start(graph: &Graph, workers: usize) -> NetworkRig {
     rig
 }
 
-pub fn delete_saved_graph(rig: &NetworkRig, files: usize) {
+pub fn delete_saved_graph(rig: &NetworkRig, job: &Job, files: usize) {
+    job.until_graph_is_saved();
     let store = rig.place.site.store("store");
     store
         .list("jobs/job/graph")
@@ -83,7 +84,7 @@ fn a_checkpoint_outlives_a_lost_worker_and_any_part_of_the_saved_graph() {
         let mut rig = start(&long_road(), 3);
         let mut job = rig.submit("job", SSSP, [2, 3], OFTEN);
         let before = job.advance_past_checkpoint(10);
-        delete_saved_graph(&rig, files);
+        delete_saved_graph(&rig, &job, files);
         victims.iter().for_each(|victim| rig.kill(victim, Target::Both));
         victims.iter().skip(1).for_each(|victim| rig.launch(victim));
         let resumed = job.await_recovery(&before);
@@ -108,7 +109,7 @@ fn lose_files_and_memory(
     job.advance_until(|status| status.state == JobState::Running);
     let before = job.creep_until(|_| 64, saved);
     assert!(before.phases.regions > 0.0);
-    delete_saved_graph(&rig, files);
+    delete_saved_graph(&rig, &job, files);
     before.workers.iter().for_each(|member| rig.kill(&member.name, Target::Both));
     before.workers.iter().for_each(|member| rig.launch_with(&member.name, "--memory 100MiB"));
     job.until(|status| status.attempt > before.attempt);

@@ -103,7 +103,7 @@ fn a_renumbered_graph_is_saved_so_that_a_loss_does_not_renumber_it_again() {
             .for_each(|it| rig.hold_writes(it, "/checkpoints/"));
         let mut job = rig.submit("job", ("sssp --source 0", ""), [2, 3], "");
         job.advance_until(|status| status.superstep >= 2);
-        job.until(|status| status.saving.graph_bytes > 0);
+        job.until_graph_is_saved();
         let before = job.until(|status| status.superstep >= 2 && status.peer_checkpoint_superstep.is_some());
         assert!(before.phases.regions > 0.0 && before.state == JobState::Running);
         rig.kill(&before.workers[1].name, Target::Both);
@@ -183,7 +183,7 @@ fn a_loss_while_writing_repeats_no_superstep_though_the_store_has_no_checkpoint(
     let mut job = rig.submit("job", CHECKSUM, [2, 3], "");
     rig.network().set_gate_open(true);
     rig.await_write("w1", "/staging-");
-    job.until(|status| status.state == JobState::Writing);
+    job.until(|it| it.state == JobState::Writing && it.peer_checkpoint_superstep >= Some(SUPERSTEPS));
     rig.kill("w1", Target::Both);
     let report = job.finish();
     assert_eq!(

@@ -32,6 +32,15 @@ pub enum Target {
     Both,
 }
 
+impl Target {
+    fn signal(self, pid: Pid, signal: Signal) -> bool {
+        match self {
+            Target::Both => process::kill_process_group(pid, signal).is_ok(),
+            Target::Parent | Target::Executor => process::kill_process(pid, signal).is_ok(),
+        }
+    }
+}
+
 /// Starting processes.
 impl Cluster {
     /// A cluster that has no processes yet.
@@ -103,22 +112,34 @@ impl Cluster {
 
     /// Returns whether there was such a process.
     pub fn signal(&self, name: &str, target: Target, signal: Signal) -> bool {
-        let Some(process) = self.process(name) else { return false };
+        self.find(name, target).is_some_and(|pid| target.signal(pid, signal))
+    }
+
+    fn find(&self, name: &str, target: Target) -> Option<Pid> {
         match target {
-            Target::Parent => process::kill_process(process.pid(), signal).is_ok(),
-            Target::Executor => {
-                self.executor(name).is_some_and(|pid| process::kill_process(pid, signal).is_ok())
-            }
-            Target::Both => process::kill_process_group(process.pid(), signal).is_ok(),
+            Target::Executor => self.executor(name),
+            Target::Parent | Target::Both => self.process(name).map(Process::pid),
         }
     }
 
     /// An executor is killed wherever the kernel happens to find it. The others are dead on return.
     #[track_caller]
     pub fn kill(&mut self, name: &str, target: Target) {
-        assert!(self.signal(name, target, Signal::KILL), "{name} has no {target:?} to kill");
+        self.kill_together(&[name], target);
+    }
+
+    /// All are found before any is killed, and killed before any is waited for, so that no job recovers in between.
+    #[track_caller]
+    pub fn kill_together(&mut self, names: &[impl AsRef<str>], target: Target) {
+        let names = names.iter().map(AsRef::as_ref);
+        for (name, pid) in Vec::from_iter(names.clone().map(|name| (name, self.find(name, target)))) {
+            assert!(
+                pid.is_some_and(|pid| target.signal(pid, Signal::KILL)),
+                "{name} has no {target:?} to kill"
+            );
+        }
         if target != Target::Executor {
-            self.retire(name).reap();
+            names.for_each(|name| self.retire(name).reap());
         }
     }
 

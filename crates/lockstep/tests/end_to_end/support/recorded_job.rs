@@ -45,6 +45,12 @@ impl RecordedJob {
             .until(|status| status.state == JobState::Running && status.checkpoint_superstep.is_some())
     }
 
+    /// The graph is saved beside the checkpoints, and may be complete later than they are.
+    #[track_caller]
+    pub fn until_graph_is_saved(&self) -> JobStatus {
+        self.statuses.until(|status| status.saving.graph_bytes > 0)
+    }
+
     #[track_caller]
     pub fn until_running_after(&self, earlier: &JobStatus) -> JobStatus {
         self.statuses.until(|status| status.state == JobState::Running && status.attempt > earlier.attempt)

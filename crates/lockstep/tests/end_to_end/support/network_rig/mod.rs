@@ -215,10 +215,8 @@ impl NetworkRig {
     /// Kills workers at one moment, and empties their disks.
     pub fn lose_with_disks(&mut self, names: &[impl AsRef<str>]) {
         names.iter().for_each(|name| assert!(self.signal(name.as_ref(), Target::Both, Signal::STOP)));
-        for name in names.iter().map(AsRef::as_ref) {
-            self.kill(name, Target::Both);
-            std::fs::remove_dir_all(self.scratch(name)).unwrap();
-        }
+        self.kill_together(names, Target::Both);
+        names.iter().for_each(|name| std::fs::remove_dir_all(self.scratch(name.as_ref())).unwrap());
     }
 
     pub fn names(&self) -> Vec<String> {
