@@ -27,6 +27,10 @@ pub(super) struct Spare {
     pub free_bytes: u64,
     /// The stage's pages would take this much of what is free.
     pub wanted_bytes: u64,
+    /// Scratch may have no room for this much of them in a recovery.
+    unplaced_bytes: u64,
+    /// This much of the [slack](Budget::slack_bytes) is left.
+    slack_bytes: u64,
 }
 
 impl Spare {
@@ -48,6 +52,13 @@ impl Spare {
         let more_bytes = self.take(bytes.saturating_sub(self.pinned_bytes));
         self.pinned_bytes += more_bytes;
         self.wanted_bytes = self.wanted_bytes.saturating_sub(more_bytes);
+    }
+
+    /// Makes up, from no more than half of the slack, for what the pages that scratch has no room for have lost to other uses.
+    pub fn draw_on_slack(&mut self) {
+        // Reading ahead and the holes in the heap take up to a third of an allowance.
+        let lacking_bytes = (self.unplaced_bytes + self.unplaced_bytes / 2).saturating_sub(self.for_pages());
+        self.pinned_bytes += lacking_bytes.min(self.slack_bytes / 2);
     }
 
     /// Returns what is free beyond all pages, or else half of what is free.
@@ -166,6 +177,8 @@ impl Budget {
             pinned_bytes,
             free_bytes: free_bytes - more_bytes,
             wanted_bytes: page_bytes.saturating_sub(pinned_bytes),
+            unplaced_bytes: (page_bytes + page_bytes / RECOVERY_SHARE).saturating_sub(room_bytes),
+            slack_bytes: (spare_bytes - needed_bytes).min(self.slack_bytes()),
         })
     }
 }

@@ -76,6 +76,10 @@ impl Budget {
         let more_bytes = spare.take(spare.for_working().min(self.threads * 2 * least_bytes));
         // The lists of mirrors are many small pages, and the holes that they leave are too small for what replaces them.
         spare.take(spare.free_bytes / PLANNING_HOLES_SHARE);
+        // A first plan may only just have fitted, and the job was admitted on the promise that a recovery has more room.
+        if assignment.resumes_midway() {
+            spare.draw_on_slack();
+        }
         self.pager.allow(without_holes(spare.for_pages()))?;
         let working_bytes = least_bytes + more_bytes + self.threads * THREAD_BYTES;
         Ok(PlanRoom { pager: self.pager.clone(), working_bytes, wave_rows })
