@@ -144,3 +144,19 @@ That order has not been timed, and we expect about 19 minutes.
 With all suites together, the load was 150 to 280 on 32 cores, and the host withheld up to 30% of them. In two such runs, 8 and 5 end-to-end tests failed that pass alone. In the first, the logs showed links that could not be made in several tests
 at the same moments, so their proxies, which share one process, probably stood still. The end-to-end tests now run eight at a time, and the other suites follow them. No test was changed for that. CI takes longer, and misses its aim of 15 minutes.
 A process for each few tests should let them run together again. The simulated run of 2,000 workers took 15 minutes on that host, mostly in polling every socket at each wake.
+
+## A process for each end-to-end test
+
+**Why the proxies stood still.** We timed two waits in the rig's network for five minutes, with eight tests in one process and two in another, at a load average of 100 to 450.
+
+| Wait | Over 200 ms | Longest | Cause |
+|---|--:|--:|---|
+| For the network's lock | 140 times | 0.8 s | Each tick wakes a thread for every link. `parking_lot` hands a contended lock to the next in line, which holds it while it waits for a core. A heartbeat needs that lock twice |
+| For a connection's thread to start | 86 times | 1.5 s | The kernel showed up to ten threads at once in `mmap`, `mprotect` and `munmap`. All tests in a process share the lock on its memory map, which would explain why links failed in several at the same moments. Some of these waits were only for a core |
+
+The network now uses the standard library's lock, which goes to a thread that is running. Beside the others, two tests at a time with that lock never waited 200 ms for it, in half as long a run.
+`scripts/test-binaries` starts a process for each test, and so an S3 server for each that needs one. The two changes were not counted in failures by themselves, and CI was not timed with them.
+
+**Wrong guesses.** No child is started by a fork any more, and a member already dials a link again until its failure timeout. Shards of tests would have saved starts of the S3 server, but a whole test with one can take only 7 s and 2 s of processor time.
+
+**`verify checksum` generated its graph again for each iteration.** For 200 iterations on four million edges that took 70 s of processor time, where the job took 7, and once passed for a hang. It now holds a graph of up to 2^24 edges.
