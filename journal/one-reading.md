@@ -39,7 +39,7 @@ That made 23,729 listings, most of them seeded random ones. None became another 
 ## The size of the crate
 
 Deleting the guesses saved about as much as the new readings cost, and new features took the sources of `formats` from 16,864 lines to 17,325. These are all lines of its `src`, with unit tests and comments.
-A search for repeated passages found nothing worth removing, but reading the whole crate found the same logic in different words. Writing that once has left 16,844 lines. `node` went from 5,585 to 5,399.
+A search for repeated passages found nothing worth removing, but reading the whole crate found the same logic in different words. Writing that once has left about 16,850 lines. `node` went from 5,585 to 5,399.
 
 | What was there several times | Lines saved |
 |---|--:|
