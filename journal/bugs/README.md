@@ -654,6 +654,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [Workers took several times their memory while they decoded ordinary inputs](decoders-pass-the-memory-limit.md)
 - [A Parquet page with a forged header can take more than a worker's memory before it is refused](forged-parquet-page-passes-the-memory-limit.md)
 - [A worker passed `--memory` while it wrote long string ids](long-ids-are-written-beyond-the-memory-limit.md)
+- [A call that was refused its list passed `--memory` by the binary's code](a-refused-call-passed-the-limit-by-its-code.md)
 - [Tens of thousands of jobs took the leader and waiting clients past their pods' memory](many-jobs-outgrow-the-pods-memory.md)
 - [A recovery took a lost worker's spilled messages into memory](recovery-took-spilled-messages-into-memory.md)
 - [A worker that took over the states of a job that had to pause passed its memory limit](an-heir-passes-its-memory-limit.md)

@@ -141,9 +141,12 @@ fn guarded<T>(
     set_memory_guard(Some(Box::new(move |MemoryRequest { thread_bytes, process_bytes, call_bytes }| {
         // A call fills all that it is granted, and unwinding it then reads more of the binary.
         let spare_bytes = spare_bytes.max(if call_bytes > 0 { CODE_SLACK_BYTES } else { 0 });
-        if let Some(all_bytes) =
-            budget.excess_with(spare_bytes + process_bytes + thread_bytes * budget.threads)
-        {
+        let wanted_bytes = spare_bytes + process_bytes + thread_bytes * budget.threads;
+        // Only beside so large a request is it cheap to map the code again.
+        if process_bytes >= CODE_SLACK_BYTES {
+            budget.return_freed_memory_unless_room_for(wanted_bytes);
+        }
+        if let Some(all_bytes) = budget.excess_with(wanted_bytes) {
             if is_first_attempt && 2 * call_bytes > all_bytes {
                 fail(budget.advice_for_call(all_bytes, call_bytes));
             }
