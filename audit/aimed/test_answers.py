@@ -48,10 +48,14 @@ def test_p150_a_job_says_whether_it_has_converged_or_halted(rig: Rig) -> None:
     assert "supersteps" in rig.refusal(f"{job} --iterations 20 --max-supersteps 10")
 
 
-@pytest.mark.parametrize("program", ["harmonic --registers 16", "louvain", "scc", "kcore", "triangles"])
+@pytest.mark.parametrize(
+    "program", ["harmonic --registers 16", "louvain", "scc", "kcore", "triangles", "triangles --strict"]
+)
 def test_p153_p157_an_answer_depends_on_neither_workers_nor_losses(rig: Rig, program: str) -> None:
     job = f"{program} --input {write('edges.tsv', as_text(draw_edges(COUNT, 4 * COUNT)))}"
-    report = rig.finish_through_a_loss(f"{job} --checkpoint-every 3", 12 if program == "louvain" else 1)
+    # Without `--strict`, triangles are counted in a single superstep.
+    superstep = {"louvain": 12, "triangles": 0}.get(program, 1)
+    report = rig.finish_through_a_loss(f"{job} --checkpoint-every 3", superstep)
     assert rows(report["job"]) == rig.answer(f"{job} --workers 1")
 
 

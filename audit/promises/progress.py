@@ -4,7 +4,7 @@ import itertools
 import math
 import re
 
-from records import ENDED, WORKING, brief
+from records import ENDED, WORKING, Job, brief
 
 from .findings import CASE, cases
 
@@ -106,6 +106,15 @@ def gives_reasons(job):
             yield CASE if status["reason"] else brief(status)
 
 
+def reader_of_changed_input(job: Job, reason: str | None) -> list[str]:
+    """Returns the worker that this reason leaves out for an input which the user has indeed changed.
+
+    No worker's word alone fails a job, so another machine looks at the file first.
+    """
+    pattern = r"^worker (\S+) cannot read the input: \S+ has changed since the job listed it"
+    return re.findall(pattern, reason or "") if job.of("change") else []
+
+
 def only_victims_leave(job):
     """A job that is preempted gives up all of its workers, and may get others for its next attempt."""
     preempted = {attempt for attempt, _ in job.preemptions()}
@@ -116,6 +125,7 @@ def only_victims_leave(job):
             worker for fault in job.faults_in(before["at"], after["at"]) for worker in fault["workers"]
         }
         innocent = set(before["workers"]) - set(after["workers"]) - victims
+        innocent -= set(reader_of_changed_input(job, after["reason"]))
         yield from cases(victims & set(before["workers"]))
         if innocent and after["state"] != "cancelled" and before["state"] not in ENDED:
             yield f"{sorted(innocent)} left at {brief(after)}"
@@ -138,6 +148,7 @@ def causes_of(job, attempt):
     # An attempt can begin and end between two statuses, and only the history has its members.
     members |= {*event.get("lost", []), *re.findall(r"worker (\S+)", event.get("reason") or "")}
     yield from [("preemption", attempt)] * any(ended == attempt - 1 for ended, _ in job.preemptions())
+    yield from (("changed input", it) for it in reader_of_changed_input(job, event.get("reason")))
     for fault in job.faults_in(start, after["at"]):
         since = [it for it in earlier if it["state"] == "running" and it.get("asked", 0) > fault["until"]]
         if fault["what"] == "kill the leaver during a move" and "cannot read" in (event.get("reason") or ""):
