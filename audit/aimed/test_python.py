@@ -180,7 +180,9 @@ def test_p108_ctrl_c_cancels_and_each_failure_has_its_error(rig: Rig, cluster: A
     with pytest.raises(lockstep.UsageError):
         cluster.pagerank(EDGES, damping=7)
     with pytest.raises(lockstep.CompileError):
-        cluster.run(load(write("own.py", source_of("v.value = len(open('x').read())"))), EDGES)
+        cluster.run(
+            load(write("own.py", source_of("v.value = len(open('x').read())"))), EDGES, compile="always"
+        )
     with pytest.raises(lockstep.UnavailableError), lockstep.connect("nowhere") as absent:
         absent.wcc(EDGES)
 
@@ -222,10 +224,9 @@ def test_p260_spark_gives_and_gets_exactly_the_rows(cluster: Any, monkeypatch: p
         expected = {2**64 - 1: 2**63, 2**63: 2**63, 5: 5, 6: 5}
         assert dict(labels.collect()) == cluster.wcc(labels.toDF("src", "dst")).to_dict() == expected
         harmed = cluster.wcc(EDGES, output="harmed")
-        unread = harmed.to_spark(spark)
+        frame = harmed.to_spark(spark)
         max(Path("harmed").glob("part-*")).unlink()
-        with pytest.raises(Exception, match="FILE_NOT_EXIST"):
-            unread.collect()
+        assert sorted(map(tuple, frame.collect())) == sorted(components(EDGES).items())
         with pytest.raises(lockstep.UsageError):
             harmed.to_spark(spark)
 
