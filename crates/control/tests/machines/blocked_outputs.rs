@@ -142,3 +142,33 @@ fn a_job_that_recovers_from_its_last_checkpoint_shows_no_superstep_after_the_las
     let status = world.status();
     assert_eq!((status.attempt.0, status.superstep, status.supersteps_redone), (2, LAST_SUPERSTEP, 0));
 }
+
+#[test]
+fn a_restart_of_every_process_just_after_the_halt_shows_no_superstep_after_the_last() {
+    for has_halted in [true, false] {
+        let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
+        world.advance_to(LAST_SUPERSTEP);
+        // So the next leader finds the same log and the same files, whether or not the job has halted.
+        world.kill_coordinator(0);
+        (0..2).for_each(|worker| _ = world.write_segment(worker, LAST_SUPERSTEP + 1));
+        (0..2).for_each(|worker| world.kill_worker(worker));
+        (0..2).for_each(|worker| _ = world.restart_worker(worker));
+        world.begins_by_loading = true;
+        world.open_store();
+        world.add_coordinator();
+        world.run(6 * TIMEOUT);
+        assert_eq!(world.resumed_superstep(), Some(LAST_SUPERSTEP + 1));
+        let status = world.status();
+        assert_eq!((status.attempt.0, status.superstep, status.supersteps_redone), (2, LAST_SUPERSTEP, 0));
+        assert!(status.checkpoint_superstep.max(status.peer_checkpoint_superstep) <= Some(LAST_SUPERSTEP));
+
+        let reached = LAST_SUPERSTEP + u64::from(!has_halted);
+        for Executor { progress, .. } in world.executors.values_mut() {
+            (progress.superstep, progress.last_superstep) = (reached, has_halted.then_some(reached));
+            progress.phase = if has_halted { Phase::Halted } else { Phase::Running };
+        }
+        world.run(2 * SECOND);
+        let status = world.status();
+        assert_eq!((status.superstep, status.peer_checkpoint_superstep), (reached, Some(reached)));
+    }
+}

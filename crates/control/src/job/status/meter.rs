@@ -40,6 +40,8 @@ pub(crate) struct Meter {
     /// Where the job stood when the last rollback took effect, if this leader saw that. Reports
     /// keep coming while an entry is on its way, so this may be further than the log says.
     superstep_at_rollback: Option<u64>,
+    /// Whether this leader has heard a member compute or halt, in any attempt.
+    has_heard_members: bool,
     /// The last superstep is behind, so time counts as writing even while the state is `running`.
     has_halted: bool,
     /// All parts are durable.
@@ -64,6 +66,7 @@ impl Meter {
             halted_superstep: record.tally.halted_superstep,
             superstep_at_move: 0,
             superstep_at_rollback: None,
+            has_heard_members: false,
             has_halted: false,
             is_publishing: false,
             since_barrier: [0.0; 2],
@@ -140,17 +143,32 @@ impl Meter {
     /// Rolls the counters back if the record has a rollback that they do not have yet, and says whether it has.
     pub fn follow_attempt(&mut self, record: &JobRecord) -> bool {
         let logged = record.attempt.as_ref().expect("the job has an attempt");
+        let resumed = self.proven_by(logged.plan.first_superstep());
         let (status, shown) = (&mut self.tally.status, record.shown_attempt(logged.plan.attempt));
         status.peer_checkpoint_superstep = None;
         let is_rollback = status.attempt < shown;
         if is_rollback {
             status.attempt = shown;
-            let resumed = status.shown_superstep(logged.plan.first_superstep());
             let reached = std::mem::replace(&mut status.superstep, resumed).max(resumed);
             status.supersteps_redone += reached - status.superstep;
             self.superstep_at_rollback = Some(reached);
         }
         is_rollback
+    }
+
+    /// Whether a checkpoint may be the final one, which is named for a superstep that never runs. Only the members know,
+    /// and they tell as they halt, so the doubt is that of a leader whose members were all gone before it heard them.
+    fn may_be_final(&self, checkpoint_superstep: u64) -> bool {
+        let status = &self.tally.status;
+        !self.has_heard_members
+            && status.last_superstep.is_none()
+            && checkpoint_superstep > status.superstep.max(status.checkpoint_superstep.unwrap_or(0))
+    }
+
+    /// Returns the furthest superstep that the job is sure to have reached, if it has this checkpoint.
+    fn proven_by(&self, checkpoint_superstep: u64) -> u64 {
+        self.tally.status.shown_superstep(checkpoint_superstep)
+            - u64::from(self.may_be_final(checkpoint_superstep))
     }
 
     /// Whether the last rollback has cost more supersteps than another leader would work out from the log.
@@ -185,6 +203,7 @@ impl Meter {
         }
         // The superstep falls only together with a rise of the attempt, and that must be in the log.
         let awaits_log = self.failed_move(record, attempt).is_some();
+        self.has_heard_members |= attempt.furthest().is_some();
         let status = &mut self.tally.status;
         let is_halted = attempt.has_come_to_rest();
         if is_halted {
@@ -215,8 +234,9 @@ impl Meter {
         }
         // The members may have taken a checkpoint beyond the superstep that they last reported. A paused job stands still.
         if let Some(superstep) = attempt.local_superstep().filter(|_| !is_halted) {
-            status.superstep = status.superstep.max(status.shown_superstep(superstep));
+            self.tally.status.superstep = self.tally.status.superstep.max(self.proven_by(superstep));
         }
+        let status = &mut self.tally.status;
         if status.superstep != self.last_mark.0 {
             let computed = Duration::from_secs_f64((status.seconds.compute - self.last_mark.1).max(0.0));
             self.tally.timeline.reach(status.superstep, computed);
@@ -226,15 +246,17 @@ impl Meter {
             (Some(attempt.routes().exchange()), attempt.routes().rows() as u32);
         self.tally.has_local_checkpoints |= attempt.local_superstep().is_some();
         // A member that was out of reach at the halt may yet complete a later checkpoint, which shows once the job resumes.
-        let update =
-            |before: Option<u64>, newest: Option<u64>| match newest.map(|it| status.shown_superstep(it)) {
-                newest if is_void && newest > self.halted_superstep => before,
-                newest => newest,
-            };
-        (status.checkpoint_superstep, status.peer_checkpoint_superstep) = (
-            update(status.checkpoint_superstep, record.newest_checkpoint().map(|id| id.superstep)),
+        let update = |before: Option<u64>, newest: Option<u64>| {
+            let shown = newest.map(|it| self.tally.status.shown_superstep(it));
+            let is_early = is_void && shown > self.halted_superstep;
+            if is_early || newest.is_some_and(|it| self.may_be_final(it)) { before } else { shown }
+        };
+        let checkpoints = (
+            update(self.tally.status.checkpoint_superstep, record.newest_checkpoint().map(|id| id.superstep)),
             update(None, attempt.protected_superstep()),
         );
+        let status = &mut self.tally.status;
+        (status.checkpoint_superstep, status.peer_checkpoint_superstep) = checkpoints;
         status.saving.graph_bytes = record.graph.iter().map(|file| file.bytes).sum();
         let mut input_bytes = record.attempt.as_ref().map_or(0, |logged| logged.input_bytes_before);
         let mut loaded = 0.0;
