@@ -178,9 +178,9 @@ impl Executor {
             }
             Task::Restore => {
                 let (plan, room) = planned.as_mut().expect(IN_ORDER);
-                let (folder, spools) = (self.spill.folder().into(), self.loader.spools().by_split());
+                let spools = self.loader.spools().by_split();
                 let spills_as_a_rule = !self.combine || self.program_info.sends_by_id;
-                let warden = Warden::start(assignment, folder, spools, spills_as_a_rule)?;
+                let warden = Warden::start(assignment, self.budget.disk, spools, spills_as_a_rule)?;
                 self.spill.when_full(Arc::new(warden.clone()));
                 let (computation, replayed) =
                     self.resume(assignment, plan, room, prefetched.take().expect(IN_ORDER), computes)?;

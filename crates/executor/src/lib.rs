@@ -14,6 +14,7 @@ mod attempt;
 mod checkup;
 mod code;
 mod compute;
+mod disk_gauge;
 mod id_writer;
 mod load;
 mod member;

@@ -36,11 +36,14 @@ impl Folder {
     }
 
     /// Has room made until so many `bytes` are free, as far as that is possible. The caller has `own_bytes` on scratch.
-    pub fn free_up(&self, bytes: u64, own_bytes: u64) -> Result<()> {
+    pub fn free_up(&self, bytes: u64, own_bytes: u64) {
         let mut has_room =
             || !Scratch::disk_bytes(&self.path).is_ok_and(|(free_bytes, _)| free_bytes < bytes);
         let maker = self.when_full.lock().clone();
-        maker.filter(|_| !has_room()).map_or(Ok(()), |maker| maker.make_room(own_bytes, &mut has_room))
+        if let Some(maker) = maker.filter(|_| !has_room()) {
+            // Nothing has failed to be written yet, so a lack of room is no failure.
+            maker.make_room(own_bytes, &mut has_room).ok();
+        }
     }
 
     /// Lets `append` write to `scratch`, which is [opened](Scratch::open) if need be. If the disk is full, it tries again as room is made.

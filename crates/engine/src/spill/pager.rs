@@ -249,8 +249,8 @@ impl Pager {
     }
 
     /// Frees so many `bytes` of scratch space for other uses, by the means that [make room](Self::when_full) for pages.
-    pub fn free_up_scratch(&self, bytes: u64) -> Result<()> {
-        self.folder.free_up(bytes, self.scratch_bytes())
+    pub fn free_up_scratch(&self, bytes: u64) {
+        self.folder.free_up(bytes, self.scratch_bytes());
     }
 
     /// Evicted pages leave holes in the heap, which what replaces them may not fit. `trim` is to return those to the system.

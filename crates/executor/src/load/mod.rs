@@ -172,8 +172,10 @@ impl Loader {
                 }
                 let waves = self.waves.announce(&inventory.missing);
                 let claims = self.spools.claims.announce(&inventory.missing);
-                let (inventories, waves, claims): (Vec<_>, _, _) =
-                    assignment.mesh.all_gather((inventory, waves, claims))?.into_iter().collect();
+                let own = (inventory, waves, claims, self.budget.disk.announce());
+                let (inventories, waves, claims, occupancies): (Vec<_>, _, _, _) =
+                    assignment.mesh.all_gather(own)?.into_iter().collect();
+                self.budget.disk.hear(assignment, occupancies);
                 self.spools.claims.hear(claims);
                 self.waves.hear(waves);
                 return Ok(Event::Inventories(inventories.into()));

@@ -7,7 +7,6 @@ use super::estimate::Estimate;
 use super::{Budget, files, lend_to_links};
 use crate::load::Survey;
 use crate::member::Assignment;
-use crate::scratch_room;
 
 /// Pages get this much before anything else does, so that a small graph needs no scratch space.
 pub(super) const LEAST_PINNED_BYTES: u64 = 4 << 20;
@@ -160,7 +159,7 @@ impl Budget {
 
         let scratch_of = |stage: Footprint| stage.scratch_bytes(owned, self.limit_bytes);
         let least_bytes = stages().map(with_margin).map(scratch_of).fold(0, u64::max);
-        let room_bytes = scratch_room::admit(self.pager.folder(), least_bytes, scratch_of(enough))?;
+        let room_bytes = self.disk.admit(assignment, least_bytes, scratch_of(enough))?;
         let spare_bytes = (self.limit_bytes - stage.memory_bytes(owned)).saturating_sub(file_bytes());
         let page_bytes = stage.page_bytes * owned;
         self.return_freed_memory_unless_room_for(stage.memory_bytes(owned) + page_bytes);

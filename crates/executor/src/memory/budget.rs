@@ -15,6 +15,7 @@ use super::system::{
     return_code_pages, trim_heap,
 };
 use super::table_size::TableSize;
+use crate::disk_gauge::DiskGauge;
 use crate::member::Assignment;
 
 pub(super) const MIB: u64 = 1 << 20;
@@ -82,6 +83,8 @@ pub(super) struct Foreseen {
 pub struct Budget {
     /// An executor has one for as long as its process lasts.
     pub pager: &'static Arc<Pager>,
+    /// This measures the disk that the pager writes to.
+    pub disk: &'static DiskGauge,
     /// What to ask for if the pages reach the scratch limit. It is known once a stage has been admitted.
     pub need_at_scratch_limit: &'static Mutex<Option<Footprint>>,
     pub(super) foreseen: &'static Mutex<Foreseen>,
@@ -172,22 +175,22 @@ impl Budget {
         let pager = Pager::new(resources.scratch.clone());
         pager.after_evictions(trim_heap);
         Budget {
-            scratch_bytes: resources.scratch_bytes,
             threads: threads(resources),
             most_threads: resources.threads,
             weight_bytes: 8,
             uploads,
-            ..Budget::bare(resources.memory_bytes, pager)
+            ..Budget::bare(resources.memory_bytes, resources.scratch_bytes, pager)
         }
     }
 
-    fn bare(limit_bytes: u64, pager: Arc<Pager>) -> Budget {
+    fn bare(limit_bytes: u64, scratch_bytes: u64, pager: Arc<Pager>) -> Budget {
         Budget {
+            disk: Box::leak(Box::new(DiskGauge::new(pager.folder().to_owned(), scratch_bytes))),
             pager: Box::leak(Box::new(pager)),
             need_at_scratch_limit: Box::leak(Box::default()),
             foreseen: Box::leak(Box::default()),
             limit_bytes,
-            scratch_bytes: u64::MAX,
+            scratch_bytes,
             margin_bytes: 0,
             threads: 1,
             most_threads: 1,
@@ -422,7 +425,7 @@ mod tests {
     use crate::strings::{self, Table};
 
     fn within(limit_bytes: u64) -> Budget {
-        Budget::bare(limit_bytes, Pager::new(std::env::temp_dir()))
+        Budget::bare(limit_bytes, u64::MAX, Pager::new(std::env::temp_dir()))
     }
 
     fn is_resident(address: usize) -> bool {

@@ -155,7 +155,7 @@ impl Budget {
         // Spools give way to pages when those are written, but the worker's checkpoints cannot evict them.
         let unplaced_bytes =
             need.tight_page_bytes.saturating_sub(self.pager.allowance_bytes() + self.pager.scratch_bytes());
-        self.pager.free_up_scratch(unplaced_bytes + self.kept_file_bytes(counts))?;
+        self.pager.free_up_scratch(unplaced_bytes + self.kept_file_bytes(counts));
         // The quarter that is held back is for what the allocator cannot reuse.
         // An interpreter needs more, since it holds all the messages of a batch as objects.
         let message_bytes =

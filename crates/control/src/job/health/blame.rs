@@ -283,8 +283,8 @@ fn explain(first: &Finding, attempts: usize, attempt: &LiveAttempt) -> String {
     let reason = first.sentence(attempt);
     match first.cause {
         Cause::Overflow => format!(
-            "the job's messages outgrew the scratch disks in {attempts} attempts: {reason}; send fewer or combine them, \
-             or give the job more workers, --memory or --scratch"
+            "the job outgrew the scratch disks in {attempts} attempts: {reason}; give it more workers, --memory or \
+             --scratch, or have it send fewer messages or combine them"
         ),
         Cause::Breakdown => format!(
             "{attempts} attempts broke down without progress: {reason}; look in that worker's log, and if its \

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use lockstep_engine::{Error, MakeRoom, Result, SCRATCH_USAGE, Scratch};
+use lockstep_engine::{Error, MakeRoom, Result, SCRATCH_USAGE};
 use lockstep_protocol::FailureReason;
 
 use super::spool::{SpoolMap, evict_spool, give_way};
@@ -15,6 +15,7 @@ use crate::scratch_room::{POLL_GAP, SIBLING_POLLS, margin_bytes};
 const LONGEST_WAIT_FOR_CHECKPOINTS: Duration = Duration::from_secs(20);
 
 /// Makes room for pages by evicting spools, and then checkpoints. If the scratch limit is in the way even then, the graph does not fit.
+/// If the disk is, the gauge judges whose fault that is.
 #[derive(Clone)]
 pub struct SpoolEvictor {
     spools: SpoolMap,
@@ -26,9 +27,8 @@ pub struct SpoolEvictor {
 impl SpoolEvictor {
     /// For as long as the spools exist, they also give way on a disk that another member's pages are filling.
     pub fn start(spools: SpoolMap, budget: Budget) -> SpoolEvictor {
-        let (watched, folder) = (Arc::downgrade(&spools), budget.pager.folder().to_owned());
-        let is_tight =
-            move || Scratch::disk_bytes(&folder).is_ok_and(|(free, all)| free < margin_bytes(all) / 2);
+        let watched = Arc::downgrade(&spools);
+        let is_tight = move || budget.disk.measure().is_some_and(|(free, all)| free < margin_bytes(all) / 2);
         let watch = move || {
             while let Some(spools) = watched.upgrade() {
                 give_way(&spools, &is_tight);
@@ -51,12 +51,12 @@ impl SpoolEvictor {
 }
 
 impl MakeRoom for SpoolEvictor {
-    fn make_room(&self, _: u64, write: &mut dyn FnMut() -> bool) -> Result<()> {
+    fn make_room(&self, own_bytes: u64, write: &mut dyn FnMut() -> bool) -> Result<()> {
         let (began, mut polls, mut has_asked) = (Instant::now(), 0, false);
         while polls <= SIBLING_POLLS {
             let (has_evicted, refusals) = (evict_spool(&self.spools), SCRATCH_USAGE.refusals());
             if write() {
-                break;
+                return Ok(());
             } else if has_evicted {
                 continue;
             }
@@ -73,6 +73,6 @@ impl MakeRoom for SpoolEvictor {
             }
             thread::sleep(POLL_GAP);
         }
-        Ok(())
+        self.budget.disk.judge(own_bytes, "pages")
     }
 }

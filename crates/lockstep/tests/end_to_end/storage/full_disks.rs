@@ -217,6 +217,32 @@ fn a_job_whose_messages_outgrow_the_scratch_disks_fails_and_says_so() {
 
 #[test]
 #[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
+fn a_job_whose_pages_outgrow_a_shared_scratch_disk_fails_and_says_so() {
+    in_each([FOLDER], |rig| {
+        // The pages of either worker would fit, but not those of both.
+        let _disk = Disk::mounted(rig, "scratch", 40).unwrap();
+        rig.start("", 0);
+        let volume = rig.volume.url().to_owned();
+        let options = format!("--memory 150MiB --scratch {volume}/scratch --scratch-limit 1GiB");
+        ["w0", "w1"].iter().for_each(|name| rig.add_worker(name, &options));
+        rig.cluster.await_workers(2);
+        let job = rig.cluster.submit(&format!(
+            "pagerank --weighted --iterations 2 --input generated:web?scale=19 --output {volume}/out --workers 2 \
+             --checkpoint-every 0"
+        ));
+        // Each attempt follows a longer pause, so each has a wait of its own.
+        let mut status = rig.cluster.status(&job);
+        while !status.state.has_ended() {
+            assert!(status.attempt.0 <= 8, "{status:?}");
+            status = rig.cluster.await_status(&job, |it| it.state.has_ended() || it.attempt > status.attempt);
+        }
+        assert_eq!(status.state, JobState::Failed);
+        assert!(status.reason.as_ref().unwrap().contains("outgrew the scratch disks"), "{status:?}");
+    });
+}
+
+#[test]
+#[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
 fn spools_leave_room_on_their_disk_and_go_when_the_output_needs_more() {
     in_each([FOLDER], |rig| {
         let disk = Disk::mounted(rig, "disk", 8).unwrap();
