@@ -301,7 +301,8 @@ fn short_of_memory_and_with_a_full_scratch_disk_a_loss_costs_no_checkpoint() {
 #[test]
 fn a_graph_that_is_too_large_to_be_saved_does_not_fail_its_job() {
     let site = Site::new();
-    site.write("edges.tsv", graphs::random(2_000, 200_000).tsv());
+    // A slow upload ends its file after any partition, so each of them is over twice as large as a file may be.
+    site.write("edges.tsv", graphs::random(2_000, 4_000_000).tsv());
     let mut command = site.program("bash");
     let job = "run checksum --input edges.tsv --output out --workers 2 --iterations 200 --checkpoint-every 5";
     let line = format!("trap '' XFSZ; ulimit -f 100; exec \"$0\" {job} --report report.json");
