@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use lockstep_protocol::{JobState, JobStatus};
 
+use super::assert_went_on_without;
 use crate::support::storage_rig::*;
 use crate::support::{Signal, Storage, signal};
 
@@ -215,7 +216,8 @@ fn a_job_goes_on_without_a_worker_that_alone_cannot_reach_its_input_or_output() 
         let job = rig.submit("--workers 3");
         job.until_reason(JobState::Paused, "worker lonely is waiting");
         let report = rig.finish(&job);
-        assert!(report.workers.iter().map(|it| &it.name).eq(["w1", "w0"]), "{report:?}");
+        assert_went_on_without("lonely", &rig.cluster, &report);
+        assert!(report.workers.iter().map(|it| &it.name).take(2).eq(["w1", "w0"]), "{report:?}");
     });
 }
 
@@ -253,7 +255,7 @@ fn a_job_goes_on_without_a_worker_whose_mount_or_scratch_disk_hangs() {
         let job = rig.submit("--workers 3");
         tap.await_struck(files);
         let report = rig.finish(&job);
-        assert!(report.workers.iter().all(|it| it.name != "lonely"), "{report:?}");
+        assert_went_on_without("lonely", &rig.cluster, &report);
     });
 }
 

@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 
 use lockstep_protocol::{JobState, JobStatus};
 
+use super::assert_went_on_without;
 use crate::support::own_programs::compile;
 use crate::support::storage_rig::build_shim;
 use crate::support::{Cluster, Limits, Process, Site, side_by_side};
@@ -96,8 +97,10 @@ fn a_worker_whose_pages_are_all_damaged_gets_its_partitions_again_in_one_rollbac
 #[test]
 fn a_job_goes_on_without_a_worker_whose_pages_can_no_longer_be_read() {
     for fault in ["faulty.broken", "faulty.hung"] {
-        let (_, report) = run_with(|site, _, _| site.write(fault, ""));
-        assert!(!has_faulty_worker(&report), "{fault}: {report:?}");
+        run_with(|site, cluster, job| {
+            site.write(fault, "");
+            assert_went_on_without("w0", cluster, &cluster.await_done(job));
+        });
     }
 }
 
