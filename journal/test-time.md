@@ -143,7 +143,7 @@ That order has not been timed, and we expect about 19 minutes.
 
 With all suites together, the load was 150 to 280 on 32 cores, and the host withheld up to 30% of them. In two such runs, 8 and 5 end-to-end tests failed that pass alone. In the first, the logs showed links that could not be made in several tests
 at the same moments, so their proxies, which share one process, probably stood still. The end-to-end tests now run eight at a time, and the other suites follow them. No test was changed for that. CI takes longer, and misses its aim of 15 minutes.
-A process for each few tests should let them run together again. The simulated run of 2,000 workers took 15 minutes on that host, mostly in polling every socket at each wake.
+A process for each few tests should let them run together again.
 
 ## A process for each end-to-end test
 
@@ -160,3 +160,7 @@ The network now uses the standard library's lock, which goes to a thread that is
 **Wrong guesses.** No child is started by a fork any more, and a member already dials a link again until its failure timeout. Shards of tests would have saved starts of the S3 server, but a whole test with one can take only 7 s and 2 s of processor time.
 
 **`verify checksum` generated its graph again for each iteration.** For 200 iterations on four million edges that took 70 s of processor time, where the job took 7, and once passed for a hang. It now holds a graph of up to 2^24 edges.
+
+**The simulated run of 2,000 workers** takes 6.3 minutes of one core, and 15 on an overloaded host. We blamed the simulated coordinator, which polls every socket at each wake, but that was the profile of the last 20 seconds alone.
+Over five minutes before them it took 1.5%. The rest is spread out: about 30% goes to the members' rounds and links, 17% to the leader's job, most of that to its census of checkpoints, 10% to its directives, and 10% to the workers' keepers.
+Polling only the sockets that have news would thus save about a twentieth, and was left out. One product cost stands out: while checkpoints are repaired, `Leader::file_orders` copies every worker's orders, with their addresses, at each step.

@@ -6,9 +6,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Open
 
-- [A job whose own pages fill a shared scratch disk waits instead of failing](pages-that-fill-a-shared-disk-pause-the-job.md)
 - [A job that lacks only scratch space is refused late in its load](a-lack-of-scratch-space-is-noticed-late.md)
-- [The status can name one superstep too many if every process restarts at the end](the-status-can-name-a-superstep-too-many.md)
 - [Shares can move, and a worker can leave, for a busy host's noise](shares-can-move-for-noise.md)
 - [Three gaps in the memory limit](three-gaps-in-the-memory-limit.md)
 - A member that takes in only a few kilobytes a second can get a sound worker evicted. This has no page and no test yet.
@@ -887,6 +885,8 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [Every start of a coordinator reads an output once for each earlier job in its folder](every-start-reads-an-output-for-each-earlier-job.md)
 - [Some categorical columns of durations were refused](some-categories-of-durations-are-refused.md)
 - [`run` started too few workers for an open job with a small input](run-starts-too-few-workers-for-an-open-job.md)
+- [A job whose own pages filled a shared scratch disk waited instead of failing](pages-that-fill-a-shared-disk-pause-the-job.md)
+- [The status could name one superstep too many if every process restarted at the end](the-status-can-name-a-superstep-too-many.md)
 
 ## Tests
 
@@ -929,3 +929,4 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A test's count of connections missed those that were being replaced](a-count-of-connections-misses-those-that-are-replaced.md)
 - [A test took a job's first checkpoint for proof that it was running](a-test-takes-a-first-checkpoint-for-a-running-job.md)
 - [A watcher's `srun` outlived its batch job](a-watchers-srun-outlives-its-batch-job.md)
+- [Four tests of storage needed their jobs to be quick](four-tests-of-storage-need-a-quick-job.md)

@@ -1,7 +1,17 @@
-# A job whose own pages fill a shared scratch disk waits instead of failing
+# A job whose own pages filled a shared scratch disk waited instead of failing
 
-**Harm:** time. **Status:** open. **Found by:** `a_job_whose_messages_outgrow_the_scratch_disks_fails_and_says_so`, on an incremental build.
+**Harm:** time. **Status:** fixed. **Found by:** `a_job_whose_messages_outgrow_the_scratch_disks_fails_and_says_so`, on an incremental build.
 
-Two workers of 72 MiB share a scratch disk of 4 MiB. If the graph's pages overflow it during the load, each worker is called unfit, and the job pauses and tries again for ever. Its reason rightly says to make room, but a job that can never fit should fail.
+**How it showed.** Two workers shared a scratch disk that had room for the pages of either, but not of both. Each was called unfit in turn, and the job paused and tried again for ever.
 
-Each worker is admitted by the whole disk's room, and only a spill of messages asks whose fault a full disk is. `SpoolEvictor` should ask that too, as `Warden` does. The release build and the one that CI makes get past this test's load, so no test shows it yet.
+**Cause.** Each worker is admitted by the whole disk's room, and only a spill of messages asked whose fault a full disk is.
+
+**Fix.** Pages, messages and admission ask one `DiskGauge`. As an attempt begins, the members tell each other what they have on which device, and the rest of a disk is other programs'.
+If there is no such rest, a lack of room is the job's own, and the job fails after a few attempts. A job that resumes from a checkpoint and is refused at admission still waits, since it has work to lose.
+
+**What failed.** A member used to take its siblings to have as much on the disk as itself. But one keeps its pages when the other fails, and those then passed for a stranger's files, so the job still waited.
+Comparing a member's need with an equal share of the disk failed too, since that need is a low estimate. So did adding the siblings' pages to it.
+
+**Test.** `a_job_whose_pages_outgrow_a_shared_scratch_disk_fails_and_says_so`.
+
+**Cost.** Each attempt's first round carries up to 20 bytes more for each member. A new job that only its siblings' spools keep from being admitted now fails, and says what it needs.

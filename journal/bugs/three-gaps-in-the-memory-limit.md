@@ -11,5 +11,6 @@ Assuming two vertices for each row would be enough, but is 32 times the count of
 
 **`triangles` on a star with hashed ids peaked at 204 to 236 MiB under its advised 197,** and `923f5424` at 209. That job was not recorded, and we could not bring it about again.
 Stars of one and three million leaves, in both directions, on one to eight workers of one to four threads, peaked at 47 to 67% of their advice in nine runs.
+A star, a wheel and three hubs of two million edges, on two and four workers, each needed one advice and peaked at 58 to 68% of it.
 
 A combiner's collections are also not reserved during a checkpoint if the program's values may grow.
