@@ -8,10 +8,11 @@
 
 **Fix.** Pages, messages and admission ask one `DiskGauge`. As an attempt begins, the members tell each other what they have on which device, and the rest of a disk is other programs'.
 If there is no such rest, a lack of room is the job's own, and the job fails after a few attempts. A job that resumes from a checkpoint and is refused at admission still waits, since it has work to lose.
+The same worker may always be the last to write, so the leader no longer hopes for another that has the same disk and no higher limits.
 
 **What failed.** A member used to take its siblings to have as much on the disk as itself. But one keeps its pages when the other fails, and those then passed for a stranger's files, so the job still waited.
-Comparing a member's need with an equal share of the disk failed too, since that need is a low estimate. So did adding the siblings' pages to it.
+Two other rules for admission were tried before the leader's part was understood: an equal share of the disk, and the disk less the siblings' pages.
 
-**Test.** `a_job_whose_pages_outgrow_a_shared_scratch_disk_fails_and_says_so`.
+**Test.** `a_job_whose_pages_outgrow_a_shared_scratch_disk_fails_and_says_so` and `one_worker_that_keeps_finding_its_disk_full_fails_the_job_only_if_the_others_share_that_disk`.
 
 **Cost.** Each attempt's first round carries up to 20 bytes more for each member. A new job that only its siblings' spools keep from being admitted now fails, and says what it needs.

@@ -27,7 +27,7 @@ impl Disks {
 }
 
 /// A machine's name may stand for several hosts that fail together, so the address must agree too.
-fn key(worker: &WorkerInfo, disk: ScratchDisk) -> u64 {
+pub(super) fn key(worker: &WorkerInfo, disk: ScratchDisk) -> u64 {
     let host = worker.address.rsplit_once(':').map(|(host, _)| host);
     FxBuildHasher.hash_one((&worker.machine, host, disk.device))
 }

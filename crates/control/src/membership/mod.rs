@@ -310,6 +310,12 @@ impl Membership {
         disk.map_or(u64::MAX, |disk| self.disks.room_bytes(worker, disk, members)).min(worker.scratch_bytes)
     }
 
+    /// Whether both have said that their scratch space is on the same disk.
+    pub fn share_disk(&self, one: &WorkerInfo, other: &WorkerInfo) -> bool {
+        let disk_of = |it: &WorkerInfo| Some(disks::key(it, self.contact(it.incarnation)?.report.disk?));
+        disk_of(one).is_some_and(|disk| disk_of(other) == Some(disk))
+    }
+
     pub fn input_view(&self, worker: Incarnation, question: &InputQuestion) -> Option<Opinion> {
         self.contact(worker)?.report.input_view.filter(|(id, _)| *id == question.id).map(|(_, view)| view)
     }

@@ -632,6 +632,20 @@ fn one_small_scratch_disk_never_fails_a_job() {
 }
 
 #[test]
+fn one_worker_that_keeps_finding_its_disk_full_fails_the_job_only_if_the_others_share_that_disk() {
+    for is_shared in [false, true] {
+        let mut world = World::on_machines(1, 2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
+        for worker in 0..2 {
+            let device = if is_shared { 0 } else { worker as u64 };
+            let disk = lockstep_protocol::ScratchDisk { device, free_bytes: 1 << 40, own_bytes: 0 };
+            world.measure_disk(worker, disk);
+        }
+        keep_overflowing(&mut world, |_| vec![1]);
+        assert_eq!(world.status().state == Failed, is_shared, "{:?}", world.status());
+    }
+}
+
+#[test]
 fn spares_that_share_a_fault_do_not_fail_a_job_whose_own_members_are_free_of_it() {
     for (spares, failure) in [
         (3, FailureReason::Overflow("9 MiB of messages".into())),

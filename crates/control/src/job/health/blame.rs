@@ -198,13 +198,25 @@ impl Blame {
                 .any(|it| first_members.contains(&it.name) && !convicted.contains(sites.of(it)))
     }
 
+    /// Whether room was lacking, and this worker has no more than a convict. On a shared disk, it is whoever writes last that fails.
+    fn has_same_room(&self, worker: &WorkerInfo, context: &Context) -> bool {
+        self.cause == Cause::Overflow
+            && self.convicts().any(|convict| {
+                context.membership.share_disk(worker, convict)
+                    && worker.memory_bytes <= convict.memory_bytes
+                    && worker.scratch_bytes <= convict.scratch_bytes
+            })
+    }
+
     fn extent(&self, sites: Sites, placer: &Placer, can_spare: bool) -> Extent {
         let Placer { record, attempt, context, .. } = *placer;
         let convicted = sites.of_all(self.convicts());
         if convicted.len() == 1 {
             let mut workers =
                 context.membership.joined_for(record).filter(|it| it.build == record.started().build);
-            let has_other = workers.any(|it| !convicted.contains(sites.of(it))) || has_absentees(placer);
+            let has_other = workers
+                .any(|it| !convicted.contains(sites.of(it)) && !self.has_same_room(it, context))
+                || has_absentees(placer);
             return if has_other { Extent::Local } else { Extent::OnlySite };
         }
         let spares = placer.newcomers(usize::MAX, &|_| can_spare);

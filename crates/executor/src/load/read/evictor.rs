@@ -31,7 +31,7 @@ impl SpoolEvictor {
         let is_tight = move || budget.disk.measure().is_some_and(|(free, all)| free < margin_bytes(all) / 2);
         let watch = move || {
             while let Some(spools) = watched.upgrade() {
-                give_way(&spools, &is_tight);
+                give_way(&spools, is_tight);
                 drop(spools);
                 thread::sleep(2 * POLL_GAP);
             }
