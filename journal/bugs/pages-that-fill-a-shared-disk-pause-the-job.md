@@ -11,7 +11,7 @@ If there is no such rest, a lack of room is the job's own, and the job fails aft
 The same worker may always be the last to write, so the leader no longer hopes for another that has the same disk and no higher limits.
 
 **What failed.** A member used to take its siblings to have as much on the disk as itself. But one keeps its pages when the other fails, and those then passed for a stranger's files, so the job still waited.
-Two other rules for admission were tried before the leader's part was understood: an equal share of the disk, and the disk less the siblings' pages.
+Two narrower rules for admission, an equal share of the disk and the disk less the siblings' pages, never had a fair trial: they mistook every disk for a `--scratch-limit`, since a worker's limit is by default its disk's size.
 
 **Test.** `a_job_whose_pages_outgrow_a_shared_scratch_disk_fails_and_says_so` and `one_worker_that_keeps_finding_its_disk_full_fails_the_job_only_if_the_others_share_that_disk`.
 

@@ -40,14 +40,12 @@ struct Sharing {
 
 pub struct DiskGauge {
     folder: PathBuf,
-    /// A larger disk seems to have this size, all of which is this member's.
-    limit_bytes: u64,
     sharing: Mutex<Sharing>,
 }
 
 impl DiskGauge {
-    pub fn new(folder: PathBuf, limit_bytes: u64) -> DiskGauge {
-        DiskGauge { folder, limit_bytes, sharing: Mutex::new(Sharing { members: 1, foreign_bytes: 0 }) }
+    pub fn new(folder: PathBuf) -> DiskGauge {
+        DiskGauge { folder, sharing: Mutex::new(Sharing { members: 1, foreign_bytes: 0 }) }
     }
 
     pub fn announce(&self) -> Occupancy {
@@ -81,7 +79,7 @@ impl DiskGauge {
         }
         // Waiting brings no room if only the job's own files are in the way. A job that has work to lose waits all the same.
         let is_filled_by_job =
-            self.sharing.lock().members > 1 && all < self.limit_bytes && self.crowding_bytes(all).is_none();
+            self.sharing.lock().members > 1 && self.is_whole_disk(all) && self.crowding_bytes(all).is_none();
         Err(lack_of_room(
             least_bytes <= all && (!is_filled_by_job || assignment.resumes_midway()),
             format!(
@@ -109,6 +107,12 @@ impl DiskGauge {
             why += &format!(", of which other files take {} MiB", bytes >> 20);
         }
         Err(lack_of_room(crowding_bytes.is_some(), why))
+    }
+
+    /// Whether this size is the disk's own, and not a `--scratch-limit`, which says nothing of other programs' files.
+    fn is_whole_disk(&self, size_bytes: u64) -> bool {
+        let _call = SCRATCH_CALLS.begin(&self.folder.to_string_lossy().into());
+        rustix::fs::statvfs(&self.folder).is_ok_and(|disk| disk.f_blocks * disk.f_frsize <= size_bytes)
     }
 
     /// Returns what other files take of a disk of this size, if that is enough to matter. Checkpoints count among them,

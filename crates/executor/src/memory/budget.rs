@@ -175,22 +175,23 @@ impl Budget {
         let pager = Pager::new(resources.scratch.clone());
         pager.after_evictions(trim_heap);
         Budget {
+            scratch_bytes: resources.scratch_bytes,
             threads: threads(resources),
             most_threads: resources.threads,
             weight_bytes: 8,
             uploads,
-            ..Budget::bare(resources.memory_bytes, resources.scratch_bytes, pager)
+            ..Budget::bare(resources.memory_bytes, pager)
         }
     }
 
-    fn bare(limit_bytes: u64, scratch_bytes: u64, pager: Arc<Pager>) -> Budget {
+    fn bare(limit_bytes: u64, pager: Arc<Pager>) -> Budget {
         Budget {
-            disk: Box::leak(Box::new(DiskGauge::new(pager.folder().to_owned(), scratch_bytes))),
+            disk: Box::leak(Box::new(DiskGauge::new(pager.folder().to_owned()))),
             pager: Box::leak(Box::new(pager)),
             need_at_scratch_limit: Box::leak(Box::default()),
             foreseen: Box::leak(Box::default()),
             limit_bytes,
-            scratch_bytes,
+            scratch_bytes: u64::MAX,
             margin_bytes: 0,
             threads: 1,
             most_threads: 1,
@@ -425,7 +426,7 @@ mod tests {
     use crate::strings::{self, Table};
 
     fn within(limit_bytes: u64) -> Budget {
-        Budget::bare(limit_bytes, u64::MAX, Pager::new(std::env::temp_dir()))
+        Budget::bare(limit_bytes, Pager::new(std::env::temp_dir()))
     }
 
     fn is_resident(address: usize) -> bool {
