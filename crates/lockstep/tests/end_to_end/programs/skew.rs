@@ -176,7 +176,7 @@ fn a_worker_that_stays_slow_is_left_behind() {
     let went_on = |status: &JobStatus| {
         status.attempt.0 + status.moves > 1 && status.state == JobState::Running && status.workers.len() < 3
     };
-    let cycle = [60, 2, 400].map(Duration::from_millis);
+    let cycle = [60, 2].map(Duration::from_millis);
     let status = cluster.workers["w1"].slowed_down(cycle, || cluster.await_status(&job, went_on));
     assert_eq!(status.workers.iter().map(|worker| &*worker.name).filter(|&name| name != "w1").count(), 2);
     assert_eq!(status.workers.len(), 2);

@@ -136,14 +136,13 @@ fn a_machine_that_is_slow_while_it_reads_gets_its_share_before_the_build_and_a_l
 {
     let site = Site::new();
     let mut cluster = Cluster::new(&site, "store");
-    // On a busy host the pauses grow, and several turns in a row can pass without a heartbeat.
-    cluster.add_coordinator("--failure-timeout 120s");
+    cluster.add_coordinator("--failure-timeout 10s");
     ["a", "b", "c", "d"]
         .iter()
         .for_each(|name| cluster.add_worker(name, &format!("--machine {name} --threads 1")));
     cluster.await_workers(4);
     let question = "checksum --iterations 2 --input generated:web?scale=19 --output out";
-    let (job, status) = cluster.workers["b"].slowed_down([40, 2, 3000].map(Duration::from_millis), || {
+    let (job, status) = cluster.workers["b"].slowed_down([40, 2].map(Duration::from_millis), || {
         let job = cluster.submit(&format!("{question} --min-workers 2"));
         let status = cluster.await_status(&job, |it| it.moves > 0 || it.state == JobState::Running);
         (job, status)

@@ -176,7 +176,7 @@ fn a_worker_that_was_taken_for_lost_returns_to_its_job() {
 }
 
 /// While this lasts, a worker runs a fifth of the time.
-const SLOW: [Duration; 3] = [Duration::from_millis(8), Duration::from_millis(2), Duration::from_millis(400)];
+const SLOW: [Duration; 2] = [Duration::from_millis(8), Duration::from_millis(2)];
 
 #[test]
 fn a_slow_worker_holds_less_unless_the_job_is_repeatable() {

@@ -12,26 +12,16 @@ fn a_machine_whose_link_is_slow_is_named_and_left_behind() {
         rig.launch_with(&format!("w{worker}"), &format!("--machine {machine}"));
     }
     rig.await_workers(7);
-    // On a busy host the other links are slow and erratic too, so this one narrows until it stands out.
-    let throttle = |rig: &NetworkRig, superstep: u64| {
-        let bytes_per_second = 1000 >> (superstep / 30).min(3);
-        for sound in ["w0", "w1", "w2", "w3", "w4"] {
-            ["w5", "w6"].iter().for_each(|slow| rig.network().throttle(sound, slow, bytes_per_second));
-        }
-    };
-    throttle(&rig, 0);
+    for sound in ["w0", "w1", "w2", "w3", "w4"] {
+        ["w5", "w6"].iter().for_each(|slow| rig.network().throttle(sound, slow, 1000));
+    }
     let mut job = rig.submit("job", CHECKSUM, [6, 7], OFTEN);
     rig.network().set_gate_open(true);
     job.until(|status| {
-        throttle(&rig, status.superstep);
         status.reason.as_ref().is_some_and(|it| it.contains("link of machine f (workers w5, w6)"))
     });
     // Until now the job could not do without that machine.
     rig.launch_with("w7", "--machine g");
-    job.until(|status| {
-        throttle(&rig, status.superstep);
-        status.workers.iter().all(|it| it.machine != "f")
-    });
     let report = job.finish();
     let mut names = Vec::from_iter(report.workers.iter().map(|worker| &*worker.name));
     names.sort_unstable();

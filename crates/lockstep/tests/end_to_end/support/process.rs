@@ -13,6 +13,9 @@ use serde::de::DeserializeOwned;
 
 use super::eventually;
 
+/// A process that is slowed down must not be taken for frozen.
+const LONGEST_PAUSE: Duration = Duration::from_millis(400);
+
 /// It leads a process group, as a shell's job does, and is killed when this is dropped. A failing test
 /// prints its log.
 pub struct Process {
@@ -74,9 +77,8 @@ impl Process {
 
     /// While `meanwhile` runs, the group is stopped for the first time of the cycle and runs for the second, in turn.
     ///
-    /// A thread stops only once it has had a core. On a busy host that prolongs its turn, and so the pause grows with it,
-    /// up to the third time. That must be well below the failure timeout, or the process is taken for frozen.
-    pub fn slowed_down<T>(&self, [pause, turn, longest]: [Duration; 3], meanwhile: impl FnOnce() -> T) -> T {
+    /// A thread stops only once it has had a core. On a busy host that prolongs its turn, and so the pause grows with it.
+    pub fn slowed_down<T>(&self, [pause, turn]: [Duration; 2], meanwhile: impl FnOnce() -> T) -> T {
         let (lasts, has_ended) = mpsc::channel::<()>();
         thread::scope(|scope| {
             scope.spawn(move || {
@@ -87,7 +89,7 @@ impl Process {
                     while self.is_runnable() {
                         thread::sleep(turn / 10);
                     }
-                    thread::sleep(pause.mul_f64(began.elapsed().div_duration_f64(turn)).min(longest));
+                    thread::sleep(pause.mul_f64(began.elapsed().div_duration_f64(turn)).min(LONGEST_PAUSE));
                     self.signal_group(Signal::CONT);
                 }
             });
