@@ -20,7 +20,7 @@ use rustls::{ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfi
 use crate::entropy::{KernelRandom, KernelX25519};
 use crate::{Error, Secret};
 
-/// Clones are cheap.
+/// The key, with the TLS settings for both ends of a connection. Clones are cheap.
 #[derive(Clone)]
 pub struct Identity {
     credentials: Credentials,
@@ -65,7 +65,7 @@ impl Identity {
         Identity { credentials, client: client.into(), server: server.into() }
     }
 
-    /// From which another process can make the same identity.
+    /// Returns what another process needs to make the same identity.
     pub fn credentials(&self) -> &Credentials {
         &self.credentials
     }

@@ -1,4 +1,7 @@
-//! Finds the rows of a block whose targets have sent a message.
+//! Delivers messages backwards along edges, by finding the rows of a block whose targets have sent one.
+//!
+//! A block is a piece of a partition's edges, and a row is its edges to one target, as `lockstep_graph::Block` lays them out.
+//! Here the targets send, and the block's *senders*, which are the edges' sources, receive.
 
 use std::ops::Range;
 use std::sync::Arc;

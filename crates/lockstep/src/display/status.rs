@@ -91,21 +91,20 @@ fn facts(status: &JobStatus) -> Vec<String> {
     }
     facts.extend(exchange(status));
     if status.attempt.0 > 1 {
-        let (attempts, redone) = (status.attempt, status.supersteps_redone);
+        let (attempts, redone) = (status.attempt, counted(status.supersteps_redone, "superstep"));
         let replayed = match status.supersteps_replayed {
             0 => String::new(),
             replayed => format!(", {replayed} of them only by the lost share"),
         };
-        facts.push(format!(
-            "recovery\t{recovery:.2} s\t{attempts} attempts, {redone} supersteps redone{replayed}"
-        ));
+        facts.push(format!("recovery\t{recovery:.2} s\t{attempts} attempts, {redone} redone{replayed}"));
     }
     if status.moves > 0 {
         facts.push(format!("moves\t{}", status.moves));
     }
     let rows = status.rows.map_or(String::new(), |rows| format!("\t{} rows", HumanCount(rows)));
     facts.push(format!("write\t{write:.2} s{rows}"));
-    facts.push(format!("memory\t{peak} at the peak, over {} workers", status.workers.len()));
+    facts
+        .push(format!("memory\t{peak} at the peak, over {}", counted(status.workers.len() as u64, "worker")));
     let on_scratch = |bytes: fn(&MemberStatus) -> u64| HumanBytes(status.workers.iter().map(bytes).sum());
     let (scratch, peak) = (on_scratch(|it| it.scratch_bytes), on_scratch(|it| it.peak_scratch_bytes));
     let now = if status.state.has_ended() { String::new() } else { format!(", {scratch} now") };
@@ -115,4 +114,8 @@ fn facts(status: &JobStatus) -> Vec<String> {
         facts.push(format!("spilled\t{}", HumanBytes(status.spilled_bytes)));
     }
     facts
+}
+
+fn counted(count: u64, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
