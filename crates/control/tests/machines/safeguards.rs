@@ -272,14 +272,17 @@ fn an_older_checkpoint_on_returning_disks_does_not_beat_a_newer_one_in_the_store
 
 #[test]
 fn the_files_of_lost_machines_are_made_again_without_a_newer_checkpoint() {
-    let mut world = World::running(3, spec("out", 3));
-    world.checkpoint_on_peers(5);
-    for worker in 0..4 {
-        world.kill_worker(worker);
-        world.add_worker();
-        world.run(SECOND);
+    // An upload repairs its own checkpoint, so in the second case it is stuck on an older one.
+    for first in [5, 4] {
+        let mut world = World::running(3, spec("out", 3));
+        (first..=5).for_each(|superstep| world.checkpoint_on_peers(superstep));
+        for worker in 0..4 {
+            world.kill_worker(worker);
+            world.add_worker();
+            world.run(SECOND);
+        }
+        world.assert_resumes_from(5);
     }
-    world.assert_resumes_from(5);
 }
 
 #[test]
