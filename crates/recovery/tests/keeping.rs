@@ -563,3 +563,13 @@ fn the_output_waits_for_the_last_checkpoint_only_if_that_is_quickly_protected() 
         assert!(!waits || writes(&mut cluster));
     }
 }
+
+#[test]
+fn a_task_that_ends_after_its_attempt_does_not_advance_the_next() {
+    let mut cluster = Cluster::start();
+    let ended = cluster.plan.attempt;
+    cluster.begin();
+    let member = &mut cluster.members[0];
+    member.handle(cluster.now, ended, Event::Planned);
+    assert!(matches!(member.poll_task(cluster.now, cluster.plan.attempt), Next::Run(Task::Link)));
+}
