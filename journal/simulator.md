@@ -130,6 +130,19 @@ Two were missed at first. Transfers were too short to span a change of leader, s
 dropping the test for the graph alone changes nothing, since each member saves its graph before any snapshot;
 that bug now also holds back the graph's entry.
 
+### One build for all bugs
+
+The script used to build each bug by itself, after 16,000 seeds without any. A build of `control` takes two minutes of a core, and a seed a tenth of a second, so a run took hours of processor time.
+Each bug is now a second body of its function, which the environment turns on. Batches of seeds begin small, and only the seed or test that fails is run again without the bug.
+
+The 75 bugs were last tried on a host with a load of about 600, in several parts, on the code of `1d385f28`.
+
+- **`policy-lost-copies-are-not-made-again` was missed.** An upload repairs its own checkpoint, which hid the loss of the other repair. The test now also has an upload that is stuck on an older checkpoint.
+- **`event-of-an-older-attempt-counts` passed** 370 plain seeds, about 2,000 of `--peers`, and the recovery crate's tests. It has a new test there.
+- `holder-shares-its-owners-machine` passed about 1,900 seeds of `--peers`, and `report-of-an-older-attempt-counts` about 3,000 plain ones. Scripted tests judge them now. The remaining seeds were not run.
+- Three bugs of the replay's log passed at least 123 plain seeds each, probably since a second run that differs is rolled back. The recovery crate's tests catch them.
+- `--abandonment` no longer catches `abandoned-checkpoint-is-resumed` in its 100 seeds, although plain seed 112 does. That suite may have lost its aim.
+
 ## Copies and moves
 
 `--peers` runs one job of 10 to 40 supersteps on 2 to 12 workers, on machines of up to eight. Members report their speeds, so the job takes in joiners and
