@@ -6,7 +6,7 @@ namespace: lockstep
 images:
   - name: lockstep
     newName: registry.example.com/lockstep
-    newTag: 0.2.0
+    newTag: 0.3.0
 
 replicas:
   - name: lockstep-worker

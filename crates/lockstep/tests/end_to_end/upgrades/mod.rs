@@ -8,12 +8,12 @@ mod stores;
 use std::path::Path;
 use std::process::Command;
 
-const RELEASES: [&str; 5] = ["cfb7f4f", "2fdcd74", "8565f6d", "eff07101", "923f5424"];
+const RELEASES: [&str; 6] = ["cfb7f4f", "2fdcd74", "8565f6d", "eff07101", "923f5424", "0.3.0"];
 
 const MIGRATED_RELEASES: [&str; 3] = ["cfb7f4f", "2fdcd74", "8565f6d"];
 
 /// The stores of these are read as they are.
-const RECENT_RELEASES: [&str; 2] = ["eff07101", "923f5424"];
+const RECENT_RELEASES: [&str; 3] = ["eff07101", "923f5424", "0.3.0"];
 
 /// Keeps the files' times, by which a job knows its input and output.
 fn unpack(release: &str, folder: &Path) {
