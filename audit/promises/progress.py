@@ -7,6 +7,7 @@ import re
 from records import ENDED, WORKING, Job, brief
 
 from .findings import CASE, cases
+from .recovery import rollbacks
 
 # Reports that were on their way when a job paused may still arrive for this long.
 PAUSE_SETTLING_SECONDS = 1
@@ -107,12 +108,16 @@ def gives_reasons(job):
 
 
 def reader_of_changed_input(job: Job, reason: str | None) -> list[str]:
-    """Returns the worker that this reason leaves out for an input which the user has indeed changed.
+    """Returns the worker that this reason leaves out, if it was the first to find the user's change.
 
-    No worker's word alone fails a job, so another machine looks at the file first.
+    No worker's word alone fails a job, so another machine looks at the file then.
     """
     pattern = r"^worker (\S+) cannot read the input: \S+ has changed since the job listed it"
-    return re.findall(pattern, reason or "") if job.of("change") else []
+    events = sorted([*rollbacks(job), *job.of("status")], key=lambda it: it["at"])
+    first = next((it for it in events if re.match(pattern, it.get("reason") or "")), None)
+    if not first or first["at"] < job.last("change").get("asked", math.inf):
+        return []
+    return [it for it in re.findall(pattern, reason or "") if it in re.findall(pattern, first["reason"])]
 
 
 def only_victims_leave(job):
