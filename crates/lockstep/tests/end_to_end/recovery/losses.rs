@@ -82,7 +82,8 @@ fn the_loss_of_all_executors_or_of_every_process_costs_the_work_since_the_last_l
         if target == Target::Both {
             fleet.rig.kill("c0", Target::Parent);
         }
-        fleet.rig.kill_together(&[0, 1, 2].map(name), target);
+        // The deaths come moments apart, so that the leader hears of one before the others.
+        (0..3).for_each(|number| fleet.rig.kill(&name(number), target));
         if target == Target::Both {
             (0..3).for_each(|number| fleet.launch(number));
             fleet.rig.launch("c0");
