@@ -164,3 +164,6 @@ The network now uses the standard library's lock, which goes to a thread that is
 **The simulated run of 2,000 workers** takes 6.3 minutes of one core, and 15 on an overloaded host. We blamed the simulated coordinator, which polls every socket at each wake, but that was the profile of the last 20 seconds alone.
 Over five minutes before them it took 1.5%. The rest is spread out: about 30% goes to the members' rounds and links, 17% to the leader's job, most of that to its census of checkpoints, 10% to its directives, and 10% to the workers' keepers.
 Polling only the sockets that have news would thus save about a twentieth, and was left out. One product cost stands out: while checkpoints are repaired, `Leader::file_orders` copies every worker's orders, with their addresses, at each step.
+
+**What is left.** With twenty clusters on a few cores, the test of the loss of all executors failed in 3 runs within the same half minute, because workers got no core for their 2 s before any fault was dealt.
+The long road's run without faults, of over 25,000 strict supersteps, once passed the 180 s that count as a hang. Both tests are unchanged.
