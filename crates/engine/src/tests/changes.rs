@@ -93,7 +93,7 @@ impl Program for Restless {
 }
 
 /// Its weights add up exactly.
-fn graph_with_whole_weights() -> Vec<Edge> {
+pub fn graph_with_whole_weights() -> Vec<Edge> {
     graph().into_iter().map(|(source, target, weight)| (source, target, weight.round())).collect()
 }
 

@@ -8,7 +8,7 @@ use super::cluster::{Cluster, Edge, THREE};
 use super::{graph, program, scramble, serial};
 
 /// A long strip of streets, of which some are closed and some run one way.
-fn streets(seed: u64) -> Vec<Edge> {
+pub fn streets(seed: u64) -> Vec<Edge> {
     let streets = (0..4000u64).flat_map(|id| [(id, id + 1), (id, id + 5)]);
     let ways = streets.flat_map(|(from, to)| [(from, to, 1.0), (to, from, 1.0)]);
     ways.zip(seed << 32..).filter(|&(_, nth)| !scramble(nth).is_multiple_of(5)).map(|(way, _)| way).collect()

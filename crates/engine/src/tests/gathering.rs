@@ -7,7 +7,7 @@ use super::cluster::{Cluster, Edge, THREE};
 use super::{VERTICES, assert_matches_serial_run, graph, program, scramble, serial};
 
 /// Sends lists of so many numbers or fewer, ever more rarely, and hashes those that it gets in their order.
-struct Gossip(u64);
+pub struct Gossip(pub u64);
 
 impl Program for Gossip {
     type Value = u64;

@@ -5,6 +5,7 @@ mod cluster;
 mod coding;
 mod components;
 mod contraction;
+mod cramped;
 mod early;
 mod finished;
 mod gathering;

@@ -36,7 +36,7 @@ fn assert_matches_serial_run<P: Program>(options: &[(&str, &str)], edges: &[Edge
 }
 
 /// Streets to the right and down, and if `both_ways`, back.
-fn grid(side: u64, both_ways: bool, weight: impl Fn(u64) -> f64) -> Vec<Edge> {
+pub fn grid(side: u64, both_ways: bool, weight: impl Fn(u64) -> f64) -> Vec<Edge> {
     let onward = (0..side * side).flat_map(|id| [(id, id + 1), (id, id + side)]);
     let streets = onward.filter(|&(from, to)| to < side * side && (to == from + side || to % side > 0));
     let edges =

@@ -11,12 +11,12 @@ use super::{graph, program, scramble, serial};
 const COUNTING: Cluster = Cluster { strict: false, ..THREE };
 
 /// Adds a dense core to the usual hubs, in which many edges lead both ways or repeat, and some are self-loops.
-fn with_core(name: fn(u64) -> u64) -> Vec<Edge> {
+pub fn with_core(name: fn(u64) -> u64) -> Vec<Edge> {
     let core = (0..4000).map(|nth| (scramble(nth) % 70 * 41, scramble(!nth) % 70 * 41, 1.0));
     graph().into_iter().chain(core).map(|(from, to, weight)| (name(from), name(to), weight)).collect()
 }
 
-fn plain_count(edges: &[Edge]) -> BTreeMap<u64, u64> {
+pub fn plain_count(edges: &[Edge]) -> BTreeMap<u64, u64> {
     let mut neighbours = BTreeMap::<u64, BTreeSet<u64>>::new();
     for (one, other) in edges.iter().flat_map(|&(from, to, _)| [(from, to), (to, from)]) {
         neighbours.entry(one).or_default().extend((one != other).then_some(other));
