@@ -47,6 +47,17 @@ def test_an_output_in_text_is_a_table_of_a_generated_graph(temporary: Path, form
     assert "differ" in attempt(f"lockstep verify {job.replace('--reverse', '')}").stderr
 
 
+def test_a_repeated_table_is_refused_with_a_glob_that_gives_the_union(temporary: Path) -> None:
+    for name, text in {"edges.tsv": "1\t2\n2\t3\n3\t4\n", "a.csv": "id\n1\n", "b.csv": "id\n4\n"}.items():
+        Path(name).write_text(text)
+    job = "--input edges.tsv --output out --workers 1 --threads 1"
+    for question in ["wcc --without", "wcc --ids string --within", "pagerank --seeds"]:
+        ran = attempt(f"lockstep run {question} a.csv {question.split()[-1]}=b.csv {job}")
+        assert ran.returncode == 2 and "only once" in ran.stderr and "'{a.csv,b.csv}'" in ran.stderr
+    do(f"lockstep run wcc --without {{a.csv,b.csv}} {job}")
+    assert dict(pandas.read_parquet("out").to_numpy().tolist()) == {2: 2, 3: 2}
+
+
 def test_a_program_keeps_its_parameters_of_these_names(cluster: Connection, temporary: Path) -> None:
     Path("own.py").write_text(OWN_REVERSE)
     Path("edges.tsv").write_text("1\t2\n1\t2\n")

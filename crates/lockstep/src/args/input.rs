@@ -112,6 +112,7 @@ impl InputArgs {
         if !usage.seeds && self.missing_seeds.is_some() {
             return Err(UsageError("--missing-seeds needs --seeds".into()));
         }
+        super::parameters::refuse_repeated_tables(usage)?;
         let input = SubgraphArgs::take_from(program, &usage.of_subgraph)?.added_to(self.to_spec(ids));
         let mut table = |name: &str, columns_name: &str, may_have_weights: bool| {
             let columns =

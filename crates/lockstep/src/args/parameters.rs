@@ -7,7 +7,7 @@ use clap::{Args, Parser};
 use lockstep_program::{Parameters, Usage};
 use lockstep_protocol::Ids;
 
-use super::{BuiltinOptions, values};
+use super::{BuiltinOptions, UsageError, values};
 use crate::display;
 
 #[derive(Args)]
@@ -66,15 +66,36 @@ pub fn parse<C: Parser>() -> C {
 /// An option of ours that is named like one of the program's may have been meant for the program, which would
 /// then quietly answer another question.
 pub fn refuse_shadowed(usage: Usage) -> Result<Usage, String> {
-    let words: Vec<String> = std::env::args_os().map(|word| word.to_string_lossy().into_owned()).collect();
-    let options = || words.iter().filter_map(|word| word.strip_prefix("--"));
-    let given = || options().filter_map(|it| it.trim_start_matches("taken-by-caller=").split('=').next());
+    let options = given_options();
+    let given =
+        || options.iter().filter_map(|it| it.trim_start_matches("taken-by-caller=").split('=').next());
     match usage.defaulted.iter().find(|name| given().any(|option| option == *name)) {
         Some(name) => Err(format!(
             "--{name} is an option of both Lockstep and the program; give the program's as --param {name}=VALUE"
         )),
         None => Ok(usage),
     }
+}
+
+/// A table has one URL. The values of a repeated option make a list, which would be taken for a single path.
+pub(super) fn refuse_repeated_tables(usage: &Usage) -> Result<(), UsageError> {
+    let of_program = [("seeds", usage.seeds), ("targets", usage.targets), ("pairs", usage.pairs)];
+    let of_subgraph = ["within", "without"].map(|name| (name, usage.of_subgraph.iter().any(|it| it == name)));
+    let options = given_options();
+    let is_repeated = |name| options.iter().filter(|it| it.split('=').next() == Some(name)).count() > 1;
+    match of_program.into_iter().chain(of_subgraph).find(|&(name, is_table)| is_table && is_repeated(name)) {
+        Some((name, _)) => Err(UsageError(format!(
+            "--{name} can be given only once; for the rows of several files, give their folder or a glob such as '{{a.csv,b.csv}}'"
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// Returns the command line's long options, without their dashes.
+fn given_options() -> Vec<String> {
+    std::env::args_os()
+        .filter_map(|word| Some(word.to_string_lossy().strip_prefix("--")?.to_owned()))
+        .collect()
 }
 
 /// Turns each unknown `--name value` into `--param=name=value`. One without a value is `true`.
