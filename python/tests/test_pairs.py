@@ -105,6 +105,7 @@ def test_both_ways_give_the_distances_of_networkx_and_the_same_paths(
         for where, strict in [(edges, False), (edges, True), ("prepared", False), ("prepared", False)]:
             result = search(where, pairs=pairs, paths=True, max_distance=limit, strict=strict, ids=ids)
             check(result, graph, pairs, limit)
+            assert (result.report["messages_sent"] > 0) == strict
             answers.append(result.to_dict())
         assert all(it == answers[0] for it in answers)
         words = f"{program} --input {edges} --pairs {table} --ids {ids} --output {program}-{limit}"
