@@ -90,6 +90,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [addressed-messages](addressed-messages.md): Messages to single vertices are sorted by counting, and wait encoded.
 - [gathering](gathering.md): Without a combiner, a message to all neighbours crosses once for each worker, and is gathered along in-edges.
 - [triangles](triangles.md): The engine counts triangles in place where memory allows, and fetches a list once for each worker.
+- [every-program](every-program.md): The programs' gains hold on separate workers and at four times the size, and so do the misses.
 - [thin-frontiers](thin-frontiers.md): A worker runs a thin frontier to a fixed point between barriers; buckets for `sssp` did not pay.
 - [in-edges](in-edges.md): Messages go against the edges of the one layout, by way of mirrors; `scc`, `kcore` and `triangles`.
 - [properties](properties.md): Columns of the input lie in pages beside the layout, and each attempt reads them again.

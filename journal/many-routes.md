@@ -37,11 +37,22 @@ The search itself takes 3 to 13 ms. The rest is the queue, starting and linking 
 
 **A table** of 16 × 100 on 45 million edges ran once, with eight one-thread workers on a host that had four times as much work as cores. The job took 128 s and 191 s of processor time, with its load.
 `lockstep verify`, which reads the graph and runs a binary heap's Dijkstra search on each of eight threads, took 192 s and 461 s. That is 0.67 and 0.41.
-It does not stop at the last target, which 100 random targets make a small matter. The full 100 × 100 took 69 s on the quiet machine, once. Its check was cut off after about 210 s, so that answer is not verified, and the ratio is not known.
+It does not stop at the last target, which 100 random targets make a small matter.
+
+**The full table** of 100 × 100 on 49.8 million edges ran by `bench/routes table --side 4200 --trials 1`, on eight cores of idle machines. All three answers were verified.
+In case `verify` was a slow rival, we also timed 100 searches of a plain loop in C++, with arrays of edges, `std::priority_queue` and eight threads. Its time leaves out loading.
+
+| Seed | The job, s | Its load | `verify`, s | Ratio | C++, s | Ratio |
+|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 39.4 | 3.9 | 147.5 | 0.27 | 141.5 | 0.28 |
+| 2 | 41.7 | 3.3 | 97.2 | 0.43 | 117.2 | 0.36 |
+| 3 | 38.4 | 3.6 | 126.8 | 0.30 | 123.4 | 0.31 |
+
+That meets the aim of 1.2. The third seed's C++ ran on another machine than its job. The aim was set from 44 s for plain searches on another host, which we could not repeat here. Against that figure the ratio would be 0.9.
 
 ## What is left
 
-- Only `--pairs` and `--each-source` keep a graph or use one. Any other job frees it, even one that would fit beside it, since an executor plans with all of its worker's memory.
+- Only `--pairs` and `--each-source` keep a graph or use one. A search with `--source` does not, even with `--stop-at` or `--targets`, so a single route is best asked as one pair. Any other job frees it, even one that would fit beside it, since an executor plans with all of its worker's memory.
 - Workers on one machine each make their own copy, where they could map one.
 - A recovery makes the copy again on all workers, so that the reload has their memory.
 - A job keeps to its way. If its rows outgrow the memory beside a copy, it pauses, and does not fall back to the divided graph.
