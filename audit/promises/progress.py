@@ -7,7 +7,7 @@ import re
 from records import ENDED, WORKING, Job, brief
 
 from .findings import CASE, cases
-from .recovery import rollbacks
+from .recovery import machines_of, rollbacks
 
 # Reports that were on their way when a job paused may still arrive for this long.
 PAUSE_SETTLING_SECONDS = 1
@@ -107,17 +107,19 @@ def gives_reasons(job):
             yield CASE if status["reason"] else brief(status)
 
 
-def reader_of_changed_input(job: Job, reason: str | None) -> list[str]:
-    """Returns the worker that this reason leaves out, if it was the first to find the user's change.
+def first_to_find_a_change(job: Job, reason: str | None) -> set[str]:
+    """Returns the workers of the machine that first found the user's change, if this reason is about that.
 
-    No worker's word alone fails a job, so another machine looks at the file then.
+    No machine's word alone fails a job, so those may be left out while another looks at the file.
     """
     pattern = r"^worker (\S+) cannot read the input: \S+ has changed since the job listed it"
     events = sorted([*rollbacks(job), *job.of("status")], key=lambda it: it["at"])
     first = next((it for it in events if re.match(pattern, it.get("reason") or "")), None)
     if not first or first["at"] < job.last("change").get("asked", math.inf):
-        return []
-    return [it for it in re.findall(pattern, reason or "") if it in re.findall(pattern, first["reason"])]
+        return set()
+    machine = machines_of(job, re.findall(pattern, first["reason"]))
+    members = {name for it in job.of("status") for name in it["workers"]}
+    return {it for it in members if re.match(pattern, reason or "") and machines_of(job, [it]) == machine}
 
 
 def only_victims_leave(job):
@@ -130,7 +132,7 @@ def only_victims_leave(job):
             worker for fault in job.faults_in(before["at"], after["at"]) for worker in fault["workers"]
         }
         innocent = set(before["workers"]) - set(after["workers"]) - victims
-        innocent -= set(reader_of_changed_input(job, after["reason"]))
+        innocent -= first_to_find_a_change(job, after["reason"])
         yield from cases(victims & set(before["workers"]))
         if innocent and after["state"] != "cancelled" and before["state"] not in ENDED:
             yield f"{sorted(innocent)} left at {brief(after)}"
@@ -153,7 +155,7 @@ def causes_of(job, attempt):
     # An attempt can begin and end between two statuses, and only the history has its members.
     members |= {*event.get("lost", []), *re.findall(r"worker (\S+)", event.get("reason") or "")}
     yield from [("preemption", attempt)] * any(ended == attempt - 1 for ended, _ in job.preemptions())
-    yield from (("changed input", it) for it in reader_of_changed_input(job, event.get("reason")))
+    yield from [("changed input",)] * bool(first_to_find_a_change(job, event.get("reason")))
     for fault in job.faults_in(start, after["at"]):
         since = [it for it in earlier if it["state"] == "running" and it.get("asked", 0) > fault["until"]]
         if fault["what"] == "kill the leaver during a move" and "cannot read" in (event.get("reason") or ""):
