@@ -162,3 +162,8 @@ Sixteen machines of 8 workers ranked 11 billion links of `web`, with the store o
 - **Replay now works as meant.** All 19 supersteps that were redone were replayed, in 2.4 s for each loss, and no worker gave its log up. Reading and planning the lost shares took the rest of the 8 and 11 s.
 
 The job on 100 machines has not been run with these changes.
+
+## The release on 800 workers
+
+The questions are whether the job is still right at full size after the changes to replay, moves and publishing, whether the ending's stall is gone, and what the new price of a move does among 100 machines.
+The budget allows one job, so it has the three losses, and the baseline takes no turn.
