@@ -19,7 +19,8 @@ fn with_least_scratch(rig: &StorageRig, workers: usize) -> Limits {
         let job = cluster.submit(&format!("{QUESTION} --output trial --workers {workers}"));
         cluster.await_status(&job, |status| status.state.has_ended()).state == JobState::Done
     };
-    with((6..).map(|step| 8 * step).find(is_enough).expect("the advice is enough") + 4)
+    // Around 72 MiB a first plan fits only by luck, and from 84 MiB on the survivors have room. The steps avoid both.
+    with((6..).map(|step| 8 * step + 4).find(is_enough).expect("the advice is enough"))
 }
 
 fn add_machine(rig: &mut StorageRig, number: usize, limits: Limits) {
