@@ -167,3 +167,9 @@ The job on 100 machines has not been run with these changes.
 
 The questions are whether the job is still right at full size after the changes to replay, moves and publishing, whether the ending's stall is gone, and what the new price of a move does among 100 machines.
 The budget allows one job, so it has the three losses, and the baseline takes no turn.
+
+**That run gave no figure.** After 270 s the first machine had not reported its share of the input as written, and the budget ended about four minutes later, before any job was seen to end. The logs were to be copied only after the job, so they were lost,
+and we do not know whether the store, the generator or the job was at fault. The same script had passed on six machines, and on one machine the generator is as quick as that of `923f5424`. It cost 137 core-hours.
+The plan had left no margin, since earlier runs needed six minutes before their first job. **So the release has not run on 800 workers,** and the figures there are those of `ced44f20`.
+
+What was left of the budget allows one more question: is the release still slower than `923f5424` on separate machines, now that a move is priced by the load's work?
