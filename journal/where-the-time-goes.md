@@ -173,3 +173,33 @@ and we do not know whether the store, the generator or the job was at fault. The
 The plan had left no margin, since earlier runs needed six minutes before their first job. **So the release has not run on 800 workers,** and the figures there are those of `ced44f20`.
 
 What was left of the budget allows one more question: is the release still slower than `923f5424` on separate machines, now that a move is priced by the load's work?
+
+## The release on eight machines
+
+Eight machines of 4 workers, which also held the store, ranked 2.4 billion links of `web` without faults. The versions took turns, the release went first, and every rank was verified.
+
+| Seconds | 0.3.0 | `923f5424` |
+|---|--:|--:|
+| **Whole job** | **90, 90, 75** | **74, 66, 69** |
+| Load | 23, 16, 19 | 19, 13, 15 |
+| Supersteps, with moves | 62, 65, 48 | 47, 42, 44 |
+| The median superstep | 0.92, 0.97, 0.85 | 0.74, 0.72, 0.77 |
+| The ending | 5, 9, 8 | 8, 11, 10 |
+| Moves | 1, 1, 0 | |
+
+**The release takes 1.21, 1.36 and 1.09 times as long.** By the method above, the limit is about 25 s: 4 for a machine's 1.2 GB of input, 2 for the plan, 17 for the workers' own computing, and 2 for the ending.
+These are the phases of the release's last job, which took three times that.
+
+| Phase | Begun, s | Half done | 90% | All | Engine | Kernel | Store | Sending | Stolen | Idle | Why the last was last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| Read | 2.2 | 14.5 | 14.5 | 14.5 | 9% | 6% | 9% | 18% | 15% | 45% | Its host took 29%, and all end together |
+| Build | 14.8 | 16.7 | 17.0 | 17.2 | 66% | 21% | 0% | 3% | 3% | 5% | Not traced |
+| Plan | 16.3 | 19.5 | 19.5 | 19.5 | 47% | 14% | 0% | 5% | 6% | 27% | Each round waits for the slowest |
+| Supersteps | 19.6 | 67.9 | 67.9 | 67.9 | 40% | 12% | 2% | 14% | 10% | 22% | One machine, whose host took 19%, was last in 37 |
+| Write the parts | 68.1 | 70.0 | 70.1 | 70.4 | 10% | 10% | 27% | 13% | 8% | 32% | Its host took 32% |
+
+A GET took 88 ms in the median and 1,777 in the slowest 1%, and a PUT 308 and 1,509. The median machine was busy for 36 s of the supersteps, the 90th for 41 and the last for 45.
+
+- **Here the machines are busy, and the release gives them more to do.** Its busiest worker computed for 0.36 to 0.37 s in a superstep, against 0.31 to 0.32, and the interfaces sent 5 to 13% more. The replay's log and the more frequent protection are the likely causes. Neither was timed alone.
+- **Both jobs that moved were slower than the one that did not.** Each move was expected to win by a second at most, and only through the credit for [a slowness that is there from the start](a-move-must-pay.md#the-first-prices-were-too-high).
+  In the second job the relieved machine did lose 34% to its host, but another that lost 24% then became the last. Three runs cannot tell whether the moves cost time or only marked the worse minutes, so the rule is unchanged. Time it with and without that credit first.
