@@ -187,8 +187,8 @@ Eight machines of 4 workers, which also held the store, ranked 2.4 billion links
 | The ending | 5, 9, 8 | 8, 11, 10 |
 | Moves | 1, 1, 0 | |
 
-**The release takes 1.21, 1.36 and 1.09 times as long.** By the method above, the limit is about 25 s: 4 for a machine's 1.2 GB of input, 2 for the plan, 17 for the workers' own computing, and 2 for the ending.
-These are the phases of the release's last job, which took three times that.
+**The release takes 1.21, 1.36 and 1.09 times as long.** By the method above, the limit is about 27 s: 4 for a machine's 1.2 GB of input, 2 for the plan, 19 for the workers' own computing, and 2 for the ending.
+These are the phases of the release's last job, which took 2.8 times that.
 
 | Phase | Begun, s | Half done | 90% | All | Engine | Kernel | Store | Sending | Stolen | Idle | Why the last was last |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
