@@ -42,6 +42,8 @@ struct Worker {
 enum Cut {
     /// The first member has sent all of this superstep. Those of an even rank besides never begin it.
     Within(u64),
+    /// The same, but only once all have passed the barrier before it, so that the number of supersteps to replay is certain.
+    Amid(u64),
     /// The first member has passed this superstep's barrier, which others may not have.
     After(u64),
     /// This much time has passed since the first member began to replay.
@@ -205,6 +207,12 @@ impl<'a> Job<'a> {
         }
         while !computation.position().finished {
             let superstep = computation.position().superstep;
+            let cut = if cut == Cut::Amid(superstep) {
+                mesh.barrier()?;
+                Cut::Within(superstep)
+            } else {
+                cut
+            };
             if cut == Cut::Within(superstep) && rank > 0 && rank % 2 == 0 {
                 return Ok(());
             }
@@ -365,7 +373,7 @@ fn an_attempt_that_sends_changes_neither_replays_nor_leaves_a_log() {
 fn recover<P: Program>(options: &[(&str, &str)], change: fn(&mut Job)) -> (usize, bool) {
     let [edges, _] = graphs();
     let mut job = Job::new(program::<P>(options), &edges);
-    job.run(Cut::Within(5));
+    job.run(Cut::Amid(5));
     change(&mut job);
     job.lose(3, 0);
     let ended = job.run(Cut::Never);
@@ -424,7 +432,7 @@ fn roundings_in_one_direction_stay_within_the_error_if_all_supersteps_are_replay
         let damping = (1.0 - 0.95 / (1u64 << bits) as f64).to_string();
         let new = || program::<PageRank>(&[("iterations", "60"), ("damping", &damping)]);
         let mut job = Job { checkpoints_at: |_| false, ..Job::new(new(), &edges) };
-        job.run(Cut::Within(59));
+        job.run(Cut::Amid(59));
         [4, 2, 0].into_iter().for_each(|rank| _ = job.lose(rank, bits));
         let Ended { outcome, replayed, .. } = job.run(Cut::Never);
         let error = worst_error(&outcome, serial::run(new(), &edges).0);
@@ -436,10 +444,10 @@ fn roundings_in_one_direction_stay_within_the_error_if_all_supersteps_are_replay
 fn guests_compute_again_from_a_checkpoint_that_lies_within_their_chain() {
     let ([edges, _], new) = (graphs(), || program::<PageRank>(&[("iterations", "14")]));
     let mut job = Job { checkpoints_at: |superstep| superstep == 4, ..Job::new(new(), &edges) };
-    job.run(Cut::Within(7));
+    job.run(Cut::Amid(7));
     let out_of_reach = job.checkpoint.take();
     job.lose(3, 0);
-    assert_eq!(job.run(Cut::Within(9)).replayed, 7);
+    assert_eq!(job.run(Cut::Amid(9)).replayed, 7);
     job.checkpoint = out_of_reach;
     job.lose(0, 0);
     let Ended { outcome, replayed, .. } = job.run(Cut::Never);
@@ -474,7 +482,7 @@ fn a_damaged_log_or_a_superstep_that_was_not_logged_is_rolled_back() {
 fn a_program_that_depends_on_chance_is_rolled_back() {
     let [edges, _] = graphs();
     let mut job = Job::new(Fitful { calls: Some(0.into()), ..Fitful::default() }, &edges);
-    job.run(Cut::Within(5));
+    job.run(Cut::Amid(5));
     job.lose(3, 0);
     let ended = job.run(Cut::Never);
     assert_eq!((ended.replayed, ended.has_mismatched), (0, true));
@@ -497,9 +505,9 @@ fn a_member_that_has_missed_an_attempt_computes_again() {
     let [edges, _] = graphs();
     let mut job = Job::new(program::<Checksum>(&[]), &edges);
     job.checkpoints_at = |superstep| superstep == 2;
-    job.run(Cut::Within(5));
+    job.run(Cut::Amid(5));
     let zombie = job.lose(5, 0);
-    assert_eq!(job.run(Cut::Within(9)).replayed, 3);
+    assert_eq!(job.run(Cut::Amid(9)).replayed, 3);
     let is_its_own = |id: &PartitionId| zombie.partitions.iter().any(|it| it.0 == *id);
     job.workers.iter_mut().for_each(|worker| worker.partitions.retain(|(id, _)| !is_its_own(id)));
     job.workers.push(zombie);
