@@ -15,3 +15,6 @@ The versions took turns, and every rank was within 4e-15 of the reference. Times
 
 Without faults the difference is within the noise. The changes were measured only together, and `8c050406` still had [the lasting connections for fragments](fragment-connections.md).
 One machine shows nothing of the ending or of slow hosts, which cost most on 800 workers.
+
+**The release** took the same three turns later, on a slower host, and [the manual](../docs/performance.md#one-machine) has its times. By the medians it takes 0.98 of the time of `923f5424` without faults, and 1.05 with the losses.
+Its recovery is 0.2 s shorter there, but its supersteps take 0.7 s longer, which was not traced. The first prototype was not timed again.
