@@ -22,7 +22,7 @@ use serde::de::DeserializeOwned;
 
 const RECORD: &str = "LOCKSTEP_RECORD=1 cargo test -p lockstep-control --test encoding";
 const RECORDED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/recorded");
-const NEWEST_RELEASED_FORMAT: u32 = 4;
+const NEWEST_RELEASED_FORMAT: u32 = 5;
 const MOST_VARIANTS: u8 = 32;
 
 #[test]

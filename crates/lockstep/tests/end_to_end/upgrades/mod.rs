@@ -8,12 +8,13 @@ mod stores;
 use std::path::Path;
 use std::process::Command;
 
-const RELEASES: [&str; 6] = ["cfb7f4f", "2fdcd74", "8565f6d", "eff07101", "923f5424", "0.3.0"];
+/// `0.3.0` was recorded a few commits before that release, which is `1a85a6ee`.
+const RELEASES: [&str; 7] = ["cfb7f4f", "2fdcd74", "8565f6d", "eff07101", "923f5424", "0.3.0", "1a85a6ee"];
 
 const MIGRATED_RELEASES: [&str; 3] = ["cfb7f4f", "2fdcd74", "8565f6d"];
 
 /// The stores of these are read as they are.
-const RECENT_RELEASES: [&str; 3] = ["eff07101", "923f5424", "0.3.0"];
+const RECENT_RELEASES: [&str; 4] = ["eff07101", "923f5424", "0.3.0", "1a85a6ee"];
 
 /// Keeps the files' times, by which a job knows its input and output.
 fn unpack(release: &str, folder: &Path) {
