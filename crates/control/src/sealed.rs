@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The version of the encoding. The first change to a stored type after a release raises it.
-pub const FORMAT: u32 = 5;
+pub const FORMAT: u32 = 6;
 
 /// The formats since this one only add variants, and fields that have defaults. So they need no migration.
 pub const OLDEST_READ_FORMAT: u32 = 3;
