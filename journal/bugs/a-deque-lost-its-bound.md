@@ -8,6 +8,6 @@
 
 **Fix.** Keeping such a container is an error, which advises a bare `deque` or `defaultdict`. Those are pickled, and keep both.
 
-**Test.** `test_a_type_that_would_lose_a_bound_or_a_default_refuses_it` and `test_fields_without_types_keep_their_classes_and_their_ids`.
+**Test.** `test_a_value_keeps_its_bound_or_its_default` and `test_fields_without_types_keep_their_classes_and_their_ids`.
 
 **Cost.** The factory of a program's own `defaultdict` is called once whenever that is kept.

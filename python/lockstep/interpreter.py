@@ -19,7 +19,7 @@ from typing import Any
 
 from . import shipping
 from .calls import Aggregate, Runner
-from .datatypes import MARSHAL_VERSION, Plain
+from .datatypes import MARSHAL_VERSION, Plain, first_plain
 from .description import arguments_of, describe
 from .errors import UsageError
 from .layout import ids_of_graph
@@ -67,7 +67,7 @@ class Interpreter:
         runner.check()
         identities = [fold.datatype.pack(fold.identity) for fold in runner.folds]
         strings = [*runner.string_ids.held] if runner.string_ids else []
-        return program.value_type.pack(program.value_type.zero()), identities, strings
+        return first_plain(program.value_type), identities, strings
 
     def compute(self, *arguments: Any) -> tuple[Aggregate, list[Plain]]:
         actions, aggregate = self._watched(self.runner.compute, arguments)

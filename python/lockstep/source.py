@@ -8,6 +8,8 @@ from typing import Any
 
 from .errors import UsageError
 
+DEFINED_AGAIN = "; that class has been defined again since the program was, so define the program again too"
+
 
 @dataclass(frozen=True)
 class Place:

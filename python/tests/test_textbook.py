@@ -10,7 +10,7 @@ import networkx
 import numpy
 import pytest
 
-from lockstep import Broadcast, Fold, JobError, Master, Min, Sum, Vertex, VertexId, program
+from lockstep import Broadcast, Fold, Master, Min, Sum, Vertex, VertexId, program
 
 pytestmark = pytest.mark.interpreted
 GRAPH = networkx.karate_club_graph()
@@ -122,7 +122,7 @@ class LuckyTicket(Ticket):
     bonus: int
 
 
-def test_a_message_keeps_its_class_or_is_refused(cluster):
+def test_a_message_keeps_its_class(cluster):
     def kinds_of(annotation, sent):
         @program()
         def kinds(v: Vertex[set[str], annotation], messages):
@@ -137,8 +137,7 @@ def test_a_message_keeps_its_class_or_is_refused(cluster):
     mixed = [[1], {1}, 1, True, State.IN, Ticket(1), LuckyTicket(1, 2)]
     union = State | set[int] | list[int] | int | bool | Ticket | LuckyTicket
     assert kinds_of(union, mixed) == sorted(type(it).__name__ for it in mixed)
-    with pytest.raises(JobError, match="found LuckyTicket; annotate a union"):
-        kinds_of(Ticket, [LuckyTicket(1, 2)])
+    assert kinds_of(Ticket, [LuckyTicket(1, 2)]) == ["LuckyTicket"]
 
 
 def test_all_workers_follow_one_master_step_that_draws(cluster):

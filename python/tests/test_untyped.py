@@ -13,7 +13,7 @@ import pyarrow as pa
 import pytest
 from test_interpreter import CHAIN, rows_in, run_file
 
-from lockstep import JobError, UsageError, Vertex, program
+from lockstep import UsageError, Vertex, program
 
 pytestmark = pytest.mark.interpreted
 
@@ -128,17 +128,19 @@ def test_text_has_the_json(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("kind", "datum", "advice"),
+    ("kind", "make", "change", "expected"),
     [
-        (deque[int], deque(maxlen=2), "a bare deque"),
-        (defaultdict[int, float], defaultdict(lambda: math.inf), "a bare defaultdict"),
+        (deque[int], lambda: deque(maxlen=2), lambda it: it.extend([1, 2, 3]), [2, 3]),
+        (defaultdict[int, float], lambda: defaultdict(lambda: math.inf), lambda it: it[7], {7: math.inf}),
     ],
 )
-def test_a_type_that_would_lose_a_bound_or_a_default_refuses_it(kind, datum, advice, cluster):
+def test_a_value_keeps_its_bound_or_its_default(kind, make, change, expected, cluster):
     @program
     def keeping(v: Vertex[kind, int], messages):
-        v.value = datum.copy()
-        v.vote_to_halt()
+        if v.superstep == 0:
+            v.value = make()
+        else:
+            change(v.value)
+            v.vote_to_halt()
 
-    with pytest.raises(JobError, match=advice):
-        cluster.run(keeping, CHAIN)
+    assert cluster.run(keeping, CHAIN).to_dict()[1] == expected

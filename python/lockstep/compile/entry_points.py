@@ -38,7 +38,9 @@ class EntryPoints:
         if program.check:
             self.export("check", program.check, self.check, WORDS)
         for name, kind in ("relative_error", float), ("teleport", float), ("lumps_sinks_until", int):
-            if (declared := getattr(program, name)) is not None:
+            # A lumped sink would miss superstep 0, and with it the defaults of its value.
+            is_ruled_out = name == "lumps_sinks_until" and self.host.defaults
+            if (declared := getattr(program, name)) is not None and not is_ruled_out:
                 self.export(name, declared, partial(self.declared_number, declared, kind), WORDS, WORDS)
         if program.is_superseded:
             self.export(
@@ -100,6 +102,7 @@ class EntryPoints:
         vertex, messages = Value(Handle("vertex", self.host), call), self.host.messages(emitter, call)
         parameters = records.pointer(emitter, call, Call.PARAMETERS)
         with self.host.holding_value(emitter, call):
+            self.host.start_value(emitter, call)
             self.call(emitter, self.program.function, vertex, messages, parameters=parameters)
 
     def master(

@@ -65,6 +65,7 @@ CHANGES = {Callback.REMOVE_EDGES, Callback.ADD_EDGE, Callback.CONTRACT_WITH, Cal
 Stream = IntEnum("Stream", "CALL HAS_BEGUN", start=0)
 """The words behind `messages`. They are the library's own, and no part of the interface."""
 VOID = ir.VoidType()
+ZEROS = "0", "0.0", "False", "[]"
 
 
 def notes_its_use(fold: Fold[Any]) -> bool:
@@ -153,6 +154,9 @@ class Host:
         self.program, self.operation_for = program, operation_for
         self.used: set[Callback] = set()
         self.holds_value = bool(program.value.last_list)
+        defaults = getattr(program.value.record, "_field_defaults", {})
+        self.defaults = {name: it for name, it in defaults.items() if repr(it) not in ZEROS}
+        """These fields of the value start otherwise than the executor has them."""
         self.edge_lists = {
             "edges": EdgeList(self, "out_degree", Callback.EDGE, Layout(Edge)),
             "neighbours": Neighbours(self, "out_degree", Callback.EDGE, Layout(Edge)),
@@ -242,6 +246,18 @@ class Host:
             HeldValue(emitter, of, words).set(value)
         else:
             store(emitter, of, value, words)
+
+    def start_value(self, emitter: Emitter, call: Any) -> None:
+        """Every vertex is called once in superstep 0, and its value then gets the record's defaults."""
+        of = self.program.value
+        if not self.defaults:
+            return
+        with emitter.builder.if_then(cgutils.is_null(emitter.builder, read(emitter, call, Call.SUPERSTEP))):
+            zeros = zip(of.names, emitter.unpack(self.attribute(emitter, call, "value")), strict=True)
+            fields = [
+                emitter.constant(self.defaults[it]) if it in self.defaults else zero for it, zero in zeros
+            ]
+            self.set_value(emitter, call, emitter.pack(fields, of.record))
 
     @contextmanager
     def holding_value(self, emitter: Emitter, call: Any) -> Iterator[None]:

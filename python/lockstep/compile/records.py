@@ -10,6 +10,7 @@ from numba.core import cgutils, types
 
 from .. import layout
 from ..layout import ArrayOf, Layout, ListOf, Word
+from ..source import DEFINED_AGAIN
 from . import arrays, collections, memory
 from .arithmetic import as_float
 from .emitter import Emitter, Operation, Refusal, Value
@@ -138,7 +139,8 @@ def load_list(emitter: Emitter, of: Layout, words: Any) -> Value:
 def fields_of(emitter: Emitter, of: Layout, value: Value) -> list[Value]:
     value = emitter.present(value)
     if of.record and getattr(value.type, "instance_class", None) is not of.record:
-        raise Refusal(f"expected {of.record.__name__}, found {describe(value.type)}")
+        expected, found = of.record.__name__, describe(value.type)
+        raise Refusal(f"expected {expected}, found {found}{DEFINED_AGAIN * (found == expected)}")
     return emitter.unpack(value) if of.record else [value]
 
 
