@@ -1,9 +1,12 @@
 """Python's values as the command's options. A value that would lose its meaning on the way is refused."""
 
+import ast
 import csv
+import json
 import os
 import re
 from collections.abc import Iterable, Mapping, Sequence, Set
+from contextlib import suppress
 from numbers import Integral, Real
 from typing import Any
 from uuid import UUID
@@ -29,6 +32,53 @@ def option_words(options: Mapping[str, object]) -> list[str]:
 def parameter_words(parameters: Mapping[str, object]) -> list[str]:
     """Spells the options of a user's program so that they cannot be taken for the command's."""
     return ["--param=" + word.removeprefix("--") for word in option_words(parameters)]
+
+
+def survives_as_text(given: object) -> bool:
+    """Whether a parameter of any type gets this value back from the words that `option_words` gives it."""
+    if not isinstance(given, str):
+        return not isinstance(given, Iterable)
+    for parse in ast.literal_eval, json.loads:
+        with suppress(SyntaxError, ValueError):
+            parse(given)
+            return False
+    return True
+
+
+def literal(name: str, given: object) -> str:
+    """Spells a value as Python's source would. One that does not come back from that is refused."""
+    plain = _plain(name, given)
+    # Python has no literal for an infinite float, but JSON as Python writes it does.
+    for spell, parse in (repr, ast.literal_eval), (json.dumps, json.loads):
+        with suppress(SyntaxError, TypeError, ValueError):
+            if parse(text := spell(plain)) == plain:
+                return str(text)
+    raise UsageError(
+        f"`{name}` is no literal of Python, which a program in a file needs; import the function and run that"
+    )
+
+
+def _plain(name: str, given: Any) -> Any:
+    """Gives it in Python's own types. A set is put in order, so that a repeated job is the same one."""
+    if isinstance(given, numpy.generic):
+        return given.item()
+    if isinstance(given, os.PathLike):
+        return os.fsdecode(given)
+    if isinstance(given, str | bytes) or not isinstance(given, Iterable):
+        return given
+    if isinstance(given, Mapping) and not is_networkx_view(given):
+        return {_plain(name, key): _plain(name, it) for key, it in given.items()}
+    items = [
+        _plain(name, it) for it in (given if isinstance(given, Sequence | Set) else values_of(name, given))
+    ]
+    if isinstance(given, set | frozenset):
+        return _OrderedSet(items) if items else set()
+    return tuple(items) if isinstance(given, tuple) else items
+
+
+class _OrderedSet(frozenset[Any]):
+    def __repr__(self) -> str:
+        return "{" + ", ".join(sorted(map(repr, self))) + "}"
 
 
 def flag_words(**flags: object) -> list[str]:

@@ -1,10 +1,11 @@
 """What a job reads of its tables besides their ids."""
 
 import json
-from collections.abc import Sequence, Set
+from collections.abc import Mapping, Sequence, Set
 from functools import cached_property
 from typing import Any
 
+from .arguments import literal, survives_as_text
 from .command import call
 from .definition import Definition
 from .inputs import EDGES, NO_PROPERTIES, VERTICES, PropertyNames, Role
@@ -30,6 +31,13 @@ def kept_by_file(program: str, names: Set[str]) -> set[str]:
     return {name.replace("-", "_") for name in _about("run", program).get("keeps", ())}
 
 
+def spelt_for_file(program: str, arguments: Mapping[str, object]) -> dict[str, object]:
+    """Spells as literals the `arguments` that the file reads as such. It asks only if that could matter."""
+    at_risk = {name for name, given in arguments.items() if not survives_as_text(given)}
+    literals = at_risk & set(_about("run", program).get("literals", ())) if at_risk else ()
+    return {name: literal(name, given) if name in literals else given for name, given in arguments.items()}
+
+
 def _about(verb: str, program: str) -> dict[str, Any]:
     is_file = verb == "run" and program.endswith((".py", ".so", ".pickle"))
     return json.loads(call("ask", "program", "--", program)) if is_file else {}
@@ -40,11 +48,11 @@ class Needs:
 
     def __init__(self, words: Sequence[str], has_min_weight: bool, properties: PropertyNames) -> None:
         """`words` are those of `lockstep run` or `prepare`, as far as they choose the program."""
-        self._words, self._has_min_weight, self._properties = words, has_min_weight, properties
+        self._words, self.has_min_weight, self._properties = words, has_min_weight, properties
 
     def weights(self) -> bool:
         verb, program, *options = self._words
-        if self._has_min_weight or verb == "prepare" or program == "sssp":
+        if self.has_min_weight or verb == "prepare" or program == "sssp":
             return True
         return bool(self._of_file.get("weights", not WEIGHTED.isdisjoint(options)))
 

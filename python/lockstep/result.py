@@ -122,7 +122,16 @@ class Result:
         return table
 
     def to_pandas(self) -> pandas.DataFrame:
-        return self.to_arrow().to_pandas()
+        """A column of integers with a null gets one of pandas' nullable types, as floats would round it."""
+        import pandas
+
+        table = self.to_arrow()
+        frame = table.to_pandas(integer_object_nulls=True)
+        for name, column in zip(table.column_names, table.columns, strict=True):
+            if column.null_count and pa.types.is_integer(column.type):
+                values = column.fill_null(0).to_numpy()
+                frame[name] = pandas.arrays.IntegerArray(values, column.is_null().to_numpy(), copy=True)
+        return frame
 
     def to_polars(self) -> polars.DataFrame:
         import polars
@@ -135,7 +144,7 @@ class Result:
         Spark reads temporary files lazily, so they then last until `close`, or until Python exits.
         It reads those of `output=` at once, since another job's files may later take their names.
         """
-        if (folder := spark.place(session, self.url)) is None or not spark.can_read(folder):
+        if (folder := spark.place(session, self.url)) is None or not spark.can_read(folder, self.schema):
             return spark.from_arrow(session, self.to_arrow())
         with self._reading() as parts:
             if self._scratch is None:

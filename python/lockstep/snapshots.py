@@ -7,6 +7,7 @@ with the name of the feature and a way to read it through the library.
 import os
 import posixpath
 import sys
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import compress
@@ -40,6 +41,14 @@ KNOWN_DELTA_FEATURES = {
     "variantType",
 }
 ANOTHER_UNIT = "a file in which the column {!r} has another unit of time"
+MISSING = "a file in which the column {!r} is renamed or missing"
+NARROWER = "files in which the column {!r} has narrower floats, which `min_weight` would go by"
+# Hadoop and the libraries have several names for each kind of bucket, of which the engine knows one.
+SCHEMES = {
+    **dict.fromkeys(["s3", "s3a", "s3n"], "s3"),
+    **dict.fromkeys(["gs", "gcs"], "gs"),
+    **dict.fromkeys(["az", "azure", "abfs", "abfss", "wasb", "wasbs"], "az"),
+}
 THROUGH_DELTA = 'deltalake.QueryBuilder().register("edges", table).execute("select * from edges")'
 THROUGH_ICEBERG = "scan.to_arrow_batch_reader()"
 
@@ -124,39 +133,71 @@ def _of_delta(table: Any, columns: Columns, needs: Needs) -> Snapshot:
         if name in (*schema.names, *needs.properties(EDGES)):
             raise _refuse_delta(f"partitions by {name}, which is a column of the graph")
     _check_commits(table)
-    paths = _paths_in_log(table)
-    _check_delta_times(table, paths, [*schema.names, *needs.properties(EDGES)])
-    return Snapshot([_delta_url(table.table_uri, path) for path in paths], schema)
+    files = _files_in_log(table)
+    urls = [_for_engine(_delta_url(table.table_uri, path), _refuse_delta) for path in files]
+    _check_delta_columns(table, files, schema, needs)
+    return Snapshot(urls, schema)
 
 
-def _paths_in_log(table: Any) -> list[str]:
-    """Gives them with their escapes, which deltalake decodes before version 1.2."""
+def _files_in_log(table: Any) -> dict[str, int]:
+    """Gives the time of each path. Those have their escapes, which deltalake decodes before version 1.2."""
     actions = pa.table(table.get_add_actions())
-    paths: list[str] = actions["path"].to_pylist() if actions.num_rows else []
-    are_decoded = sys.modules["deltalake"].__version__.startswith(("1.0.", "1.1."))
-    return [quote(path, safe="/:@=") for path in paths] if are_decoded else paths
+    if not actions.num_rows:
+        return {}
+    paths: list[str] = actions["path"].to_pylist()
+    if sys.modules["deltalake"].__version__.startswith(("1.0.", "1.1.")):
+        paths = [quote(path, safe="/:@=") for path in paths]
+    return dict(zip(paths, actions["modification_time"].cast("int64").to_pylist(), strict=True))
 
 
-def _check_delta_times(table: Any, paths: list[str], names: list[str]) -> None:
-    """A file keeps its own unit of time if its folder was converted to a table, or its column was widened."""
+def _check_delta_columns(table: Any, files: dict[str, int], chosen: pa.Schema, needs: Needs) -> None:
+    """A file keeps its columns and their types when the table gains a column or widens one.
+
+    The engine compares the files with each other, so only the oldest and the newest are looked at here.
+    """
+    whole = pa.schema(table.schema().to_arrow())
+    fields = [*chosen, *map(whole.field, needs.properties(EDGES))]
+    if not files or len(fields) == 2 and not any(pa.types.is_temporal(it.type) for it in fields):
+        return
+    oldest, newest = (_schema_of_delta_file(table, end(files, key=files.__getitem__)) for end in (min, max))
+    for field in fields:
+        if field.name not in oldest.names or field.name not in newest.names:
+            raise _refuse_delta(MISSING.format(field.name))
+        if _has_another_unit(oldest.field(field.name).type, field.type):
+            raise _refuse_delta(ANOTHER_UNIT.format(field.name))
+    if needs.has_min_weight and len(chosen) == 3:
+        weight = chosen.field(2)
+        if all(_is_narrower(it.field(weight.name).type, weight.type) for it in (oldest, newest)):
+            raise _refuse_delta(NARROWER.format(weight.name))
+
+
+def _schema_of_delta_file(table: Any, path: str) -> pa.Schema:
     from deltalake.fs import DeltaStorageHandler
 
-    fields = map(pa.schema(table.schema().to_arrow()).field, names)
-    times = [field for field in fields if pa.types.is_temporal(field.type)]
-    if not times or not paths:
-        return
-    # The engine sees to it that all files have one unit.
-    uri = paths[0] if urlsplit(paths[0]).scheme else posixpath.join(_as_uri(table.table_uri), paths[0])
+    uri = path if urlsplit(path).scheme else posixpath.join(_as_uri(table.table_uri), path)
     folder, name = posixpath.split(uri)
     try:
         files = PyFileSystem(DeltaStorageHandler(folder, table._storage_options))
         with files.open_input_file(unquote(name)) as file:
-            stored = _schema_in(file)
+            return _schema_in(file)
     except OSError as error:
         raise UnavailableError(f"cannot read the Delta table: {error}") from error
-    for field in times:
-        if field.name in stored.names and _has_another_unit(stored.field(field.name).type, field.type):
-            raise _refuse_delta(ANOTHER_UNIT.format(field.name))
+
+
+def _is_narrower(stored: pa.DataType, wanted: pa.DataType) -> bool:
+    return bool(pa.types.is_floating(stored) and stored.bit_width < wanted.bit_width)
+
+
+def _for_engine(url: str, refuse: Callable[[str], UsageError]) -> str:
+    """On Azure the workers' credentials name the account, which is therefore left out."""
+    if url.startswith("/"):
+        return url
+    scheme, _, rest = url.partition("://")
+    if scheme not in SCHEMES:
+        raise refuse(f"its files at {scheme}://")
+    authority, _, path = rest.partition("/")
+    bucket = authority.partition("@")[0] if SCHEMES[scheme] == "az" else authority
+    return f"{SCHEMES[scheme]}://{bucket}/{path}"
 
 
 def _schema_in(file: Any) -> pa.Schema:
@@ -210,10 +251,14 @@ def _of_iceberg(scan: Any, columns: Columns, needs: Needs) -> Snapshot:
             # A catalog's own plan need not say what is left of the filter, which would then pass for nothing.
             tasks = list((scan.update(catalog=None) if getattr(scan, "catalog", None) else scan).plan_files())
             tasks = list(compress(tasks, pool.map(partial(_takes_all_rows, scan), tasks)))
-            spellings = set(pool.map(partial(_names_in_file, scan, fields), tasks))
+            found = list(pool.map(partial(_columns_in_file, scan, fields), tasks))
     except OSError as error:
         raise UnavailableError(f"cannot read the Iceberg table: {error}") from error
-    names, *others = spellings or [tuple(field.name for field in fields)]
+    # The engine compares weights in the widest type of any file.
+    is_filtered = needs.has_min_weight and len(schema) == 3
+    if is_filtered and found and all(_is_narrower(it.types[2], schema.types[2]) for it in found):
+        raise _refuse_iceberg(NARROWER.format(schema.names[2]))
+    names, *others = {tuple(it.names) for it in found} or [tuple(field.name for field in fields)]
     if others or names[len(schema) :] != tuple(needs.properties(EDGES)):
         raise _refuse_iceberg("a column whose name is spelt otherwise in some files")
     stored = pa.schema(field.with_name(name) for field, name in zip(schema, names, strict=False))
@@ -265,7 +310,7 @@ def _takes_all_rows(scan: Any, task: Any) -> bool:
     raise _refuse_iceberg("a filter that takes only some rows of a file")
 
 
-def _names_in_file(scan: Any, fields: list[Any], task: Any) -> tuple[str, ...]:
+def _columns_in_file(scan: Any, fields: list[Any], task: Any) -> pa.Schema:
     """Iceberg knows a column by its id, and each file keeps the names that it was written with."""
     from pyiceberg.io.pyarrow import schema_to_pyarrow
     from pyiceberg.schema import make_compatible_name
@@ -279,11 +324,11 @@ def _names_in_file(scan: Any, fields: list[Any], task: Any) -> tuple[str, ...]:
     for field in fields:
         # Writers escape a name that is no identifier, so that `edge weight` becomes `edge_x20weight`.
         if by_id.get(field.field_id) not in (field.name, make_compatible_name(field.name)):
-            raise _refuse_iceberg(f"a file in which the column {field.name!r} is renamed or missing")
+            raise _refuse_iceberg(MISSING.format(field.name))
         kind, wanted = stored.field(by_id[field.field_id]).type, schema_to_pyarrow(field.field_type)
         if _has_another_unit(kind, wanted):
             raise _refuse_iceberg(ANOTHER_UNIT.format(field.name))
-    return tuple(by_id[field.field_id] for field in fields)
+    return pa.schema(stored.field(by_id[field.field_id]) for field in fields)
 
 
 def _iceberg_url(scan: Any, location: str) -> str:
@@ -292,7 +337,7 @@ def _iceberg_url(scan: Any, location: str) -> str:
     # Before version 0.10, PyIceberg has no default scheme to be told of.
     defaults = [scan.io.properties] if "DEFAULT_SCHEME" in scan.io.properties else []
     scheme, _, path = PyArrowFileIO.parse_location(location, *defaults)
-    return os.path.abspath(path) if scheme == "file" else location
+    return os.path.abspath(path) if scheme == "file" else _for_engine(location, _refuse_iceberg)
 
 
 def _refusal(kind: str, reader: str, feature: str) -> UsageError:

@@ -69,9 +69,16 @@ def _arrow_type(kind: Any) -> pa.DataType:
         return pa.null()
 
 
-def can_read(folder: str) -> bool:
+def can_read(folder: str, schema: pa.Schema) -> bool:
     """Hadoop takes a name with a colon for a scheme as it expands a glob, even one that is escaped."""
-    return not (GLOB_CHARACTER.search(folder) and ":" in folder.partition("://")[2])
+    is_scheme = GLOB_CHARACTER.search(folder) and ":" in folder.partition("://")[2]
+    return not is_scheme and not _has_twins(pa.struct(schema))
+
+
+def _has_twins(kind: pa.DataType) -> bool:
+    """Spark reads no file in which two fields differ only in case, as `id` and `Id` do."""
+    fields = [kind.field(nth) for nth in range(kind.num_fields)]
+    return len({it.name.lower() for it in fields}) < len(fields) or any(_has_twins(it.type) for it in fields)
 
 
 def read(session: Any, folder: str, names: list[str]) -> Any:
@@ -91,5 +98,9 @@ def read_now(session: Any, folder: str, names: list[str]) -> Any:
 
 def from_arrow(session: Any, table: pa.Table) -> Any:
     """Returns a DataFrame of the types that `read` would give."""
-    schema = arrow_types.changed(table.schema, lambda kind: SIGNED_TYPES.get(kind, kind))
+    schema = arrow_types.changed(table.schema, _stand_in)
     return session.createDataFrame(table.cast(schema))
+
+
+def _stand_in(kind: pa.DataType) -> pa.DataType:
+    return kind.storage_type if isinstance(kind, pa.JsonType) else SIGNED_TYPES.get(kind, kind)

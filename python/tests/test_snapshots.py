@@ -15,6 +15,7 @@ from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.expressions import NotEqualTo
 from pyiceberg.table import FileScanTask
 from pyiceberg.transforms import IdentityTransform, TruncateTransform
+from pyiceberg.types import DoubleType
 
 import lockstep
 from lockstep import Vertex, VertexId, program, snapshots
@@ -61,8 +62,53 @@ def test_a_weight_that_only_the_newer_files_of_a_delta_table_have_is_not_taken_f
     deltalake.write_deltalake(tmp_path, ROWS.select(["src", "dst"]))
     newer = pa.table({"src": [4], "dst": [5], "weight": [2.0]})
     deltalake.write_deltalake(tmp_path, newer, mode="append", schema_mode="merge")
-    with pytest.raises(lockstep.JobError, match="column"):
+    with pytest.raises(lockstep.UsageError, match="'weight' is renamed or missing.*QueryBuilder"):
         lockstep.sssp(tmp_path, source=1, workers=1)
+    rows = eval(snapshots.THROUGH_DELTA, globals(), {"table": deltalake.DeltaTable(tmp_path)})
+    assert lockstep.sssp(rows, source=1, workers=1).to_dict()[5] == 5
+
+
+@pytest.mark.parametrize(
+    ("place", "url"),
+    [
+        ("abfss://box@account.dfs.core.windows.net/links", "az://box/links"),
+        ("abfs://box/links", "az://box/links"),
+        ("azure://box/links", "az://box/links"),
+        ("s3a://box/a@b", "s3://box/a@b"),
+        ("hdfs://node/links", None),
+    ],
+)
+def test_files_in_a_bucket_are_named_as_the_engine_knows_them(tmp_path, iceberg, place, url):
+    deltalake.write_deltalake(tmp_path / "clone", ROWS.schema.empty_table())
+    file = {"path": f"{place}/1.parquet", "partitionValues": {}, "size": 1, "modificationTime": 0}
+    commit(tmp_path / "clone", {"add": file | {"dataChange": True}})
+    for urls in (
+        lambda: snapshots.of(tmp_path / "clone", None, snapshots.Needs(["run", "wcc"], False, {})).urls,
+        lambda: [snapshots._iceberg_url(iceberg.scan(), f"{place}/1.parquet")],
+    ):
+        if url:
+            assert urls() == [f"{url}/1.parquet"]
+        else:
+            with pytest.raises(lockstep.UsageError, match="hdfs://.*through this process"):
+                urls()
+
+
+def test_a_threshold_is_not_compared_in_a_type_that_the_table_no_longer_has(tmp_path, iceberg):
+    old = pa.table({"src": [1], "dst": [2], "weight": pa.array([0.95], "float32")})
+    widened = iceberg.catalog.create_table("web.scores", old.schema)
+    widened.append(old)
+    assert components(widened, min_weight=0.95) == {1: 1, 2: 1}
+    widened.update_schema().update_column("weight", DoubleType()).commit()
+
+    path = tmp_path / "delta"
+    deltalake.write_deltalake(path, old)
+    first = (path / "_delta_log" / f"{0:020}.json").read_text().replace("float", "double")
+    commit(path, *(it for it in map(json.loads, first.splitlines()) if "metaData" in it))
+
+    for table in widened, deltalake.DeltaTable(path):
+        assert lockstep.sssp(table, source=1, workers=1).to_dict()[2] == old["weight"][0].as_py()
+        with pytest.raises(lockstep.UsageError, match="narrower floats.*through this process"):
+            components(table, min_weight=0.95)
 
 
 def test_a_delta_table_that_is_partitioned_by_an_end_is_refused_with_advice_that_works(tmp_path):
@@ -160,7 +206,7 @@ def test_a_weight_that_no_file_has_is_not_taken_from_another_column(tmp_path: Pa
     deltalake.write_deltalake(tmp_path, pa.table({"src": [1], "dst": [2], "length": [9.0], "price": [3]}))
     deltalake.DeltaTable(tmp_path).alter.add_columns(deltalake.Field("weight", "double"))
     assert cluster.run(takings, tmp_path).to_dict() == {1: 3, 2: 0}
-    with pytest.raises(lockstep.JobError, match='no column "weight"'):
+    with pytest.raises(lockstep.UsageError, match="'weight' is renamed or missing"):
         cluster.sssp(tmp_path, 1)
 
 

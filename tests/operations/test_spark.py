@@ -8,6 +8,7 @@ import warnings
 from collections.abc import Iterator
 from pathlib import Path
 from types import SimpleNamespace
+from typing import Any, NamedTuple
 
 import pytest
 from local_cluster import Cluster, free_port
@@ -16,6 +17,7 @@ from support import ROOT
 
 import lockstep
 import lockstep.spark
+from lockstep import Vertex, VertexId, program
 
 pytestmark = pytest.mark.needs("java")
 
@@ -168,3 +170,48 @@ def test_a_frame_with_an_empty_partition_gives_no_warning(spark: SparkSession) -
         warnings.simplefilter("always")
         lockstep.wcc(edges)
     assert not [it for it in caught if "has no part number" in str(it.message)]
+
+
+class Tagged(NamedTuple):
+    Id: int
+    weight: float
+
+
+@program
+def untyped(vertex, messages):
+    vertex.value = {"out": vertex.out_degree}
+    vertex.vote_to_halt()
+
+
+@program
+def nested(vertex: Vertex[tuple[dict[VertexId, float], list[tuple[VertexId | None, int]]], int], messages):
+    vertex.value = dict.fromkeys(vertex.neighbours, 1.0), [(None, 0), (vertex.id, 1)]
+    vertex.vote_to_halt()
+
+
+@program
+def tagged(vertex: Vertex[Tagged, int], messages):
+    vertex.value = Tagged(7, 0.5)
+    vertex.vote_to_halt()
+
+
+LARGE = 2**63 + 1
+
+
+@pytest.mark.parametrize(
+    ("function", "row"),
+    [
+        (untyped, (LARGE, '{"out":1}')),
+        (nested, (LARGE, ({LARGE: 1.0}, [(None, 0), (LARGE, 1)]))),
+        (tagged, (LARGE, 7, 0.5)),
+    ],
+)
+def test_any_value_is_the_same_whichever_way_it_travels(
+    spark: SparkSession, monkeypatch: pytest.MonkeyPatch, function: Any, row: tuple[Any, ...]
+) -> None:
+    result = lockstep.run(function, [(LARGE, LARGE)], workers=1, compile="never")
+    from_files = result.to_spark(spark)
+    monkeypatch.setattr(lockstep.spark, "place", lambda session, url: None)
+    through_python = result.to_spark(spark)
+    assert from_files.dtypes == through_python.dtypes
+    assert from_files.collect() == through_python.collect() == [row]

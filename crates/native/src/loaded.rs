@@ -42,6 +42,14 @@ impl Loaded {
         }
     }
 
+    /// Returns the names of those whose options are read as literals of Python.
+    pub fn literal_parameters(&self) -> Vec<&str> {
+        match self {
+            Loaded::Compiled(_) => Vec::new(),
+            Loaded::Interpreted(interpreters) => interpreters.literal_parameters(),
+        }
+    }
+
     /// Refuses an option that is missing, unknown or bad.
     pub fn check(&self, options: BTreeMap<String, String>) -> Result<Usage, String> {
         match self {

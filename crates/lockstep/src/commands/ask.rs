@@ -26,8 +26,13 @@ pub fn ask(args: AskArgs) -> Result<()> {
             let kept = Vec::from_iter(
                 Parameters::OF_SUBGRAPH.into_iter().filter(|name| library.has_parameter(name)),
             );
-            let weights = library.reads_weights();
-            display::result(json!({"weights": weights, "vertices": vertex, "edges": edge, "keeps": kept}))
+            display::result(json!({
+                "weights": library.reads_weights(),
+                "vertices": vertex,
+                "edges": edge,
+                "keeps": kept,
+                "literals": library.literal_parameters(),
+            }))
         }
     }
 }

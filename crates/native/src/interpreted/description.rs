@@ -42,6 +42,9 @@ pub struct Head {
 pub struct Parameter {
     pub name: String,
     pub holds_ids: bool,
+    /// Whether its option is read as a literal of Python.
+    #[serde(default)]
+    pub is_literal: bool,
     pub is_required: bool,
     /// This is set only if the default is an id, which the engine must look up too.
     pub default: Option<String>,

@@ -92,6 +92,10 @@ impl Interpreters {
         self.description.parameters.iter().any(|parameter| parameter.name == name)
     }
 
+    pub(crate) fn literal_parameters(&self) -> Vec<&str> {
+        self.description.parameters.iter().filter(|it| it.is_literal).map(|it| &*it.name).collect()
+    }
+
     /// Refuses an option that is missing, unknown or bad.
     pub(crate) fn check(&self, options: BTreeMap<String, String>) -> Result<Usage, String> {
         Parameters::check(options, |options| self.set_up(options))
