@@ -143,6 +143,28 @@ On `roads` the modularity is 0.99082, against 0.99087 before. On `cnr4` it is 0.
 What is left on roads is flat: the moves have 7% of the samples, the calls 10%, copies 6%, and the kernel a third. The levels of under 35,000 vertices take two thirds of the supersteps but a seventh of the time,
 so finishing them on one worker was not built. Nor was revisiting only what has moved: a vertex learns of a neighbour's move only by reading its view, which is most of what a visit costs.
 
+## Moves that undo each other
+
+On a dense graph with two sides the job [ended with one community](bugs/louvain-merges-all-groups-of-a-two-sided-graph.md). A person gains by a community in proportion to its excess of items,
+so all who move in one round choose the same one. The items then answer in kind, and the swings grow. These are the least and the greatest modularity of four seeds, in the harness.
+
+| Rule | 300 by 300 scores | The same, 30% full, no weights | 108 by 54 scores | Supersteps on the first |
+|---|---|---|---|--:|
+| NetworkX | 0.045 | 0.072 | 0.050 | |
+| None | 0 to 0.002 | 0.001 to 0.015 | 0 to 0.006 | 123 |
+| After a crowded round, each mover draws its place in the queue and goes back if those before it have spoilt its gain | 0 | 0.001 to 0.015 | 0.001 to 0.009 | 140 |
+| The same, against its second best choice, and after nearly every round | 0.007 to 0.013 | 0.069 to 0.071 | 0.026 to 0.055 | 205 |
+| Twice the rounds after each round whose changes of volume outweigh its gains | 0.044 to 0.045 | 0.001 to 0.015 | 0.006 to 0.055 | 290 |
+| Eight times the rounds, always | 0.045 | 0.072 to 0.077 | 0.053 to 0.057 | 570 |
+| **A level begins again with eight times the rounds, once it has spoilt twice what it has reached** | 0.045 | 0.072 to 0.076 | 0.054 to 0.057 | 530 |
+
+I first believed that the net change of each community's volume would show the herding. It does not where one side leaves as the other joins. What shows it is the modularity itself.
+Each vertex computes its own term of that at its turn anyway, so a sweep measures it for free. On 18 graphs, the gains that were promised and not reached stayed below the modularity where a level came to rest,
+and passed ten times the modularity within three to seven sweeps where it swung. Nothing has been contracted by then, so beginning again undoes all of it.
+
+On 31 graphs of 34 to 8,000 vertices, with two or three sides, regular, nearly uniform or skewed, every graph whose ids do not reveal its structure now meets the promise for all four seeds, but for one seed on a sparse two-sided graph without groups, which is unchanged at 0.0961 for 0.0966.
+Where no level begins again, the communities and the supersteps are the same as before. A complete two-sided graph has no communities, and takes about 1,200 supersteps for 123 to find that out.
+
 ## Next steps
 
 1. Code each batch of views by a dictionary. After the first sweeps most are repeats, so both the bytes and the cache misses would fall.

@@ -9,12 +9,14 @@
 //!
 //! Moves are synchronous, and can spoil each other's gains. So a *sweep* is divided into rounds, and each vertex moves in a random
 //! one. A hub or a contracted vertex that is alone also never joins a smaller community. Otherwise two that both gain by a small one
-//! would join it together, and so each other.
+//! would join it together, and so each other. If the moves still undo each other, as on a dense graph with two sides, the level
+//! begins again with more rounds.
 //!
 //! After a round, two more supersteps bring all volumes up to date. Those are left out while all communities are so small that
 //! their volumes only break ties, as in the first levels of a road network. Members then go by their own estimates.
 
 mod candidates;
+mod schedule;
 
 use lockstep_program::{
     Aggregate, Broadcast, Column, Declarations, Edges, Master, Messages, NamedColumn, Output, ParallelEdges,
@@ -22,29 +24,14 @@ use lockstep_program::{
 };
 
 use self::candidates::{Candidate, with_candidates};
+use self::schedule::{ADD_UP, CONTRACT, LEARN, MOVE, START, Schedule, TINY_TOTAL};
 
-/// A level's first sweeps have so many rounds. Fewer vertices want to move in the later ones, which have as many as the last.
-const ROUNDS: [u8; 3] = [4, 3, 2];
-const MOST_SWEEPS: u8 = 16;
-/// A level ends after a sweep whose moves promise no more than this share of the modularity.
-const LEAST_SWEEP_GAIN: f64 = 3e-3;
 /// A vertex with more edges than this is a hub. Holding back the others too would cost small graphs 1% (journal/louvain.md).
 const HUB_EDGES: u64 = 64;
 /// A vertex stays unless a move gains this share of its degree, so rounding moves none.
 const LEAST_MOVE_GAIN: f64 = 1e-12;
 /// Volumes are not brought up to date while they take less than this off the modularity.
 const NEGLIGIBLE_EXPECTED: f64 = 1e-4;
-/// The squares of degrees could underflow in a graph whose weights sum to less than this.
-const TINY_TOTAL: f64 = 1e-100;
-
-/// Each vertex becomes a community.
-const START: u8 = 0;
-/// Some vertices move, and send their degrees to the vertices whose ids name the two communities.
-const MOVE: u8 = 1;
-/// Those vertices update the volumes, and the members request them.
-const ADD_UP: u8 = 2;
-const LEARN: u8 = 3;
-const CONTRACT: u8 = 4;
 
 /// Labels each vertex with the smallest id in its community, direction ignored.
 pub struct Louvain {
@@ -68,32 +55,15 @@ record! {
     }
 }
 
-record! {
-    /// What the master step knows.
-    #[derive(Clone, Copy, Default)]
-    pub struct Schedule {
-        phase: u8,
-        /// This counts within the level.
-        sweep: u8,
-        /// This counts within the sweep.
-        round: u8,
-        /// This decides in which round of the present sweep each vertex moves.
-        salt: u64,
-        sweep_gain: f64,
-        level_gain: f64,
-        total: f64,
-        /// This is the modularity of the communities that have left the graph.
-        removed_modularity: f64,
-    }
-}
-
 impl Program for Louvain {
     type Value = Member;
     /// A view is a community and its volume. A message has only a change of volume.
     type Message = (VertexId, f64);
     type Combiner = (Sum<u64>, Sum<f64>);
-    /// The sums are of gains, of degrees, of self-loops, and of squared degrees.
-    type Aggregator = (Broadcast<f64>, Broadcast<Schedule>, (Sum<f64>, Sum<f64>, Sum<f64>, Sum<f64>));
+    /// The first sums are of gains, of degrees, of self-loops, and of squared degrees. The last two are of the turns: what the
+    /// moves have promised, and the terms of the modularity before them.
+    type Aggregator =
+        (Broadcast<f64>, Broadcast<Schedule>, (Sum<f64>, Sum<f64>, Sum<f64>, Sum<f64>), (Sum<f64>, Sum<f64>));
 
     const EDGES: Edges = Edges::Both;
     const WEIGHTS: Weights = Weights::NonNegative;
@@ -132,7 +102,7 @@ impl Program for Louvain {
                     vertex.value.volume = vertex.value.namesake_volume;
                 }
                 let square = (vertex.value.namesake_volume / schedule.unit()).powi(2);
-                vertex.aggregate((0.0, Schedule::default(), (0.0, 0.0, 0.0, square)));
+                vertex.aggregate((0.0, Schedule::default(), (0.0, 0.0, 0.0, square), (0.0, 0.0)));
                 if schedule.is_turn_of(id) {
                     self.try_to_move(vertex);
                 }
@@ -160,7 +130,7 @@ impl Program for Louvain {
     }
 
     fn master(&self, master: &mut Master<Self>) {
-        let (_, mut schedule, (gain, degrees, loops, squares)) = *master.aggregated;
+        let (_, mut schedule, (gain, degrees, loops, squares), (promised, found)) = *master.aggregated;
         if master.superstep() == 0 {
             if !(degrees * degrees).is_finite() {
                 fail("the weights are too large to add up");
@@ -177,19 +147,19 @@ impl Program for Louvain {
         }
         let expected = squares / (schedule.total / schedule.unit()).powi(2);
         let modularity = schedule.removed_modularity + (loops / schedule.total - self.resolution * expected);
-        schedule.sweep_gain += 2.0 * gain / schedule.total;
+        schedule.add_turns(gain, promised, found);
         schedule.phase = match schedule.phase {
             START => {
-                (master.aggregated.0, schedule.sweep, schedule.level_gain) = (modularity, 0, 0.0);
-                MOVE
+                master.aggregated.0 = modularity;
+                schedule.begin_level()
             }
             MOVE if master.has_messages() && self.resolution * expected >= NEGLIGIBLE_EXPECTED => ADD_UP,
             ADD_UP => LEARN,
-            MOVE | LEARN => schedule.end_round(master),
-            _ => {
-                schedule.removed_modularity = modularity;
-                START
-            }
+            MOVE | LEARN => schedule.end_round(master.aggregated.0).unwrap_or_else(|| {
+                master.end_job();
+                CONTRACT
+            }),
+            _ => schedule.end_level(modularity),
         };
         if (schedule.phase, schedule.round) == (MOVE, 0) {
             schedule.salt = split_mix(split_mix(self.seed) ^ master.superstep());
@@ -215,7 +185,16 @@ impl Program for Louvain {
     }
 
     fn aggregator_names(&self) -> Vec<&'static str> {
-        vec!["modularity", "schedule", "gain", "degrees", "self-loops", "squared degrees"]
+        vec![
+            "modularity",
+            "schedule",
+            "gain",
+            "degrees",
+            "self-loops",
+            "squared degrees",
+            "promised",
+            "found",
+        ]
     }
 }
 
@@ -228,7 +207,7 @@ impl Louvain {
             loops += if edge.target == id { edge.weight } else { 0.0 };
         }
         let square = (degree / vertex.aggregated().1.unit()).powi(2);
-        vertex.aggregate((0.0, Schedule::default(), (0.0, degree, loops, square)));
+        vertex.aggregate((0.0, Schedule::default(), (0.0, degree, loops, square), (0.0, 0.0)));
         (degree, loops)
     }
 
@@ -257,47 +236,16 @@ impl Louvain {
                 best = (gain, community, volume);
             }
         });
+        let found = staying + loops - expected_share * degree;
+        vertex.aggregate((0.0, Schedule::default(), (0.0, 0.0, 0.0, 0.0), (0.0, found)));
         if best.0 - staying > LEAST_MOVE_GAIN * degree {
             (vertex.value.community, vertex.value.volume) = (best.1, best.2 + degree);
             vertex.send(own, (0, -degree));
             vertex.send(best.1, (0, degree));
             // A large vertex can spoil the gains of others, so its move calls for another sweep however little it gains.
             let at_stake = best.0 - staying + expected_share * degree;
-            vertex.aggregate((0.0, Schedule::default(), (at_stake, 0.0, 0.0, 0.0)));
+            vertex.aggregate((0.0, Schedule::default(), (at_stake, 0.0, 0.0, 0.0), (best.0 - staying, 0.0)));
         }
-    }
-}
-
-impl Schedule {
-    /// Returns the unit in which degrees are squared. It is 1 until the total is known.
-    #[inline]
-    fn unit(&self) -> f64 {
-        if self.total > 0.0 && self.total < TINY_TOTAL { self.total } else { 1.0 }
-    }
-
-    #[inline]
-    fn rounds(&self) -> u8 {
-        ROUNDS[usize::from(self.sweep).min(ROUNDS.len() - 1)]
-    }
-
-    #[inline]
-    fn is_turn_of(&self, id: VertexId) -> bool {
-        ((split_mix(id ^ self.salt) >> 32) * u64::from(self.rounds())) >> 32 == u64::from(self.round)
-    }
-
-    /// Returns the next phase.
-    fn end_round(&mut self, master: &mut Master<Louvain>) -> u8 {
-        self.round += 1;
-        if self.round < self.rounds() {
-            return MOVE;
-        }
-        let gain = std::mem::take(&mut self.sweep_gain);
-        (self.sweep, self.round, self.level_gain) = (self.sweep + 1, 0, self.level_gain + gain);
-        if self.level_gain == 0.0 {
-            master.end_job();
-        }
-        let is_worth_more = gain > LEAST_SWEEP_GAIN * (master.aggregated.0.max(0.0) + self.level_gain);
-        if is_worth_more && self.sweep < MOST_SWEEPS { MOVE } else { CONTRACT }
     }
 }
 
