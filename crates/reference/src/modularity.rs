@@ -17,6 +17,8 @@ const ROUNDING: f64 = 1e-9;
 /// The modularity may fall short by this share, by which two orders of moves can differ on a graph with weak communities
 /// (journal/louvain.md). The order matters more in a small graph, so `1/√edges` is allowed too.
 const MOST_SHORTFALL: f64 = 0.05;
+/// An output is wrong only if it falls short of so many serial runs, since on a regular graph one can be lucky by more than that.
+const SERIAL_RUNS: u64 = 3;
 
 /// Hands each edge of a vertex to the function, with its other end and its weight. A self-loop comes twice.
 type Edges<'a> = &'a dyn Fn(usize, &mut dyn FnMut(usize, f64));
@@ -60,8 +62,14 @@ pub(crate) fn check(
             ));
         }
     }
-    let (found, serial) = (found.modularity(resolution), serial_modularity(edges, labels.len(), resolution));
-    if serial - found > MOST_SHORTFALL * serial.abs() + (graph.edges as f64).sqrt().recip() {
+    let found = found.modularity(resolution);
+    let is_near =
+        |serial: f64| serial - found <= MOST_SHORTFALL * serial.abs() + (graph.edges as f64).sqrt().recip();
+    let mut serial = f64::INFINITY;
+    if !(0..SERIAL_RUNS).any(|seed| {
+        serial = serial.min(serial_modularity(edges, labels.len(), resolution, split_mix(seed)));
+        is_near(serial)
+    }) {
         return wrong(format!("its modularity is {found}, where a serial run reaches {serial}"));
     }
     let shortfall =
@@ -133,15 +141,17 @@ impl Quotient {
 
 /// Moves one vertex at a time while that gains enough, and then does the same on the quotient.
 ///
-/// The order is random, as in igraph and NetworkX. That of the ids can reveal communities which the edges alone do not.
-fn serial_modularity(edges: Edges, vertices: usize, resolution: f64) -> f64 {
+/// The order of the vertices is random, as in igraph and NetworkX, and so is the choice among equal gains. The order of the ids can
+/// reveal communities which the edges alone do not.
+fn serial_modularity(edges: Edges, vertices: usize, resolution: f64, salt: u64) -> f64 {
     const LEAST_SWEEP_GAIN: f64 = 1e-4;
     let (mut labels, mut degrees) = (Vec::from_iter(0..vertices), vec![0.0; vertices]);
     (0..vertices).for_each(|vertex| edges(vertex, &mut |_, weight| degrees[vertex] += weight));
     let (total, mut volumes) = (degrees.iter().sum::<f64>().max(f64::MIN_POSITIVE), degrees.clone());
     let (mut weights, mut candidates, mut has_moved) = (vec![0.0; vertices], Vec::new(), false);
     let mut order = Vec::from_iter(degrees.into_iter().enumerate());
-    order.sort_unstable_by_key(|&(vertex, _)| split_mix(vertex as u64));
+    order.sort_unstable_by_key(|&(vertex, _)| split_mix(vertex as u64 ^ salt));
+    let lot = |label: usize| split_mix(label as u64 ^ !salt);
     loop {
         let mut gained = 0.0;
         for &(vertex, degree) in &order {
@@ -153,8 +163,10 @@ fn serial_modularity(edges: Edges, vertices: usize, resolution: f64) -> f64 {
             volumes[own] -= degree;
             let gain =
                 |label: usize| (weights[label] - resolution * degree * (volumes[label] / total)) / total;
-            let best =
-                candidates.iter().copied().max_by(|&a, &b| gain(a).total_cmp(&gain(b)).then(b.cmp(&a)));
+            let best = candidates
+                .iter()
+                .copied()
+                .max_by(|&a, &b| gain(a).total_cmp(&gain(b)).then_with(|| lot(a).cmp(&lot(b))));
             if let Some(best) = best.filter(|&best| gain(best) - gain(own) > ROUNDING * degree / total) {
                 (labels[vertex], gained, has_moved) = (best, gained + gain(best) - gain(own), true);
             }
@@ -173,7 +185,7 @@ fn serial_modularity(edges: Edges, vertices: usize, resolution: f64) -> f64 {
     let edges: Edges =
         &|label, take| quotient.rows[label].iter().for_each(|(&other, &weight)| take(other, weight));
     if has_moved {
-        serial_modularity(edges, distinct.len(), resolution)
+        serial_modularity(edges, distinct.len(), resolution, salt)
     } else {
         quotient.modularity(resolution)
     }

@@ -34,3 +34,19 @@ fn right_communities_are_accepted_in_any_unit_of_the_weights() {
             .unwrap();
     }
 }
+
+/// The faces of a hypercube are better communities than its edges reveal, and the order of the ids leads to them.
+#[test]
+fn the_serial_run_does_not_profit_from_the_order_of_the_ids() {
+    const BITS: u64 = 11;
+    let reached = |name: &dyn Fn(u64) -> u64| {
+        let ends = (0..1 << BITS).flat_map(|word| (0..BITS).map(move |bit| (word, word | 1 << bit)));
+        let edges = ends.filter(|(a, b)| a != b).map(|(a, b)| format!("{} {}\n", name(a), name(b)));
+        let least = (0..1 << BITS).map(name).min().unwrap();
+        let rows = Vec::from_iter((0..1 << BITS).map(|word| format!("{} {least}", name(word))));
+        let refusal = Case::new("louvain", &String::from_iter(edges)).verify_rows(&rows.join("; "));
+        refusal.unwrap_err().to_string().rsplit(' ').next().unwrap().parse::<f64>().unwrap()
+    };
+    let (in_order, scrambled) = (reached(&|word| word), reached(&crate::algorithms::split_mix));
+    assert!((in_order / scrambled - 1.0).abs() < 0.05, "{in_order} in order, and {scrambled} scrambled");
+}
