@@ -21,8 +21,8 @@ impl Metric {
             return Err(format!("--max-distance {distance}: must be 0 or more"));
         }
         Ok(Metric {
-            // A limit of infinity still leaves out the vertices that are not reached.
-            max_distance: max_distance.map_or(f64::INFINITY, |distance| distance.min(f64::MAX)),
+            // A limit of infinity still leaves out the vertices that are not reached. A queue would put -0 before 0.
+            max_distance: max_distance.map_or(f64::INFINITY, |distance| distance.abs().min(f64::MAX)),
             counts_hops: parameters.optional("hops")?.unwrap_or(false),
         })
     }

@@ -32,6 +32,15 @@ fn rows(cluster: &Cluster, question: &str) -> BTreeSet<String> {
 }
 
 #[test]
+fn a_limit_of_minus_zero_is_one_of_zero() {
+    let site = Site::new();
+    site.write("edges.txt", "1 2 0\n2 3 0\n3 4 0.7\n");
+    let cluster = Cluster::start(&site, 1);
+    let found = rows(&cluster, "sssp --each-source --source 2 --max-distance=-0.0 --input edges.txt");
+    assert_eq!(found, ["2,0.0,2", "3,0.0,2"].map(String::from).into());
+}
+
+#[test]
 fn each_option_gives_the_rows_that_it_is_defined_to() {
     let site = Site::new();
     // Vertex 3 is as near to both sources, and nothing leads to 9.
