@@ -151,7 +151,17 @@ impl Parameters {
     }
 
     pub fn required<T: FromStr<Err: Display>>(&mut self, name: &str) -> Result<T, String> {
-        self.optional(name)?.ok_or_else(|| format!("this program needs --{name}"))
+        self.optional(name)?.ok_or_else(|| self.lacks(&format!("--{name}")))
+    }
+
+    /// Says that the program needs these `options`. It also names those that have not been taken, since one may be a mistyped one.
+    #[doc(hidden)]
+    pub fn lacks(&self, options: &str) -> String {
+        let given = Vec::from_iter(self.left.keys().map(|name| format!("--{name}"))).join(", ");
+        format!(
+            "this program needs {options}{}{given}",
+            if given.is_empty() { "" } else { ", but was given " }
+        )
     }
 
     /// One or more values with commas between them, such as `--source 1,2,3`.
@@ -270,5 +280,25 @@ impl Parameters {
         let is_given = self.left.contains_key(name);
         self.usage.defaulted.extend((!is_given).then(|| name.to_owned()));
         is_given
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lack_of_an_option_names_those_that_may_be_mistyped() {
+        let refusal = |given: &[&str]| {
+            let options = given.iter().map(|&name| (name.into(), "1".into())).collect();
+            Parameters::take_all(options, |it| {
+                Ok((it.optional::<u8>("depth")?, it.required::<u8>("source")?))
+            })
+        };
+        assert_eq!(refusal(&["depth"]).unwrap_err(), "this program needs --source");
+        assert_eq!(
+            refusal(&["depth", "pair"]).unwrap_err(),
+            "this program needs --source, but was given --pair"
+        );
     }
 }

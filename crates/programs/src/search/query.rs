@@ -17,7 +17,7 @@ impl Query {
         let has_seeds = parameters.has_seeds();
         let sources = parameters.optional_vertices("source")?;
         if sources.is_none() && !has_seeds {
-            return Err("this program needs --source or --seeds".into());
+            return Err(parameters.lacks("--source or --seeds"));
         }
         Ok(Query {
             sources: sources.unwrap_or_default(),
