@@ -48,6 +48,8 @@ mod fold;
 mod growth;
 mod harness;
 pub mod host;
+#[doc(hidden)]
+pub mod lumping;
 mod master;
 mod neighbourhoods;
 mod number;

@@ -10,7 +10,7 @@
 //! have no lane for sinks need no special case.
 
 use lockstep_net::Round;
-use lockstep_program::{Combiner, Datum, Fold, Program};
+use lockstep_program::{Combiner, Datum, Fold, Program, lumping};
 
 use super::computed::{Active, Computed};
 use crate::bits::{self, Set};
@@ -53,13 +53,7 @@ impl Schedule {
 
     /// Fails a job that ends after this `superstep` if its sinks may lack their values.
     pub fn check_end(self, superstep: u64) -> Result<()> {
-        match self.in_superstep(superstep) {
-            Some(Lumping::Only) => Err(Error::fatal(format!(
-                "the program lumps its sinks until superstep {}, but it ended after superstep {superstep}",
-                self.0
-            ))),
-            _ => Ok(()),
-        }
+        lumping::check_end(self.0, superstep).map_err(Error::fatal)
     }
 }
 

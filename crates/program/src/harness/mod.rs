@@ -17,6 +17,7 @@ use self::rows::words_of;
 use self::state::{State, add_edge, sort_edges};
 use self::tables::Tables;
 use crate::host::{self, Call, Failure, Given, Neighbourhoods, Superstep};
+use crate::lumping;
 use crate::{
     Aggregate, Datum, Edge, Edges, Fold, Number, Parameters, Program, PropertyOwner, Signedness, VertexId,
     Weights,
@@ -229,6 +230,9 @@ impl<P: Program> Harness<P> {
                 vertices.values_mut().for_each(|vertex| vertex.halted = false);
             }
         }
+        if let Some(last) = superstep.number.checked_sub(1) {
+            lumping::check_end(host::lumps_sinks_until(program), last)?;
+        }
         let mut values = vertices.into_iter().map(|(id, vertex)| (id, vertex.value)).collect();
         changes::expand(program, history, &mut values);
         Ok(Report { values, supersteps: superstep.number, aggregates, messages })
@@ -237,7 +241,9 @@ impl<P: Program> Harness<P> {
     fn graph(&self) -> Result<BTreeMap<VertexId, State<P::Value>>, String> {
         let mut vertices =
             BTreeMap::from_iter(self.vertices.iter().map(|&id| (id, State::<P::Value>::default())));
-        let both_ways = self.is_undirected || P::EDGES == Edges::Both;
+        let both_ways = self.is_undirected
+            || self.program.is_undirected()
+            || self.program.declarations().edges == Edges::Both;
         let properties = self.program.properties();
         for (&id, numbers) in &self.vertex_properties {
             let rows = Rc::make_mut(&mut vertices.entry(id).or_default().rows);
@@ -286,7 +292,7 @@ impl<P: Program> Harness<P> {
         has_changed: bool,
     ) -> (Sent<P::Message>, Aggregate<P>) {
         let (program, mut sent, mut aggregate) = (&self.program, Sent::default(), P::Aggregator::identity());
-        let views = (P::VIEWS_NEIGHBOURS && program.needs_views(&superstep.aggregated))
+        let views = (program.declarations().views_neighbours && program.needs_views(&superstep.aggregated))
             .then(|| BTreeMap::from_iter(vertices.iter().map(|(&id, it)| (id, program.view(&it.value)))));
         for (&id, State { value, halted, edges, in_edges, rows }) in vertices {
             let Some(mut inbox) = inboxes.remove(&id).or((!*halted).then(Vec::new)) else { continue };
@@ -335,7 +341,7 @@ impl<P: Program> Harness<P> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Messages, NoCombiner, Vertex};
+    use crate::{Declarations, Messages, NoCombiner, Sum, Vertex};
 
     /// Keeps its out-degree, and halts in the third superstep.
     struct Degree;
@@ -363,6 +369,75 @@ mod tests {
         let report =
             Harness::new(Degree).edges([(1, 2), (1, 3)]).vertices([3, 9]).undirected().run().unwrap();
         assert_eq!(report.values, [(1, 2), (2, 1), (3, 1), (9, 0)].into());
+    }
+
+    /// Keeps its out-degree, and says that edges lead both ways by one method or the other.
+    struct BothWays {
+        by_declarations: bool,
+    }
+
+    impl Program for BothWays {
+        type Value = u64;
+        type Message = ();
+        type Combiner = NoCombiner;
+        type Aggregator = ();
+
+        fn new(_: &mut Parameters) -> Result<Self, String> {
+            Ok(BothWays { by_declarations: false })
+        }
+
+        fn is_undirected(&self) -> bool {
+            !self.by_declarations
+        }
+
+        fn declarations(&self) -> Declarations {
+            let edges = if self.by_declarations { Edges::Both } else { Edges::Own };
+            Declarations { edges, ..Declarations::of::<Self>() }
+        }
+
+        fn compute(&self, vertex: &mut Vertex<Self>, _: Messages<Self>) {
+            *vertex.value = vertex.out_degree();
+            vertex.vote_to_halt();
+        }
+    }
+
+    #[test]
+    fn edges_lead_both_ways_however_the_program_says_so() {
+        for by_declarations in [false, true] {
+            let report = Harness::new(BothWays { by_declarations }).edges([(1, 2), (2, 3)]).run().unwrap();
+            assert_eq!(report.values, [(1, 1), (2, 2), (3, 1)].into());
+        }
+    }
+
+    /// Halts in superstep 1, and lumps its sinks until the given one.
+    struct Lumps(u64);
+
+    impl Program for Lumps {
+        type Value = u64;
+        type Message = u64;
+        type Combiner = Sum<u64>;
+        type Aggregator = ();
+
+        fn new(_: &mut Parameters) -> Result<Self, String> {
+            Ok(Lumps(0))
+        }
+
+        fn lumps_sinks_until(&self) -> u64 {
+            self.0
+        }
+
+        fn compute(&self, vertex: &mut Vertex<Self>, _: Messages<Self>) {
+            if vertex.superstep() == 1 {
+                vertex.vote_to_halt();
+            }
+        }
+    }
+
+    #[test]
+    fn a_program_that_ends_while_it_lumps_its_sinks_fails_as_its_job_would() {
+        let refusal = |until| Harness::new(Lumps(until)).edges([(1, 2)]).run().err();
+        assert_eq!(refusal(2), None);
+        assert!(refusal(3).unwrap().contains("until superstep 3, but it ended after superstep 1"));
     }
 
     #[test]
