@@ -77,15 +77,10 @@ impl<'a> IdWriter<'a> {
     pub fn spell(&self, shard: usize, (name, column): &mut NamedColumn) {
         match (self, column) {
             (IdWriter::Strings(spellings, _), column) => spellings.spell(shard, name, column),
-            (IdWriter::Integers { ids, id_columns, .. }, Column::Text(lists))
+            (IdWriter::Integers { ids, id_columns, .. }, column)
                 if ids.signedness() == Signedness::Signed && id_columns.contains(name) =>
             {
-                let signed = |item: &str| {
-                    item.parse().map_or(item.to_owned(), |id| Signedness::Signed.number(id).to_string())
-                };
-                lists
-                    .iter_mut()
-                    .for_each(|list| *list = Vec::from_iter(list.split(' ').map(signed)).join(" "));
+                sign_text(column)
             }
             _ => {}
         }
@@ -162,6 +157,26 @@ pub fn check_columns(program: &ProgramInfo, has_string_ids: bool) -> Result<(), 
     Ok(())
 }
 
+/// Gives their signs to the ids in a column's text, at any depth. A run of digits is an id, whatever stands around it, unless it is part of a
+/// word or a fraction.
+fn sign_text(column: &mut Column) {
+    let parts_ids = |it: char| !it.is_alphanumeric() && !matches!(it, '.' | '-' | '_');
+    let sign = |piece: &str| {
+        let word = piece.trim_end_matches(parts_ids);
+        match word.parse() {
+            Ok(id) => format!("{}{}", Signedness::Signed.number(id), &piece[word.len()..]),
+            Err(_) => piece.to_owned(),
+        }
+    };
+    match column {
+        Column::Text(texts) => {
+            texts.iter_mut().for_each(|text| *text = text.split_inclusive(parts_ids).map(sign).collect())
+        }
+        Column::Lists { items, .. } => sign_text(items),
+        _ => {}
+    }
+}
+
 fn words(column: &Column) -> Option<&[u64]> {
     match column.items() {
         Column::U64(values) => Some(values),
@@ -188,6 +203,18 @@ mod tests {
         }
 
         fn compute(&self, _: &mut Vertex<Self>, _: Messages<Self>) {}
+    }
+
+    #[test]
+    fn negative_ids_in_text_get_their_signs_at_any_depth() {
+        let column = |id: &str| {
+            let texts =
+                [format!("{id} 2"), format!("\"({id}, 7)\" 0.{}", u64::MAX), String::new(), "a -3".into()];
+            Column::Lists { length: 2, items: Box::new(Column::Text(texts.into())) }
+        };
+        let mut written = column(&u64::MAX.to_string());
+        sign_text(&mut written);
+        assert_eq!(written, column("-1"));
     }
 
     #[test]
