@@ -114,3 +114,10 @@ need_npm_packages() {
 need_test_venv() {
     [ -n "${LOCKSTEP_TEST_VENV:-}" ] || need_venv target/venv crates/testkit/requirements.txt
 }
+
+# What tests/operations needs from PyPI and npm.
+need_operations_tools() {
+    need_venv target/operations-venv tests/operations/requirements.txt
+    need_venv target/airflow-venv tests/operations/airflow/requirements.txt
+    need_npm_packages target/azurite tests/operations/azurite target/operations-venv
+}

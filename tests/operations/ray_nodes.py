@@ -29,7 +29,11 @@ class RayNodes:
         self._stack, self._nodes = stack, {}
         self._network = stack.enter_context(own_network())
         self.start, self.run = self._network.start, self._network.run
+        # Without this file, the head asks the clouds' metadata services where it runs.
+        home = stack.enter_context(tempfile.TemporaryDirectory())
+        Path(home, "ray_bootstrap_config.yaml").write_text("provider: {type: local}\n")
         self._network.env |= {
+            "HOME": home,
             "RAY_ADDRESS": f"{HEAD}:6379",
             "RAY_AUTH_MODE": "token",
             "RAY_AUTH_TOKEN": secrets.token_hex(),

@@ -3,6 +3,7 @@
 //!
 //! Command lines are written as one string, and split at spaces.
 
+mod cases;
 mod cluster;
 pub mod graphs;
 mod host;
@@ -24,6 +25,7 @@ mod tap;
 mod waiting;
 pub mod watcher;
 
+pub use cases::side_by_side;
 pub use cluster::Cluster;
 pub use host::{kept_files, private_address};
 pub use limits::Limits;
@@ -33,7 +35,7 @@ pub use rustix::process::Signal;
 pub use site::Site;
 pub use statuses::{built_nothing, names};
 pub use storage::Storage;
-pub use waiting::{eventually, side_by_side};
+pub use waiting::eventually;
 pub use watcher::OutputWatcher;
 
 /// A program that runs until it is stopped.
