@@ -36,6 +36,7 @@ class Compiler:
         self.aggregator = self.host.aggregator
         self.operations: dict[Any, Operation | None] = {}
         """For the user's functions. None while one is being translated."""
+        self.assigning: set[Any] = set()
 
     def note_constant(self, datum: Any, name: str) -> None:
         """Keeps the names of numbers whose class makes a difference in Python."""
@@ -69,6 +70,7 @@ class Compiler:
             source, outside = syntax.definition_of(function), syntax.surroundings_of(function)
             translation = Translation(self, source, Place.of(function).file, outside)
             self.operations[function] = self.operation_from(translation)
+            self.assigning.update([function] if translation.assignments else [])
         if not (call := self.operations[function]):
             raise Refusal(f"{name} calls itself, which a compiled function cannot; use a loop")
         return lambda emitter, *arguments, **keywords: call(

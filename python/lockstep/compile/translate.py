@@ -4,8 +4,10 @@ Syntax that has no method here is refused, so nothing is compiled with a meaning
 """
 
 import ast
+import inspect
 from collections import ChainMap, Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from functools import partial
 from typing import Any, NoReturn, Protocol
 
@@ -43,6 +45,8 @@ class Compiler(Protocol):
     """What a translation needs from the rest of the program."""
 
     context: Any
+    assigning: set[Any]
+    """These functions of the user's assign the vertex's value, by themselves or through others."""
 
     def note_constant(self, datum: Any, name: str) -> None: ...
     def aggregator(self, fold: Fold[Any], name: str) -> Value: ...
@@ -76,6 +80,8 @@ class Translation:
         self.sites: list[Site] = []
         self.temporaries = 0
         self.changed_values: set[ast.Attribute] = set()
+        self.assignments = 0
+        """So many of the places that have been translated assign the vertex's value."""
         if source.args.vararg or source.args.kwarg:
             self.refuse(source, "a compiled function cannot take *arguments or **keywords")
         parameters = [
@@ -157,13 +163,13 @@ class Translation:
                 self.assigned.add(name)
                 return [assign(name, value), assign(flag_of(name), ast.Constant(True))]
             case ast.Attribute(owner, name):
-                setter = partial(containers.set_attribute, name)
+                setter, self.assignments = partial(containers.set_attribute, name), self.assignments + 1
                 return [ast.Expr(self.apply(target, setter, self.value(owner), value))]
             case ast.Subscript(owner, index):
-                self.note_change(target)
-                assigned = self.apply(
-                    target, containers.set_item, value, self.value(owner), self.value(index)
-                )
+                with self.changing(target):
+                    assigned = self.apply(
+                        target, containers.set_item, value, self.value(owner), self.value(index)
+                    )
                 return [*self.refuse_copies(target), ast.Expr(assigned)]
             case ast.Tuple(parts):
                 whole = self.temporary()
@@ -174,12 +180,23 @@ class Translation:
                 return [unpack, *(statement for statements in bound for statement in statements)]
         self.refuse(target, f"a compiled function cannot assign to {ast.unparse(target)}")
 
-    def note_change(self, target: ast.expr) -> None:
-        """The `vertex.value` with which an assigned item begins is the vertex's own, and no copy."""
-        while isinstance(target, ast.Attribute | ast.Subscript):
-            if isinstance(target, ast.Attribute) and target.attr == "value":
-                self.changed_values.add(target)
-            target = target.value
+    @contextmanager
+    def changing(self, target: ast.expr) -> Iterator[None]:
+        """The `vertex.value` with which an assigned item begins is the vertex's own, and no copy.
+
+        If another value is assigned meanwhile, Python changes the old one, whose words are gone here.
+        """
+        part, before, is_of_value = target, self.assignments, False
+        while isinstance(target, ast.Subscript) and isinstance(part, ast.Attribute | ast.Subscript):
+            if isinstance(part, ast.Attribute) and part.attr == "value":
+                self.changed_values.add(part)
+                is_of_value = True
+            part = part.value
+        yield
+        if is_of_value and self.assignments > before:
+            self.refuse(
+                target, "this calls what assigns the value whose item it changes; make that call first"
+            )
 
     def refuse_copies(self, target: ast.Subscript) -> list[ast.stmt]:
         """Refuses `vertex.response[0] = 1` and the like, which change nothing in Python either."""
@@ -204,9 +221,11 @@ class Translation:
     def on_AugAssign(self, node: ast.AugAssign) -> list[ast.stmt]:
         if self.may_act(node.target):
             self.refuse(node, "a call cannot be a part of what is updated; assign its result first")
+        with self.changing(node.target):
+            return self.updated(node)
+
+    def updated(self, node: ast.AugAssign) -> list[ast.stmt]:
         target, before = node.target, []
-        if isinstance(target, ast.Subscript):
-            self.note_change(target)
         if isinstance(target, ast.Subscript) and self.may_act(node.value):
             # The call could change what the container or the index is.
             parts = ast.copy_location(ast.Name(self.temporary(), ast.Load()), node)
@@ -484,6 +503,7 @@ class Translation:
                 operation = self.compiler.operation_for(function)
             except Refusal as refusal:
                 self.refuse(node, str(refusal))
+            self.assignments += inspect.isfunction(function) and function in self.compiler.assigning
         elif isinstance(node.func, ast.Attribute):
             if written := syntax.METHODS.get((node.func.attr, len(arguments), *sorted(names))):
                 given = [*arguments, *(it.value for it in node.keywords if it.arg != "key")]
@@ -595,7 +615,8 @@ class Translation:
         source = syntax.define(syntax.parameters_named(list(operands)), body, node)
         called: Any = {syntax.hidden(it.__name__): it for it in (*OF_REDUCTIONS, *syntax.KINDS)}
         outside = ChainMap(called, self.outside)  # type: ignore[arg-type]
-        inner = self.compiler.operation_from(Translation(self.compiler, source, self.file, outside))
+        inner = self.compiler.operation_from(within := Translation(self.compiler, source, self.file, outside))
+        self.assignments += within.assignments
         if sums_a_list:
             inner = partial(arrays.sum_of_list, inner, syntax.hidden("given") in operands, self.may_act(node))
         return self.apply(node, inner, *operands.values())

@@ -1,0 +1,243 @@
+"""Pickles a program with the user's own code by value. Installed packages are only named.
+
+The same script gives the same bytes in any process, as a job is recognised by its code's hash. Loading runs
+none of the user's hooks again, since what they did the first time is in the pickle.
+"""
+
+import dataclasses
+import enum
+import functools
+import gc
+import io
+import marshal
+import os
+import pickle
+import random
+import sys
+import threading
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from types import CodeType, FunctionType, ModuleType
+from typing import Any
+
+import cloudpickle
+
+from .caches import fill_cached, new_cached
+from .datatypes import MARSHAL_VERSION
+from .libraries import is_a
+from .modules import fill_module, is_installed, new_module, variables_of
+from .surroundings import CACHED_FUNCTION, attributes_of, has_identity
+
+_registering = threading.Lock()
+
+
+def dumps(root: Any, constants: Iterable[Any] = ()) -> bytes:
+    """Those of the `constants` that are within `root` are listed after it, with its classes and functions."""
+    with own_modules_by_value():
+        try:
+            return RepeatablePickler().whole(root, constants)
+        except Exception:
+            # Trying each variable of each module takes long, so that is done only where one is to blame.
+            return SparingPickler().whole(root, constants)
+
+
+def loads(pickled: bytes) -> tuple[Any, list[Any]]:
+    """Gives the root and the constants."""
+    loader, last_steps = Unpickler(io.BytesIO(pickled)), []
+    root = loader.load()
+    while steps := loader.load():
+        last_steps += steps
+    for step, *arguments in last_steps:
+        step(*arguments)
+    return root, loader.load()
+
+
+@contextmanager
+def own_modules_by_value() -> Iterator[None]:
+    with _registering:
+        registered = cloudpickle.list_registry_pickle_by_value()
+        own = [
+            module
+            for name, module in list(sys.modules.items())
+            if type(module) is ModuleType and module.__name__ == name and name not in registered
+            if getattr(module, "__file__", None) and not is_installed(name)
+        ]
+        for module in own:
+            cloudpickle.register_pickle_by_value(module)
+        try:
+            yield
+        finally:
+            for module in own:
+                cloudpickle.unregister_pickle_by_value(module)
+
+
+class Unpickler(pickle.Unpickler):
+    def persistent_load(self, found: Any) -> Any:
+        return found
+
+
+class RepeatablePickler(cloudpickle.Pickler):
+    def __init__(self) -> None:
+        self._file = io.BytesIO()
+        super().__init__(self._file)
+        self._classes: dict[type, str] = {}
+        self._code: list[Any] = []
+        """These classes and functions travel by value."""
+        self._stand_ins: dict[Any, Any] = {}
+        self._last_steps: list[tuple[Any, ...]] = []
+        """These calls are made once all has been loaded."""
+
+    def whole(self, root: Any, constants: Iterable[Any]) -> bytes:
+        self.dump(root)
+        while self._last_steps:
+            steps, self._last_steps = self._last_steps, []
+            self.dump(steps)
+        self.dump([])
+        known, memo = {id(it): it for it in (*self._code, *constants)}, self.memo.copy()
+        self.dump([known[key] for key in sorted(known.keys() & memo, key=lambda it: memo[it][0])])
+        return self._file.getvalue()
+
+    def persistent_id(self, found: Any) -> Any:
+        """Neither the order of a set nor whether equal strings are one object may show in the bytes."""
+        kind = type(found)
+        if kind is str:
+            return self._stand_ins.setdefault(found, found)
+        if kind is set or kind is frozenset:
+            return self._stand_ins.setdefault(id(found), SortedSet(found))
+        return None
+
+    def reducer_override(self, found: Any) -> Any:
+        if isinstance(found, type | FunctionType) and has_identity(found):
+            self._code.append(found)
+        if is_own_module(found):
+            package = sys.modules.get(found.__name__.rpartition(".")[0])
+            arguments = found.__name__, hasattr(found, "__path__"), package
+            return new_module, arguments, self._state_of_module(found), None, None, fill_module
+        if isinstance(found, CACHED_FUNCTION) and not is_installed(found.__module__):
+            return new_cached, (found.cache_parameters(),), found.__wrapped__, None, None, fill_cached
+        if type(found) is functools.cached_property:
+            # In Python 3.11 it has a lock, which cannot be pickled.
+            return type(found), (found.func,), {"attrname": found.attrname}
+        if isinstance(found, CodeType):
+            # cloudpickle would leave out the file's name, which a traceback needs.
+            bare = found.replace(co_consts=(), co_filename=plain_path(found.co_filename))
+            return new_code, (marshal.dumps(bare, MARSHAL_VERSION), [*found.co_consts])
+        # Copies of one generator would give the vertices of all interpreters the same numbers.
+        if type(found) is random.Random or is_a(found, "numpy.random", "RandomState"):
+            return type(found), ()
+        if is_a(found, "numpy.random", "Generator"):
+            return sys.modules["numpy.random"].default_rng, ()
+        if is_a(found, "numpy", "finfo"):
+            # NumPy's own pickle of it cannot be loaded.
+            return type(found), (found.dtype,)
+        if found is dataclasses.MISSING:
+            return getattr, (dataclasses, "MISSING")
+        reduced = super().reducer_override(found)
+        if reduced is NotImplemented:
+            return reduced
+        if isinstance(found, FunctionType):
+            make_plain(reduced[1][1])
+        elif "skeleton" in reduced[0].__name__:
+            return self._reduced_class(found, *reduced)
+        return reduced
+
+    def _state_of_module(self, module: ModuleType) -> tuple[dict[str, Any], dict[str, str]]:
+        return make_plain(variables_of(module)), {}
+
+    def _reduced_class(self, kind: type, make: Any, arguments: Any, state: Any, *rest: Any) -> Any:
+        """It is given cloudpickle's reduction, which makes an empty class and then sets its attributes."""
+        # cloudpickle names each class by a random number.
+        arguments, attributes = [*arguments], state[0]
+        arguments[-2] = self._classes.setdefault(kind, f"class {len(self._classes)}")
+        # `pickle` leaves this in a class, once it has met an instance.
+        attributes.pop("__slotnames__", None)
+        hooks = ["__init_subclass__"] + ["__new__", "__init__", "__prepare__", "__setattr__"] * issubclass(
+            kind, type
+        )
+        self._last_steps += [(setattr, kind, it, attributes.pop(it)) for it in hooks if it in attributes]
+        if issubclass(kind, enum.Enum):
+            # cloudpickle leaves out the aliases, and the members' attributes.
+            arguments[3] = {name: it._value_ for name, it in kind.__members__.items()}
+            for name, member in kind.__members__.items():
+                attributes.pop(name, None)
+                self._last_steps.append((fill_member, kind, name, {**vars(member)}))
+        return make, tuple(arguments), state, *rest
+
+
+class SparingPickler(RepeatablePickler):
+    """Leaves behind the variables of a module that cannot be pickled."""
+
+    def _state_of_module(self, module: ModuleType) -> tuple[dict[str, Any], dict[str, str]]:
+        variables, left_behind = super()._state_of_module(module)
+        for name in [*variables]:
+            try:
+                TrialPickler().whole(variables[name], ())
+            except Exception as error:
+                left_behind[name] = str(error)
+                del variables[name]
+        return variables, left_behind
+
+
+class TrialPickler(RepeatablePickler):
+    def _state_of_module(self, module: ModuleType) -> tuple[dict[str, Any], dict[str, str]]:
+        return {}, {}
+
+
+class SortedSet:
+    """It is loaded as the set that it was made of."""
+
+    def __init__(self, items: set[Any] | frozenset[Any]) -> None:
+        self._items = items
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        items = sorted(self._items, key=sorting_key)
+        # An item may lead back to its set.
+        return (set, (), items, None, None, set.update) if type(self._items) is set else (frozenset, (items,))
+
+
+def sorting_key(item: Any) -> str:
+    """An object's own `repr` would run the user's code, and the default one has an address."""
+    if isinstance(item, tuple | frozenset):
+        parts = [*map(sorting_key, item)]
+        return repr(parts if isinstance(item, tuple) else sorted(parts))
+    if isinstance(item, type | FunctionType):
+        return f"{item.__module__}.{item.__qualname__}"
+    if isinstance(item, enum.Enum):
+        return f"{type(item).__qualname__}.{item.name}"
+    if is_installed(type(item).__module__):
+        return repr(item)
+    simple = (it for it in attributes_of(item).values() if isinstance(it, str | bytes | int | float))
+    return repr([type(item).__qualname__, *simple])
+
+
+def is_own_module(found: Any) -> bool:
+    is_imported = type(found) is ModuleType and sys.modules.get(found.__name__) is found
+    return is_imported and not is_installed(found.__name__)
+
+
+def plain_path(file: str) -> str:
+    """Gives one spelling of a file's path. Code that has no file has a name such as `<stdin>`."""
+    return file if file.startswith("<") else os.path.abspath(file)
+
+
+def make_plain(variables: dict[str, Any]) -> dict[str, Any]:
+    if isinstance(file := variables.get("__file__"), str):
+        variables["__file__"] = plain_path(file)
+    return variables
+
+
+def new_code(bare: bytes, constants: list[Any]) -> Any:
+    """The constants are apart, because the repeatable version of `marshal` takes no slice."""
+    return marshal.loads(bare).replace(co_consts=tuple(constants))
+
+
+def fill_member(kind: type[enum.Enum], name: str, attributes: dict[str, Any]) -> None:
+    vars(kind[name]).update(attributes)
+
+
+def put_in_order(subclasses: list[type]) -> None:
+    """Assigning its bases makes a class the last of their `__subclasses__()`."""
+    # A class that is reached through its own base is made twice, and the spare must go.
+    gc.collect()
+    for kind in subclasses:
+        kind.__bases__ = kind.__bases__

@@ -1,0 +1,246 @@
+"""What the oracle does not reach of a program's own objects: their starts, outputs and changes."""
+
+import functools
+import math
+import random
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy
+import pandas
+import pytest
+from numpy.typing import NDArray
+
+from lockstep import Array, CompileError, Fold, JobError, Max, Min, Sum, Vertex, VertexId, program
+
+pytestmark = pytest.mark.interpreted
+CHAIN = [(1, 2), (2, 3)]
+
+
+@dataclass
+class Coin:
+    side: int = field(default_factory=lambda: random.getrandbits(1))
+
+
+def test_each_vertex_constructs_its_own_value_and_others_see_that(cluster):
+    seen = Sum(dict[VertexId, int])
+
+    @program
+    def toss(v: Vertex[Coin, int], messages):
+        if v.superstep == 0:
+            return v.request(v.neighbours[0])
+        v.aggregate(seen, {v.neighbours[0]: v.response.side})
+        v.vote_to_halt()
+
+    result = cluster.run(toss, [(nth, (nth + 67) % 200) for nth in range(200)])
+    sides = {str(vertex): it for vertex, it in result.to_dict().items()}
+    assert (result.aggregators["seen"], {*sides.values()}) == (sides, {0, 1})
+
+
+def test_a_value_that_is_assigned_first_is_not_constructed(cluster):
+    @dataclass
+    class Share:
+        parts: int
+
+        def __post_init__(self):
+            assert self.parts > 0
+
+    @program
+    def share(v: Vertex[Share, int], messages):
+        v.value = Share(v.id)
+        v.vote_to_halt()
+
+    assert cluster.run(share, CHAIN).to_dict()[2] == 2
+
+
+def test_a_default_that_does_not_fit_its_field_is_named():
+    class Tree(NamedTuple):
+        parent: VertexId = -1
+
+    @program
+    def idle(v: Vertex[Tree, int], messages):
+        v.vote_to_halt()
+
+    with pytest.raises(OverflowError, match="-1 does not fit .* in the defaults that a value starts as"):
+        idle.run_uncompiled(CHAIN)
+
+
+def test_a_sink_that_could_be_lumped_starts_as_its_defaults(cluster):
+    class Count(NamedTuple):
+        total: float
+        weight: float = 2.0
+
+    @program(combiner=sum, lumps_sinks_until=3)
+    def count(v: Vertex[Count, float], messages):
+        v.value = Count(sum(messages), v.value.weight)
+        if v.superstep == 3:
+            v.vote_to_halt()
+        else:
+            v.send_to_neighbours(1.0)
+
+    found = cluster.run(count, [(0, nth) for nth in range(1, 2000)], compile="always").to_dict()
+    assert all(found[nth] == {"total": 1.0, "weight": 2.0} for nth in range(1, 2000))
+
+
+def test_totals_do_not_depend_on_how_often_an_identity_is_used():
+    @dataclass
+    class Tally:
+        count: int = 1
+
+        def __add__(self, other):
+            return Tally(self.count + other.count)
+
+    def add_in_place(total, item):
+        total.count += item.count
+        return total
+
+    class Pair(NamedTuple):
+        count: int = 1
+
+    added, folded, paired = Sum(Tally), Fold(Tally, add_in_place, Tally(0)), Sum(Pair)
+
+    @program
+    def count(v: Vertex[list[int], int], messages):
+        for total, item in (added, Tally()), (folded, Tally()), (paired, Pair()):
+            v.aggregate(total, item)
+        v.value = [v.aggregated(it).count for it in (added, folded, paired)]
+        if v.superstep == 2:
+            v.vote_to_halt()
+
+    assert count.run_uncompiled(CHAIN)[1] == [3, 3, 3]
+
+
+class Job:
+    def __init__(self, due):
+        self.due = due
+
+    def __lt__(self, other):
+        return self.due < other.due
+
+
+def test_min_and_max_need_only_less_than_and_still_refuse_a_nan():
+    first, last, numbers = Min(tuple[int, Job]), Max(Job), Min(tuple[int, float, str])
+
+    @program(combiner=min)
+    def due(v: Vertex[list[int], Job], messages, odd=0.0):
+        if v.superstep == 0:
+            v.send(1, Job(-v.id // 2))
+            v.aggregate(first, (0, Job(v.id // 2)))
+            v.aggregate(last, Job(v.id // 2))
+            v.aggregate(numbers, (0, odd * v.id, ""))
+        else:
+            v.value = [messages[0].due, v.aggregated(first)[1].due, v.aggregated(last).due]
+        v.vote_to_halt()
+
+    assert due.run_uncompiled(CHAIN)[1] == [-2, 0, 1]
+    with pytest.raises(ValueError, match="NaN"):
+        due.run_uncompiled(CHAIN, odd=math.nan)
+
+
+def test_large_integers_are_not_rounded_on_their_way_in_or_out(cluster):
+    def run(annotation, make):
+        @program
+        def label(v: Vertex[annotation, int], messages):
+            v.value = make(v.initial)
+            v.vote_to_halt()
+
+        return cluster.run(label, CHAIN, initial={"id": [1, 2, 3], "value": [2**60 + 1] * 3}).to_dict()[1]
+
+    assert run(object, lambda it: it) == 2**60 + 1
+    assert run(int | float, lambda it: it) == {"int": 2**60 + 1, "float": None}
+    assert run(NDArray[numpy.int64], lambda it: numpy.array([it])) == [2**60 + 1]
+    with pytest.raises(JobError, match="would round this array's integers"):
+        run(numpy.ndarray, lambda it: numpy.array([it]))
+
+
+@pytest.mark.parametrize("mode", ["always", "never"])
+def test_a_class_that_is_defined_again_is_taken_or_explained(mode, cluster):
+    def classes():
+        return NamedTuple("Words", [("n", int)]), NamedTuple("Text", [("text", str)])
+
+    (words, text), (new_words, new_text) = classes(), classes()
+
+    @program
+    def of_words(v: Vertex[words, int], messages):
+        v.value = new_words(1)
+
+    @program
+    def of_text(v: Vertex[text, int], messages):
+        v.value = new_text("a")
+        v.vote_to_halt()
+
+    assert cluster.run(of_text, CHAIN).to_dict()[1] == "a"
+    with pytest.raises((CompileError, JobError), match="found Words; that class has been defined again"):
+        cluster.run(of_words, CHAIN, compile=mode)
+
+
+def restart(v):
+    v.value = numpy.ones(2)
+    return 1
+
+
+def restart_through_another(v):
+    return sum(restart(v) for _ in range(1))
+
+
+def test_an_item_stays_that_of_the_value_that_has_been_replaced_meanwhile(cluster):
+    @program
+    def updating(v: Vertex[Array[float, 2], int], messages):
+        v.value[0] += restart_through_another(v)
+        v.vote_to_halt()
+
+    @program
+    def indexing(v: Vertex[Array[float, 2], int], messages):
+        v.value[restart(v)] = 7
+        v.vote_to_halt()
+
+    @program
+    def afterwards(v: Vertex[Array[float, 2], int], messages):
+        v.value[0] = restart(v) + 6
+        v.vote_to_halt()
+
+    assert [cluster.run(it, CHAIN).to_dict()[1] for it in (updating, indexing)] == [[1, 1]] * 2
+    assert cluster.run(afterwards, CHAIN, compile="always").to_dict()[1] == [7, 1]
+
+
+def test_a_change_to_a_copy_that_nothing_reads_is_refused():
+    class Model(NamedTuple):
+        weights: Array[float, 2]
+
+    def doubling(v: Vertex[Array[float, 2], int], messages):
+        own = v.value
+        own *= 2
+
+    def swapping(v: Vertex[Model, int], messages):
+        own = v.value.weights
+        own[0] = own[1]
+
+    for function in doubling, swapping:
+        with pytest.raises(CompileError, match="the change would be lost, since `own` is a copy"):
+            program(function)
+
+
+@functools.cache
+def table_of(kind):
+    return {"path": [0], "weights": numpy.ones(2), "ranks": {1: 1}}[kind]
+
+
+def test_a_change_to_what_a_cached_function_has_returned_is_an_error(cluster):
+    series = pandas.Series([1])
+
+    @program
+    def changing(v: Vertex[int, int], messages, change):
+        change(v)
+        v.vote_to_halt()
+
+    for change in (
+        lambda v: table_of("path").append(v.id),
+        lambda v: table_of("weights").fill(v.id + 1),
+        lambda v: table_of("ranks").update({1: v.id + 1}),
+    ):
+        with pytest.raises(JobError, match="has changed what `table_of` has returned"):
+            cluster.run(changing, CHAIN, change=change)
+    for change in lambda v: series.attrs.update(last=v.id), lambda v: setattr(series.index, "name", v.id):
+        with pytest.raises(JobError, match="has changed `series`"):
+            cluster.run(changing, CHAIN, change=change)
+    assert len(cluster.run(changing, CHAIN, change=lambda v: table_of("ranks").setdefault(v.id, 0))) == 3
