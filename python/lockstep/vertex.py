@@ -86,7 +86,7 @@ class Vertex(Protocol[Value, Sent]):
 
     @property
     def edge_properties(self) -> Sequence[Any]:
-        """The out-edges as the program's `edge_properties`, in ascending order of target."""
+        """The out-edges as the program's `edge_properties`, in the order of `edges`."""
 
     @property
     def initial(self) -> Any:

@@ -159,3 +159,28 @@ def test_properties_must_be_declared_as_records(tmp_path):
         program()(curious).compile(tmp_path / "curious.so")
     with pytest.raises(lockstep.CompileError, match="target: VertexId"):
         program(edge_properties=Town)(curious)
+
+
+class Ticket(NamedTuple):
+    target: VertexId
+    row: int
+
+
+@program(edge_properties=Ticket)
+def paired(vertex: Vertex[list[float], int], messages):
+    for edge, ticket in zip(vertex.edges, vertex.edge_properties, strict=True):
+        vertex.value.append(edge.weight)
+        vertex.value.append(ticket.row)
+    vertex.vote_to_halt()
+
+
+@pytest.mark.parametrize("undirected", [False, True])
+def test_parallel_edges_are_listed_in_the_order_of_their_properties(undirected, cluster, tmp_path):
+    draw = numpy.random.default_rng(1)
+    ends, weights = draw.integers(4, size=(2, 200)), draw.choice([-2.5, -0.0, 0.0, 0.1, 1, 90], 200)
+    frame = pandas.DataFrame({"source": ends[0], "target": ends[1], "weight": weights, "row": range(200)})
+    frame.to_csv(tmp_path / "edges.csv", index=False)
+    expected = paired.run_uncompiled(frame, undirected=undirected)
+    assert all(it[::2] == [weights[int(row)] for row in it[1::2]] for it in expected.values())
+    for edges, mode in (frame, "always"), (frame, "never"), (tmp_path / "edges.csv", "always"):
+        assert cluster.run(paired, edges, undirected=undirected, compile=mode).to_dict() == expected

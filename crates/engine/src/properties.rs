@@ -25,13 +25,16 @@ const BATCH_WORDS: usize = 64 << 10;
 
 impl PropertyTable {
     /// Brings the rows that `read` finds in each of the `splits` to their vertices. All members call this together.
+    ///
+    /// A vertex's rows are sorted. If they `are_weighted`, each is sent with a weight after its first word, which only sorts it.
     pub fn gather(
         mesh: &Mesh,
         (plan, spill): (&Plan, &Arc<Spill>),
-        row_words: usize,
+        (row_words, are_weighted): (usize, bool),
         splits: Vec<usize>,
         read: impl Fn(usize, &mut RowSender) -> Result<()> + Sync,
     ) -> Result<PropertyTable> {
+        let sent_words = row_words + usize::from(are_weighted);
         let sorters = Vec::from_iter(
             plan.shards.iter().map(|_| Mutex::new((Sorter::new(spill, plan.shards.len()), 0u64))),
         );
@@ -39,12 +42,12 @@ impl PropertyTable {
             let shard = plan.shard_index(PartitionId(take_count(&mut input)?.try_into().ok()?))?;
             Some((
                 shard,
-                take_array::<u64>(&mut input).filter(|words| words.len().is_multiple_of(1 + row_words))?,
+                take_array::<u64>(&mut input).filter(|words| words.len().is_multiple_of(1 + sent_words))?,
             ))
         };
         let receive = |_, _, frame: Vec<u8>| -> Result<()> {
             let (shard, words) = open(&frame).ok_or_else(Error::malformed_frame)?;
-            let rows = words.chunks(1 + row_words);
+            let rows = words.chunks(1 + sent_words);
             let vertices = plan.shards[shard]
                 .find_all(rows.clone().map(|row| row[0]))
                 .ok_or_else(Error::input_changed)?;
@@ -56,7 +59,7 @@ impl PropertyTable {
         };
         let round = mesh.round(&receive);
         parallel_map(splits, |(), split| {
-            let mut sender = RowSender { plan, round: &round, row_words, batch: Vec::new() };
+            let mut sender = RowSender { plan, round: &round, row_words: sent_words, batch: Vec::new() };
             read(split, &mut sender).and_then(|()| sender.flush())
         })?;
         round.finish()?;
@@ -67,7 +70,10 @@ impl PropertyTable {
             let mut sorted = Merge::<Vec<u64>>::new(sorter.into_inner().0.finish()?);
             let keep = |rows: &[Vec<u64>]| plan.pager.keep(PageKind::Tape, rows.concat());
             let mut writer = ListWriter::new(page_rows(row_words), keep);
-            sorted.try_for_each(|(vertex, row)| writer.push(vertex, row))?;
+            sorted.try_for_each(|(vertex, mut row)| {
+                row.drain(1..1 + usize::from(are_weighted));
+                writer.push(vertex, row)
+            })?;
             sorted.finish()?;
             let (first_rows, pages) = writer.finish(shard.ids.len())?;
             Ok(ShardRows { first_rows, pages })

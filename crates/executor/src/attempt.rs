@@ -553,6 +553,7 @@ impl Executor {
         if computes && !self.program_info.properties.is_empty() {
             let properties = tables.properties(
                 &self.program_info.properties,
+                self.program_info.weights,
                 self.loader.layout().both_ways,
                 &self.spill,
             )?;

@@ -1,6 +1,7 @@
 //! Reads the columns that a program declares as properties, from the files of the vertices or of the edges.
 //!
-//! A row is given as words: a vertex's id or an edge's two ids, and then the numbers of the properties.
+//! A row is given as words: a vertex's id or an edge's two ids, then the edge's weight unless weights are ignored, and then
+//! the numbers of the properties.
 
 use lockstep_program::{Property, PropertyOwner};
 use lockstep_protocol::InputSpec;
@@ -32,6 +33,7 @@ impl PropertyReader {
         listing: &Listing,
         input: &InputSpec,
         (owner, properties): (PropertyOwner, &[Property]),
+        weights: Weights,
         room: Room,
     ) -> Result<PropertyReader> {
         let names = Vec::from_iter(properties.iter().map(|property| &property.name));
@@ -56,7 +58,7 @@ impl PropertyReader {
                 return refuse("vertices; give a table that has them as --vertices");
             }
         };
-        let request = Request::new(table, input, Weights::Ignored, listing.look.schema(table));
+        let request = Request::new(table, input, weights, listing.look.schema(table));
         let request = Request { properties: names.into_iter().cloned().collect(), ..request };
         Ok(PropertyReader {
             stores: set.open()?,

@@ -79,8 +79,8 @@ impl<'a, P: Program> Vertex<'a, P> {
         self.host.properties().get(PropertyOwner::Vertex, (self.index, 0), property.0)
     }
 
-    /// Returns the out-edges with their [properties](Program::properties), in ascending order of target. The vertex stays free
-    /// to send meanwhile. Duplicate edges may be in another order than in [`Self::edges`], so read a weight as a property too.
+    /// Returns the out-edges with their [properties](Program::properties), in the order of [`Self::edges`]. The vertex stays
+    /// free to send meanwhile.
     pub fn edge_properties(&self) -> impl Iterator<Item = EdgeProperties> + use<P> {
         let (source, vertex) = (self.host.properties().clone(), self.index);
         (0..self.out_degree).map_while(move |nth| EdgeProperties::new(&source, (vertex, nth)))

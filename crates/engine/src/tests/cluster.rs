@@ -161,7 +161,7 @@ impl Cluster<'_> {
                 let of_edges = PropertyTable::gather(
                     mesh,
                     (&plan, &spill),
-                    2,
+                    (2, false),
                     vec![mesh.rank().index()],
                     |rank, sender| {
                         self.edge_rows

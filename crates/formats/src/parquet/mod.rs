@@ -254,7 +254,9 @@ impl<'a> Parquet<'a> {
         let (ids, schema) = (self.columns()?, self.footer.metadata.file_metadata().schema_descr());
         let with_column = |it| Ok((it, properties::find(schema, it).map_err(|why| self.refusal(why))?));
         let columns: Vec<_> = properties.iter().map(with_column).collect::<Result<_>>()?;
-        self.for_groups_in(bytes, |group| properties::read_group(group, &ids, &columns, take))
+        self.for_groups_in(bytes, |group| {
+            properties::read_group(group, (&ids, self.request.weights), &columns, take)
+        })
     }
 
     fn for_groups_in(

@@ -17,7 +17,7 @@ use super::guard::{Fault, guarded};
 use super::numbers::{has_halves, is_flat, is_unsigned, widen_half};
 use super::schema::{Chosen, Leaf, column_names, leaf};
 use crate::Result;
-use crate::reader::batch::{BATCH_ROWS, TakeWords};
+use crate::reader::batch::{BATCH_ROWS, TakeWords, Weights};
 use crate::reader::names::position_of_property;
 
 /// Returns the column that holds a `property`.
@@ -44,18 +44,23 @@ pub(super) fn find<'a>(schema: &'a SchemaDescriptor, property: &Property) -> Res
 /// Reads a whole group. Each property comes with its column.
 pub(super) fn read_group(
     group: &Group,
-    ids: &Chosen,
+    (chosen, allowed): (&Chosen, Weights),
     properties: &[(&Property, Leaf)],
     take: TakeWords,
 ) -> Result<ControlFlow<()>> {
-    let mut ids: Vec<_> = ids.ids().map(|leaf| group.open(leaf)).collect::<Result<_>>()?;
+    let mut ids: Vec<_> = chosen.ids().map(|leaf| group.open(leaf)).collect::<Result<_>>()?;
+    let has_weight = allowed != Weights::Ignored;
+    let mut weights =
+        chosen.weight.as_ref().filter(|_| has_weight).map(|leaf| group.open(leaf)).transpose()?;
     let open = |(_, leaf): &(_, Leaf)| {
         let pages = CheckedPages::new(group.window_on(leaf), group.metadata, leaf.index)?;
         let head = group.metadata.column(leaf.index).column_descr_ptr();
         Ok((is_unsigned(&head), get_column_reader(head, pages)))
     };
     let mut columns: Vec<_> = group.window.guarded(|| properties.iter().map(open).collect())?;
-    let width = ids.len() + properties.iter().map(|(property, _)| property.words()).sum::<usize>();
+    let width = ids.len()
+        + usize::from(has_weight)
+        + properties.iter().map(|(property, _)| property.words()).sum::<usize>();
     let mut batch = Vec::new();
     for rows in group.batches(BATCH_ROWS.div_ceil(width)) {
         let (count, mut first_word) = ((rows.end - rows.start) as usize, 0);
@@ -69,6 +74,11 @@ pub(super) fn read_group(
         };
         for cells in &mut ids {
             put_column(cells.next(&rows, Nulls::Refused("id"))?.0);
+        }
+        match &mut weights {
+            Some(cells) => put_column(cells.next(&rows, Nulls::Become(1f64.to_bits()))?.0),
+            None if has_weight => put_column(&vec![1f64.to_bits(); count]),
+            None => {}
         }
         for ((is_unsigned, reader), &(property, _)) in columns.iter_mut().zip(properties) {
             let words = next_words(reader, *is_unsigned, (property, count));

@@ -14,7 +14,7 @@ use super::numbers::{parse_value, parse_word};
 use super::problem::{LineProblem, excerpt};
 use super::{Text, top};
 use crate::Result;
-use crate::reader::batch::{NumberOf, TakeRow, TakeWords};
+use crate::reader::batch::{NumberOf, TakeRow, TakeWords, Weights};
 
 impl Text<'_> {
     /// Reads only as far as it takes for the request to choose the file's columns.
@@ -46,7 +46,7 @@ impl Text<'_> {
         take: TakeWords,
     ) -> Result<()> {
         let (mut columns, mut row) = (Vec::new(), Vec::new());
-        let mut read_row = |grammar: &Grammar, line: &[u8], [source, target, _]: WantedFields| {
+        let mut read_row = |grammar: &Grammar, line: &[u8], [source, target, weight]: WantedFields| {
             if columns.is_empty() {
                 let found = properties.iter().map(|it| grammar.column_of(it).map_err(LineProblem::Columns));
                 columns = found.collect::<Result<_, _>>()?;
@@ -54,6 +54,9 @@ impl Text<'_> {
             row.clear();
             for (end, id) in [source, target].into_iter().flatten().enumerate() {
                 row.push(grammar.id(end, id, line, self.strings)? as u64);
+            }
+            if self.request.weights != Weights::Ignored {
+                row.push(grammar.weight(weight)?.unwrap_or(1.0).to_bits());
             }
             let (line, mut cells) = (checked_line(line)?, Vec::new());
             grammar.dialect_of_row(line)?.split(line, |_, cell| cells.push(cell.text))?;

@@ -170,6 +170,7 @@ pub fn amounts(input: &InputSpec) -> Result<Vec<String>> {
         &Listing::list(input)?,
         input,
         (PropertyOwner::Edge, &properties),
+        Weights::Ignored,
         Room::default(),
     )?;
     spelling(input, |strings, spell| {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use lockstep_engine::{Error, PropertyTable, Result, Spill};
 use lockstep_formats::{PropertyReader, TableSplit};
-use lockstep_program::{Properties, PropertyOwner};
+use lockstep_program::{Properties, PropertyOwner, Weights};
 use lockstep_protocol::Ids;
 use parking_lot::Mutex;
 
@@ -26,17 +26,22 @@ use crate::strings::{self, Rules, Table};
 
 impl Tables<'_> {
     /// Returns the table of the vertices and that of the edges. With `both_ways`, each edge has a reversed copy.
+    ///
+    /// Parallel edges are in the order of their `weights`, as they are in the graph, so that the two lists go together.
     pub fn properties(
         &self,
         declared: &Properties,
+        weights: Weights,
         both_ways: bool,
         spill: &Arc<Spill>,
     ) -> Result<[PropertyTable; 2]> {
         let gather = |owner| match declared.of(owner) {
             [] => Ok(PropertyTable::default()),
-            _ => {
-                PropertyRows::open(self, declared, owner)?.gather(declared.row_words(owner), both_ways, spill)
-            }
+            _ => PropertyRows::open(self, declared, owner, weights)?.gather(
+                declared.row_words(owner),
+                both_ways,
+                spill,
+            ),
         };
         let [of_vertices, of_edges] = [gather(PropertyOwner::Vertex)?, gather(PropertyOwner::Edge)?];
         memory::free_eagerly();
@@ -68,25 +73,41 @@ struct PropertyRows<'a> {
     splits: Vec<TableSplit>,
     /// So many ids begin each row.
     ids: usize,
+    /// Whether a weight follows them.
+    are_weighted: bool,
 }
 
 /// The job's numbers for the strings of one split, in the order in which those first come, and a hash of the strings.
 type SplitNumbers = (Vec<u64>, u64);
 
 impl<'a> PropertyRows<'a> {
-    fn open(tables: &'a Tables<'a>, declared: &Properties, owner: PropertyOwner) -> Result<Self> {
+    fn open(
+        tables: &'a Tables<'a>,
+        declared: &Properties,
+        owner: PropertyOwner,
+        weights: Weights,
+    ) -> Result<Self> {
+        let weights = if owner == PropertyOwner::Edge { weights } else { Weights::Ignored };
         let (Tables { assignment, job, store, .. }, decoders) = (*tables, Decoders::new(*tables.budget));
         let reader = assignment.retry(Need::Essential, || {
             PropertyReader::new(
                 &read_listing(assignment, store, job)?,
                 &job.spec.input,
                 (owner, declared.of(owner)),
+                weights,
                 decoders.room(),
             )
             .map_err(failure::of_input)
         })?;
         let ids = 1 + usize::from(owner == PropertyOwner::Edge);
-        Ok(PropertyRows { tables, splits: reader.splits(), reader, decoders, ids })
+        Ok(PropertyRows {
+            tables,
+            splits: reader.splits(),
+            reader,
+            decoders,
+            ids,
+            are_weighted: weights != Weights::Ignored,
+        })
     }
 
     fn gather(&self, row_words: usize, both_ways: bool, spill: &Arc<Spill>) -> Result<PropertyTable> {
@@ -100,34 +121,40 @@ impl<'a> PropertyRows<'a> {
                 |split, ask: &mut Ask| self.read(split, &mut |row| ask.numbers(&row[..self.ids])).map(drop);
             sieve.insert(Sieve::default()).prepare_for(self.tables.files(), (&splits, plan.edges), read)?;
         }
-        PropertyTable::gather(&assignment.mesh, (plan, spill), row_words, splits, |split, sender| {
-            let numbers = numbers.as_ref().map(|by_split| &by_split[&split]);
-            let verdict = sieve.as_ref().map(|sieve| sieve.verdict_on(split)).transpose()?;
-            // A string that was left out has no number.
-            let stays = |&id: &u64| verdict.as_ref().map_or(id != u64::MAX, |it| it.keeps(id));
-            let strings = self.read(split, &mut |row| {
-                if let Some((numbers, _)) = numbers {
-                    for id in &mut row[..self.ids] {
-                        *id = *numbers.get(*id as usize).ok_or_else(Error::input_changed)?;
+        PropertyTable::gather(
+            &assignment.mesh,
+            (plan, spill),
+            (row_words, self.are_weighted),
+            splits,
+            |split, sender| {
+                let numbers = numbers.as_ref().map(|by_split| &by_split[&split]);
+                let verdict = sieve.as_ref().map(|sieve| sieve.verdict_on(split)).transpose()?;
+                // A string that was left out has no number.
+                let stays = |&id: &u64| verdict.as_ref().map_or(id != u64::MAX, |it| it.keeps(id));
+                let strings = self.read(split, &mut |row| {
+                    if let Some((numbers, _)) = numbers {
+                        for id in &mut row[..self.ids] {
+                            *id = *numbers.get(*id as usize).ok_or_else(Error::input_changed)?;
+                        }
                     }
-                }
-                if input.removes_vertices() && !row[..self.ids].iter().all(stays) {
-                    return Ok(());
-                }
-                if input.reverse {
-                    row[..self.ids].reverse();
-                }
-                if both_ways && self.ids == 2 {
-                    sender.send(row)?;
-                    row.swap(0, 1);
-                }
-                sender.send(row)
-            })?;
-            numbers
-                .is_none_or(|&(_, digest)| digest == strings.digest())
-                .then_some(())
-                .ok_or_else(Error::input_changed)
-        })
+                    if input.removes_vertices() && !row[..self.ids].iter().all(stays) {
+                        return Ok(());
+                    }
+                    if input.reverse {
+                        row[..self.ids].reverse();
+                    }
+                    if both_ways && self.ids == 2 {
+                        sender.send(row)?;
+                        row.swap(0, 1);
+                    }
+                    sender.send(row)
+                })?;
+                numbers
+                    .is_none_or(|&(_, digest)| digest == strings.digest())
+                    .then_some(())
+                    .ok_or_else(Error::input_changed)
+            },
+        )
     }
 
     /// Reads the `splits` once for their strings. Each goes to its run, and its number comes back to a home of this member.
