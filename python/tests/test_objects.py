@@ -203,6 +203,19 @@ def test_an_item_stays_that_of_the_value_that_has_been_replaced_meanwhile(cluste
     assert cluster.run(afterwards, CHAIN, compile="always").to_dict()[1] == [7, 1]
 
 
+def test_the_index_of_an_updated_item_is_evaluated_once(cluster):
+    @program
+    def histogram(v: Vertex[Array[int, 2, 3], int], messages):
+        if v.superstep == 0:
+            v.send_to_neighbours(v.id)
+        else:
+            v.value[1][min(messages)] += 1
+        v.value[0, abs(-1)] += 2
+        v.vote_to_halt()
+
+    assert cluster.run(histogram, CHAIN, compile="always").to_dict()[3] == [0, 4, 0, 0, 0, 1]
+
+
 def test_a_change_to_a_copy_that_nothing_reads_is_refused():
     class Model(NamedTuple):
         weights: Array[float, 2]

@@ -226,8 +226,9 @@ class Translation:
 
     def updated(self, node: ast.AugAssign) -> list[ast.stmt]:
         target, before = node.target, []
-        if isinstance(target, ast.Subscript) and self.may_act(node.value):
-            # The call could change what the container or the index is.
+        has_call = any(isinstance(it, ast.Call | syntax.Comprehension) for it in ast.walk(target))
+        if isinstance(target, ast.Subscript) and (has_call or self.may_act(node.value)):
+            # A call could change what the container or the index is, or use the messages up.
             parts = ast.copy_location(ast.Name(self.temporary(), ast.Load()), node)
             self.variables.append(parts.id)
             before = self.bind(
