@@ -2,8 +2,8 @@
 
 import functools
 import importlib.util
+import os
 import sys
-import sysconfig
 from collections.abc import Collection, Sequence
 from contextlib import suppress
 from importlib.machinery import ModuleSpec, PathFinder
@@ -13,6 +13,7 @@ from typing import Any
 
 from .errors import UsageError
 
+STANDARD_LIBRARY = os.path.dirname(os.__file__) + "/"
 OF_THE_IMPORT = "__builtins__", "__cached__", "__loader__", "__path__", "__spec__"
 
 
@@ -38,7 +39,7 @@ def is_installed_file(module_name: str, file: str) -> bool:
     return (
         module_name.partition(".")[0] == __package__
         or not file.endswith(".py")
-        or file.startswith(standard_library())
+        or file.startswith(STANDARD_LIBRARY)
         or not {"site-packages", "dist-packages"}.isdisjoint(file.split("/"))
         or is_recorded(module_name, file)
     )
@@ -59,11 +60,6 @@ def recorded_paths(folder: str) -> set[str]:
         with suppress(OSError):
             files.update(line.partition(",")[0] for line in record.read_text(errors="replace").splitlines())
     return files | {str(it) for file in files for it in Path(file).parents}
-
-
-@functools.cache
-def standard_library() -> str:
-    return sysconfig.get_path("stdlib") + "/"
 
 
 def is_importable(name: str) -> bool:

@@ -337,6 +337,9 @@ def test_a_change_to_what_is_outside_the_call_is_an_error(cluster):
         "tally": tally,
         "shared": lambda v: v.aggregated(shared).append(1),
     }
+    if sys.version_info >= (3, 14):
+        # Python no longer pickles such a counter, so it is refused before the job.
+        del changes["tickets"]
     for name, change in changes.items():
 
         @program()
