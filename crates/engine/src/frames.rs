@@ -6,7 +6,7 @@
 //! in a join  { partition_and_lane  numbers } ...
 //! BY_SLOT    { partition_and_lane  messages  entries  length:u32  body } ...
 //! BY_GUEST_MIRROR is the same, from the tape of the sender's guests
-//! body       PLAIN  [mirror:u32 ...]  message ...  |  CODED, CODED_ALONE or CHANGES  (see `coding/history.rs`)
+//! body       PLAIN  [mirror:u32 ...]  message ...  |  CODED  or  CODED_ALONE  (see `coding/history.rs`)
 //! LENT       ticket                        of a BY_SLOT frame in shared memory
 //! ADDRESSED  partition  ids  message ...   in a strict superstep several may share a frame, each but the last followed by its count of messages
 //! MEASURED   partition  ids  length:u32  message ...  { length  heap_bytes } ...   may stand for ADDRESSED in a strict superstep

@@ -24,9 +24,6 @@ use crate::{
 
 /// One way to call a program and to deliver its messages. It holds this member's vertices and their messages.
 pub(crate) trait Engine<P: Program>: Send + Sync {
-    /// This is called once, after any restore and before anything is sent.
-    fn begin(&mut self, _mesh: &Mesh, _global: &GlobalState<P>) {}
-
     /// Runs one round of the mesh, with `vote` in its report, and advances `global` by the reports of all.
     fn step(&mut self, mesh: &Mesh, global: &mut GlobalState<P>, vote: &dyn Fn() -> bool) -> Result<Step>;
 
@@ -86,7 +83,6 @@ pub(crate) struct Supersteps<P: Program, E: Engine<P> + ?Sized> {
     rounding: Rounding,
     /// Whether it was restored from a light snapshot, and its inboxes are still empty.
     must_resend: bool,
-    has_begun: bool,
     log: Option<Arc<ReplayLog>>,
 }
 
@@ -100,20 +96,12 @@ impl<P: Program, E: Engine<P> + ?Sized> Supersteps<P, E> {
             engine,
             rounding,
             must_resend: false,
-            has_begun: false,
             log: None,
-        }
-    }
-
-    fn begin_once(&mut self, mesh: &Mesh) {
-        if !std::mem::replace(&mut self.has_begun, true) {
-            self.engine.begin(mesh, &self.global);
         }
     }
 
     /// This is no part of a restore, because that may hold a permit of the store, and so must not wait for peers.
     fn resend_if_restored(&mut self, mesh: &Mesh) -> Result<()> {
-        self.begin_once(mesh);
         if std::mem::take(&mut self.must_resend)
             && self.engine.resend(mesh, self.global.position.superstep - 1)? != self.global.in_flight()
         {
@@ -201,7 +189,6 @@ impl<P: Program, E: Engine<P> + ?Sized> Computation for Supersteps<P, E> {
         log: &Arc<ReplayLog>,
         resumed: Option<CheckpointId>,
     ) -> Result<Option<Vec<Span>>> {
-        self.begin_once(mesh);
         self.log = Some(log.clone());
         let mut spans = Vec::<Span>::new();
         for barrier in self.engine.begin_logging(mesh, log, resumed)? {

@@ -279,26 +279,6 @@ pub trait Program: Sized + Send + Sync + 'static {
         0.0
     }
 
-    /// Returns a variant for one `superstep` that sends only the changes of its messages, which take fewer bits. The engine asks
-    /// before each superstep of an attempt whose links have no memory for their last values: first this program, and then the latest
-    /// variant. The superstep before has `aggregated` this.
-    ///
-    /// The first variant gets whole messages. Checkpoints keep only the values, so the whole message of each vertex must be its value
-    /// divided by its out-degree. The variants round what they send, as if each value were off by no more than
-    /// `error` times the least that it can be. No message goes through more than so many `additions` on its way into a sum.
-    // This saves a third of PageRank's bytes where memory is short. It is hidden because its bound is proved only for PageRank.
-    // See journal/changes.md.
-    #[doc(hidden)]
-    fn by_changes(
-        &self,
-        _superstep: u64,
-        _aggregated: &Aggregate<Self>,
-        _error: f64,
-        _additions: u64,
-    ) -> Option<Self> {
-        None
-    }
-
     /// Lets the engine skip the *sinks*, which are the vertices without out-edges, and the edges that lead to them. The job
     /// must reach the superstep that this returns, and from that one on everything is as if nothing had been skipped.
     ///

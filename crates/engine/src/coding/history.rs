@@ -11,7 +11,7 @@
 //! Where enough bits are dropped, a [prediction](super::prediction) is subtracted first.
 //!
 //! A [forgetful](History::forgetful) history writes [offsets](super::offsets) in place of the changes. So does any
-//! history for its first batch. One [for changes](History::for_changes) writes [multiples](super::multiples).
+//! history for its first batch.
 //!
 //! Invariant: the two ends of a run of mirrors hold equal histories. Each batch reaches its receiver once and in order,
 //! whatever happens to the link's connections, and both histories start empty in each attempt. A batch that
@@ -21,7 +21,6 @@ use lockstep_graph::bytes::{put_count, take_count};
 use lockstep_program::Datum;
 use multiversion::multiversion;
 
-use super::multiples::{put_multiples, take_multiples};
 use super::offsets::{put_offsets, take_offsets};
 use super::packing::{GROUP, put_group, take_group};
 use super::prediction::Predictor;
@@ -36,7 +35,6 @@ type Field = [u8; FIELD_BYTES];
 #[derive(Default)]
 pub(crate) struct History {
     is_forgetful: bool,
-    is_for_changes: bool,
     message_bytes: usize,
     /// The first field of every mirror, then the second, and so on.
     fields: Vec<u64>,
@@ -68,11 +66,6 @@ impl History {
         History { is_forgetful: true, ..History::default() }
     }
 
-    /// As [`Self::forgetful`], for sums of changes that their senders have rounded. They are not rounded again.
-    pub fn for_changes() -> History {
-        History { is_for_changes: true, ..History::forgetful() }
-    }
-
     /// Appends a coded body for the encoded `messages`, which have `message_bytes` each.
     pub fn encode(
         &mut self,
@@ -87,7 +80,6 @@ impl History {
         put_mirrors(filled.listed, out);
         let mut checksum = 0;
         let is_first = self.message_bytes != message_bytes;
-        let is_for_changes = self.is_for_changes;
         let mut lasts = (!self.is_forgetful).then(|| self.fields_for(filled.mirrors, message_bytes));
         for nth in 0..message_bytes.div_ceil(FIELD_BYTES) {
             let gathered;
@@ -109,7 +101,6 @@ impl History {
                 Some(last) => {
                     at_mirrors(last, filled.listed, |last| put_changes(fields, quantiser, last, out))
                 }
-                None if is_for_changes => put_multiples(fields, out),
                 None => put_offsets(fields, quantiser, out),
             };
             checksum = add_to_checksum(checksum, sum);
@@ -135,7 +126,6 @@ impl History {
         let mut checksum = 0;
         let is_first = self.message_bytes != message_bytes;
         let take: fn(&mut &[u8], u32, &mut [u64]) -> Option<u64> = match self.is_forgetful || is_first {
-            true if self.is_for_changes => |input, _, fields| take_multiples(input, fields),
             true => take_offsets,
             false => take_changes,
         };
@@ -298,7 +288,6 @@ mod tests {
     fn batches_of_any_message_length_and_any_mirrors_read_back_one_after_another() {
         assert_batches_read_back(History::default);
         assert_batches_read_back(History::forgetful);
-        assert_batches_read_back(History::for_changes);
     }
 
     fn assert_batches_read_back(new: fn() -> History) {

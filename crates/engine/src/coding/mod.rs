@@ -7,11 +7,9 @@
 //!
 //! The sender decides for each batch whether to code it, and the batch says which it is, so members need not agree on
 //! anything but whether all have the memory for histories. Without them each batch is coded by itself (`offsets.rs`), which
-//! saves fewer bytes and gives the same bits. A program that can [send changes](Program::by_changes) then does so, and their
-//! sums are coded as they are (`multiples.rs`).
+//! saves fewer bytes and gives the same bits.
 
 mod history;
-mod multiples;
 mod offsets;
 pub(crate) mod packing;
 mod prediction;
@@ -88,8 +86,6 @@ pub(crate) struct Policy {
     absolute_error: f64,
     /// How many supersteps in a row have found the links slow. It stays at [`SLOW_SUPERSTEPS`] once it is there.
     slow_supersteps: u32,
-    /// From this superstep on, the program sends changes.
-    changes_from: Option<u64>,
 }
 
 impl Policy {
@@ -112,19 +108,7 @@ impl Policy {
         let absolute_error = budget
             .zip(teleport)
             .map_or(0.0, |(budget, teleport)| budget.relative_error.ln_1p() * TELEPORT_PART * teleport);
-        Policy { when, with_history, budget, absolute_error, slow_supersteps: 0, changes_from: None }
-    }
-
-    /// Returns the error that a program may spend on [rounding at its senders](Program::by_changes), if histories do not fit.
-    pub fn error_for_changes(&self) -> Option<f64> {
-        let budget = self.budget.filter(|_| !self.with_history && self.absolute_error > 0.0)?;
-        Some(budget.relative_error.ln_1p() * TELEPORT_PART)
-    }
-
-    /// The program sends changes from this `superstep` on. It takes over the absolute error, so the messages that a restore
-    /// sends again for the superstep before get none.
-    pub fn expect_changes_from(&mut self, superstep: u64) {
-        (self.changes_from, self.absolute_error) = (Some(superstep), 0.0);
+        Policy { when, with_history, budget, absolute_error, slow_supersteps: 0 }
     }
 
     /// The graph has so many `vertices`.
@@ -132,8 +116,7 @@ impl Policy {
         // A sum is rounded on each link that is coded. `auto` codes none within a row that is one of several machines.
         let codes_rows = self.when == Compress::Always || !routes.has_a_row_for_each_machine();
         let roundings = if routes.exchange() == Exchange::Relayed && codes_rows { 2 } else { 1 };
-        let has_changes = self.changes_from.is_some_and(|first| superstep >= first);
-        let budget = self.budget.filter(|_| !has_changes).map(|budget| ErrorBudget { roundings, ..budget });
+        let budget = self.budget.map(|budget| ErrorBudget { roundings, ..budget });
         // A vertex's messages come in one sum from each row at most, and those are made of one from each member.
         let error_among =
             |sums: usize| self.absolute_error / (vertices as f64 * f64::from(roundings) * sums as f64);
@@ -141,11 +124,7 @@ impl Policy {
             routes,
             own,
             when: self.when,
-            kind: match self.with_history {
-                true => CODED,
-                false if has_changes => CHANGES,
-                false => CODED_ALONE,
-            },
+            with_history: self.with_history,
             // With several machines, it is the links between them that the supersteps have timed.
             is_machine_slow: self.slow_supersteps == SLOW_SUPERSTEPS && routes.is_one_machine(),
             dropped_bits: budget.map_or(0, |budget| budget.dropped_bits(superstep)),
@@ -184,8 +163,7 @@ pub(crate) struct Encoder<'a> {
     routes: &'a Routes,
     own: Rank,
     when: Compress,
-    /// This is the first byte of a body that is coded.
-    kind: u8,
+    with_history: bool,
     is_machine_slow: bool,
     dropped_bits: u32,
     /// These are the absolute errors that one sum may get within a row, and between rows.
@@ -197,7 +175,6 @@ pub(crate) struct Encoder<'a> {
 pub(crate) const PLAIN: u8 = 0;
 const CODED: u8 = 1;
 const CODED_ALONE: u8 = 2;
-const CHANGES: u8 = 3;
 
 impl Encoder<'_> {
     /// Appends the body of a batch for member `to`, which has one of the `messages` for each filled mirror.
@@ -291,12 +268,11 @@ impl Encoder<'_> {
         }
         let (start, quantiser) =
             (out.len(), Quantiser::new(self.dropped_bits_for(messages)?, absolute_error));
-        let history = match self.kind {
-            CODED => &mut sent.history,
-            CHANGES => &mut History::for_changes(),
-            _ => &mut History::forgetful(),
+        let (kind, history) = match self.with_history {
+            true => (CODED, &mut sent.history),
+            false => (CODED_ALONE, &mut History::forgetful()),
         };
-        out.push(self.kind);
+        out.push(kind);
         history.encode(filled, messages, message_bytes, quantiser, out);
         let plain_bytes = size_of_val(filled.listed) + messages.len();
         let has_paid = out.len() - start <= plain_bytes - plain_bytes / LEAST_SAVING;
@@ -327,12 +303,11 @@ impl Encoder<'_> {
 pub(crate) struct Decoder {
     plain: Vec<u8>,
     forgetful: History,
-    for_changes: History,
 }
 
 impl Default for Decoder {
     fn default() -> Decoder {
-        Decoder { plain: Vec::new(), forgetful: History::forgetful(), for_changes: History::for_changes() }
+        Decoder { plain: Vec::new(), forgetful: History::forgetful() }
     }
 }
 
@@ -348,7 +323,6 @@ pub(crate) fn open_body<'a, M>(
         (&PLAIN, plain) => return Some(plain),
         (&CODED, coded) => (history, coded),
         (&CODED_ALONE, coded) => (&mut decoder.forgetful, coded),
-        (&CHANGES, coded) => (&mut decoder.for_changes, coded),
         _ => return None,
     };
     history.decode(coded, (entries, mirrors), history_bytes(size_of::<M>()), &mut decoder.plain)

@@ -29,9 +29,6 @@
 //! subtracted afterwards. That adds an error of `b * 2^-(m+1)` at most, and `b` is such that those of all sums for one vertex stay within `δt`.
 //! Most sums are far below `b`, and keep that many fewer bits. Since `δ` is the same in every attempt, a rollback adds nothing.
 //!
-//! An attempt whose program [sends changes](lockstep_program::Program::by_changes) spends the same `δ` at the senders instead, and
-//! rounds no sum. `journal/changes.md` proves the bound for any series of attempts of both kinds.
-//!
 //! [`Precision::NonNegative`]: lockstep_program::Precision::NonNegative
 
 use lockstep_program::Datum;

@@ -17,12 +17,6 @@ use crate::cache::{LINE_BYTES, STREAM_AHEAD_BYTES, prefetch_past};
 /// A long row is combined in stretches of so many edges, so that millions of duplicates of one edge do not make a sum drift.
 const STRETCH_EDGES: usize = 1 << 12;
 
-/// Returns how often a message can be combined on its way into the total of a row with so many `edges`.
-pub fn most_combinings(edges: u64) -> u64 {
-    // The lanes of a stretch, and the three edges that they may leave over, are joined in five more.
-    STRETCH_EDGES as u64 / 4 + 5 + edges.div_ceil(STRETCH_EDGES as u64)
-}
-
 /// A block with what its senders sent. The fields are private because unchecked indexing relies on their agreeing.
 pub struct Source<'a, M> {
     block: BlockView<'a>,

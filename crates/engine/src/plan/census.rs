@@ -15,8 +15,6 @@ pub(super) struct Census {
     pub edges: u64,
     /// This is the first partition that has a vertex.
     pub first_occupied: Option<PartitionId>,
-    /// These are the most senders and the most edges that any partition has.
-    pub most_in_a_partition: [u64; 2],
 }
 
 /// The ways in which some partitions' vertices are numbered.
@@ -29,10 +27,6 @@ impl Census {
             vertices: shards.iter().map(|shard| shard.ids.len() as u64).sum(),
             edges: shards.iter().map(|shard| shard.edges).sum(),
             first_occupied: shards.iter().find(|shard| !shard.ids.is_empty()).map(|shard| shard.id),
-            most_in_a_partition: shards
-                .iter()
-                .map(|it| [it.partition.senders(), it.edges])
-                .fold([0; 2], greater),
         };
         let renumberings = Renumberings::from_iter(shards.iter().map(|shard| shard.partition.renumbering()));
         let (all, renumberings) =
@@ -45,13 +39,8 @@ impl Census {
             vertices: self.vertices + other.vertices,
             edges: self.edges + other.edges,
             first_occupied: self.first_occupied.into_iter().chain(other.first_occupied).min(),
-            most_in_a_partition: greater(self.most_in_a_partition, other.most_in_a_partition),
         }
     }
-}
-
-fn greater(a: [u64; 2], b: [u64; 2]) -> [u64; 2] {
-    [a[0].max(b[0]), a[1].max(b[1])]
 }
 
 /// All partitions must be of one renumbering, since otherwise there would be wrong answers and no other sign.

@@ -65,7 +65,6 @@ impl Plan {
                 vertices: self.vertices,
                 edges: self.edges,
                 first_occupied: self.first_occupied,
-                most_in_a_partition: self.most_in_a_partition,
             },
             any_sink: self.shards.iter().find_map(|shard| Some(shard.sinks.as_ref()?.any_sink)),
         };

@@ -77,8 +77,6 @@ pub struct Plan {
     pub edges: u64,
     /// The first partition that has a vertex.
     pub first_occupied: Option<PartitionId>,
-    /// The most senders and the most edges that any partition has.
-    pub(crate) most_in_a_partition: [u64; 2],
     /// Errors name vertices by this. It is unsigned until the caller sets it.
     pub signedness: Signedness,
     /// A hash of the graph's input. Snapshots hold it, and fit no plan with another. It is 0 until the caller sets it.
@@ -165,7 +163,7 @@ impl Plan {
 
     /// As [`Self::of_shards`], without a round.
     fn with_census(
-        Census { vertices, edges, first_occupied, most_in_a_partition }: Census,
+        Census { vertices, edges, first_occupied }: Census,
         partitioning: Arc<Partitioning>,
         owners: Vec<Rank>,
         shards: Vec<Shard>,
@@ -189,7 +187,6 @@ impl Plan {
             vertices,
             edges,
             first_occupied,
-            most_in_a_partition,
             signedness: Signedness::Unsigned,
             input_digest: 0,
             properties: OnceLock::new(),

@@ -28,7 +28,6 @@
 //! are rounded (`../coding/`).
 
 mod addressed;
-mod changes;
 mod computed;
 mod early;
 mod gather;
@@ -61,7 +60,6 @@ use lockstep_program::host::{Host, Neighbourhoods, REQUEST_WITH_CHANGE, Superste
 use lockstep_program::{Datum, Declarations, Edges, Fold, InEdges, Program, TriangleCount};
 use lockstep_protocol::{CheckpointId, Rank};
 
-use self::changes::Changes;
 use self::computed::Computed;
 use self::gather::Gathering;
 use self::hub_batches::HubBatches;
@@ -128,7 +126,6 @@ pub(crate) struct Strict<P: Program> {
     buffer_pool: BufferPool<P::Message>,
     bins: Bins<P::Message>,
     coding: Policy,
-    changes: Option<Changes>,
     lumping: Schedule,
     /// Whether the present superstep may have several passes.
     takes_messages_early: bool,
@@ -183,20 +180,11 @@ type Compute<'a, P> = &'a dyn Fn(&mut Strict<P>, &Round<Error>) -> Result<Vec<Sh
 type Receive<'a> = &'a (dyn Fn(Rank, u64, Vec<u8>, Forward) -> Result<()> + Sync);
 
 impl<P: Program> Engine<P> for Strict<P> {
-    fn begin(&mut self, mesh: &Mesh, global: &GlobalState<P>) {
-        self.changes =
-            Changes::choose(&*self.program, &mut self.coding, (mesh, &*self.plan, &self.settings), global);
-    }
-
     fn step(&mut self, mesh: &Mesh, global: &mut GlobalState<P>, vote: &dyn Fn() -> bool) -> Result<Step> {
         if self.in_edges != InEdges::Ignored && self.along_in_edges.is_none() {
             let index =
                 InEdgeIndex::agree(mesh, &self.plan, &self.settings.spill, self.edges, self.in_edges)?;
             self.along_in_edges = Some(InEdgeMessages::new(index));
-        }
-        if let Some(changes) = self.changes {
-            self.program =
-                Arc::new(changes.next_variant(&*self.program, global).expect("a variant has a next one"));
         }
         let superstep = global.superstep();
         let (views_cost, views_work) = self.publish_views(mesh, &superstep)?;
@@ -286,16 +274,12 @@ impl<P: Program> Engine<P> for Strict<P> {
                 return Ok(None);
             }
             let send_indices = shard.read_send_indices(buffer)?;
-            let rule = match self.changes {
-                Some(_) => Some(Rule::SHARE),
-                None => Rule::find(shard, send_indices, &state.values, broadcast),
-            };
+            let rule = Rule::find(shard, send_indices, &state.values, broadcast);
             Ok(rule.map(|rule| (rule, resend::have_all_sent(send_indices, &broadcast.senders))))
         })?;
         let rules: Option<Vec<(Rule, bool)>> = rules.into_iter().collect();
         let all_have_rules = global.is_unanimous(mesh, rules.is_some())?;
         let Some(rules) = rules.filter(|_| all_have_rules) else {
-            assert!(self.changes.is_none(), "a program that sends changes only broadcasts");
             return Ok(None);
         };
         let put = |index: usize, out: &mut Writer| {
@@ -328,11 +312,6 @@ impl<P: Program> Engine<P> for Strict<P> {
         log: &Arc<ReplayLog>,
         resumed: Option<CheckpointId>,
     ) -> Result<Vec<Barrier>> {
-        // A second run may round a change the other way, and the survivors would keep the difference for good.
-        if self.changes.is_some() {
-            log.clear();
-            return Ok(Vec::new());
-        }
         let rounding = (self.coding.budget, self.settings.compression);
         let (logging, barriers) =
             Logging::begin((mesh, &self.plan), log, resumed, &mut self.states, rounding)?;
@@ -388,7 +367,6 @@ impl<P: Program> Strict<P> {
         Ok(Strict {
             coding: CallScope::Building.run(|| Policy::new(&*program, settings.compression)),
             lumping: Schedule(CallScope::Building.run(|| lumps_sinks_until(&*program))),
-            changes: None,
             bins,
             edges,
             in_edges,

@@ -39,9 +39,6 @@ struct Batch {
 }
 
 impl Rule {
-    /// The message is the value, which is an `f64`, over the out-degree.
-    pub const SHARE: Rule = Rule { offset: 0, divides: true };
-
     /// Returns a rule that holds for all of the `broadcast`, which the shard's vertices sent when they took these
     /// `values`.
     pub fn find<V: Datum, M: Datum>(

@@ -12,6 +12,7 @@ use crate::{Compression, Error};
 pub const ROUNDING: Compression = Compression { when: Compress::Always, may_round: true, with_history: true };
 const LOSSLESS: Compression = Compression { may_round: false, ..ROUNDING };
 
+pub const ALONE: Compression = Compression { with_history: false, ..ROUNDING };
 const CHAIN: u64 = 1002;
 
 /// A thousand pages link to a hub, below which hangs a chain that ends in a loop. Every link of the chain leads to
@@ -133,7 +134,7 @@ fn a_repeatable_job_and_one_with_a_tolerance_get_the_bits_that_they_would_withou
 }
 
 /// The mirrors of this graph far outweigh the barrier's reports.
-pub fn random_graph() -> Vec<Edge> {
+fn random_graph() -> Vec<Edge> {
     (0..60_000).map(|edge| (edge / 6, scramble(edge) % 10_000, 1.0)).collect()
 }
 
@@ -171,8 +172,7 @@ fn coding_without_history_gives_the_same_bits_and_still_saves_bytes() {
     for (members, exchange, compression, percent) in
         [(3, Direct, ROUNDING, 75), (4, Relayed, ROUNDING, 75), (3, Direct, LOSSLESS, 97)]
     {
-        // With the usual damping, PageRank would send changes.
-        let options = [("iterations", "50"), ("damping", "0.96")];
+        let options = [("iterations", "50")];
         let run = |compression| {
             Cluster { members, exchange, compression, ..THREE }
                 .run(program::<PageRank>(&options), &random_graph())
@@ -183,6 +183,36 @@ fn coding_without_history_gives_the_same_bits_and_still_saves_bytes() {
         assert!(alone.values == remembering.values);
         let [plain, alone] = [plain, alone].map(|outcome| outcome.totals.network_bytes);
         assert!(alone < plain * percent / 100, "{alone} of {plain}");
+    }
+}
+
+/// Half of the pages are sinks, and the others have from 1 to 32 links.
+pub fn crawl() -> Vec<Edge> {
+    let links = |page: u64| {
+        (0..=scramble(page) % 32).map(move |nth| (2 * page, scramble(page << 8 | nth) % 4000, 1.0))
+    };
+    (0..2000).flat_map(links).collect()
+}
+
+#[test]
+fn an_attempt_with_or_without_histories_resumes_from_a_checkpoint_of_any_superstep() {
+    let (edges, mut random) = (crawl(), (1..).map(scramble));
+    let new = || program::<PageRank>(&[("iterations", "9")]);
+    let exact = serial::run(new(), &edges).0;
+    for case in 0..27 {
+        let (mut outcome, mut stop_at) = (Outcome::default(), case % 9);
+        while outcome.supersteps < 10 {
+            let dice = random.next().unwrap() >> 32;
+            let is_first = outcome.snapshots.is_empty();
+            let compression = if is_first || dice % 3 > 0 { ALONE } else { ROUNDING };
+            let (members, exchange) = [(2, Direct), (3, Direct), (4, Relayed)][dice as usize / 3 % 3];
+            let (sets_sinks_apart, resume_from) = (dice / 9 % 2 == 0, &outcome.snapshots[..]);
+            let cluster = Cluster { members, exchange, sets_sinks_apart, compression, resume_from, ..THREE };
+            outcome = Cluster { stop_at: Some(stop_at), ..cluster }.run(new(), &edges).unwrap();
+            stop_at += dice / 18 % 5;
+        }
+        let error = worst_error(&outcome, exact.clone());
+        assert!(error <= 8.5e-10, "{error:e} in case {case}");
     }
 }
 

@@ -1,6 +1,5 @@
 mod bins;
 mod changes;
-mod changes_only;
 mod cluster;
 mod coding;
 mod components;

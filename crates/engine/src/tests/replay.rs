@@ -13,9 +13,8 @@ use lockstep_programs::{Checksum, PageRank};
 use lockstep_protocol::{Attempt, CheckpointId, Compress, PartitionId, Rank};
 use parking_lot::Mutex;
 
-use super::changes_only::{self, CHANGES};
 use super::cluster::{Edge, Outcome, bits, paged, partition};
-use super::coding::{ROUNDING, chain_below_a_hub, worst_error};
+use super::coding::{ALONE, ROUNDING, chain_below_a_hub, crawl, worst_error};
 use super::sinks::{Linear, graphs};
 use super::snapshot::Snapshot;
 use super::{program, scramble, serial};
@@ -350,19 +349,17 @@ fn pagerank_stays_within_its_error_through_replays_with_each_coding() {
 }
 
 #[test]
-fn an_attempt_that_sends_changes_neither_replays_nor_leaves_a_log() {
-    let (edges, new) = (changes_only::crawl(), || program::<PageRank>(&[("iterations", "14")]));
+fn attempts_with_and_without_histories_replay_alike() {
+    let (edges, new) = (crawl(), || program::<PageRank>(&[("iterations", "14")]));
     let (exact, _) = serial::run(new(), &edges);
-    for (first, second) in
-        [(ROUNDING, ROUNDING), (ROUNDING, CHANGES), (CHANGES, ROUNDING), (CHANGES, CHANGES)]
-    {
-        for cut in [Cut::After(0), Cut::Within(5), Cut::After(12)] {
+    for (first, second) in [(ROUNDING, ROUNDING), (ROUNDING, ALONE), (ALONE, ROUNDING), (ALONE, ALONE)] {
+        for cut in [Cut::After(0), Cut::Within(5), Cut::Amid(6), Cut::After(12)] {
             let mut job = Job { compression: first, ..Job::new(new(), &edges) };
             job.run(cut);
             job.lose(3, 0);
             job.compression = second;
             let Ended { outcome, replayed, .. } = job.run(Cut::Never);
-            assert!(replayed == 0 || [first, second] == [ROUNDING; 2]);
+            assert!(replayed > 0 || !matches!(cut, Cut::Amid(_)));
             assert!(worst_error(&outcome, exact.clone()) <= 8.5e-10);
         }
     }
@@ -411,7 +408,7 @@ fn the_log_counts_towards_the_allowance_and_pushes_no_page_out() {
 
 #[test]
 fn a_log_that_may_round_takes_far_less_room() {
-    let edges = changes_only::crawl();
+    let edges = crawl();
     let logged_bytes = |when| {
         let mut job = Job::new(program::<PageRank>(&[("iterations", "50")]), &edges);
         (job.compression.when, job.checkpoints_at) = (when, |superstep| superstep % 16 == 0);

@@ -1,13 +1,9 @@
-mod changes;
-
 use std::hint::cold_path;
 use std::marker::PhantomData;
 
 use lockstep_program::{
     Datum, DoubleDouble, Fold, Master, Messages, Parameters, Precision, Program, Sum, Vertex, fail,
 };
-
-use self::changes::Changes;
 
 /// Each rank is promised to be within 1e-9. The rest of that is left to arithmetic on floats.
 const ROUNDING_ERROR: f64 = 8.5e-10;
@@ -39,8 +35,6 @@ pub struct PageRank<T = f64> {
     tolerance: f64,
     must_converge: bool,
     starts_warm: bool,
-    /// This is set in [a variant](Program::by_changes) for one superstep.
-    changes: Option<Changes>,
     total: PhantomData<T>,
 }
 
@@ -133,20 +127,6 @@ impl<T: Total> PageRank<T> {
         scale
     }
 
-    #[inline(always)]
-    fn update_by(&self, changes: &Changes, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
-        let (old, out_degree) = (*vertex.value, vertex.out_degree() as f64);
-        let even_share = 1.0 / vertex.vertex_count() as f64;
-        let (rank, of_sink) = changes.rank(vertex.superstep(), even_share, old, messages.combined().into());
-        vertex.aggregate(((of_sink * (1.0 - out_degree.min(1.0))).into(), (rank - old).abs().into()));
-        *vertex.value = rank;
-        if vertex.superstep() < self.iterations {
-            vertex.send_to_neighbours(changes.message(even_share, out_degree, old, rank).into());
-        } else {
-            vertex.vote_to_halt();
-        }
-    }
-
     /// Only the first two supersteps are `EARLY`. The others are compiled without their special cases.
     #[inline(always)]
     fn update<const EARLY: bool>(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
@@ -196,7 +176,6 @@ impl<T: Total> Program for PageRank<T> {
                 tolerance,
                 must_converge,
                 starts_warm,
-                changes: None,
                 total: PhantomData,
             }),
             tolerance => Err(format!(
@@ -212,9 +191,6 @@ impl<T: Total> Program for PageRank<T> {
 
     #[inline(always)]
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
-        if let Some(changes) = &self.changes {
-            return self.update_by(changes, vertex, messages);
-        }
         if vertex.superstep() < 2 {
             cold_path();
             return self.update::<true>(vertex, messages);
@@ -223,25 +199,7 @@ impl<T: Total> Program for PageRank<T> {
     }
 
     fn master(&self, master: &mut Master<Self>) {
-        if let Some(changes) = self.changes {
-            master.aggregated.0 = changes.dangling_after(master.aggregated.0.into()).into();
-        }
         self.stop_at_tolerance(master);
-    }
-
-    fn by_changes(
-        &self,
-        superstep: u64,
-        &(dangling, _): &(T, T),
-        error: f64,
-        additions: u64,
-    ) -> Option<Self> {
-        let changes =
-            Changes::after(self.changes, (superstep, self.iterations), self.damping, dangling.into(), error);
-        let is_covered = changes::bound_covers(self.iterations, self.damping, error, additions);
-        Some(changes)
-            .filter(|_| is_covered && !self.starts_warm && self.tolerance == 0.0)
-            .map(|it| PageRank { changes: Some(it), ..*self })
     }
 
     fn has_converged(&self, &(_, change): &(T, T)) -> Option<bool> {
