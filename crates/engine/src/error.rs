@@ -13,6 +13,8 @@ pub enum Error {
     Interrupted,
     /// The store did not answer. Try the same again.
     Unavailable(Why),
+    /// The partitions do not hold the edges that they should. Forget all that was made of the input, and give the attempt up.
+    WrongGraph(String),
     /// Give the attempt up, and tell the coordinator.
     FailureReason(FailureReason),
 }

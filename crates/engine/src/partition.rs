@@ -33,6 +33,10 @@ pub struct PagedPartition {
     pub(crate) original_ids: Option<OriginalIds>,
     pub strings: Strings,
     pub is_placeholder: bool,
+    /// See [`Partition::merged_edges`].
+    pub merged_edges: u64,
+    /// See [`Partition::digest`]. One without edges has none, since it may stand in for a partition that an attempt does not read.
+    pub(crate) digest: Option<u64>,
 }
 
 /// The vertices that a partition knows of by itself. Its fields are those of a [`Partition`].
@@ -96,7 +100,8 @@ impl PagedPartition {
         partitioning: &Partitioning,
         pager: &Arc<Pager>,
     ) -> Result<PagedPartition> {
-        let Partition { senders, degrees, blocks, hub_degrees, hub_blocks, listed, original_ids, strings } =
+        let (digest, merged_edges) = ((partition.edges() > 0).then(|| partition.digest()), partition.merged_edges);
+        let Partition { senders, degrees, blocks, hub_degrees, hub_blocks, listed, original_ids, strings, .. } =
             partition;
         let mut table = Vec::new();
         senders.put_words(std::iter::once(0..senders.len()), &mut table);
@@ -117,6 +122,8 @@ impl PagedPartition {
             original_ids,
             strings,
             is_placeholder: false,
+            merged_edges,
+            digest,
         })
     }
 
@@ -142,6 +149,7 @@ impl PagedPartition {
             hub_degrees: self.hub_degrees.clone(),
             original_ids: self.original_ids.clone(),
             strings: self.strings.clone(),
+            merged_edges: self.merged_edges,
         })
     }
 

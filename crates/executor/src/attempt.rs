@@ -138,6 +138,7 @@ impl Executor {
     pub fn run(&mut self, assignment: &Arc<Assignment>, build: BuildProgram) -> Result<()> {
         let mut planned = None;
         let outcome = self.perform_tasks(assignment, build, &mut planned);
+        self.loader.forget_if_wrong(assignment, &outcome);
         let plan = planned.and_then(|(plan, _)| Arc::into_inner(plan));
         // A failure of this member's own may be due to the plan or the log, or to the memory that they take.
         self.kept_plan = match outcome {

@@ -1,6 +1,7 @@
 //! Makes the kind of [`Plan`] that an attempt needs, within the memory budget.
 
 use lockstep_engine::{Error, KeptPlan, OwnGraph, Plan, Result, Succession};
+use lockstep_net::Mesh;
 use lockstep_protocol::{Attempt, Footprint, Rank, ResumeFrom};
 
 use crate::load::{Partitions, Survey};
@@ -38,6 +39,8 @@ pub fn agree(
     };
     let may_last = matches!(purpose, Purpose::Supersteps { by_mirror: true, may_last: true, .. });
     *kept = kept.take().and_then(|kept| kept.fitted_to(&partitions));
+    let holds_edges = matches!(purpose, Purpose::Supersteps { .. });
+    let own_edges = partitions.iter().fold((0, 0), |sums, (_, it)| (sums.0 + it.edges(), sums.1 + it.merged_edges));
     let is_first = mesh.attempt() <= Attempt(1);
     let succession = match (is_first, may_last) {
         // The check comes last then, so that a member can write its tape while others still build.
@@ -87,8 +90,26 @@ pub fn agree(
     if is_first {
         check_same_input()?;
     }
+    if holds_edges {
+        check_edges(mesh, survey, &plan, own_edges)?;
+    }
     plan.signedness = survey.ids.signedness();
     Ok(plan)
+}
+
+/// Compares the edges that all members' partitions hold with those that were read, and with those that the `plan` follows. This
+/// member's hold and have merged the `own` ones.
+fn check_edges(mesh: &Mesh, survey: &Survey, plan: &Plan, own: (u64, u64)) -> Result<()> {
+    let (held, merged) = mesh.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1))?;
+    match survey.edges {
+        Some(read) if read != held + merged => {
+            Err(Error::WrongGraph(format!("{read} edges were read, but the partitions were built of {}", held + merged)))
+        }
+        _ if plan.edges != held => {
+            Err(Error::WrongGraph(format!("the partitions hold {held} edges, but the plan has {}", plan.edges)))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// A plan is kept only where that cannot make a job fail, or slow it down. All pages must fit in memory, with a quarter to spare for
@@ -110,14 +131,14 @@ mod tests {
     use lockstep_engine::PagedPartition;
     use lockstep_formats::IdsSeen;
     use lockstep_graph::{Alone, Chunk};
-    use lockstep_net::Mesh;
     use lockstep_protocol::{Exchange, PartitionId, Rank, Resources};
 
     use super::*;
     use crate::member::fixture;
 
-    /// Two members plan with partitions that fit together, and with these digests of what they were built from.
-    fn plan_with(digests: [u64; 2]) -> Vec<Result<u64, String>> {
+    /// Two members plan with partitions that fit together, and with these digests of what they were built from. They hold
+    /// 100 edges, of so many that were `read`.
+    fn plan_with(digests: [u64; 2], read: u64) -> Vec<Result<u64, String>> {
         let ring =
             Chunk { sources: (0..100).collect(), targets: (1..100).chain([0]).collect(), ..Chunk::default() };
         let partitioning = Arc::new(Alone::cut(&ring, 1, 2, false));
@@ -145,6 +166,7 @@ mod tests {
                 method: None,
                 ids: IdsSeen::default().decide().unwrap(),
                 input_digest: digests[rank],
+                edges: Some(read),
                 leaving_fraction: 1.0,
                 in_edge_skew: 1.0,
             };
@@ -171,7 +193,15 @@ mod tests {
 
     #[test]
     fn a_member_whose_partitions_are_from_another_reading_of_the_input_fails_the_job() {
-        assert_eq!(plan_with([7, 7]), [Ok(100), Ok(100)]);
-        assert_eq!(plan_with([7, 8]), [(); 2].map(|()| Err(format!("{:?}", Error::input_changed()))));
+        assert_eq!(plan_with([7, 7], 100), [Ok(100), Ok(100)]);
+        assert_eq!(plan_with([7, 8], 100), [(); 2].map(|()| Err(format!("{:?}", Error::input_changed()))));
+    }
+
+    #[test]
+    fn all_members_refuse_partitions_with_an_edge_more_or_less_than_was_read() {
+        for read in [99, 101] {
+            let why = format!("{read} edges were read, but the partitions were built of 100");
+            assert_eq!(plan_with([7, 7], read), [(); 2].map(|()| Err(format!("WrongGraph({why:?})"))));
+        }
     }
 }

@@ -46,7 +46,7 @@ impl Preparer {
 
     pub fn run(&mut self, assignment: &Assignment) -> Result<()> {
         let (mut spooled, mut planned) = (None, None);
-        assignment.perform_tasks(|task| match task {
+        let outcome = assignment.perform_tasks(|task| match task {
             Task::Link => {
                 memory::free_eagerly();
                 assignment.link()?;
@@ -66,7 +66,9 @@ impl Preparer {
                 self.write(assignment, plan, room, splits, *weights)
             }
             loading => self.loader.perform(assignment, loading),
-        })
+        });
+        self.loader.forget_if_wrong(assignment, &outcome);
+        outcome
     }
 
     /// Only a plan tells how many vertices there are. It also checks that the partitions fit together.

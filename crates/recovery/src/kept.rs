@@ -70,6 +70,7 @@ impl<D: Data> Kept<D> {
                 partitions.drain(..).for_each(|(id, it)| self.partitions.insert(id, it, None));
             }
             Event::Surveyed(numbering) => self.take_up_survey(Some(*numbering)),
+            Event::GraphForgotten => self.take_up_survey(None),
             Event::PartitionBuilt(id, it) => self.partitions.insert(*id, it.clone(), Some(attempt)),
             Event::GraphSaved(file) => {
                 self.partitions.mark_saved(&file.partitions, attempt);

@@ -127,6 +127,8 @@ pub enum Event<D: Data> {
         damaged: Vec<Item>,
     },
     Concluded(Outcome),
+    /// A check of the edges has failed, so the member has dropped its survey and its spools. It then gives the attempt up.
+    GraphForgotten,
     GraphRead {
         /// That of the member's survey, if it has one by now.
         numbering: Option<Numbering>,

@@ -573,3 +573,13 @@ fn a_task_that_ends_after_its_attempt_does_not_advance_the_next() {
     member.handle(cluster.now, ended, Event::Planned);
     assert!(matches!(member.poll_task(cluster.now, cluster.plan.attempt), Next::Run(Task::Link)));
 }
+
+#[test]
+fn a_member_that_has_forgotten_its_graph_loads_all_of_its_partitions_again() {
+    let mut cluster = Cluster::start();
+    cluster.run(2);
+    cluster.tell(0, Event::GraphForgotten);
+    cluster.begin();
+    let inventory = cluster.next_inventory();
+    assert_eq!((inventory.numbering, inventory.graph, inventory.missing), (None, Vec::new(), own(0)));
+}

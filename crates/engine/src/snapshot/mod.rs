@@ -1,7 +1,7 @@
 //! A member's state at the start of a superstep, as bytes.
 //!
 //! It is keyed by partition and says nothing of mirrors or ranks, so any member of any later attempt can take any part of it
-//! up. A partition is a sequence of *pieces*: the blocks of its vertices, an empty block, and then the pages of its
+//! up. A partition is a sequence of *pieces*: a block with the digest of its edges, the blocks of its vertices, an empty block, and then the pages of its
 //! uncombined messages, if it has any.
 //!
 //! A snapshot is streamed: each block is coded while it is in the cache, and no thread holds more than one batch.
@@ -26,6 +26,8 @@ use crate::{CallScope, Caller, Error, Page, PageBuffer, Plan, Result, Shard, par
 
 /// Pieces are written in batches of about this size, so that a reader finds a partition in long runs although threads take turns.
 const BATCH_BYTES: usize = 2 << 20;
+
+const NO_DIGEST: u64 = 0;
 
 /// Hands each piece of a partition, in order, to the function given.
 pub type ReadPieces<'a> = dyn Fn(PartitionId, &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> + Sync + 'a;
@@ -58,6 +60,7 @@ impl Snapshotter<'_> {
                 pages: Vec::new(),
                 outcome: Ok(()),
             };
+            writer.put(|out| shard.partition.digest.unwrap_or(NO_DIGEST).encode(out));
             let runs = put(index, &mut writer);
             writer.finish(&runs)
         })?;
@@ -182,12 +185,24 @@ pub(crate) fn read_shard(
         }
         has_vertices = chain.take(piece, &mut vertices).ok_or_else(misfit)? == 0;
         if has_vertices {
-            take_vertices(&std::mem::take(&mut vertices)).ok_or_else(misfit)?;
+            let mut rest = &std::mem::take(&mut vertices)[..];
+            check_digest(u64::decode(&mut rest).ok_or_else(misfit)?, shard)?;
+            take_vertices(rest).ok_or_else(misfit)?;
         }
         Ok(())
     };
     read(shard.id, &mut |piece| CallScope::Data.run(|| take_piece(piece)))?;
     has_vertices.then_some(()).ok_or_else(misfit)
+}
+
+/// Refuses state that was `saved` for the same vertices with other edges.
+fn check_digest(saved: u64, shard: &Shard) -> Result<()> {
+    match shard.partition.digest {
+        Some(own) if own != saved && saved != NO_DIGEST => {
+            Err(Error::WrongGraph(format!("partition {} has other edges than it had at the checkpoint", shard.id)))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Fills `values` with what [`Writer::put_values`] has written of as many.

@@ -16,6 +16,7 @@ mod loader;
 mod malformed;
 mod master;
 mod original_ids;
+mod other_edges;
 mod paging;
 #[path = "../../../lockstep/examples/components/program.rs"]
 mod plain_components;

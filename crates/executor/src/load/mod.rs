@@ -35,7 +35,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use lockstep_engine::{Links, PagedPartition, Result};
+use lockstep_engine::{Error, Links, PagedPartition, Result};
 use lockstep_graph::{OriginalIds, Partition};
 use lockstep_program::Weights;
 use lockstep_protocol::{Activity, Attempt, InputWeights, JobSetup, Layout, PartitionId, Resources};
@@ -285,6 +285,16 @@ impl Loader {
         self.spools.clear();
     }
 
+    /// If an attempt's `outcome` is that the graph is wrong, this drops all that was made of the input. The next attempt loads anew.
+    pub fn forget_if_wrong(&mut self, assignment: &Assignment, outcome: &Result<()>) {
+        if let Err(Error::WrongGraph(why)) = outcome {
+            tracing::error!("{why}, which is a fault of the hardware or of Lockstep; this worker loads its share anew");
+            self.drop_spools();
+            (self.survey, self.waves) = (None, Waves::default());
+            assignment.tell(Event::GraphForgotten);
+        }
+    }
+
     /// The input must be open. Repeated edges change no component, so a job that contracts its graph keeps them.
     fn merging(&self) -> Merging {
         match self.copies_of_edge() {
@@ -323,7 +333,8 @@ impl Loader {
             })
         };
         let share = Share { splits: &splits, replay: &replay };
-        let surveyor = Surveyor { assignment, job: &self.job, budget, spools, share, layout };
+        let left_out = repeats.count() << u32::from(layout.both_ways);
+        let surveyor = Surveyor { assignment, job: &self.job, budget, spools, share, layout, repeats: left_out };
         let (survey, renumbered, original_ids) = self.agree_on_survey(&surveyor, inventories)?;
         assignment.tell(Event::Surveyed(numbering_of(&survey)));
         let survey = self.survey.insert(Arc::new(survey)).clone();

@@ -53,6 +53,7 @@ impl RoughSample {
             method: None,
             ids: ids.decide().map_err(failure::of_input)?,
             input_digest: 0,
+            edges: None,
             leaving_fraction: 1.0,
         };
         Ok((survey, hubs))

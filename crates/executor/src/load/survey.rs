@@ -32,6 +32,8 @@ pub struct Survey {
     pub ids: IdType,
     /// The digest of all that was read. It is 0 for the survey of a prepared graph, whose files have checksums.
     pub input_digest: u64,
+    /// Exactly so many edges go to the builders of all partitions. That is not known of a prepared graph either.
+    pub edges: Option<u64>,
     /// About this fraction of the edges lead out of their partitions. It is not saved, and is 1 where it is not known.
     pub leaving_fraction: f64,
     /// The most edges that lead to any member's partitions are about this many times the mean. It is infinite where it is not known.
@@ -47,12 +49,13 @@ pub enum RenumberingMethod {
 
 impl Survey {
     pub fn to_bytes(&self) -> Vec<u8> {
-        [&self.input_digest.to_le_bytes(), &self.to_prepared_bytes()[..]].concat()
+        let head = postcard::to_stdvec(&(self.input_digest, self.edges)).expect("plain numbers");
+        [head, self.to_prepared_bytes()].concat()
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Option<Survey> {
-        let (digest, rest) = bytes.split_first_chunk()?;
-        Some(Survey { input_digest: u64::from_le_bytes(*digest), ..Survey::from_prepared_bytes(rest)? })
+        let ((input_digest, edges), rest) = postcard::take_from_bytes(bytes).ok()?;
+        Some(Survey { input_digest, edges, ..Survey::from_prepared_bytes(rest)? })
     }
 
     pub fn to_prepared_bytes(&self) -> Vec<u8> {
@@ -72,6 +75,7 @@ impl Survey {
             method,
             ids,
             input_digest: 0,
+            edges: None,
             leaving_fraction: 1.0,
             in_edge_skew: f64::INFINITY,
         })
@@ -86,6 +90,8 @@ pub struct Surveyor<'a> {
     pub spools: &'a Spools,
     pub share: Share<'a>,
     pub layout: Layout,
+    /// The share lacks so many edges of its spools, which are repeats.
+    pub repeats: u64,
 }
 
 impl Surveyor<'_> {
@@ -111,7 +117,8 @@ impl Surveyor<'_> {
         let guessed = self.spools.input().guessed_stride;
         let fitting = Sample::stride(all.edges + all.listed, self.job.partitions);
         let stride = if fitting > 4 * guessed { fitting } else { guessed };
-        let sample = sample_each(self.share, |split| match self.spools.sample(split, stride) {
+        // A spool's own sample has the repeats, and whether it was kept must not decide the cuts.
+        let sample = sample_each(self.share, |split| match self.spools.sample(split, stride).filter(|_| self.repeats == 0) {
             Some(sample) => Ok(sample),
             None => self.replay(self.share, split, Sampler::new(stride, split)),
         })?;
@@ -164,6 +171,9 @@ impl Surveyor<'_> {
             .assignment
             .mesh
             .all_reduce(own, |a, b| ([a.0, b.0].into_iter().sum(), a.1.merge(b.1), a.2 + b.2))?;
+        if all.splits != SplitCounts::hash_of_splits(0..input.split_costs().len()) {
+            return Err(Error::WrongGraph("the workers have not read each split of the input once".into()));
+        }
         input.check_edge_count(edges_in_files)?;
         let ids = ids.decide().map_err(failure::of_input)?;
         input.sieve.iter().try_for_each(|sieve| sieve.check_against(ids))?;
@@ -199,9 +209,9 @@ impl Surveyor<'_> {
             .edges
             .iter()
             .filter(|&&(source, target)| partitioning.range_of(source) != partitioning.range_of(target));
-        let own = (leaving.count(), sample.edges.len(), sample_need.get().is_some());
-        let (leaving, sampled, is_refused) =
-            communicator.0.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1, a.2 || b.2))?;
+        let own = (leaving.count(), sample.edges.len(), sample_need.get().is_some(), self.repeats);
+        let (leaving, sampled, is_refused, repeats) =
+            communicator.0.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1, a.2 || b.2, a.3 + b.3))?;
         let survey = Survey {
             in_edge_skew: in_edge_skew(self.assignment, self.budget, &partitioning, sample)?,
             partitioning: Arc::new(partitioning),
@@ -210,6 +220,7 @@ impl Surveyor<'_> {
             method: None,
             ids,
             input_digest: all.digest,
+            edges: Some(all.edges - repeats),
             leaving_fraction: (leaving + 1) as f64 / (sampled + 1) as f64,
         };
         match sample_need.get() {

@@ -33,6 +33,7 @@ impl ControlChannel {
             Ok(()) | Err(Error::Interrupted) => return,
             Err(Error::FailureReason(failure)) if !self.heeds_fstab => failure,
             Err(Error::FailureReason(failure)) => crate::storage::failure::unless_disk_is_missing(failure),
+            Err(Error::WrongGraph(why)) => FailureReason::Broken(why),
             Err(Error::Unavailable(why)) => FailureReason::Broken(why.into()),
         };
         tracing::debug!(?failure, "gave the attempt up");

@@ -87,11 +87,12 @@ impl Builder {
         self.vertices.extend(self.order.iter().map(|&sender| self.edges.senders.id(sender)));
         let senders = Packed::new(&self.vertices);
         let mut degrees = Vec::from_iter(self.order.iter().map(|&sender| self.degrees[sender as usize]));
-        let is_large = self.edges.len() > most_reused_edges;
+        let (mut received, is_large) = (self.edges.len(), self.edges.len() > most_reused_edges);
         let merging = merge.map(|merge| Merging { merge, degrees: &mut degrees });
         let blocks = self.transposer.blocks(&mut self.edges, &self.order, is_large, merging);
 
         self.gather(partitioning, from_hubs, true)?;
+        received += self.edges.len();
         self.edges.count_degrees(&mut self.degrees);
         if self.degrees.len() > partitioning.hubs().ids().len() {
             return Err(BuildError::Malformed.into());
@@ -100,7 +101,7 @@ impl Builder {
             (Vec::from_iter(0..self.degrees.len() as u32), self.edges.len() > most_reused_edges);
         let merging = merge.map(|merge| Merging { merge, degrees: &mut self.degrees });
         let hub_blocks = self.transposer.blocks(&mut self.edges, &hubs, is_large, merging);
-        Ok(Partition {
+        let partition = Partition {
             senders,
             degrees,
             blocks,
@@ -109,7 +110,10 @@ impl Builder {
             listed,
             original_ids: None,
             strings: Default::default(),
-        })
+            merged_edges: 0,
+        };
+        let merged_edges = merge.map_or(0, |_| received as u64 - partition.edges());
+        Ok(Partition { merged_edges, ..partition })
     }
 
     /// The sources of edges `from_hubs` are the hubs' numbers.

@@ -4,6 +4,9 @@
 //! changes once built. So it is valid on any worker and in any attempt of its job, and can be saved
 //! while supersteps read it.
 
+use bytemuck::cast_slice;
+use xxhash_rust::xxh3::Xxh3;
+
 use crate::bytes::{put_array, put_count, take_array, take_count};
 use crate::compact::weights;
 use crate::{BLOCK_SENDERS, Block, OriginalIds, Packed, Renumbering, Strings};
@@ -27,6 +30,8 @@ pub struct Partition {
     /// If the user's ids are strings, a run of them in byte order: the nth partition keeps the nth run,
     /// whichever vertices it has.
     pub strings: Strings,
+    /// So many more edges came to its builder, and were merged with parallel ones. A prepared graph does not keep this.
+    pub merged_edges: u64,
 }
 
 impl Partition {
@@ -52,6 +57,21 @@ impl Partition {
         self.block_edges() + self.hub_edges()
     }
 
+    /// Returns a hash of its edges and their weights. The layout depends only on which edges there are, and so does this.
+    pub fn digest(&self) -> u64 {
+        let mut hasher = Xxh3::new();
+        hash_ids(&mut hasher, self.senders.iter());
+        for block in self.blocks.iter().chain(&self.hub_blocks).map(Block::view) {
+            for bounds in [&block.class_rows[..], block.long_edges] {
+                hasher.update(cast_slice(bounds));
+            }
+            hasher.update(cast_slice(block.senders()));
+            hasher.update(cast_slice(block.weights));
+            hash_ids(&mut hasher, block.targets.iter());
+        }
+        hasher.digest()
+    }
+
     pub fn heap_bytes(&self) -> usize {
         let ids =
             [&self.senders, &self.listed, &self.hub_degrees].map(Packed::heap_bytes).iter().sum::<usize>();
@@ -65,11 +85,12 @@ impl Partition {
         self.put_unweighted(out);
         self.put_weights(out);
         self.strings.put(out);
+        put_count(out, self.merged_edges);
     }
 
     pub fn take(input: &mut &[u8]) -> Option<Partition> {
         let partition = Partition::take_unweighted(input)?.take_weights(input)?;
-        Some(Partition { strings: Strings::take(input)?, ..partition })
+        Some(Partition { strings: Strings::take(input)?, merged_edges: take_count(input)?, ..partition })
     }
 
     /// Apart from the rest, so that a program that ignores them need not read them.
@@ -116,6 +137,7 @@ impl Partition {
             listed: Packed::take(input)?,
             original_ids: OriginalIds::take(input)?,
             strings: Strings::default(),
+            merged_edges: 0,
             degrees: take_array(input)?,
             blocks: take_blocks(input)?,
             hub_blocks: take_blocks(input)?,
@@ -125,6 +147,14 @@ impl Partition {
             && add_up(degrees.iter().map(|&degree| degree.into()), blocks)
             && add_up(hub_degrees.iter(), hub_blocks);
         is_sound.then_some(partition)
+    }
+}
+
+fn hash_ids(hasher: &mut Xxh3, mut ids: impl ExactSizeIterator<Item = u64>) {
+    let mut batch = [0; 512];
+    while ids.len() > 0 {
+        let count = batch.iter_mut().zip(&mut ids).map(|(place, id)| *place = id).count();
+        hasher.update(cast_slice(&batch[..count]));
     }
 }
 

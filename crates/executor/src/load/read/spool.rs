@@ -116,6 +116,15 @@ pub struct SplitCounts {
     pub listed: u64,
     pub chunk_bytes: u64,
     pub digest: u64,
+    /// This tells [which splits](Self::hash_of_splits) they are.
+    pub splits: u64,
+}
+
+impl SplitCounts {
+    /// Returns a hash of their numbers that ignores their order.
+    pub fn hash_of_splits(splits: impl IntoIterator<Item = usize>) -> u64 {
+        splits.into_iter().map(|split| split_mix(split as u64)).fold(0, u64::wrapping_add)
+    }
 }
 
 impl Sum for SplitCounts {
@@ -125,6 +134,7 @@ impl Sum for SplitCounts {
             listed: a.listed + b.listed,
             chunk_bytes: a.chunk_bytes + b.chunk_bytes,
             digest: a.digest.wrapping_add(b.digest),
+            splits: a.splits.wrapping_add(b.splits),
         })
     }
 }
@@ -468,7 +478,7 @@ impl Spools {
             spool.append(chunk, scratch.as_mut().filter(|_| has_room()), bytes);
             Ok(())
         })?;
-        spool.counts.digest = input.digest(split);
+        (spool.counts.digest, spool.counts.splits) = (input.digest(split), SplitCounts::hash_of_splits([split]));
         if input.has_string_ids {
             spool.strings = SpooledStrings::new(table, scratch.as_mut().filter(|_| has_room()));
         }

@@ -76,6 +76,11 @@ impl Repeats {
         .map(Repeats)
     }
 
+    /// Returns how many this member's splits have.
+    pub fn count(&self) -> u64 {
+        self.0.values().flatten().map(|answers| answers.outline.count).sum()
+    }
+
     pub fn of(&self, split: usize) -> Result<SplitRepeats> {
         let mut repeats = SplitRepeats::default();
         if let Some(Some(answers)) = self.0.get(&split) {
