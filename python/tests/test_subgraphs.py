@@ -98,3 +98,18 @@ def test_a_mistake_is_refused_with_its_cause(cluster: Connection) -> None:
         cluster.wcc([(1, 2**64 - 1)], without=[-1])
     with pytest.raises(JobError, match="leave out --distinct"):
         cluster.run(halt, {"source": [1], "target": [2], "year": [3]}, distinct=True)
+
+
+@pytest.mark.parametrize("compile", ["always", "never"])
+def test_an_undirected_program_has_each_distinct_neighbour_once(cluster: Connection, compile: Any) -> None:
+    @lockstep.program(combiner=sum, undirected=True)
+    def friends(vertex: Vertex[int, int], messages: Messages[int]) -> None:
+        if vertex.superstep == 0:
+            vertex.send_to_neighbours(1)
+        vertex.value = sum(messages)
+        vertex.vote_to_halt()
+
+    edges = [(1, 2), (2, 1), (2, 3), (2, 3), (4, 4)]
+    for undirected in False, True:
+        found = cluster.run(friends, edges, distinct=True, undirected=undirected, compile=compile)
+        assert found.to_dict() == {1: 1, 2: 2, 3: 1, 4: 1}

@@ -300,6 +300,7 @@ impl Loader {
         match self.copies_of_edge() {
             _ if !self.spools.input().is_distinct || self.budget.contracts => Merging::Nowhere,
             1 => Merging::InBuilder,
+            _ if read::has_undirected_program(&self.job, self.layout.both_ways) => Merging::InBuilder,
             _ => Merging::BeforeShuffle,
         }
     }

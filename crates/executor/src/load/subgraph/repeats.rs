@@ -1,6 +1,6 @@
 //! Finds the edges that `--distinct` leaves out: all but the lightest from each source to each target.
 //!
-//! Such edges meet in one partition, so its builder can merge them. That will not do if a program's layout adds reversed copies
+//! Such edges meet in one partition, so its builder can merge them. That will not do if a built-in program's layout adds reversed copies
 //! to a directed graph, since a copy would then merge with a real edge. Nor will it do for the plain edges of a prepared
 //! graph. In those cases each edge is first sent to the home of its two ends, which tells its reader if it is a repeat.
 
