@@ -100,9 +100,19 @@ impl PagedPartition {
         partitioning: &Partitioning,
         pager: &Arc<Pager>,
     ) -> Result<PagedPartition> {
-        let (digest, merged_edges) = ((partition.edges() > 0).then(|| partition.digest()), partition.merged_edges);
-        let Partition { senders, degrees, blocks, hub_degrees, hub_blocks, listed, original_ids, strings, .. } =
-            partition;
+        let (digest, merged_edges) =
+            ((partition.edges() > 0).then(|| partition.digest()), partition.merged_edges);
+        let Partition {
+            senders,
+            degrees,
+            blocks,
+            hub_degrees,
+            hub_blocks,
+            listed,
+            original_ids,
+            strings,
+            ..
+        } = partition;
         let mut table = Vec::new();
         senders.put_words(std::iter::once(0..senders.len()), &mut table);
         words::put(&mut table, &degrees);

@@ -185,6 +185,9 @@ impl Executor {
                 self.spill.when_full(Arc::new(warden.clone()));
                 let (computation, replayed) =
                     self.resume(assignment, plan, room, prefetched.take().expect(IN_ORDER), computes)?;
+                if let Some(history) = self.aggregator_history.as_mut() {
+                    history.pool(&assignment.mesh)?;
+                }
                 if self.program_info.changes_graph {
                     // The computation frees the rest of the plan at its first change.
                     *plan = Arc::new(plan.only_vertices()?);
@@ -207,7 +210,15 @@ impl Executor {
                 running.as_mut().expect(IN_ORDER).checkpoint(|computation, on_taken| {
                     let ((plan, _), method) =
                         (planned.as_ref().expect(IN_ORDER), self.loader.survey().method);
-                    self.loader.segments.write(assignment, name, (plan, method), computation, on_taken)
+                    let history = self.aggregator_history.as_ref();
+                    self.loader.segments.write(
+                        assignment,
+                        name,
+                        (plan, method),
+                        history,
+                        computation,
+                        on_taken,
+                    )
                 })
             }
             Task::Copy(outgoing) => {
@@ -541,7 +552,8 @@ impl Executor {
             }
         };
         if let Some(from) = &assignment.plan.resume_from {
-            segments.restore(assignment, &self.budget, from, &mut *computation)?;
+            let history = self.aggregator_history.as_mut();
+            segments.restore(assignment, &self.budget, from, history, &mut *computation)?;
         }
         Ok(computation)
     }

@@ -40,7 +40,8 @@ pub fn agree(
     let may_last = matches!(purpose, Purpose::Supersteps { by_mirror: true, may_last: true, .. });
     *kept = kept.take().and_then(|kept| kept.fitted_to(&partitions));
     let holds_edges = matches!(purpose, Purpose::Supersteps { .. });
-    let own_edges = partitions.iter().fold((0, 0), |sums, (_, it)| (sums.0 + it.edges(), sums.1 + it.merged_edges));
+    let own_edges =
+        partitions.iter().fold((0, 0), |sums, (_, it)| (sums.0 + it.edges(), sums.1 + it.merged_edges));
     let is_first = mesh.attempt() <= Attempt(1);
     let succession = match (is_first, may_last) {
         // The check comes last then, so that a member can write its tape while others still build.
@@ -102,12 +103,14 @@ pub fn agree(
 fn check_edges(mesh: &Mesh, survey: &Survey, plan: &Plan, own: (u64, u64)) -> Result<()> {
     let (held, merged) = mesh.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1))?;
     match survey.edges {
-        Some(read) if read != held + merged => {
-            Err(Error::WrongGraph(format!("{read} edges were read, but the partitions were built of {}", held + merged)))
-        }
-        _ if plan.edges != held => {
-            Err(Error::WrongGraph(format!("the partitions hold {held} edges, but the plan has {}", plan.edges)))
-        }
+        Some(read) if read != held + merged => Err(Error::WrongGraph(format!(
+            "{read} edges were read, but the partitions were built of {}",
+            held + merged
+        ))),
+        _ if plan.edges != held => Err(Error::WrongGraph(format!(
+            "the partitions hold {held} edges, but the plan has {}",
+            plan.edges
+        ))),
         _ => Ok(()),
     }
 }

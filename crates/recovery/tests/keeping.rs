@@ -579,7 +579,6 @@ fn a_member_that_has_forgotten_its_graph_loads_all_of_its_partitions_again() {
     let mut cluster = Cluster::start();
     cluster.run(2);
     cluster.tell(0, Event::GraphForgotten);
-    cluster.begin();
     let inventory = cluster.next_inventory();
     assert_eq!((inventory.numbering, inventory.graph, inventory.missing), (None, Vec::new(), own(0)));
 }

@@ -198,9 +198,10 @@ pub(crate) fn read_shard(
 /// Refuses state that was `saved` for the same vertices with other edges.
 fn check_digest(saved: u64, shard: &Shard) -> Result<()> {
     match shard.partition.digest {
-        Some(own) if own != saved && saved != NO_DIGEST => {
-            Err(Error::WrongGraph(format!("partition {} has other edges than it had at the checkpoint", shard.id)))
-        }
+        Some(own) if own != saved && saved != NO_DIGEST => Err(Error::WrongGraph(format!(
+            "partition {} has other edges than it had at the checkpoint",
+            shard.id
+        ))),
         _ => Ok(()),
     }
 }

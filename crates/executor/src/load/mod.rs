@@ -288,7 +288,9 @@ impl Loader {
     /// If an attempt's `outcome` is that the graph is wrong, this drops all that was made of the input. The next attempt loads anew.
     pub fn forget_if_wrong(&mut self, assignment: &Assignment, outcome: &Result<()>) {
         if let Err(Error::WrongGraph(why)) = outcome {
-            tracing::error!("{why}, which is a fault of the hardware or of Lockstep; this worker loads its share anew");
+            tracing::error!(
+                "{why}, which is a fault of the hardware or of Lockstep; this worker loads its share anew"
+            );
             self.drop_spools();
             (self.survey, self.waves) = (None, Waves::default());
             assignment.tell(Event::GraphForgotten);
@@ -335,7 +337,8 @@ impl Loader {
         };
         let share = Share { splits: &splits, replay: &replay };
         let left_out = repeats.count() << u32::from(layout.both_ways);
-        let surveyor = Surveyor { assignment, job: &self.job, budget, spools, share, layout, repeats: left_out };
+        let surveyor =
+            Surveyor { assignment, job: &self.job, budget, spools, share, layout, repeats: left_out };
         let (survey, renumbered, original_ids) = self.agree_on_survey(&surveyor, inventories)?;
         assignment.tell(Event::Surveyed(numbering_of(&survey)));
         let survey = self.survey.insert(Arc::new(survey)).clone();

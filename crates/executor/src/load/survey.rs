@@ -118,9 +118,11 @@ impl Surveyor<'_> {
         let fitting = Sample::stride(all.edges + all.listed, self.job.partitions);
         let stride = if fitting > 4 * guessed { fitting } else { guessed };
         // A spool's own sample has the repeats, and whether it was kept must not decide the cuts.
-        let sample = sample_each(self.share, |split| match self.spools.sample(split, stride).filter(|_| self.repeats == 0) {
-            Some(sample) => Ok(sample),
-            None => self.replay(self.share, split, Sampler::new(stride, split)),
+        let sample = sample_each(self.share, |split| {
+            match self.spools.sample(split, stride).filter(|_| self.repeats == 0) {
+                Some(sample) => Ok(sample),
+                None => self.replay(self.share, split, Sampler::new(stride, split)),
+            }
         })?;
         Ok((self.cut(all, ids, self.share, &sample, stride)?, sample))
     }

@@ -18,6 +18,10 @@ const HEADER_KEY: u64 = u64::MAX;
 /// In a checkpoint's files: how the vertices were renumbered, if they were. It outlasts the workers and the saved graph.
 const GROUPING_KEY: u64 = u64::MAX - 1;
 
+/// In the checkpoint's file that has the [first partition](FIRST): the history of a user's aggregators.
+const HISTORY_KEY: u64 = u64::MAX - 2;
+const FIRST: PartitionId = PartitionId(0);
+
 /// The final checkpoint has each partition's vertex list under this key.
 fn vertex_list_key(partition: PartitionId) -> u64 {
     1 << u32::BITS | u64::from(partition.0)

@@ -20,7 +20,8 @@ use lockstep_store::{Pace, Store};
 use parking_lot::Mutex;
 
 use super::read::transfer;
-use super::{GROUPING_KEY, HEADER_KEY, vertex_list_key};
+use super::{FIRST, GROUPING_KEY, HEADER_KEY, HISTORY_KEY, vertex_list_key};
+use crate::aggregator_history::AggregatorHistory;
 use crate::load::{Partitions, RenumberingMethod};
 use crate::member::Assignment;
 use crate::memory::Budget;
@@ -82,6 +83,7 @@ impl Segments {
         assignment: &Assignment,
         name: SegmentName,
         (plan, method): (&Plan, Option<RenumberingMethod>),
+        history: Option<&AggregatorHistory>,
         computation: &mut dyn Computation,
         on_taken: &dyn Fn(&dyn Computation),
     ) -> Result<()> {
@@ -97,6 +99,9 @@ impl Segments {
         let saved = saved.and_then(|header| {
             if computation.position().finished {
                 plan.save_vertex_lists(&|id, pieces| append(vertex_list_key(id), pieces))?;
+            }
+            if let Some(history) = history.filter(|_| plan.shards.iter().any(|it| it.id == FIRST)) {
+                append(HISTORY_KEY, &[&history.to_bytes()])?;
             }
             Ok(header)
         });
@@ -140,7 +145,10 @@ impl Segments {
                 wanted.partitions.iter().map(|id| id.0.into()),
                 wanted.partitions.iter().copied().map(vertex_list_key),
             );
-            (segment.name, [HEADER_KEY].into_iter().chain(lists).chain(values).map(pages_of).collect())
+            (
+                segment.name,
+                [HEADER_KEY, HISTORY_KEY].into_iter().chain(lists).chain(values).map(pages_of).collect(),
+            )
         };
         let is_lost = |it: &&SegmentToRead| it.sources.holders.is_empty() && !it.sources.fragments.is_empty();
         Segments { prefetched: from.segments.iter().filter(is_lost).map(fetch).collect(), ..self.clone() }
@@ -152,10 +160,14 @@ impl Segments {
         assignment: &Assignment,
         budget: &Budget,
         from: &ResumeFrom,
+        mut history: Option<&mut AggregatorHistory>,
         computation: &mut dyn Computation,
     ) -> Result<()> {
         self.read(assignment, budget, from, &from.segments, |segments| {
             let header = segments.first().ok_or_else(incomplete)?.only_piece(HEADER_KEY)?;
+            if let Some((history, segment)) = history.as_mut().zip(segment_with(segments, FIRST).ok()) {
+                segment.visit(HISTORY_KEY, |piece| history.restore(piece))?;
+            }
             let has_growing_values = computation.growth(0).is_some();
             computation.restore(&header, &|partition, take| {
                 if has_growing_values {

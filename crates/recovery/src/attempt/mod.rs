@@ -258,7 +258,11 @@ impl<D: Data> Course<D> {
                 self.stage = Stage::Finished;
             }
             Event::GaveUp(failure) => self.give_up(failure, kept),
-            Event::Surveyed(_) | Event::GraphForgotten | Event::PartitionBuilt(..) | Event::InputTimed(_) | Event::GraphSaved(_) => {}
+            Event::Surveyed(_)
+            | Event::GraphForgotten
+            | Event::PartitionBuilt(..)
+            | Event::InputTimed(_)
+            | Event::GraphSaved(_) => {}
         }
     }
 

@@ -478,7 +478,8 @@ impl Spools {
             spool.append(chunk, scratch.as_mut().filter(|_| has_room()), bytes);
             Ok(())
         })?;
-        (spool.counts.digest, spool.counts.splits) = (input.digest(split), SplitCounts::hash_of_splits([split]));
+        (spool.counts.digest, spool.counts.splits) =
+            (input.digest(split), SplitCounts::hash_of_splits([split]));
         if input.has_string_ids {
             spool.strings = SpooledStrings::new(table, scratch.as_mut().filter(|_| has_room()));
         }
