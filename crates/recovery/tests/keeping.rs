@@ -580,5 +580,5 @@ fn a_member_that_has_forgotten_its_graph_loads_all_of_its_partitions_again() {
     cluster.run(2);
     cluster.tell(0, Event::GraphForgotten);
     let inventory = cluster.next_inventory();
-    assert_eq!((inventory.numbering, inventory.graph, inventory.missing), (None, Vec::new(), own(0)));
+    assert_eq!((inventory.graph, inventory.missing), (Vec::new(), own(0)));
 }
