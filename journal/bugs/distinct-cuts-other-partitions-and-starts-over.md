@@ -8,6 +8,6 @@
 
 **Fix.** A worker that has repeats to leave out always samples again.
 
-**Test.** `the_cuts_of_a_graph_without_repeats_do_not_depend_on_the_workers`.
+**Test.** `test_the_cuts_of_a_graph_without_repeats_do_not_depend_on_the_workers`.
 
 **Cost.** One more pass over the spools in such a job.
