@@ -83,7 +83,7 @@ class Load:
         asked = now()
         files = insist(lambda: storage.describe_files(self.client.store)) or {}
         cluster = (insist(lambda: self.client.ask_leader("/api/cluster")) or [0, None])[1] or {"jobs": []}
-        kept = [name for name in files if not name.startswith("log/")]
+        kept = [name for name in files if not name.startswith(("log/", "log-copy/"))]
         self.log.note("end", asked=asked, store=kept, jobs=[job["job"] for job in cluster["jobs"]])
         if self.options.data.startswith("s3://"):
             self.look_at_uploads()

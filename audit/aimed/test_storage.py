@@ -103,9 +103,12 @@ def test_p82_a_harmed_log_is_rejected_until_it_is_restored(rig: Rig) -> None:
             *HARMS.values(),
             *[lambda it, foreign=foreign: shutil.copy(foreign, it)] * foreign.exists(),
         ]:
-            harm(entry)
+            files = entry, Path("store/log-copy", entry.name)
+            for file in files:
+                harm(file)
             assert "log/" in reason_for_refusing(rig)
-            entry.write_bytes(content)
+            for file in files:
+                file.write_bytes(content)
     rig.add_coordinator()
     assert rig.finish(job)["state"] == "done"
 
@@ -134,7 +137,7 @@ def test_p117_the_secret_is_private_replaceable_and_checked() -> None:
 def test_p131_a_copy_of_a_store_is_refused_and_once_adopted_leaves_outputs_alone(rig: Rig) -> None:
     job = rig.submit(f"{ENDLESS} --checkpoint-every 0")
     rig.until(job, lambda it: it["superstep"] > 10)
-    shutil.copytree("store", "copy", ignore=shutil.ignore_patterns("log"))
+    shutil.copytree("store", "copy", ignore=shutil.ignore_patterns("log", "log-copy"))
     shutil.copytree("store/log", "copy/log")
     claim = sorted(Path(f".{job}.lockstep").rglob("*"))
     for words in ["coordinator", "worker", "status"]:

@@ -43,6 +43,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="LockstepStandbyNotReady", cluster="ill"}', value: 1}
 
+  - name: an old repair of the log is no alarm, but a new one or a loss is
+    interval: 1m
+    input_series:
+      - {series: 'lockstep_log_repaired_files_total{cluster="well"}', values: 0 1x89}
+      - {series: 'lockstep_log_repaired_files_total{cluster="ill"}', values: 0x80 1x9}
+      - {series: 'lockstep_log_lost_entries{cluster="well"}', values: 0x90}
+      - {series: 'lockstep_log_lost_entries{cluster="ill"}', values: 1x90}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 90m
+        exp_samples:
+          - {labels: '{alertname="LockstepLogRepaired", cluster="ill"}', value: 1}
+          - {labels: '{alertname="LockstepLogEntryLost", cluster="ill"}', value: 1}
+
   - name: a job that recovers and goes on is no alarm
     interval: 1m
     input_series:

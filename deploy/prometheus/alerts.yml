@@ -23,6 +23,18 @@ groups:
         annotations:
           summary: A standby of {{ $labels.cluster }} cannot use the store, so it could not take over.
 
+      - alert: LockstepLogRepaired
+        expr: max by (cluster) (increase(lockstep_log_repaired_files_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The store of {{ $labels.cluster }} has lost or damaged a file of the log, which has been repaired.
+
+      - alert: LockstepLogEntryLost
+        expr: max by (cluster) (lockstep_log_lost_entries) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: An entry in the log of {{ $labels.cluster }} has lost both of its files.
+
       - alert: LockstepJobFailed
         expr: max by (cluster) (lockstep_last_job_failure_timestamp_seconds) > time() - 3600
         labels: {severity: warning}

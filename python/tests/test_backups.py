@@ -276,7 +276,7 @@ def test_adopt_tells_of_entries_that_the_copy_lacks(site: Site) -> None:
     submit(SHORT)
     stop(leader)
     do("cp -a store backup")
-    for entry in sorted(Path("backup/log").glob("0*"))[1:]:
+    for entry in Path("backup").glob("log*/0*[1-9]"):
         entry.unlink()
     reply = attempt("lockstep store adopt --store backup")
     assert "log/000000000001" in reply.stderr, reply
@@ -369,3 +369,75 @@ def test_a_job_that_is_done_by_its_receipt_in_a_copy_can_be_submitted_again(site
     job = "wcc --input store/links.tsv --output disk/ranks --job-id ranks"
     reply = attempt(f"lockstep submit {job} --store backup")
     assert reply.returncode == 0, reply.stderr
+
+
+def test_a_backup_has_no_secret_for_a_restore_to_bring_back(
+    site: Site, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    leader = site.lead()
+    site.work()
+    leaked = do("lockstep token --store store")
+    back_up()
+    assert not Path("backup/secret").exists()
+    monkeypatch.setenv("XDG_STATE_HOME", os.path.abspath("new-machine"))
+    site.restore(leader)
+    wait_until(lambda: status()["workers"])
+    assert do("lockstep token --store store") != leaked
+
+
+def test_a_copy_of_the_store_gives_no_token(site: Site) -> None:
+    stop(site.lead())
+    do("cp -a store backup")
+    reply = attempt("lockstep token --store backup")
+    assert not reply.stdout and "store adopt" in reply.stderr, reply
+
+
+def test_a_job_that_is_cancelled_in_a_backup_at_its_stores_path_goes_on_in_the_original(site: Site) -> None:
+    leader = site.lead()
+    submit(SHORT)
+    back_up()
+    stop(leader)
+    os.rename("store", "out-of-sight")
+    os.rename("backup", "store")
+    leader = site.lead()
+    do("lockstep cancel ranks --store store")
+    stop(leader)
+    shutil.rmtree("store")
+    os.rename("out-of-sight", "store")
+    site.lead()
+    site.work()
+    do("lockstep wait ranks --store store")
+
+
+def test_jobs_keep_their_ages_in_a_backup_whose_files_lose_their_times(site: Site) -> None:
+    leader = site.lead()
+    do(f"lockstep submit {SHORT} --output old --job-id old --store store")
+    do("lockstep cancel old --store store")
+    submit(SHORT)
+    stop(leader)
+    for file in Path("store").glob("log*/0*"):
+        os.utime(file, (time.time() - 40 * 24 * 3600,) * 2)
+    do("lockstep store backup dated --store store")
+    do("cp -r dated backup")
+    site.restore(leader)
+    wait_until(lambda: [job["job"] for job in status()["jobs"]] == ["ranks"])
+    wait_until(lambda: status("ranks")["seconds"]["total"] > 39 * 24 * 3600)
+
+
+def test_a_client_waits_through_a_restore(site: Site) -> None:
+    leader = site.lead()
+    submit(SHORT)
+    back_up()
+    stop(leader)
+    # A restore has written all but these when it is about to end.
+    seals = ["identity", "log/000000000000", "log-copy/000000000000"]
+    for number, seal in enumerate(seals):
+        os.rename(f"store/{seal}", str(number))
+    waiter = site.start("wait ranks --store store")
+    with pytest.raises(subprocess.TimeoutExpired):
+        waiter.wait(timeout=8)
+    for number, seal in enumerate(seals):
+        os.rename(str(number), f"store/{seal}")
+    site.lead()
+    site.work()
+    assert waiter.wait(timeout=120) == 0

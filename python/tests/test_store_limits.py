@@ -47,11 +47,11 @@ def test_a_secret_that_a_restore_brings_back_to_a_new_machine_must_be_replaced_a
 
 def test_a_log_that_loses_its_end_and_all_traces_of_it_is_served_as_the_shorter_log(site: Site) -> None:
     leader = site.lead()
-    earlier = set(Path("store/log").iterdir())
+    earlier = set(Path("store").glob("log*/0*"))
     submit(SHORT)
     stop(leader)
     do("lockstep store backup backup --store store")
-    for entry in set(Path("store/log").iterdir()) - earlier:
+    for entry in set(Path("store").glob("log*/0*")) - earlier:
         entry.unlink()
     do("rm -rf store/coordinators store/history")
     leader = site.lead()

@@ -46,7 +46,7 @@ def test_a_backup_is_whole_although_its_disk_was_full_for_a_round(site: Site) ->
         lockstep store backup disk/backup --store store 2>warnings & backup=$!
         until grep -qs "trying again" warnings; do sleep 0.1; done
         mount -t tmpfs -o remount,size=16m none disk
-        wait $backup && diff -rq store disk/backup
+        wait $backup && diff -rq --exclude secret --exclude backup.lockstep store disk/backup
         """
     )
     assert reply.returncode == 0, reply

@@ -164,6 +164,35 @@ def test_the_doctor_passes_a_sound_cluster_by_an_alias_of_its_store(
 
 
 @needs_root
+@pytest.mark.parametrize("keeps_folder", [False, True])
+@pytest.mark.parametrize("keeps_owners", [False, True])
+def test_a_store_that_root_restores_belongs_to_its_user(
+    unprivileged: Site, keeps_folder: bool, keeps_owners: bool
+) -> None:
+    leader = unprivileged.lead()
+    do(f"lockstep submit {SHORT} --output ranks --job-id ranks --store store")
+    stop(leader)
+    os.remove("store/log-copy/000000000001")
+    do(f"{AS_ROOT} lockstep store backup backup --store store")
+    if not keeps_owners:
+        do("chown -R 0:0 backup")
+    do("find store -mindepth 1 -delete" if keeps_folder else "rm -r store")
+    do(f"{AS_ROOT} lockstep store backup store --store backup")
+    assert not do(f"find store -not -user {CLUSTER_USER}")
+    unprivileged.lead()
+    assert status("ranks")["state"] == "queued"
+
+
+@needs_root
+def test_root_puts_no_backup_into_a_strangers_folder(unprivileged: Site) -> None:
+    stop(unprivileged.lead())
+    os.mkdir("backup")
+    os.chown("backup", CLUSTER_USER + 1, CLUSTER_USER + 1)
+    assert "another user" in attempt(f"{AS_ROOT} lockstep store backup backup --store store").stderr
+    assert (os.listdir("backup"), os.stat("backup").st_uid) == ([], CLUSTER_USER + 1)
+
+
+@needs_root
 def test_a_copy_that_root_adopts_stays_usable_by_its_owner(unprivileged: Site) -> None:
     stop(unprivileged.lead())
     do("cp -a store backup")

@@ -72,3 +72,12 @@ pub(crate) fn beat_interval(failure_timeout: Duration) -> Duration {
 pub(crate) fn scrub_interval(failure_timeout: Duration, log_length: u64) -> Duration {
     (2 * failure_timeout).max(Duration::from_millis(10 * log_length))
 }
+
+/// A deep scrub rests this long after each batch of files, so that it reads some hundreds a second.
+pub(crate) const DEEP_SCRUB_PAUSE: Duration = Duration::from_millis(100);
+
+/// The pause between a leader's deep scrubs. A bucket charges for each read, so they average a few a second, but each entry is
+/// read at least daily.
+pub(crate) fn deep_scrub_interval(failure_timeout: Duration, log_length: u64) -> Duration {
+    Duration::from_millis(250 * log_length).min(Duration::from_secs(24 * 60 * 60)).max(2 * failure_timeout)
+}

@@ -70,6 +70,15 @@ pub(crate) fn of_standby(usage: Usage, is_ready: bool) -> Response {
 pub(crate) fn of_leader(cluster: &ClusterStatus, in_doubt: bool) -> Response {
     let scrape = Scrape::of_coordinator(true, cluster.coordinator);
     scrape.one("lockstep_leader_in_doubt", "1 if the leader has not seen the store lately.", in_doubt);
+    let help = "Files of the log that this coordinator has written again.";
+    scrape.one("lockstep_log_repaired_files_total", help, cluster.log.repaired_files as f64);
+    let help = "Entries of the log that the last deep scrub covered.";
+    scrape.one("lockstep_log_scrubbed_entries", help, cluster.log.scrubbed_entries as f64);
+    scrape.one(
+        "lockstep_log_lost_entries",
+        "Those that have no sound file.",
+        cluster.log.lost_entries as f64,
+    );
     let busy = cluster.workers.iter().filter(|worker| worker.job.is_some()).count();
     let workers = [(["busy"], busy as f64), (["idle"], (cluster.workers.len() - busy) as f64)];
     scrape.family("lockstep_workers", "Workers that follow the leader.", ["state"], workers);

@@ -8,13 +8,17 @@ use lockstep_protocol::Beacon;
 use lockstep_security::Secret;
 use lockstep_store::cluster;
 
-use crate::Error;
 use crate::connection::port;
 use crate::slow_calls::announcing;
+use crate::{Error, identity};
 
 /// Reads the token of the cluster that uses this store. It writes nothing, so a mistyped URL is an error.
 pub fn read_token(store_url: &str) -> Result<Token, Error> {
-    match announcing(format!("the store {store_url}"), || Secret::read(&cluster::open(store_url)?)) {
+    let read = || {
+        let store = cluster::open(store_url)?;
+        identity::check(&store).and_then(|()| Secret::read(&store))
+    };
+    match announcing(format!("the store {store_url}"), read) {
         Err(lockstep_store::Error::NotFound(_)) => Err(Error::Refused(format!(
             "no coordinator has used the store {store_url} yet; check the URL, or start one"
         ))),

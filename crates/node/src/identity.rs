@@ -187,7 +187,11 @@ pub(crate) fn find_fault(store: &Store) -> Result<Option<String>> {
 }
 
 fn was_founded_with_one(store: &Store) -> Result<bool> {
-    Ok(matches!(sealed::open(0, &store.get(&log::path(0))?), Ok((_, OLDEST_READ_FORMAT.., _))))
+    match store.get(&log::path(0)) {
+        // Only its copy is left, and the releases without an identity made none.
+        Err(Error::NotFound(_)) => Ok(true),
+        first => Ok(matches!(sealed::open(0, &first?), Ok((_, OLDEST_READ_FORMAT.., _)))),
+    }
 }
 
 pub(crate) fn why_lost(store: &Store) -> String {
@@ -230,8 +234,11 @@ pub(crate) fn check_founded(store: &Store, kind: fn(String) -> Error) -> Result<
 }
 
 pub(crate) fn has_log(store: &Store) -> Result<bool> {
-    match store.head(&log::path(0)) {
-        Err(Error::NotFound(_)) => Ok(false),
-        found => found.map(|_| true),
+    for path in [log::path, log::copy_path] {
+        match store.head(&path(0)) {
+            Err(Error::NotFound(_)) => {}
+            found => return found.map(|_| true),
+        }
     }
+    Ok(false)
 }

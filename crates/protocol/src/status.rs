@@ -25,6 +25,20 @@ pub struct ClusterStatus {
     /// The most workers that have had leave to move saved state at once, under this leader.
     pub peak_store_transfers: u32,
     pub coordinator: Usage,
+    #[serde(default)]
+    pub log: LogHealth,
+}
+
+/// What a coordinator has found in its store's log.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LogHealth {
+    /// The files of the log and its snapshot that it has written again since it started.
+    pub repaired_files: u64,
+    /// How many entries its last deep scrub covered, or 0 before the first has ended.
+    pub scrubbed_entries: u64,
+    /// How many of those had no sound file, and what is wrong with the first.
+    pub lost_entries: u64,
+    pub first_loss: Option<String>,
 }
 
 /// Counts the ended jobs that have not expired, but are too many to list or have been retried.

@@ -23,6 +23,7 @@ sightings! {
     StoreDown, StoreDownAMinute, StoreSlow, StoreFlaky, StoreFull, StoreRestored, WorkerRefused,
     WriteSucceededWithError, WriteLandedLate,
     SavedFileDamaged, StagedPartSpoilt, CommittedPartSpoilt, ScratchFull, InputChanged, FaultsPassed,
+    LogFileSpoilt, LogFileRepaired, ZombieFilledHole,
     // Faults that aim at copies and moves.
     DiskLost, ZoneLost, SegmentDecoded, MachineLost, OwnerAndHoldersKilled, AllWorkersKilled, CopyDamaged, WorkerSlowed, MachineGivenNotice, WorkerStartedLate,
     // Links.

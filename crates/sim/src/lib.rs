@@ -59,6 +59,7 @@ const LONGEST_RUN: Duration = seconds(900);
         Scale::Small => String::new(),
         Scale::Overlapping => " --overlapping".to_owned(),
         Scale::BadControlConnections => " --bad-control-connections".to_owned(),
+        Scale::LogFiles => " --log-files".to_owned(),
         Scale::LostParts => " --lost-parts".to_owned(),
         Scale::Crowd => " --crowd".to_owned(),
         Scale::Priorities => " --priorities".to_owned(),

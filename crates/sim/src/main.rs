@@ -54,6 +54,9 @@ struct Options {
     /// Also lose or damage a file of the output after its commit
     #[arg(long, group = "suite")]
     lost_parts: bool,
+    /// Also lose or damage one of the two files of some entries of the log
+    #[arg(long, group = "suite")]
+    log_files: bool,
     /// Hang one member's write of its part and kill its holder, which must not cost the checkpoint on the peers
     #[arg(long, group = "suite")]
     hung_write: bool,
@@ -117,6 +120,7 @@ fn main() -> ExitCode {
         Options { silence: true, .. } => Scale::Silence,
         Options { outage: true, .. } => Scale::Outage,
         Options { lost_parts: true, .. } => Scale::LostParts,
+        Options { log_files: true, .. } => Scale::LogFiles,
         Options { restore: true, .. } => Scale::Restore,
         Options { unled: true, .. } => Scale::Unled,
         Options { hung_write: true, .. } => Scale::HungWrite,

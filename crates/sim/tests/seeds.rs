@@ -33,6 +33,9 @@ const COPIES_AND_MOVES: [Seen; 16] = [
 const LOST_PARTS: [Seen; 5] =
     [Seen::CommittedPartSpoilt, Seen::Retracting, Seen::PartErased, Seen::Retracted, Seen::MarkerReplaced];
 
+/// And those of [`Scale::LogFiles`].
+const LOG_FILES: [Seen; 3] = [Seen::LogFileSpoilt, Seen::LogFileRepaired, Seen::ZombieFilledHole];
+
 #[test]
 fn every_promise_holds_in_five_hundred_runs() {
     let summary = run_all(10_000..10_500, Scale::Small);
@@ -92,7 +95,8 @@ fn every_promise_holds_in_ten_thousand_runs_that_take_every_path() {
         ]
         .contains(event)
     });
-    let usual = usual.filter(|event| !COPIES_AND_MOVES.contains(event) && !LOST_PARTS.contains(event));
+    let usual =
+        usual.filter(|event| ![&COPIES_AND_MOVES[..], &LOST_PARTS, &LOG_FILES].concat().contains(event));
     let unseen: Vec<_> = usual.filter(|&&event| summary.coverage.count(event) == 0).collect();
     assert!(unseen.is_empty(), "no run had {unseen:?}");
 }
@@ -152,6 +156,14 @@ fn a_job_has_the_whole_answer_although_a_file_is_lost_after_its_commit() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert!(LOST_PARTS.iter().all(|&event| summary.coverage.count(event) > 50), "{}", summary.coverage);
     assert!(summary.coverage.count(Seen::OrphanAborted) > 0, "{}", summary.coverage);
+}
+
+#[test]
+fn every_promise_holds_although_entries_of_the_log_lose_one_of_their_files() {
+    let summary = run_all(0..300, Scale::LogFiles);
+    let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(LOG_FILES.iter().all(|&event| summary.coverage.count(event) > 0), "{}", summary.coverage);
 }
 
 #[test]

@@ -11,23 +11,42 @@ use crate::{Result, Store};
 /// A worker keeps its checkpoints in a folder of its scratch whose name starts so.
 pub const STATE_PREFIX: &str = "lockstep-state-";
 
+/// The entries of the log.
+pub const LOG_FOLDER: &str = "log";
+
+/// A second file of each entry.
+pub const LOG_COPY_FOLDER: &str = "log-copy";
+
 /// What lets a coordinator skip the start of the log. All of it can be made again from the log.
 pub const SNAPSHOT_FOLDER: &str = "log-snapshot";
 
-/// A coordinator starts from this. It is true only together with the rest of its folder, which sorts after it.
+/// A coordinator starts from this.
 pub const SNAPSHOT: &str = "log-snapshot/base";
 
 /// The folders of a store in which its cluster writes and deletes.
-pub const FOLDERS: [&str; 6] =
-    [Beacon::FOLDER, JobId::FOLDER, JobId::HISTORY_FOLDER, "log", SNAPSHOT_FOLDER, "clients"];
+pub const FOLDERS: [&str; 7] = [
+    Beacon::FOLDER,
+    JobId::FOLDER,
+    JobId::HISTORY_FOLDER,
+    LOG_FOLDER,
+    LOG_COPY_FOLDER,
+    SNAPSHOT_FOLDER,
+    "clients",
+];
 
-pub(crate) const FIRST_ENTRY: &str = "log/000000000000";
+/// The two files of the first entry of the log.
+pub(crate) const FIRST_ENTRY: [&str; 2] = ["log/000000000000", "log-copy/000000000000"];
 
-/// The first entry of the log, and the secret. Either may be lost or replaced while the other stays.
-const MARKS: [&str; 2] = [FIRST_ENTRY, "secret"];
+pub(crate) const SECRET: &str = "secret";
+
+/// `store backup` leaves this file in its copy.
+pub const BACKUP_MARK: &str = "backup.lockstep";
+
+/// The first entry of the log, and the secret. Each may be lost or replaced while another stays.
+const MARKS: [&str; 3] = [FIRST_ENTRY[0], FIRST_ENTRY[1], SECRET];
 
 /// Whoever can change one of these can run code on the workers.
-const TRUSTED: [&str; 6] = ["", "secret", "log", SNAPSHOT_FOLDER, "coordinators", "jobs"];
+const TRUSTED: [&str; 7] = ["", SECRET, LOG_FOLDER, LOG_COPY_FOLDER, SNAPSHOT_FOLDER, "coordinators", "jobs"];
 
 /// Opens the store that a user has named as a cluster's. Anybody's links may lead there, although its files are private.
 pub fn open(url: &str) -> Result<Store> {

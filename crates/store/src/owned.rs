@@ -175,7 +175,7 @@ impl Owned {
 /// Whether this is the path of a beacon or of an entry of the log, whose absence from a listing would mean something.
 /// Users keep all sorts of things in a store, so a listing passes over any other broken link, closed folder or odd name.
 pub(crate) fn must_be_listed(path: &str) -> bool {
-    let name = path.strip_prefix("log/").or(path.strip_prefix("coordinators/"));
+    let name = ["log/", "log-copy/", "coordinators/"].iter().find_map(|folder| path.strip_prefix(folder));
     name.is_some_and(|it| it.len() >= 12 && it.bytes().all(|it| it.is_ascii_hexdigit()))
 }
 

@@ -15,7 +15,7 @@ use super::retention::Retention;
 use super::uploads::Uploads;
 use crate::action::Outbox;
 use crate::config::Config;
-use crate::io::Io;
+use crate::io::{Io, Task};
 use crate::job::history::HistoryRecorder;
 use crate::job::status::event_logger;
 use crate::job::{Context, Job, Worth};
@@ -45,6 +45,7 @@ pub(super) struct Leader {
     in_doubt: bool,
     is_log_held_up: bool,
     retention: Retention,
+    deep_scrub: Option<Task<()>>,
 }
 
 impl Leader {
@@ -68,6 +69,7 @@ impl Leader {
             in_doubt: false,
             is_log_held_up: false,
             retention: Retention::new(io, id),
+            deep_scrub: None,
         }
     }
 
@@ -128,6 +130,8 @@ impl Leader {
         membership.follow_log(log.last());
         self.follow_ledger(config, log.ledger());
         self.retention.step(config, log);
+        Task::take_result(&mut self.deep_scrub);
+        self.deep_scrub.get_or_insert_with(|| log.scrub_deeply());
         // This comes before the jobs' step, so that no status shows a job as running without such a member.
         for (worker, due_at) in self.jobs.iter_mut().flat_map(Job::take_silent_members) {
             membership.give_up(&worker, due_at);

@@ -15,6 +15,7 @@
 //! store's own clock, so a coordinator's may be wrong.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_protocol::{Beacon, CoordinatorId, JobId, JobKey, JobSpec, SubmissionKey};
@@ -24,7 +25,7 @@ use tracing::Instrument;
 use crate::Tick;
 use crate::config::Config;
 use crate::io::{Io, Task};
-use crate::ledger::{JobRecord, Ledger};
+use crate::ledger::{Dates, JobRecord, Ledger};
 use crate::log::snapshot::Snapshot;
 use crate::log::{self, Log, Ticket};
 use crate::output::settlement::Settlement;
@@ -119,9 +120,9 @@ impl Retention {
         let next = Sweep::Due(self.io.now() + (config.retention / 10).clamp(SHORTEST_PAUSE, LONGEST_PAUSE));
         self.sweep = match std::mem::replace(&mut self.sweep, Sweep::Due(Tick::default())) {
             Sweep::Due(time) if self.io.has_reached(time) => {
-                let base = log.ledger().base;
+                let (base, dates) = (log.ledger().base, log.ledger().dates.clone());
                 Sweep::Surveying(Task::start(&self.io, |io| {
-                    survey(io, config.clone(), self.coordinator, base)
+                    survey(io, config.clone(), self.coordinator, base, dates)
                 }))
             }
             Sweep::Surveying(mut task) => match task.poll().cloned() {
@@ -225,7 +226,13 @@ fn is_named_by_a_client(name: &str) -> bool {
         .is_some_and(|it| it.len() == 16 && it.bytes().all(|it| it.is_ascii_hexdigit()))
 }
 
-async fn survey(io: Io, config: Config, coordinator: CoordinatorId, base: u64) -> Result<StoreScan, Error> {
+async fn survey(
+    io: Io,
+    config: Config,
+    coordinator: CoordinatorId,
+    base: u64,
+    dates: Arc<Dates>,
+) -> Result<StoreScan, Error> {
     let store = io.store(&config.store_url);
     // The time at which the store took our beacon is no later than its present.
     let now = loop {
@@ -237,22 +244,30 @@ async fn survey(io: Io, config: Config, coordinator: CoordinatorId, base: u64) -
     };
     let age = |object: &Object| Duration::from_secs(now.saturating_sub(object.modified_unix_seconds));
 
-    let mut entries = io.persist(|| log::list_from(&io, &config.store_url, base)).await?;
+    let mut entries = io.persist(|| log::list_from(&io, &config.store_url, log::path, base)).await?;
     // Users may keep other files in that folder.
     let mut positions = (base..).peekable();
     entries.retain(|entry| positions.next_if(|&position| entry.path == log::path(position)).is_some());
-    let horizon = base + entries.iter().take_while(|entry| age(entry) > config.retention).count() as u64;
-    let first_entry = match base {
-        0 => entries.into_iter().next(),
-        _ => Some(io.persist(|| store.head(&log::path(0))).await?),
-    };
+    let mut horizon = base;
+    for entry in &entries {
+        let is_old =
+            |date| Duration::from_secs(now.saturating_sub(dates.correct(horizon, date))) > config.retention;
+        if !is_old(entry.modified_unix_seconds)
+            && !is_old(io.persist(|| log::date_of(&io, &config.store_url, horizon)).await?)
+        {
+            break;
+        }
+        horizon += 1;
+    }
+    drop(entries);
+    let founded = io.persist(|| log::date_of(&io, &config.store_url, 0)).await.ok();
     let mut folders = BTreeMap::<String, Folder>::new();
     for kind in [JobId::FOLDER, JobId::HISTORY_FOLDER, CLIENTS_FOLDER] {
         for object in io.persist(|| store.list(kind)).await? {
             let Some((end, _)) = object.path.match_indices('/').nth(1) else { continue };
             let folder = folders.entry(object.path[..end].to_owned()).or_default();
             folder.is_spared |= age(&object) <= config.retention.max(SHORTEST_STRAY_LIFE)
-                || first_entry.as_ref().is_none_or(|first| age(&object) > age(first));
+                || founded.is_none_or(|founded| object.modified_unix_seconds < founded);
             folder.objects.push(object.path);
         }
     }

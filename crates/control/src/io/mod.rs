@@ -265,6 +265,21 @@ impl Io {
     }
 }
 
+/// Runs the procedures at the same time, and returns their results in their order.
+pub(crate) async fn side_by_side<F: Future>(procedures: impl IntoIterator<Item = F>) -> Vec<F::Output> {
+    let mut procedures = Vec::from_iter(procedures.into_iter().map(|it| (Box::pin(it), None)));
+    poll_fn(|context| {
+        for (procedure, result) in procedures.iter_mut().filter(|(_, result)| result.is_none()) {
+            if let Poll::Ready(output) = procedure.as_mut().poll(context) {
+                *result = Some(output);
+            }
+        }
+        if procedures.iter().all(|(_, result)| result.is_some()) { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await;
+    procedures.into_iter().filter_map(|(_, result)| result).collect()
+}
+
 async fn until(mut condition: impl FnMut() -> bool) {
     poll_fn(|_| if condition() { Poll::Ready(()) } else { Poll::Pending }).await;
 }

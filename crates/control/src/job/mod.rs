@@ -118,7 +118,7 @@ impl Job {
             key: record.key,
             is_checkup: record.spec.checkup.is_some(),
             meter,
-            inherited_age: is_inherited.then(|| InheritedAge::look_up(io, config, record, ledger.length - 1)),
+            inherited_age: is_inherited.then(|| InheritedAge::look_up(io, config, record, ledger)),
             history_recorder: HistoryRecorder::new(
                 io,
                 &config.store_url,

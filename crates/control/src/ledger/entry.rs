@@ -14,7 +14,7 @@ use lockstep_protocol::{
 };
 use lockstep_protocol::{Incarnation, PinnedInput, SubmittedInput, Tolerance};
 
-use super::Timeline;
+use super::{Dates, Timeline};
 use serde::{Deserialize, Serialize};
 
 use super::status::StoredStatus;
@@ -71,6 +71,11 @@ pub enum Entry {
         id: JobId,
         to: Box<Relocation>,
     },
+    /// The store comes from a backup. Its open jobs go on, although the original may have finished them, or may be running them.
+    Restored {
+        /// The times that the entries had in the original, which give the jobs their ages.
+        dates: Dates,
+    },
 }
 
 impl Entry {
@@ -82,7 +87,9 @@ impl Entry {
             | Entry::Migrated { id, .. }
             | Entry::Resumed { id }
             | Entry::Relocated { id, .. } => Some(id),
-            Entry::Leader(_) | Entry::Adopted { .. } | Entry::SilentWorkers(_) => None,
+            Entry::Leader(_) | Entry::Adopted { .. } | Entry::SilentWorkers(_) | Entry::Restored { .. } => {
+                None
+            }
         }
     }
 }

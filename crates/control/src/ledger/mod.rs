@@ -5,9 +5,11 @@
 
 mod ancestry;
 mod content;
+mod dates;
 mod entry;
 mod past;
 mod remains;
+mod roster;
 mod status;
 mod timeline;
 
@@ -23,9 +25,11 @@ use lockstep_protocol::{
 pub use self::ancestry::Ancestor;
 use self::ancestry::Ancestry;
 pub use self::content::Content;
+pub use self::dates::Dates;
 pub use self::entry::*;
 pub(crate) use self::past::Past;
 pub use self::remains::Remains;
+pub(crate) use self::roster::{Roster, RosterItem};
 pub use self::timeline::Timeline;
 
 const CHECKPOINTS_KEPT: usize = 2;
@@ -51,6 +55,9 @@ pub struct Ledger {
     /// The position before which it has forgotten the jobs, and when the last of those failed.
     pub base: u64,
     pub last_forgotten_failure_unix_seconds: f64,
+    pub(crate) forgotten: Arc<Roster>,
+    /// See [`Entry::Restored`].
+    pub dates: Arc<Dates>,
     /// The entries of the leaders since the base and of a few before it, each with its position.
     leaders: Vec<(u64, Leadership)>,
     /// How many positions of the log this covers.
@@ -84,6 +91,8 @@ pub struct JobRecord {
     former_inputs: Vec<Fingerprint>,
     /// Whether it has been resumed after that, so that another cluster's leader has logged its past.
     pub is_resumed: bool,
+    /// Whether the job was open in a backup from which this store comes. The original may have finished it, or may still be running it.
+    pub is_restored: bool,
     /// This is set if the job has been migrated.
     pub legacy: Option<Box<Legacy>>,
     /// How many workers it had before an upgrade made it start again, or 0.
@@ -325,6 +334,10 @@ impl Ledger {
                     self.record_mut(&id).is_held = true;
                 }
             }
+            Entry::Restored { dates } => {
+                Arc::make_mut(&mut self.dates).merge(dates);
+                self.jobs.values_mut().for_each(|job| job.is_restored |= job.stage != Stage::Ended);
+            }
             Entry::Resumed { id } => {
                 let record = self.record_mut(&id);
                 // A job that was held only for its input is still this cluster's alone.
@@ -361,6 +374,7 @@ impl JobRecord {
             is_copied: false,
             former_inputs: Vec::new(),
             is_resumed: false,
+            is_restored: false,
             legacy: None,
             former_workers: 0,
             positions: Vec::new(),
@@ -486,9 +500,14 @@ impl JobRecord {
         matches!(self.stage, Stage::Active | Stage::Committed | Stage::Verified(_) | Stage::Retracting(_))
     }
 
+    /// Whether the cluster that this store was copied from may run the job too.
+    pub fn is_shared(&self) -> bool {
+        self.is_resumed || self.is_restored
+    }
+
     /// Whether the cluster that this store was copied from may go on with the job, although it has stopped here.
     pub fn may_go_on_elsewhere(&self) -> bool {
-        self.is_resumed && self.has_stopped()
+        self.is_shared() && self.has_stopped()
     }
 
     /// For a job that is stopping or has been published, and has yet to end.

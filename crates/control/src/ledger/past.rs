@@ -3,10 +3,12 @@
 //! Invariant: a ledger that begins with the [`Past`] at a base, and takes the entries from there on, is the one that has taken
 //! all entries and then forgotten the same jobs.
 
+use std::sync::Arc;
+
 use lockstep_protocol::{JobId, OlderJobs};
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, JobRecord, Leadership, Ledger, PREDECESSORS_KEPT};
+use super::{Entry, JobRecord, Leadership, Ledger, PREDECESSORS_KEPT, Roster, RosterItem};
 
 /// All that the entries before a base leave, apart from their jobs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,6 +20,16 @@ pub(crate) struct Past {
     /// These two may be of a later time. Taking the entries until then again leaves them as they are.
     most_workers: u32,
     silent_workers: u32,
+    /// It is empty in the snapshots of format 5.
+    #[serde(default)]
+    pub forgotten: Arc<Roster>,
+}
+
+impl Past {
+    /// Whether its roster has every job that it leaves out.
+    pub fn has_roster(&self) -> bool {
+        self.forgotten.jobs().len() == self.submissions
+    }
 }
 
 impl JobRecord {
@@ -29,9 +41,17 @@ impl JobRecord {
 
 impl Ledger {
     pub(crate) fn after(past: Past) -> Ledger {
-        let Past { base, leaders, submissions, last_failure_unix_seconds, most_workers, silent_workers } =
-            past;
-        let mut ledger = Ledger { base, submissions, most_workers, silent_workers, ..Ledger::default() };
+        let Past {
+            base,
+            leaders,
+            submissions,
+            last_failure_unix_seconds,
+            most_workers,
+            silent_workers,
+            forgotten,
+        } = past;
+        let mut ledger =
+            Ledger { base, submissions, most_workers, silent_workers, forgotten, ..Ledger::default() };
         for (position, leadership) in leaders {
             ledger.length = position;
             ledger.apply(Entry::Leader(leadership));
@@ -60,11 +80,16 @@ impl Ledger {
             last_failure_unix_seconds: older.last_failure_unix_seconds,
             most_workers: self.most_workers,
             silent_workers: self.silent_workers,
+            forgotten: self
+                .forgotten
+                .with(forgotten.iter().map(|job| RosterItem::new(&job.id, job.first_position())))
+                .into(),
         }
     }
 
     pub(crate) fn forget(&mut self, past: &Past) {
         (self.base, self.last_forgotten_failure_unix_seconds) = (past.base, past.last_failure_unix_seconds);
+        self.forgotten = past.forgotten.clone();
         self.jobs.retain(|_, newest| {
             newest.earlier_runs.retain(|job| job.first_position() >= past.base);
             newest.first_position() >= past.base
@@ -82,17 +107,13 @@ impl Ledger {
         positions.extend(author.filter(|&author| author != own && (is_new || Some(author) > last)));
     }
 
-    /// Makes one job again from the objects at its positions, in their order. It gives `None` unless it finds that job's end.
-    pub(crate) fn recall(id: &JobId, first: u64, objects: Vec<(u64, Vec<Entry>)>) -> Option<JobRecord> {
-        let mut ledger = Ledger::default();
-        for (position, mut entries) in objects {
-            entries.retain(|entry| match entry.job() {
-                Some(job) => job == id && position >= first,
-                None => matches!(entry, Entry::Leader(_)),
-            });
-            ledger.length = position;
-            ledger.extend(entries);
-        }
-        ledger.jobs.remove(id).filter(|job| job.ended_at_position.is_some())
+    /// Takes what the object at a position has for the one job that was submitted at `first`, which is being made again.
+    pub(crate) fn recall(&mut self, id: &JobId, first: u64, position: u64, mut entries: Vec<Entry>) {
+        entries.retain(|entry| match entry.job() {
+            Some(job) => job == id && position >= first,
+            None => matches!(entry, Entry::Leader(_)),
+        });
+        self.length = position;
+        self.extend(entries);
     }
 }

@@ -10,7 +10,7 @@ use lockstep_store::Error;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
-use super::layout::path;
+use super::layout::{copy_path, path};
 use crate::io::Io;
 use crate::sealed;
 
@@ -101,11 +101,21 @@ pub(crate) async fn fate_of(io: &Io, store_url: &str, job: &JobId, key: JobKey) 
     let (store, mut retries) = (io.store(store_url), io.retries());
     let (mut position, mut is_submitted, mut is_held, mut batch) = (0, false, false, 1);
     loop {
-        let peek = |position| store.peek(&path(position), MOST_ENTRY_BYTES);
-        let reads = Vec::from_iter((position..position + batch).map(peek));
+        let peek = |path: String| store.peek(&path, MOST_ENTRY_BYTES);
+        let reads = Vec::from_iter((position..position + batch).map(path).map(peek));
         batch = MOST_READS_AT_ONCE.min(2 * batch);
         for read in reads {
-            let bytes = match read.await {
+            let mut read = read.await;
+            if read
+                .as_ref()
+                .map_or_else(|it| matches!(it, Error::NotFound(_)), |it| sealed::open(position, it).is_err())
+            {
+                read = match peek(copy_path(position)).await {
+                    Err(Error::NotFound(_)) => read,
+                    copy => copy,
+                };
+            }
+            let bytes = match read {
                 Ok(bytes) => bytes,
                 Err(outage @ Error::Unavailable(_)) => {
                     batch = 1;

@@ -6,32 +6,32 @@
 //!
 //! Invariant: a position is called missing only after a get that began after that evidence was in hand. An
 //! append that races with a check, or a listing that is out of date, can therefore cause no false alarm.
-//! Nor can a mount that remembers an earlier miss: see [`find_written`].
+//! Nor can a mount that remembers an earlier miss: see [`LogFiles::read_written`].
 
 use std::collections::BTreeMap;
 
 use lockstep_protocol::{Beacon, LogEnd};
-use lockstep_store::outputs::if_readable;
 use lockstep_store::{Bytes, Error};
 
 use super::chain::Chain;
-use super::layout::{FOLDER, MOST_READS_AT_ONCE, list_from, path};
+use super::files::{LogFiles, find};
+use super::layout::{MOST_READS_AT_ONCE, list_from, path, position_of};
 use super::link::{self, Cursor, ProofOfEntry};
-use crate::io::Io;
-use crate::sealed::has_checksum;
+use crate::io::{Io, side_by_side};
 
 /// The store's version of the object at each position, as of one scrub.
 pub(super) type Versions = BTreeMap<u64, String>;
 
-/// Finds any missing object, from the base on, and any of the `chain` that has been damaged or replaced. It lists the
-/// log, and reads only the objects whose versions are not those of the scrub `before`.
+/// Repairs any missing original, from the base on, and any of the `chain` that has been damaged or replaced. It lists the
+/// originals, and reads only those whose versions are not those of the scrub `before`.
 pub(super) async fn scrub(
     io: &Io,
-    store_url: &str,
+    files: &LogFiles,
     chain: &Chain,
     before: &Versions,
 ) -> Result<Versions, Error> {
-    let listing = list_from(io, store_url, chain.base());
+    let store_url = &files.store_url;
+    let listing = list_from(io, store_url, path, chain.base());
     let announced = announced_length(&read_beacons(io, store_url).await?);
     // An entry that is a broken link spoils the listing. Reading each position then finds it missing.
     let listing = listing.await;
@@ -49,14 +49,23 @@ pub(super) async fn scrub(
         Some(version) => *position < seen && before.get(position) != Some(version),
         None => true,
     });
+    let judge = |position, file: &Bytes| {
+        if position >= seen {
+            return link::skim(store_url, position, None, file).map(drop);
+        }
+        let is_same = Cursor::after(store_url, chain.end_at(position)).verify(file)?.checksum
+            == chain.end_at(position + 1).checksum;
+        is_same.then_some(()).ok_or_else(|| link::replaced(store_url, position))
+    };
     loop {
-        let batch = suspects.by_ref().take(MOST_READS_AT_ONCE as usize);
-        let gets = Vec::from_iter(batch.map(|position| (position, find_written(io, store_url, position))));
-        if gets.is_empty() {
+        let batch = Vec::from_iter(suspects.by_ref().take(MOST_READS_AT_ONCE as usize));
+        if batch.is_empty() {
             break;
         }
-        for (position, get) in gets {
-            let Some(bytes) = get.await? else {
+        let reads =
+            batch.iter().map(|&position| files.read_written(io, position, move |file| judge(position, file)));
+        for (&position, found) in batch.iter().zip(side_by_side(reads).await) {
+            if found?.is_none() {
                 let evidence = match versions.range(position + 1..).next() {
                     Some((later, _)) if position < seen => ProofOfEntry::LaterEntry(*later),
                     Some((later, _)) => ProofOfEntry::later_entry(*later, position, announced),
@@ -64,12 +73,6 @@ pub(super) async fn scrub(
                     None => ProofOfEntry::ReadBefore,
                 };
                 return Err(link::missing(store_url, position, evidence));
-            };
-            if position < seen
-                && Cursor::after(store_url, chain.end_at(position)).verify(&bytes)?.checksum
-                    != chain.end_at(position + 1).checksum
-            {
-                return Err(link::replaced(store_url, position));
             }
         }
     }
@@ -78,36 +81,33 @@ pub(super) async fn scrub(
 
 /// Fails if the position is a hole. A takeover waits for this, so it lists the log, which may be long, only to
 /// confirm a hole. It gives the beacons that it has read.
-pub(super) async fn check_not_a_hole(io: &Io, store_url: &str, position: u64) -> Result<Vec<Beacon>, Error> {
-    let next = find(io, store_url, &path(position + 1));
-    let beacons = read_beacons(io, store_url).await?;
+pub(super) async fn check_not_a_hole(io: &Io, files: &LogFiles, position: u64) -> Result<Vec<Beacon>, Error> {
+    let next = files.find_both(io, position + 1);
+    let beacons = read_beacons(io, &files.store_url).await?;
     let evidence = match (announced_length(&beacons), next.await?) {
-        (length, Some(_)) => ProofOfEntry::later_entry(position + 1, position, length),
-        (length, None) if length > position => ProofOfEntry::Beacon(length),
-        _ => return Ok(beacons),
+        (length, [None, None]) if length <= position => return Ok(beacons),
+        (length, [None, None]) => ProofOfEntry::Beacon(length),
+        (length, _) => ProofOfEntry::later_entry(position + 1, position, length),
     };
-    let found = find_written(io, store_url, position).await?;
-    found.map(|_| beacons).ok_or_else(|| link::missing(store_url, position, evidence))
+    let url = &files.store_url;
+    let found = files.read_written(io, position, |file| link::skim(url, position, None, file)).await?;
+    found.map(|_| beacons).ok_or_else(|| link::missing(url, position, evidence))
 }
 
 /// Fails if the store has been emptied, or put back to an earlier copy, since this entry was read or written.
 /// It starts its get at once.
-pub(super) fn check_last(io: &Io, store_url: &str, last: LogEnd) -> impl Future<Output = Result<(), Error>> {
-    let get = last.length.checked_sub(1).map(|position| (position, find_written(io, store_url, position)));
+pub(super) fn check_last(io: &Io, files: &LogFiles, last: LogEnd) -> impl Future<Output = Result<(), Error>> {
+    let url = &files.store_url;
+    let get = last.length.checked_sub(1).map(|position| {
+        (
+            position,
+            files.read_written(io, position, move |file| link::check_is(url, position, last.checksum, file)),
+        )
+    });
     async move {
         let Some((position, get)) = get else { return Ok(()) };
-        match get.await? {
-            Some(bytes) if has_checksum(&bytes, last.checksum) => Ok(()),
-            Some(_) => Err(link::replaced(store_url, position)),
-            None => Err(link::missing(store_url, position, ProofOfEntry::ReadBefore)),
-        }
+        get.await?.ok_or_else(|| link::missing(url, position, ProofOfEntry::ReadBefore))
     }
-}
-
-/// Whether the store's log has this entry, and so all before it.
-pub(crate) async fn holds(io: &Io, store_url: &str, end: LogEnd) -> Result<bool, Error> {
-    let found = find(io, store_url, &path(end.length.saturating_sub(1))).await?;
-    Ok(found.is_some_and(|bytes| has_checksum(&bytes, end.checksum)))
 }
 
 /// The greatest length that a leader's beacon gives the log. Beacons outlive their owners until a later leader
@@ -128,44 +128,4 @@ pub(crate) async fn read_beacon_files(io: &Io, store_url: &str) -> Result<Vec<By
         beacons.extend(get.await?);
     }
     Ok(beacons)
-}
-
-/// Starts a get at once for a position that is known to have been written, and tries twice. An NFS client repeats
-/// an earlier "not found" from its cache until it looks at the folder again, which a listing makes it do.
-fn find_written(
-    io: &Io,
-    store_url: &str,
-    position: u64,
-) -> impl Future<Output = Result<Option<Bytes>, Error>> {
-    let first_try = find(io, store_url, &path(position));
-    async move {
-        if let Some(bytes) = first_try.await? {
-            return Ok(Some(bytes));
-        }
-        // A broken link spoils a folder's listing. A bucket that cannot be listed may be out of reach behind a proxy.
-        let listing = list_from(io, store_url, position).await;
-        if_readable(if store_url.starts_with('/') { listing } else { Ok(listing?) })?;
-        find(io, store_url, &path(position)).await
-    }
-}
-
-/// Starts a get at once. An object that does not exist gives `None`.
-pub(super) fn find(
-    io: &Io,
-    store_url: &str,
-    path: &str,
-) -> impl Future<Output = Result<Option<Bytes>, Error>> + use<> {
-    let get = io.store(store_url).get(path);
-    async {
-        match get.await {
-            Err(Error::NotFound(_)) => Ok(None),
-            found => found.map(Some),
-        }
-    }
-}
-
-/// `None` for another file in the folder, such as an editor's backup of an entry.
-fn position_of(object_path: &str) -> Option<u64> {
-    let position = object_path.strip_prefix(FOLDER)?.strip_prefix('/')?.parse().ok()?;
-    (position < u64::MAX && path(position) == object_path).then_some(position)
 }

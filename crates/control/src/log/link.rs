@@ -12,9 +12,12 @@ use serde::{Deserialize, Serialize};
 
 use super::layout::path;
 use crate::ledger::Entry;
-use crate::sealed::{FORMAT, OLDEST_READ_FORMAT, Unreadable, checksum_of, seal, unseal_strictly};
+use crate::sealed::{
+    self, FORMAT, OLDEST_READ_FORMAT, Unreadable, checksum_of, seal, unseal, unseal_strictly,
+};
 
-const REMEDY: &str = "restore it from a backup, or start the cluster on a new store";
+const REMEDY: &str =
+    "its copy cannot replace it, so restore it from a backup, or start the cluster on a new store";
 
 /// It is sealed with its position.
 #[derive(Serialize, Deserialize)]
@@ -77,34 +80,74 @@ impl Cursor {
     }
 
     pub fn verify(&self, bytes: &[u8]) -> Result<Link, Error> {
-        let Cursor { store_url, position, .. } = self;
-        let what = match unseal_strictly::<Body>(*position, bytes) {
-            Ok((checksum, Body { previous, entries, .. })) if previous == self.previous => {
-                return Ok(Link { checksum, entries, is_of_earlier_format: false });
+        match open(&self.store_url, self.position, bytes)? {
+            (_, Some(previous)) if previous != self.previous => {
+                let what = format!(
+                    "does not follow the entry before it, so one of the two is from another store, or has taken the \
+                     place of an entry that was lost; {REMEDY}"
+                );
+                Err(fault(&self.store_url, self.position, &what))
             }
-            Ok(_) => format!(
-                "does not follow the entry before it, so one of the two is from another store, or has taken the \
-                 place of an entry that was lost; {REMEDY}"
-            ),
-            Err(Unreadable::Damaged) => format!("is damaged, truncated or misplaced; {REMEDY}"),
-            Err(Unreadable::Unversioned | Unreadable::OtherFormat(..OLDEST_READ_FORMAT)) => {
-                return Ok(Link {
-                    checksum: checksum_of(bytes),
-                    entries: Vec::new(),
-                    is_of_earlier_format: true,
-                });
-            }
-            Err(Unreadable::OtherFormat(format)) => format!(
-                "is in format {format}, and this version of Lockstep reads none after {FORMAT}; use the newer \
-                 version that wrote it, or give this one a new store"
-            ),
-            Err(Unreadable::Unknown(what)) => format!(
-                "holds something that this version of Lockstep does not know ({what}); use the newer version \
-                 that wrote it, or give this one a new store"
-            ),
-        };
-        Err(fault(store_url, *position, &what))
+            (link, _) => Ok(link),
+        }
     }
+}
+
+/// Returns the object, and the checksum that it gives the one before it, unless it is of an earlier format.
+pub(super) fn open(store_url: &str, position: u64, bytes: &[u8]) -> Result<(Link, Option<u64>), Error> {
+    Ok(match unseal_strictly::<Body>(position, bytes) {
+        Ok((checksum, body)) => {
+            (Link { checksum, entries: body.entries, is_of_earlier_format: false }, Some(body.previous))
+        }
+        Err(why) => {
+            excuse(store_url, position, why)?;
+            (Link { checksum: checksum_of(bytes), entries: Vec::new(), is_of_earlier_format: true }, None)
+        }
+    })
+}
+
+/// Checks that an object is intact, and has the `checksum` if that is known. It returns the second value of [`open`], in less time.
+pub(super) fn skim(
+    store_url: &str,
+    position: u64,
+    checksum: Option<u64>,
+    bytes: &[u8],
+) -> Result<Option<u64>, Error> {
+    #[derive(Deserialize)]
+    struct Head {
+        previous: u64,
+    }
+    checksum.map(|checksum| check_is(store_url, position, checksum, bytes)).transpose()?;
+    match unseal::<Head>(position, bytes) {
+        Ok((_, head)) => Ok(Some(head.previous)),
+        Err(why) => excuse(store_url, position, why).map(|()| None),
+    }
+}
+
+/// Checks that an object is intact, and is the one with this checksum.
+pub(super) fn check_is(store_url: &str, position: u64, checksum: u64, bytes: &[u8]) -> Result<(), Error> {
+    match sealed::open(position, bytes) {
+        Err(Unreadable::Damaged) => excuse(store_url, position, Unreadable::Damaged),
+        _ if checksum_of(bytes) == checksum => Ok(()),
+        _ => Err(replaced(store_url, position)),
+    }
+}
+
+/// Passes an object of an earlier format, and says what is wrong with any other that cannot be read.
+fn excuse(store_url: &str, position: u64, why: Unreadable) -> Result<(), Error> {
+    let what = match why {
+        Unreadable::Unversioned | Unreadable::OtherFormat(..OLDEST_READ_FORMAT) => return Ok(()),
+        Unreadable::Damaged => format!("is damaged, truncated or misplaced; {REMEDY}"),
+        Unreadable::OtherFormat(format) => format!(
+            "is in format {format}, and this version of Lockstep reads none after {FORMAT}; use the newer \
+             version that wrote it, or give this one a new store"
+        ),
+        Unreadable::Unknown(what) => format!(
+            "holds something that this version of Lockstep does not know ({what}); use the newer version \
+             that wrote it, or give this one a new store"
+        ),
+    };
+    Err(fault(store_url, position, &what))
 }
 
 /// Why a position that is empty is known to have been written.
@@ -113,6 +156,8 @@ pub(super) enum ProofOfEntry {
     /// The only evidence is this later entry, and a beacon gives the log a length that does not reach the position.
     LaterEntryPastBeacon(u64),
     ReadBefore,
+    /// It lies before the end that the log has been read to.
+    BeforeEnd,
     /// A leader's beacon gives the log this length.
     Beacon(u64),
 }
@@ -132,11 +177,12 @@ pub(super) fn missing(store_url: &str, position: u64, evidence: ProofOfEntry) ->
         ProofOfEntry::LaterEntry(later) => format!("is missing, although {} exists; {REMEDY}", path(later)),
         ProofOfEntry::LaterEntryPastBeacon(later) => format!(
             "is missing, although {} exists; {REMEDY}. If this store is itself a backup that was copied while the cluster \
-             ran, delete the entries after {}, which were written during the copying",
+             ran, delete the entries after {} and their copies, which were written during the copying",
             path(later),
             path(position)
         ),
         ProofOfEntry::ReadBefore => format!("is missing, although this coordinator has seen it; {REMEDY}"),
+        ProofOfEntry::BeforeEnd => format!("is missing; {REMEDY}"),
         ProofOfEntry::Beacon(length) => format!(
             "is missing, although a leader recorded in {}/ that the log had {length} entries; {REMEDY}",
             Beacon::FOLDER
@@ -146,7 +192,7 @@ pub(super) fn missing(store_url: &str, position: u64, evidence: ProofOfEntry) ->
 }
 
 pub(super) fn replaced(store_url: &str, position: u64) -> Error {
-    fault(store_url, position, &format!("has been replaced since this coordinator saw it; {REMEDY}"))
+    fault(store_url, position, &format!("has been replaced by another entry; {REMEDY}"))
 }
 
 /// Returns the reason for refusing a store that an earlier release was the last to write.

@@ -4,57 +4,64 @@
 //! what is there before it goes on. So all agree on the log, and one that has been replaced cannot add to
 //! it: its successor's entry is in the way. Nothing is ever deleted, or a zombie could write it again.
 //!
-//! The store may still lose or damage an object. A coordinator scrubs the log before its first decision, before
-//! it takes a job into a short log, and regularly, and makes sure that it is not appending into a hole if it may have fallen behind, or if the entry
-//! cannot be taken back. A fault that it finds twice in a row ends the process.
+//! The store may still lose or damage a file, so each entry has two, and a coordinator repairs one from the other. It scrubs the
+//! log since its snapshot's base before its first decision, before it takes a job into a short log, and regularly. It also makes sure
+//! that it is not appending into a hole if it may have fallen behind, or if the entry cannot be taken back. An entry there that has
+//! lost both files ends the process. Nothing is appended that cannot be read back.
 //!
-//! Nothing is appended that cannot be read back. An entry counts only if the store still has the one before it, and has none
-//! after it that follows another.
-//!
-//! A coordinator reads and scrubs the log only from the base of its snapshot (`snapshot.rs`) on.
+//! | Module | Subject |
+//! |---|---|
+//! | `layout`, `link`, `files` | Where an entry lies, how it is chained to the one before, and its two files |
+//! | `reader`, `writer`, `readable` | Reading the log, and adding to it |
+//! | `integrity`, `deep_scrub` | Finding holes since the base, and decay anywhere |
+//! | `snapshot`, `index` | Skipping the entries of expired jobs, and finding one of those again |
+//! | `offline`, [`foreign`] | The log for commands, and the log of another cluster |
 
 mod chain;
+mod deep_scrub;
+mod files;
 pub mod foreign;
+mod index;
 mod integrity;
 mod layout;
 mod link;
+mod offline;
 mod readable;
+mod reader;
 pub(crate) mod snapshot;
+mod writer;
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use lockstep_protocol::{JobRef, LogEnd};
-use lockstep_store::{Bytes, Error};
+use lockstep_protocol::{JobRef, LogEnd, LogHealth};
+use lockstep_store::Error;
 
 use self::chain::Chain;
+use self::files::LogFiles;
+pub(crate) use self::files::{date_of, holds};
 use self::integrity::Versions;
-pub(crate) use self::integrity::{holds, read_beacon_files, read_beacons};
-use self::layout::MOST_READS_AT_ONCE;
+pub(crate) use self::integrity::{read_beacon_files, read_beacons};
 pub(crate) use self::layout::list_from;
-pub use self::layout::path;
-use self::link::{Cursor, Link};
+pub use self::layout::{copy_path, path, position_of};
+use self::link::Cursor;
 pub use self::link::{decode, encode, encode_after, fault, needs_migration};
+pub use self::offline::{append_to, find_fault, find_ledger, has_forgotten, repair};
 pub(crate) use self::readable::check_readable;
+pub(crate) use self::reader::read_ledger;
+use self::reader::{LONGEST_STRETCH, Stretch, begin_at, outlast};
 use self::snapshot::{Draft, Snapshot};
-use crate::io::{Io, Operation, Outcome, Task};
-use crate::ledger::{Entry, JobEvent, Ledger};
-use crate::periods::{beat_interval, scrub_interval};
+use crate::io::{Io, Task};
+use crate::ledger::{Entry, JobEvent, JobRecord, Ledger};
+use crate::periods::{DEEP_SCRUB_PAUSE, beat_interval, deep_scrub_interval, scrub_interval};
 use crate::time::Tick;
-
-/// A reader holds no more entries than this before it applies or drops them, since the log grows for the store's whole life.
-/// Batches that double up to [`MOST_READS_AT_ONCE`] add up to it exactly.
-const LONGEST_STRETCH: usize = 256;
 
 /// A bucket lists this many entries in one request. Listing more for every submission would cost time and memory without bound.
 const LONGEST_SCRUB_ON_DEMAND: u64 = 1000;
 
 /// An append that takes longer than this is worth telling users about.
 const SLOW_APPEND: Duration = Duration::from_secs(2);
-
-/// The objects at consecutive positions.
-type Stretch = Vec<Link>;
 
 /// A scrub also looks for a newer snapshot, which is how a standby comes to forget.
 type Scrubbed = (Versions, Option<Snapshot>);
@@ -63,6 +70,7 @@ type Scrubbed = (Versions, Option<Snapshot>);
 pub(crate) struct Log {
     io: Io,
     store_url: String,
+    files: LogFiles,
     failure_timeout: Duration,
     ledger: Ledger,
     chain: Chain,
@@ -102,6 +110,7 @@ impl Log {
         Log {
             io: io.clone(),
             store_url: store_url.to_owned(),
+            files: LogFiles::repairing(store_url),
             failure_timeout,
             ledger: Ledger::default(),
             chain: Chain::default(),
@@ -139,6 +148,29 @@ impl Log {
     /// Returns what is to be written so that the jobs before `base` can be forgotten, if they are enough. All must have expired.
     pub fn draft_snapshot(&self, base: u64) -> Option<Draft> {
         Draft::new(&self.ledger, &self.chain, base)
+    }
+
+    /// Returns the procedure that finds a job which the ledger has forgotten.
+    pub fn recall(&self, job: &JobRef) -> impl AsyncFnOnce(Io) -> Result<Option<JobRecord>, Error> + use<> {
+        let (files, roster, job) = (self.files.clone(), self.ledger.forgotten.clone(), job.clone());
+        async move |io| io.persist(|| index::recall(&io, &files, &roster, &job)).await
+    }
+
+    pub fn health(&self) -> LogHealth {
+        self.files.health()
+    }
+
+    /// Starts a deep scrub of the log as it is now. The task ends when the next one is due.
+    pub fn scrub_deeply(&self) -> Task<()> {
+        let (files, end, base) = (self.files.clone(), self.chain.end(), self.ledger.base);
+        let snapshot = (base > 0).then(|| Snapshot::at(&self.ledger, &self.chain, base));
+        let interval = deep_scrub_interval(self.failure_timeout, end.length);
+        Task::start(&self.io, |io| async move {
+            if let Err(error) = deep_scrub::run(&io, &files, end, snapshot, DEEP_SCRUB_PAUSE).await {
+                tracing::warn!("cannot scrub the log: {error}");
+            }
+            io.sleep(interval).await;
+        })
     }
 
     /// Forgets the jobs that a snapshot in the store leaves out, if it is of entries that this coordinator has read.
@@ -189,23 +221,29 @@ impl Log {
         let is_due =
             self.wanted.0 > self.begun.0 || now >= self.begun.1 + beat_interval(self.failure_timeout);
         if self.access.is_none() && (is_due || self.has_more) {
-            let (from, has_more) = (self.end(), self.has_more);
-            self.begin(|io| async move { outlast(&io, || read(&io, from.clone(), has_more)).await });
+            let (from, has_more, files) = (self.end(), self.has_more, self.files.clone());
+            self.begin(|io| async move {
+                outlast(&io, || reader::read(&io, &files, from.clone(), has_more)).await
+            });
         }
         let interval = scrub_interval(self.failure_timeout, self.ledger.length);
         let is_due = self.scrubs_wanted > self.scrubs_begun
             || self.scrubbed.as_ref().is_none_or(|(_, ended)| now >= *ended + interval);
         if self.scrub.is_none() && is_due {
             self.scrubs_begun += 1;
-            let (url, chain) = (self.store_url.clone(), self.chain.clone());
+            let (files, chain) = (self.files.clone(), self.chain.clone());
             let may_forget = self.ledger.runs().nth(snapshot::LEAST_JOBS - 1).is_some();
             let before = self.scrubbed.as_mut().map(|(versions, _)| std::mem::take(versions));
             let before = before.unwrap_or_default();
             self.scrub = Some(Task::start(&self.io, |io| async move {
-                let versions = outlast(&io, || integrity::scrub(&io, &url, &chain, &before)).await?;
+                let versions = outlast(&io, || integrity::scrub(&io, &files, &chain, &before)).await?;
                 Ok((
                     versions,
-                    if may_forget { snapshot::find(&io, &url).await.unwrap_or(None) } else { None },
+                    if may_forget {
+                        snapshot::find(&io, &files.store_url).await.unwrap_or(None)
+                    } else {
+                        None
+                    },
                 ))
             }));
         }
@@ -228,33 +266,19 @@ impl Log {
         let may_be_a_hole = self.may_be_behind || entries.iter().any(is_irrevocable);
         self.is_appending = true;
         let announced_workers = Rc::clone(&self.announced_workers);
+        let files = self.files.clone();
         self.begin(|io| async move {
-            let check_last = || integrity::check_last(&io, &at.store_url, at.last());
             if may_be_a_hole {
                 let look = || async {
-                    let last = check_last();
-                    let beacons = integrity::check_not_a_hole(&io, &at.store_url, at.position).await?;
+                    let last = integrity::check_last(&io, &files, at.last());
+                    let beacons = integrity::check_not_a_hole(&io, &files, at.position).await?;
                     last.await.map(|()| beacons)
                 };
                 for beacon in outlast(&io, look).await? {
                     announced_workers.set(announced_workers.get().max(beacon.most_workers));
                 }
             }
-            // These checks run beside the create, so that they cost no time.
-            let first_check = check_last();
-            let find_next = || integrity::find(&io, &at.store_url, &path(at.position + 1));
-            let first_look = find_next();
-            let link = append(&io, &at, entries).await?;
-            if first_check.await.is_err() {
-                outlast(&io, check_last).await?;
-            }
-            let mut after = at.clone();
-            after.advance(&link);
-            let verify = |next: Option<Bytes>| next.map(|bytes| after.verify(&bytes)).transpose();
-            if first_look.await.and_then(verify).is_err() {
-                outlast(&io, || async { verify(find_next().await?) }).await?;
-            }
-            Ok(vec![link])
+            Ok(vec![writer::append(&io, &files, &at, entries).await?])
         });
     }
 
@@ -325,147 +349,4 @@ fn is_irrevocable(entry: &Entry) -> bool {
                 | JobEvent::Stopping { .. }
         )
     })
-}
-
-/// Tries again after any error but a fault in the log. Even a refusal may pass, since credentials are renewed
-/// and permissions restored.
-async fn outlast<T, F: Future<Output = Result<T, Error>>>(
-    io: &Io,
-    try_once: impl Fn() -> F,
-) -> Result<T, Error> {
-    reread(|| io.retry_unless(|error| matches!(error, Error::Corrupt(_)), &try_once)).await
-}
-
-/// Believes a fault in the log only when two readings in a row find the same, since one reading can be wrong by itself.
-async fn reread<T, F: Future<Output = Result<T, Error>>>(read: impl Fn() -> F) -> Result<T, Error> {
-    let mut suspected = None;
-    loop {
-        match read().await {
-            Err(fault @ Error::Corrupt(_)) if suspected.as_ref() != Some(&fault) => suspected = Some(fault),
-            outcome => return outcome,
-        }
-    }
-}
-
-/// Returns the reason for which a coordinator of this version would refuse the store's log, if there is one and
-/// the store answers. It blocks on `perform`, which gives the outcomes of a batch of operations in their order.
-pub fn find_fault(store_url: &str, perform: impl Fn(Vec<Operation>) -> Vec<Outcome>) -> Option<String> {
-    let (io, url) = (Io::new(Tick::default(), 0), store_url.to_owned());
-    let task = Task::start(&io, |io| async move {
-        let (_, chain) = begin_at(snapshot::find(&io, &url).await?);
-        read_all(&io, &url, chain.end(), drop).await?;
-        let unseen = Versions::new();
-        reread(|| integrity::scrub(&io, &url, &chain, &unseen)).await
-    });
-    match block_on(&io, task, perform) {
-        Err(Error::Corrupt(reason)) => Some(reason),
-        _ => None,
-    }
-}
-
-/// Reads the ledger without a coordinator, and blocks as [`find_fault`] does.
-pub fn find_ledger(
-    store_url: &str,
-    perform: impl Fn(Vec<Operation>) -> Vec<Outcome>,
-) -> Result<Ledger, Error> {
-    let (io, url) = (Io::new(Tick::default(), 0), store_url.to_owned());
-    block_on(&io, Task::start(&io, |io| async move { read_ledger(&io, &url).await }), perform)
-}
-
-/// Whether this job, which the ledger lacks, is in the log before its base. It blocks as [`find_fault`] does.
-pub fn has_forgotten(
-    store_url: &str,
-    ledger: &Ledger,
-    job: &JobRef,
-    perform: impl Fn(Vec<Operation>) -> Vec<Outcome>,
-) -> Result<bool, Error> {
-    let (io, url, base, job) = (Io::new(Tick::default(), 0), store_url.to_owned(), ledger.base, job.clone());
-    let recall = |io| async move { Ok(snapshot::recall(&io, &url, base, &job).await?.is_some()) };
-    block_on(&io, Task::start(&io, recall), perform)
-}
-
-fn begin_at(snapshot: Option<Snapshot>) -> (Ledger, Chain) {
-    snapshot.map_or_else(Default::default, |Snapshot { past, previous, .. }| {
-        let start = LogEnd { length: past.base, checksum: previous };
-        (Ledger::after(past), Chain::after(start))
-    })
-}
-
-fn block_on<T: 'static>(io: &Io, task: Task<T>, perform: impl Fn(Vec<Operation>) -> Vec<Outcome>) -> T {
-    let mut task = Some(task);
-    loop {
-        if let Some(result) = Task::take_result(&mut task) {
-            return result;
-        }
-        let (ids, operations): (Vec<_>, _) = std::iter::from_fn(|| io.next_operation()).unzip();
-        ids.into_iter().zip(perform(operations)).for_each(|(id, outcome)| io.answer(id, outcome));
-    }
-}
-
-/// The ledger of this cluster's store, as far as its first empty position.
-pub(crate) async fn read_ledger(io: &Io, store_url: &str) -> Result<Ledger, Error> {
-    let (mut ledger, chain) = begin_at(snapshot::find(io, store_url).await?);
-    // The listing makes an NFS client forget that it once found an entry absent.
-    list_from(io, store_url, ledger.base).await?;
-    read_all(io, store_url, chain.end(), |link| ledger.extend(link.entries)).await?;
-    Ok(ledger)
-}
-
-async fn read_all(io: &Io, store_url: &str, after: LogEnd, mut take: impl FnMut(Link)) -> Result<(), Error> {
-    let (mut next, mut has_more) = (Cursor::after(store_url, after), false);
-    let mut is_unmigrated = false;
-    loop {
-        let stretch = reread(|| read(io, next.clone(), has_more)).await?;
-        has_more = stretch.len() == LONGEST_STRETCH;
-        for link in stretch {
-            next.advance(&link);
-            is_unmigrated = link.is_of_earlier_format;
-            take(link);
-        }
-        if !has_more {
-            return if is_unmigrated { Err(Error::Corrupt(needs_migration(store_url))) } else { Ok(()) };
-        }
-    }
-}
-
-/// Reads up to the first empty position, or [`LONGEST_STRETCH`] entries. Unless it `expects_many`, that takes one get
-/// when nothing is new, and growing batches otherwise.
-async fn read(io: &Io, mut next: Cursor, expects_many: bool) -> Result<Stretch, Error> {
-    let store = io.store(&next.store_url);
-    let mut stretch = Stretch::new();
-    while stretch.len() < LONGEST_STRETCH {
-        let count = if expects_many { MOST_READS_AT_ONCE } else { stretch.len() as u64 };
-        let positions = next.position..next.position + count.clamp(1, MOST_READS_AT_ONCE);
-        for get in Vec::from_iter(positions.map(|position| store.get(&path(position)))) {
-            let link = match get.await {
-                Err(Error::NotFound(_)) => return Ok(stretch),
-                bytes => next.verify(&bytes?)?,
-            };
-            next.advance(&link);
-            stretch.push(link);
-        }
-    }
-    Ok(stretch)
-}
-
-/// Returns the object that holds the position in the end, ours or another's.
-async fn append(io: &Io, at: &Cursor, entries: Vec<Entry>) -> Result<Link, Error> {
-    let (store, path) = (io.store(&at.store_url), path(at.position));
-    let (link, bytes) = at.encode(io.nonce(), entries);
-    let (mut retries, mut suspected) = (io.retries(), None);
-    loop {
-        let Err(error) = store.create(&path, bytes.clone()).await else { return Ok(link) };
-        // No error says who holds the position: a put whose reply was lost collides with itself.
-        match store.get(&path).await {
-            Ok(found) if found != bytes => match at.verify(&found) {
-                Err(fault) if suspected.as_ref() != Some(&fault) => suspected = Some(fault),
-                verified => return verified,
-            },
-            // In a folder an entry shows before it is synced. Only a collision vouches that it has been.
-            Ok(_) if matches!(error, Error::AlreadyExists(_)) => return Ok(link),
-            _ => retries.after(&error).await,
-        }
-        // An outage may end with a restore.
-        outlast(io, || integrity::check_last(io, &at.store_url, at.last())).await?;
-    }
 }

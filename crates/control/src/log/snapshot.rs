@@ -1,37 +1,33 @@
 //! Lets a coordinator skip the entries of the jobs that have expired. See journal/ledger-snapshot.md.
 //!
-//! ```text
-//! log-snapshot/base                     the snapshot: a position of the log, and the ledger's past there
-//! log-snapshot/jobs/ID/POSITION-KEY     the index of a job that was submitted before that: where its entries are
-//! ```
+//! The snapshot, `log-snapshot/base`, has a position of the log, and the ledger's past there. That past has a roster of the jobs
+//! which it leaves out, and each of those has an [index](super::index).
 //!
 //! The log stays the only authority. Each of these files names an entry by its checksum, and so all entries before it. A file
 //! that does not fit this log, as after a restore, is passed over.
 //!
-//! Invariant: a snapshot is written only after the indexes of all jobs that it leaves out, and no index is ever deleted. So any
-//! snapshot is true, however late it is written, and a job that has no index and is not in the ledger was never submitted.
+//! Invariant: a job that is neither in the ledger nor on its roster was never submitted, whatever files the store has lost.
 
-use lockstep_protocol::{JobId, JobRef, LogEnd};
-use lockstep_store::cluster::{SNAPSHOT, SNAPSHOT_FOLDER};
+use std::sync::Arc;
+
+use lockstep_protocol::{LogEnd, StorageFault};
+use lockstep_store::cluster::SNAPSHOT;
 use lockstep_store::{Bytes, Error};
 use serde::{Deserialize, Serialize};
 
 use super::chain::Chain;
-use super::integrity::holds;
-use super::layout::{MOST_READS_AT_ONCE, path};
-use super::link::{decode, fault};
+use super::files::{LogFiles, holds};
+use super::index::{self, Index, Run};
+use super::layout::MOST_READS_AT_ONCE;
 use crate::io::Io;
-use crate::ledger::{JobRecord, Ledger, Past};
-use crate::sealed::{has_checksum, seal, unseal_strictly};
+use crate::ledger::{JobRecord, Ledger, Past, Roster};
+use crate::sealed::{seal, unseal_strictly};
 
 /// Fewer jobs than this are not worth a new snapshot.
 pub(super) const LEAST_JOBS: usize = 64;
 
-const AT_ONCE: usize = MOST_READS_AT_ONCE as usize;
-
-/// These seeds are no positions of a log.
-const SNAPSHOT_SEED: u64 = u64::MAX - 1;
-const INDEX_SEED: u64 = u64::MAX - 2;
+/// This seed is no position of a log.
+const SEED: u64 = u64::MAX - 1;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Snapshot {
@@ -42,17 +38,39 @@ pub(crate) struct Snapshot {
     pub(super) through: LogEnd,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Index {
-    positions: Vec<u64>,
-    last: LogEnd,
+impl Snapshot {
+    /// Every job that was submitted before `base` must have expired.
+    pub(super) fn at(ledger: &Ledger, chain: &Chain, base: u64) -> Snapshot {
+        Snapshot {
+            past: ledger.past_before(base),
+            previous: chain.end_at(base).checksum,
+            through: chain.end(),
+        }
+    }
+
+    pub(super) fn roster(&self) -> &Roster {
+        &self.past.forgotten
+    }
+
+    /// Writes this snapshot, unless the store has one that a coordinator can start from as it is.
+    pub(super) async fn repair(&self, io: &Io, files: &LogFiles) -> Result<(), Error> {
+        let found = read(io, &files.store_url).await?;
+        if found.as_ref().is_none_or(|it| !it.past.has_roster()) {
+            io.store(&files.store_url).put(SNAPSHOT, self.encode()).await?;
+            found.is_none().then(|| files.note_repair(SNAPSHOT));
+        }
+        Ok(())
+    }
+
+    fn encode(&self) -> Bytes {
+        seal(SEED, self).1.into()
+    }
 }
 
-/// A snapshot and the encoded indexes, by path, that must be in the store before it.
+/// A snapshot, and the encoded indexes of the jobs that it is the first to leave out, by path.
 pub(crate) struct Draft {
     snapshot: Snapshot,
-    indexes: Vec<(String, Vec<u8>)>,
-    has_predecessor: bool,
+    indexes: Vec<(String, Bytes)>,
 }
 
 impl Draft {
@@ -66,112 +84,48 @@ impl Draft {
             let mut positions = job.positions.clone();
             positions.sort_unstable();
             let last = chain.end_at(positions[positions.len() - 1] + 1);
-            let path =
-                format!("{}/{:012}-{:016x}", folder_of(&job.id), job.first_position(), job.submission.0);
-            (path, seal(INDEX_SEED, &Index { positions, last }).1)
+            let run = Run { id: job.id.clone(), first: job.first_position(), submission: job.submission };
+            (run.index_path(), Index { positions, last }.encode())
         };
-        let (past, previous) = (ledger.past_before(base), chain.end_at(base).checksum);
-        let snapshot = Snapshot { past, previous, through: chain.end() };
         Some(Draft {
-            snapshot,
+            snapshot: Snapshot::at(ledger, chain, base),
             indexes: jobs.into_iter().map(index).collect(),
-            has_predecessor: ledger.base > 0,
         })
     }
 
     pub async fn write(self, io: Io, store_url: String) -> Result<Snapshot, Error> {
         let store = io.store(&store_url);
-        for outcome in
-            io.ask_each(&self.indexes, AT_ONCE, |(path, index)| store.put(path, index.clone())).await
-        {
+        let put = |(path, index): &(String, Bytes)| store.put(path, index.clone());
+        for outcome in io.ask_each(&self.indexes, MOST_READS_AT_ONCE as usize, put).await {
             outcome?;
         }
-        if self.has_predecessor {
-            io.persist(|| check_present(&io, &store_url)).await?;
-        }
-        io.persist(|| store.put(SNAPSHOT, seal(SNAPSHOT_SEED, &self.snapshot).1)).await?;
+        io.persist(|| store.put(SNAPSHOT, self.snapshot.encode())).await?;
         Ok(self.snapshot)
     }
 }
 
-fn folder_of(id: &JobId) -> String {
-    format!("{SNAPSHOT_FOLDER}/jobs/{id}")
-}
-
 /// Returns the store's snapshot, if it has one that can be read and that fits its log. Only an outage is an error.
+///
+/// The snapshot of an earlier release has no roster. Its indexes give one, if they are as many as the jobs that it leaves out.
 pub(super) async fn find(io: &Io, store_url: &str) -> Result<Option<Snapshot>, Error> {
-    let read = async {
-        let Ok((_, snapshot)) =
-            unseal_strictly::<Snapshot>(SNAPSHOT_SEED, &io.store(store_url).get(SNAPSHOT).await?)
-        else {
-            return Ok(None);
-        };
-        Ok(holds(io, store_url, snapshot.through).await?.then_some(snapshot))
-    };
-    match read.await {
-        Err(outage @ Error::Unavailable(_)) => Err(outage),
-        outcome => Ok(outcome.unwrap_or(None)),
+    let Some(mut snapshot) = read(io, store_url).await? else { return Ok(None) };
+    if !snapshot.past.has_roster() {
+        let listed = only_outages(index::list(io, store_url, snapshot.past.base).await)?;
+        snapshot.past.forgotten = Arc::new(listed);
     }
+    Ok(snapshot.past.has_roster().then_some(snapshot))
 }
 
-/// Whoever has deleted the snapshot may have deleted the indexes too.
-async fn check_present(io: &Io, store_url: &str) -> Result<(), Error> {
-    match io.store(store_url).head(SNAPSHOT).await {
-        Err(Error::NotFound(_)) => Err(Error::refused(format!(
-            "{store_url}/{SNAPSHOT} is gone; start the coordinators again, so that they read the whole log"
-        ))),
-        outcome => outcome.map(drop),
-    }
+async fn read(io: &Io, store_url: &str) -> Result<Option<Snapshot>, Error> {
+    let bytes = only_outages(io.store(store_url).get(SNAPSHOT).await)?;
+    let Ok((_, snapshot)) = unseal_strictly::<Snapshot>(SEED, &bytes) else { return Ok(None) };
+    Ok(only_outages(holds(io, store_url, snapshot.through).await)?.then_some(snapshot))
 }
 
-/// Returns the job, if it was submitted before the `base` of a ledger. Without a key, that is the last such job under its id.
-pub(crate) async fn recall(
-    io: &Io,
-    store_url: &str,
-    base: u64,
-    job: &JobRef,
-) -> Result<Option<JobRecord>, Error> {
-    if base == 0 || job.id.check().is_err() {
-        return Ok(None);
+/// Takes whatever lastingly cannot be read for empty.
+fn only_outages<T: Default>(outcome: Result<T, Error>) -> Result<T, Error> {
+    match outcome {
+        Err(Error::Unavailable(why)) if why.fault != StorageFault::BadSector => Err(Error::Unavailable(why)),
+        outcome => Ok(outcome.unwrap_or_default()),
     }
-    let (store, folder) = (io.store(store_url), folder_of(&job.id));
-    for file in store.list(&folder).await?.iter().rev() {
-        let Some((first, key)) = file.path[folder.len() + 1..].split_once('-') else { continue };
-        let is_wanted = job.key.is_none_or(|wanted| key == format!("{:016x}", wanted.0));
-        let Some(first) = first.parse().ok().filter(|&first| first < base && is_wanted) else { continue };
-        let Ok((_, Index { positions, last })) = unseal_strictly(INDEX_SEED, &store.get(&file.path).await?)
-        else {
-            return Err(Error::Corrupt(format!(
-                "{store_url}/{} is damaged; delete {SNAPSHOT_FOLDER}/, and start the coordinators again",
-                file.path
-            )));
-        };
-        let mut objects = Vec::new();
-        for batch in positions.chunks(AT_ONCE) {
-            for (position, get) in Vec::from_iter(batch.iter().map(|&it| (it, store.get(&path(it))))) {
-                objects.push((position, get.await));
-            }
-        }
-        // An index of entries that a restore has lost is for no job. Each position before the base has an entry, though.
-        match objects.last() {
-            Some((_, Ok(bytes))) if has_checksum(bytes, last.checksum) => {}
-            Some((position, Err(Error::NotFound(_)))) if *position >= base => continue,
-            Some((position, Ok(bytes))) if decode(*position, bytes).is_some() => continue,
-            _ => {}
-        }
-        let entries_at = |(position, read): (u64, Result<Bytes, Error>)| {
-            let entries = decode(position, &read?);
-            Ok((
-                position,
-                entries.ok_or_else(|| fault(store_url, position, "is damaged; restore it from a backup"))?,
-            ))
-        };
-        // On a disk that ignores case, the folder may also have the indexes of another id.
-        if let found @ Some(_) =
-            Ledger::recall(&job.id, first, objects.into_iter().map(entries_at).collect::<Result<_, Error>>()?)
-        {
-            return Ok(found);
-        }
-    }
-    check_present(io, store_url).await.map(|()| None)
 }

@@ -44,7 +44,7 @@ impl Claim {
             store: config.store_url.clone(),
             store_id: Some(config.store_id),
             lasts_as_long_as: config.ephemeral.clone(),
-            submission: (!record.is_resumed).then_some(record.submission),
+            submission: (!record.is_shared()).then_some(record.submission),
         }
     }
 

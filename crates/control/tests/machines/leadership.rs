@@ -171,7 +171,7 @@ fn a_new_leader_does_not_wait_on_an_attempt_that_the_old_one_halted() {
 fn a_coordinator_exits_rather_than_guess_at_a_damaged_entry() {
     let mut world = World::running(1, spec("out", 1));
     let entry = |position| format!("/store/{}", log::path(position));
-    world.storage.objects.insert(entry(2), world.storage.objects[&entry(0)].clone());
+    world.storage.replace_entry(2, world.storage.objects[&entry(0)].clone());
     let newcomer = world.add_coordinator();
     assert!(world.coordinators[newcomer].is_dead);
 }

@@ -1,4 +1,4 @@
-//! A log that has lost an entry, or holds one that is damaged, foreign or of another version.
+//! A log in which both files of an entry are lost, damaged, foreign or of another version. `log_copies.rs` harms only one.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -18,13 +18,13 @@ fn url(position: u64) -> String {
     format!("/store/{}", log::path(position))
 }
 
-fn length(world: &World) -> u64 {
+pub fn length(world: &World) -> u64 {
     world.storage.under("/store/log").len() as u64
 }
 
-fn log_of(world: &World) -> Vec<(String, Bytes)> {
+pub fn log_of(world: &World) -> Vec<(String, Bytes)> {
     let objects = world.storage.objects.clone().into_iter();
-    objects.filter(|(url, _)| url.starts_with("/store/log/")).collect()
+    objects.filter(|(url, _)| url.starts_with("/store/log")).collect()
 }
 
 /// Replaces all processes of a cluster, which has one job running and one queued, by those of a build with this protocol.
@@ -94,11 +94,11 @@ fn a_job_of_another_protocol_can_be_cancelled() {
     assert_eq!(["job", "queued"].map(|job| world.status_of(job).state), [Cancelled, Running]);
 }
 
-fn with_finished_job() -> World {
+pub fn with_finished_job() -> World {
     with_finished_job_at(UNIX_TIME_AT_ZERO)
 }
 
-fn with_finished_job_at(unix_time: Duration) -> World {
+pub fn with_finished_job_at(unix_time: Duration) -> World {
     let mut world = World::default();
     world.add_coordinator_with(|config| config.unix_time_at_zero = unix_time);
     world.add_worker();
@@ -136,7 +136,7 @@ fn any_run_of_missing_entries_is_refused_with_its_position() {
     for first in 0..length {
         for end in first + 1..=length {
             let remove = |world: &mut World| {
-                (first..end).for_each(|position| drop(world.storage.objects.remove(&url(position))))
+                (first..end).for_each(|position| drop(world.storage.lose_entry(position)))
             };
             assert_all_refuse(remove, &format!("{} is missing", url(first)));
         }
@@ -146,7 +146,7 @@ fn any_run_of_missing_entries_is_refused_with_its_position() {
 #[test]
 fn no_job_is_confirmed_behind_a_hole() {
     let mut world = with_finished_job();
-    world.storage.objects.remove(&url(1));
+    world.storage.lose_entry(1);
     let harmed = log_of(&world);
     world.send_submission("later", spec("later", 1));
     world.run(SECOND);
@@ -163,7 +163,7 @@ fn a_job_behind_a_hole_in_a_long_log_is_back_once_the_entry_is() {
         world.submit(&name, spec(&name, 2));
         world.ask(Request::Cancel(id(&name).into()));
     }
-    let entry = world.storage.objects.remove(&url(1)).unwrap();
+    let entry = world.storage.lose_entry(1).unwrap();
     world.submit("later", spec("later", 1));
     world.run(30 * SECOND);
     assert!(world.exits[&0].contains(&format!("{} is missing", url(1))), "{:?}", world.exits);
@@ -177,7 +177,7 @@ fn a_job_behind_a_hole_in_a_long_log_is_back_once_the_entry_is() {
 fn a_hole_is_refused_even_without_beacons() {
     let harm = |world: &mut World| {
         world.storage.delete_under("/store/coordinators");
-        world.storage.objects.remove(&url(1));
+        world.storage.lose_entry(1);
     };
     assert_all_refuse(harm, &format!("{} is missing, although {} exists", url(1), log::path(2)));
 }
@@ -193,7 +193,7 @@ fn a_copy_with_a_hole_after_the_end_that_its_beacon_gives_is_refused_with_a_way_
     let refusal_without = |world: &mut World, position| {
         world.storage.objects.extend(earlier.clone().into_iter().filter(|it| it.0.starts_with("/store")));
         world.storage.objects.extend(whole.clone());
-        world.storage.objects.remove(&url(position));
+        world.storage.lose_entry(position);
         let coordinator = world.add_coordinator();
         world.run(3 * TIMEOUT);
         world.exits[&coordinator].clone()
@@ -203,7 +203,7 @@ fn a_copy_with_a_hole_after_the_end_that_its_beacon_gives_is_refused_with_a_way_
         refusal_without(&mut world, hole).contains(&format!("delete the entries after {}", log::path(hole)))
     );
 
-    (hole..=last).for_each(|position| drop(world.storage.objects.remove(&url(position))));
+    (hole..=last).for_each(|position| drop(world.storage.lose_entry(position)));
     world.add_coordinator();
     world.run(4 * TIMEOUT);
     assert_eq!(world.status().state, Done);
@@ -221,7 +221,7 @@ fn a_damaged_truncated_or_misplaced_entry_is_refused() {
         let harm = |world: &mut World| {
             let mut bytes = world.storage.objects[&url(2)].to_vec();
             harm(&mut bytes, &world.storage.objects[&url(0)]);
-            world.storage.objects.insert(url(2), bytes.into());
+            world.storage.replace_entry(2, bytes.into());
         };
         assert_all_refuse(harm, &format!("{} is damaged", url(2)));
     }
@@ -232,7 +232,7 @@ fn an_entry_from_another_store_is_refused_at_its_own_position() {
     let other = with_finished_job_at(DAY);
     for position in 1..length(&other) {
         let foreign = &other.storage.objects[&url(position)];
-        let harm = |world: &mut World| drop(world.storage.objects.insert(url(position), foreign.clone()));
+        let harm = |world: &mut World| world.storage.replace_entry(position, foreign.clone());
         assert_all_refuse(harm, if position == 1 { "restore it" } else { "from another store" });
     }
 }
@@ -242,7 +242,7 @@ fn a_store_of_another_version_is_refused_as_such() {
     let replace_first = |change: fn(&[u8]) -> Vec<u8>| {
         move |world: &mut World| {
             let changed = change(&world.storage.objects[&url(0)]);
-            world.storage.objects.insert(url(0), changed.into());
+            world.storage.replace_entry(0, changed.into());
         }
     };
     let next_format = |object: &[u8]| {
@@ -269,7 +269,7 @@ fn a_log_that_ends_in_an_earlier_format_is_refused_until_it_is_migrated() {
     assert!(world.exits[&0].contains("run `lockstep store migrate"), "{:?}", world.exits);
     assert_eq!(length(&world), 1);
 
-    let replace = |world: &mut World| drop(world.storage.objects.insert(url(0), earlier.clone()));
+    let replace = |world: &mut World| world.storage.replace_entry(0, earlier.clone());
     assert_all_refuse(replace, "the cluster's log cannot be used");
 }
 
@@ -307,7 +307,7 @@ fn a_standby_does_not_bid_into_a_hole_that_it_has_not_read() {
         world.finish();
         world.kill_coordinator(0);
         let end = if later_entries { hole + 1 } else { length(&world) };
-        (hole..end).for_each(|position| drop(world.storage.objects.remove(&url(position))));
+        (hole..end).for_each(|position| drop(world.storage.lose_entry(position)));
         world.cut_from_stores.clear();
         world.run(3 * TIMEOUT);
         assert!(world.exits[&standby].contains(&format!("{} is missing", url(hole))), "{:?}", world.exits);
@@ -323,7 +323,7 @@ fn a_deposed_leader_that_wakes_does_not_write_where_its_successors_entry_was() {
     world.coordinators[0].is_frozen = true;
     world.run(3 * TIMEOUT);
     world.kill_coordinator(1);
-    world.storage.objects.remove(&url(hole)).expect("the successor's bid");
+    world.storage.lose_entry(hole).expect("the successor's bid");
     world.send(0, Request::Cancel(id("job").into()));
     world.wake_coordinator(0);
     world.run(TIMEOUT);
@@ -334,7 +334,7 @@ fn a_deposed_leader_that_wakes_does_not_write_where_its_successors_entry_was() {
 #[test]
 fn a_restored_entry_and_stray_files_are_accepted() {
     let mut world = with_finished_job();
-    let entry = world.storage.objects.remove(&url(2)).unwrap();
+    let entry = world.storage.lose_entry(2).unwrap();
     world.run(3 * TIMEOUT);
     world.storage.objects.insert(url(2), entry.clone());
     for stray in ["000000000099.bak", "99", "README"] {
@@ -401,7 +401,7 @@ fn a_leader_that_is_replaced_while_awake_does_not_write_where_its_successors_ent
     // A coordinator that starts at the leader's address bids at once.
     world.add_coordinator_with(|config| config.address = "0".into());
     world.kill_coordinator(1);
-    world.storage.objects.remove(&url(hole)).expect("the successor's bid");
+    world.storage.lose_entry(hole).expect("the successor's bid");
     let request =
         world.send(0, Request::Submit(id("next"), spec("next", 1).into(), SUBMISSION, Default::default()));
     assert_eq!(world.reply(request), None);
@@ -422,7 +422,7 @@ fn an_attempt_or_a_saved_graph_does_not_count_in_the_place_of_a_successors_lost_
             world.kill_coordinator(successor);
         }
         assert_eq!(length(&world), hole + 2);
-        world.storage.objects.remove(&url(hole));
+        world.storage.lose_entry(hole);
         world.wake_coordinator(0);
         decide(&mut world);
         world.run(TIMEOUT);

@@ -82,7 +82,7 @@ fn a_long_log_is_applied_as_it_is_read_and_a_coordinator_is_ready_only_at_its_en
     assert!(world.coordinators[1].machine.is_ready());
     world.assert_job(JobState::Running, 1, "");
 
-    world.storage.objects.insert(format!("/store/{}", log::path(590)), "damaged".into());
+    world.storage.replace_entry(590, "damaged".into());
     let storage = std::cell::RefCell::new(world.storage);
     let perform = |batch: Vec<_>| batch.into_iter().map(|it| storage.borrow_mut().perform(it)).collect();
     assert!(log::find_fault("/store", perform).is_some_and(|fault| fault.contains("590 is damaged")));

@@ -18,6 +18,7 @@ mod input;
 mod last_copies;
 mod leadership;
 mod limits;
+mod log_copies;
 mod log_faults;
 mod long_lives;
 mod memory;

@@ -30,6 +30,8 @@ fn events(job: &mut ComputingJob, kind: EventKind) -> Vec<HistoryEvent> {
 fn halved() -> ComputingJob {
     let mut job = ComputingJob::new(8, spec("out", 8));
     (4..8).for_each(|worker| job.world.kill_worker(worker));
+    // The survivors finish no superstep without the others.
+    job.world.run(SECOND / 10);
     job.run(3 * SECOND);
     assert_eq!((counts(&mut job), job.share(0)), ((2, 0, 0), 32));
     job
@@ -368,6 +370,8 @@ fn a_worker_that_was_taken_for_lost_is_taken_back_at_once_but_later_each_further
 fn an_evicted_worker_is_tried_again_once_the_job_has_missed_it_for_as_much_as_another_eviction_costs() {
     let mut job = ComputingJob::new(3, spec("out", 3));
     job.world.complain(2, FailureReason::Unfit("its executor was silent".into()));
+    // The others finish no superstep without it.
+    job.world.run(SECOND / 10);
     job.run(15 * SECOND);
     assert_eq!(job.share(2), 0);
     job.run(15 * SECOND);

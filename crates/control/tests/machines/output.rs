@@ -134,7 +134,7 @@ fn a_write_that_failed_is_not_taken_for_durable_because_it_shows() {
     world.run(SECOND);
     world.assert_job(Done, 1, "");
     let unsynced = |folder| world.storage.unsynced.iter().filter(|url| url.starts_with(folder)).count();
-    assert_eq!(unsynced("/store/log/"), 0);
+    assert_eq!(unsynced("/store/log"), 0);
     assert_eq!(unsynced("/data/out/"), 0);
 }
 
@@ -175,12 +175,12 @@ fn a_staged_part_that_vanishes_leaves_no_marker() {
 #[test]
 fn a_leader_that_is_replaced_while_awake_retracts_nothing_where_its_successors_entry_was() {
     let mut world = committed();
-    let hole =
-        format!("/store/{}", lockstep_control::log::path(world.storage.under("/store/log").len() as u64));
+    let position = world.storage.under("/store/log").len() as u64;
+    let hole = format!("/store/{}", lockstep_control::log::path(position));
     // A coordinator that starts at the leader's address bids at once.
     world.add_coordinator_with(|config| config.address = "0".into());
     world.kill_coordinator(1);
-    world.storage.objects.remove(&hole).expect("the successor's bid");
+    world.storage.lose_entry(position).expect("the successor's bid");
     world.storage.objects.retain(|url, _| !url.ends_with("part-00001.tsv"));
     world.storage.meddler = None;
     world.run(2 * SECOND);

@@ -116,9 +116,8 @@ fn statuses_after_losing_the_end(meanwhile: fn(&mut World)) -> Vec<(JobStatus, R
         meanwhile(&mut world);
         let output = world.storage.under("/data/out");
         world.storage.delete_under("/store/coordinators");
-        (kept..world.storage.under("/store/log").len() as u64).for_each(|position| {
-            _ = world.storage.objects.remove(&format!("/store/{}", log::path(position)))
-        });
+        (kept..world.storage.under("/store/log").len() as u64)
+            .for_each(|position| _ = world.storage.lose_entry(position));
         restart_coordinator(&mut world);
         world.run(4 * TIMEOUT);
         world.finish();
@@ -388,6 +387,38 @@ fn a_restored_job_that_had_finished_keeps_its_output_if_it_is_cancelled_while_it
 }
 
 #[test]
+fn a_store_that_knows_it_is_restored_never_calls_a_finished_job_cancelled_or_failed() {
+    for (was_running, is_cancelled) in [(false, true), (true, true), (true, false)] {
+        let mut world = restored_after_the_end(was_running);
+        log_alone(&mut world, "/store", Entry::Restored { dates: Default::default() });
+        mount_late(&mut world, |world| {
+            is_cancelled.then(|| world.send(1, Request::Cancel(id("job").into())));
+            world.storage.input_has_changed = !is_cancelled;
+            world.finish();
+            world.run(if is_cancelled { 120 } else { 16 * 60 } * SECOND);
+            assert!(!world.status().state.has_ended());
+        });
+        world.run(4 * TIMEOUT);
+        assert_eq!(world.status().state, Done);
+        assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT);
+    }
+}
+
+#[test]
+fn a_restored_job_whose_output_is_gone_for_good_is_cancelled_once_its_user_vouches_for_the_folder() {
+    let mut world = restored_after_the_end(false);
+    log_alone(&mut world, "/store", Entry::Restored { dates: Default::default() });
+    world.storage.delete_under("/data");
+    world.add_coordinator();
+    world.run(4 * TIMEOUT);
+    world.send(1, Request::Cancel(id("job").into()));
+    world.run(120 * SECOND);
+    world.make_missing_token();
+    world.run(4 * TIMEOUT);
+    assert_eq!(world.status().state, Cancelled);
+}
+
+#[test]
 fn a_standby_does_not_prolong_the_wait_of_a_failure_for_the_outputs_disk() {
     let mut world = restored_after_the_end(true);
     mount_late(&mut world, |world| {
@@ -547,11 +578,15 @@ fn a_job_is_not_done_by_the_output_of_a_copy_that_has_read_another_input() {
 }
 
 fn log_adoption(world: &mut World, store: &str) {
+    log_alone(world, store, Entry::Adopted { store: StoreId(1), url: store.into() });
+}
+
+/// Adds an entry to the log of a store that has no coordinator.
+fn log_alone(world: &mut World, store: &str, entry: Entry) {
     let length = world.storage.under(&format!("{store}/log")).len() as u64;
     let url = |position| format!("{store}/{}", log::path(position));
     let end = LogEnd { length, checksum: sealed::checksum_of(&world.storage.objects[&url(length - 1)]) };
-    let adopted = Entry::Adopted { store: StoreId(1), url: store.into() };
-    world.storage.objects.insert(url(length), log::encode_after(end, vec![adopted]));
+    world.storage.objects.insert(url(length), log::encode_after(end, vec![entry]));
 }
 
 /// Starts a cluster of two workers on an adopted copy of the store's log, and returns its coordinator.

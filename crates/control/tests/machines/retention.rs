@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use lockstep_control::log;
 use lockstep_protocol::{JobState, Reply, Request};
 
 use crate::world::{DAY, SECOND, World, assert_refused, id, spec};
@@ -80,7 +81,7 @@ fn no_sweep_deletes_a_file_that_the_cluster_did_not_write() {
 
     let mut left = world.storage.under("/store");
     left.retain(|path| {
-        !path.starts_with("log/") && path.strip_prefix("coordinators/").is_none_or(|it| it.len() != 16)
+        log::position_of(path).is_none() && path.strip_prefix("coordinators/").is_none_or(|it| it.len() != 16)
     });
     assert_eq!(left, theirs);
 }

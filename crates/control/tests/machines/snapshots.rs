@@ -1,12 +1,17 @@
 //! Expired jobs leave the ledger, and every request about them is answered as before.
 
+use std::cell::Cell;
 use std::time::Duration;
 
+use ciborium::Value;
+use lockstep_control::io::StoreCall;
 use lockstep_control::log;
+use lockstep_control::sealed::{seal, unseal};
 use lockstep_protocol::{
     JobRef, JobState, JobStatus, Reply, Request, SubmissionKey, SubmittedInput, Submitter,
 };
 
+use crate::log_faults::{length, log_of};
 use crate::world::*;
 
 const BASE: &str = "/store/log-snapshot/base";
@@ -113,10 +118,7 @@ fn a_snapshot_that_is_damaged_or_newer_than_a_restored_log_is_passed_over() {
     // The log goes back to a time when the job was running, and when only some others had been submitted.
     world.kill_coordinator(world.coordinators.len() - 1);
     world.storage.delete_under("/store/coordinators");
-    world
-        .storage
-        .objects
-        .retain(|url, _| !url.starts_with("/store/log/") || *url < format!("/store/{}", log::path(60)));
+    (60..length(&world)).for_each(|position| _ = world.storage.lose_entry(position));
     world.add_coordinator();
     world.run(3 * SECOND);
     assert!(known(&world).contains(&"job".to_owned()));
@@ -127,7 +129,8 @@ fn a_snapshot_that_is_damaged_or_newer_than_a_restored_log_is_passed_over() {
 fn no_id_counts_as_new_once_the_snapshot_has_been_deleted_under_a_leader() {
     let (mut world, _) = after_a_month();
     world.storage.delete_under("/store/log-snapshot");
-    assert_refused(world.submit("job", spec("again", 2)), "start the coordinators again");
+    assert_refused(world.submit("job", spec("again", 2)), "exists");
+    assert_eq!(world.submit("new", spec("new", 2)), Reply::Submitted);
     restart_twice_after(&mut world, SECOND);
     assert_refused(world.submit("job", spec("again", 2)), "exists");
 }
@@ -141,4 +144,101 @@ fn a_standby_forgets_what_its_leader_has() {
     let pair = [(); 2].map(|()| world.add_coordinator_with(|it| it.retention = 20 * SECOND));
     world.run(30 * SECOND);
     assert!(pair.iter().all(|&it| world.coordinators[it].machine.ledger().jobs.is_empty()));
+}
+
+fn files_under(world: &World, folder: &str) -> Vec<String> {
+    world.storage.objects.keys().filter(|url| url.starts_with(folder)).cloned().collect()
+}
+
+#[test]
+fn a_lost_or_damaged_index_frees_no_id_and_is_made_again() {
+    for is_lost in [true, false] {
+        let (mut world, statuses) = after_a_month();
+        let indexes = files_under(&world, "/store/log-snapshot/jobs/");
+        for url in &indexes {
+            world.storage.objects.remove(url);
+            world.storage.objects.extend((!is_lost).then(|| (url.clone(), "damaged".into())));
+        }
+        assert_eq!([world.status(), world.status_of("old-7")], statuses);
+        assert_refused(world.submit("job", spec("again", 2)), "exists");
+        world.run(90 * SECOND);
+        assert_eq!((world.log_health().repaired_files, indexes.len()), (71, 71));
+        assert_eq!(files_under(&world, "/store/log-snapshot/jobs/"), indexes);
+        restart_twice_after(&mut world, SECOND);
+        assert_eq!([world.status(), world.status_of("old-7")], statuses);
+        assert_eq!(world.log_health().repaired_files, 0);
+    }
+}
+
+#[test]
+fn the_scrub_repairs_the_entries_before_the_base_and_the_snapshot_itself() {
+    let (mut world, _) = after_a_month();
+    let before = log_of(&world);
+    for (position, path) in [(0, log::path as fn(u64) -> String), (3, log::path), (4, log::copy_path)] {
+        world.storage.objects.remove(&format!("/store/{}", path(position)));
+        world.storage.objects.insert(format!("/store/{}", path(position + 100)), "damaged".into());
+    }
+    world.storage.objects.remove(BASE);
+    world.run(90 * SECOND);
+    let health = world.log_health();
+    assert_eq!((health.repaired_files, health.lost_entries, health.scrubbed_entries), (7, 0, length(&world)));
+    let but_the_base = |files: Vec<(String, _)>| Vec::from_iter(files.into_iter().filter(|it| it.0 != BASE));
+    assert!(but_the_base(log_of(&world)) == but_the_base(before) && world.storage.objects.contains_key(BASE));
+}
+
+#[test]
+fn an_old_entry_that_has_lost_both_files_is_named_and_its_job_keeps_its_id() {
+    for position in [1, 2] {
+        let (mut world, [_, other]) = after_a_month();
+        let (entry, name) = (world.storage.lose_entry(position).unwrap(), log::path(position));
+        assert_refused(world.ask(Request::Status(id("job").into())), &format!("{name} is missing"));
+        assert_refused(world.submit("job", spec("again", 2)), &name);
+        assert_eq!(world.status_of("old-7"), other);
+        world.run(90 * SECOND);
+        let health = world.log_health();
+        assert!(health.lost_entries == 1 && health.first_loss.unwrap().contains(&name));
+
+        world.storage.objects.insert(format!("/store/{name}"), entry);
+        world.run(90 * SECOND);
+        assert_eq!((world.log_health().lost_entries, world.status().state), (0, JobState::Done));
+    }
+}
+
+#[test]
+fn a_snapshot_without_a_roster_is_used_only_if_it_has_all_of_its_indexes() {
+    for lacks_an_index in [false, true] {
+        let (mut world, statuses) = after_a_month();
+        let seed = u64::MAX - 1;
+        let mut snapshot: Value = unseal(seed, &world.storage.objects[BASE]).unwrap().1;
+        let past = snapshot.as_map_mut().unwrap()[0].1.as_map_mut().unwrap();
+        assert_eq!(past.pop().unwrap().0.as_text(), Some("forgotten"));
+        world.storage.objects.insert(BASE.into(), seal(seed, &snapshot).1.into());
+        if lacks_an_index {
+            world.storage.delete_under("/store/log-snapshot/jobs/job");
+        }
+        world.kill_coordinator(world.coordinators.len() - 1);
+        world.hanging_prefix = Some("history");
+        world.add_coordinator();
+        world.run(SECOND);
+        assert_eq!(known(&world).len(), if lacks_an_index { 71 } else { 0 });
+        assert_eq!([world.status(), world.status_of("old-7")], statuses);
+    }
+}
+
+#[test]
+fn many_readers_of_an_expired_job_cost_no_more_reads_than_one() {
+    thread_local!(static READS: Cell<u32> = const { Cell::new(0) });
+    let (mut world, [done, _]) = after_a_month();
+    world.storage.meddler = Some(|url, call| {
+        READS
+            .set(READS.get() + u32::from(*call == StoreCall::Get && url.contains("/log-snapshot/jobs/job/")));
+        None
+    });
+    for _ in 0..3 {
+        let leader = world.coordinators.len() - 1;
+        for reader in Vec::from_iter((0..50).map(|_| world.send(leader, Request::Status(id("job").into())))) {
+            assert!(matches!(world.reply(reader), Some(Reply::Job { status, .. }) if *status == done));
+        }
+    }
+    assert_eq!(READS.get(), 1);
 }

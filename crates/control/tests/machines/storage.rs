@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
+use lockstep_control::log;
 use lockstep_protocol::{InputWeights, Layout, MOST_PARTITIONS, Place, PreparedGraph};
 use lockstep_store::{Bytes, Error, IncompleteUpload, Object};
 use xxhash_rust::xxh3::xxh3_64;
@@ -71,6 +72,19 @@ impl Storage {
             self.written_at.entry(url.clone()).or_insert(self.clock);
         }
         self.clock += time;
+    }
+
+    /// Removes both files of an entry of the log, and returns what they held.
+    pub fn lose_entry(&mut self, position: u64) -> Option<Bytes> {
+        self.objects.remove(&format!("/store/{}", log::copy_path(position)));
+        self.objects.remove(&format!("/store/{}", log::path(position)))
+    }
+
+    /// Puts these bytes into both files of an entry.
+    pub fn replace_entry(&mut self, position: u64, bytes: Bytes) {
+        self.objects.extend(
+            [log::path, log::copy_path].map(|path| (format!("/store/{}", path(position)), bytes.clone())),
+        );
     }
 
     pub fn delete_under(&mut self, url: &str) {

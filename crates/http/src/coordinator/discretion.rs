@@ -47,6 +47,8 @@ fn public_cluster(cluster: ClusterStatus) -> ClusterStatus {
         older_jobs: all_public!(cluster.older_jobs => OlderJobs { done, failed, cancelled, last_failure_unix_seconds }),
         peak_store_transfers: cluster.peak_store_transfers,
         coordinator: all_public!(cluster.coordinator => Usage { cpu_seconds, peak_memory_bytes }),
+        // It names the store.
+        log: lockstep_protocol::LogHealth { first_loss: None, ..cluster.log },
     }
 }
 

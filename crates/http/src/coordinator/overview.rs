@@ -14,6 +14,7 @@ pub(super) fn overview(cluster: &ClusterStatus) -> Value {
         peak_store_transfers,
         workers_before_migration,
         coordinator,
+        log,
     } = cluster;
     json!({
         "build": build,
@@ -24,6 +25,7 @@ pub(super) fn overview(cluster: &ClusterStatus) -> Value {
         "older_jobs": older_jobs,
         "peak_store_transfers": peak_store_transfers,
         "coordinator": coordinator,
+        "log": log,
     })
 }
 

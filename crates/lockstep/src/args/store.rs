@@ -12,9 +12,9 @@ pub enum StoreCommand {
     Adopt(UpkeepArgs),
     /// Allow this URL too, for the same store that has been moved or is mounted elsewhere
     Alias(UpkeepArgs),
-    /// Copy a store to a new folder or bucket prefix, even while its cluster runs
+    /// Copy a store to a new folder or bucket prefix, even while its cluster runs, and check the copy
     Backup {
-        /// A place that is new or empty; the copy holds the cluster's secret, so keep it as private as the store
+        /// A place that is new or empty; the copy holds the jobs' programs and data, so keep it as private as the store
         #[arg(value_name = "DEST", value_parser = values::url)]
         destination: String,
         #[command(flatten)]

@@ -36,6 +36,12 @@ pub fn store(command: StoreCommand) -> Result<()> {
         StoreCommand::Backup { destination, .. } => {
             let totals = admin::back_up(&store.url, destination)?;
             let (files, size) = (HumanCount(totals.files), HumanBytes(totals.bytes));
+            for job in &totals.outrunners {
+                display::note(format_args!(
+                    "job {job} changes faster than it is copied, so a restore would set it further back than to its last \
+                     checkpoint; to avoid that, stop the coordinators during a backup"
+                ));
+            }
             display::note(format_args!("the store is backed up in {destination}: {files} files, {size}"));
         }
     }

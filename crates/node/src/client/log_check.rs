@@ -14,6 +14,7 @@ use lockstep_protocol::JobId;
 use lockstep_store::Store;
 
 use super::timeouts::STATUS_TIMEOUT;
+use crate::identity;
 use crate::operations::Operations;
 
 /// A check reads the whole log, which a call that is answered after a short delay should not cause.
@@ -36,22 +37,31 @@ pub fn workers_of_open_job(store_url: &str, job: &JobId) -> Option<u32> {
 pub(super) struct LogCheck {
     due: Instant,
     running: Option<JoinHandle<Option<String>>>,
+    /// What the last check found.
+    suspected: Option<String>,
 }
 
 impl LogCheck {
     pub fn new() -> LogCheck {
-        LogCheck { due: Instant::now() + FIRST_DELAY, running: None }
+        LogCheck { due: Instant::now() + FIRST_DELAY, running: None, suspected: None }
     }
 
-    /// Starts a check if one is due, and gives the fault that a finished one has found. It never blocks.
+    /// Starts a check if one is due, and gives a fault that two in a row have found, since a store may be in the middle of being emptied. It never blocks.
     pub fn poll(&mut self, store: &Store) -> Option<String> {
         if self.running.is_none() && Instant::now() >= self.due {
             let store = store.clone();
-            let check = move || log::find_fault(store.url(), |batch| Operations::perform_all(&store, batch));
+            let check = move || {
+                // A restore writes the identity and the first entry last.
+                let is_founded = store.head(identity::PATH).is_ok() || identity::has_log(&store) == Ok(true);
+                is_founded
+                    .then(|| log::find_fault(store.url(), |batch| Operations::perform_all(&store, batch)))?
+            };
             self.running = thread::Builder::new().spawn(check).ok();
         }
         let finished = self.running.take_if(|check| check.is_finished())?;
-        self.due = Instant::now() + INTERVAL;
-        finished.join().ok()?
+        let found = finished.join().ok().flatten();
+        self.due = Instant::now() + if found.is_some() { FIRST_DELAY } else { INTERVAL };
+        std::mem::replace(&mut self.suspected, found.clone())
+            .filter(|earlier| found.as_ref() == Some(earlier))
     }
 }

@@ -4,6 +4,7 @@
 //! now also keeps the output in one place if a link is pointed elsewhere while the job runs.
 
 use lockstep_protocol::{Beacon, JobId, JobSpec};
+use lockstep_store::cluster::{LOG_COPY_FOLDER, LOG_FOLDER, SNAPSHOT_FOLDER};
 use lockstep_store::outputs::{check_not_mounted_on, is_claims_folder};
 use lockstep_store::{Owned, own_files, real_url};
 
@@ -50,7 +51,7 @@ fn is_written_by_the_cluster(store_url: &str, output: &str) -> Result<bool, Erro
             _ => continue,
         };
         return Ok(match (folder, &names[..]) {
-            ("log" | lockstep_store::cluster::SNAPSHOT_FOLDER | Beacon::FOLDER, _)
+            (LOG_FOLDER | LOG_COPY_FOLDER | SNAPSHOT_FOLDER | Beacon::FOLDER, _)
             | (JobId::HISTORY_FOLDER | JobId::FOLDER, [_]) => true,
             (JobId::FOLDER, [_, name, ..]) => Owned::Job { key: 0 }.has_folder(name),
             _ => false,

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use lockstep_protocol::Tls;
 use lockstep_security::{Identity, Secret};
-use lockstep_store::{Result, Store, cluster};
+use lockstep_store::{Error, Result, Store, cluster};
 use parking_lot::Mutex;
 
 use crate::event_loop::spawn;
@@ -49,7 +49,11 @@ impl Keyring {
 
     /// The check comes second, or a stranger could make the store in between.
     fn read_secret(&self) -> Result<Secret> {
-        let secret = Secret::read(&self.store)?;
+        let secret = match Secret::read(&self.store) {
+            // A backup has none.
+            Err(absence @ Error::NotFound(_)) => return identity::check(&self.store).and(Err(absence)),
+            secret => secret?,
+        };
         if !self.trusts_any_store {
             cluster::check_trusted(&self.store)?;
         }

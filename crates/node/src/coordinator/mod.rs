@@ -18,6 +18,7 @@ use lockstep_store::outputs::check_outside;
 
 use self::driver::CoordinatorDriver;
 use self::event_sender::EventSender;
+pub(crate) use self::witness::check_log_is_whole;
 use crate::connection::Keyring;
 use crate::connection::port::Port;
 use crate::http::HttpPort;
@@ -80,7 +81,8 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     let operations = Operations::at_home_in(&in_use);
     await_store(|| in_use.check_atomic_create())?;
     let established = await_store(|| identity::establish(&in_use))?;
-    await_store(|| witness::check_log_is_whole(&in_use))?;
+    await_store(|| check_log_is_whole(&in_use))?;
+    await_store(|| admin::log_restore(&in_use))?;
     await_store(|| restored_inputs::hold_their_jobs(&in_use))?;
     if !options.ephemeral {
         await_store(|| known_stores::remember(&in_use))?;

@@ -12,7 +12,7 @@ use crate::identity::has_log;
 use crate::operations::Operations;
 
 /// Refuses a store without a leader's beacon, if a job has left files there and the log lacks it.
-pub(super) fn check_log_is_whole(store: &Store) -> Result<()> {
+pub(crate) fn check_log_is_whole(store: &Store) -> Result<()> {
     if has_leaders_beacon(store)? || !has_log(store)? {
         return Ok(());
     }
@@ -80,6 +80,9 @@ fn is_accepted(store: &Store, ledger: &Ledger) -> Result<bool> {
     let is_a_hold =
         matches!(&entries[..], [Entry::Job { events, .. }, ..] if matches!(events[..], [JobEvent::Held(_)]));
     Ok(is_a_hold
-        || matches!(entries[..], [Entry::Adopted { .. } | Entry::Relocated { .. }, ..])
+        || matches!(
+            entries[..],
+            [Entry::Adopted { .. } | Entry::Relocated { .. } | Entry::Restored { .. }, ..]
+        )
         || lockstep_migrate::is_due(store)?)
 }

@@ -103,6 +103,7 @@ fn memories<'a>(world: &'a World, job: &JobFacts) -> &'a [u64] {
 /// No fault has begun or ended since `calm_since`.
 pub fn at_the_end(world: &World, calm_since: Duration) -> Verdict {
     super::segments::check_tidiness(world)?;
+    super::log_files::at_the_end(world)?;
     world.checks.jobs.borrow().values().try_for_each(|job| {
         let checked = check_attempts(world, job, calm_since).and_then(|()| check_leftovers(world, job));
         checked.map_err(|complaint| format!("{}: {complaint}", job.folder))

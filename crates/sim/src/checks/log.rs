@@ -21,7 +21,6 @@ const SWEEP_TIME: Duration = seconds(2);
 pub fn before_write(writer: &Process, cluster: usize, path: &str, bytes: Option<&[u8]>) -> Verdict {
     let world = &writer.world;
     let mut facts = world.checks.logs.borrow()[cluster].clone();
-    ensure!(world.storage.get(path).is_none(), "the log's entry {path} is replaced or deleted");
     ensure!(path.ends_with(&log::path(facts.positions)), "{path} leaves a gap in the log");
     let entries =
         bytes.and_then(|bytes| log::decode(facts.positions, bytes)).ok_or("an entry is unreadable")?;
@@ -66,6 +65,7 @@ fn apply(world: &World, cluster: usize, entry: Entry, memories_in_sight: &[u64])
         | Entry::SilentWorkers(_)
         | Entry::Relocated { .. }
         | Entry::Adopted { .. }
+        | Entry::Restored { .. }
         | Entry::Resumed { .. } => {
             return Err("no operator has migrated or adopted this store".into());
         }

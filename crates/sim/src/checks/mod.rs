@@ -30,6 +30,7 @@ macro_rules! ensure {
 mod ending;
 mod load;
 mod log;
+mod log_files;
 mod members;
 mod moves;
 mod output;

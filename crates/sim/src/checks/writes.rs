@@ -1,6 +1,6 @@
 //! Hands each change in storage to the check of its path, and checks that no needed file changes.
 
-use super::{Verdict, judge, log, output, segments};
+use super::{Verdict, judge, log_files, output, segments};
 use crate::coverage::Seen;
 use crate::scenario::{OUTPUTS, STORES};
 use crate::world::{Process, World};
@@ -8,9 +8,12 @@ use crate::world::{Process, World};
 /// `bytes` is `None` for a delete, and `source` is where a copy comes from.
 pub fn before_change(writer: &Process, path: &str, bytes: Option<&[u8]>, source: Option<&str>) {
     let world = &writer.world;
-    let in_log = |url: &&str| path.strip_prefix(url).is_some_and(|rest| rest.starts_with("/log/"));
-    let verdict = if let Some(cluster) = STORES.iter().position(in_log) {
-        log::before_write(writer, cluster, path, bytes)
+    let in_log = |(cluster, url): (usize, &&str)| {
+        let name = path.strip_prefix(url)?.strip_prefix('/')?;
+        (name.starts_with("log/") || name.starts_with("log-copy/")).then_some((cluster, name))
+    };
+    let verdict = if let Some((cluster, name)) = STORES.iter().enumerate().find_map(in_log) {
+        log_files::before_write(writer, cluster, name, bytes)
     } else if path.starts_with(OUTPUTS) {
         output::before_change(world, path, bytes, source)
     } else {

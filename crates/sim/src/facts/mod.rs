@@ -216,6 +216,10 @@ impl Checks {
 #[derive(Clone, Default)]
 pub struct LogFacts {
     pub positions: u64,
+    /// Of the object at each position.
+    pub hashes: Vec<u64>,
+    /// The positions of which a fault has spoilt one file.
+    pub harmed: BTreeSet<u64>,
     pub term: Term,
     pub term_began: Duration,
     /// A process.

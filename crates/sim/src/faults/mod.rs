@@ -7,6 +7,7 @@ mod divide;
 mod evictions;
 mod fallback;
 mod lasting;
+mod log_files;
 mod lost_parts;
 mod notice;
 mod passing;
@@ -111,6 +112,9 @@ impl Saboteur {
         if world.scenario.loses_parts {
             self.process.spawn(self.clone().lose_parts());
         }
+        if world.scenario.spoils_log {
+            self.process.spawn(self.clone().spoil_log_files());
+        }
         match world.scenario.theme {
             Theme::Zombie => self.sleep_into_next_job().await,
             Theme::Rift => self.open_rift().await,
@@ -135,7 +139,8 @@ impl Saboteur {
             Theme::Faults if world.scenario.starves_jobs => self.starve_jobs().await,
             Theme::Calm | Theme::Faults => {}
         }
-        while world.times_seen(Seen::FaultsPassed) < threads as u64 + u64::from(world.scenario.loses_parts) {
+        let others = u64::from(world.scenario.loses_parts) + u64::from(world.scenario.spoils_log);
+        while world.times_seen(Seen::FaultsPassed) < threads as u64 + others {
             world.await_seeing(&self.process, Seen::FaultsPassed, seconds(60)).await;
         }
     }

@@ -25,6 +25,7 @@ impl Scenario {
                 let theme = if scenario.theme == Theme::Calm { Theme::Faults } else { scenario.theme };
                 Scenario { loses_parts: true, theme, ..scenario }
             }
+            Scale::LogFiles => Scenario { spoils_log: true, theme: Theme::Faults, ..Scenario::small(dice) },
             Scale::Crowd => Scenario::crowd(dice),
             Scale::Priorities => Scenario::priorities(dice),
             Scale::Rivals => Scenario::rivals(dice),
@@ -118,6 +119,7 @@ impl Scenario {
             theme: Theme::Wide,
             has_bad_control_connections: false,
             loses_parts: false,
+            spoils_log: false,
             starves_jobs: false,
             has_exodus: false,
             has_zones: false,
@@ -148,6 +150,7 @@ impl Scenario {
             theme,
             has_bad_control_connections: false,
             loses_parts: false,
+            spoils_log: false,
             starves_jobs: false,
             has_exodus: false,
             has_zones: false,

@@ -28,6 +28,8 @@ pub enum Scale {
     BadControlConnections,
     /// As small, but a file of the first job's output is also lost or damaged after its commit.
     LostParts,
+    /// As small, with any faults that pass, but entries of the log also lose one of their files.
+    LogFiles,
     /// As small, but four longer jobs that can spare no member compete for one cluster's workers.
     Crowd,
     /// Jobs that fill the cluster each lose a member for long, with their checkpoints on the peers alone. Other faults follow.
@@ -83,6 +85,8 @@ pub struct Scenario {
     pub has_bad_control_connections: bool,
     /// See [`Scale::LostParts`].
     pub loses_parts: bool,
+    /// See [`Scale::LogFiles`].
+    pub spoils_log: bool,
     /// See [`Scale::Rivals`].
     pub starves_jobs: bool,
     /// See [`Scale::Exodus`].

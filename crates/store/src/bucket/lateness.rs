@@ -40,7 +40,7 @@ pub(super) fn for_create(key: &str) -> Remedy {
     let names = Vec::from_iter(key.rsplit('/'));
     match names[..] {
         // A running cluster never deletes these, so the loser finds its place taken. Each writer reads back to see who has won.
-        [name, "log", ..] if name.bytes().all(|it| it.is_ascii_digit()) => Remedy::Repeat,
+        [name, "log" | "log-copy", ..] if name.bytes().all(|it| it.is_ascii_digit()) => Remedy::Repeat,
         ["identity" | "secret", ..] => Remedy::Repeat,
         _ => Remedy::Wait,
     }

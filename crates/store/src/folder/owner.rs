@@ -8,6 +8,8 @@ use std::path::Path;
 use rustix::fs::OFlags;
 use rustix::process::geteuid;
 
+use crate::cluster::FIRST_ENTRY;
+
 /// Gives a new file the owner of the `directory` in which it has been made.
 pub(super) fn pass_on_file(file: &File, directory: &Path) -> io::Result<()> {
     owner_of(directory).map_or(Ok(()), |owner| give(file, owner))
@@ -30,7 +32,7 @@ fn owner_of(directory: &Path) -> Option<(u32, u32)> {
     if !geteuid().is_root() {
         return None;
     }
-    let first_entry = |top: &Path| fs::metadata(top.join("log/000000000000")).ok();
+    let first_entry = |top: &Path| FIRST_ENTRY.iter().find_map(|path| fs::metadata(top.join(path)).ok());
     let owner = match fs::metadata(directory).ok()? {
         // The top of a store that is shared with a group may be root's own.
         own if own.uid() == 0 => (own.mode() & 0o020 != 0).then(|| first_entry(directory))??,

@@ -16,6 +16,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use decision::SubmissionDecision;
+use forgotten::Recalls;
 use lockstep_protocol::{Finding, Fingerprint, JobHistory, JobId, JobRef, JobState, Refusal, Reply, Request};
 use lockstep_store::Error;
 pub(super) use view::View;
@@ -37,6 +38,7 @@ pub(super) struct Requests {
     io: Io,
     callers: BTreeMap<ConnectionId, Caller>,
     readings: Readings,
+    recalls: Recalls,
 }
 
 struct Caller {
@@ -56,7 +58,12 @@ struct Caller {
 
 impl Requests {
     pub fn new(io: &Io) -> Requests {
-        Requests { io: io.clone(), callers: BTreeMap::new(), readings: Readings::default() }
+        Requests {
+            io: io.clone(),
+            callers: BTreeMap::new(),
+            readings: Readings::default(),
+            recalls: Recalls::default(),
+        }
     }
 
     pub fn receive(&mut self, connection: ConnectionId, request: Request, needs_proof: bool) {
@@ -97,11 +104,12 @@ impl Requests {
     /// Returns one submission at most, so that each is judged with all before it in the ledger.
     pub fn step(&mut self, view: &View, log: &mut Log, outbox: &mut Outbox) -> Option<Entry> {
         let mut submission = None;
+        self.recalls.step(&self.io, log);
         self.callers.retain(|connection, caller| {
             // No successor could read a job that is logged behind a hole.
             let awaits_scrub =
                 matches!(caller.request, Request::Submit(..)) && !log.has_scrubbed(&mut caller.scrub);
-            let answer = match caller.rule(&self.io, view, log, &mut self.readings) {
+            let answer = match caller.rule(&self.io, view, log, &mut self.readings, &mut self.recalls) {
                 SubmissionDecision::Log(_) if awaits_scrub => None,
                 SubmissionDecision::Wait => None,
                 SubmissionDecision::Tell(answer) => caller.prove(&self.io, log, answer),
@@ -183,18 +191,25 @@ impl Caller {
         io.has_reached(self.since + PROOF_TIMEOUT).then_some(answer)
     }
 
-    fn rule(&mut self, io: &Io, view: &View, log: &Log, readings: &mut Readings) -> SubmissionDecision {
+    fn rule(
+        &mut self,
+        io: &Io,
+        view: &View,
+        log: &Log,
+        readings: &mut Readings,
+        recalls: &mut Recalls,
+    ) -> SubmissionDecision {
         let ledger = log.ledger();
         let subject = match &mut self.request {
             Request::Submit(id, ..) => Some(JobRef { id: id.clone(), key: None }),
             request => job_of(request).cloned(),
         };
-        let forgotten = match subject.map(|job| self.forgotten.find(io, &view.config.store_url, ledger, &job))
-        {
-            Some(Err(decision)) => return *decision,
-            Some(Ok(found)) => found,
-            None => None,
-        };
+        let forgotten =
+            match subject.map(|job| recalls.find(io, log, &job, (self.since, &mut self.forgotten))) {
+                Some(Err(decision)) => return *decision,
+                Some(Ok(found)) => found,
+                None => None,
+            };
         let job = match &self.request {
             Request::Submit(id, spec, submitter, input) => {
                 let earlier = ledger.jobs.get(id).or(forgotten.as_deref());
@@ -211,7 +226,7 @@ impl Caller {
             }
             Request::Cluster => {
                 return SubmissionDecision::Tell(Reply::Cluster {
-                    status: view.cluster(ledger),
+                    status: view.cluster(log),
                     in_doubt: view.in_doubt,
                 });
             }

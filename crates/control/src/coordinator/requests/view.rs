@@ -13,7 +13,8 @@ use crate::coordinator::retention::Retention;
 use crate::describe;
 use crate::job::Job;
 use crate::job::history::HistoryRecorder;
-use crate::ledger::{Fingerprint, JobRecord, Ledger};
+use crate::ledger::{Fingerprint, JobRecord};
+use crate::log::Log;
 use crate::membership::Membership;
 
 /// The cluster's status is copied for every reader, so it only counts the ended jobs beyond these.
@@ -55,7 +56,8 @@ impl View<'_> {
         )
     }
 
-    pub(super) fn cluster(&self, ledger: &Ledger) -> ClusterStatus {
+    pub(super) fn cluster(&self, log: &Log) -> ClusterStatus {
+        let ledger = log.ledger();
         let job_of: BTreeMap<_, _> = ledger
             .open_records()
             .flat_map(|job| job.members().iter().map(|member| (member.worker.incarnation, &job.id)))
@@ -90,6 +92,7 @@ impl View<'_> {
             older_jobs,
             workers_before_migration: ledger.silent_workers,
             peak_store_transfers: self.peak_store_transfers,
+            log: log.health(),
             // Only the driver can know.
             coordinator: Usage::default(),
         }

@@ -143,15 +143,16 @@ impl Search {
     /// since the original may finish it at any time.
     fn overrule(&mut self, io: &Io, record: &JobRecord, events: &mut Vec<JobEvent>, meter: &mut Meter) {
         let (stops, fails) = (matches!(events[..], [.., JobEvent::Stopping { .. }]), ends_in_failure(events));
-        let looks_again = fails || stops && record.is_copied;
+        let looks_again = fails || stops && (record.is_copied || record.is_restored);
         if looks_again && self.stopping_since.is_none() && !matches!(self.search.poll(), Some(Some(_))) {
             *self = Search::start(io, record, Suspicion::LostEntries);
         }
-        // A checkup has a time limit to keep.
+        // A checkup has a time limit to keep. A job from a backup has most likely finished, so only its output can end it.
         let timeout = match record.spec.checkup {
-            Some(_) => RECEIPT_TIMEOUT,
-            None if fails => TIMEOUT,
-            None => CANCELLATION_TIMEOUT,
+            Some(_) => Some(RECEIPT_TIMEOUT),
+            None if record.is_restored => None,
+            None if fails => Some(TIMEOUT),
+            None => Some(CANCELLATION_TIMEOUT),
         };
         let since = stops.then(|| *self.stopping_since.get_or_insert(io.now()));
         match self.search.poll() {
@@ -159,7 +160,7 @@ impl Search {
                 meter.show_receipt(receipt);
                 *events = vec![JobEvent::Published(*files)];
             }
-            None if since.is_some_and(|since| !io.has_reached(since + timeout)) => {
+            None if since.is_some_and(|since| timeout.is_none_or(|it| !io.has_reached(since + it))) => {
                 // A standby that took over because of this wait would begin it anew.
                 if let Some(JobEvent::Stopping { reason, .. }) = events.last() {
                     let end = reason.as_ref().map_or("be cancelled".to_owned(), |it| format!("fail: {it}"));

@@ -9,7 +9,7 @@ use std::time::Duration;
 use crate::Tick;
 use crate::config::Config;
 use crate::io::{Io, Task};
-use crate::ledger::JobRecord;
+use crate::ledger::{JobRecord, Ledger};
 use crate::log;
 
 /// How much older a job may be than the store proves: two seconds of rounding, and one for writing the entries.
@@ -28,13 +28,14 @@ pub(crate) struct InheritedAge {
 }
 
 impl InheritedAge {
-    /// To be called at the takeover, which is logged at `takeover_position`.
-    pub fn look_up(io: &Io, config: &Config, record: &JobRecord, takeover_position: u64) -> InheritedAge {
+    /// To be called at the takeover, which is the `ledger`'s last entry.
+    pub fn look_up(io: &Io, config: &Config, record: &JobRecord, ledger: &Ledger) -> InheritedAge {
         let by_clocks = config.unix_seconds(io) - record.tally.status.submitted_unix_seconds;
-        let (store, submission_position) = (io.store(&config.store_url), record.submitted_at_position);
+        let (url, dates) = (config.store_url.clone(), ledger.dates.clone());
+        let (submission_position, takeover_position) = (record.submitted_at_position, ledger.length - 1);
         let inquiry = Task::start(io, |io| async move {
             let date = async |position| {
-                io.persist(|| store.head(&log::path(position))).await.ok().map(|it| it.modified_unix_seconds)
+                Some(dates.correct(position, io.persist(|| log::date_of(&io, &url, position)).await.ok()?))
             };
             let (submitted, taken_over) = (date(submission_position).await?, date(takeover_position).await?);
             let least = Duration::from_secs(taken_over.saturating_sub(submitted).saturating_sub(1));

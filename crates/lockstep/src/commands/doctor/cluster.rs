@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use lockstep_node::{Client, Submission};
 use lockstep_protocol::{
-    CheckupSpec, ClusterStatus, InputSpec, JobId, JobSpec, JobState, JobStatus, Problem, ProgramSpec,
+    CheckupSpec, ClusterStatus, InputSpec, JobId, JobSpec, JobState, JobStatus, LogHealth, Problem,
+    ProgramSpec,
 };
 use lockstep_store::Owned;
 use parking_lot::Mutex;
@@ -39,6 +40,8 @@ pub(super) fn check(
         .problems
         .extend(cluster.build_warning().map(|text| Problem { workers: others, text }));
     shared.lock().report.problems.extend(left_behind(&cluster).filter(|_| args.workers.is_none()));
+    shared.lock().report.problems.extend(lost_entries(&cluster.log));
+    shared.lock().report.log = Some(cluster.log);
     let usable = cluster.workers.into_iter().filter(|worker| worker.build == cluster.build);
     let present: Vec<String> = usable.map(|worker| worker.name).collect();
     if present.is_empty() {
@@ -67,6 +70,11 @@ pub(super) fn check(
     // The coordinator deletes this too, but the cluster may be stopped as soon as we have ended.
     within(TIDYING_TIMEOUT, move || store.delete_own(&status.job.folder(), Owned::Checkup)).ok();
     Ok(())
+}
+
+fn lost_entries(log: &LogHealth) -> Option<Problem> {
+    let text = format!("{} (entries without a sound file: {})", log.first_loss.as_ref()?, log.lost_entries);
+    Some(Problem { workers: Vec::new(), text })
 }
 
 /// A worker of the first release gives a later leader no name, so only a count shows how many are missing.

@@ -1,6 +1,6 @@
 //! What `doctor` has found, in the form that `--json` prints.
 
-use lockstep_protocol::{JobId, MachineFault, Measurements, Problem, Times};
+use lockstep_protocol::{JobId, LogHealth, MachineFault, Measurements, Problem, Times};
 use serde::Serialize;
 
 /// What `--json` shows. The field names are a public interface.
@@ -10,6 +10,8 @@ pub(super) struct Report {
     pub(super) problems: Vec<Problem>,
     /// `None` if the store is of no use.
     pub(super) store: Option<StoreReport>,
+    /// What the leader has found in the log. `None` if no leader has answered.
+    pub(super) log: Option<LogHealth>,
     /// `None` if no checkup was submitted.
     pub(super) job: Option<JobId>,
     /// `None` unless every link carried data.

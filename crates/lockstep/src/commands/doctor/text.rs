@@ -17,6 +17,10 @@ pub(super) fn of(report: &Report) -> String {
         rows.extend(row("small write, from here", store.small_writes));
         rows.extend(row("small read, from here", store.small_reads));
     }
+    if let Some(log) = &report.log {
+        let (entries, repaired) = (log.scrubbed_entries, log.repaired_files);
+        facts.push(format!("log: the leader has scrubbed {entries} entries, and repaired {repaired} files"));
+    }
     if let Some(cluster) = &report.cluster {
         describe(cluster, &mut facts, &mut rows);
     }

@@ -66,7 +66,8 @@ fn await_measuring(rig: &NetworkRig) {
 /// But for the history of an ordinary job that ran beside the checkup.
 fn await_nothing_left(site: &Site, store: &str, ordinary_job: Option<&str>) {
     let history = ordinary_job.map(|job| format!("history/{job}/"));
-    let kept_folders = Vec::from_iter(["log/", "coordinators/"].into_iter().chain(history.as_deref()));
+    let kept_folders =
+        Vec::from_iter(["log/", "log-copy/", "coordinators/"].into_iter().chain(history.as_deref()));
     eventually(|| {
         let mut objects = site.store(store).list("").unwrap();
         objects.retain(|object| {

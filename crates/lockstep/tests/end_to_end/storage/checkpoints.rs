@@ -126,6 +126,7 @@ fn a_job_finishes_while_its_uploads_are_held_and_leaves_nothing_behind() {
         );
         let lasting = |path: &String| {
             path.starts_with("log/")
+                || path.starts_with("log-copy/")
                 || path.starts_with("coordinators/")
                 || ["secret", "identity", "history/job/0000000001"].contains(&path.as_str())
         };

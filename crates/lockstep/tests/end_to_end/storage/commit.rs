@@ -183,6 +183,7 @@ fn a_job_that_is_put_back_to_its_commit_marks_its_parts_again_and_needs_no_worke
         rig.volume.delete_folder("store/coordinators").unwrap();
         for entry in rig.paths_in("store/log").into_iter().filter(|entry| !log.contains(entry)) {
             rig.volume.delete(&format!("store/log/{entry}")).unwrap();
+            rig.volume.delete(&format!("store/log-copy/{entry}")).unwrap();
         }
         rig.volume.delete("results/out/_SUCCESS").unwrap();
         rig.start("", 0);
@@ -318,6 +319,7 @@ fn a_job_is_done_with_its_counts_although_the_store_is_put_back_to_a_time_before
         rig.volume.delete_folder("store/coordinators").unwrap();
         for entry in rig.paths_in("store/log").into_iter().filter(|entry| !log.contains(entry)) {
             rig.volume.delete(&format!("store/log/{entry}")).unwrap();
+            rig.volume.delete(&format!("store/log-copy/{entry}")).unwrap();
         }
         rig.start("", 0);
         let again = rig.cluster.await_done(&job.id);

@@ -27,10 +27,11 @@ fn a_store_is_founded_in_a_folder_only_by_a_coordinator_that_is_asked_to() {
     cluster.check("wcc --input generated:web?scale=6", "");
 }
 
-/// Kills the leader, and deletes the beacons and all but the `earlier` entries of the log.
+/// Kills the leader, and deletes the beacons, the copies, and all but the `earlier` entries of the log.
 fn lose_all_but(site: &Site, cluster: &mut Cluster, earlier: &[String]) {
     cluster.kill("c0", Target::Parent);
     fs::remove_dir_all(site.path("store/coordinators")).unwrap();
+    fs::remove_dir_all(site.path("store/log-copy")).unwrap();
     for entry in site.names_in("store/log").iter().filter(|entry| !earlier.contains(entry)) {
         fs::remove_file(site.path(&format!("store/log/{entry}"))).unwrap();
     }

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::support::{Cluster, Site};
+use crate::support::{Cluster, Signal, Site, eventually};
 
 const JOB: &str = "wcc --input edges.tsv --workers 1";
 
@@ -17,7 +17,7 @@ fn assert_commands_say(cluster: &Cluster, reason: &str) {
 }
 
 #[test]
-fn a_missing_entry_stops_the_cluster_with_the_reason_until_it_is_restored() {
+fn an_entry_that_loses_both_files_stops_the_cluster_with_the_reason_until_it_is_restored() {
     let site = Site::new();
     site.write("edges.tsv", "1\t2\n");
     let mut cluster = Cluster::new(&site, "store");
@@ -27,6 +27,12 @@ fn a_missing_entry_stops_the_cluster_with_the_reason_until_it_is_restored() {
 
     let (entry, aside) = (site.path("store/log/000000000002"), site.path("aside"));
     fs::rename(&entry, &aside).unwrap();
+    eventually(|| (fs::read(&entry).ok() == fs::read(&aside).ok()).then_some(()).ok_or("no repair".into()));
+    // Frozen coordinators cannot repair the first file before the second goes.
+    cluster.coordinators.iter().for_each(|it| it.signal_group(Signal::STOP));
+    fs::remove_file(site.path("store/log-copy/000000000002")).unwrap();
+    fs::rename(&entry, &aside).unwrap();
+    cluster.coordinators.iter().for_each(|it| it.signal_group(Signal::CONT));
     let reason = "log/000000000002 is missing, although log/000000000003 exists";
     for coordinator in std::mem::take(&mut cluster.coordinators) {
         coordinator.finish().exited_with(1, &[reason]);
@@ -36,6 +42,7 @@ fn a_missing_entry_stops_the_cluster_with_the_reason_until_it_is_restored() {
     fs::rename(&aside, &entry).unwrap();
     let last = format!("log/{}", site.names_in("store/log").pop().unwrap());
     fs::rename(site.path("store").join(&last), &aside).unwrap();
+    fs::remove_file(site.path("store").join(last.replace("log/", "log-copy/"))).unwrap();
     cluster.lockstep("coordinator").exited_with(1, &[&format!("{last} is missing")]);
     fs::rename(&aside, site.path("store").join(&last)).unwrap();
     cluster.add_coordinator("");
@@ -57,7 +64,13 @@ fn a_broken_link_in_the_place_of_a_part_or_of_an_entry_is_not_waited_for() {
     assert!(!outcome.stderr.contains("trying again"), "{}", outcome.stderr);
 
     cluster.coordinators.clear();
+    replace_by_link("store/log/000000000001");
+    replace_by_link("store/log-copy/000000000002");
+    cluster.add_coordinator("");
+    site.await_cluster("store", |status| (status.log.repaired_files == 2).then_some(()));
+    cluster.coordinators.clear();
     replace_by_link("store/log/000000000002");
+    replace_by_link("store/log-copy/000000000002");
     cluster.lockstep("coordinator").exited_with(1, &["log/000000000002 is missing"]);
 }
 

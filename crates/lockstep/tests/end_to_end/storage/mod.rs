@@ -16,6 +16,7 @@ mod full_disks;
 mod identity;
 mod log_faults;
 mod mounts;
+mod one_bad_file;
 mod outages;
 mod places;
 mod providers;

@@ -382,7 +382,7 @@ fn another_store_is_served_at_a_url_only_while_its_disk_is_there_or_once_its_not
 fn a_job_whose_output_has_no_extended_attributes_is_still_done_after_a_restore() {
     let script = r#"set -e; mkdir results; mount -t ramfs ramfs results
         run() { $0 run wcc --input generated:chain?length=9 --output results/out --workers 1 --store store --job-id job; }
-        run; rm -r store/coordinators; ls store/log | tail -n +3 | (cd store/log && xargs rm)
+        run; rm -r store/coordinators store/log-copy; ls store/log | tail -n +3 | (cd store/log && xargs rm)
         setpriv --pdeathsig KILL $0 coordinator --store store >log 2>&1 &
         $0 wait job --store store --report report.json; grep -q '"vertices": *9' report.json"#;
     with_fstab(&Site::new(), "other auto noauto", script).finish().succeeded();

@@ -59,6 +59,12 @@ impl Recording {
             let new = cluster.lockstep(&format!("status {job} --json")).json();
             assert_contains(&new, &serde_json::from_slice(&old).unwrap(), job);
         }
+        site.await_cluster(&self.store, |status| (status.log.scrubbed_entries > 0).then_some(()));
+        for name in self.files(site).keys().filter_map(|path| path.strip_prefix("store/log/")).take(20) {
+            let [original, copy] =
+                ["log", "log-copy"].map(|it| fs::read(format!("{}/{it}/{name}", self.store)).ok());
+            assert!(original == copy, "entry {name} has no copy");
+        }
         let supersteps: u64 = cluster.history("done").supersteps.iter().map(|span| span.count).sum();
         assert_eq!(supersteps, cluster.await_done("done").superstep + 1);
         assert!(cluster.history("failed").first_error.unwrap().message.contains("bad.tsv"));

@@ -3,21 +3,24 @@
 //! Each of the first three writes the store's identity as its last step, and processes refuse the store until then. So each can be interrupted
 //! anywhere, and run again.
 
+mod backup;
+
 use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
 use lockstep_control::ledger::{Entry, Ledger};
 use lockstep_control::log;
-use lockstep_control::sealed::{self, FORMAT, OLDEST_READ_FORMAT};
+use lockstep_control::sealed::{FORMAT, OLDEST_READ_FORMAT};
 use lockstep_migrate::Provenance;
-use lockstep_protocol::{Beacon, JobId, LogEnd};
-use lockstep_store::backup::{self, Totals};
+use lockstep_protocol::{Beacon, JobId};
 use lockstep_store::{Error, Object, Owned, Result, Store, cluster, real_url};
 
+pub use self::backup::back_up;
+pub(crate) use self::backup::log_restore;
 use crate::identity::{self, StoreIdentity};
 use crate::operations::Operations;
-use crate::{known_stores, mounts, secrets};
+use crate::{known_stores, secrets};
 
 /// A coordinator writes its beacon twice in this time, whatever its failure timeout.
 const BEACON_WATCH: Duration = Duration::from_millis(2500);
@@ -63,12 +66,15 @@ pub fn adopt(store_url: &str) -> Result<Vec<JobId>> {
         check_shares_no_folder(&store)?;
     }
     check_stopped(&store)?;
+    let is_current = identity.as_ref().is_some_and(|it| it.format >= OLDEST_READ_FORMAT);
+    let perform = |batch| Operations::perform_all(&store, batch);
+    // The migration reads only the originals of the entries.
+    if is_current {
+        log::repair(store.url(), perform).ok();
+    }
     if lockstep_migrate::is_due(&store)? {
         lockstep_migrate::migrate(&store, Provenance::Copy)?;
     }
-    // A copy that was made while the cluster ran may have only a part of the snapshot.
-    store.delete(cluster::SNAPSHOT)?;
-    let perform = |batch| Operations::perform_all(&store, batch);
     if let Some(fault) = log::find_fault(store.url(), perform) {
         return Err(Error::Corrupt(format!(
             "{fault}. To adopt a log whose last entries are lost for good, delete {}/{} first",
@@ -80,7 +86,9 @@ pub fn adopt(store_url: &str) -> Result<Vec<JobId>> {
     delete_beacons(&store)?;
     let mut ledger = log::find_ledger(store.url(), perform)?;
     let identity = identity.map_or_else(|| StoreIdentity::new(&store), |it| it.of_copy(&store))?;
-    append(&store, &mut ledger, vec![Entry::Adopted { store: identity.id, url: identity.urls[0].clone() }])?;
+    let adopted = Entry::Adopted { store: identity.id, url: identity.urls[0].clone() };
+    append(&store, &mut ledger, [adopted].into_iter().chain(backup::entry_of_mark(&store)?).collect())?;
+    store.delete(cluster::BACKUP_MARK)?;
     secrets::replace(&store)?;
     identity.write(&store)?;
     known_stores::remember(&store)?;
@@ -110,20 +118,9 @@ pub fn alias(store_url: &str) -> Result<Vec<String>> {
     Ok(identity.urls)
 }
 
-/// Copies the store to a new place, whether or not its cluster runs.
-pub fn back_up(store_url: &str, destination: &str) -> Result<Totals> {
-    known_stores::check_store_mounted(store_url)?;
-    mounts::check_folder("backup", destination).map_err(Error::refused)?;
-    backup::back_up(&open(store_url)?.0, &Store::open(destination)?, &|why| tracing::warn!("{why}"))
-}
-
 /// Adds an object to the log of a store that no coordinator is using.
 pub(crate) fn append(store: &Store, ledger: &mut Ledger, entries: Vec<Entry>) -> Result<()> {
-    let checksum = sealed::checksum_of(&store.get(&log::path(ledger.length - 1))?);
-    let end = LogEnd { length: ledger.length, checksum };
-    store.create(&log::path(end.length), log::encode_after(end, entries.clone()))?;
-    ledger.extend(entries);
-    Ok(())
+    log::append_to(store.url(), ledger, entries, |batch| Operations::perform_all(store, batch))
 }
 
 /// Opens a store that a cluster has used, and returns its identity if it has one.
