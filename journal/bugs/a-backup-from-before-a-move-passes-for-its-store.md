@@ -13,3 +13,5 @@
 **Cost.** Each check of a store looks for that note.
 
 **What is left.** A user without the note has nothing that tells the backup from a store that was restored in place. Any backup also passes on a machine that cannot see the moved store, since its path may be that machine's mount of the real one. `test_a_backup_at_a_former_path_passes_where_the_moved_store_is_out_of_sight` asserts what the manual says.
+
+**Later.** A copy that `store backup` has made [knows that it is one](../backups-that-prove-themselves.md), and a cancellation there leaves the live job its token. See `test_a_job_that_is_cancelled_in_a_backup_at_its_stores_path_goes_on_in_the_original`. The limit remains for copies by hand.

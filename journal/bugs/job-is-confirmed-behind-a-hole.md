@@ -15,3 +15,5 @@
 **What is left.** The scrub without a bound was the attempt for a long log, and `dfcf1eb8` took it back. Beside its cost in memory, it stops all submissions once a listing outlasts the 30 s for which a client waits, since each new request needs a new scrub.
 It would also protect little: an entry that goes just after the scrub leaves the same log, with the job behind the hole. In both cases the job is back once that entry is.
 Only a second copy of each entry would serve at any length, and that is a new format of the store.
+
+**Later.** [Each entry has since got that copy](../second-copy-of-the-log.md), so all of the above now takes the loss of both files.

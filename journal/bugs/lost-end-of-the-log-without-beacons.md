@@ -17,3 +17,5 @@ A retry is told from the job before it by the key in its folders' names. A new j
 The store is then exactly what a client leaves that dies before its request arrives, and a coordinator must serve that. A further witness would be one more file that can be lost with the others.
 A confirmation could wait for the history, but a store that hangs on it would then stop all submissions.
 `test_a_log_that_loses_its_end_and_all_traces_of_it_is_served_as_the_shorter_log` asserts what the manual says.
+
+**Later.** A confirmation now waits for [a second file of its entry](../second-copy-of-the-log.md), so the end must be lost in both folders. `a_cancellation_outlasts_the_loss_of_either_folder_together_with_every_other_trace` shows that.

@@ -12,3 +12,5 @@ Replacing it wherever a note is missing would revoke the token at each start of 
 **Test.** `test_a_secret_that_a_restore_brings_back_to_a_new_machine_must_be_replaced_again` asserts what the manual says.
 
 **Cost.** None.
+
+**Later.** `store backup` now leaves the secret out, as `test_a_backup_has_no_secret_for_a_restore_to_bring_back` shows. The limit remains for a copy that is both made and put back by hand.
