@@ -7,7 +7,7 @@
 use lockstep_control::log;
 use lockstep_control::sealed::{self, FORMAT, OLDEST_READ_FORMAT};
 use lockstep_protocol::{StorageFault, StoreId};
-use lockstep_store::cluster::is_same_folder;
+use lockstep_store::cluster::{self, is_same_folder};
 use lockstep_store::{Error, Result, Store, real_url};
 use serde::{Deserialize, Serialize};
 
@@ -231,6 +231,22 @@ pub(crate) fn check_founded(store: &Store, kind: fn(String) -> Error) -> Result<
          --create-store, once",
         store.url()
     )))
+}
+
+/// Opens a store that a cluster has used, and returns its identity if it has one.
+pub(crate) fn open_used(store_url: &str) -> Result<(Store, Option<StoreIdentity>)> {
+    let store = cluster::open(store_url)?;
+    if !has_log(&store)? {
+        return Err(Error::refused(format!(
+            "no coordinator has used the store {}; check the URL",
+            store.url()
+        )));
+    }
+    let (store, identity) = (cluster::in_use(&store), StoreIdentity::read(&store)?);
+    match identity.as_ref().and_then(|identity| identity.why_too_new(&store)) {
+        Some(why) => Err(Error::refused(why)),
+        None => Ok((store, identity)),
+    }
 }
 
 pub(crate) fn has_log(store: &Store) -> Result<bool> {

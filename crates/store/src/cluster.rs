@@ -6,6 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use lockstep_protocol::{Beacon, JobId};
 
 use crate::folder::symlinks;
+use crate::owned::FIRST_ENTRY;
 use crate::{Result, Store};
 
 /// A worker keeps its checkpoints in a folder of its scratch whose name starts so.
@@ -33,9 +34,6 @@ pub const FOLDERS: [&str; 7] = [
     SNAPSHOT_FOLDER,
     "clients",
 ];
-
-/// The two files of the first entry of the log.
-pub(crate) const FIRST_ENTRY: [&str; 2] = ["log/000000000000", "log-copy/000000000000"];
 
 pub(crate) const SECRET: &str = "secret";
 

@@ -37,6 +37,9 @@ pub enum Owned {
     Beacons,
 }
 
+/// The two files of the first entry of the log.
+pub(crate) const FIRST_ENTRY: [&str; 2] = ["log/000000000000", "log-copy/000000000000"];
+
 const CLIENT_TABLES: [&str; 8] =
     ["edges", "vertices", "initial", "seeds", "targets", "pairs", "within", "without"];
 

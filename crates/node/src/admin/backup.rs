@@ -44,7 +44,7 @@ pub fn back_up(store_url: &str, destination: &str) -> Result<Totals> {
     known_stores::check_store_mounted(store_url)?;
     mounts::check_folder("backup", destination).map_err(Error::refused)?;
     let patience = Patience::new(LONGEST_OUTAGE, &|why| tracing::warn!("{why}"));
-    let (store, identity) = patience.bear(|| super::open(store_url))?;
+    let (store, identity) = patience.bear(|| identity::open_used(store_url))?;
     let is_unmigrated = identity.as_ref().is_none_or(|it| it.format < OLDEST_READ_FORMAT);
     if is_unmigrated && !patience.bear(|| lockstep_migrate::is_due(&store))? {
         return Err(Error::refused(identity::why_lost(&store)));
@@ -83,7 +83,7 @@ pub(crate) fn log_restore(store: &Store) -> Result<()> {
                 store.url()
             )));
         }
-        match super::append(store, &mut ledger, vec![entry]) {
+        match log::append_to(store.url(), &mut ledger, vec![entry], perform) {
             // Another coordinator has started at the same time.
             Err(Error::AlreadyExists(_)) => {}
             outcome => outcome.and_then(|()| store.delete(BACKUP_MARK))?,

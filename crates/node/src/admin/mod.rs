@@ -39,7 +39,7 @@ pub fn is_founded(store: &Store) -> Result<bool> {
 /// Converts the store of an earlier release, and returns a sentence for each job that was open. It returns `None` if the store
 /// is up to date.
 pub fn migrate(store_url: &str) -> Result<Option<Vec<String>>> {
-    let (store, identity) = open(store_url)?;
+    let (store, identity) = identity::open_used(store_url)?;
     if let Some(why) = identity.as_ref().map(|it| it.misplacement(&store)).transpose()?.flatten() {
         return Err(Error::refused(why));
     }
@@ -61,7 +61,7 @@ pub fn migrate(store_url: &str) -> Result<Option<Vec<String>>> {
 
 /// Makes a copy a store of its own, with a new id and secret. Returns the jobs that it now holds until they are resumed.
 pub fn adopt(store_url: &str) -> Result<Vec<JobId>> {
-    let (store, identity) = open(store_url)?;
+    let (store, identity) = identity::open_used(store_url)?;
     if !identity.as_ref().map_or(Ok(false), |identity| identity.up_to_date().lists(&store))? {
         check_shares_no_folder(&store)?;
     }
@@ -98,7 +98,7 @@ pub fn adopt(store_url: &str) -> Result<Vec<JobId>> {
 /// Lets the store be used by this URL too, and returns all of its URLs. A store that no coordinator is using may have been moved,
 /// so the URLs that do not lead to it from here are retired.
 pub fn alias(store_url: &str) -> Result<Vec<String>> {
-    let (store, identity) = open(store_url)?;
+    let (store, identity) = identity::open_used(store_url)?;
     let mut identity = identity
         .filter(|identity| identity.format >= OLDEST_READ_FORMAT)
         .ok_or_else(|| Error::refused(log::needs_migration(store.url())))?;
@@ -121,22 +121,6 @@ pub fn alias(store_url: &str) -> Result<Vec<String>> {
 /// Adds an object to the log of a store that no coordinator is using.
 pub(crate) fn append(store: &Store, ledger: &mut Ledger, entries: Vec<Entry>) -> Result<()> {
     log::append_to(store.url(), ledger, entries, |batch| Operations::perform_all(store, batch))
-}
-
-/// Opens a store that a cluster has used, and returns its identity if it has one.
-fn open(store_url: &str) -> Result<(Store, Option<StoreIdentity>)> {
-    let store = cluster::open(store_url)?;
-    if !identity::has_log(&store)? {
-        return Err(Error::refused(format!(
-            "no coordinator has used the store {}; check the URL",
-            store.url()
-        )));
-    }
-    let (store, identity) = (cluster::in_use(&store), StoreIdentity::read(&store)?);
-    match identity.as_ref().and_then(|identity| identity.why_too_new(&store)) {
-        Some(why) => Err(Error::refused(why)),
-        None => Ok((store, identity)),
-    }
 }
 
 /// This spares the operator a mistake. Safety rests on the log, in which a coordinator that is missed here gets fenced.

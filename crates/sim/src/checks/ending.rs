@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
+use lockstep_control::log::{copy_path, path};
 use lockstep_protocol::{JobState, JobStatus};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Verdict, output};
 use crate::coverage::Seen;
 use crate::facts::JobFacts;
+use crate::scenario::STORES;
 use crate::scenario::{AMPLE_MEMORY_BYTES, FOOTPRINT, Theme};
 use crate::world::{World, seconds};
 
@@ -103,7 +106,7 @@ fn memories<'a>(world: &'a World, job: &JobFacts) -> &'a [u64] {
 /// No fault has begun or ended since `calm_since`.
 pub fn at_the_end(world: &World, calm_since: Duration) -> Verdict {
     super::segments::check_tidiness(world)?;
-    super::log_files::at_the_end(world)?;
+    check_repairs(world)?;
     world.checks.jobs.borrow().values().try_for_each(|job| {
         let checked = check_attempts(world, job, calm_since).and_then(|()| check_leftovers(world, job));
         checked.map_err(|complaint| format!("{}: {complaint}", job.folder))
@@ -176,6 +179,18 @@ fn check_leftovers(world: &World, job: &JobFacts) -> Verdict {
             "{path} is left behind"
         );
         world.see(Seen::ZombieLeftFile);
+    }
+    Ok(())
+}
+
+/// Every entry that a fault has harmed has both of its files again.
+fn check_repairs(world: &World) -> Verdict {
+    let facts = &world.checks.logs.borrow()[0];
+    for &position in &facts.harmed {
+        for path in [path, copy_path].map(|name| format!("{}/{}", STORES[0], name(position))) {
+            let hash = world.storage.get(&path).map(|bytes| xxh3_64(&bytes));
+            ensure!(hash == Some(facts.hashes[position as usize]), "{path} has not been repaired");
+        }
     }
     Ok(())
 }

@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Verdict;
 use crate::coverage::Seen;
 use crate::scenario::STORES;
-use crate::world::{Process, World};
+use crate::world::Process;
 
 /// `name` is the path in the cluster's store. The first original at a position is its entry for good.
 pub fn before_write(writer: &Process, cluster: usize, name: &str, bytes: Option<&[u8]>) -> Verdict {
@@ -31,18 +31,6 @@ pub fn before_write(writer: &Process, cluster: usize, name: &str, bytes: Option<
         world.see(Seen::ZombieFilledHole);
     } else if is_harmed {
         world.see(Seen::LogFileRepaired);
-    }
-    Ok(())
-}
-
-/// Every entry that a fault has harmed has both of its files again.
-pub fn at_the_end(world: &World) -> Verdict {
-    let facts = &world.checks.logs.borrow()[0];
-    for &position in &facts.harmed {
-        for path in [log::path, log::copy_path].map(|path| format!("{}/{}", STORES[0], path(position))) {
-            let hash = world.storage.get(&path).map(|bytes| xxh3_64(&bytes));
-            ensure!(hash == Some(facts.hashes[position as usize]), "{path} has not been repaired");
-        }
     }
     Ok(())
 }

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use lockstep_protocol::{JobId, StorageFault};
 use parking_lot::Mutex;
 
-use super::{LOST_AND_FOUND, Patience, Rights, WITNESSES, entry_name, is_under};
+use super::paths::{LOST_AND_FOUND, WITNESSES, entry_name, is_under};
+use super::patience::Patience;
+use super::rights::Rights;
 use crate::cluster::{FOLDERS, LOG_FOLDER};
 use crate::outputs::SUCCESS;
 use crate::{Error, Object, Result, Store, no_thread};

@@ -9,31 +9,23 @@
 //! Invariant: a job that was confirmed before the round has either ended by the cut, or has its program and its tables in the copy.
 //! Only its checkpoint may have gone before it was copied. Another round then tries again, and copies only what has changed.
 
+mod destination;
 mod mirror;
+mod paths;
 mod patience;
 mod rights;
 
-use std::path::Path;
-
 use bytes::Bytes;
-use lockstep_protocol::{Beacon, JobId};
+use lockstep_protocol::JobId;
 
+use self::destination::check_free;
+pub use self::destination::{Destination, Owner, owner_of};
 use self::mirror::Mirror;
+use self::paths::{LOST_AND_FOUND, SEALS, WITNESSES, entry_name, is_checkpoint, is_content, is_under};
 pub use self::patience::Patience;
 use self::rights::Rights;
-pub use self::rights::{Owner, owner_of};
-use crate::cluster::{BACKUP_MARK, FIRST_ENTRY, LOG_COPY_FOLDER, LOG_FOLDER, SECRET, SNAPSHOT_FOLDER};
-use crate::outputs::{check_outside, is_upload_record};
-use crate::{Error, Object, Result, Store, real_url};
-
-/// These are copied last, so that an interrupted backup does not pass for a store.
-const SEALS: [&str; 3] = ["identity", FIRST_ENTRY[1], FIRST_ENTRY[0]];
-
-/// These folders vouch for the log, so none of their files may be newer than the cut.
-const WITNESSES: [&str; 3] = [Beacon::FOLDER, JobId::HISTORY_FOLDER, SNAPSHOT_FOLDER];
-
-/// A disk has this folder at its top, for root alone.
-const LOST_AND_FOUND: &str = "lost+found";
+use crate::cluster::{BACKUP_MARK, LOG_COPY_FOLDER, LOG_FOLDER, SNAPSHOT_FOLDER};
+use crate::{Object, Result, Store};
 
 const MOST_ROUNDS: u32 = 5;
 
@@ -58,16 +50,6 @@ pub struct Cut {
     pub length: Option<u64>,
     /// The files and folders that each open job needs.
     pub needs: Vec<(JobId, Vec<String>)>,
-}
-
-/// Where the copy goes.
-pub struct Destination<'a> {
-    /// It must be new or empty.
-    pub store: &'a Store,
-    /// Whether that is the place of the cluster's own store.
-    pub is_restore: bool,
-    /// Whose the store was, if the source is a backup that has noted that.
-    pub former_owner: Option<Owner>,
 }
 
 /// What a finished backup holds.
@@ -104,28 +86,6 @@ pub fn back_up(store: &Store, to: &Destination, log: &dyn Log, patience: &Patien
     Ok(Totals { files: files.len() as u64, bytes: files.iter().map(|it| it.bytes).sum(), outrunners })
 }
 
-/// Refuses a place in which the backup would replace something or copy itself.
-fn check_free(store: &Store, copy: &Store) -> Result<()> {
-    let (url, refuse) = (copy.url(), |why: String| Err(Error::refused(why)));
-    if Path::new(&real_url(url)?).starts_with(real_url(store.url())?) {
-        return refuse(format!("the backup {url} would lie in the store; choose a place outside it"));
-    }
-    check_empty(copy)?;
-    check_outside("the backup", url)
-}
-
-fn check_empty(copy: &Store) -> Result<()> {
-    let url = copy.url();
-    if copy.is_local() && Path::new(url).is_file()
-        || copy.sample_names("", 2)?.iter().any(|it| it != LOST_AND_FOUND)
-    {
-        return Err(Error::refused(format!(
-            "{url} is not empty, and a backup replaces nothing; choose a new place"
-        )));
-    }
-    Ok(())
-}
-
 /// Returns the jobs that lack a file.
 fn copy_in_rounds(mirror: &Mirror, log: &dyn Log) -> Result<Vec<JobId>> {
     for round in 1.. {
@@ -160,25 +120,4 @@ fn copy_in_rounds(mirror: &Mirror, log: &dyn Log) -> Result<Vec<JobId>> {
         }
     }
     unreachable!("the last round returns")
-}
-
-/// A restore must not bring back a secret that has been replaced. The record of an upload would let the copy abort the
-/// original's upload, and publishes nothing there.
-fn is_content(path: &str) -> bool {
-    !([SECRET, BACKUP_MARK].contains(&path) || SEALS.contains(&path) || is_upload_record(path))
-}
-
-fn is_checkpoint(path: &str) -> bool {
-    is_under(path, JobId::FOLDER) && path.split('/').nth(2) == Some("checkpoints")
-}
-
-/// Returns the name of an entry's file. Those names sort as their positions do.
-fn entry_name(path: &str) -> Option<&str> {
-    let (folder, name) = path.split_once('/')?;
-    let is_position = name.len() == 12 && name.bytes().all(|it| it.is_ascii_digit());
-    (is_position && [LOG_FOLDER, LOG_COPY_FOLDER].contains(&folder)).then_some(name)
-}
-
-fn is_under(path: &str, top: &str) -> bool {
-    path.strip_prefix(top).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
 }

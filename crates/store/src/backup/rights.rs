@@ -9,33 +9,11 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, fchown};
 use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::process::geteuid;
-use serde::{Deserialize, Serialize};
 
-use super::{Destination, check_empty};
-use crate::cluster::{FIRST_ENTRY, LOG_FOLDER};
+use super::destination::{Destination, Owner, check_empty, metadata, owner_of};
+use crate::cluster::LOG_FOLDER;
+use crate::owned::FIRST_ENTRY;
 use crate::{Error, Object, Result, Store};
-
-/// A user of a machine, with a group.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Owner {
-    user: u32,
-    group: u32,
-}
-
-impl Owner {
-    fn unless_root(file: &Metadata) -> Option<Owner> {
-        (file.uid() != 0).then(|| Owner { user: file.uid(), group: file.gid() })
-    }
-}
-
-/// Returns the user whose cluster has founded a store on a disk, unless that is root.
-pub fn owner_of(store: &Store) -> Option<Owner> {
-    Owner::unless_root(&FIRST_ENTRY.iter().find_map(|path| metadata(store, path))?)
-}
-
-fn metadata(store: &Store, path: &str) -> Option<Metadata> {
-    store.is_local().then(|| fs::metadata(store.url_of(path)).ok()).flatten()
-}
 
 pub(super) struct Rights<'a> {
     store: &'a Store,

@@ -8,7 +8,7 @@ use std::path::Path;
 use rustix::fs::OFlags;
 use rustix::process::geteuid;
 
-use crate::cluster::FIRST_ENTRY;
+use crate::owned::FIRST_ENTRY;
 
 /// Gives a new file the owner of the `directory` in which it has been made.
 pub(super) fn pass_on_file(file: &File, directory: &Path) -> io::Result<()> {
