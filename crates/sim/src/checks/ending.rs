@@ -9,8 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Verdict, output};
 use crate::coverage::Seen;
 use crate::facts::JobFacts;
-use crate::scenario::STORES;
-use crate::scenario::{AMPLE_MEMORY_BYTES, FOOTPRINT, Theme};
+use crate::scenario::{AMPLE_MEMORY_BYTES, FOOTPRINT, STORES, Theme};
 use crate::world::{World, seconds};
 
 /// Once faults have stopped: one for the last of them, two for damaged checkpoints, one for memory.
