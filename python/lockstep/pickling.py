@@ -28,6 +28,7 @@ from .libraries import is_a
 from .modules import fill_module, is_installed, new_module, variables_of
 from .surroundings import CACHED_FUNCTION, attributes_of, has_identity
 
+DISPATCHER = functools.singledispatch(len).__code__  # type: ignore[attr-defined]
 _registering = threading.Lock()
 
 
@@ -115,6 +116,9 @@ class RepeatablePickler(cloudpickle.Pickler):
             return new_module, arguments, self._state_of_module(found), None, None, fill_module
         if isinstance(found, CACHED_FUNCTION) and not is_installed(found.__module__):
             return new_cached, (found.cache_parameters(),), found.__wrapped__, None, None, fill_cached
+        if isinstance(found, FunctionType) and found.__code__ is DISPATCHER and has_identity(found):
+            # `singledispatch` has a cache of weak references, which cannot be pickled.
+            return new_dispatcher, (), [*vars(found)["registry"].items()], None, None, fill_dispatcher
         if type(found) is functools.cached_property:
             # In Python 3.11 it has a lock, which cannot be pickled.
             return type(found), (found.func,), {"attrname": found.attrname}
@@ -229,6 +233,15 @@ def make_plain(variables: dict[str, Any]) -> dict[str, Any]:
 def new_code(bare: bytes, constants: list[Any]) -> Any:
     """The constants are apart, because the repeatable version of `marshal` takes no slice."""
     return marshal.loads(bare).replace(co_consts=tuple(constants))
+
+
+def new_dispatcher() -> Any:
+    return functools.singledispatch(lambda *_: NotImplemented)
+
+
+def fill_dispatcher(dispatcher: Any, registry: list[tuple[type, Any]]) -> None:
+    for kind, function in registry:
+        dispatcher.register(kind, function)
 
 
 def fill_member(kind: type[enum.Enum], name: str, attributes: dict[str, Any]) -> None:

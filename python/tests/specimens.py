@@ -25,8 +25,8 @@ class Health:
         self.name = name
 
 
-HEALTHY, SICK, UNSET, NOWHERE = Health("healthy"), Health("sick"), object(), (math.inf, "nowhere")
-CONSTANTS = HEALTHY, SICK, UNSET, NOWHERE, *Risk
+HEALTHY, SICK, UNSET = Health("healthy"), Health("sick"), object()
+CONSTANTS = HEALTHY, SICK, UNSET, *Risk
 
 
 @dataclass
@@ -130,7 +130,7 @@ SPECIMENS = {
     "typed dict": Specimen(
         Notes, dict, lambda n, id: {"by": id, "extra": n}, lambda it, n: it.setdefault("cost", n)
     ),
-    "constant": Specimen(Any, nothing, lambda n, _: (HEALTHY, SICK, UNSET, NOWHERE)[n % 4]),
+    "constant": Specimen(Any, nothing, lambda n, _: (HEALTHY, SICK, UNSET)[n % 3]),
     "constants within": Specimen(dict, dict, lambda n, id: {id: [SICK, UNSET, Visit]}),
     "decimal": Specimen(Decimal, nothing, lambda n, _: Decimal(n) / 8, is_ordered=True),
     "optional id": Specimen(VertexId | None, nothing, lambda n, id: id, is_ordered=True),

@@ -1,8 +1,10 @@
 """What the oracle does not reach of a program's own objects: their starts, outputs and changes."""
 
+import enum
 import functools
 import math
 import random
+from collections import namedtuple
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -231,6 +233,63 @@ def test_a_change_to_a_copy_that_nothing_reads_is_refused():
     for function in doubling, swapping:
         with pytest.raises(CompileError, match="the change would be lost, since `own` is a copy"):
             program(function)
+
+
+def test_a_copy_is_not_tested_for_identity():
+    def searching(v: Vertex[float, int], messages):
+        if v.value is math.inf:
+            v.vote_to_halt()
+
+    with pytest.raises(CompileError, match="v.value is a copy, so `is` never holds; use =="):
+        program(searching)
+
+
+UNSEEN, NOBODY = "not seen yet", []
+
+
+def test_a_constant_that_is_tested_for_identity_stays_itself(cluster):
+    @program
+    def testing(v, messages):
+        if v.superstep == 0:
+            v.value = {"all": [UNSEEN, NOBODY, math.inf, [], float("inf")]}
+        else:
+            v.value = [it is UNSEEN or it is NOBODY or it is math.inf for it in v.value["all"]]
+            v.vote_to_halt()
+
+    expected = [True, True, True, False, False]
+    assert (testing.run_uncompiled(CHAIN)[1], cluster.run(testing, CHAIN).to_dict()[1]) == (
+        expected,
+        expected,
+    )
+
+
+def test_a_call_may_keep_flags_and_a_class_that_it_has_made(cluster):
+    rights = enum.Flag("Rights", "READ WRITE")
+
+    @program
+    def making(v: Vertex[tuple[rights, object], int], messages):
+        if v.superstep == 0:
+            v.value = rights.READ | rights.WRITE, namedtuple("Point", "x y")(1, 2)
+        else:
+            v.value = v.value[0], v.value[1].y
+            v.vote_to_halt()
+
+    assert cluster.run(making, CHAIN).to_dict()[1] == {"_1": "READ|WRITE", "_2": 2}
+
+
+@pytest.mark.parametrize("annotation", [numpy.ndarray, list[float]])
+def test_a_sum_of_arrays_keeps_their_type(annotation):
+    total = Sum(annotation)
+
+    @program(combiner=sum)
+    def adding(v: Vertex[object, annotation], messages):
+        if v.superstep == 0:
+            v.send(1, numpy.ones(1, "f4"))
+            v.aggregate(total, numpy.ones(1, "u1"))
+        v.value = repr([*messages, v.aggregated(total)])
+        v.vote_to_halt()
+
+    assert adding.run_uncompiled(CHAIN)[1] == "[array([3.], dtype=float32), array([3], dtype=uint8)]"
 
 
 @functools.cache

@@ -88,6 +88,10 @@ SCRIPTS = {
         "    return [*(xml.dom.minidom.parseString(it).firstChild.tagName for it in ['<a/>'])]\n"
     },
     "hooks and subclasses": {"main.py": RULES},
+    "singledispatch": {
+        "main.py": "import functools\n@functools.singledispatch\ndef value(n):\n    return 'other'\n"
+        "@value.register\ndef _(n: int):\n    return n, value('')\n"
+    },
     "enums": {"main.py": ENUMS},
     "settings": {"main.py": SETTINGS},
     "a set that its item leads to": {

@@ -4,7 +4,7 @@ numba infers the types of variables and lowers control flow. Its arithmetic is n
 operation on data is first replaced by one of ours. From the top down:
 
 - `library`, `entry_points`, `manifest`: what the executor loads.
-- `passes`, `copies`: find a second pass over the messages, and a change that would be lost.
+- `passes`, `copies`: find a second pass over the messages, and a copy that is taken for the value.
 - `compiler`: hands each of the program's functions to numba, as often as its `facts` need.
 - `translate`, `syntax`: rewrite a function into operations, and refuse what has none.
 - `functions`, `containers`, `host`: the operations. `host` knows the executor's C interface.

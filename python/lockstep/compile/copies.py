@@ -1,16 +1,22 @@
-"""Finds a change to a copy of the value that nothing reads afterwards, and so was meant for the value."""
+"""Finds where a program takes a copy of its value for the value itself."""
 
 import ast
+import dis
 from collections.abc import Iterator
 from typing import Any
 
-from ..datatypes import DataType, FixedArray, Record
+from ..datatypes import DataType, Kept, Number, Record
+from ..layout import BOOL, ID, INT
 from ..source import CompileError, LastingError, Place
 from .syntax import definition_of
 
+SMALL = Number(BOOL), Number(ID), Number(INT)
+"""Python has only one of each bool and of each small integer."""
 
-def refuse_lost_change(function: Any, value_type: DataType) -> None:
-    if not isinstance(value_type, FixedArray | Record) or not value_type.has_arrays():
+
+def refuse_mistaken_copies(function: Any, value_type: DataType) -> None:
+    has_is = any(it.opname == "IS_OP" for it in dis.get_instructions(function))
+    if isinstance(value_type, Kept) or not (has_is or value_type.has_arrays()):
         return
     try:
         source = definition_of(function)
@@ -18,10 +24,16 @@ def refuse_lost_change(function: Any, value_type: DataType) -> None:
         return
     value = f"{[*source.args.posonlyargs, *source.args.args][0].arg}.value"
     fields = zip(value_type.names, value_type.fields, strict=True) if isinstance(value_type, Record) else ()
-    readings = {value, *(f"{value}.{name}" for name, of in fields if isinstance(of, FixedArray))}
+    readings = {value: value_type} | {f"{value}.{name}": of for name, of in fields}
+    arrays = {reading for reading, of in readings.items() if of.has_arrays()}
     for node in ast.walk(source):
         match node:
-            case ast.Assign([ast.Name(name)], reading) if ast.unparse(reading) in readings:
+            case ast.Compare(reading, [ast.Is() | ast.IsNot()], [ast.Name() | ast.Attribute()]) if (
+                ast.unparse(reading) in readings and readings[ast.unparse(reading)] not in SMALL
+            ):
+                place = Place(function.__code__.co_filename, node.lineno)
+                raise LastingError(place, f"{ast.unparse(reading)} is a copy, so `is` never holds; use ==")
+            case ast.Assign([ast.Name(name)], reading) if ast.unparse(reading) in arrays:
                 changes = [*changes_of(name, source)]
                 # `own[0] = own[1]` reads the copy only to change it.
                 within = {node.targets[0], *(part for it in changes for part in ast.walk(it))}
