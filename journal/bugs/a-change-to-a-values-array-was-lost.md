@@ -13,6 +13,8 @@ An assignment to an item of a response, of properties or of an aggregator is ref
 after `old = vertex.value; vertex.value += step`, the difference of the two was zero. No check can tell `own = vertex.value; own *= 2` that means the value from the same lines that mean a copy, so the copy stays.
 The compiler had refused an assigned item, so giving that a meaning changes no program.
 
-**Test.** `test_an_assignment_to_an_item_of_a_value_changes_the_value`, `test_a_method_changes_a_values_array_in_place` and `test_reading_or_assigning_a_value_copies_its_arrays`, whose program gives the same answer on `923f5424`.
+**A change that nothing reads.** If the program's function changes a named copy and never reads it, the lines can only have meant the value. That program is refused.
 
-**Cost.** A change to a copy that has a name, or that was passed to a function, must still be assigned back.
+**Test.** `test_an_assignment_to_an_item_of_a_value_changes_the_value`, `test_a_method_changes_a_values_array_in_place`, `test_a_change_to_a_copy_that_nothing_reads_is_refused` and `test_reading_or_assigning_a_value_copies_its_arrays`, whose program gives the same answer on `923f5424`.
+
+**Cost.** A change to a copy that is read afterwards, or that was passed to a function, must still be assigned back.

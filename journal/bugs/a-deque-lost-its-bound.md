@@ -8,6 +8,8 @@
 
 **Fix.** Keeping such a container is an error, which advises a bare `deque` or `defaultdict`. Those are pickled, and keep both.
 
+That refusal has since given way to [keeping the object itself](../kept-objects.md).
+
 **Test.** `test_a_value_keeps_its_bound_or_its_default` and `test_fields_without_types_keep_their_classes_and_their_ids`.
 
 **Cost.** The factory of a program's own `defaultdict` is called once whenever that is kept.

@@ -11,3 +11,4 @@
 **Test.** `test_a_package_may_tidy_its_object_or_fill_a_cache_as_it_is_read`.
 
 **Cost.** A change went unnoticed if a package kept it only in such an attribute, so [the rule now holds for a few packages](a-change-passed-for-a-cache.md). A package that caches in another way still fails the job, and the error gives the remedy.
+Nothing tells such a cache from a change. `test_a_packages_object_may_fill_a_cache_as_it_is_read` passes with the remedy, and is expected to fail without it.
