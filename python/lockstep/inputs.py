@@ -5,6 +5,8 @@ An object without names is read by position if it can mean only one thing. Anyth
 with what to pass instead.
 """
 
+import io
+import os
 import sys
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass, field
@@ -90,6 +92,7 @@ def _like(role: Role) -> Role:
 def as_stream(data: Any, role: Role, columns: Columns) -> ArrowStream:
     """With `columns`, columns without names are called "0", "1" and so on, and no shape is ambiguous."""
     data = computed(data)
+    _check_no_files(data)
     if is_a(data, "pandas", "DataFrame"):
         return _from_frame(data, role, columns)
     if is_a(data, "pandas", "Series"):
@@ -126,6 +129,21 @@ def as_stream(data: Any, role: Role, columns: Columns) -> ArrowStream:
             return _from_cursor(data, role, columns)
         return _from_rows(list(data), role, columns)
     raise ValueError("give a path, a URL, an Arrow table, a pandas or Polars frame, or a list of tuples")
+
+
+def _check_no_files(data: Any) -> None:
+    """Lines and paths are strings, and so would pass for ids."""
+    if isinstance(data, io.IOBase):
+        raise ValueError("it is an open file; give its path")
+    if (
+        isinstance(data, list | tuple)
+        and data
+        and all(isinstance(it, str) and os.path.isfile(it) for it in data)
+    ):
+        raise ValueError(
+            "its strings could be ids or the names of files; give a folder or a glob such as '{a.csv,b.csv}' "
+            "for the files' rows, or `pyarrow.array(...)` of the ids"
+        )
 
 
 def as_reader(data: ArrowStream) -> pa.RecordBatchReader:

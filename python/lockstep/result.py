@@ -302,6 +302,8 @@ def finished(url: str, report: dict[str, Any], scratch: Scratch | None, depth: i
         warnings.warn(warning, RuntimeWarning, stacklevel=2 + depth)
     for warning in report["reading"].get("warnings", ()):
         warnings.warn(warning, stacklevel=2 + depth)
+    if (without := report["subgraph"]["without"]) and without["ids"] and not without["vertices"]:
+        warnings.warn("no id of `without` is a vertex, so nothing was left out", stacklevel=2 + depth)
     return Result(url, report, scratch)
 
 

@@ -42,7 +42,7 @@ KNOWN_DELTA_FEATURES = {
 }
 ANOTHER_UNIT = "a file in which the column {!r} has another unit of time"
 MISSING = "a file in which the column {!r} is renamed or missing"
-NARROWER = "files in which the column {!r} has narrower floats, which `min_weight` would go by"
+NARROWER = "a file in which the column {!r} has narrower floats, which `min_weight` would go by"
 # Hadoop and the libraries have several names for each kind of bucket, of which the engine knows one.
 SCHEMES = {
     **dict.fromkeys(["s3", "s3a", "s3n"], "s3"),
@@ -167,7 +167,7 @@ def _check_delta_columns(table: Any, files: dict[str, int], chosen: pa.Schema, n
             raise _refuse_delta(ANOTHER_UNIT.format(field.name))
     if needs.has_min_weight and len(chosen) == 3:
         weight = chosen.field(2)
-        if all(_is_narrower(it.field(weight.name).type, weight.type) for it in (oldest, newest)):
+        if any(_is_narrower(it.field(weight.name).type, weight.type) for it in (oldest, newest)):
             raise _refuse_delta(NARROWER.format(weight.name))
 
 
@@ -254,9 +254,8 @@ def _of_iceberg(scan: Any, columns: Columns, needs: Needs) -> Snapshot:
             found = list(pool.map(partial(_columns_in_file, scan, fields), tasks))
     except OSError as error:
         raise UnavailableError(f"cannot read the Iceberg table: {error}") from error
-    # The engine compares weights in the widest type of any file.
     is_filtered = needs.has_min_weight and len(schema) == 3
-    if is_filtered and found and all(_is_narrower(it.types[2], schema.types[2]) for it in found):
+    if is_filtered and any(_is_narrower(it.types[2], schema.types[2]) for it in found):
         raise _refuse_iceberg(NARROWER.format(schema.names[2]))
     names, *others = {tuple(it.names) for it in found} or [tuple(field.name for field in fields)]
     if others or names[len(schema) :] != tuple(needs.properties(EDGES)):

@@ -1,9 +1,11 @@
 """How the options for a subgraph are given, and refused. test_mixtures.py checks their answers."""
 
+import random
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import pandas
+import pyarrow
 import pytest
 from sites import attempt, do
 
@@ -113,3 +115,68 @@ def test_an_undirected_program_has_each_distinct_neighbour_once(cluster: Connect
     for undirected in False, True:
         found = cluster.run(friends, edges, distinct=True, undirected=undirected, compile=compile)
         assert found.to_dict() == {1: 1, 2: 2, 3: 1, 4: 1}
+
+
+@pytest.mark.parametrize("name", [int, "page {}".format, lambda it: it * 0x9E3779B97F])
+@pytest.mark.parametrize("listed", [60, 70_000])
+def test_the_report_counts_the_listed_ids_that_were_vertices(
+    cluster: Connection, name: Any, listed: int
+) -> None:
+    """The longer tables are partitioned, and the shorter ones are copied."""
+    draw = random.Random(listed)
+    edges = [(draw.randrange(100), draw.randrange(100)) for _ in range(80)]
+    vertices = {end for edge in edges for end in edge}
+    within, without = (
+        {*draw.sample(range(100), 50), *range(first, first + listed)} for first in (-listed, 100)
+    )
+    for chosen in {"within": within}, {"without": without}, {"within": within, "without": without}:
+        tables = {option: [name(it) for it in [*ids, min(ids)]] for option, ids in chosen.items()}
+        report = cluster.bfs(
+            [tuple(map(name, it)) for it in edges], name(min(vertices & within - without)), **tables
+        ).report
+        found = {"within": vertices & within - chosen.get("without", set()), "without": vertices & without}
+        expected = {
+            option: {"ids": len(ids), "vertices": len(found[option])} for option, ids in chosen.items()
+        }
+        assert report["subgraph"] == {"within": None, "without": None} | expected
+
+
+def test_a_table_that_leaves_nothing_out_is_not_taken_in_silence(
+    cluster: Connection, temporary: Path
+) -> None:
+    with pytest.warns(UserWarning, match="no id of `without` is a vertex"):
+        cluster.wcc(EDGES, without=[99])
+    Path("edges.tsv").write_text("a\tb\n")
+    Path("spam.txt").write_text("id\nb\nz\n")
+    job = "--input edges.tsv --no-header --ids string --without spam.txt --output out --workers 1"
+    assert "1 of its 2 ids were vertices" in attempt(f"lockstep prepare {job}").stderr
+    with Path("spam.txt").open() as file:
+        for given, advice in (file, "give its path"), (["spam.txt"], "a glob"):
+            with pytest.raises(UsageError, match=advice):
+                cluster.wcc([("a", "b")], without=given)
+
+
+@pytest.mark.parametrize(("weight", "fault"), [("-2", "is negative"), ("NaN", "is not a number")])
+@pytest.mark.parametrize("name", ["{}", "v{}"])
+def test_a_bad_weight_fails_a_job_only_if_its_edge_stays(
+    cluster: Connection, temporary: Path, weight: str, fault: str, name: str
+) -> None:
+    one, two, three, nine = ids = [int(it) if it.isdigit() else it for it in map(name.format, (1, 2, 3, 9))]
+    Path("edges.csv").write_text(f"src,dst,weight\n{one},{two},1\n{three},{nine},{weight}\n{two},{three},1\n")
+    kind = "string" if isinstance(one, str) else "number"
+    table = pyarrow.table(
+        {"src": [one, three, two], "dst": [two, nine, three], "weight": [1, float(weight), 1]}
+    )
+    prepared = [cluster.prepare("edges.csv", "prepared", ids=kind)] if weight == "-2" else []
+    for edges in "edges.csv", table, *prepared:
+        for tables in {"without": [nine]}, {"within": ids[:3]}:
+            assert cluster.sssp(edges, one, ids=kind, **tables).to_dict() == {one: 0, two: 1, three: 2}
+        with pytest.raises(JobError, match=f'between "?{three}"? and "?{nine}"? {fault}'):
+            cluster.sssp(edges, one, ids=kind, without=[two])
+
+    job = f"sssp --source {one} --input edges.csv --ids {kind} --output out --without"
+    for file, left_out in ("nine.csv", nine), ("two.csv", two):
+        Path(file).write_text(f"id\n{left_out}\n")
+    do(f"lockstep run {job} nine.csv --workers 1")
+    do(f"lockstep verify {job} nine.csv")
+    assert fault in attempt(f"lockstep verify {job} two.csv").stderr

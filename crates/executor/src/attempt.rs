@@ -635,6 +635,7 @@ impl Executor {
         let summary = (assignment.mesh.rank() == Rank(0)).then(|| {
             Box::new(Summary {
                 missing_seeds: self.missing_seeds.clone().unwrap_or_default(),
+                subgraph: self.loader.survey().subgraph_of(plan.vertices),
                 ..aggregators::bounded(summary)
             })
         });

@@ -6,7 +6,9 @@ use std::ops::Range;
 use lockstep_engine::{Computation, Error, Plan, Result, parallel_map_on};
 use lockstep_formats::{Head, PartWriter};
 use lockstep_program::{Column, Rows};
-use lockstep_protocol::{Attempt, CoordinatorId, JobSetup, JobSpec, OutputFormat, Part, Seal, Staged};
+use lockstep_protocol::{
+    Attempt, CoordinatorId, JobSetup, JobSpec, OutputFormat, Part, Seal, Staged, TextColumn,
+};
 use lockstep_store::{Store, Writer, outputs};
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -75,6 +77,7 @@ pub fn write(
         rows: written.iter().map(|(_, counts)| counts.vertices).sum(),
         written_rows: (!plan.shards.is_empty() && computation.results(0, 0..0).vertices.is_some())
             .then(|| written.iter().map(|(_, counts)| counts.rows).sum()),
+        text_columns: written.first().map(|(_, counts)| counts.text_columns.clone()).unwrap_or_default(),
         summary: None,
         parts: written.into_iter().map(|(part, _)| part).collect(),
     })
@@ -154,6 +157,7 @@ fn group_shards(vertices: &[u64], threads: usize, copied: Option<usize>) -> Vec<
 struct PartCounts {
     vertices: u64,
     rows: u64,
+    text_columns: Vec<TextColumn>,
 }
 
 fn encode(
@@ -182,7 +186,7 @@ fn encode(
         .collect();
     let longest_list = heads.iter().filter_map(|head| head.list_length).max().unwrap_or(1);
     let mut writer = PartWriter::new(format, id_writer.view(&no_ids).kind(), &heads, sink)?;
-    let mut written = PartCounts::default();
+    let mut written = PartCounts { text_columns: writer.text_columns(), ..PartCounts::default() };
     for shard in shards {
         let batch_ids = BATCH_ID_BYTES / id_writer.longest_id_bytes(shard).max(1);
         for batch in computation.batches(shard, BATCH_ROWS.min(batch_ids / longest_list)) {

@@ -167,6 +167,7 @@ mod tests {
                 chunk_bytes: 0,
                 renumbering: None,
                 method: None,
+                subgraph: Default::default(),
                 ids: IdsSeen::default().decide().unwrap(),
                 input_digest: digests[rank],
                 edges: Some(read),

@@ -9,7 +9,7 @@ use lockstep_engine::{Compression, Plan, Result, parallel_map_on};
 use lockstep_formats::prepared::{Draft, File, Provenance};
 use lockstep_program::Weights;
 use lockstep_protocol::{
-    Activity, InputWeights, JobSetup, Layout, Part, PreparedGraph, Rank, Resources, Staged, Totals,
+    Activity, InputWeights, JobSetup, Layout, Part, PreparedGraph, Rank, Resources, Staged, Summary, Totals,
 };
 use lockstep_store::Store;
 
@@ -111,7 +111,16 @@ impl Preparer {
         }
         assignment.turn_to(None);
         let partitions = plan.shards.iter().map(|shard| shard.id).collect();
-        Ok(Event::Staged(Staged { parts, partitions, rows: plan.own_vertices(), ..Staged::default() }))
+        let subgraph = self.loader.survey().subgraph_of(plan.vertices);
+        let summary =
+            (assignment.mesh.rank() == Rank(0)).then(|| Box::new(Summary { subgraph, ..Summary::default() }));
+        Ok(Event::Staged(Staged {
+            parts,
+            partitions,
+            rows: plan.own_vertices(),
+            summary,
+            ..Staged::default()
+        }))
     }
 
     fn stage_partitions(&self, assignment: &Assignment, plan: &Plan, writers: usize) -> Result<Vec<Written>> {

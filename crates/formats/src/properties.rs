@@ -78,7 +78,7 @@ impl PropertyReader {
     pub fn read(&self, split: &TableSplit, strings: Option<NumberOf<'_>>, take: TakeWords) -> Result<()> {
         let file = InputFile { room: self.room.clone(), ..self.stores.file(&self.set.files[split.file]) };
         let (file, bytes, PropertyReader { request, properties, .. }) = (&file, split.bytes.clone(), self);
-        match Opened::read(file, false)? {
+        match Opened::for_request(request, file, false)? {
             Opened::Parquet(footer) => {
                 Parquet { file, footer: &footer, request, strings }.read_properties(bytes, properties, take)
             }

@@ -94,6 +94,8 @@ pub struct Staged {
     pub rows: u64,
     /// How many rows those vertices have given, if the program may give a vertex none or several.
     pub written_rows: Option<u64>,
+    /// This is empty unless the member has written a part in text.
+    pub text_columns: Vec<crate::TextColumn>,
     /// Only the first member reports the summary.
     pub summary: Option<Box<Summary>>,
 }

@@ -188,6 +188,9 @@ pub struct JobStatus {
     pub edges: u64,
     /// How many rows the output has, once it is written, if that need not be one for each vertex.
     pub rows: Option<u64>,
+    /// The columns of an output in text, once it is written.
+    #[serde(default)]
+    pub text_columns: Vec<crate::TextColumn>,
     /// A hash of the names, sizes and versions of the output's files, once it is whole.
     #[serde(default)]
     pub output_digest: Option<String>,
@@ -200,6 +203,9 @@ pub struct JobStatus {
     pub converged: Option<bool>,
     /// The seeds that were passed over because they are no vertices, once the output is written.
     pub missing_seeds: MissingIds,
+    /// How many ids of `--within` and `--without` were vertices, once the output is written.
+    #[serde(default)]
+    pub subgraph: crate::SubgraphCounts,
     #[serde(default)]
     pub remarks: Box<crate::Remarks>,
     pub messages_sent: u64,

@@ -14,6 +14,41 @@ pub struct Summary {
     pub string_aggregators: Vec<String>,
     pub converged: Option<bool>,
     pub missing_seeds: MissingIds,
+    #[serde(default)]
+    pub subgraph: SubgraphCounts,
+}
+
+/// How well the tables of `--within` and `--without` fit the graph. Each is `None` unless the job has it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SubgraphCounts {
+    /// Its vertices are those of the subgraph.
+    pub within: Option<ListedIds>,
+    /// Its vertices are those of the input.
+    pub without: Option<ListedIds>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ListedIds {
+    /// A table has so many distinct ids.
+    pub ids: u64,
+    /// So many of them are vertices.
+    pub vertices: u64,
+}
+
+/// A column of an output in text. Such a file has no header and no types, so the job's receipt keeps them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TextColumn(pub String, pub Holds);
+
+/// What the cells of a column hold, besides nulls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Holds {
+    Integers,
+    Floats,
+    Strings,
+    Bytes,
+    /// These are lists, records and their like.
+    Other,
 }
 
 /// The ids in a table that are no vertices.

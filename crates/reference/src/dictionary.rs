@@ -54,6 +54,11 @@ impl Dictionary {
         self.0.get(id).copied().unwrap_or(u64::MAX)
     }
 
+    /// This searches all strings, so it serves only errors.
+    pub fn string_of(&self, number: u64) -> Option<&String> {
+        self.0.iter().find(|entry| *entry.1 == number).map(|entry| entry.0)
+    }
+
     pub fn number_parameters(&self, program: &ProgramSpec) -> Result<ProgramSpec, Error> {
         let number = |id: &str| {
             let number = self.0.get(id).map(u64::to_string);
@@ -70,11 +75,7 @@ impl Dictionary {
 
     /// Names the vertices in an error by their strings.
     pub fn spell(&self, error: Error) -> Error {
-        let spell = |why: String| {
-            spell_vertices(&why, |number| {
-                self.0.iter().find(|entry| *entry.1 == number).map(|entry| entry.0.clone())
-            })
-        };
+        let spell = |why: String| spell_vertices(&why, |number| self.string_of(number).cloned());
         match error {
             Error::Wrong(why) => Error::Wrong(spell(why)),
             Error::BadProgram(why) => Error::BadProgram(spell(why)),

@@ -51,6 +51,11 @@ struct NumberReader {
 }
 
 impl NumberReader {
+    fn spell(&self, id: u64) -> String {
+        let string = self.dictionary.as_ref().and_then(|it| it.string_of(id));
+        string.map_or_else(|| self.reader.spell(id), |it| format!("{it:?}"))
+    }
+
     fn read(
         &self,
         split: &Split,
@@ -68,7 +73,7 @@ impl Graph {
     pub fn read(input: &InputSpec, weights: Weights) -> Result<Graph, Error> {
         let listing = Listing::list(input)?;
         let reader = NumberReader {
-            reader: Reader::new(&listing, input, weights)?,
+            reader: Reader::new(&listing, input, weights)?.deferring_weights(),
             dictionary: Dictionary::read(input)?,
             is_prepared: listing.prepared_folder().is_some(),
         };
@@ -162,7 +167,7 @@ fn find_ids(
     subgraph: &Subgraph<u64>,
     all: &Mutex<IdSet>,
 ) -> Result<u64, Error> {
-    let (mut own, mut edges) = (IdSet::default(), 0);
+    let (mut own, mut edges, mut checked) = (IdSet::default(), 0, Ok(()));
     reader.read(split, &mut |batch| {
         let mut insert = |id: &u64| {
             if subgraph.has(id) {
@@ -170,7 +175,13 @@ fn find_ids(
             }
         };
         match batch {
-            Batch::Edges { sources, targets, .. } => {
+            Batch::Edges { sources, targets, weights } => {
+                let stays = |at: usize| subgraph.has(&sources[at]) && subgraph.has(&targets[at]);
+                let kept =
+                    weights.iter().enumerate().map(|(at, &weight)| if stays(at) { weight } else { 1.0 });
+                checked = reader
+                    .reader
+                    .check_weights(split, kept, |at| [sources[at], targets[at]].map(|id| reader.spell(id)));
                 edges += sources.len() as u64;
                 sources.chunk_by(u64::eq).for_each(|run| insert(&run[0]));
                 targets.iter().for_each(insert);
@@ -180,8 +191,9 @@ fn find_ids(
         if own.words() >= MOST_PRIVATE_WORDS {
             own.drain_into(&mut all.lock());
         }
-        ControlFlow::Continue(())
+        if checked.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     })?;
+    checked?;
     own.drain_into(&mut all.lock());
     Ok(edges)
 }

@@ -53,6 +53,8 @@ pub(super) struct StoredStatus {
     vertices: u64,
     edges: u64,
     rows: Option<u64>,
+    #[serde(default)]
+    text_columns: Vec<lockstep_protocol::TextColumn>,
     #[serde(skip)]
     output_digest: Option<String>,
     aggregators: BTreeMap<String, AggregatorValue>,
@@ -60,6 +62,8 @@ pub(super) struct StoredStatus {
     string_aggregators: Vec<String>,
     converged: Option<bool>,
     missing_seeds: MissingIds,
+    #[serde(default)]
+    subgraph: lockstep_protocol::SubgraphCounts,
     #[serde(default)]
     remarks: Box<lockstep_protocol::Remarks>,
     messages_sent: u64,

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::time::Duration;
 
-use lockstep_protocol::{JobKey, JobStatus, Part, Summary};
+use lockstep_protocol::{JobKey, JobStatus, Part, Summary, TextColumn};
 use lockstep_store::outputs::{SUCCESS, digest_of_files};
 use lockstep_store::{Error, MOST_LABEL_BYTES, Object};
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,9 @@ pub(crate) struct Receipt {
     pub vertices: u64,
     pub edges: u64,
     pub rows: Option<u64>,
+    /// A later job reads the parts by these.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub text_columns: Vec<TextColumn>,
     pub superstep: u64,
     pub messages: u64,
     #[serde(default)]
@@ -64,6 +67,7 @@ impl Receipt {
             vertices,
             edges,
             rows,
+            text_columns: status.text_columns.clone(),
             superstep,
             messages,
             findings: None,
@@ -72,6 +76,7 @@ impl Receipt {
                 string_aggregators: status.string_aggregators.clone(),
                 converged: status.converged,
                 missing_seeds: status.missing_seeds.clone(),
+                subgraph: status.subgraph,
             },
         }
     }
@@ -101,8 +106,12 @@ impl Receipt {
     }
 
     /// A label is short, so it may have to leave out the examples of missing seeds, and then the largest aggregators.
+    /// It leaves out columns that would take more than half of it.
     fn abridged_for(&self, marker: &str) -> Receipt {
         let mut receipt = self.clone();
+        if to_ascii_json(&receipt.text_columns).len() > MOST_LABEL_BYTES / 2 {
+            receipt.text_columns.clear();
+        }
         loop {
             let label = to_ascii_json(&(marker, &receipt));
             let Summary { aggregators, string_aggregators, missing_seeds, .. } = &mut receipt.summary;
@@ -267,6 +276,18 @@ mod tests {
     fn a_receipt_keeps_the_jobs_findings_in_any_script() {
         let (summary, kept) = through_a_label(json!(["é", 2]));
         assert_eq!(summary, kept);
+    }
+
+    #[test]
+    fn a_label_has_all_of_the_columns_or_none() {
+        for (count, kept) in [(3, 3), (200, 0)] {
+            let columns = vec![("value", "floats"); count];
+            let receipt = json!({
+                "key": 1, "parts": 2, "vertices": 3, "edges": 4, "superstep": 5, "messages": 6, "text_columns": columns,
+            });
+            let receipt: Receipt = serde_json::from_value(receipt).unwrap();
+            assert_eq!(receipt.abridged_for("success-0").text_columns.len(), kept);
+        }
     }
 
     #[test]

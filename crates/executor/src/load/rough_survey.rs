@@ -51,6 +51,7 @@ impl RoughSample {
             chunk_bytes: self.chunk_bytes,
             renumbering: None,
             method: None,
+            subgraph: Default::default(),
             ids: ids.decide().map_err(failure::of_input)?,
             input_digest: 0,
             edges: None,

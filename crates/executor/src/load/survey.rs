@@ -7,7 +7,7 @@ use lockstep_engine::{Error, Result, parallel_map};
 use lockstep_formats::IdType;
 use lockstep_graph::{Communicator, Partitioning, Renumbering, Resample, Sample, Sampler};
 use lockstep_net::Mesh;
-use lockstep_protocol::{InputSpec, JobSetup, Layout, Rank};
+use lockstep_protocol::{InputSpec, JobSetup, Layout, ListedIds, Rank, SubgraphCounts};
 use lockstep_recovery::inventory::Inventory;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -34,6 +34,8 @@ pub struct Survey {
     pub input_digest: u64,
     /// Exactly so many edges go to the builders of all partitions. That is not known of a prepared graph either.
     pub edges: Option<u64>,
+    /// It is saved with the graph too. The vertices of `--within` are left to whoever knows the graph's.
+    pub subgraph: SubgraphCounts,
     /// About this fraction of the edges lead out of their partitions. It is not saved, and is 1 where it is not known.
     pub leaving_fraction: f64,
     /// The most edges that lead to any member's partitions are about this many times the mean. It is infinite where it is not known.
@@ -49,13 +51,14 @@ pub enum RenumberingMethod {
 
 impl Survey {
     pub fn to_bytes(&self) -> Vec<u8> {
-        let head = postcard::to_stdvec(&(self.input_digest, self.edges)).expect("plain numbers");
+        let head =
+            postcard::to_stdvec(&(self.input_digest, self.edges, self.subgraph)).expect("plain numbers");
         [head, self.to_prepared_bytes()].concat()
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Option<Survey> {
-        let ((input_digest, edges), rest) = postcard::take_from_bytes(bytes).ok()?;
-        Some(Survey { input_digest, edges, ..Survey::from_prepared_bytes(rest)? })
+        let ((input_digest, edges, subgraph), rest) = postcard::take_from_bytes(bytes).ok()?;
+        Some(Survey { input_digest, edges, subgraph, ..Survey::from_prepared_bytes(rest)? })
     }
 
     pub fn to_prepared_bytes(&self) -> Vec<u8> {
@@ -78,7 +81,16 @@ impl Survey {
             edges: None,
             leaving_fraction: 1.0,
             in_edge_skew: f64::INFINITY,
+            subgraph: SubgraphCounts::default(),
         })
+    }
+
+    /// Returns the counts for the report, given the graph's `vertices`.
+    pub fn subgraph_of(&self, vertices: u64) -> SubgraphCounts {
+        SubgraphCounts {
+            within: self.subgraph.within.map(|it| ListedIds { vertices, ..it }),
+            ..self.subgraph
+        }
     }
 }
 
@@ -214,6 +226,7 @@ impl Surveyor<'_> {
         let own = (leaving.count(), sample.edges.len(), sample_need.get().is_some(), self.repeats);
         let (leaving, sampled, is_refused, repeats) =
             communicator.0.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1, a.2 || b.2, a.3 + b.3))?;
+        let sieve = self.spools.input().sieve.as_ref();
         let survey = Survey {
             in_edge_skew: in_edge_skew(self.assignment, self.budget, &partitioning, sample)?,
             partitioning: Arc::new(partitioning),
@@ -224,6 +237,7 @@ impl Surveyor<'_> {
             input_digest: all.digest,
             edges: Some(all.edges - repeats),
             leaving_fraction: (leaving + 1) as f64 / (sampled + 1) as f64,
+            subgraph: sieve.map(|it| it.counts(&self.assignment.mesh)).transpose()?.unwrap_or_default(),
         };
         match sample_need.get() {
             Some(need) => Err(self.budget.refuse_sample(self.assignment, &survey, need)),

@@ -47,6 +47,10 @@ impl Table {
         }
     }
 
+    pub fn get(&self, number: u32) -> &[u8] {
+        nth(&self.bytes, &self.ends, number)
+    }
+
     /// Returns the size of a table of so many `strings`, which have `text_bytes` together.
     pub fn bytes_of(strings: u64, text_bytes: u64) -> u64 {
         text_bytes + strings * STRING_BYTES

@@ -3,14 +3,14 @@
 //! A worker sees only its own files, and checks each against that schema. So the schema has whatever takes more than one file
 //! to know: whether a job has written the table, whether some part lacks a header, and what its numbers are called.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::OnceLock;
 
-use lockstep_protocol::{Ids, InputSpec};
+use lockstep_protocol::{Holds, Ids, InputSpec};
 use lockstep_store::Object;
 use rayon::prelude::*;
 
-use super::checks::parts::{matches_receipt, write_of};
+use super::checks::parts::{matching_receipt, write_of};
 use super::find::{FileSet, at_once};
 use super::several::{self, LIST_SCHEME};
 use crate::error::if_readable;
@@ -21,7 +21,8 @@ use crate::reader::batch::NumberOf;
 use crate::reader::columns::{Request, Table};
 use crate::reader::names::is_named_as_a_part;
 use crate::reader::opened::Opened;
-use crate::reader::schema::Schema;
+use crate::reader::precision::NarrowFloats;
+use crate::reader::schema::{Schema, Written};
 use crate::recognise::Format;
 use crate::text::Text;
 use crate::{Error, Result, Room, Weights, prepared};
@@ -43,7 +44,7 @@ pub(crate) fn decide(
     first()?.map(|schema| with_other_files(schema, set, request)).transpose()
 }
 
-/// Returns the kind of ids that the edges declare, as Parquet's types and a prepared graph do. It is numbers for any others.
+/// Returns the kind of ids that the edges declare, as Parquet's types, a job's receipt and a prepared graph do. It is numbers for any others.
 pub fn declared_ids(input: &InputSpec) -> Result<Ids> {
     let set = match input.edges.starts_with(LIST_SCHEME) {
         true => several::gather(input, FileSet::find)?,
@@ -51,6 +52,11 @@ pub fn declared_ids(input: &InputSpec) -> Result<Ids> {
     };
     if prepared::Folder::is_among(&set) {
         return Ok(prepared::Folder::of(set)?.provenance.ids.unwrap_or_default());
+    }
+    if first_text_part(&set).is_some() {
+        let columns = matching_receipt(&set)?.map(|it| it.text_columns).unwrap_or_default();
+        let has_strings = columns.first().is_some_and(|id| id.1 == Holds::Strings);
+        return Ok(if has_strings { Ids::String } else { Ids::Number });
     }
     let (stores, request) = (set.open()?, Request::new(Table::Edges, input, Weights::Ignored, None));
     let mut ids = Ids::Number;
@@ -66,26 +72,29 @@ pub fn declared_ids(input: &InputSpec) -> Result<Ids> {
     Ok(ids)
 }
 
-/// A job writes text without a header, and with string ids any of its rows may look like one. Other writers name their files
-/// as a job does, so only the job's receipt tells the two apart.
-fn schema_of_output(set: &FileSet, request: &Request) -> Result<Option<Schema>> {
-    if request.table == Table::Edges || !request.ids.are_strings() || request.gives_names() {
-        return Ok(None);
-    }
-    let is_a_part = |file: &&Object| {
+fn first_text_part(set: &FileSet) -> Option<&Object> {
+    set.files.iter().find(|file| {
         file.bytes > 0
             && is_named_as_a_part(&set.url_of(file))
             && Encoding::from_name(&file.path) != Encoding::Parquet
-    };
-    let Some(part) = set.files.iter().find(is_a_part) else { return Ok(None) };
+    })
+}
+
+/// A job writes text without a header, and with string ids any of its rows may look like one. Other writers name their files
+/// as a job does, so only the job's receipt tells the two apart.
+pub(super) fn schema_of_output(set: &FileSet, request: &Request) -> Result<Option<Schema>> {
+    let Some(part) = first_text_part(set) else { return Ok(None) };
     let file = InputFile { is_glance: true, ..set.open()?.file(part) };
-    if matches_receipt(set)? {
+    if let Some(receipt) = matching_receipt(set)? {
         let delimiter = if file.url.ends_with(".csv") { b',' } else { b'\t' };
-        let request = Request { written_with: Some(delimiter), ..request.clone() };
+        let request = Request {
+            written: Some(Written { delimiter, columns: receipt.text_columns }),
+            ..request.clone()
+        };
         read_top(&file, Opened::for_request(&request, &file, false)?, &request)?;
         return Ok(request.schema.into_inner());
     }
-    if request.names.is_empty() {
+    if request.table != Table::Edges && request.ids.are_strings() && request.names.is_empty() {
         return Err(Error::BadInput(format!(
             "{} is named like a job's output, but no job's receipt vouches for it, so its first line could be a header or a \
              row; {}",
@@ -96,8 +105,35 @@ fn schema_of_output(set: &FileSet, request: &Request) -> Result<Option<Schema>> 
     Ok(None)
 }
 
+/// Returns the narrow floats that any file of a table has for its weights. The `request` has the table's `schema`.
+pub(super) fn precision_of_weights(
+    set: &FileSet,
+    request: &Request,
+    schema: &Schema,
+) -> Result<NarrowFloats> {
+    let (stores, mut writes) = (set.open()?, HashSet::new());
+    let files = Vec::from_iter(set.files.iter().filter(|file| {
+        let may_be_parquet = !schema.units.is_empty() || Encoding::from_name(&file.path) == Encoding::Parquet;
+        may_be_parquet && (set.files.len() <= MOST_FILES_ALL_SEEN || writes.insert(write_of(&file.path)))
+    }));
+    let look = |object: &&Object| {
+        let file = InputFile { is_glance: true, room: Room::for_a_look(), ..stores.file(object) };
+        let strings = request.ids.are_strings().then_some::<NumberOf>(&|_| 0);
+        // Whoever reads the rows reports a file that cannot be read.
+        Ok(match if_readable(Opened::read(&file, false))? {
+            Some(Opened::Parquet(footer)) => {
+                Parquet { file: &file, footer: &footer, request, strings }.precision()
+            }
+            _ => NarrowFloats::default(),
+        })
+    };
+    at_once(files.len(), || {
+        files.par_iter().map(look).try_reduce(NarrowFloats::default, |a, b| Ok(a.merge(b)))
+    })?
+}
+
 /// Adds to the `schema` of a table's first file those of others, where two files could agree with it and not with each other.
-fn with_other_files(mut schema: Schema, set: &FileSet, request: &Request) -> Result<Schema> {
+pub(super) fn with_other_files(mut schema: Schema, set: &FileSet, request: &Request) -> Result<Schema> {
     let do_names_decide = request.names.is_empty();
     let is_vague =
         schema.is_vague(request.table.id_columns(), do_names_decide && request.header != Some(false));

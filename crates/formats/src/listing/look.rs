@@ -6,14 +6,15 @@
 use std::cell::RefCell;
 use std::ops::ControlFlow;
 
-use lockstep_protocol::{FirstEdge, InputSpec, VertexTable};
+use lockstep_generate::Graph;
+use lockstep_protocol::{FirstEdge, InputSpec, InputWeights, VertexTable};
 
 use super::checks::partitions;
-use super::decision::decide;
+use super::decision::{decide, precision_of_weights, schema_of_output, with_other_files};
 use super::find::FileSet;
 use super::preview::{Look, MOST_SHOWN_CHARACTERS, TableLook};
 use super::{Edges, Listing, warnings};
-use crate::reader::batch::{Batch, Weights};
+use crate::reader::batch::{Batch, NumberOf, Weights};
 use crate::reader::columns::{Request, Table};
 use crate::reader::schema::Schema;
 use crate::tables::columns_of;
@@ -24,14 +25,24 @@ impl Look {
         let request = |table| Request::new(table, input, Weights::Ignored, None);
         let mut look = Look::default();
         if let Edges::Files(set) = &listing.edges {
+            let written = schema_of_output(set, &request(Table::Edges))?;
+            let known = written
+                .map(|it| Listing { look: Look { edges: Some(it), ..Look::default() }, ..listing.clone() });
+            let first_edges =
+                |weights| first_rows(known.as_ref().unwrap_or(listing), input, Table::Edges, weights);
             // The program is not known here. If the weights are at fault, only a program that reads them fails.
-            look = match first_rows(listing, input, Table::Edges, Weights::Any) {
-                Err(Error::BadInput(_) | Error::Inaccessible { .. }) => {
-                    first_rows(listing, input, Table::Edges, Weights::Ignored)?
-                }
+            look = match first_edges(Weights::Any) {
+                Err(Error::BadInput(_) | Error::Inaccessible { .. }) => first_edges(Weights::Ignored)?,
                 outcome => outcome?,
             };
-            look.edges = decide(set, &request(Table::Edges), || Ok(look.edges.take()))?;
+            if let Some(schema) = look.edges.take_if(|it| it.written.is_none()) {
+                let schema = with_other_files(schema, set, &request(Table::Edges))?;
+                if input.min_weight.is_some() {
+                    let weighted = Request::new(Table::Edges, input, Weights::Any, Some(&schema));
+                    look.narrow_floats = precision_of_weights(set, &weighted, &schema)?;
+                }
+                look.edges = Some(schema);
+            }
         }
         let schema_of = |set: &Option<FileSet>, table| {
             let first = || first_rows(listing, input, table, Weights::Ignored).map(|rows| rows.edges);
@@ -47,7 +58,38 @@ impl Look {
         }
         look.warnings.extend(listing.tables.values().filter_map(warnings::about_empty_table));
         look.check_paths(listing, input)?;
+        if input.min_weight.is_some() && look.lacks_weights(listing, input)? {
+            let remedy = if input.columns.len() == 2 { "add their column to --columns, or " } else { "" };
+            return Err(Error::BadInput(format!(
+                "no weights are read from {}; {remedy}leave out --min-weight",
+                input.edges
+            )));
+        }
         Ok(look)
+    }
+
+    /// Whether there are edges, and nothing shows a weight. Weights that may be in the paths have a refusal of their own.
+    fn lacks_weights(&self, listing: &Listing, input: &InputSpec) -> Result<bool> {
+        let has_a_column = self.edges.as_ref().is_some_and(|it| it.describe(Table::Edges.roles()).len() == 3);
+        match &listing.edges {
+            _ if has_a_column
+                || self.doubt_about_weights.as_ref().or(listing.doubt_about_weights()).is_some() =>
+            {
+                Ok(false)
+            }
+            Edges::Files(_)
+                if self
+                    .edges
+                    .as_ref()
+                    .is_some_and(|it| !it.names.is_empty() || !input.columns.is_empty()) =>
+            {
+                Ok(true)
+            }
+            Edges::Files(_) => begin_without_weights(listing, input),
+            Edges::Generated(spec) => Ok(!Graph::new(spec)?.is_weighted()),
+            Edges::Prepared(folder) => Ok(folder.graph().weights == InputWeights::Absent),
+            Edges::BvGraph(_) => Ok(true),
+        }
     }
 
     /// Looks in the files' paths for a column that a schema lacks, unless the user has chosen the columns.
@@ -70,10 +112,34 @@ impl Look {
     }
 }
 
+/// Whether the first files have edges, but no weight in their first batches. A row without a header may leave its weight out.
+fn begin_without_weights(listing: &Listing, input: &InputSpec) -> Result<bool> {
+    const MOST_FILES: usize = 256;
+    let reader = glancing_reader(listing, input, Weights::Any)?;
+    let strings = input.ids.are_strings().then_some::<NumberOf>(&|_| 0);
+    let (mut has_edges, mut has_weights) = (false, false);
+    for (file, _) in listing.wholes().iter().filter(|(file, _)| file.table == Table::Edges).take(MOST_FILES) {
+        reader.read_base(file, &Default::default(), strings, &mut |batch| {
+            let Batch::Edges { weights, .. } = batch else { return ControlFlow::Continue(()) };
+            (has_edges, has_weights) = (true, !weights.is_empty());
+            ControlFlow::Break(())
+        })?;
+        if has_weights {
+            return Ok(false);
+        }
+    }
+    Ok(has_edges)
+}
+
+fn glancing_reader(listing: &Listing, input: &InputSpec, weights: Weights) -> Result<Reader> {
+    let mut reader = Reader::new(listing, input, weights)?.within(Room::for_a_look()).deferring_weights();
+    reader.is_glance = true;
+    Ok(reader)
+}
+
 /// Reads files until one gives a batch, and returns what they would show as the edges.
 fn first_rows(listing: &Listing, input: &InputSpec, table: Table, weights: Weights) -> Result<Look> {
-    let mut reader = Reader::new(listing, input, weights)?.within(Room::for_a_look());
-    reader.is_glance = true;
+    let reader = glancing_reader(listing, input, weights)?;
     let strings = RefCell::new(Vec::new());
     let number_of = |id: &str| {
         let mut strings = strings.borrow_mut();
@@ -91,13 +157,7 @@ fn first_rows(listing: &Listing, input: &InputSpec, table: Table, weights: Weigh
             has_rows = true;
             ControlFlow::Break(())
         };
-        match reader.read_base(
-            file,
-            &Default::default(),
-            has_strings.then_some(&number_of),
-            &Default::default(),
-            sink,
-        ) {
+        match reader.read_base(file, &Default::default(), has_strings.then_some(&number_of), sink) {
             Err(Error::NoRoom { .. }) if reader.schema(table).is_some() => break,
             read => read?,
         }

@@ -6,6 +6,7 @@ use lockstep_protocol::{FirstEdge, Reading, VertexTable};
 use serde::{Deserialize, Serialize};
 
 use crate::reader::columns::Table;
+use crate::reader::precision::NarrowFloats;
 use crate::reader::schema::Schema;
 
 /// The first edge and the names of the columns go into every status, so very long ones are cut short.
@@ -21,6 +22,8 @@ pub(crate) struct Look {
     pub(super) first_edge: Option<FirstEdge>,
     /// It says why a job that uses weights cannot run, if those may be only in the files' paths.
     pub(crate) doubt_about_weights: Option<String>,
+    /// These are of all files, so that equal weights pass `--min-weight` alike. They are looked for only with that option.
+    pub(crate) narrow_floats: NarrowFloats,
     pub(super) warnings: Vec<String>,
     /// This estimates the rows of edge files that are Parquet, whose sizes say little of that.
     pub(super) parquet_rows: Option<u64>,

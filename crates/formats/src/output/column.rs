@@ -1,6 +1,7 @@
 //! The columns that a part can have.
 
 use lockstep_program::{Cell, CellType};
+use lockstep_protocol::Holds;
 use parquet::basic::{LogicalType, Type as PhysicalType};
 
 use crate::Integer;
@@ -82,6 +83,27 @@ pub struct Head {
 impl Head {
     pub fn new(name: &'static str, kind: ColumnKind) -> Head {
         Head { name, kind, list_length: None }
+    }
+
+    pub(super) fn holds(&self) -> Holds {
+        let of_ids = |ids| match ids {
+            IdKind::Integer(_) => Holds::Integers,
+            IdKind::Text => Holds::Strings,
+            IdKind::Bytes => Holds::Bytes,
+        };
+        match self.kind {
+            _ if self.list_length.is_some() => Holds::Other,
+            ColumnKind::F64 => Holds::Floats,
+            ColumnKind::Plain(kind) => of_ids(kind),
+            ColumnKind::Nested(of, ids) => match if let CellType::Optional(it) = of { it } else { of } {
+                CellType::F64 => Holds::Floats,
+                CellType::I64 => Holds::Integers,
+                CellType::Text => Holds::Strings,
+                CellType::Bytes => Holds::Bytes,
+                CellType::Id => of_ids(ids),
+                _ => Holds::Other,
+            },
+        }
     }
 
     /// Returns how many entries each row has in this column.

@@ -17,7 +17,7 @@ mod shuffled;
 use std::io::{self, Write};
 
 pub use self::column::{Column, ColumnKind, Head, IdKind};
-use lockstep_protocol::OutputFormat;
+use lockstep_protocol::{OutputFormat, TextColumn};
 
 use self::delimited::DelimitedWriter;
 pub use self::delimited::as_list_item;
@@ -50,6 +50,12 @@ impl<W: Write + Send> PartWriter<W> {
             }
         };
         Ok(PartWriter { heads, writer })
+    }
+
+    /// Returns what the file will not say of its columns. That is nothing for Parquet.
+    pub fn text_columns(&self) -> Vec<TextColumn> {
+        let heads = self.heads.iter().filter(|_| matches!(self.writer, Writer::Delimited(_)));
+        heads.map(|head| TextColumn(head.name.to_owned(), head.holds())).collect()
     }
 
     /// Ids should ascend: the file is then smaller. Panics unless each id has an entry, or a whole list, under each head.

@@ -120,7 +120,6 @@ fn for_each_edge(
         ControlFlow::Continue(())
     };
     let Some(lift) = recipe.lift() else { return reader.read(split, sink) };
-    let read_base =
-        |sink: &mut Sink| reader.read_base(split, &Default::default(), None, &Default::default(), sink);
+    let read_base = |sink: &mut Sink| reader.read_base(split, &Default::default(), None, sink);
     generated::lifted(lift, |_| 0, |_| (), sink, read_base)
 }

@@ -66,8 +66,11 @@ impl Group<'_> {
                 Some(column) => {
                     let name = column.name;
                     let (words, _) = column.next(&rows, Nulls::Become(1f64.to_bits()))?;
-                    checked_weights(words, request.weights)
-                        .map_err(|it| self.explain(it, name, rows.start))?
+                    match request.defers_weights {
+                        true => bytemuck::cast_slice(words),
+                        false => checked_weights(words, request.weights)
+                            .map_err(|it| self.explain(it, name, rows.start))?,
+                    }
                 }
                 None => &[],
             };

@@ -22,7 +22,6 @@ mod thrift;
 mod units;
 mod window;
 
-use std::cell::Cell;
 use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
@@ -274,8 +273,16 @@ impl<'a> Parquet<'a> {
         )
     }
 
+    /// Returns how the weights are stored, if any are read.
+    pub(crate) fn precision(&self) -> NarrowFloats {
+        let chosen = (!self.footer.has_no_rows()).then(|| self.columns().ok()).flatten();
+        let Some(weight) = chosen.and_then(|it| it.weight) else { return NarrowFloats::default() };
+        let column = self.footer.metadata.file_metadata().schema_descr().column(weight.index);
+        NarrowFloats { has_32_bits: column.physical_type() == Type::FLOAT, has_16_bits: has_halves(&column) }
+    }
+
     /// Reads the edges or vertices of a `split`.
-    pub(crate) fn read(&self, split: &Split, narrow: &Cell<NarrowFloats>, sink: &mut Sink<'_>) -> Result<()> {
+    pub(crate) fn read(&self, split: &Split, sink: &mut Sink<'_>) -> Result<()> {
         let Parquet { file, footer, request, .. } = *self;
         if footer.has_no_rows() {
             return Ok(());
@@ -284,10 +291,6 @@ impl<'a> Parquet<'a> {
         let head = |leaf: &Leaf| footer.metadata.file_metadata().schema_descr().column(leaf.index);
         let ends = chosen.ids().filter(|_| chosen.target.is_some());
         ends.filter_map(|leaf| integer_of(&head(leaf))).for_each(|integer| request.id_notes.declare(integer));
-        if let Some(column) = chosen.weight.as_ref().map(head) {
-            let has_32_bits = column.physical_type() == Type::FLOAT;
-            narrow.set(NarrowFloats { has_32_bits, has_16_bits: has_halves(&column) });
-        }
         let window = Window::new(file.clone(), footer.first_bytes.clone());
         let bounds = footer.bounds(&window)?;
         let wanted = rows_of(split, &bounds, if file.store.is_local() { 0 } else { BUCKET_SNAP_ROWS });

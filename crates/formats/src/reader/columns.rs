@@ -10,7 +10,7 @@ use lockstep_program::Weights;
 use lockstep_protocol::{ColumnRole, Delimiter, Ids, InputSpec};
 
 use super::names;
-use super::schema::{Schema, Unit};
+use super::schema::{Schema, Unit, Written};
 use crate::id_type::IdNotes;
 
 /// A number in an option may be a column's name or its position. One of these before it says which.
@@ -98,8 +98,10 @@ pub(crate) struct Request {
     pub(crate) is_of_subgraph: bool,
     /// The names of the columns that are read as a program's properties.
     pub(crate) properties: Vec<String>,
-    /// If the table is text that a job has written, this is its delimiter.
-    pub(crate) written_with: Option<u8>,
+    /// This is there if the table is text that a job has written.
+    pub(crate) written: Option<Written>,
+    /// Whether a weight that is no number is passed on as NaN, since its edge may yet be left out.
+    pub(crate) defers_weights: bool,
     /// It is that of the input's first file, and all other files must agree with it.
     pub(crate) schema: OnceLock<Schema>,
     /// Where the reader notes the numeric ids that it meets.
@@ -143,7 +145,8 @@ impl Request {
             values_are_weights: false,
             is_of_subgraph: false,
             properties: Vec::new(),
-            written_with: schema.and_then(|it| it.written_with),
+            written: schema.and_then(|it| it.written.clone()),
+            defers_weights: false,
             schema: schema.cloned().map_or_else(OnceLock::new, OnceLock::from),
             id_notes: Arc::default(),
         }
@@ -151,7 +154,7 @@ impl Request {
 
     /// Whether a job has written the table as text, so that each line is a row and each id stands for itself.
     pub(crate) fn is_output(&self) -> bool {
-        self.written_with.is_some()
+        self.written.is_some()
     }
 
     /// Returns the schema of a part of the table that has rows and no header, if there is one.
@@ -208,8 +211,7 @@ impl Request {
         if let Some(beyond) = positions.iter().find(|&&at| at >= width).filter(|_| !self.names.is_empty()) {
             return Err(format!("there is no column {}, as this row has {width}; count from 1", beyond + 1));
         }
-        let written_with = self.written_with;
-        self.settle(Schema { file: file.to_owned(), width, positions, written_with, ..Schema::default() })
+        self.settle(Schema { file: file.to_owned(), width, positions, ..Schema::default() })
     }
 
     /// Chooses among the columns that a header names.
@@ -360,17 +362,17 @@ impl Request {
         };
         match self.table {
             Table::Edges => {
-                let mut unweighted = all(&|name| !names::is_weight(name) && !names::is_row_number(name));
-                unweighted.retain(|_| self.ignores_direction);
-                let [source, target] =
-                    match (&all(&names::is_source)[..], &all(&names::is_target)[..], &unweighted[..]) {
-                        (&[source], &[target], _) => [source, target],
-                        _ if let Some(ends) = names::paired_ends(present) => ends,
-                        (.., &[one, other]) if !unweighted.iter().any(|&at| names::is_value(present[at])) => {
-                            [one, other]
-                        }
-                        _ => return Err(unsettled()),
-                    };
+                let [source, target] = match (&all(&names::is_source)[..], &all(&names::is_target)[..], data)
+                {
+                    (&[source], &[target], _) => [source, target],
+                    _ if let Some(ends) = names::paired_ends(present) => ends,
+                    (.., &[one, other])
+                        if self.ignores_direction && names::may_be_ends([present[one], present[other]]) =>
+                    {
+                        [one, other]
+                    }
+                    _ => return Err(unsettled()),
+                };
                 if let [weight] = best(names::WEIGHTS)[..] {
                     return Ok(vec![source, target, weight]);
                 }
@@ -425,7 +427,7 @@ impl Request {
     /// Checks a file's `schema` against the table's, and leaves out a weight that the program does not use.
     fn settle(&self, schema: Schema) -> Result<Columns, String> {
         let used = if self.weights == Weights::Ignored { 2 } else { 3 };
-        let first = self.schema.get_or_init(|| schema.clone());
+        let first = self.schema.get_or_init(|| Schema { written: self.written.clone(), ..schema.clone() });
         self.check_agreement(&schema, first, 0..used)?;
         for variant in &first.variants {
             // A part without a header may be meant for any of the table's headers, so they must all have its order.
@@ -448,14 +450,13 @@ impl Request {
     }
 
     fn check_agreement(&self, schema: &Schema, other: &Schema, roles: Range<usize>) -> Result<(), String> {
-        // A table of something else has two columns as well, so names that are not well known must be the same in all files.
-        let has_own_names = self.table == Table::Edges
-            && self.names.is_empty()
-            && [schema, other].iter().any(|it| it.has_own_names_for_ends());
         // The user's choice holds for all files.
-        let agrees = |role| {
-            !self.names.is_empty() && schema.positions == other.positions
-                || schema.agrees_with(other, role, role < self.table.id_columns() && !has_own_names)
+        let agrees = |role| match &self.names[..] {
+            [] => schema.agrees_with(other, role, self.table == Table::Edges && role < 2),
+            _ => {
+                let [own, others] = [schema, other].map(|it| it.positions.get(role));
+                own == others || schema.has_the_same_name(other, role)
+            }
         };
         if !roles.clone().all(agrees) {
             let describe = |schema: &Schema| {

@@ -1,6 +1,5 @@
 //! Leaving out the edges that weigh less than `--min-weight`, while keeping their ends as vertices.
 
-use std::cell::Cell;
 use std::ops::ControlFlow;
 
 use super::batch::{Batch, Sink, Weights};
@@ -11,6 +10,7 @@ pub(super) struct MinWeight {
     pub(super) least: f64,
     /// These are the weights that the program accepts.
     pub(super) wanted: Weights,
+    pub(super) narrow: NarrowFloats,
 }
 
 impl MinWeight {
@@ -25,19 +25,14 @@ impl MinWeight {
 
     /// Returns a sink that passes on the heavy edges of each batch, and then the ends of the light ones.
     ///
-    /// The threshold counts as the weights' own type would store it, since 0.95 in 32 bits is less than 0.95.
-    pub(super) fn filter<'a>(
-        self,
-        narrow: &'a Cell<NarrowFloats>,
-        sink: &'a mut Sink<'_>,
-    ) -> impl FnMut(Batch<'_>) -> ControlFlow<()> + 'a {
+    /// The threshold counts as each of the table's types would store it, since 0.95 in 32 bits is less than 0.95.
+    pub(super) fn filter<'a>(self, sink: &'a mut Sink<'_>) -> impl FnMut(Batch<'_>) -> ControlFlow<()> + 'a {
         let (mut kept_sources, mut kept_targets, mut kept_weights) = (Vec::new(), Vec::new(), Vec::new());
-        let mut ends = Vec::new();
+        let (mut ends, stored) = (Vec::new(), self.narrow.stored(self.least));
         move |batch| {
             let Batch::Edges { sources, targets, weights } = batch else { return sink(batch) };
             [&mut kept_sources, &mut kept_targets, &mut ends].into_iter().for_each(Vec::clear);
             kept_weights.clear();
-            let stored = narrow.get().stored(self.least);
             for (row, (&source, &target)) in sources.iter().zip(targets).enumerate() {
                 let weight = weights.get(row).copied();
                 if weight.unwrap_or(1.0) < self.least && !weight.is_some_and(|it| stored.contains(&it)) {

@@ -7,8 +7,8 @@ pub(crate) mod names;
 pub(crate) mod opened;
 pub(crate) mod precision;
 pub(crate) mod schema;
+mod written;
 
-use std::cell::Cell;
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -19,7 +19,7 @@ use lockstep_store::{Object, Store};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use self::batch::{Batch, NumberOf, Sink, Weights};
+use self::batch::{Batch, NumberOf, Sink, Weights, check_weight};
 use self::columns::{Request, Table};
 use self::min_weight::MinWeight;
 use self::opened::{Opened, RecentFiles};
@@ -54,6 +54,10 @@ pub struct Reader {
     id_notes: Arc<IdNotes>,
     has_mirrored: AtomicBool,
     narrow_floats: Mutex<NarrowFloats>,
+    /// These are the weights that the program accepts, if they are checked only once the job has left out its vertices.
+    deferred: Option<Weights>,
+    /// Whether the caller would give another answer if each edge led both ways.
+    follows_direction: bool,
     doubt_about_weights: Option<String>,
     is_distinct: bool,
     /// Whether the caller adds the reversed copies of a symmetric matrix's entries.
@@ -97,10 +101,10 @@ impl Reader {
                 "--columns takes the names of the source, the target and optionally the weight, not {names:?}"
             )));
         }
-        let min_weight = input.min_weight.map(|least| MinWeight { least, wanted: weights });
-        if min_weight.is_some() && matches!(listing.edges, Edges::BvGraph(_)) {
-            return Err(Error::BadInput(format!("{} has no weights; leave out --min-weight", input.edges)));
-        }
+        let narrow_floats =
+            listing.prepared_files().map_or(listing.look.narrow_floats, |it| it.provenance.narrow_floats);
+        let min_weight =
+            input.min_weight.map(|least| MinWeight { least, wanted: weights, narrow: narrow_floats });
         let weights = min_weight.map_or(weights, MinWeight::weights_to_read);
         if min_weight.is_some() {
             listing.check_fit_for_weights()?;
@@ -140,7 +144,9 @@ impl Reader {
             input: input.clone(),
             id_notes,
             has_mirrored: listing.prepared_files().is_some_and(prepared::Folder::has_mirrored_entries).into(),
-            narrow_floats: Mutex::default(),
+            narrow_floats: narrow_floats.into(),
+            deferred: None,
+            follows_direction: false,
             doubt_about_weights: listing.doubt_about_weights().cloned(),
             is_distinct: listing.is_distinct(input),
             is_undirected: input.undirected,
@@ -157,6 +163,54 @@ impl Reader {
     /// For a program that makes every edge lead both ways. It is given a symmetric matrix as with `undirected`.
     pub fn for_undirected_program(self) -> Self {
         Self { is_undirected: true, ..self }
+    }
+
+    /// For a program whose answer would change if each edge led both ways.
+    pub fn for_directed_program(self) -> Self {
+        Self { follows_direction: true, ..self }
+    }
+
+    /// For a caller that applies `--within` and `--without`. If the job has either, batches may have any weights, even NaN, and the
+    /// caller must [check](Self::check_weights) those that stay.
+    pub fn deferring_weights(mut self) -> Self {
+        if !self.input.removes_vertices() {
+            return self;
+        }
+        let weights = match (&mut self.edges, self.sources.first_mut()) {
+            (EdgeSource::Prepared(.., weights), _) => weights,
+            (EdgeSource::Files, Some(Source { request, .. })) => {
+                request.defers_weights = true;
+                &mut request.weights
+            }
+            _ => return self,
+        };
+        if *weights != Weights::Ignored {
+            self.deferred = Some(std::mem::replace(weights, Weights::Any));
+        }
+        self
+    }
+
+    /// Spells a numeric id as the reads so far suggest.
+    pub fn spell(&self, id: u64) -> String {
+        self.ids_seen().decide().map_or(id.into(), |ids| ids.signedness().number(id)).to_string()
+    }
+
+    /// Fails if one of these `weights` of a split is at fault. `ends_of` spells the ends of the nth edge.
+    pub fn check_weights(
+        &self,
+        split: &Split,
+        weights: impl IntoIterator<Item = f64>,
+        ends_of: impl FnOnce(usize) -> [String; 2],
+    ) -> Result<()> {
+        let Some(accepted) = self.deferred else { return Ok(()) };
+        let fault = weights
+            .into_iter()
+            .enumerate()
+            .find_map(|(nth, it)| Some((nth, check_weight(it, accepted).err()?)));
+        let Some((nth, why)) = fault else { return Ok(()) };
+        let file = self.source(split.table).map(|Source { set, .. }| set.url_of(&set.files[split.file]));
+        let (url, [one, other]) = (file.as_ref().unwrap_or(&self.input.edges), ends_of(nth));
+        Err(Error::BadInput(format!("{url}: the weight of the edge between {one} and {other} {why}")))
     }
 
     /// Whether reads wait for a network, so that it pays to read more splits at once than there are cores.
@@ -205,9 +259,8 @@ impl Reader {
         strings: Option<NumberOf<'_>>,
         sink: &mut dyn FnMut(Batch<'_>) -> ControlFlow<()>,
     ) -> Result<()> {
-        let narrow = &Cell::default();
         let read = |sink: &mut Sink<'_>| {
-            let read_base = |sink: &mut Sink<'_>| self.read_base(split, ahead, strings, narrow, sink);
+            let read_base = |sink: &mut Sink<'_>| self.read_base(split, ahead, strings, sink);
             let Some(lift) = self.lift else { return read_base(sink) };
             let copy_of = |source| {
                 if self.is_in_fetch_order { lift.fetched_copy(split.copy, source) } else { split.copy }
@@ -218,12 +271,9 @@ impl Reader {
         };
         // Earlier labels have no weights, and all count.
         match self.min_weight.filter(|_| split.table != Table::Labels) {
-            Some(min_weight) => read(&mut min_weight.filter(narrow, sink))?,
-            None => read(sink)?,
+            Some(min_weight) => read(&mut min_weight.filter(sink)),
+            None => read(sink),
         }
-        let mut all = self.narrow_floats.lock();
-        *all = all.merge(narrow.get());
-        Ok(())
     }
 
     /// As [`Self::read`], for an input whose ids are strings. The calls of `number_of`, and their order,
@@ -261,17 +311,20 @@ impl Reader {
         self.source(table)?.request.schema.get().cloned()
     }
 
+    fn note_precision(&self, narrow: NarrowFloats) {
+        let mut all = self.narrow_floats.lock();
+        *all = all.merge(narrow);
+    }
+
     fn source(&self, table: Table) -> Option<&Source> {
         self.sources.iter().find(|source| source.request.table == table)
     }
 
-    /// Before the first batch, `narrow` is told how the split's weights were stored.
     pub(crate) fn read_base(
         &self,
         split: &Split,
         ahead: &ReadAhead,
         strings: Option<NumberOf<'_>>,
-        narrow: &Cell<NarrowFloats>,
         sink: &mut Sink<'_>,
     ) -> Result<()> {
         let Some(Source { stores, set, request, recent, rows_a_byte, is_read_through }) =
@@ -282,15 +335,12 @@ impl Reader {
                     generated::read(graph, *weights, split, &self.id_notes, sink);
                     Ok(())
                 }
-                EdgeSource::Prepared(folder, store, weights) => {
-                    narrow.set(folder.provenance.narrow_floats);
-                    match strings {
-                        Some(number_of) => {
-                            folder.read_strings(store, split, *weights, &self.room, number_of, sink)
-                        }
-                        None => folder.read(store, split, *weights, &self.id_notes, sink),
+                EdgeSource::Prepared(folder, store, weights) => match strings {
+                    Some(number_of) => {
+                        folder.read_strings(store, split, *weights, &self.room, number_of, sink)
                     }
-                }
+                    None => folder.read(store, split, *weights, &self.id_notes, sink),
+                },
                 EdgeSource::BvGraph(graph, file) => graph.read(file, split, sink),
                 EdgeSource::Files => panic!("the split is of another listing"),
             };
@@ -324,11 +374,13 @@ impl Reader {
         file.read_ahead = ahead_if(goes_through);
         let (encoding, format, first_bytes) = match &*opened {
             Opened::Parquet(footer) => {
-                return Parquet { file: &file, footer, request, strings }.read(split, narrow, sink);
+                let parquet = Parquet { file: &file, footer, request, strings };
+                self.note_precision(parquet.precision());
+                return parquet.read(split, sink);
             }
             Opened::Text { encoding, format, first_bytes } => (*encoding, *format, first_bytes.clone()),
         };
-        format.check_use(&file.url, split.table, &self.input)?;
+        format.check_use(&file.url, split.table, &self.input, self.follows_direction)?;
         let range = match encoding {
             Encoding::Plain => file.in_grains(split.share_of(file.object.bytes)),
             // If its name hid the compression, the file was cut into pieces; the first then takes it all.

@@ -119,11 +119,9 @@ pub(crate) fn paired_ends(names: &[&str]) -> Option<[usize; 2]> {
     let [(ends @ [source, target], ref subject)] = Vec::from_iter(pairs)[..] else { return None };
     let others = (0..names.len()).filter(|&at| at != source && at != target).map(|at| names[at]);
     let others = Vec::from_iter(others.filter(|name| !is_weight(name) && !is_row_label(name)));
-    let is_in = |list: &str, word: &str| list.split(' ').any(|it| it == word);
-    let could_be_an_end = |name: &&&str| !head(&words(name)).is_some_and(|word| is_in(MEASURES, word));
     let says_more = |word: &String| is_in(MEASURES, word) || is_in(ATTRIBUTES, word);
     let is_the_only_reading = others.is_empty()
-        || others.iter().filter(could_be_an_end).count() <= 1
+        || others.iter().filter(|name| !is_measure(name)).count() <= 1
             && !says_more(subject)
             && !words(names[source]).iter().any(says_more);
     (is_the_only_reading && !names.iter().any(|name| is_source(name) || is_target(name))).then_some(ends)
@@ -166,13 +164,28 @@ pub(super) fn is_row_number(name: &str) -> bool {
     is_among(name, &["index", "level0", "rownr"])
 }
 
-/// Whether two columns of numbers surely hold the same quantity, or one does not say what it holds.
-pub(super) fn name_one_quantity(one: &str, other: &str) -> bool {
-    let synonyms: [&[&str]; 3] = [WEIGHTS[0], &["distance", "dist"], &["rank", "pagerank"]];
+/// Whether two names surely stand for the same thing.
+pub(super) fn are_synonyms(one: &str, other: &str) -> bool {
+    let quantities: [&[&str]; 3] = [WEIGHTS[0], &["distance", "dist"], &["rank", "pagerank"]];
     normalised(one) == normalised(other)
-        || is_numbered(one)
-        || is_numbered(other)
-        || synonyms.iter().any(|words| is_among(one, words) && is_among(other, words))
+        || [is_source, is_target, is_id].iter().any(|has_the_role| has_the_role(one) && has_the_role(other))
+        || quantities.iter().any(|words| is_among(one, words) && is_among(other, words))
+}
+
+/// Whether the only two columns of a table could both hold vertices. pandas gives values without a name a bare number.
+pub(super) fn may_be_ends(names: [&str; 2]) -> bool {
+    let holds_numbers =
+        |name: &&str| is_weight(name) || is_value(name) || is_row_number(name) || is_measure(name);
+    let [one, other] = names.map(|name| name.parse::<u64>().is_ok());
+    one == other && !names.iter().any(holds_numbers)
+}
+
+fn is_measure(name: &str) -> bool {
+    head(&words(name)).is_some_and(|word| is_in(MEASURES, word))
+}
+
+fn is_in(list: &str, word: &str) -> bool {
+    list.split(' ').any(|it| it == word)
 }
 
 /// Whether the name could be one of the first few that [only count](only_count).

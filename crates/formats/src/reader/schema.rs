@@ -3,7 +3,7 @@
 //! Invariant: a role or a property means the same in every file that is read. Files may order their columns differently,
 //! and may spell a well-known name in other ways. One that differs in more is refused.
 
-use lockstep_protocol::{ChosenColumn, ColumnRole};
+use lockstep_protocol::{ChosenColumn, ColumnRole, TextColumn};
 use serde::{Deserialize, Serialize};
 
 use super::names;
@@ -15,16 +15,30 @@ pub(crate) struct Schema {
     /// This is empty if the file does not name its columns.
     pub(crate) names: Vec<String>,
     /// This is empty if the file does not give its columns types.
-    pub(super) units: Vec<Unit>,
+    pub(crate) units: Vec<Unit>,
     /// How many columns the header or the first row has.
     pub(crate) width: usize,
     /// These count from 0, and are in the order of the table's roles.
     pub(crate) positions: Vec<usize>,
-    /// If the table is text that a job has written, this is its delimiter.
-    pub(super) written_with: Option<u8>,
+    /// This is there if the table is text that a job has written.
+    pub(crate) written: Option<Written>,
     /// A file must also agree with these, which are other files': one that has no header, and those that say more than a
     /// [vague](Self::is_vague) schema does.
     pub(crate) variants: Vec<Schema>,
+}
+
+/// How a job has written its text.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Written {
+    pub(crate) delimiter: u8,
+    /// The receipts of releases up to 0.3.0 have none, and nor have those of a job with very many.
+    pub(crate) columns: Vec<TextColumn>,
+}
+
+impl Written {
+    pub(crate) fn names(&self) -> Option<Vec<String>> {
+        (!self.columns.is_empty()).then(|| self.columns.iter().map(|it| it.0.clone()).collect())
+    }
 }
 
 /// What the numbers of a column count.
@@ -54,16 +68,17 @@ impl Schema {
     /// Whether files could agree with this one, and yet differ from each other in the unit of a column, or in the name of
     /// the number that follows the `ids`.
     pub(crate) fn is_vague(&self, ids: usize, do_names_decide: bool) -> bool {
-        let is_unnamed = |&at: &usize| self.names.get(at).is_none_or(|name| names::is_numbered(name));
-        self.units.contains(&Unit::Any) || do_names_decide && self.positions.get(ids).is_some_and(is_unnamed)
+        self.units.contains(&Unit::Any)
+            || do_names_decide && self.names.is_empty() && self.positions.len() > ids
     }
 
-    /// For edges. It holds unless their ends have well-known names, names that only count, or none.
-    pub(crate) fn has_own_names_for_ends(&self) -> bool {
+    /// For edges. It holds if nothing in the header says that the chosen columns are ends, but that there are two.
+    pub(crate) fn has_any_two_names(&self) -> bool {
         let is = |role: usize, is_end: fn(&str) -> bool| {
             self.names.get(self.positions[role]).is_none_or(|name| is_end(name) || names::is_numbered(name))
         };
-        !(is(0, names::is_source) && is(1, names::is_target))
+        let names = Vec::from_iter(self.names.iter().map(String::as_str));
+        !(is(0, names::is_source) && is(1, names::is_target)) && names::paired_ends(&names).is_none()
     }
 
     pub(crate) fn has_the_columns_of(&self, other: &Schema) -> bool {
@@ -89,23 +104,35 @@ impl Schema {
         chosen.map(describe).collect()
     }
 
-    /// Whether two files' own names and positions give a `role` the same column, or give it none in both.
+    /// Whether two files give a `role` the same column, or give it none in both.
     ///
-    /// An id is an id under any name. Two names for a number may be two quantities, such as a length and a cost.
-    pub(super) fn agrees_with(&self, other: &Schema, role: usize, is_an_id: bool) -> bool {
+    /// Two names are one only if both are well known for the same thing. A table of something else may well have as many columns,
+    /// so any two names for the ends cannot be the header of files that have none.
+    pub(super) fn agrees_with(&self, other: &Schema, role: usize, is_an_end: bool) -> bool {
         let [own, others] = [self, other].map(|schema| schema.positions.get(role).copied());
-        match [(self, own), (other, others)].map(|(schema, at)| schema.names.get(at?)) {
-            [Some(name), Some(others_name)] if name.eq_ignore_ascii_case(others_name) => true,
+        match [self.name_of(role), other.name_of(role)] {
+            _ if self.has_the_same_name(other, role) => true,
             [Some(name), Some(others_name)] => {
                 own == others
                     && self.position_of(others_name).or(other.position_of(name)).is_none()
-                    && (is_an_id || names::name_one_quantity(name, others_name))
+                    && names::are_synonyms(name, others_name)
             }
+            _ if is_an_end && (self.has_any_two_names() || other.has_any_two_names()) => false,
             _ => {
                 own == others
                     || own.is_none_or(|at| at >= self.width) && others.is_none_or(|at| at >= other.width)
             }
         }
+    }
+
+    pub(super) fn has_the_same_name(&self, other: &Schema, role: usize) -> bool {
+        self.name_of(role)
+            .zip(other.name_of(role))
+            .is_some_and(|(own, others)| own.eq_ignore_ascii_case(others))
+    }
+
+    fn name_of(&self, role: usize) -> Option<&String> {
+        self.names.get(*self.positions.get(role)?)
     }
 
     /// Fails if a column that is read for one of the first `roles`, or as one of the `properties`, has another unit in `first`.

@@ -32,6 +32,8 @@ pub(crate) enum Format {
     Rows,
     /// Rows under KONECT's `% sym`, each of which stands for both directions of an edge.
     UndirectedRows,
+    /// Rows under SNAP's `# Undirected graph`. Some such files have each edge once, and others in both directions.
+    SnapUndirectedRows,
     Declared(Declared),
 }
 
@@ -55,17 +57,31 @@ impl Format {
             // A file with such a name is held to that format even if its start is damaged.
             Some(declared) => Format::Declared(declared),
             _ if konect_kind(text) == Some("sym") => Format::UndirectedRows,
+            _ if text.starts_with(b"# Undirected graph") => Format::SnapUndirectedRows,
             _ => Format::Rows,
         })
     }
 
     /// Fails if the job's options would be ignored for the file at `url`, or would make another graph of it.
-    pub(crate) fn check_use(self, url: &str, table: Table, input: &InputSpec) -> Result<()> {
+    pub(crate) fn check_use(
+        self,
+        url: &str,
+        table: Table,
+        input: &InputSpec,
+        follows_direction: bool,
+    ) -> Result<()> {
         let (name, objection) = match self {
             Format::UndirectedRows if table == Table::Edges && !input.undirected => (
                 "KONECT",
                 "whose `% sym` says that each line is an edge in both directions; pass --undirected",
             ),
+            Format::SnapUndirectedRows if table == Table::Edges && !input.undirected && follows_direction => {
+                (
+                    "SNAP",
+                    "whose first line says that the graph is undirected; pass --undirected, and also --distinct if it lists each \
+                 edge in both directions",
+                )
+            }
             Format::Declared(declared) if table != Table::Edges => (
                 declared.name(),
                 "not a list of vertices; give it as --input, which keeps all of its vertices",

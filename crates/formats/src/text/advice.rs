@@ -29,6 +29,35 @@ enum FirstLineGuess {
 
 /// Returns a sentence to follow the `problem`, or nothing. `top` holds the file's first lines.
 pub(super) fn advice(problem: &LineProblem, top: &[u8], url: &str, request: &Request) -> String {
+    match problem {
+        LineProblem::StrayQuote(_) if request.is_output() => {
+            ". A job's text cannot be read back if a cell has a line break, so write that output as Parquet"
+                .to_owned()
+        }
+        LineProblem::NotAnId(_) if request.is_output() => {
+            ". If the job that wrote it had string ids, pass --ids string".to_owned()
+        }
+        _ if request.is_output() => String::new(),
+        _ => Some(by_trial(problem, top, url, request))
+            .filter(|advice| !advice.is_empty())
+            .or_else(|| as_a_string(problem, top, url, request))
+            .unwrap_or_default(),
+    }
+}
+
+/// Below a header that names its columns as ids, a word may well be one, even among numbers or beside a quoted comma.
+fn as_a_string(problem: &LineProblem, top: &[u8], url: &str, request: &Request) -> Option<String> {
+    let (LineProblem::NotAnId(cell) | LineProblem::List(cell)) = problem else { return None };
+    let changed = Request { ids: Ids::String, schema: OnceLock::new(), ..request.clone() };
+    let header = top::read(&mut Lines::of(top), u64::MAX, url, &changed).ok()??.header?;
+    let is_surely_a_list =
+        |id: &str| is_list(id) && !(id.starts_with(char::is_alphabetic) && id.contains(", "));
+    all_ids(top, url, &changed, FirstLineGuess::AsRequested, is_surely_a_list)?;
+    (changed.is_named_by(&Vec::from_iter(header.iter().map(String::as_str))) && !header.contains(cell))
+        .then(|| format!(". If {cell:?} is an id, pass --ids string"))
+}
+
+fn by_trial(problem: &LineProblem, top: &[u8], url: &str, request: &Request) -> String {
     use LineProblem::*;
     let may_have_strings = match problem {
         NotAnId(_)
@@ -94,6 +123,7 @@ fn around_a_link(problem: &LineProblem, top: &[u8], url: &str, request: &Request
         url,
         &Request { header: Some(false), ..with(Ids::String, ["1", "2"]) },
         FirstLineGuess::AsRequested,
+        is_list,
     )?;
     let is_one_word = links.len() > 1 && links.iter().all(|ids| ids[1] == links[0][1]);
     if !matches!((problem, is_one_word), (LineProblem::Syntax(..), _) | (LineProblem::NotAnId(_), true))
@@ -112,13 +142,19 @@ fn around_a_link(problem: &LineProblem, top: &[u8], url: &str, request: &Request
 
 /// Returns the ids of the first row, if all rows in `top` can be read.
 fn first_ids(top: &[u8], url: &str, request: &Request, first_line: FirstLineGuess) -> Option<Vec<String>> {
-    let rows = all_ids(top, url, request, first_line)?;
+    let rows = all_ids(top, url, request, first_line, is_list)?;
     let are_cut = rows.iter().all(|ids| ids.iter().any(|id| is_cut_in_brackets(id)));
     rows.into_iter().next().filter(|_| !are_cut)
 }
 
-/// Returns the ids of each row in `top`, if all can be read.
-fn all_ids(top: &[u8], url: &str, request: &Request, first_line: FirstLineGuess) -> Option<Vec<Vec<String>>> {
+/// Returns the ids of each row in `top`, if all can be read and none `is_list`.
+fn all_ids(
+    top: &[u8],
+    url: &str,
+    request: &Request,
+    first_line: FirstLineGuess,
+    is_list: fn(&str) -> bool,
+) -> Option<Vec<Vec<String>>> {
     let mut request = Request { schema: OnceLock::new(), ..request.clone() };
     if first_line != FirstLineGuess::AsRequested {
         if request.table != Table::Edges || request.header.is_some() || !request.names.is_empty() {

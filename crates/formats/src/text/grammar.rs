@@ -198,7 +198,10 @@ impl<'r> Grammar<'r> {
     /// An empty field is a missing weight.
     pub(super) fn weight(&self, field: Option<Field<'_>>) -> Result<Option<f64>, LineProblem> {
         let text = field.map(|field| field.text.trim_ascii()).filter(|text| !text.is_empty());
-        text.map(|text| parse_weight(text, self.request.weights)).transpose()
+        match text.map(|text| parse_weight(text, self.request.weights)) {
+            Some(Err(_)) if self.request.defers_weights => Ok(Some(f64::NAN)),
+            parsed => parsed.transpose(),
+        }
     }
 }
 

@@ -84,6 +84,11 @@ pub(super) enum LineProblem {
     #[error("{0:?} could be split at several delimiters; name the right one with --delimiter")]
     UnclearDelimiter(String),
     #[error(
+        "{0:?} could be one id, or an id and further cells, and so could each row below it; put the header id above them if \
+         each is one id, and otherwise {1}"
+    )]
+    IdOrCells(String, &'static str),
+    #[error(
         "{0:?} repeats the header; remove the line, or keep the files that were joined in a folder instead"
     )]
     RepeatedHeader(String),

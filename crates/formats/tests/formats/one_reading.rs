@@ -56,18 +56,36 @@ fn a_pair_of_names_is_a_header_above_strings_that_are_unlike_it() {
 
 #[test]
 fn any_two_columns_are_the_ends_where_direction_does_not_matter() {
-    for (header, expected) in [("u,v", (1, 2)), ("user_id,friend_id", (1, 2)), (",weight,u,v", (3, 4))] {
+    for (header, expected) in [("u,v", (1, 2)), ("user_id,friend_id", (1, 2)), (",u,v", (2, 3))] {
         assert_eq!(ends(header, true), Ok(expected), "{header}");
         assert_bad_input(ends(header, false), &["--columns"]);
     }
-    for header in ["u,v,w", "id,weight", "id,score", "index,user"] {
+    for header in [
+        "u,v,w",
+        "id,weight",
+        "id,score",
+        "index,user",
+        "u,v,weight",
+        "level_0,level_1,0",
+        "level_0,level_1,count",
+        "index,variable,count",
+        ",neighbour,count",
+        "src,dist,count",
+        "src,timestamp",
+    ] {
         assert_bad_input(ends(header, true), &["--columns"]);
     }
     let folder = Folder::new();
     let undirected = |name| InputSpec { undirected: true, ..folder.input(name) };
+    folder.write("stacked.csv", ",level_1,0\n10,11,2\n");
+    assert_bad_input(
+        Listing::list(&InputSpec { header: Some(true), ..undirected("stacked.csv") }),
+        &["--columns"],
+    );
     folder.write("roads/a.csv", "u,v,length\n1,2,0.5\n");
     folder.write("roads/b.csv", "u,v,length\n2,3,4\n");
-    assert_eq!(edges(&undirected("roads")), [(1, 2, 0.5), (2, 3, 4.0)]);
+    assert_bad_input(read(&undirected("roads"), Weights::Any, 1), &["--columns"]);
+    assert_eq!(edges(&with_columns(undirected("roads"), &["u", "v", "length"])), [(1, 2, 0.5), (2, 3, 4.0)]);
     for (folder_name, first, second) in [("one", "src,dst", "person,age"), ("two", "u,v", "person,age")] {
         folder.write(&format!("{folder_name}/a.csv"), format!("{first}\n1,2\n"));
         folder.write(&format!("{folder_name}/b.csv"), format!("{second}\n1,40\n"));
@@ -75,6 +93,85 @@ fn any_two_columns_are_the_ends_where_direction_does_not_matter() {
     }
     folder.write("friends/user=7/a.csv", "friend,since\n8,2019\n");
     assert_bad_input(Listing::list(&undirected("friends")), &["user", "the source or the target"]);
+}
+
+#[test]
+fn two_files_are_one_table_only_if_their_headers_name_the_same_ends() {
+    // Headers of one group mean the same. The flag says whether they may stand beside parts without a header.
+    let groups: [(&[&str], bool); 7] = [
+        (&["src,dst", "source,target", "From,To"], true),
+        (&["node_1,node_2", "Node1,Node2"], true),
+        (&["c0,c1"], true),
+        (&["from_x,to_x"], true),
+        (&["id,target", "ID,Target"], false),
+        (&["id,label"], false),
+        (&["id1,label"], false),
+    ];
+    let headers =
+        groups.iter().enumerate().flat_map(|(nth, it)| it.0.iter().map(move |header| (*header, nth, it.1)));
+    let is_read = |texts: [String; 2]| {
+        let folder = Folder::new();
+        ["a.csv", "b.csv"].into_iter().zip(texts).for_each(|(name, text)| drop(folder.write(name, text)));
+        read(&InputSpec { ignores_direction: true, ..folder.input("") }, Weights::Ignored, 1).is_ok()
+    };
+    let table = |header| format!("{header}\n11,12\n");
+    for (one, group, names_the_ends) in headers.clone() {
+        for (other, others_group, _) in headers.clone() {
+            assert_eq!(is_read([table(one), table(other)]), group == others_group, "{one} and {other}");
+        }
+        assert_eq!(is_read([table(one), "13,14\n".into()]), names_the_ends, "{one} before none");
+        assert_eq!(is_read(["13,14\n".into(), table(one)]), names_the_ends, "{one} after none");
+    }
+}
+
+#[test]
+fn a_line_of_several_cells_is_split_by_a_chosen_column_and_is_otherwise_no_single_id() {
+    let folder = Folder::new();
+    let graph = InputSpec { ids: Ids::String, ..folder.write("edges.csv", "src,dst\na,b\n") };
+    let table = |text: &str, columns: &[&str]| {
+        let (url, columns) =
+            (folder.write("list.txt", text).edges, columns.iter().map(|&it| it.into()).collect());
+        Some(IdTable { url, columns, may_have_weights: true })
+    };
+    let without = |text: &str, columns: &[&str]| {
+        let rows =
+            table_rows(&InputSpec { without: table(text, columns), ..graph.clone() }, VertexTable::Without);
+        rows.map(|rows| Vec::from_iter(rows.into_iter().map(|row| row.0)))
+    };
+    for (text, column) in [
+        ("/a 404\n/b 500\n", "1"),
+        ("/a,404\n/b,500\n", "position:1"),
+        ("404 /a\n500 /b\n", "2"),
+        ("status url\ngone /a\nodd /b\n", "url"),
+    ] {
+        assert_eq!(without(text, &[column]).unwrap(), ["/a", "/b"], "{text}");
+    }
+    assert_bad_input(without("/a 404\n/b 500\n", &[]), &["one id", "--without-column 1"]);
+    assert_bad_input(without("/a Not Found\n/b Gone\n", &["1"]), &["one id", "header id", "tabs"]);
+    assert_bad_input(
+        Listing::list(&InputSpec { seeds: table("/a 4\n/b 5\n", &[]), ..graph.clone() }),
+        &["one id"],
+    );
+    assert_eq!(without("id\nAnn Lee\nBo Chan\n", &[]).unwrap(), ["Ann Lee", "Bo Chan"]);
+    assert_eq!(without("full name\nAnn Lee\n", &["full name"]).unwrap(), ["Ann Lee"]);
+    assert_eq!(without("New York\nParis\n", &["1"]).unwrap(), ["New York", "Paris"]);
+    assert_eq!(without("/a,1\n/b\n", &[]).unwrap(), ["/a,1", "/b"]);
+}
+
+#[test]
+fn a_word_below_the_names_of_the_ends_is_told_of_string_ids() {
+    let folder = Folder::new();
+    let refusal = |rows: &str| {
+        read(&folder.write("edges.csv", format!("source,target\n{rows}")), Weights::Any, 1)
+            .unwrap_err()
+            .to_string()
+    };
+    for rows in ["ann,\"Lee, Bo\"\nann,cy\n", "\"Lee, Bo\",ann\n", "17,18\n18,a19\n"] {
+        assert!(refusal(rows).contains("--ids string"), "{}", refusal(rows));
+    }
+    for rows in ["ann,\"[bo, cy]\"\n", "1,\"2, 3\"\n", "1,2\nsource,target\n"] {
+        assert!(!refusal(rows).contains("is an id, pass --ids string"), "{}", refusal(rows));
+    }
 }
 
 #[test]

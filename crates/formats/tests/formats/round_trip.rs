@@ -7,7 +7,7 @@ use fastrand::Rng;
 use lockstep_formats::{Column, Head, PartWriter};
 use lockstep_protocol::{IdTable, Ids, InputSpec, OutputFormat, VertexTable};
 
-use crate::support::{Folder, amounts, assert_bad_input, spelled, table_rows};
+use crate::support::{Folder, amounts, assert_bad_input, spelled, table_rows, with_columns};
 
 #[test]
 fn a_random_table_is_one_graph_however_it_is_stored_and_so_are_its_outputs() {
@@ -132,4 +132,13 @@ fn feed_back(ids: Ids, format: OutputFormat, parts: &[&[[String; 2]]]) {
         assert_eq!(found, ids_of(&rows), "{table:?} in {format:?}");
         assert!(numbers.into_iter().all(|it| f64::from(it) == number), "{table:?} in {format:?}");
     }
+}
+
+#[test]
+fn an_output_of_an_earlier_release_is_read_as_edges_only_by_chosen_columns() {
+    let folder = Folder::new();
+    folder.write("routes/part-00000.tsv", "107\t14.0\t100\n");
+    folder.write_receipt("routes");
+    assert_bad_input(spelled(&folder.input("routes")), &["a job's output", "--columns"]);
+    assert_eq!(spelled(&with_columns(folder.input("routes"), &["3", "1"])).unwrap().0, ["100|107|1"]);
 }

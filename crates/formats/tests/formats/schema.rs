@@ -135,8 +135,33 @@ for kind in 'float16', 'float32', 'float64':
     pq.write_table(pa.table({'src': [1, 3], 'dst': [2, 4], 'weight': weights}), f'{kind}.parquet')
 pq.write_table(pa.table({'src': [5], 'dst': [6], 'weight': [float(numpy.float32(0.9))]}), 'widened.parquet')",
     );
-    let graph = read(&InputSpec { min_weight: Some(0.9), ..folder.input("") }, Weights::Ignored, 1).unwrap();
-    assert_eq!(graph.edges, [(1, 2, 1.0); 3]);
+    let kept = |name| {
+        read(&InputSpec { min_weight: Some(0.9), ..folder.input(name) }, Weights::Ignored, 1).unwrap().edges
+    };
+    assert_eq!(kept("float*"), [(1, 2, 1.0); 3]);
+    assert_eq!(kept("{float64,widened}.parquet"), [(1, 2, 1.0)]);
+    // Beside the equal weight of 32 bits, the widened one passes too.
+    assert_eq!(kept("{float32,widened}.parquet"), [(1, 2, 1.0), (5, 6, 1.0)]);
+}
+
+#[test]
+fn a_least_weight_is_refused_where_no_weight_is_read() {
+    let folder = Folder::new();
+    let list = |input| Listing::list(&InputSpec { min_weight: Some(0.5), ..input });
+    let scores = folder.write("scores.csv", "a,b,score\n1,2,0.1\n");
+    assert_bad_input(list(with_columns(scores.clone(), &["a", "b"])), &["--columns", "--min-weight"]);
+    assert!(list(with_columns(scores, &["a", "b", "score"])).is_ok());
+    for text in ["src,dst\n1,2\n", "1 2\n", "%%MatrixMarket matrix coordinate pattern general\n2 2 1\n1 2\n"]
+    {
+        assert_bad_input(list(folder.write("parts/a", text)), &["no weights", "--min-weight"]);
+    }
+    assert_bad_input(
+        list(InputSpec { edges: "generated:web?scale=4".into(), ..InputSpec::default() }),
+        &["no weights"],
+    );
+    folder.write("parts/a", "1 2\n");
+    folder.write("parts/b", "2 3\n3 4 0.1\n");
+    assert!(list(folder.input("parts")).is_ok());
 }
 
 #[test]
@@ -268,7 +293,7 @@ fn a_source_that_is_only_in_the_name_of_one_folder_is_refused() {
 
 #[test]
 fn two_names_for_the_weight_are_refused_after_a_file_without_names() {
-    for first in ["5,6,7\n", "5,6\n", "c0,c1,c2\n5,6,7\n"] {
+    for first in ["5,6,7\n", "5,6\n"] {
         let folder = Folder::new();
         folder.write("a", first);
         folder.write("b", "src,dst,length\n1,2,5\n");

@@ -1,7 +1,7 @@
 //! A job's status, as text.
 
 use indicatif::{HumanBytes, HumanCount};
-use lockstep_protocol::{Exchange, JobState, JobStatus, MemberStatus, OptionValue, Seconds};
+use lockstep_protocol::{Exchange, JobState, JobStatus, ListedIds, MemberStatus, OptionValue, Seconds};
 
 use super::{moment, state_and_reason, superstep, table, unsaved};
 
@@ -88,6 +88,12 @@ fn facts(status: &JobStatus) -> Vec<String> {
     }));
     if status.missing_seeds.count > 0 {
         facts.push(format!("seeds\tskipped {}", status.missing_seeds));
+    }
+    for (option, listed) in [("within", status.subgraph.within), ("without", status.subgraph.without)] {
+        let describe = |it: ListedIds| {
+            format!("{option}\t{} of its {} ids were vertices", HumanCount(it.vertices), HumanCount(it.ids))
+        };
+        facts.extend(listed.map(describe));
     }
     facts.extend(exchange(status));
     if status.attempt.0 > 1 {

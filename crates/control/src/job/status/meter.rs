@@ -429,6 +429,7 @@ impl Meter {
         (status.vertices, status.edges, status.superstep) =
             (receipt.vertices, receipt.edges, receipt.superstep);
         status.rows = receipt.rows;
+        status.text_columns.clone_from(&receipt.text_columns);
         show_summary(&receipt.summary, status);
         (status.messages_sent, status.messages_received) = (receipt.messages, receipt.messages);
         (status.loaded_fraction, self.tally.loaded, self.halted_superstep) = (1.0, true, None);
@@ -547,6 +548,9 @@ impl Meter {
 fn summarise(attempt: &LiveAttempt, status: &mut JobStatus) {
     let staged = || attempt.progresses().map(|it| &it.staged);
     status.rows = staged().filter_map(|it| it.written_rows).reduce(|a, b| a + b);
+    if let Some(columns) = staged().map(|it| &it.text_columns).find(|it| !it.is_empty()) {
+        status.text_columns.clone_from(columns);
+    }
     if let Some(summary) = staged().find_map(|it| it.summary.as_deref()) {
         show_summary(summary, status);
     }
@@ -558,6 +562,7 @@ fn show_summary(summary: &Summary, status: &mut JobStatus) {
         string_aggregators: status.string_aggregators,
         converged: status.converged,
         missing_seeds: status.missing_seeds,
+        subgraph: status.subgraph,
     } = summary.clone();
 }
 

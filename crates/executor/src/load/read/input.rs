@@ -76,9 +76,12 @@ impl Input {
             listing.check_fit_for_undirected_program().map_err(failure::of_input)?;
             reader = reader.for_undirected_program();
         }
+        if follows_direction(job, both_ways) {
+            reader = reader.for_directed_program();
+        }
         let decoders = Decoders::new(budget);
         Ok(Input {
-            reader: reader.within(decoders.room()),
+            reader: reader.within(decoders.room()).deferring_weights(),
             decoders,
             splits: listing.splits(job.partitions as usize),
             both_ways,
@@ -249,7 +252,12 @@ impl Input {
                 }
                 self.convert(batch, &mut chunk);
                 taken = table.borrow_mut().admit_growth(admit).and_then(|()| match &sifter {
-                    Some(sifter) => sifter.borrow_mut().sift(&mut chunk, admit, take_once),
+                    Some(sifter) => {
+                        let mut sifter = sifter.borrow_mut();
+                        sifter.sift(&mut chunk, admit)?;
+                        self.check_weights(split, &chunk, &sifter.strings)?;
+                        sifter.hand_over(&mut chunk, take_once)
+                    }
                     None => take_once(&mut chunk),
                 });
                 if taken.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
@@ -301,6 +309,16 @@ impl Input {
         assignment.retry(Need::Essential, || self.decoders.run(&mut read)?)
     }
 
+    /// The `chunk` has been sifted, and any `strings` are those of its ids.
+    fn check_weights(&self, split: &Split, chunk: &Chunk, strings: &Table) -> Result<()> {
+        let spell = |id: u64| match self.has_string_ids {
+            true => format!("{:?}", String::from_utf8_lossy(strings.get(id as u32))),
+            false => self.reader.spell(id),
+        };
+        let ends_of = |nth: usize| [chunk.sources[nth], chunk.targets[nth]].map(spell);
+        self.reader.check_weights(split, chunk.weights.iter().copied(), ends_of).map_err(failure::of_input)
+    }
+
     fn convert(&self, batch: Batch, chunk: &mut Chunk) {
         chunk.clear();
         match batch {
@@ -327,4 +345,13 @@ impl Input {
 /// that ask for them are defined on directed edges: `cdlp` counts both directions of a link, and `wcc` counts nothing.
 pub fn has_undirected_program(job: &JobSetup, both_ways: bool) -> bool {
     both_ways && !job.is_undirected() && job.spec.program.code.is_some()
+}
+
+/// Whether the answer would change if each edge led both ways. Any program may later run on a prepared graph.
+fn follows_direction(job: &JobSetup, both_ways: bool) -> bool {
+    // These two do not mind if all edges are reversed, but they tell one direction from both.
+    let counts_directions = ["scc", "lcc"].contains(&&*job.spec.program.name);
+    let is_blind =
+        job.spec.input.ignores_direction && !counts_directions || has_undirected_program(job, both_ways);
+    job.spec.prepare.is_some() || !is_blind
 }

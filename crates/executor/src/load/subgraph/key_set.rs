@@ -138,17 +138,34 @@ impl KeySet {
     }
 
     #[inline(always)]
-    pub fn contains(&self, [id, tail]: Key) -> bool {
+    pub fn contains(&self, key: Key) -> bool {
+        self.place_of(key).is_some()
+    }
+
+    /// Each key has a place of its own below [`Self::places`], which is the same in every set of the same keys.
+    #[inline(always)]
+    pub fn place_of(&self, [id, tail]: Key) -> Option<usize> {
         match self {
-            KeySet::Bitmap { least, words } => is_set(words, id.wrapping_sub(*least)),
+            KeySet::Bitmap { least, words } => {
+                let bit = id.wrapping_sub(*least);
+                is_set(words, bit).then_some(bit as usize)
+            }
             KeySet::Hashed { shift, words, firsts, keys } => {
                 let hash = id.wrapping_mul(GOLDEN);
+                if !is_set(words, hash >> shift) {
+                    return None;
+                }
                 let word = (hash >> shift) as usize / 64;
-                is_set(words, hash >> shift)
-                    && keys[firsts[word] as usize..firsts[word + 1] as usize]
-                        .binary_search(&[hash, tail])
-                        .is_ok()
+                let first = firsts[word] as usize;
+                Some(first + keys[first..firsts[word + 1] as usize].binary_search(&[hash, tail]).ok()?)
             }
+        }
+    }
+
+    pub fn places(&self) -> usize {
+        match self {
+            KeySet::Bitmap { words, .. } => 64 * words.len(),
+            KeySet::Hashed { keys, .. } => keys.len(),
         }
     }
 }

@@ -4,6 +4,7 @@
 //! The members agree beforehand which those are (`sieve.rs`). Repeated edges are left out later (`repeats.rs`).
 
 mod key_set;
+mod marks;
 mod questions;
 mod repeats;
 mod sieve;

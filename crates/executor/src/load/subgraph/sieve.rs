@@ -7,13 +7,16 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use lockstep_engine::{Error, PageBuffer, Result};
 use lockstep_formats::IdType;
-use lockstep_protocol::{Rank, VertexTable};
+use lockstep_net::Mesh;
+use lockstep_protocol::{ListedIds, Rank, SubgraphCounts, VertexTable};
 use parking_lot::Mutex;
 
 use super::key_set::{Key, KeySet, Outline, key_of};
+use super::marks::Marks;
 use super::questions::{Answers, ask_homes, in_steps};
 use crate::all_to_all::{AllToAll, Kept, Outbox, RecordBatches, Stop, hash};
 use crate::load::tables::{Rows, TableFiles};
@@ -32,18 +35,29 @@ const RECENT_IDS: usize = 1 << 16;
 
 /// Which vertices stay, among those of some splits.
 pub struct Verdict {
-    listed: KeySet,
+    listed: Arc<KeySet>,
     keeps_listed: bool,
+    /// If every member has a copy of the tables, these are the ids of any `--without`, and those of them that it has met.
+    without: Option<(Arc<KeySet>, Arc<Marks>)>,
 }
 
 impl Verdict {
     #[inline(always)]
     pub fn keeps(&self, id: u64) -> bool {
-        self.listed.contains([id, 0]) == self.keeps_listed
+        self.keeps_key([id, 0])
     }
 
     pub fn keeps_string(&self, id: &[u8]) -> bool {
-        self.listed.contains(key_of(id)) == self.keeps_listed
+        self.keeps_key(key_of(id))
+    }
+
+    #[inline(always)]
+    fn keeps_key(&self, key: Key) -> bool {
+        let keeps = self.listed.contains(key) == self.keeps_listed;
+        if !keeps && let Some((without, met)) = &self.without {
+            met.note(without, key);
+        }
+        keeps
     }
 }
 
@@ -83,6 +97,12 @@ pub struct Sieve {
     digest: Option<u64>,
     /// These are the tables' ids that are negative, or 2^63 or more: one of each kind, with its table's URL.
     extremes: Vec<(String, i128)>,
+    /// This has the sizes of the tables.
+    counts: SubgraphCounts,
+    /// The marks last as long as the spools, and so cover every split that was read with a copy.
+    met: Option<Arc<Marks>>,
+    /// The homes have found so many vertices in `--without`, when they were asked about all splits.
+    met_by_homes: Option<u64>,
 }
 
 impl Sieve {
@@ -96,37 +116,46 @@ impl Sieve {
     ) -> Result<()> {
         self.for_all = None;
         let (mesh, budget) = (&files.assignment.mesh, files.budget);
-        let keeps_listed = files.job.spec.input.within.is_some();
+        let input = &files.job.spec.input;
+        let (keeps_listed, has_without) = (input.within.is_some(), input.without.is_some());
         in_steps(files.assignment, budget, |all_to_all| {
             let shares = self.read_tables(all_to_all, files)?;
-            let own = shares.iter().fold((Outline::EMPTY, 0, 0, budget.free_bytes()), |all, share| {
-                (
-                    all.0.merge(share.outline),
-                    all.1 + share.list_bytes,
-                    share.digest.wrapping_add(all.2),
-                    all.3,
-                )
-            });
-            let (outline, list_bytes, digest, free_bytes) = mesh
-                .all_reduce(own, |a, b| (a.0.merge(b.0), a.1 + b.1, a.2.wrapping_add(b.2), a.3.min(b.3)))?;
-            if *self.digest.get_or_insert(digest) != digest {
+            let own = shares.iter().fold(Totals::NONE, |all, share| all.merge(share.totals));
+            let (all, free_bytes, met_by_homes) = mesh
+                .all_reduce((own, budget.free_bytes(), self.met_by_homes), |a, b| {
+                    (a.0.merge(b.0), a.1.min(b.1), a.2.or(b.2))
+                })?;
+            if *self.digest.get_or_insert(all.digest) != all.digest {
                 return Err(Error::input_changed().into());
             }
-            let copy_bytes = outline.set_bytes() + GATHERING_COPIES * list_bytes;
-            let is_small = outline.count <= ALWAYS_COPIED_IDS.max(edges / mesh.members() as u64)
+            let (outline, has_both) = (all.listed, keeps_listed && has_without);
+            let with_ids = |ids| ListedIds { ids, vertices: 0 };
+            self.met_by_homes = met_by_homes;
+            self.counts = SubgraphCounts {
+                within: keeps_listed.then(|| with_ids(all.first_table_ids)),
+                without: has_without
+                    .then(|| with_ids(if has_both { all.excepted.count } else { outline.count })),
+            };
+            let excepted_bytes = if has_both { all.excepted.set_bytes() } else { 0 };
+            let copy_bytes = outline.set_bytes() + excepted_bytes + GATHERING_COPIES * all.list_bytes;
+            let is_small = outline.count + all.excepted.count
+                <= ALWAYS_COPIED_IDS.max(edges / mesh.members() as u64)
                 && copy_bytes <= MOST_COPIED_BYTES.min(free_bytes / COPY_SHARE_OF_FREE);
             if mesh.rank() == Rank(0) {
                 tracing::debug!(ids = outline.count, is_copied = is_small, "the subgraph's ids are known");
             }
             if is_small {
-                let mut list = Vec::new();
-                for share in shares {
-                    KeySet::encode(&share.keys.into_vec()?, &mut list);
-                }
-                let lists = mesh.all_gather(list)?;
-                let listed = KeySet::decode(outline, lists.iter().map(Vec::as_slice));
-                let listed = listed.ok_or_else(Error::malformed_frame)?;
-                self.for_all = Some(Arc::new(Verdict { listed, keeps_listed }));
+                let (keys, excepted): (Vec<_>, Vec<_>) =
+                    shares.into_iter().map(|it| (it.keys, it.excepted)).unzip();
+                let listed = copy_for_all(mesh, outline, keys)?;
+                let without = match has_both {
+                    true => Some(copy_for_all(mesh, all.excepted, excepted)?),
+                    false => has_without.then(|| listed.clone()),
+                };
+                let without = without.map(|set| {
+                    (set.clone(), self.met.get_or_insert_with(|| Marks::for_set(&set).into()).clone())
+                });
+                self.for_all = Some(Arc::new(Verdict { listed, keeps_listed, without }));
                 return Ok(());
             }
             let by_split = self.by_split.get_mut();
@@ -135,15 +164,29 @@ impl Sieve {
                 // No id is in its own place to begin with.
                 read(split, &mut Ask { outbox, recent: (1..=RECENT_IDS as u64).collect() })
             };
+            let met_here = AtomicU64::new(0);
             let answers = ask_homes(all_to_all, budget, &unknown, ask, |nth, questions, reply| {
-                let Share { keys, outline, .. } = &shares[nth];
-                all_to_all.admit(keys.reading_bytes() + outline.set_bytes())?;
+                let Share { keys, excepted, totals } = &shares[nth];
+                let set_bytes = totals.listed.set_bytes() + totals.excepted.set_bytes();
+                all_to_all.admit(keys.reading_bytes() + excepted.reading_bytes() + set_bytes)?;
                 let listed = KeySet::of(keys.read(&mut PageBuffer::default())?);
-                Ok(questions.for_each(|label, key| match listed.contains(key) == keeps_listed {
-                    true => Ok(()),
-                    false => reply(label, key),
-                })?)
+                let excepted = KeySet::of(excepted.read(&mut PageBuffer::default())?);
+                let without = if keeps_listed { &excepted } else { &listed };
+                let met = Marks::for_set(without);
+                questions.for_each(|label, key| {
+                    if listed.contains(key) == keeps_listed {
+                        return Ok(());
+                    }
+                    met.note(without, key);
+                    reply(label, key)
+                })?;
+                met_here.fetch_add(met.count(), Relaxed);
+                Ok(())
             })?;
+            // A member keeps answers only once it knows this count, so without it all splits have just been asked about.
+            if self.met_by_homes.is_none() {
+                self.met_by_homes = Some(mesh.all_reduce(met_here.into_inner(), |a, b| a + b)?);
+            }
             by_split.extend(answers.into_iter().map(|(split, answers)| (split, answers.map(Arc::new))));
             Ok(())
         })
@@ -172,18 +215,35 @@ impl Sieve {
         let mut excepted = excepted.into_iter().flatten();
         let homes = Vec::from_iter(listed.into_iter().map(|it| (it, excepted.next().unwrap_or_default())));
         all_to_all.map(homes, |(listed, excepted)| {
-            all_to_all.admit((3 * listed.records() + excepted.records()) * size_of::<Key>() as u64)?;
-            let (mut keys, excepted, mut list) = (listed.sorted()?, excepted.sorted()?, Vec::new());
+            all_to_all.admit(3 * (listed.records() + excepted.records()) * size_of::<Key>() as u64)?;
+            let (mut keys, mut excepted, mut list) = (listed.sorted()?, excepted.sorted()?, Vec::new());
             keys.dedup();
+            excepted.dedup();
+            let first_table_ids = keys.len() as u64;
             keys.retain(|key| excepted.binary_search(key).is_err());
-            KeySet::encode(&keys, &mut list);
-            Ok(Share {
-                outline: Outline::of(&keys),
+            [&keys, &excepted].into_iter().for_each(|keys| KeySet::encode(keys, &mut list));
+            let digest_of = |keys: &[Key]| {
+                keys.iter().fold(0, |sum, &[head, tail]| hash(head, tail | 1).wrapping_add(sum))
+            };
+            let totals = Totals {
+                listed: Outline::of(&keys),
+                excepted: Outline::of(&excepted),
+                first_table_ids,
                 list_bytes: list.len() as u64,
-                digest: keys.iter().fold(0, |sum, &[head, tail]| hash(head, tail | 1).wrapping_add(sum)),
-                keys: all_to_all.keep(keys),
-            })
+                digest: digest_of(&keys).wrapping_sub(digest_of(&excepted)),
+            };
+            Ok(Share { totals, keys: all_to_all.keep(keys), excepted: all_to_all.keep(excepted) })
         })
+    }
+
+    /// Returns the sizes of the tables, and how many ids of `--without` were vertices. All members call this together, once each
+    /// has read its splits.
+    pub fn counts(&self, mesh: &Mesh) -> Result<SubgraphCounts> {
+        let Some(ListedIds { ids, .. }) = self.counts.without else { return Ok(self.counts) };
+        let count_marks =
+            || self.met.as_ref().expect("it has the copy or the homes' count").count_of_all(mesh);
+        let vertices = self.met_by_homes.map_or_else(count_marks, Ok)?;
+        Ok(SubgraphCounts { without: Some(ListedIds { ids, vertices }), ..self.counts })
     }
 
     /// Whether a member can read any split, and not only those that it has prepared for.
@@ -208,7 +268,7 @@ impl Sieve {
                 KeySet::decode(answers.outline, [list]).expect("it was encoded here")
             }
         };
-        Ok(Arc::new(Verdict { listed, keeps_listed: false }))
+        Ok(Arc::new(Verdict { listed: listed.into(), keeps_listed: false, without: None }))
     }
 
     pub fn digest(&self) -> u64 {
@@ -232,10 +292,51 @@ impl Sieve {
     }
 }
 
+/// Gathers the `keys` of all homes, whose `outline` is known. All members call this together.
+fn copy_for_all(mesh: &Mesh, outline: Outline, keys: Vec<Kept<Key>>) -> Result<Arc<KeySet>> {
+    let mut list = Vec::new();
+    for keys in keys {
+        KeySet::encode(&keys.into_vec()?, &mut list);
+    }
+    let lists = mesh.all_gather(list)?;
+    KeySet::decode(outline, lists.iter().map(Vec::as_slice)).map(Arc::new).ok_or_else(Error::malformed_frame)
+}
+
 /// The ids of one home.
 struct Share {
     keys: Kept<Key>,
-    outline: Outline,
+    /// These are the ids of `--without`, if the job has `--within` too.
+    excepted: Kept<Key>,
+    totals: Totals,
+}
+
+/// What is known of the ids of some homes.
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+struct Totals {
+    listed: Outline,
+    excepted: Outline,
+    /// So many were listed before the exceptions were made.
+    first_table_ids: u64,
     list_bytes: u64,
     digest: u64,
+}
+
+impl Totals {
+    const NONE: Totals = Totals {
+        listed: Outline::EMPTY,
+        excepted: Outline::EMPTY,
+        first_table_ids: 0,
+        list_bytes: 0,
+        digest: 0,
+    };
+
+    fn merge(self, other: Totals) -> Totals {
+        Totals {
+            listed: self.listed.merge(other.listed),
+            excepted: self.excepted.merge(other.excepted),
+            first_table_ids: self.first_table_ids + other.first_table_ids,
+            list_bytes: self.list_bytes + other.list_bytes,
+            digest: self.digest.wrapping_add(other.digest),
+        }
+    }
 }

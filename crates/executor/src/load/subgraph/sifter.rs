@@ -39,13 +39,8 @@ impl Sifter {
         }
     }
 
-    /// Hands what stays of a `chunk` to `take`, now or later. No chunk that it hands over is empty.
-    pub fn sift(
-        &mut self,
-        chunk: &mut Chunk,
-        admit: impl FnOnce(u64) -> Result<()>,
-        take: Take,
-    ) -> Result<()> {
+    /// Leaves in the `chunk` only what stays. It must then be [handed over](Self::hand_over).
+    pub fn sift(&mut self, chunk: &mut Chunk, admit: impl FnOnce(u64) -> Result<()>) -> Result<()> {
         self.strings.admit_growth(admit)?;
         if self.numbers.is_empty() {
             let verdict = &*self.verdict;
@@ -55,6 +50,11 @@ impl Sifter {
             ids.into_iter().flatten().for_each(|id| *id = self.numbers[*id as usize]);
             retain(chunk, &mut self.ends.vertices, |id| id != REMOVED);
         }
+        Ok(())
+    }
+
+    /// Hands a sifted `chunk` to `take`, and now and then the ends of removed edges. No chunk that it hands over is empty.
+    pub fn hand_over(&mut self, chunk: &mut Chunk, take: Take) -> Result<()> {
         if !chunk.is_empty() {
             take(chunk)?;
         }

@@ -67,9 +67,7 @@ pub(in crate::listing) fn check_edges(set: &FileSet, schema: &Schema, ids: Ids) 
         named.or_else(|| further_columns(set, schema).next())
     });
     // The names do not say that these two columns are the ends, so any third could be one.
-    let names = Vec::from_iter(schema.names.iter().map(String::as_str));
-    let are_just_two = schema.has_own_names_for_ends() && names::paired_ends(&names).is_none();
-    let third = keys_in(&schema.file).map(|[key, _]| key.into_owned()).find(|_| are_just_two);
+    let third = keys_in(&schema.file).map(|[key, _]| key.into_owned()).find(|_| schema.has_any_two_names());
     if let Some(key) = end.or(third) {
         let option = if has_weights { "--columns 1,2,3" } else { "--columns 1,2" };
         return Err(Error::BadInput(only_in_the_path(set, &key, "the source or the target", option)));

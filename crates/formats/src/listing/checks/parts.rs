@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::LazyLock;
 
+use lockstep_protocol::TextColumn;
 use lockstep_store::Object;
 use lockstep_store::outputs::{SUCCESS, digest_of_files};
 use regex::Regex;
@@ -162,31 +163,35 @@ fn is_cut_short(set: &FileSet, file: &Object, crc: &Object) -> Result<bool> {
     Ok(recorded == [CRC_HEADER, &sum.sum().to_be_bytes()].concat())
 }
 
-/// A job labels its `_SUCCESS` with a receipt, which has a digest of the names and sizes of its parts. A copy may lack it.
-fn digest_in_receipt(set: &FileSet, folder: &str) -> Result<Option<u64>> {
-    #[derive(Deserialize)]
-    struct Receipt {
-        parts: u64,
-    }
+/// A job labels its `_SUCCESS` with this. A copy may lack it.
+#[derive(Deserialize)]
+pub(in crate::listing) struct Receipt {
+    /// This is a digest of the names and sizes of its parts.
+    parts: u64,
+    #[serde(default)]
+    pub(in crate::listing) text_columns: Vec<TextColumn>,
+}
+
+fn receipt_in(set: &FileSet, folder: &str) -> Result<Option<Receipt>> {
     let label = unless_unreadable(set, open(folder)?.label(SUCCESS))?.unwrap_or_default();
-    Ok(serde_json::from_slice(&label).ok().map(|(IgnoredAny, Receipt { parts })| parts))
+    Ok(serde_json::from_slice(&label).ok().map(|(IgnoredAny, receipt)| receipt))
 }
 
 fn digest(set: &FileSet) -> u64 {
     digest_of_files(set.files.iter().map(|file| (file.path.as_str(), file.bytes)))
 }
 
-/// Whether the files of the `set` are parts in one folder, and a receipt shows that those are as a job has written them.
-pub(in crate::listing) fn matches_receipt(set: &FileSet) -> Result<bool> {
+/// Returns a receipt if the files of the `set` are parts in one folder, and it shows that those are as a job has written them.
+pub(in crate::listing) fn matching_receipt(set: &FileSet) -> Result<Option<Receipt>> {
     let urls = Vec::from_iter(set.with_whole_urls().map(|file| file.path));
     let folder = split_path(&urls[0]).0;
     if !urls.iter().map(|url| split_path(url)).all(|(own, name)| own == folder && is_own(name)) {
-        return Ok(false);
+        return Ok(None);
     }
-    let Some(recorded) = digest_in_receipt(set, folder)? else { return Ok(false) };
-    let Some(mut whole) = if_readable(FileSet::find(folder))? else { return Ok(false) };
+    let Some(receipt) = receipt_in(set, folder)? else { return Ok(None) };
+    let Some(mut whole) = if_readable(FileSet::find(folder))? else { return Ok(None) };
     whole.files.retain(|file| is_own(&file.path));
-    Ok(digest(&whole) == recorded)
+    Ok((digest(&whole) == receipt.parts).then_some(receipt))
 }
 
 /// Whether a job names its parts so.
@@ -199,5 +204,5 @@ fn differs_from_receipt(set: &FileSet, all: &[Object]) -> Result<bool> {
     if find(all, SUCCESS).is_none() || !set.files.iter().all(|file| is_own(&file.path)) {
         return Ok(false);
     }
-    Ok(digest_in_receipt(set, &set.root)?.is_some_and(|recorded| recorded != digest(set)))
+    Ok(receipt_in(set, &set.root)?.is_some_and(|receipt| receipt.parts != digest(set)))
 }

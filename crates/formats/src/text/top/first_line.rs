@@ -63,10 +63,23 @@ impl FirstLine<'_, '_> {
             _ if found.contains(&b'\t') => b'\t',
             Some(delimiter) => delimiter,
             None if found.is_empty() && self.is_named_csv() => b',',
-            None if self.request.table == Table::Vertices && self.request.ids.are_strings() => b'\t',
+            None if self.may_be_one_id(line) => b'\t',
             None => b' ',
         };
         Dialect { delimiter, quotes: self.quotes(delimiter), trims }
+    }
+
+    /// Whether a line with spaces could be a single string id, or the name above those. It cannot if a chosen column is elsewhere.
+    fn may_be_one_id(&self, line: &[u8]) -> bool {
+        let request = self.request;
+        let has_the_choice = match request.positions() {
+            Some(positions) => positions == [0],
+            None if request.gives_names() => {
+                request.is_named_by(&[String::from_utf8_lossy(line).trim().trim_matches('"')])
+            }
+            None => true,
+        };
+        request.table == Table::Vertices && request.ids.are_strings() && has_the_choice
     }
 
     /// Some writers of tabs and spaces quote as in CSV, and others write every string as it is.
@@ -96,12 +109,15 @@ impl FirstLine<'_, '_> {
         {
             return Err(LineProblem::UnclearDelimiter(excerpt(self.line)));
         }
+        if self.request.values_are_weights && self.request.names.is_empty() {
+            self.delimiter_after_ids()?;
+        }
         if self.request.table == Table::Vertices {
             let has_one_column = self.request.positions().is_none_or(|positions| positions == [0]);
             let tab_or_comma = possible_delimiters(self.line).into_iter().find(|byte| b"\t,".contains(byte));
             return match likeliest {
                 _ if !has_one_column => Ok(likeliest),
-                _ if !self.is_named_csv() => Ok(b'\t'),
+                _ if !self.is_named_csv() => Ok(self.delimiter_after_ids()?.unwrap_or(b'\t')),
                 b';' if self.line.starts_with(b"\"") => Ok(b';'),
                 // In a list of one column, a semicolon may be part of an id.
                 b';' if self.most_rows_have(b';') => Err(LineProblem::UnclearDelimiter(excerpt(self.line))),
@@ -115,6 +131,27 @@ impl FirstLine<'_, '_> {
             return Ok(likeliest);
         }
         Err(LineProblem::UnclearDelimiter(excerpt(self.line)))
+    }
+
+    /// For a list of string ids with no header or tab. If all of its first rows have a delimiter, that may be part of each id or
+    /// may follow it. A chosen column says that it follows, unless text comes next, which is likelier the rest of a name.
+    fn delimiter_after_ids(&self) -> Result<Option<u8>, LineProblem> {
+        let rows = Vec::from_iter([self.line].into_iter().chain(self.first_rows()).map(<[u8]>::trim_ascii));
+        let is_in_all = |byte: &u8| rows.iter().all(|row| possible_delimiters(row).contains(byte));
+        let shared = Vec::from_iter(b",; ".iter().copied().filter(is_in_all));
+        if shared.is_empty() || self.is_named_csv() || self.line.contains(&b'\t') {
+            return Ok(None);
+        }
+        let is_before_numbers = |&delimiter: &u8| {
+            let dialect = Dialect { delimiter, quotes: Some(true), trims: true };
+            let has_numbers = |cells: Vec<String>| cells[1..].iter().all(|it| it.parse::<f64>().is_ok());
+            rows.iter().all(|row| dialect.names(row).is_ok_and(has_numbers))
+        };
+        match shared.into_iter().find(is_before_numbers) {
+            Some(delimiter) if !self.request.names.is_empty() => Ok(Some(delimiter)),
+            Some(_) => Err(LineProblem::IdOrCells(excerpt(self.line), "pass --vertex-column 1")),
+            None => Err(LineProblem::IdOrCells(excerpt(self.line), "put tabs between the cells")),
+        }
     }
 
     /// Whether the line could be a row of string ids, whatever its file's other lines are.

@@ -78,6 +78,10 @@ impl FirstLine<'_, '_> {
         if is_named_in_comment && could_be_a_row {
             return Ok(false);
         }
+        // Above stacked values, pandas puts a bare number after the names of its index, and that looks like a weight.
+        if fields.starts_with(&["level_0", "level_1"]) {
+            return if has_strings { doubt(request.table.header_advice()) } else { Ok(true) };
+        }
         if self.may_be_pandas_header(fields, below, comments) {
             return doubt(&format!(
                 "pandas writes it above columns without names, so {}",

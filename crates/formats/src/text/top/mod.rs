@@ -32,12 +32,13 @@ pub(super) fn read<'r>(
     request: &'r Request,
 ) -> Result<Option<Grammar<'r>>, Stop> {
     lines.skip_byte_order_mark()?;
-    if let Some(dialect) = request.written_with.map(Dialect::of_output) {
-        let stop = |problem| Stop::Line { offset: 0, problem };
+    if let Some(written) = &request.written {
+        let (stop, dialect) =
+            (|problem| Stop::Line { offset: 0, problem }, Dialect::of_output(written.delimiter));
         let Some((_newline, line)) = lines.peek_line()?.split_last() else { return Ok(None) };
         let width = dialect.split(line, |_, _| ()).map_err(stop)?;
-        let columns = request.by_position(url, width).map_err(LineProblem::Columns).map_err(stop)?;
-        return Ok(Some(Grammar::new(request, dialect, columns, width, None)));
+        let columns = request.as_written(written, url, width).map_err(LineProblem::Columns).map_err(stop)?;
+        return Ok(Some(Grammar::new(request, dialect, columns, width, written.names())));
     }
     // If the first column may hold text, then `#rust` may be the start of a row.
     let starts_with_number =

@@ -96,3 +96,17 @@ for program, kind in [("pagerank", float), ("sssp", float), ("wcc", int), ("chec
     table = pyarrow.parquet.read_table(folder).to_pydict()
     assert list(table) == ["id", "value"] and sorted(zip(*table.values())) == expected, program
 "#;
+
+#[test]
+fn a_graph_that_snap_calls_undirected_is_not_followed_one_way() {
+    let site = Site::new();
+    site.write("roads.txt", "# Undirected graph: roads.txt\n# FromNodeId\tToNodeId\n2\t1\n");
+    let job = |words: &str, output: &str| {
+        site.lockstep(&format!("{words} --input roads.txt --output {output} --workers 1"))
+    };
+    for words in ["run bfs --source 1", "run scc", "prepare --for wcc"] {
+        job(words, "refused").exited_with(1, &["SNAP", "--undirected"]);
+    }
+    job("run bfs --source 1 --undirected", "hops").succeeded();
+    job("run wcc", "components").succeeded();
+}

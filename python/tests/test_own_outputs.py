@@ -1,0 +1,57 @@
+"""A job's output means the same to the next job, whether it is Parquet or text."""
+
+import json
+from pathlib import Path
+
+import pytest
+from sites import attempt, do
+
+import lockstep
+
+SMALL = "--workers 1 --threads 1"
+FIRST_JOBS = {"routes": "sssp --pairs trips.csv", "distances": "sssp --source {}", "labels": "wcc"}
+# The second job, and whether it has one reading.
+USES = [
+    ("sssp --input roads.csv --pairs routes", False),
+    ("sssp --input roads.csv --pairs routes --pair-columns source,id", True),
+    ("sssp --input roads.csv --pairs routes --pair-columns id,value", False),
+    ("wcc --input roads.csv --initial distances", False),
+    ("wcc --input roads.csv --initial labels", True),
+    ("wcc --input labels", False),
+    ("wcc --input labels --columns id,value", True),
+    ("sssp --input routes --columns source,id,value --seeds routes --seed-columns source", True),
+    ("wcc --input roads.csv --without routes", True),
+]
+
+
+def rows_of(folder: str) -> list[str]:
+    return sorted(line for part in Path(folder).glob("part-*") for line in part.read_text().splitlines())
+
+
+@pytest.mark.parametrize(("spelt", "ids", "text"), [("{}", "", "tsv"), ("v{}", "--ids string", "csv")])
+def test_text_is_read_or_refused_as_parquet_is(temporary: Path, spelt: str, ids: str, text: str) -> None:
+    name = spelt.format
+    roads = "".join(f"{name(stop)},{name(stop + 1)},2\n" for stop in range(1, 20) if stop != 15)
+    Path("roads.csv").write_text("source,target,weight\n" + roads)
+    Path("trips.csv").write_text(f"source,target\n{name(1)},{name(4)}\n{name(7)},{name(9)}\n")
+    answers = {}
+    for form in "parquet", text:
+        for output, job in FIRST_JOBS.items():
+            job = f"{job.format(name(1))} --input roads.csv {ids} {SMALL}"
+            do(f"lockstep run {job} --output {output}.{form} --output-format {form}")
+        for nth, (job, is_read) in enumerate(USES):
+            words = " ".join(f"{it}.{form}" if it in FIRST_JOBS else it for it in job.split())
+            options = f"{ids if 'roads' in job else ''} {SMALL} --output {nth}.{form} --output-format tsv"
+            outcome = attempt(f"lockstep run {words} {options}")
+            assert (outcome.returncode == 0) == is_read, (words, outcome.stderr)
+            assert is_read or "-columns" in outcome.stderr
+            assert answers.setdefault(job, rows_of(f"{nth}.{form}")) == rows_of(f"{nth}.{form}"), words
+    assert answers[USES[1][0]] == [row.replace(",", "\t") for row in rows_of(f"routes.{text}")]
+
+
+def test_text_with_a_line_break_in_a_cell_is_refused_with_its_cause(temporary: Path) -> None:
+    lockstep.wcc([("a\nb", "c")], output="labels", workers=1)
+    do(f"lockstep run wcc --input labels --columns id,value --output text --output-format tsv {SMALL}")
+    job = f"lockstep run wcc --input labels --columns id,value --within text --output out {SMALL}"
+    assert "write that output as Parquet" in attempt(f"{job} --report report.json").stderr
+    assert json.loads(Path("report.json").read_text())["state"] == "failed"
