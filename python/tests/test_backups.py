@@ -17,9 +17,11 @@ from sites import (
     Process,
     Site,
     attempt,
+    await_hold,
     await_next_checkpoint,
     back_up,
     do,
+    resume_held_job,
     resumed_superstep,
     status,
     stop,
@@ -441,3 +443,28 @@ def test_a_client_waits_through_a_restore(site: Site) -> None:
     site.lead()
     site.work()
     assert waiter.wait(timeout=120) == 0
+
+
+def test_a_restore_holds_a_job_whose_input_is_too_large_to_have_been_hashed(site: Site) -> None:
+    leader = site.lead()
+    os.mkdir("store/edges")
+    for number in range(8300):
+        Path(f"store/edges/{number}.tsv").write_text(f"{number} 0\n")
+    submit("wcc --input store/edges")
+    stop(leader)
+    do("cp -a store backup")
+    site.restore(leader)
+    resume_held_job()
+    site.work()
+    do("lockstep wait ranks --store store")
+
+
+def test_a_restore_holds_a_job_that_names_a_result_in_the_store_by_its_path(site: Site) -> None:
+    leader = site.lead()
+    os.makedirs("store/clients/earlier")
+    Path("store/clients/earlier/edges.tsv").write_text("1 2\n")
+    submit("wcc --input store/clients/earlier")
+    back_up()
+    os.utime("backup/clients/earlier/edges.tsv", (0, 0))
+    site.restore(leader)
+    await_hold()

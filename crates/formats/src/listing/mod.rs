@@ -205,6 +205,11 @@ impl Listing {
         urls.iter().try_for_each(|url| self.evidence.check_read(url))
     }
 
+    /// Fails if [`Self::check_read`] would for any split.
+    pub fn check_any_read(&self) -> Result<()> {
+        self.files_without_checksums().iter().try_for_each(|file| self.evidence.check_read(&file.path))
+    }
+
     fn url_of(&self, split: &Split) -> Option<String> {
         Some(match self.sets().find(|(table, _)| *table == split.table) {
             Some((_, set)) => set.url_of(&set.files[split.file]),

@@ -82,8 +82,8 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     await_store(|| in_use.check_atomic_create())?;
     let established = await_store(|| identity::establish(&in_use))?;
     await_store(|| check_log_is_whole(&in_use))?;
-    await_store(|| admin::log_restore(&in_use))?;
     await_store(|| restored_inputs::hold_their_jobs(&in_use))?;
+    await_store(|| admin::log_restore(&in_use))?;
     if !options.ephemeral {
         await_store(|| known_stores::remember(&in_use))?;
         secret = await_store(|| secrets::read_unrevoked(&in_use, established.id))?;

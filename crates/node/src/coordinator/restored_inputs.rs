@@ -8,6 +8,7 @@ use std::path::Path;
 use lockstep_control::ledger::{Entry, JobEvent, JobRecord, Stage};
 use lockstep_control::log;
 use lockstep_protocol::{PinnedInput, SubmittedInput};
+use lockstep_store::outputs::if_readable;
 use lockstep_store::{Error, Result, Store, cluster, real_url};
 
 use crate::inspector::{self, Finding, Question};
@@ -17,10 +18,11 @@ use crate::{admin, identity};
 const DOUBT: &str = "its input lies in the store, and has changed or been restored since the job listed it";
 
 pub(super) fn hold_their_jobs(store: &Store) -> Result<()> {
-    // This spares most starts a second reading of the log. A bucket's versions go by the content.
+    // This spares most starts a second reading of the log. A job may name a result in `clients/` by its path, so a restore has one.
     let is_own =
         |name: &String| cluster::FOLDERS.contains(&&**name) || [identity::PATH, "secret"].contains(&&**name);
-    if !store.is_local() || store.sample_names("", cluster::FOLDERS.len() + 3)?.iter().all(is_own) {
+    let is_restored = if_readable(store.head(cluster::BACKUP_MARK))?.is_some();
+    if !is_restored && store.sample_names("", cluster::FOLDERS.len() + 3)?.iter().all(is_own) {
         return Ok(());
     }
     let mut ledger = match log::find_ledger(store.url(), |batch| Operations::perform_all(store, batch)) {
@@ -60,7 +62,11 @@ fn has_other_files(store: &Store, job: &JobRecord) -> bool {
     let listing = copies.find_map(|path| store.get(&path).ok()).unwrap_or_default();
     let (input, ignore_fstab) = (job.spec.input.clone(), job.ignore_fstab);
     let examine = |question| inspector::examine(&question, store.url());
-    !matches!(examine(Question::Check { listing: listing.to_vec(), ignore_fstab }), Finding::Unchanged)
+    let passes = |question| matches!(examine(question), Finding::Unchanged);
+    // A reader knows a large input by its change times, which no restore keeps. A job that has saved its graph reads none of it.
+    let is_proven = passes(Question::Check { listing: listing.to_vec(), ignore_fstab })
+        && (!job.graph.is_empty() || passes(Question::Read { listing: listing.to_vec() }));
+    !is_proven
         && matches!(
             examine(Question::List { input, ignore_fstab, earlier: listing.into(), files: None }),
             Finding::Listed { pinned, .. } if pinned.files != files && pinned.files.files == files.files

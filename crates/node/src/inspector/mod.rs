@@ -43,13 +43,15 @@ struct Outage {
     last_tried: Instant,
 }
 
-/// The operations `ListInput`, `FindInput` and `CheckInput`, and a client's [`declared_ids`].
+/// The operations `ListInput`, `FindInput` and `CheckInput`, a client's [`declared_ids`], and whether a reader would accept the files
+/// of a listing.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Question {
     List { input: InputSpec, ignore_fstab: bool, earlier: Vec<u8>, files: Option<NonZeroU32> },
     Find { input: InputSpec, ignore_fstab: bool },
     Check { listing: Vec<u8>, ignore_fstab: bool },
     Ids { input: InputSpec },
+    Read { listing: Vec<u8> },
 }
 
 /// Gives the finding as the outcome of a machine's operation.
@@ -156,6 +158,9 @@ fn answer(question: &Question) -> lockstep_formats::Result<Finding> {
             find_files(input).map(with_strict_versions).map(Finding::Found)
         }),
         Question::Ids { input } => lockstep_formats::declared_ids(input).map(Finding::Ids),
+        Question::Read { listing } => {
+            Listing::from_bytes(listing)?.check_any_read().map(|()| Finding::Unchanged)
+        }
         Question::Check { listing, ignore_fstab } => match Listing::from_bytes(listing) {
             Ok(listing) => match listing.check_unchanged() {
                 Err(lockstep_formats::Error::Inaccessible { ref url, .. })

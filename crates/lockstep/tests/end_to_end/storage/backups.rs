@@ -1,4 +1,4 @@
-//! A store in a bucket is backed up while a job writes its result into that store, as Python's jobs do.
+//! A store in a bucket is backed up while a job has its input or its result in that store, as Python's jobs do.
 
 use lockstep_testkit::S3Server;
 
@@ -44,4 +44,24 @@ fn a_job_that_claims_or_publishes_its_result_in_the_store_is_finished_by_a_backu
             site.lockstep(&format!("verify {question} --output {store}/{RESULT}")).succeeded();
         }
     });
+}
+
+#[test]
+fn a_restore_that_gives_an_input_in_a_bucket_another_version_holds_its_job() {
+    let (site, bucket) = Storage::Bucket.site();
+    let [url, backup] = ["store", "backup"].map(|name| format!("{}/{name}", bucket.as_ref().unwrap()));
+    let (cluster, store) = (Cluster::new(&site, &url).with_processes(0, ""), site.store(&url));
+    store.put("edges.tsv", "1 2\n".into()).unwrap();
+    let job = cluster.submit(&format!("wcc --input {url}/edges.tsv --output out"));
+    cluster.lockstep(&format!("store backup {backup}")).succeeded();
+    drop(cluster);
+    // Some servers give the same content another version too.
+    site.store(&backup).put("edges.tsv", "1 3\n".into()).unwrap();
+    store.delete_folder("").unwrap();
+    site.lockstep(&format!("store backup {url} --store {backup}")).succeeded();
+
+    let cluster = Cluster::new(&site, &url).with_processes(1, "--threads 1");
+    assert!(cluster.status(&job).reason.unwrap().contains("its input lies in the store"));
+    cluster.lockstep(&format!("resume {job}")).succeeded();
+    cluster.await_done(&job);
 }
